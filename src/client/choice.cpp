@@ -11,6 +11,8 @@ constexpr ptrdiff_t kMostUsefulFlows = 96;
 constexpr size_t kMostFlows = 240;
 // Long visits to one decoy must leave room for the others'.
 constexpr ptrdiff_t kMostFlowsToDecoy = 64;
+// As in browsers. It bounds what a server that has stalled is asked for.
+constexpr ptrdiff_t kMostHandshakes = 6;
 // A flow that is undecided for longer does not hold up the next to its decoy.
 constexpr Duration kTrial = 3s;
 // A tunnel that replaces another spends more at first.
@@ -36,6 +38,7 @@ struct Load {
   ptrdiff_t open = 0;
   ptrdiff_t useful = 0;
   ptrdiff_t trials = 0;
+  ptrdiff_t handshakes = 0;
 };
 
 // Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
@@ -78,14 +81,15 @@ Decoys Client::playable(bool desperate, Instant now) const {
     useful += in_use;
     load.useful += in_use;
     ++load.open;
+    load.handshakes += flow->in_handshake() ? 1 : 0;
     load.trials += flow->undecided() && now - flow->started() < kTrial ? 1 : 0;
   }
   Decoys decoys = flows_.size() < kMostFlows && useful < kMostUsefulFlows ? decoys_ : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {
     const Load& load = loads[decoy.get()];
     return decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
-           crowds(*decoy, load.open, link_) ||
-           (!decoy->works() && load.trials > (decoy->has_worked() ? 2 : 0));
+           load.handshakes >= kMostHandshakes || crowds(*decoy, load.open, link_) ||
+           (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
   });
   return decoys;
 }

@@ -2,6 +2,7 @@
 
 #include "client/client.hpp"
 
+#include "wire/absence.hpp"
 #include "wire/error.hpp"
 
 namespace refract::client {
@@ -11,6 +12,8 @@ constexpr Duration kOnItsWay = 100ms;
 constexpr Duration kLastWords = 2s;
 // For this long a new tunnel is in haste, since its first streams have waited already.
 constexpr Duration kHaste = 1400ms;
+// However often its relays are in doubt, the client asks for no more tunnels than this allows.
+constexpr Duration kSeekAgain = 400ms;
 constexpr size_t kMostSilencedReaders = 128;
 // The first tunnel is sought unasked, so that the user learns at once whether there is a station.
 constexpr Duration kFirstSeek = 10s;
@@ -145,7 +148,7 @@ void Client::handle_closed(SocketId socket, Instant now) {
 
 void Client::handle_network_change(Instant now) {
   for (const auto& decoy : decoys_) {
-    decoy->forget_failures();
+    decoy->forget_network();
   }
   setbacks_ = 0;
   next_seek_ = now;
@@ -171,9 +174,9 @@ void Client::handle_timer(Instant now) {
 }
 
 void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
-  if (status_ == Status::kNoStation) {
-    // The station was full or away, so the other decoys' failures say nothing about them.
-    std::ranges::for_each(decoys_, &Decoy::forget_failures);
+  if (status_ != Status::kConnected && status_ != Status::kConnecting) {
+    // The network or the station was away, so the other decoys' failures say nothing about them.
+    std::ranges::for_each(decoys_, &Decoy::forget_network);
   }
   flow.decoy().succeeded();
   if (silenced_.size() == kMostSilencedReaders) {
@@ -194,10 +197,13 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
       next_seek_ = now;
       return;
     }
+  } else if (setback != Flow::Setback::kNotTakenOver) {
+    flow.decoy().broke_down(flow.started(), now);
   } else {
     // A relay that is gone shows as decoys that used to work and no longer do.
     const auto& session = flow.session();
     if (session && flow.decoy().has_worked()) {
+      session->refusals.add(1, now);
       session->flooded |= !flow.used_token();
       if (session->last_heard() < flow.started() + kOnItsWay) {
         if (session->doubted == kNever) {
@@ -228,10 +234,13 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {
-  // Taps send a tunnel's flows to its own relay or to none.
+  // Another relay answers only if the flow's tap takes the tunnel's own for gone. If that was heard
+  // lately, it has lost that one tap and no more.
   if (const auto& asked = flow.session()) {
-    asked->forgotten |= asked->home() == session->home();
+    asked->forgotten |=
+        asked->home() == session->home() || now - asked->last_heard() > kLongestAbsence;
   }
+  next_seek_ = std::min(next_seek_, now + kSeekAgain);
   pardon_decoys();
   session->tunnel->trust_until(now + kHaste);
   if (std::ranges::any_of(sessions_, &Session::seems_dead)) {

@@ -116,7 +116,7 @@ void Decoy::awaited(uint64_t end, bool came) {
 
 void Decoy::succeeded() {
   worked_ = true;
-  forget_failures();
+  forget_network();
 }
 
 void Decoy::failed(Instant started, Instant now) {
@@ -131,6 +131,14 @@ void Decoy::failed(Instant started, Instant now) {
   rests_until_ = doublings == 1 ? now : now + rest(doublings);
 }
 
+void Decoy::broke_down(Instant started, Instant now) {
+  if (started >= last_breakdown_) {
+    last_breakdown_ = now;
+    ++breakdowns_;
+    down_until_ = now + rest(worked_ ? breakdowns_ : 3 + 2 * breakdowns_);
+  }
+}
+
 void Decoy::unreachable(const IpAddress& address, Instant started, Instant now) {
   if (address != addresses_.front()) {
     return;
@@ -138,7 +146,7 @@ void Decoy::unreachable(const IpAddress& address, Instant started, Instant now) 
   std::ranges::rotate(addresses_, addresses_.begin() + 1);
   if (++addresses_tried_ >= addresses_.size()) {
     addresses_tried_ = 0;
-    failed(started, now);
+    broke_down(started, now);
   }
 }
 
@@ -158,6 +166,12 @@ void Decoy::forget_failures() {
   pardon();
   false_alarms_ = 0;
   shunned_until_ = Instant::min();
+}
+
+void Decoy::forget_network() {
+  forget_failures();
+  breakdowns_ = 0;
+  down_until_ = Instant::min();
 }
 
 }  // namespace refract::client

@@ -57,6 +57,8 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   void succeeded();
   // Flows that were under way together fail for one cause, and count once.
   void failed(Instant started, Instant now);
+  // The handshake failed, which no relay can be blamed for.
+  void broke_down(Instant started, Instant now);
   void unreachable(const IpAddress& address, Instant started, Instant now);
   // This build can never finish a handshake with it, and each try would stand out.
   void retire() { retired_ = true; }
@@ -64,15 +66,18 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   void raised_false_alarm(Instant now);
   // Its failures may have been a dead relay's. False alarms stay on its record.
   void pardon();
-  // After a change of network, or a sleep.
+  // The station was at fault.
   void forget_failures();
+  // After a change of network, or a sleep.
+  void forget_network();
 
   // The last flow to be decided was taken over.
-  [[nodiscard]] bool works() const { return worked_ && failures_ == 0; }
+  [[nodiscard]] bool works() const { return worked_ && failures_ == 0 && breakdowns_ == 0; }
+  [[nodiscard]] bool is_down() const { return breakdowns_ > 0; }
   [[nodiscard]] bool has_worked() const { return worked_; }
-  [[nodiscard]] bool only_failed() const { return !worked_ && failures_ > 0; }
+  [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
   [[nodiscard]] Instant rests_until() const {
-    return retired_ ? kNever : std::max(rests_until_, shunned_until_);
+    return retired_ ? kNever : std::max({rests_until_, shunned_until_, down_until_});
   }
 
   // The number of the last flow to it, among all the client's flows.
@@ -109,6 +114,9 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   Instant rests_until_ = Instant::min();
   unsigned false_alarms_ = 0;
   Instant shunned_until_ = Instant::min();
+  unsigned breakdowns_ = 0;
+  Instant last_breakdown_ = Instant::min();
+  Instant down_until_ = Instant::min();
 };
 
 }  // namespace refract::client

@@ -67,15 +67,6 @@ void spread(Series& series, const Guess& guess, float times, Duration since) {
 
 }  // namespace
 
-void DemandModel::Fading::add(float amount, Instant now) {
-  sum_ = at(now) + amount;
-  updated_ = now;
-}
-
-float DemandModel::Fading::at(Instant now) const {
-  return sum_ * std::exp(-ratio(now - updated_, life_));
-}
-
 void DemandModel::opened_stream(Instant now) {
   if (opened_.size() == kMostOpened) {
     opened_.pop_front();

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <deque>
 
-#include "client/forecast.hpp"
+#include "client/fading.hpp"
 #include "client/link_meter.hpp"
 #include "tunnel/tunnel.hpp"
 
@@ -39,19 +39,6 @@ class DemandModel {
   [[nodiscard]] bool quiet(const tunnel::Tunnel& tunnel, Instant now) const;
 
  private:
-  // A sum in which each term fades.
-  class Fading {
-   public:
-    explicit Fading(Duration life) : life_(life) {}
-    void add(float amount, Instant now);
-    [[nodiscard]] float at(Instant now) const;
-
-   private:
-    Duration life_;
-    float sum_ = 0;
-    Instant updated_{};
-  };
-
   void observe(const tunnel::Tunnel& tunnel, const Demand& known, Instant now);
   void guess(Demand& demand, float urgency, Instant now) const;
   [[nodiscard]] float patience(Instant now) const;

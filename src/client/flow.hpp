@@ -79,6 +79,7 @@ class Flow {
   [[nodiscard]] bool ended() const { return ended_; }
   // Neither taken over nor given up yet.
   [[nodiscard]] bool undecided() const { return !proved_ && !set_back_; }
+  [[nodiscard]] bool in_handshake() const { return !visitor_; }
   // It carries frames, or may yet.
   [[nodiscard]] bool useful(Instant now) const;
   [[nodiscard]] bool used_token() const { return tag_.ephemeral == crypto::Key{}; }

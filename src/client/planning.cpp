@@ -15,6 +15,16 @@ constexpr Duration kIdleTick = 250ms;
 constexpr Duration kProbeInterval = 400ms;
 // When no station answers, every so many tries use the bundle's own visits.
 constexpr unsigned kStarterEvery = 4;
+
+// A relay that refuses flows is short of something, so each refusal doubles the time between them.
+Duration stagger(const Session& session, Instant now) {
+  constexpr int kMostDoublings = 9;
+  const int refusals = std::min(static_cast<int>(session.refusals.at(now)), kMostDoublings);
+  const Duration usual =
+      session.doubted == kNever ? session.stagger : kProbeInterval + (now - session.doubted) / 8;
+  return std::max(usual, kStagger * (1 << refusals));
+}
+
 }  // namespace
 
 void Client::plan(Instant now) {
@@ -88,9 +98,7 @@ void Client::serve(const std::shared_ptr<Session>& session, Instant now) {
   }
   const Needs needs = needs_of(*session, now);
   replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
-  const Duration stagger =
-      session->doubted == kNever ? session->stagger : kProbeInterval + (now - session->doubted) / 8;
-  if ((!needs.room && !needs.contact) || now - session->last_started < stagger) {
+  if ((!needs.room && !needs.contact) || now - session->last_started < stagger(*session, now)) {
     return;
   }
   if (const auto pick = choose(*session, needs, supply, now)) {

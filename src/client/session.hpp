@@ -49,6 +49,8 @@ struct Session {
   // The last flow that was started for it, and how long the next must wait.
   Instant last_started{};
   Duration stagger{};
+  // Its flows that were lately left plain, although their decoys have worked.
+  Fading refusals{3s};
   Instant next_listener{};
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly = false;

@@ -10,18 +10,18 @@ using tunnel::MessageType;
 
 constexpr Duration kLongestMute = 8s;
 // Relays keep a tunnel without flows for longer than this.
-constexpr Duration kLongestAbsence = 120s;
+constexpr Duration kLongestIdle = 120s;
 // A user with streams will soon open more, so another tunnel is sought before any waits for it.
 constexpr Duration kSeekInDoubt = 2s;
 constexpr Duration kRefreshInterval = 1h;
 constexpr size_t kFewTokens = 16;
 constexpr size_t kMostTokens = 256;
 
-// Giving a tunnel up loses bytes that its relay has acknowledged, and a dead relay cannot be told
-// from a paused one or from a fault on the way. So only time decides.
+// Giving a tunnel up loses bytes that its relay has acknowledged. Unless another relay says that it
+// is gone, a dead relay cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
   const Instant stalled = session.streams.empty() ? session.doubted : session.last_heard();
-  return stalled < now - kLongestStall || session.last_heard() < now - kLongestAbsence;
+  return stalled < now - kLongestStall || session.last_heard() < now - kLongestIdle;
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ std::shared_ptr<Session> Client::current() const {
 // Its first probe and the search for another tunnel start at once, and either may find a relay.
 void Client::doubt(Session& session, Instant now) {
   if (session.doubted == kNever && !session.lost) {
-    session.doubted = next_seek_ = now;
+    session.doubted = now;
     session.last_started = {};
     session.tunnel->trust_until(now);
     if (!session.streams.empty()) {

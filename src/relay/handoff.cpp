@@ -134,7 +134,14 @@ void Handoff::choose_reception() {
 }
 
 Outcome Handoff::excuse() const {
-  return !following() ? Outcome::kNoGate : found_ ? Outcome::kUnfollowable : Outcome::kNoOffer;
+  if (!following()) {
+    return Outcome::kNoGate;
+  }
+  // An offer can only follow the decoy's flight.
+  if (follower_->decoy_bytes().empty()) {
+    return copies_.count() < passed_ ? Outcome::kUnfollowable : Outcome::kDecoySilent;
+  }
+  return found_ ? Outcome::kUnfollowable : Outcome::kNoOffer;
 }
 
 std::optional<Outcome> Handoff::admit(Instant now) {

@@ -116,7 +116,7 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
   backplane::Tagged tagged{.flow = hello.flow,
                            .syn = hello.syn,
                            .from_token = static_cast<uint8_t>(from_token),
-                           .has_home = static_cast<uint8_t>(verdict.home.relay != 0)};
+                           .has_home = static_cast<uint8_t>(verdict.home.relay == relay->id.node)};
   envelope_.seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
   courier_.send(*relay, tagged, hello.time, hello.view());
   if (handed_.size() == kMostHanded) {
@@ -132,15 +132,20 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
   }
 }
 
-// A tunnel's flow goes to its shard or to none: another could not tell a paused home from a dead
-// one.
+// A tunnel's flow goes to its shard, and to none while that may only be paused. Once it is gone
+// another takes the flow, and its greeting tells the client. No relay can greet a token.
 Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
-  if (verdict.home.relay == 0) {
-    return choose_relay(shared_, Reader(crypto::derive(verdict.secret, "relay choice")).u64(), now);
+  if (verdict.home.relay != 0) {
+    const uint32_t index = shared_.find_peer({verdict.home.relay, verdict.home.shard});
+    Peer& home = shared_.peer(index);
+    if (index == Shared::kNoPeer || home.is_tap) {
+      return nullptr;
+    }
+    if (verdict.kind == crypto::Verdict::Kind::kToken || !is_gone(shared_, home, now)) {
+      return home.is_live(now) ? &home : nullptr;
+    }
   }
-  const uint32_t index = shared_.find_peer({verdict.home.relay, verdict.home.shard});
-  Peer& home = shared_.peer(index);
-  return index != Shared::kNoPeer && !home.is_tap && home.is_live(now) ? &home : nullptr;
+  return choose_relay(shared_, Reader(crypto::derive(verdict.secret, "relay choice")).u64(), now);
 }
 
 void Checker::count_delay(Duration delay) {

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "wire/absence.hpp"
+
 namespace refract::tap {
 namespace {
 
@@ -62,6 +64,12 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
   return choose(shared, draw, [&](const Peer& peer) {
     return peer.is_live(now) && now - peer.heard < 2 * backplane::kPingInterval;
   });
+}
+
+bool is_gone(const Shared& shared, const Peer& shard, Instant now) {
+  return std::min<Instant>(now, shared.shards_heard) -
+             std::max<Instant>(shard.heard, shared.steady_since) >
+         kRelayGone;
 }
 
 }  // namespace refract::tap

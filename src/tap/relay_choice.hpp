@@ -12,4 +12,8 @@ Peer* choose_relay(Shared& shared, uint64_t draw, Instant now);
 // steadily. So a stall of the tap's own backplane, which silences them all, deposes nobody.
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now);
 
+// Whether a shard has been silent for longer than any pause that its tunnels must outlive. Only
+// time in which the tap heard other shards counts.
+bool is_gone(const Shared& shared, const Peer& shard, Instant now);
+
 }  // namespace refract::tap

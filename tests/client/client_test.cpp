@@ -4,6 +4,7 @@
 
 #include "client/world.hpp"
 #include "cover/samples.hpp"
+#include "wire/absence.hpp"
 #include "wire/error.hpp"
 
 namespace refract::client {
@@ -280,9 +281,11 @@ TEST_F(ClientTest, ADeadRelaysStreamsFailAndNewOnesWork) {
   const StreamId old = open();
   ASSERT_TRUE(echoes(old, "before"));
   world_.kill_relay();
+  const Instant deadline = world_.now() + 5s;
   const StreamId fresh = open();
   EXPECT_TRUE(echoes(fresh, "after", 3s) || programs_[fresh].heard.empty());
-  EXPECT_TRUE(world_.run(kLongestStall, [&] { return programs_[old].ending.has_value(); }));
+  EXPECT_TRUE(
+      world_.run(deadline - world_.now(), [&] { return programs_[old].ending.has_value(); }));
   EXPECT_EQ(programs_[old].ending, Ending::kTunnelLost);
   EXPECT_TRUE(echoes(open(), "again"));
 }
@@ -290,10 +293,64 @@ TEST_F(ClientTest, ADeadRelaysStreamsFailAndNewOnesWork) {
 TEST_F(ClientTest, StreamsOutliveARelayThatIsOutOfReachWhileAnotherIsHeard) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));
-  world_.pause_relay(30s);
-  world_.run(3s);
+  world_.pause_relay(kLongestAbsence);
+  world_.run(1s);
   ASSERT_TRUE(echoes(open(), "elsewhere"));
   EXPECT_TRUE(echoes(id, "after", 50s));
+}
+
+TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.run(60s);
+  world_.kill_relay();
+  EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+}
+
+TEST_F(ClientTest, OpensNoMoreConnectionsToAStalledDecoyThanABrowser) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+  const size_t before = world_.sites[kCalls].flows;
+  world_.sites[kCalls].route = Route::kStalled;
+  client_.write(id, Bytes(2'000'000), world_.now());
+  world_.run(25s);
+  EXPECT_LE(world_.sites[kCalls].flows - before, 6);
+}
+
+TEST_F(ClientTest, BacksOffFromDecoysWhoseHandshakesFail) {
+  for (const Route route : {Route::kClosing, Route::kBlocked}) {
+    route_all(Route::kTapped);
+    const StreamId id = open();
+    ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+    const size_t before = world_.dialled;
+    const size_t tunnels = world_.tunnels();
+    world_.sites[kCalls].route = world_.sites[kFiles].route = route;
+    client_.write(id, Bytes(2'000'000), world_.now());
+    const size_t pushes = world_.sites[kPushes].flows;
+    world_.run(30s);
+    EXPECT_LE(world_.dialled - before - (world_.sites[kPushes].flows - pushes), 30);
+    EXPECT_EQ(world_.tunnels(), tunnels) << "the relay is not to blame";
+    client_.close(id, Ending::kReset, world_.now());
+  }
+}
+
+TEST_F(ClientTest, RefusalsMakeItStartFewerFlowsAndNotMore) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+  const auto flows_while_busy = [&](double refused) {
+    world_.refused = refused;
+    const size_t before = flows();
+    for (int second = 0; second < 20; ++second) {
+      client_.write(id, Bytes(400'000), world_.now());
+      world_.run(1s);
+    }
+    return flows() - before;
+  };
+  const size_t usual = flows_while_busy(0);
+  for (const double refused : {0.3, 0.6, 0.9}) {
+    EXPECT_LE(flows_while_busy(refused), usual) << refused;
+  }
+  EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
 
 TEST_F(ClientTest, StreamsFailAsSoonAsARestartedRelayHasForgottenThem) {
@@ -431,7 +488,7 @@ TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
   for (int outage = 0; outage < 6; ++outage) {
     world_.run(10min);
-    world_.pause_relay(8s);
+    world_.pause_relay(kLongestAbsence);
   }
   world_.run(20s);
   const size_t visits = world_.sites[kFiles].flows;

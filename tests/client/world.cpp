@@ -4,6 +4,7 @@
 #include "crypto/offer.hpp"
 #include "sim/tls_server/persona.hpp"
 #include "tunnel/filler.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::client {
 namespace {
@@ -57,6 +58,13 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
              world.random_) {}
 
   void receive(ByteView bytes) {
+    if (received_ == 0 && site_.route >= Site::Route::kStalled) {
+      if (site_.route == Site::Route::kClosing) {
+        down->close();
+        down->pump();
+      }
+      return;
+    }
     if (bytes.empty() && player_) {
       player_->handle_close(world_.now());
     } else if (bytes.empty()) {
@@ -140,9 +148,11 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     if (!verdict_.tagged()) {
       world_.checker_.check({&hello_, 1}, kToday, {&verdict_, 1});
     }
-    // As at a tap, a tunnel's flow goes to its own relay or to none.
-    relay_ = verdict_.home.relay != 0 ? verdict_.home.relay : world_.chosen_relay();
     tagged_ = world_.now();
+    // As at a tap.
+    rehomed_ = verdict_.home.relay < world_.relay_ && tagged_ < world_.away_until_ &&
+               tagged_ > world_.left_ + kRelayGone;
+    relay_ = verdict_.home.relay != 0 && !rehomed_ ? verdict_.home.relay : world_.chosen_relay();
   }
 
   void receive_early(ByteView record) {
@@ -181,8 +191,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
 
   bool take_over(const crypto::Offer& offer) {
     const bool full = offer.profile == hosted_.full.id;
-    const auto known = world_.tunnels_.find(offer.tunnel);
-    if ((full && !world_.relay_has_profiles) ||
+    const auto known = world_.tunnels_.find(rehomed_ ? 0 : offer.tunnel);
+    if ((world_.refused > 0 && world_.random_.unit() < world_.refused) ||
+        (full && !world_.relay_has_profiles) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
         (known == world_.tunnels_.end() &&
          (world_.fleet_is_full || verdict_.kind == crypto::Verdict::Kind::kToken))) {
@@ -263,6 +274,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   uint64_t sent_ = 0;
   uint64_t delivered_ = 0;
   bool orphaned_ = false;
+  bool rehomed_ = false;
 };
 
 World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
@@ -362,6 +374,7 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
 
 void World::connect(SocketId socket, const Endpoint& decoy) {
   const size_t site = decoy.address.bytes.back();
+  dialled += decoy.address.is_v4() ? 1 : 0;
   if (!decoy.address.is_v4() || sites[site].route == Site::Route::kBlocked) {
     agenda.at(now() + (decoy.address.is_v4() ? sites[site].round_trip : 0ms),
               [this, socket] { client_->handle_closed(socket, now()); });

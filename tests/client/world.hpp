@@ -9,7 +9,14 @@
 namespace refract::client {
 
 struct Site {
-  enum class Route : uint8_t { kTapped, kUntapped, kBlocked };
+  enum class Route : uint8_t {
+    kTapped,
+    kUntapped,
+    kBlocked,
+    // The decoy's kernel accepts connections, and its server never reads them, or closes them.
+    kStalled,
+    kClosing,
+  };
 
   // In its stored form.
   Bytes profile;
@@ -37,7 +44,7 @@ class World : private Host {
   Client& client() { return *client_; }
 
   // Successors finish its flows, further ones stay plain for `span`, and another relay gets the
-  // new tunnels.
+  // new tunnels. After kRelayGone, taps give that one its flows too.
   void pause_relay(Duration span);
   // The same, and it comes back without its tunnels.
   void kill_relay(Duration dead_for = 1h);
@@ -54,6 +61,8 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
+  // The share of flows that an overloaded relay leaves plain.
+  double refused = 0;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;
   // The user's programs, and the relay's side of their streams.
@@ -64,6 +73,8 @@ class World : private Host {
   std::vector<std::string> refreshed;
   size_t profiles_received = 0;
   size_t tokens_seen = 0;
+  // Over IPv4, whether or not they connected.
+  size_t dialled = 0;
 
  private:
   class FarEnd;

@@ -143,6 +143,12 @@ TEST_F(HandoffTest, Rule6AnOfferAfterOtherBytesIsNoOffer) {
   expect_plain(Outcome::kNoOffer);
 }
 
+TEST_F(HandoffTest, ADecoyThatNeverAnswersTheHelloIsNamedAsTheCause) {
+  watch_from({1, 2, 3});
+  rig.wait(4s);
+  expect_plain(Outcome::kDecoySilent);
+}
+
 TEST_F(HandoffTest, Rule7AFlightThatPassedBeforeTheWatchIsGivenUpAtOnce) {
   watch_from({1, 2, 3});
   talk.decoy_packet(Bytes(100));

@@ -3,6 +3,7 @@
 #include "tap/fleet_fixture.hpp"
 #include "tap/fragments.hpp"
 #include "tap/relay_choice.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::tap::test {
 namespace {
@@ -94,6 +95,27 @@ TEST_F(Fleet, ATunnelsFlowGoesHomeOrNowhere) {
   }
   run(1ms);
   EXPECT_THAT(received(Kind::kTagged), IsEmpty());
+}
+
+TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
+  const auto goes_elsewhere = [&] {
+    say_hello(tag({12}));
+    run(1ms);
+    const auto tagged = received(Kind::kTagged);
+    return !tagged.empty() && tagged[0].header.to.node != 12 &&
+           tagged[0].as<Tagged>().has_home == 0;
+  };
+  silent = {12};
+  run(kLongestAbsence);
+  EXPECT_FALSE(goes_elsewhere());
+  run(kRelayGone - kLongestAbsence + kSilence);
+  EXPECT_TRUE(goes_elsewhere());
+
+  silent = {11, 12, 13};
+  run(10s);
+  silent = {12};
+  run(kLongestAbsence);
+  EXPECT_FALSE(goes_elsewhere()) << "it was the tap that was away";
 }
 
 TEST_F(Fleet, NewTunnelsAvoidLoadedFarAndSilentRelays) {
