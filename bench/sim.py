@@ -25,7 +25,21 @@ def section(counts: Counts, title: str) -> Counts:
             if name.startswith(f"{title}: ") and count > 0}
 
 
+def _marks_of_loss(title: str, counts: Counts) -> list[Figure]:
+    """Against the plain flows that crossed a tap in the same runs."""
+    headers = section(counts, "headers")
+
+    def share(kind: str, family: str, mark: str) -> float:
+        flows = headers.get(f"{kind} {family} flows", 1)
+        return 100 * headers.get(f"{kind} flows that {mark}", 0) / flows
+
+    return [Figure(f"{title}: flows that {mark}", share("refracted", family, mark), "%",
+                   baseline=share("plain", family, mark))
+            for family, mark in (("IPv4", "skipped IP IDs"), ("IPv6", "changed their flow label"))]
+
+
 def figures_of(title: str, counts: Counts) -> list[Figure]:
+    flows = max(counts.get("flows: tagged", 0), 1)
     ends = section(counts, "ends")
     aborted, closed = ends.get("successor's reset", 0), ends.get("successor's close", 0)
     return [
@@ -35,6 +49,12 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
         Figure(f"{title}: successors that aborted", 100 * aborted / max(aborted + closed, 1), "%"),
         *(Figure(f"{title}: apart, {name}", count)
           for name, count in section(counts, "counted apart").items()),
+        *(Figure(f"{title}: deaths, {name}", count)
+          for name, count in section(counts, "deaths").items()),
+        *_marks_of_loss(title, counts),
+        *(Figure(f"{title}: {name}", count) for name, count in section(counts, "flaw").items()),
+        Figure(f"{title}: flawed flows", 1e4 * counts.get("flows: flawed", 0) / flows,
+               "in 10,000", at_most=1),
         Figure(f"{title}: violations", sum(section(counts, "violation").values()), at_most=0),
     ]
 
@@ -46,7 +66,7 @@ def main() -> None:
     options = arguments.parse_args()
     common = ("--seed", options.seed * 10**6, "--runs", 10**6, "--minutes", options.minutes,
               "--jobs", options.jobs)
-    halves = {"one kind of fault": simulate(*common, "--singly"), "all kinds": simulate(*common)}
+    halves = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common)}
     handoffs = sum(counts.get("handoffs", 0) for counts in halves.values())
     report("sim", options.seed, [
         *(figure for title, counts in halves.items() for figure in figures_of(title, counts)),

@@ -25,6 +25,7 @@ struct Options {
   unsigned minutes = 60;
   unsigned jobs = 1;
   bool singly = false;
+  bool flaws = false;
   bool json = false;
 };
 
@@ -53,6 +54,8 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--trace", scenario.trace,
                  "Print faults, and the packets of the flow with this number");
   app.add_flag("--singly", options.singly, "Each run has faults of one kind, chosen by its seed");
+  app.add_flag("--lone", scenario.lone, "Faults never overlap, and a flaw fails the run");
+  app.add_flag("--flaws", options.flaws, "Print the first flaws of each run, as violations are");
   app.add_flag("--idle", scenario.idle, "Users only open their tunnels");
   app.add_flag("--lingering", scenario.lingering, "Flows stay open, so that many are at once");
   app.add_flag("--json", options.json, "Print the counts as one line of JSON");
@@ -90,7 +93,11 @@ void run(const Options& options) {
       if (options.singly && !first.faults.empty()) {
         scenario.faults = {first.faults[scenario.seed % first.faults.size()]};
       }
-      const Report report = simulate(scenario);
+      Report report = simulate(scenario);
+      const bool failed = !report.violations.empty();
+      if (options.flaws) {
+        std::ranges::copy(report.flaws, std::back_inserter(report.violations));
+      }
       const std::scoped_lock lock(mutex);
       for (const std::string& violation : report.violations) {
         fmt::print(stderr, "seed {}: {}\n", scenario.seed, violation);
@@ -98,12 +105,12 @@ void run(const Options& options) {
       for (const auto& [name, count] : report.counts) {
         counts[name] += count;
       }
-      if (scenario.faults.size() == 1 && !report.violations.empty()) {
+      if (scenario.faults.size() == 1 && failed) {
         ++counts[fmt::format("failed runs: {}",
                              kFaultNames[static_cast<size_t>(scenario.faults[0])])];
       }
       ++counts["runs"];
-      counts["runs that failed"] += report.violations.empty() ? 0 : 1;
+      counts["runs that failed"] += failed ? 1 : 0;
     }
   };
   std::vector<std::thread> threads(options.jobs);

@@ -62,28 +62,7 @@ void note_reset(Judge& judge, const backplane::Message& message, Instant now) {
       segment && segment->has(tcp::kRst) ? judge.find(*segment, false) : nullptr;
   if (connection != nullptr && connection->epoch == epoch_of_emit(judge, message)) {
     connection->relay_reset = std::min(connection->relay_reset, now);
-  }
-}
-
-void note_headers(Judge& judge, const backplane::Message& message) {
-  const Kind kind = message.header.kind;
-  if (kind != Kind::kEmit && kind != Kind::kOrphan && kind != Kind::kClaimReply) {
-    return;
-  }
-  Connection* connection = subject_of(judge, message);
-  if (connection == nullptr) {
-    return;
-  }
-  if (kind == Kind::kEmit) {
-    connection->had_voice =
-        connection->had_voice ||
-        tcp::parse_segment(message.body, tcp::Checksums::kIgnore)->has(tcp::kAck);
-  } else if (kind == Kind::kOrphan) {
-    connection->offered_epoch = message.as<backplane::Orphan>()->epoch + 1;
-  } else if (const auto reply = *message.as<backplane::ClaimReply>();
-             reply.status == backplane::Status::kOk && reply.epoch > 1) {
-    connection->headers_lost = connection->gate_lost_power && reply.last.size == 0 &&
-                               (connection->offered_epoch == reply.epoch || !connection->had_voice);
+    connection->aborted |= segment->has(tcp::kAck);
   }
 }
 
@@ -151,7 +130,6 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   world_.faults->notice(message);
   check_will(world_.judge, message);
   note_reset(world_.judge, message, world_.now());
-  note_headers(world_.judge, message);
   note_owner(world_.judge, message);
   note_release(world_.judge, message);
 

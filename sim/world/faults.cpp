@@ -14,6 +14,11 @@ using backplane::Kind;
 constexpr std::array kSteps{Kind::kTagged,     Kind::kWatch, Kind::kWatchReply, Kind::kClaim,
                             Kind::kClaimReply, Kind::kOwn,   Kind::kEmit,       Kind::kRelease};
 constexpr std::array<Duration, 4> kLongest{20ms, 200ms, 1s, 3s};
+// A flow may die once its owner or one of its taps has been cut off for this long, less a ping's
+// interval.
+constexpr Duration kFatalCut = 1900ms;
+// After a lone fault has ended.
+constexpr Duration kRest = 3s;
 
 }  // namespace
 
@@ -62,7 +67,11 @@ void Faults::notice(Connection& connection) {
 }
 
 void Faults::strike(Fault fault, const Target& target) {
+  if (world_.scenario.lone && world_.now() < std::max(fault_until_, outage_until_) + kRest) {
+    return;
+  }
   const Duration lasting = world_.dice.between(1ms, world_.dice.pick(kLongest));
+  fault_until_ = world_.now() + lasting;
   const std::string_view name = kFaultNames[static_cast<size_t>(fault)];
   world_.judge.count(fmt::format("faults: {}", name));
   world_.trace(fmt::format("FAULT {} for {} ms (tap: node {}, relay: node {}, {})", name,
@@ -76,7 +85,8 @@ void Faults::strike(Fault fault, const Target& target) {
     case Fault::kPauseTap:
       return tap.pause(lasting);
     case Fault::kCutTap:
-      return tap.cut(lasting);
+      tap.cut(lasting);
+      return note_cut(tap);
     case Fault::kWipeTap:
       return tap.wipe();
     case Fault::kTapPowerLoss:
@@ -107,6 +117,24 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
   const Duration lasting = world_.dice.between(3s, 12s);
   outage_until_ = world_.now() + lasting + 1s;
   fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting);
+  note_cut(tap);
+}
+
+// Cuts that follow each other closely count as one.
+void Faults::note_cut(const Node& node) {
+  auto& [from, until] = cuts_[&node];
+  from = until + 100ms < world_.now() ? world_.now() : from;
+  until = std::max(node.mute_until, node.deaf_until);
+  if (until - from < kFatalCut) {
+    return;
+  }
+  for (Connection& connection : world_.judge.connections()) {
+    const auto is_it = [&](const Node* each) { return each == &node; };
+    if (is_it(connection.gate) || is_it(connection.up_tap) ||
+        std::ranges::any_of(connection.keepers, is_it)) {
+      world_.judge.may_die(connection, "cut-off", until);
+    }
+  }
 }
 
 // One relay always stays healthy, because a successor is owed to every flow.
@@ -120,6 +148,7 @@ void Faults::strike_relay(Fault fault, RelayNode& relay, Duration lasting) {
     relay.pause(lasting);
   } else {
     relay.cut(lasting);
+    note_cut(relay);
   }
 }
 

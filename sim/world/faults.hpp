@@ -5,6 +5,8 @@
 
 namespace refract::sim {
 
+class Node;
+
 // Strikes at random times. A claim lasts a millisecond and chance would seldom hit it, so half the
 // faults wait for a drawn step of some handoff, and strike the tap or relay that takes it.
 class Faults {
@@ -25,10 +27,14 @@ class Faults {
   void strike(Fault fault, const Target& target);
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
+  void note_cut(const Node& node);
 
   World& world_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
+  Instant fault_until_;
   Instant outage_until_;
+  // When each node's last cut began and ends.
+  absl::flat_hash_map<const Node*, std::pair<Instant, Instant>> cuts_;
   unsigned flows_to_alter_ = 0;
 };
 

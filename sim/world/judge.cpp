@@ -12,6 +12,10 @@ constexpr Duration kLongOutage = 20s;
 // Unless an old flow's owner still serves it, a new one's SYNs may be diverted twice, or for so
 // long.
 constexpr Duration kLongestSynDelay = 3s;
+// By then a client has tried often enough for a tap to find that nobody serves its flow.
+constexpr Duration kLongestUnanswered = 7s;
+// No visit here pauses for longer.
+constexpr Duration kLongestPause = 10s;
 // No flow here carries this much, and one on the same ports starts farther on.
 constexpr uint32_t kLongestFlow = 4 << 20;
 
@@ -31,17 +35,38 @@ bool may_have_lost_its_reset(const Connection& connection) {
          (connection.losses > 0 || connection.outage_to >= connection.relay_reset);
 }
 
+bool died_with_cause(const Connection& connection) {
+  return !connection.cause_of_death.empty() && connection.last_spoken < connection.cause_ended + 1s;
+}
+
 }  // namespace
 
-void Judge::violation(const std::string& kind, std::string_view subject) {
-  if (++report_.counts["violation: " + kind] <= kListedOfEachKind) {
+void Judge::list(std::vector<std::string>& lines, const std::string& kind,
+                 std::string_view subject) {
+  if (++report_.counts[kind] <= kListedOfEachKind) {
     const std::chrono::duration<double> time = timeline_.now() - Timeline::kStart;
-    report_.violations.push_back(fmt::format("{:.6f} s: {}: {}", time.count(), kind, subject));
+    lines.push_back(fmt::format("{:.6f} s: {}: {}", time.count(), kind, subject));
   }
+}
+
+void Judge::violation(const std::string& kind, std::string_view subject) {
+  list(report_.violations, "violation: " + kind, subject);
 }
 
 void Judge::violation(const std::string& kind, const Connection& connection) {
   violation(kind, connection.name());
+}
+
+void Judge::flaw(const std::string& kind, Connection& connection) {
+  if (connection.struck || connection.exposed || !connection.flaws.insert(kind).second) {
+    return;
+  }
+  count("flows: flawed", connection.flaws.size() == 1 ? 1 : 0);
+  if (scenario_.lone) {
+    violation(kind, connection);
+  } else {
+    list(report_.flaws, "flaw: " + kind, connection.name());
+  }
 }
 
 Connection& Judge::opened(const FlowId& id, bool tagged) {
@@ -96,6 +121,69 @@ void Judge::claim_won(Connection& connection, uint16_t epoch) {
   }
 }
 
+void Judge::grant_used(Connection& connection) {
+  if (connection.gate == nullptr || std::exchange(connection.grant_used, true) ||
+      connection.handed_off != kNever) {
+    return;
+  }
+  count("grants that were used after their gate had lost them");
+  claim_won(connection, 1);
+  if (connection.decoy_heard_since_grant && !connection.exposed) {
+    violation("P1 the decoy was heard between a grant and its use", connection);
+  }
+}
+
+void Judge::gate_lost_memory(Connection& connection) {
+  connection.gate_lost_power = true;
+  may_die(connection, "gate-wiped", timeline_.now());
+  if (!connection.grant_used && connection.epoch == 1) {
+    count("grants that died unused with their gate");
+    --report_.counts["handoffs"];
+    connection.handed_off = kNever;
+    connection.epoch = 0;
+  }
+}
+
+// A fault does not explain a silence that began long before it.
+void Judge::may_die(Connection& connection, std::string_view cause, Instant until) {
+  if (connection.last_spoken > timeline_.now() - kLongestPause) {
+    connection.cause_of_death = died_with_cause(connection) ? connection.cause_of_death : cause;
+    connection.cause_ended = std::max(connection.cause_ended, until);
+  }
+}
+
+void Judge::client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
+                          bool connected) {
+  const Instant now = timeline_.now();
+  connection.up_tap = &tap;
+  connection.view.client_sent(segment, now);
+  if (connection.handed_off == kNever || !connected || segment.end() == segment.seq) {
+    return;
+  }
+  connection.unanswered_since = std::min(connection.unanswered_since, now);
+  if (now > connection.unanswered_since + kLongestUnanswered) {
+    timeline_.after(1s, [this, &connection, now, losses = connection.losses] {
+      if (connection.last_answered < now && connection.losses == losses &&
+          connection.outage_to < now) {
+        flaw("P2 a dead flow's segment drew no reset", connection);
+      }
+    });
+  }
+}
+
+void Judge::server_passed(Connection& connection, const tcp::Segment& segment,
+                          Duration round_trip) {
+  const Instant now = timeline_.now();
+  connection.last_answered = now;
+  connection.unanswered_since = kNever;
+  connection.last_spoken = segment.flags == tcp::kRst ? connection.last_spoken : now;
+  if (const auto what = connection.view.server_sent(segment, now, round_trip); !what.empty()) {
+    flaw(fmt::format("{}: {}",
+                     connection.handed_off == kNever ? "on a plain flow" : "no decoy sends", what),
+         connection);
+  }
+}
+
 void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment, bool excused) {
   if (segment.has(tcp::kSyn) && !connection.decoy_isn) {
     connection.decoy_isn = segment.seq;
@@ -103,10 +191,12 @@ void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment, boo
   }
   connection.exposed |= excused;
   if (connection.handed_off == kNever) {
+    connection.decoy_heard_since_grant |= connection.gate != nullptr;
+    connection.decoy_end = std::max(connection.decoy_end.value_or(segment.end()), segment.end());
     return;
   }
   if (connection.exposed) {
-    count("counted apart: decoy packets past a tap that was cut off");
+    count("counted apart: left-out-tap, decoy packets");
   } else if (!connection.forgotten) {
     violation("P1 the decoy was heard after the handoff", connection);
   } else {
@@ -115,6 +205,14 @@ void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment, boo
 }
 
 void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uint32_t epoch) {
+  if (const auto end = std::exchange(connection.decoy_end, std::nullopt);
+      end && segment.seq > *end) {
+    flaw("P1 the relay's first packet left a gap", connection);
+  }
+  if (segment.flags == tcp::kRst && !connection.aborted && !died_with_cause(connection) &&
+      !connection.left_by_client) {
+    flaw("P2 a flow was reset as if its server had rebooted, with no cause", connection);
+  }
   if (epoch == kTapItself && connection.handed_off != kNever && segment.flags == tcp::kRst) {
     count("resets that taps sent to clients");
     connection.relay_reset = std::min(connection.relay_reset, timeline_.now());
@@ -127,7 +225,7 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
     if (is_from(*newest.decoy_isn, segment.seq)) {
       violation("P3 a relay's packet fell into the window of a later connection", newest);
     } else if (timeline_.now() > newest.accepted + 200ms) {
-      count("harmless: a relay's packets, out of window, on the ports of a later connection");
+      count("counted apart: reused-ports, an old relay's packets out of window");
     }
   }
 }
@@ -141,7 +239,7 @@ void Judge::withheld(Connection& connection, const tcp::Segment& segment) {
                         timeline_.now() < connection.withheld.front() + kLongestSynDelay;
   if (old != nullptr && segment.flags == tcp::kSyn && is_brief) {
     // Rule 9: the relay answers it as a decoy that still had the old socket would.
-    count("counted apart: SYNs on the ports of a flow that is still owned");
+    count("counted apart: reused-ports, SYNs");
   } else {
     violation("P3 a tap dropped or changed an untagged packet", connection);
   }
@@ -179,38 +277,54 @@ void Judge::left(Connection& connection, bool while_reading) {
   }
   if (while_reading) {
     violation("P2 the client refused a record", connection);
-  } else if (timeline_.now() - connection.last_read <= kStall ||
-             may_have_lost_its_reset(connection)) {
+  } else if (timeline_.now() - connection.last_read <= kStall) {
     return;
+  } else if (may_have_lost_its_reset(connection)) {
+    count("counted apart: lossy-path, stalls after a reset");
   } else if (connection.forgotten) {
     violation("P2 a flow stalled that every node had lost", connection);
-  } else if (connection.headers_lost && connection.relay_reset != kNever) {
-    count("counted apart: stalls after a reset that missed, since gate and owner were both lost");
+  } else if (died_with_cause(connection)) {
+    count("deaths: of those, the client waited until it gave up");
   } else if (connection.met_dead_link + kStall >= timeline_.now()) {
-    count("counted apart: stalls on the link of a tap that lost power");
+    count("counted apart: dark-link, stalls");
   } else if (lost_its_last_tries(connection)) {
-    count("counted apart: stalls where lossy links took every try after an outage");
+    count("counted apart: lossy-path, stalls after an outage");
   } else {
-    violation("P2 a refracted flow stalled", connection);
+    violation("P2 a refracted flow died without cause", connection);
   }
 }
 
-void Judge::ended(const Connection& connection, const Socket& socket) {
+void Judge::count_marks_of_loss(const Connection& connection) {
+  const char* kind = connection.handed_off != kNever ? "refracted" : "plain";
+  const bool v4 = connection.id.key.client.address.is_v4();
+  if (!connection.crossed.empty()) {
+    count(fmt::format("headers: {} {} flows", kind, v4 ? "IPv4" : "IPv6"));
+    count(fmt::format("headers: {} flows that {}", kind,
+                      v4 ? "skipped IP IDs" : "changed their flow label"),
+          (v4 ? connection.view.skipped_ip_ids() : connection.view.changed_flow_label()) ? 1 : 0);
+  }
+}
+
+void Judge::ended(Connection& connection, const Socket& socket) {
+  count_marks_of_loss(connection);
   if (socket.contradicted() && !connection.exposed) {
     violation("P1 two senders gave different bytes for one sequence number", connection);
   }
   const bool refracted = connection.handed_off != kNever;
   const char* owner = connection.epoch > 1 ? "successor" : "owner";
   if (connection.struck) {
-    count("counted apart: flows that the censor froze, reset or altered");
+    count("counted apart: censored, flows");
   } else if (connection.exposed) {
-    count("counted apart: flows past a tap that was cut off");
+    count("counted apart: left-out-tap, flows");
   } else if (!refracted && connection.served) {
     count(connection.tagged ? "flows: fell back" : "flows: ordinary, served");
+  } else if (refracted && died_with_cause(connection) && !socket.heard_fin() &&
+             !socket.sent_reset()) {
+    count(fmt::format("deaths: {}", connection.cause_of_death));
   } else if (refracted && connection.relay_reset != kNever && !socket.heard_fin() &&
              !socket.sent_reset()) {
     count(fmt::format("ends: {}'s reset", owner));
-    if (!has_faults_) {
+    if (scenario_.faults.empty()) {
       violation("P2 a flow was aborted, with no fault", connection);
     }
   } else if (refracted && (socket.heard_fin() || socket.sent_reset())) {
@@ -220,12 +334,13 @@ void Judge::ended(const Connection& connection, const Socket& socket) {
   } else if (connection.first_met_dead_link != kNever &&
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {
-    count("counted apart: flows lost on the link of a tap that lost power");
+    count("counted apart: dark-link, flows lost");
+  } else if (!refracted && connection.tagged) {
+    flaw("P4 a refused flow got no page", connection);
   } else {
-    violation(refracted           ? "P2 a refracted flow ended in silence"
-              : connection.tagged ? "P4 a refused flow got no page"
-                                  : "P3 an ordinary flow got no page",
-              connection);
+    violation(
+        refracted ? "P2 a refracted flow ended in silence" : "P3 an ordinary flow got no page",
+        connection);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sim/world/scenario.hpp"
+#include "sim/world/server_view.hpp"
 #include "sim/world/socket.hpp"
 #include "wire/flow.hpp"
 
@@ -35,6 +36,10 @@ struct Connection {
   Instant handed_off = kNever;
   uint16_t epoch = 0;
   const TapNode* gate = nullptr;
+  const TapNode* up_tap = nullptr;
+  // A tap has heard the winner act on its grant. Until then the grant dies with the gate's memory.
+  bool grant_used = false;
+  bool decoy_heard_since_grant = false;
   // The taps that the decoy was heard through.
   std::set<const TapNode*> crossed;
   // By node id: the taps whose answer to the watch came before the handoff, and those that have
@@ -63,11 +68,8 @@ struct Connection {
   bool forgotten = false;
   // When its owner first sent a reset, which like a real decoy's may be lost.
   Instant relay_reset = kNever;
-  // The epoch that the gate last offered to a successor, and whether any owner has had a voice.
-  uint16_t offered_epoch = 0;
-  bool had_voice = false;
-  // The gate lost its last headers, and its owner never had them.
-  bool headers_lost = false;
+  // That reset was a socket's abort.
+  bool aborted = false;
   // The client program got the decoy's real answer.
   bool served = false;
   bool released = false;
@@ -81,17 +83,33 @@ struct Connection {
   bool left_by_client = false;
   // When bytes last reached the client program.
   Instant last_read;
+
+  ServerView view;
+  std::set<std::string> flaws;
+  // The end of the decoy's bytes that the client was sent, until the relay's first packet.
+  std::optional<tcp::Seq> decoy_end;
+  // When the client was last sent a packet, and last one of a socket's.
+  Instant last_answered;
+  Instant last_spoken;
+  // When a tap first took one of the client's segments that are still unanswered.
+  Instant unanswered_since = kNever;
+  // The clause that lets it fall silent, and when that ended. It lapses if the flow speaks again.
+  std::string_view cause_of_death;
+  Instant cause_ended;
 };
 
-// Holds every run to the promises P1 to P4.
+// Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
+// docs/fault-model.md.
 class Judge {
  public:
-  Judge(const Timeline& timeline, Report& report, bool has_faults)
-      : timeline_(timeline), report_(report), has_faults_(has_faults) {}
+  Judge(Timeline& timeline, Report& report, const Scenario& scenario)
+      : timeline_(timeline), report_(report), scenario_(scenario) {}
 
   void count(const std::string& name, uint64_t amount = 1) { report_.counts[name] += amount; }
   void violation(const std::string& kind, std::string_view subject);
   void violation(const std::string& kind, const Connection& connection);
+  // A violation unless faults overlap. Each kind counts once for a flow.
+  void flaw(const std::string& kind, Connection& connection);
 
   Connection& opened(const FlowId& id, bool tagged);
   // The connection that a packet belongs to, among those that have used its ports; or null.
@@ -100,7 +118,16 @@ class Judge {
   [[nodiscard]] std::deque<Connection>& connections() { return connections_; }
 
   void claim_won(Connection& connection, uint16_t epoch);
-  // A packet has left the last tap on its way to the client.
+  // A tap has got the winner's notice or packet.
+  void grant_used(Connection& connection);
+  void gate_lost_memory(Connection& connection);
+  // A clause of the fault model lets the flow die of a fault that lasts until then.
+  void may_die(Connection& connection, std::string_view cause, Instant until);
+  // A ready tap has got a packet. It is connected if it has been on the backplane for a while.
+  void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
+                     bool connected);
+  // A packet has left the last tap on its way to the client. The first of these sees every one.
+  void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip);
   void decoy_heard(Connection& connection, const tcp::Segment& segment, bool excused);
   void relay_heard(Connection& connection, const tcp::Segment& segment, uint32_t epoch);
   // A tap did not pass a packet of an untagged flow on unchanged.
@@ -116,15 +143,17 @@ class Judge {
   // The client program closes its socket, perhaps in answer to what it has just read.
   void left(Connection& connection, bool while_reading);
   // The client's socket is over, or the run is.
-  void ended(const Connection& connection, const Socket& socket);
+  void ended(Connection& connection, const Socket& socket);
 
  private:
   // The last connection before it on its ports that was handed off, or null.
   const Connection* predecessor(const Connection& connection);
+  void list(std::vector<std::string>& lines, const std::string& kind, std::string_view subject);
+  void count_marks_of_loss(const Connection& connection);
 
-  const Timeline& timeline_;
+  Timeline& timeline_;
   Report& report_;
-  bool has_faults_;
+  const Scenario& scenario_;
   std::deque<Connection> connections_;
   absl::flat_hash_map<FlowKey, std::vector<Connection*>> by_ports_;
 };

@@ -140,8 +140,10 @@ void Network::from_client(tcp::Segment segment) {
   }
 }
 
-void Network::from_decoy(const tcp::Segment& segment) {
+void Network::from_decoy(tcp::Segment segment) {
   const FlowKey key = key_of(segment, Side::kClient);
+  // Each decoy is a different number of routers away.
+  segment.ttl -= 1 + number_of(key.decoy.address) % 20;
   trace("decoy sends", key, segment);
   decoy_paths_[number_of(key.decoy.address)].down.carry(
       world_.timeline, world_.dice,
@@ -167,8 +169,13 @@ void Network::from_tap(unsigned tap, Side toward, ByteView packet, std::optional
       connection->crossed.insert(world_.taps[tap].get());
     }
     trace(epoch ? "relay is heard" : "decoy is heard", key, *segment);
+    const Path& path = decoy_paths_[number_of(key.decoy.address)];
+    world_.judge.server_passed(*connection, *segment, path.up.delay + path.down.delay);
     epoch ? world_.judge.relay_heard(*connection, *segment, *epoch)
           : world_.judge.decoy_heard(*connection, *segment, world_.taps[tap]->missed(*connection));
+  }
+  if (connection == nullptr && toward == Side::kClient && epoch) {
+    world_.judge.flaw("no decoy sends: numbers of no connection", world_.judge.newest(key));
   }
   if (connection == nullptr || !is_frozen(*connection)) {
     advance(key, toward, next, to_bytes(packet));
@@ -210,11 +217,12 @@ void Network::trace(const char* where, const FlowKey& key, const tcp::Segment& s
   }
   std::string flags;
   for (const auto& [bit, letter] :
-       {std::pair{tcp::kSyn, 'S'}, {tcp::kFin, 'F'}, {tcp::kRst, 'R'}}) {
+       {std::pair{tcp::kSyn, 'S'}, {tcp::kFin, 'F'}, {tcp::kRst, 'R'}, {tcp::kAck, '.'}}) {
     flags += segment.has(bit) ? letter : ' ';
   }
-  world_.trace(fmt::format("{:15} {} seq {} ack {} length {}", where, flags, segment.seq.value,
-                           segment.ack.value, segment.payload.size()));
+  world_.trace(fmt::format("{:15} {} seq {} ack {} length {} id {}", where, flags,
+                           segment.seq.value, segment.ack.value, segment.payload.size(),
+                           segment.ip_id));
 }
 
 }  // namespace refract::sim

@@ -12,7 +12,7 @@ class Network {
   explicit Network(World& world);
 
   void from_client(tcp::Segment segment);
-  void from_decoy(const tcp::Segment& segment);
+  void from_decoy(tcp::Segment segment);
   // `epoch` is the relay's, if the packet is a relay's and not the decoy's.
   void from_tap(unsigned tap, Side toward, ByteView packet, std::optional<uint32_t> epoch);
 

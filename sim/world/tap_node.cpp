@@ -18,6 +18,14 @@ Bytes in_ethernet(ByteView packet) {
   return frame.u16(packet[0] >> 4 == 4 ? 0x0800 : 0x86dd).bytes(packet).take();
 }
 
+// The flow whose first owner acts on its grant with this message, or null.
+Connection* user_of_grant(Judge& judge, const backplane::Message& message) {
+  const Kind kind = message.header.kind;
+  return kind == Kind::kEmit || (kind == Kind::kOwn && message.as<backplane::Own>()->epoch != 0)
+             ? subject_of(judge, message)
+             : nullptr;
+}
+
 }  // namespace
 
 TapNode::TapNode(World& world, unsigned number)
@@ -52,6 +60,10 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   }
   if (connection != nullptr) {
     connection->exposed |= missed(*connection);
+  }
+  if (connection != nullptr && from == Side::kClient) {
+    world_.judge.client_passed(*connection, *segment, *this,
+                               world_.now() > std::max(mute_until, deaf_until) + 1s);
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
@@ -95,6 +107,9 @@ void TapNode::handle_datagram(ByteView datagram) {
   if (message.header.kind == Kind::kEmit) {
     emitting_ = epoch_of_emit(world_.judge, message);
   }
+  if (Connection* used = user_of_grant(world_.judge, message)) {
+    world_.judge.grant_used(*used);
+  }
   // A claim in doubt at a wiped gate takes effect with the first owner notice (rule 10).
   if (const auto own = message.as<backplane::Own>();
       message.header.kind == Kind::kOwn && own->epoch != 0) {
@@ -124,8 +139,9 @@ const RelayNode* TapNode::sender(const backplane::Message& message) const {
 
 void TapNode::note_doubt(Connection& connection, const RelayNode* winner) const {
   if (connection.handed_off == kNever && connection.started < booted_) {
-    world_.judge.count("claims that had not won, but were in doubt");
-    connection.gate_lost_power = true;
+    world_.judge.flaw("P4 a refused flow got no page", connection);
+    connection.grant_used = true;
+    world_.judge.gate_lost_memory(connection);
     note_win(connection, winner, 1);
   }
 }
@@ -205,7 +221,9 @@ void TapNode::wipe() {
 
 void TapNode::forget_claims() {
   for (Connection& connection : world_.judge.connections()) {
-    connection.gate_lost_power |= connection.gate == this;
+    if (connection.gate == this) {
+      world_.judge.gate_lost_memory(connection);
+    }
   }
   core_.reset();
   world_.note_lost_memory();

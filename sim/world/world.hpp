@@ -46,7 +46,7 @@ struct World {
   Report report;
   Timeline timeline;
   Dice dice{scenario.seed};
-  Judge judge{timeline, report, !scenario.faults.empty()};
+  Judge judge{timeline, report, scenario};
   Station station{scenario};
 
   std::unique_ptr<Network> network;

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <string_view>
+
+#include "tcp/segment.hpp"
+#include "wire/time.hpp"
+
+namespace refract::sim {
+
+// One connection as it passes the taps. It asks of each packet for the client whether a Linux
+// server could have sent it, with these headers, at this time, if it may crash or reboot at any
+// point. The decoys' own packets are held to it too.
+class ServerView {
+ public:
+  void client_sent(const tcp::Segment& segment, Instant now);
+  // What no server could have done, or nothing. `round_trip` is the least from a tap to the decoy.
+  std::string_view server_sent(const tcp::Segment& segment, Instant now, Duration round_trip);
+
+  // A loss does both, so they are compared with their rates in plain flows.
+  [[nodiscard]] bool skipped_ip_ids() const { return ip_id_span_ > ip_ids_seen_; }
+  [[nodiscard]] bool changed_flow_label() const { return changed_flow_label_; }
+
+ private:
+  struct Passed {
+    tcp::Header header;
+    tcp::Seq end;
+    Instant time;
+    bool answered = false;
+  };
+
+  std::string_view check_answer(const tcp::Segment& reset, Instant latest_cause);
+  std::string_view check_socket(const tcp::Segment& segment, Instant now, Instant latest_cause);
+  [[nodiscard]] bool is_copy(const tcp::Segment& segment, Instant now) const;
+  bool follows_in_ip_id(uint16_t ip_id);
+
+  // The last two seconds of each direction.
+  std::deque<Passed> from_client_;
+  std::deque<Passed> from_server_;
+  // How far the client had come before those.
+  std::optional<tcp::Seq> earlier_end_;
+
+  std::optional<tcp::Header> syn_ack_;
+  // The socket's packet with the highest timestamp.
+  std::optional<Passed> newest_;
+  Instant socket_gone_ = kNever;
+  uint16_t highest_ip_id_ = 0;
+  uint64_t ip_id_span_ = 0;
+  uint64_t ip_ids_seen_ = 0;
+  bool changed_flow_label_ = false;
+};
+
+}  // namespace refract::sim
