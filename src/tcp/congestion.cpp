@@ -85,6 +85,7 @@ void Congestion::begin_reduction() {
   prior_threshold_ = kept_threshold();
   threshold_ = cubic_.reduce(window_);
   credit_ = reduction_delivered_ = reduction_sent_ = 0;
+  notice_due_ = true;
 }
 
 void Congestion::reduce(int delivered, int in_flight, bool steady) {
@@ -112,6 +113,7 @@ void Congestion::end_reduction() {
 
 void Congestion::collapse(int in_flight) {
   window_ = in_flight + 1;
+  notice_due_ = true;
   credit_ = 0;
   validated_ = clock_.ticks();
   cubic_.reset();
@@ -125,8 +127,11 @@ void Congestion::restart_without_loss() {
 }
 
 void Congestion::undo() {
-  window_ = std::max(window_, prior_window_);
-  threshold_ = std::max(threshold_, prior_threshold_);
+  if (prior_threshold_ != 0) {
+    window_ = std::max(window_, prior_window_);
+    notice_due_ &= prior_threshold_ <= threshold_;
+    threshold_ = std::max(threshold_, prior_threshold_);
+  }
   validated_ = clock_.ticks();
 }
 

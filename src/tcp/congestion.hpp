@@ -1,6 +1,7 @@
 #pragma once
 
 #include <climits>
+#include <utility>
 
 #include "tcp/cubic.hpp"
 #include "tcp/habits.hpp"
@@ -45,6 +46,10 @@ class Congestion {
   // The path's packet size fell, which says nothing about congestion.
   void restart_without_loss();
   void undo();
+  // A router has marked a packet, so the congestion is real.
+  void forbid_undo() { prior_threshold_ = 0; }
+  // Whether the window has been reduced since the last call (RFC 3168 section 6.1.2).
+  bool take_notice() { return std::exchange(notice_due_, false); }
 
  private:
   [[nodiscard]] bool is_limiting() const {
@@ -69,7 +74,8 @@ class Congestion {
   bool limited_ = false;
 
   int prior_window_ = 0;
-  int prior_threshold_ = 0;
+  int prior_threshold_ = 0;  // zero: no undo
+  bool notice_due_ = false;
   int reduction_delivered_ = 0;
   int reduction_sent_ = 0;
 };

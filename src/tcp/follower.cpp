@@ -22,8 +22,7 @@ void Trace::add(const Segment& segment, Instant at) {
 
 Follower::Follower(const Segment& syn, Instant syn_at, const Segment& syn_ack, Instant syn_ack_at)
     : trace_{syn.source, syn.destination},
-      spoiled_(syn_ack.source != syn.destination || syn_ack.ack != syn.seq + 1 ||
-               syn_ack.flags != (kSyn | kAck) || !syn_ack.sack_permitted) {
+      spoiled_(syn_ack.source != syn.destination || syn_ack.ack != syn.seq + 1) {
   constexpr size_t kUsual = 8;
   trace_.from_client.reserve(kUsual);
   trace_.from_decoy.reserve(kUsual);
@@ -63,20 +62,27 @@ void Trace::add_jitter(const Distance& distance, uint64_t seed) {
   }
 }
 
+// A SYN-ACK with CWR agrees on accurate ECN, which no stock server offers.
+bool Follower::knows_terms() const {
+  return (trace_.from_decoy.front().header.flags & ~kEce) == (kSyn | kAck);
+}
+
+bool Follower::is_orderly() const { return !spoiled_ && client_is_sound(); }
+
 bool Follower::can_take_over() const {
-  const Seq sent = trace_.from_decoy.front().header.seq + 1 + decoy_.bytes.size();
+  const Seq sent = decoy_sent();
   const Seq received = trace_.from_client.front().header.seq + 1 + client_.bytes.size();
   // The client will never send again what the decoy has acknowledged.
   const auto is_followed = [&](const Sighting& decoys) {
     return decoys.end() <= sent && decoys.header.ack <= received;
   };
-  return !spoiled_ && std::ranges::all_of(trace_.from_decoy, is_followed) && client_is_sound(sent);
+  return knows_terms() && is_orderly() && std::ranges::all_of(trace_.from_decoy, is_followed);
 }
 
 // The decoy drops data with an impossible acknowledgement or an old timestamp, and may never get
 // data with a shorter life than the SYN's. A relay that took it would answer where the decoy keeps
 // silent.
-bool Follower::client_is_sound(Seq decoy_sent) const {
+bool Follower::client_is_sound() const {
   const Header& syn = trace_.from_client.front().header;
   const Seq first = trace_.from_decoy.front().header.seq + 1;
   Seq next = syn.seq + 1;
@@ -86,7 +92,7 @@ bool Follower::client_is_sound(Seq decoy_sent) const {
     const uint32_t stamp = header.timestamps ? header.timestamps->value : newest;
     const bool stale = static_cast<int32_t>(newest - stamp) > 1;
     const bool short_lived = seen.length > 0 && header.ttl < syn.ttl;
-    if (short_lived || header.ack < first || header.ack > decoy_sent ||
+    if (short_lived || header.ack < first || header.ack > decoy_sent() ||
         (stale && seen.end() > next)) {
       return false;
     }

@@ -49,9 +49,12 @@ class Follower {
   [[nodiscard]] ByteView client_bytes() const { return client_.bytes; }
   [[nodiscard]] ByteView decoy_bytes() const { return decoy_.bytes; }
 
-  // False while some of the decoy's bytes are missing. False for good once either end has closed
-  // or reset, a bound is passed, the client has sent what Linux would drop, or the handshake has
-  // agreed on a TCP that we do not mimic (ECN, or no SACK).
+  // Whether we mimic the TCP that the handshake has agreed on.
+  [[nodiscard]] bool knows_terms() const;
+  // False once either end has closed or reset, a bound is passed, or the client has sent what
+  // Linux would drop.
+  [[nodiscard]] bool is_orderly() const;
+  // Both of these hold, and no byte that the decoy has sent or acknowledged is missing.
   [[nodiscard]] bool can_take_over() const;
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.
@@ -67,7 +70,10 @@ class Follower {
     Bytes bytes;
   };
 
-  [[nodiscard]] bool client_is_sound(Seq decoy_sent) const;
+  [[nodiscard]] Seq decoy_sent() const {
+    return trace_.from_decoy.front().header.seq + 1 + decoy_.bytes.size();
+  }
+  [[nodiscard]] bool client_is_sound() const;
 
   Trace trace_;
   Stream client_;

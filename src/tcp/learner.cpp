@@ -132,11 +132,8 @@ std::string find_obstacle(std::span<const Trace* const> traces, const HabitsLear
   if (traces.empty()) {
     return "the capture has no whole TCP handshake with it";
   }
-  if (most([](const Trace& trace) { return !trace.from_decoy.front().header.sack_permitted; })) {
-    return "its TCP does not use selective acknowledgements";
-  }
-  if (most([](const Trace& trace) { return trace.from_decoy.front().header.has(kEce); })) {
-    return "its connections use ECN";
+  if (most([](const Trace& trace) { return trace.from_decoy.front().header.has(kCwr); })) {
+    return "its connections use accurate ECN";
   }
   if (!most(ids_count_up)) {
     return "its IP IDs do not count up as Linux's do";

@@ -5,6 +5,8 @@ namespace {
 
 constexpr uint8_t kMaxScale = 14;  // RFC 7323 section 2.3
 constexpr uint32_t kMaxFlowLabel = 0xfffff;
+// Bits of one byte, as written.
+constexpr uint8_t kTimestamps = 1, kNoSack = 2, kEcn = 4;
 
 }  // namespace
 
@@ -24,8 +26,10 @@ Terms Terms::of(const Trace& trace) {
           .client_scale = scale(syn),
           .decoy_scale = scale(syn_ack),
           .timestamps = syn_ack.timestamps.has_value(),
+          .sack = syn_ack.sack_permitted,
+          .ecn = syn_ack.has(kEce),
           .ttl = latest.ttl,
-          .traffic_class = latest.traffic_class,
+          .traffic_class = static_cast<uint8_t>(latest.traffic_class & ~kEcnBits),
           .dont_fragment = latest.dont_fragment,
           .flow_label = latest.flow_label};
 }
@@ -39,17 +43,22 @@ Legacy Legacy::of(const Follower& follower) {
 }
 
 void Legacy::write(Writer& writer) const {
+  writer.u8((terms.timestamps ? kTimestamps : 0) | (terms.sack ? 0 : kNoSack) |
+            (terms.ecn ? kEcn : 0));
   writer.u16(terms.client_mss).u16(terms.decoy_mss).u8(terms.client_scale).u8(terms.decoy_scale);
-  writer.u8(terms.timestamps).u8(terms.ttl).u8(terms.traffic_class).u8(terms.dont_fragment);
+  writer.u8(terms.ttl).u8(terms.traffic_class).u8(terms.dont_fragment);
   writer.u24(terms.flow_label).u32(first_byte.value).u24(round_trip.count());
 }
 
 std::optional<Legacy> Legacy::read(Reader& reader) {
+  const uint8_t options = reader.u8();
   const Legacy legacy{.terms = {.client_mss = reader.u16(),
                                 .decoy_mss = reader.u16(),
                                 .client_scale = reader.u8(),
                                 .decoy_scale = reader.u8(),
-                                .timestamps = reader.u8() != 0,
+                                .timestamps = (options & kTimestamps) != 0,
+                                .sack = (options & kNoSack) == 0,
+                                .ecn = (options & kEcn) != 0,
                                 .ttl = reader.u8(),
                                 .traffic_class = reader.u8(),
                                 .dont_fragment = reader.u8() != 0,

@@ -14,6 +14,8 @@ struct Terms {
   uint8_t client_scale = 0;
   uint8_t decoy_scale = 0;
   bool timestamps = false;
+  bool sack = true;
+  bool ecn = false;
   uint8_t ttl = 0;
   uint8_t traffic_class = 0;
   bool dont_fragment = false;

@@ -100,6 +100,7 @@ bool Outbox::emit_segment(Outgoing& outgoing) {
   outgoing.bytes.start = range.end;
   outgoing.header.seq += range.size();
   ++outgoing.header.ip_id;
+  outgoing.header.flags &= ~kCwr;
 
   if (range.size() > 0) {
     fill_up_to(range.end);

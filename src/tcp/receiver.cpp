@@ -9,14 +9,15 @@ constexpr int64_t kLeastToGrow = 128;
 }  // namespace
 
 Receiver::Receiver(const KernelClock& clock, const Habits& habits, const RoundTrip& round_trip,
-                   Transmitter& out, crypto::Random& random, const ReceiveWindow& window)
+                   Transmitter& out, crypto::Random& random, const ReceiveWindow& window, bool sack)
     : clock_(clock),
       round_trip_(round_trip),
       out_(out),
       random_(random),
       habits_(habits),
       window_(window),
-      ack_(clock, round_trip) {}
+      ack_(clock, round_trip),
+      sack_(sack) {}
 
 void Receiver::resume() {
   window_.resume();
@@ -52,8 +53,25 @@ void Receiver::note_duplicate(Range range) {
   ack_.hurry(window_segments());
 }
 
-bool Receiver::handle_data(Range range, bool fin, bool push) {
-  const int64_t length = range.size() - fin;
+// RFC 3168 section 6.1.3. Data that is not markable, after some that was, is a retransmission.
+void Receiver::note_ecn(uint8_t bits) {
+  constexpr int64_t kForTwoQuickAcks = 4;
+  const bool newly_marked = bits == kCongestionMark && !std::exchange(echoes_congestion_, true);
+  if (newly_marked || (bits == 0 && seen_markable_)) {
+    ack_.hurry(std::min(window_segments(), kForTwoQuickAcks));
+  }
+  seen_markable_ |= bits != 0;
+}
+
+void Receiver::note_reduction(bool with_data) {
+  echoes_congestion_ = false;
+  if (with_data) {
+    ack_.demand();
+  }
+}
+
+bool Receiver::handle_data(Range range, Marks marks) {
+  const int64_t length = range.size() - marks.fin;
   const int64_t room = window_.remaining(received_);
   out_of_order_.forget_duplicate();
   if (range.end <= received_) {
@@ -69,11 +87,11 @@ bool Receiver::handle_data(Range range, bool fin, bool push) {
   if (range.start > received_ && !window_.has_room()) {
     return false;
   }
-  fin_at_ = fin ? std::min(fin_at_, range.end - 1) : fin_at_;
+  fin_at_ = marks.fin ? std::min(fin_at_, range.end - 1) : fin_at_;
   if (range.start > received_) {
-    take_out_of_order(range, length, push);
+    take_out_of_order(range, length, marks);
   } else {
-    take_in_order(range, length, push);
+    take_in_order(range, length, marks);
   }
   // Nothing follows a FIN.
   if (has_fin()) {
@@ -83,7 +101,7 @@ bool Receiver::handle_data(Range range, bool fin, bool push) {
   return true;
 }
 
-void Receiver::take_in_order(Range range, int64_t length, bool push) {
+void Receiver::take_in_order(Range range, int64_t length, Marks marks) {
   if (range.start < received_) {
     out_of_order_.report_duplicate({range.start, received_});
   }
@@ -94,9 +112,10 @@ void Receiver::take_in_order(Range range, int64_t length, bool push) {
     const int64_t cost = window_.cost(length);
     window_.charge(cost);
     unread_cost_ += cost;
-    measure(length, push);
+    measure(length, marks.push);
     window_.time_window(received_);
     ack_.note_data(window_segments());
+    note_ecn(marks.ecn_bits);
     if (length >= kLeastToGrow && window_.grow(length, client_mss_)) {
       ack_.allow_one_quick();
     }
@@ -116,15 +135,17 @@ void Receiver::take_in_order(Range range, int64_t length, bool push) {
   }
 }
 
-void Receiver::take_out_of_order(Range range, int64_t length, bool push) {
-  measure(length, push);
+void Receiver::take_out_of_order(Range range, int64_t length, Marks marks) {
+  note_ecn(marks.ecn_bits);
+  measure(length, marks.push);
   ack_.schedule();
   const int64_t cost = window_.cost(length);
   if (merged_acks_ > 0 && out_of_order_.would_displace(range)) {
     out_.send_ack();
   }
   if (out_of_order_.add(range, cost)) {
-    if (window_.grow(length, client_mss_)) {
+    // Without SACK a larger window would keep the ACK from counting as a duplicate.
+    if (sack_ && window_.grow(length, client_mss_)) {
       ack_.allow_one_quick();
     }
     window_.charge(cost);
@@ -152,7 +173,7 @@ void Receiver::consider_sack() {
   if (std::exchange(duplicates_of_, received_) != received_) {
     duplicates_ = 0;
   }
-  if (merged_acks_ >= kMostMerged || duplicates_++ < kUnmerged) {
+  if (!sack_ || merged_acks_ >= kMostMerged || duplicates_++ < kUnmerged) {
     out_.send_ack();
   } else if (merged_acks_++ == 0) {
     const Duration round_trip = std::min(window_.round_trip(), round_trip_.smoothed()) * 1us;

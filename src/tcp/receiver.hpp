@@ -12,12 +12,21 @@ namespace refract::tcp {
 // It deals in offsets, and never sees a byte.
 class Receiver {
  public:
+  struct Marks {
+    bool fin = false;
+    bool push = false;
+    uint8_t ecn_bits = 0;
+  };
+
   Receiver(const KernelClock& clock, const Habits& habits, const RoundTrip& round_trip,
-           Transmitter& out, crypto::Random& random, const ReceiveWindow& window);
+           Transmitter& out, crypto::Random& random, const ReceiveWindow& window, bool sack);
 
   void note_echo(uint32_t echo, int64_t length);
   // `range` includes the FIN, if any. False if the segment brought nothing that was kept.
-  bool handle_data(Range range, bool fin, bool push);
+  bool handle_data(Range range, Marks marks);
+  // The client has reduced its window, and may be left with room for one segment.
+  void note_reduction(bool with_data);
+  [[nodiscard]] bool echoes_congestion() const { return echoes_congestion_; }
   // Prepares the answer to data that was all received before.
   void note_duplicate(Range range);
   // After a segment has been handled: sends the ACK that is owed, or lets it wait.
@@ -61,8 +70,9 @@ class Receiver {
     return out_of_order_.empty() ? 0 : out_of_order_.end() - received_;
   }
   void measure(int64_t length, bool push);
-  void take_in_order(Range range, int64_t length, bool push);
-  void take_out_of_order(Range range, int64_t length, bool push);
+  void note_ecn(uint8_t bits);
+  void take_in_order(Range range, int64_t length, Marks marks);
+  void take_out_of_order(Range range, int64_t length, Marks marks);
   void consider_sack();
 
   const KernelClock& clock_;
@@ -73,6 +83,9 @@ class Receiver {
   ReceiveWindow window_;
   DelayedAck ack_;
   OutOfOrder out_of_order_;
+  bool sack_;
+  bool seen_markable_ = false;
+  bool echoes_congestion_ = false;
 
   int64_t received_ = 0;
   int64_t read_ = 0;

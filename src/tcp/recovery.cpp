@@ -6,15 +6,16 @@ namespace refract::tcp {
 namespace {
 
 constexpr int kUsualReordering = 3;
-constexpr int kMaxReordering = 300;
 // How many recoveries a widened reordering window lasts (RFC 8985 section 6.2).
 constexpr int kReorderingPersistence = 16;
 
 }  // namespace
 
 void Sender::handle_ack(const Ack& ack) {
-  AckNews news{
-      .advanced = ack.offset > acked_, .not_duplicate = ack.carries_data, .echo = ack.echo};
+  AckNews news{.advanced = ack.offset > acked_,
+               .not_duplicate = ack.carries_data,
+               .congested = ack.congested,
+               .echo = ack.echo};
   news.recovery_point = recovery_point_;
   const int64_t prior_acked = acked_;
   if (ack.offset < acked_) {
@@ -41,14 +42,17 @@ void Sender::handle_ack(const Ack& ack) {
   news.overtaken = INT64_MAX;
   const int64_t frontier = board_.sacked() > 0 ? board_.highest_sacked() : acked_;
   board_.acknowledge(acked_, news);
-  if (news.overtaken < prior_frontier) {
+  if (!board_.has_sack()) {
+    spend_duplicates(news);
+  } else if (news.overtaken < prior_frontier) {
     note_reordering(board_.sacked() > 0 ? frontier : acked_, news.overtaken);
   }
   take_samples(news);
   adapt_reordering_window();
   settle_loss_probe(ack.offset, news);
   news.not_duplicate |= news.acked > 0;
-  const bool dubious = !news.not_duplicate || news.sacked || news.dsack || phase_ != Phase::kOpen;
+  const bool dubious =
+      !news.not_duplicate || news.sacked || news.dsack || news.congested || phase_ != Phase::kOpen;
   const Resend what = dubious ? handle_alert(prior_acked, news) : Resend::kNothing;
   if (news.restart_timer && !arm_loss_probe(true)) {
     arm_retransmit();
@@ -188,6 +192,9 @@ void Sender::settle_loss_probe(int64_t offset, const AckNews& news) {
 }
 
 Sender::Resend Sender::handle_alert(int64_t prior_acked, AckNews& news) {
+  if (news.congested) {
+    congestion_.forbid_undo();
+  }
   // The client may have dropped what it SACKed. It gets half a round trip to say otherwise.
   if (news.advanced && !board_.empty() && board_[0].sacked) {
     arm(Timer::kRetransmit, clock_.to_ticks(std::max<Micros>(round_trip_.smoothed() / 2, 10'000)));
@@ -196,8 +203,14 @@ Sender::Resend Sender::handle_alert(int64_t prior_acked, AckNews& news) {
   }
   if (phase_ == Phase::kOpen) {
     first_resend_stamp_.reset();
+  } else if (phase_ == Phase::kMarked && acked_ > recovery_point_) {
+    congestion_.end_reduction();
+    phase_ = Phase::kOpen;
   } else if (phase_ == Phase::kRecovery && acked_ >= recovery_point_) {
-    finish_episode(news);
+    board_.forget_duplicates();
+    if (!finish_episode(news)) {
+      return Resend::kNothing;
+    }
     if (undo_from_) {
       congestion_.end_reduction();
     }
@@ -217,19 +230,24 @@ Sender::Resend Sender::handle_alert(int64_t prior_acked, AckNews& news) {
 }
 
 Sender::Resend Sender::look_for_loss(AckNews& news) {
+  if (news.advanced) {
+    board_.forget_duplicates();
+  }
+  note_duplicate(news);
   if (phase_ <= Phase::kDisorder) {
     undo_by_dsack();
   }
   detect_losses(news);
   if (board_.lost() == 0) {
-    settle_phase();
+    open_or_yield(news);
     return Resend::kNothing;
   }
-  enter_recovery();
+  enter_recovery(news.congested);
   return Resend::kLost;
 }
 
 Sender::Resend Sender::continue_fast_recovery(int64_t prior_acked, AckNews& news) {
+  note_duplicate(news);
   // RFC 3522: the hole was filled by the original, which was only late.
   if (news.advanced && undo_from_ && echo_predates_resend(news)) {
     note_reordering(board_.sacked() > 0 ? board_.highest_sacked() : acked_, prior_acked);
@@ -240,24 +258,27 @@ Sender::Resend Sender::continue_fast_recovery(int64_t prior_acked, AckNews& news
     settle_phase();
   }
   if (undo_by_dsack()) {
-    settle_phase();
+    open_or_yield(news);
   }
   detect_losses(news);
   if (phase_ != Phase::kRecovery) {
     if (board_.lost() == 0) {
       return Resend::kNothing;
     }
-    enter_recovery();
+    enter_recovery(news.congested);
   }
   return Resend::kLost;
 }
 
 // RFC 5682: after a timeout, new data is tried first, in case nothing was lost.
-Sender::Resend Sender::continue_timeout_recovery(const AckNews& news) {
-  if ((news.advanced && may_undo(news)) || (testing_timeout_ && news.original_arrived)) {
+Sender::Resend Sender::continue_timeout_recovery(AckNews& news) {
+  const bool by_echo = news.advanced && may_undo(news);
+  if (by_echo || (testing_timeout_ && news.original_arrived)) {
     undo(true);
     timeouts_ = 0;
-    phase_ = Phase::kOpen;
+    if (!holds_episode() && (board_.has_sack() || !by_echo)) {
+      phase_ = Phase::kOpen;
+    }
     return Resend::kNothing;
   }
   const bool recovered = acked_ >= recovery_point_;
@@ -274,11 +295,20 @@ Sender::Resend Sender::continue_timeout_recovery(const AckNews& news) {
     finish_episode(news);
     return Resend::kNothing;
   }
+  if (news.advanced) {
+    board_.forget_duplicates();
+  } else if (sent_ > recovery_point_) {
+    note_duplicate(news);
+  }
   return Resend::kLost;
 }
 
 void Sender::detect_losses(AckNews& news) {
   constexpr Micros kSlack = 2000;
+  if (!board_.has_sack()) {
+    blame_first_segment(news);
+    return;
+  }
   if (board_.empty() || !board_.take_progress()) {
     return;
   }
@@ -289,7 +319,7 @@ void Sender::detect_losses(AckNews& news) {
 }
 
 void Sender::adjust_window(const AckNews& news) {
-  if (phase_ == Phase::kRecovery) {
+  if (is_reducing()) {
     congestion_.reduce(news.delivered, board_.in_flight(), news.advanced && news.lost == 0);
   } else if (news.acked > 0 || (news.sacked && reordering_ > kUsualReordering)) {
     congestion_.grow(news.delivered);
@@ -314,17 +344,34 @@ void Sender::begin_episode() {
   undo_from_ = acked_;
   unproven_resends_ = board_.resent() + (probe_end_ && probe_was_resend_ ? 1 : 0);
   unproven_resends_ = unproven_resends_ == 0 ? -1 : unproven_resends_;
-  congestion_.begin_reduction();
 }
 
-void Sender::enter_recovery() {
+void Sender::enter_recovery(bool congested) {
   if (!board_.any_resent()) {
     first_resend_stamp_.reset();
   }
   begin_episode();
-  recovery_point_ = sent_;
-  probe_end_.reset();
+  // RFC 3168 section 6.1.2: one reduction a window, whether for marks or for losses.
+  if (!is_reducing()) {
+    congestion_.begin_reduction();
+    recovery_point_ = sent_;
+    probe_end_.reset();
+  }
+  if (congested || is_reducing()) {
+    congestion_.forbid_undo();
+  }
   phase_ = Phase::kRecovery;
+}
+
+void Sender::open_or_yield(const AckNews& news) {
+  if (phase_ != Phase::kMarked && !(news.congested && phase_ < Phase::kMarked)) {
+    settle_phase();
+  } else if (std::exchange(phase_, Phase::kMarked) != Phase::kMarked) {
+    undo_from_.reset();
+    congestion_.begin_reduction();
+    recovery_point_ = sent_;
+    probe_end_.reset();
+  }
 }
 
 void Sender::enter_loss() {
@@ -332,6 +379,7 @@ void Sender::enter_loss() {
   if (phase_ <= Phase::kDisorder || acked_ >= recovery_point_ ||
       (phase_ == Phase::kLoss && timeouts_ == 0)) {
     begin_episode();
+    congestion_.begin_reduction();
   }
   congestion_.collapse(board_.in_flight());
   if (phase_ <= Phase::kDisorder && board_.sacked() >= kUsualReordering) {
@@ -347,7 +395,8 @@ void Sender::settle_phase() {
   if (!board_.any_resent()) {
     first_resend_stamp_.reset();
   }
-  const bool troubled = board_.sacked() > 0 || board_.lost() > 0 || board_.any_resent();
+  const bool troubled =
+      board_.sacked() > 0 || board_.duplicates() > 0 || board_.lost() > 0 || board_.any_resent();
   if (const Phase phase = troubled ? Phase::kDisorder : Phase::kOpen; phase != phase_) {
     phase_ = phase;
     recovery_point_ = sent_;
@@ -355,8 +404,10 @@ void Sender::settle_phase() {
 }
 
 bool Sender::echo_predates_resend(const AckNews& news) const {
-  return !first_resend_stamp_ || (news.echo.value_or(0) != 0 &&
-                                  static_cast<int32_t>(*news.echo - *first_resend_stamp_) < 0);
+  if (!first_resend_stamp_) {
+    return board_.has_sack() || acked_ < recovery_point_;
+  }
+  return news.echo.value_or(0) != 0 && static_cast<int32_t>(*news.echo - *first_resend_stamp_) < 0;
 }
 
 bool Sender::may_undo(const AckNews& news) const {
@@ -380,13 +431,18 @@ bool Sender::undo_by_dsack() {
   return true;
 }
 
-void Sender::finish_episode(const AckNews& news) {
+// False if it has to go on for now.
+bool Sender::finish_episode(const AckNews& news) {
   if (may_undo(news)) {
     undo(false);
   } else if (reordering_persists_ > 0) {
     --reordering_persists_;
   }
+  if (holds_episode()) {
+    return false;
+  }
   phase_ = Phase::kOpen;
+  return true;
 }
 
 }  // namespace refract::tcp

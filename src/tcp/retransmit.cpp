@@ -33,7 +33,8 @@ void Sender::arm_retransmit() {
 
 // RFC 8985 section 7.2. A lone segment may be waiting on the client's delayed ACK.
 bool Sender::arm_loss_probe(bool after_progress) {
-  if (board_.empty() || phase_ != Phase::kOpen) {
+  if (board_.empty() || !board_.has_sack() ||
+      (phase_ != Phase::kOpen && phase_ != Phase::kMarked)) {
     return false;
   }
   const Micros margin = board_.outstanding() == 1 ? kMinTimeout / 1us : 2000;
@@ -74,7 +75,7 @@ void Sender::resend_lost() {
       break;
     }
     note_resent(i);
-    if (phase_ == Phase::kRecovery) {
+    if (is_reducing()) {
       congestion_.note_sent_in_reduction(board_[i].segments);
     }
     restart |= i == 0 && timer_ != Timer::kReordering;
@@ -141,6 +142,7 @@ void Sender::lower_mss(int32_t mss) {
       board_.mark_lost(i, news);
     }
   }
+  board_.count_duplicates(0);
   if (board_.lost() == 0) {
     return;
   }
@@ -241,7 +243,7 @@ void Sender::handle_reordering_timer() {
   board_.detect_losses(reordering_window(), news);
   if (news.lost > 0) {
     if (phase_ != Phase::kRecovery) {
-      enter_recovery();
+      enter_recovery(false);
       congestion_.reduce(1, board_.in_flight(), false);
     }
     resend_lost();

@@ -46,13 +46,13 @@ void Scoreboard::merge_with_next(size_t index) {
 
 void Scoreboard::clear() {
   bursts_.clear();
-  outstanding_ = sacked_ = lost_ = resent_ = 0;
+  outstanding_ = sacked_ = duplicates_ = lost_ = resent_ = 0;
 }
 
 void Scoreboard::note_arrival(const Burst& burst) {
   const Micros round_trip = clock_.micros() - burst.sent;
   // Too soon for the copy, so it was the original that arrived.
-  if (burst.ever_resent && round_trip < round_trip_.least()) {
+  if (!sack_ || (burst.ever_resent && round_trip < round_trip_.least())) {
     return;
   }
   progress_ = true;
@@ -95,6 +95,13 @@ void Scoreboard::acknowledge(int64_t offset, AckNews& news) {
       note_arrival(burst);
     }
   }
+}
+
+bool Scoreboard::count_duplicates(int change) {
+  const int most = std::max(outstanding_ - std::max(lost_, 1), 0);
+  const int counted = std::max(duplicates_ + change, 0);
+  duplicates_ = std::min(counted, most);
+  return counted > most;
 }
 
 void Scoreboard::split_near(int64_t offset, bool round_up) {
@@ -208,6 +215,7 @@ Micros Scoreboard::detect_losses(Micros reordering_window, AckNews& news) {
 void Scoreboard::mark_timed_out() {
   // A first burst that is SACKed and yet unacknowledged means that the client has dropped it.
   const bool reneged = bursts_.front().sacked;
+  duplicates_ = 0;
   AckNews unused;
   for (size_t i = 0; i < size(); ++i) {
     if (reneged) {

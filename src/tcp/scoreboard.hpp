@@ -12,6 +12,7 @@ namespace refract::tcp {
 struct AckNews {
   bool advanced = false;       // the cumulative acknowledgement moved
   bool not_duplicate = false;  // it carried data or a window update
+  bool congested = false;      // it echoed a router's mark
   bool sacked = false;
   bool dsack = false;
   bool dsack_of_probe = false;
@@ -34,14 +35,18 @@ struct AckNews {
 
   std::optional<uint32_t> echo;
   int64_t recovery_point = 0;
+
+  [[nodiscard]] bool is_duplicate() const { return !advanced && !not_duplicate && !dsack; }
 };
 
 // The bursts that are sent and not yet acknowledged, what SACK says of each (RFC 2018), and which
 // of them RACK holds to be lost (RFC 8985). Counts are in segments.
 class Scoreboard {
  public:
-  Scoreboard(const KernelClock& clock, const RoundTrip& round_trip)
-      : clock_(clock), round_trip_(round_trip) {}
+  Scoreboard(const KernelClock& clock, const RoundTrip& round_trip, bool sack)
+      : clock_(clock), round_trip_(round_trip), sack_(sack) {}
+
+  [[nodiscard]] bool has_sack() const { return sack_; }
 
   [[nodiscard]] bool empty() const { return bursts_.empty(); }
   [[nodiscard]] size_t size() const { return bursts_.size(); }
@@ -53,7 +58,9 @@ class Scoreboard {
   [[nodiscard]] int sacked() const { return sacked_; }
   [[nodiscard]] int lost() const { return lost_; }
   [[nodiscard]] int resent() const { return resent_; }
-  [[nodiscard]] int in_flight() const { return outstanding_ - sacked_ - lost_ + resent_; }
+  [[nodiscard]] int in_flight() const {
+    return outstanding_ - sacked_ - duplicates_ - lost_ + resent_;
+  }
   [[nodiscard]] bool any_resent() const {
     return resent_ > 0 || (!empty() && bursts_.front().ever_resent);
   }
@@ -76,6 +83,12 @@ class Scoreboard {
   // Returns how many resent segments a duplicate SACK showed to have been needless.
   int apply_sack(Range block, bool duplicate, AckNews& news);
 
+  // Without SACK each duplicate ACK stands for one segment beyond a hole (RFC 6582). Returns
+  // whether there were more of them than segments, which shows reordering.
+  bool count_duplicates(int change);
+  [[nodiscard]] int duplicates() const { return duplicates_; }
+  void forget_duplicates() { duplicates_ = 0; }
+
   // Marks what was sent a reordering window or more before something that has arrived. Returns
   // how long until the last of the others is overdue, or zero.
   Micros detect_losses(Micros reordering_window, AckNews& news);
@@ -96,9 +109,11 @@ class Scoreboard {
 
   const KernelClock& clock_;
   const RoundTrip& round_trip_;
+  bool sack_;
   Queue<Burst> bursts_;
   int outstanding_ = 0;
   int sacked_ = 0;
+  int duplicates_ = 0;
   int lost_ = 0;
   int resent_ = 0;
   int64_t highest_sacked_ = 0;

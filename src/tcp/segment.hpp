@@ -17,6 +17,11 @@ inline constexpr uint8_t kUrg = 0x20;
 inline constexpr uint8_t kEce = 0x40;
 inline constexpr uint8_t kCwr = 0x80;
 
+// The two low bits of the traffic class (RFC 3168 section 5).
+inline constexpr uint8_t kEcnBits = 0x03;
+inline constexpr uint8_t kEcnCapable = 0x02;
+inline constexpr uint8_t kCongestionMark = 0x03;
+
 struct Timestamps {
   uint32_t value = 0;
   uint32_t echo = 0;

@@ -9,12 +9,13 @@ constexpr int64_t kMaxBuffer = 4 << 20;
 
 }  // namespace
 
-Sender::Sender(const KernelClock& clock, const Habits& habits, Transmitter& out, int32_t mss)
+Sender::Sender(const KernelClock& clock, const Habits& habits, Transmitter& out, int32_t mss,
+               bool sack)
     : clock_(clock),
       out_(out),
       round_trip_(clock),
       congestion_(clock, habits),
-      board_(clock, round_trip_),
+      board_(clock, round_trip_, sack),
       last_data_(clock.ticks()),
       last_ack_(clock.ticks()),
       mss_(mss),
@@ -293,7 +294,7 @@ void Sender::transmit(Burst& burst) {
     }
     last_data_ = clock_.ticks();
   }
-  out_.send_burst(burst);
+  out_.send_burst(burst, burst.length() > 0 && burst.start >= sent_);
 }
 
 void Sender::note_sent(Burst burst) {
@@ -315,7 +316,7 @@ void Sender::finish_sending(int segments, bool limited, Push mode) {
     }
   }
   if (segments > 0) {
-    if (phase_ == Phase::kRecovery) {
+    if (is_reducing()) {
       congestion_.note_sent_in_reduction(segments);
     }
     if (mode != Push::kLossProbe) {

@@ -9,7 +9,8 @@
 namespace refract::tcp {
 
 // The sending half of a socket. It deals in lengths and offsets, and never sees a byte.
-// sender.cpp decides what leaves when, recovery.cpp reads ACKs, and retransmit.cpp has the timers.
+// sender.cpp decides what leaves when, recovery.cpp reads ACKs, newreno.cpp does so where there
+// is no SACK, and retransmit.cpp has the timers.
 class Sender {
  public:
   // An acknowledgement of nothing that was never sent.
@@ -18,11 +19,12 @@ class Sender {
     int64_t window;
     int64_t segment_offset;  // in the client's stream
     bool carries_data;
+    bool congested;
     std::optional<uint32_t> echo;
     std::span<const Range> sacks;
   };
 
-  Sender(const KernelClock& clock, const Habits& habits, Transmitter& out, int32_t mss);
+  Sender(const KernelClock& clock, const Habits& habits, Transmitter& out, int32_t mss, bool sack);
 
   void establish(Micros round_trip, int64_t window, bool after_loss);
   // Starts a successor. The dead relay has sent all below `offset`.
@@ -48,6 +50,8 @@ class Sender {
   // Sends what the windows allow, and wakes a blocked writer.
   void push();
   void lower_mss(int32_t mss);
+  // Whether the congestion window has been reduced since the last call.
+  bool take_reduction_notice() { return congestion_.take_notice(); }
 
   [[nodiscard]] Instant next_timer() const { return deadline_; }
   void handle_timer();
@@ -71,11 +75,14 @@ class Sender {
   [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
-  enum class Phase : uint8_t { kOpen, kDisorder, kRecovery, kLoss };
+  // kMarked: the window is being reduced for a router's mark, and nothing is lost.
+  enum class Phase : uint8_t { kOpen, kDisorder, kMarked, kRecovery, kLoss };
   enum class Timer : uint8_t { kNone, kRetransmit, kLossProbe, kReordering, kWindowProbe };
   enum class Push : uint8_t { kAll, kOne, kLossProbe };
   enum class Resend : uint8_t { kNothing, kLost, kNew };
   enum class Hold : uint8_t { kNo, kForAck, kForCongestionWindow };
+
+  static constexpr int kMaxReordering = 300;
 
   // sender.cpp
   [[nodiscard]] int32_t largest_burst() const { return UINT16_MAX - header_room_; }
@@ -99,6 +106,9 @@ class Sender {
   void review_buffer();
 
   // recovery.cpp
+  [[nodiscard]] bool is_reducing() const {
+    return phase_ == Phase::kMarked || phase_ == Phase::kRecovery;
+  }
   void update_window(const Ack& ack, AckNews& news);
   void read_sacks(const Ack& ack, int64_t prior_acked, AckNews& news);
   bool read_dsack(const Ack& ack, int64_t prior_acked, AckNews& news);
@@ -109,12 +119,13 @@ class Sender {
   void settle_loss_probe(int64_t offset, const AckNews& news);
   Resend handle_alert(int64_t prior_acked, AckNews& news);
   Resend continue_fast_recovery(int64_t prior_acked, AckNews& news);
-  Resend continue_timeout_recovery(const AckNews& news);
+  Resend continue_timeout_recovery(AckNews& news);
   Resend look_for_loss(AckNews& news);
   void detect_losses(AckNews& news);
   void adjust_window(const AckNews& news);
   void resend(Resend what);
-  void enter_recovery();
+  void enter_recovery(bool congested);
+  void open_or_yield(const AckNews& news);
   void enter_loss();
   void begin_episode();
   void settle_phase();
@@ -122,7 +133,14 @@ class Sender {
   [[nodiscard]] bool may_undo(const AckNews& news) const;
   void undo(bool forget_losses);
   bool undo_by_dsack();
-  void finish_episode(const AckNews& news);
+  bool finish_episode(const AckNews& news);
+
+  // newreno.cpp
+  void count_duplicates(int change, int acked);
+  void spend_duplicates(AckNews& news);
+  void note_duplicate(AckNews& news);
+  void blame_first_segment(AckNews& news);
+  bool holds_episode();
 
   // retransmit.cpp
   void arm(Timer timer, Ticks delay);

@@ -27,9 +27,10 @@ Socket::Socket(const KernelClock& clock, const Habits& habits, const Origin& ori
       polls_(habits.polls),
       decoy_base_(origin.decoy_base),
       client_base_(origin.client_base),
-      sender_(clock, habits, *this, first_mss(terms_)),
+      sender_(clock, habits, *this, first_mss(terms_), terms_.sack),
       receiver_(clock, habits, sender_.round_trip(), *this, random,
-                {clock, habits, terms_, header_size(ipv4_, terms_), origin.own_window}),
+                {clock, habits, terms_, header_size(ipv4_, terms_), origin.own_window},
+                terms_.sack),
       ip_id_(static_cast<uint16_t>(random.u64())),
       last_stamp_(clock.stamp()),
       client_stamp_(origin.client_stamp),
@@ -47,6 +48,9 @@ bool Socket::adopt(const Sighting& from_decoy) {
   if (from_decoy.length > 0) {
     const int64_t start = own_offset(header.seq);
     sender_.adopt({start, start + from_decoy.length}, header.has(kPsh));
+  }
+  if (header.has(kCwr)) {
+    sender_.take_reduction_notice();
   }
   const int64_t acked = client_offset(header.ack);
   const bool predicted = receiver_.adopt(acked, header.window, from_decoy.length > 0);
@@ -83,7 +87,8 @@ void Socket::read() {
 }
 
 size_t Socket::sack_count() const {
-  return std::min<size_t>(receiver_.out_of_order().block_count(), terms_.timestamps ? 3 : 4);
+  const size_t most = terms_.timestamps ? 3 : 4;
+  return terms_.sack ? std::min(receiver_.out_of_order().block_count(), most) : 0;
 }
 
 int Socket::sack_option_size() const {
@@ -112,13 +117,15 @@ Header Socket::plain_header(int64_t offset, uint8_t flags) const {
   return header;
 }
 
-void Socket::transmit(Range bytes, uint8_t flags, int32_t mss, int segments) {
+void Socket::transmit(Range bytes, uint8_t flags, int32_t mss, int segments, uint8_t ecn_bits) {
   if (output_ == nullptr) {
     ack_held_back_ = true;
     return;
   }
   Outgoing outgoing{plain_header(bytes.start, flags), bytes, mss};
   Header& header = outgoing.header;
+  header.flags |= receiver_.echoes_congestion() ? kEce : 0;
+  header.traffic_class |= ecn_bits;
   header.window = receiver_.advertise();
   header.ip_id = ipv4_ ? std::exchange(ip_id_, ip_id_ + segments) : 0;
   header.sack.count = sack_count();
@@ -136,10 +143,14 @@ void Socket::send_ack() {
   transmit({offset, offset}, kAck, 0, 1);
 }
 
-void Socket::send_burst(const Burst& burst) {
+// RFC 3168 section 6.1: only new data may be marked by routers, or tell of a reduced window.
+void Socket::send_burst(const Burst& burst, bool fresh) {
+  const bool markable = terms_.ecn && fresh;
+  const bool reduced = markable && sender_.take_reduction_notice();
   const bool push = burst.push || burst.segments > 1;
-  const uint8_t flags = kAck | (push ? kPsh : 0) | (burst.fin ? kFin : 0);
-  transmit({burst.start, burst.start + burst.length()}, flags, burst.mss, burst.segments);
+  const uint8_t flags = kAck | (push ? kPsh : 0) | (burst.fin ? kFin : 0) | (reduced ? kCwr : 0);
+  transmit({burst.start, burst.start + burst.length()}, flags, burst.mss, burst.segments,
+           markable ? kEcnCapable : 0);
 }
 
 void Socket::send_probe() { transmit({sender_.acked() - 1, sender_.acked() - 1}, kAck, 0, 1); }

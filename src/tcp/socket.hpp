@@ -109,7 +109,7 @@ class Socket final : private Transmitter {
 
   // socket.cpp
   void send_ack() override;
-  void send_burst(const Burst& burst) override;
+  void send_burst(const Burst& burst, bool fresh) override;
   void send_probe() override;
   [[nodiscard]] int sack_option_size() const override;
   void change_path() override;
@@ -117,7 +117,7 @@ class Socket final : private Transmitter {
   [[nodiscard]] size_t sack_count() const;
   [[nodiscard]] int64_t acceptable_offset() const;
   [[nodiscard]] Header plain_header(int64_t offset, uint8_t flags) const;
-  void transmit(Range bytes, uint8_t flags, int32_t mss, int segments);
+  void transmit(Range bytes, uint8_t flags, int32_t mss, int segments, uint8_t ecn_bits = 0);
   void send_stub_ack();
   void send_reset_for(const Sighting& segment);
   void enter(State state);

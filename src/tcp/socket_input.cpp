@@ -31,7 +31,8 @@ bool Socket::handle_segment(const Sighting& segment) {
   // Linux has a short path for in-order data that says nothing else, and sends nothing from it.
   const bool says_nothing_else =
       segment.length > 0 && range.start == receiver_.received() && header.sack.count == 0 &&
-      own_offset(header.ack) == sender_.acked() && receiver_.out_of_order().empty() &&
+      !header.has(kEce | kCwr) && own_offset(header.ack) == sender_.acked() &&
+      receiver_.out_of_order().empty() &&
       sender_.acked() + (int64_t{header.window} << terms_.client_scale) == sender_.window_end();
   if (!handle_ack(segment, range) || !follow_fin_ack(segment, range)) {
     return false;
@@ -76,7 +77,7 @@ bool Socket::is_exact_reset(int64_t offset) const {
   const OutOfOrder& held = receiver_.out_of_order();
   return offset == receiver_.received() ||
          (receiver_.has_fin() && offset == receiver_.received() - 1) ||
-         (!held.empty() && offset == held.end());
+         (terms_.sack && !held.empty() && offset == held.end());
 }
 
 // Answers to segments without data are rationed, so that two confused ends cannot loop.
@@ -111,7 +112,9 @@ void Socket::answer_unacceptable(const Sighting& segment, Range range) {
     return;
   }
   if (range.size() > 0 && range.start < receiver_.received() && !segment.header.has(kSyn)) {
-    note_duplicate_label(segment.header);
+    if (terms_.sack) {
+      note_duplicate_label(segment.header);
+    }
     receiver_.note_duplicate(range);
   }
   send_ack();
@@ -168,12 +171,16 @@ bool Socket::handle_ack(const Sighting& segment, Range range) {
   });
   last_heard_ = clock_.ticks();
   keepalive_probes_ = 0;
+  if (terms_.ecn && header.has(kCwr) && acked >= sender_.acked()) {
+    receiver_.note_reduction(range.size() > 0);
+  }
   sender_.handle_ack({.offset = acked,
                       .window = int64_t{header.window} << terms_.client_scale,
                       .segment_offset = range.start,
                       .carries_data = range.size() > 0,
+                      .congested = terms_.ecn && header.has(kEce),
                       .echo = stamped ? std::optional(header.timestamps->echo) : std::nullopt,
-                      .sacks = std::span(sacks).first(header.sack.count)});
+                      .sacks = std::span(sacks).first(terms_.sack ? header.sack.count : 0)});
   if (stamped && state_ == State::kEstablished) {
     receiver_.note_echo(header.timestamps->echo, segment.length);
   }
@@ -206,7 +213,7 @@ bool Socket::handle_data(const Sighting& segment, Range range) {
   const Header& header = segment.header;
   if (receiver_.has_fin()) {
     if (range.start < receiver_.received() && range.end <= receiver_.received()) {
-      receiver_.handle_data(range, header.has(kFin), false);
+      receiver_.handle_data(range, {.fin = header.has(kFin)});
     } else if (range.start < receiver_.received()) {
       send_reset_for(segment);
       end(Ending::kAborted, State::kClosed);
@@ -216,7 +223,8 @@ bool Socket::handle_data(const Sighting& segment, Range range) {
   if (range.end <= receiver_.received()) {
     note_duplicate_label(header);
   }
-  const bool kept = receiver_.handle_data(range, header.has(kFin), header.has(kPsh));
+  const auto ecn_bits = static_cast<uint8_t>(terms_.ecn ? header.traffic_class & kEcnBits : 0);
+  const bool kept = receiver_.handle_data(range, {header.has(kFin), header.has(kPsh), ecn_bits});
   client_label_ = kept ? header.flow_label : client_label_;
   if (receiver_.has_fin()) {
     handle_fin();

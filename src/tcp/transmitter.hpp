@@ -10,7 +10,8 @@ class Transmitter {
   virtual ~Transmitter() = default;
 
   virtual void send_ack() = 0;
-  virtual void send_burst(const Burst& burst) = 0;
+  // `fresh`: it has bytes, and they have not been sent before.
+  virtual void send_burst(const Burst& burst, bool fresh) = 0;
   // An empty segment just below the acknowledged offset, which the client must answer.
   virtual void send_probe() = 0;
   // The room that SACK blocks take from each segment just now.

@@ -78,12 +78,12 @@ TEST_F(FollowerTest, RefusesWhatExceedsItsBounds) {
 }
 
 TEST_F(FollowerTest, RefusesTermsThatWeDoNotMimic) {
-  Segment ecn = syn(false);
-  ecn.flags |= kEce;
-  Segment no_sack = syn(false);
-  no_sack.sack_permitted = false;
-  EXPECT_FALSE(Follower(syn(true), kStart, ecn, kStart).can_take_over());
-  EXPECT_FALSE(Follower(syn(true), kStart, no_sack, kStart).can_take_over());
+  Segment answer = syn(false);
+  answer.flags |= kEce;
+  answer.sack_permitted = false;
+  EXPECT_TRUE(Follower(syn(true), kStart, answer, kStart).can_take_over());
+  answer.flags |= kCwr;
+  EXPECT_FALSE(Follower(syn(true), kStart, answer, kStart).can_take_over());
 }
 
 }  // namespace

@@ -84,8 +84,8 @@ TEST(HabitsLearner, NamesWhatItCannotMimic) {
   EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
   EXPECT_THAT(HabitsLearner().finish().obstacle, HasSubstr("no whole TCP handshake"));
   EXPECT_THAT(learn("upload", [](Segment& s) { s.ip_id = 0; }).obstacle, HasSubstr("IP IDs"));
-  EXPECT_THAT(learn("upload", [](Segment& s) { s.sack_permitted = false; }).obstacle,
-              HasSubstr("selective"));
+  EXPECT_THAT(learn("upload", [](Segment& s) { s.flags |= kCwr; }).obstacle,
+              HasSubstr("accurate ECN"));
   EXPECT_THAT(learn("upload", [](Segment& s) { s.window = 1024 + s.ack.value % 97; }).obstacle,
               HasSubstr("windows"));
 }

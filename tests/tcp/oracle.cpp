@@ -68,7 +68,7 @@ std::string kernel_state(int socket) {
 
 // One host. Making it moves the calling thread into a new namespace, which holds only its tun.
 struct Machine {
-  Machine(const Scenario& scenario, int number) {
+  Machine(const Scenario& scenario, int number, std::span<const std::string> settings = {}) {
     check(unshare(CLONE_NEWNET), "unshare");
     tun = check(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open tun");
     ifreq request{};
@@ -82,6 +82,9 @@ struct Machine {
         scenario.ipv6 ? fmt::format("2001:db8::{}/64", number)
                       : fmt::format("198.18.0.{}/24", number));
     shell(setup);
+    for (const std::string& setting : settings) {
+      shell("sysctl -q net.ipv4." + setting);
+    }
     socket = check(
         ::socket(scenario.ipv6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
         "socket");
@@ -136,7 +139,7 @@ struct Machine {
 class Run {
  public:
   explicit Run(const Scenario& scenario)
-      : scenario_(scenario), client_(scenario, 2), server_(scenario, 1) {
+      : scenario_(scenario), client_(scenario, 2, scenario.client_settings), server_(scenario, 1) {
     scenario_.turns.insert(scenario_.turns.begin(), {0ms, 517, 1ms, {2600}});
     addrinfo* address = nullptr;
     const addrinfo numeric{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV};

@@ -36,6 +36,8 @@ struct Scenario {
 
   bool ipv6 = false;
   bool timestamps = true;
+  // The client's, under net.ipv4, such as "tcp_sack=0".
+  std::vector<std::string> client_settings;
   Duration one_way = 10ms;
   // The time that a full packet takes on the wire, each way.
   Duration up_spacing = 0us;
@@ -47,7 +49,7 @@ struct Scenario {
   // The client stops reading for this long when the second answer starts.
   Duration client_stall{};
   int client_buffer = 0;
-  // What the server is set up with. The client has Linux's defaults and CUBIC.
+  // What the server is set up with. Both ends run CUBIC.
   Habits habits;
   bool server_polls = false;
   std::string congestion_control = "cubic";

@@ -192,6 +192,49 @@ Scripts faults() {
   };
 }
 
+// Clients as other systems and hardening guides set them up.
+Scripts settings() {
+  const auto set = [](const std::vector<std::string>& settings) {
+    return [=](Scenario scenario) {
+      scenario.client_settings = settings;
+      return scenario;
+    };
+  };
+  const auto ecn = set({"tcp_ecn=1"});
+  const auto no_sack = set({"tcp_sack=0"});
+  const auto hardened = set({"tcp_sack=0", "tcp_dsack=0", "tcp_timestamps=0", "tcp_ecn=1"});
+  const Tamper mark = [](const Segment& segment, const Bytes&) {
+    return Fate{{edited(segment, [](Segment& s) { s.traffic_class |= kCongestionMark; })}};
+  };
+  const Tamper mark_then_drop = [marks = on(has_data, {12}, mark),
+                                 drops = on(has_data, {16}, drop)](const Segment& segment,
+                                                                   const Bytes& packet) {
+    Fate fate = marks(segment, packet);
+    return drops(segment, packet).empty() ? Fate{} : fate;
+  };
+  const std::set first_flight{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  return {
+      {"ecn_download", ecn(download())},
+      {"ecn_server_closes_ipv6", ecn(ipv6(ending(End::kServerCloses)))},
+      {"ecn_marked_answer", ecn(down(download(8), on(has_data, {12, 14, 60}, mark)))},
+      {"ecn_marked_handshake", ecn(early(down(download(3), on(has_data, {1}, mark))))},
+      {"ecn_marked_request", ecn(up(upload(), on(has_data, {4, 25}, mark)))},
+      {"ecn_marked_and_lost", ecn(down(download(8), mark_then_drop))},
+      {"ecn_lost_segments", ecn(down(download(), on(has_data, {3, 4, 9, 20}, drop)))},
+      {"ecn_lost_request_segment", ecn(up(upload(), on(has_data, {25}, drop)))},
+      {"no_sack_lost_segment", no_sack(down(download(), on(has_data, {14}, drop)))},
+      {"no_sack_lost_segments", no_sack(down(download(), on(has_data, {3, 4, 9, 20}, drop)))},
+      {"no_sack_lost_tail", no_sack(down(download(1), on(has_data, {11, 12}, drop)))},
+      {"no_sack_lost_flight", no_sack(down(download(2), on(has_data, first_flight, drop)))},
+      {"no_sack_late_segment", no_sack(down(download(), on(has_data, {12}, hold(8ms))))},
+      {"no_sack_late_flight", no_sack(down(download(2), on(has_data, first_flight, hold(400ms))))},
+      {"no_sack_lost_request_segments", no_sack(up(upload(), on(has_data, {3, 6, 15}, drop)))},
+      {"hardened_lost_segments", hardened(down(download(), on(has_data, {9, 20}, drop)))},
+      {"no_window_scale_download", set({"tcp_window_scaling=0"})(download(12))},
+      {"no_window_scale_upload", set({"tcp_window_scaling=0"})(upload(200'000))},
+  };
+}
+
 // Each is aimed at the quiet time after the first answer, or at the request before it.
 Scripts probes() {
   const auto idle = [](const std::vector<Edit>& edits) {
@@ -295,6 +338,7 @@ Scripts probes() {
 Scripts scripts() {
   Scripts all = conversations();
   all.merge(faults());
+  all.merge(settings());
   all.merge(probes());
   return all;
 }

@@ -47,6 +47,9 @@ Scenario draw_scenario(uint64_t seed, double loss, double disorder) {
                     .end_wait = random.below(2) * random.below(60'000) * 1us,
                     .up = unreliable(loss, disorder, random.u64()),
                     .down = unreliable(loss, disorder, random.u64())};
+  if (const char* client = std::getenv("TCP_CLIENT")) {
+    scenario.client_settings = {client};
+  }
   for (uint64_t turns = 1 + random.below(5); turns > 0; --turns) {
     const uint64_t kind = random.below(4);
     Scenario::Turn turn{.client_wait = random.below(3) / 2 * random.below(900) * 1ms,
