@@ -1,122 +1,49 @@
-// The client's flows, and what their fates say about the network.
-
 #include "client/client.hpp"
-
-#include "wire/absence.hpp"
-#include "wire/error.hpp"
 
 namespace refract::client {
 namespace {
 
-constexpr Duration kOnItsWay = 100ms;
-constexpr Duration kLastWords = 2s;
-// For this long a new tunnel is in haste, since its first streams have waited already.
-constexpr Duration kHaste = 1400ms;
 // However often its relays are in doubt, the client asks for no more tunnels than this allows.
 constexpr Duration kSeekAgain = 400ms;
-constexpr size_t kMostSilencedReaders = 128;
-// The first tunnel is sought unasked, so that the user learns at once whether there is a station.
-constexpr Duration kFirstSeek = 10s;
-// This many flows in a row are not taken over before the state says so.
-constexpr unsigned kSetbacksToReport = 4;
-
-// Whether the relay's latest word, which came on `flow`, was spoken after it seemed dead. On a
-// crowded link its last words arrive long after its successors' first.
-bool shows_life(const Flow& flow, const Session& session) {
-  const Instant heard = session.last_heard();
-  return flow.started() >= session.doubted ||
-         (heard - kOnItsWay > session.doubted && heard - kLastWords > session.deposed);
-}
 
 }  // namespace
 
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
                Instant now)
-    : options_(std::move(options)),
-      host_(host),
-      random_(random),
-      next_plan_(now),
-      next_seek_(now),
-      seek_until_(now + kFirstSeek) {
-  adopt(std::move(bundle));
-}
-
-// Changes nothing if it throws.
-void Client::adopt(config::Bundle bundle) {
-  auto station = std::make_shared<const Station>(Station{
-      bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
-      tls::TrustStore(bundle.roots.empty() ? options_.system_roots : bundle.roots)});
-  Decoys decoys;
-  for (const config::Bundle::Decoy& listing : bundle.decoys) {
-    const auto known = std::ranges::find(decoys_, listing, &Decoy::listing);
-    if (!listing.addresses.empty()) {
-      decoys.push_back(known != decoys_.end() ? *known
-                                              : std::make_shared<Decoy>(listing, random_.fork()));
-    }
-  }
-  if (decoys.empty()) {
-    throw Error("the bundle lists no decoy");
-  }
-  // Even one try would show, since no real browser gives up at the key exchange.
-  std::erase_if(decoys, [](const auto& decoy) {
-    return decoy->profile().picks_ml_kem && !tls::has_ml_kem();
-  });
-  if (decoys.empty()) {
-    throw Error("every decoy in the bundle uses ML-KEM, which needs OpenSSL 3.5 or later");
-  }
-  station_ = std::move(station);
-  decoys_ = std::move(decoys);
-  bundle_ = std::move(bundle);
-}
-
-const Decoy* Client::use_profile(ByteView stored) {
-  try {
-    auto profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
-    const auto decoy = std::ranges::find(decoys_, profile->host, &Decoy::name);
-    if (decoy == decoys_.end()) {
-      return nullptr;
-    }
-    (*decoy)->set_profile(std::move(profile));
-    return decoy->get();
-  } catch (const Error&) {
-    return nullptr;
-  }
+    : decoys_(random),
+      flows_({host, random, *this}),
+      diagnosis_(host),
+      errands_(std::move(bundle), std::move(options.system_roots), host, decoys_, flows_),
+      planner_({decoys_, flows_, sessions_, streams_, diagnosis_, random}, options.scheduler, now) {
 }
 
 template <typename Action>
 void Client::with_flow(SocketId socket, Instant now, Action action) {
-  const auto found = flows_.find(socket);
-  if (found == flows_.end()) {
+  Flow* flow = flows_.find(socket);
+  if (flow == nullptr) {
     return;
   }
-  Flow& flow = *found->second;
-  const uint64_t sent = flow.sent();
-  const Instant heard = flow.session() ? flow.session()->last_heard() : kNever;
-  action(flow);
-  link_.up.carried(flow.sent() - sent, now);
-  if (const std::shared_ptr<Session> session = flow.session(); session && !session->lost) {
-    if (session->last_heard() > heard && shows_life(flow, *session)) {
-      session->doubted = kNever;
-      if (const auto accuser = std::exchange(session->accuser, nullptr);
-          accuser && accuser.get() != &flow.decoy()) {
-        accuser->raised_false_alarm(now);
-      }
+  const uint64_t sent = flow->sent();
+  const Instant heard = flow->session() ? flow->session()->last_heard() : kNever;
+  action(*flow);
+  flows_.link.up.carried(flow->sent() - sent, now);
+  if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
+    if (session->last_heard() > heard) {
+      sessions_.handle_word(*flow, now);
     }
-    collect_events(*session);
+    streams_.collect_events(*session);
     while (const auto message = session->tunnel->poll_message()) {
-      handle_message(*session, *message, now);
+      errands_.handle_message(*session, *message, now);
     }
     if (session->tunnel->broken()) {
-      lose(*session);
+      sessions_.lose(*session);
     }
-    place_waiting(now);
+    if (streams_.any_waiting()) {
+      streams_.place_waiting(sessions_.current(), now);
+    }
   }
-  if (flow.ended()) {
-    flows_.erase(socket);
-  } else {
-    next_flow_timer_ = std::min(next_flow_timer_, flow.next_timer());
-  }
-  replan_by(now + 10ms);
+  flows_.settle(socket);
+  planner_.replan_by(now + 10ms);
 }
 
 void Client::handle_connected(SocketId socket, Instant now) {
@@ -124,17 +51,17 @@ void Client::handle_connected(SocketId socket, Instant now) {
 }
 
 size_t Client::read_size(SocketId socket) const {
-  const auto found = flows_.find(socket);
-  return found == flows_.end() ? 0 : found->second->read_size();
+  const Flow* flow = flows_.find(socket);
+  return flow == nullptr ? 0 : flow->read_size();
 }
 
 std::optional<Instant> Client::busy_until(SocketId socket) const {
-  const auto found = flows_.find(socket);
-  return found == flows_.end() ? std::nullopt : found->second->busy_until();
+  const Flow* flow = flows_.find(socket);
+  return flow == nullptr ? std::nullopt : flow->busy_until();
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
-  link_.down.carried(bytes.size(), now);
+  flows_.link.down.carried(bytes.size(), now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });
 }
 
@@ -147,121 +74,103 @@ void Client::handle_closed(SocketId socket, Instant now) {
 }
 
 void Client::handle_network_change(Instant now) {
-  for (const auto& decoy : decoys_) {
-    decoy->forget_network();
-  }
-  setbacks_ = 0;
-  next_seek_ = now;
-  replan_by(now);
+  decoys_.forget_network();
+  diagnosis_.handle_network_change();
+  planner_.seek_by(now);
+  planner_.replan_by(now);
 }
 
 void Client::handle_timer(Instant now) {
-  std::vector<SocketId> due;
-  next_flow_timer_ = kNever;
-  for (const auto& [socket, flow] : flows_) {
-    if (const Instant next = flow->next_timer(); next <= now) {
-      due.push_back(socket);
-    } else {
-      next_flow_timer_ = std::min(next_flow_timer_, next);
-    }
-  }
-  for (const SocketId socket : due) {
+  for (const SocketId socket : flows_.take_due(now)) {
     with_flow(socket, now, [&](Flow& flow) { flow.handle_timer(now); });
   }
-  if (next_plan_ <= now) {
+  if (planner_.next_timer() <= now) {
     plan(now);
   }
 }
 
+void Client::plan(Instant now) {
+  flows_.report_breaks(now);
+  sessions_.review(now);
+  const auto session = sessions_.current();
+  streams_.place_waiting(session, now);
+  streams_.fail_unanswered(now);
+  if (session && flows_.relay_speaks(now)) {
+    errands_.ask(*session, now);
+  }
+  planner_.plan(now);
+}
+
+StreamId Client::open(const tunnel::Destination& destination, Instant now) {
+  const StreamId id = streams_.open(destination, now);
+  const auto session = sessions_.current();
+  if (session && destination.valid()) {
+    session->demand.opened_stream(now);
+  }
+  streams_.place_waiting(session, now);
+  planner_.replan_by(now + 1ms);
+  return id;
+}
+
+void Client::write(StreamId id, ByteView bytes, Instant now) {
+  streams_.write(id, bytes, now);
+  planner_.replan_by(now + 2ms);
+}
+
+void Client::finish(StreamId id, Instant now) {
+  streams_.finish(id);
+  planner_.replan_by(now + 2ms);
+}
+
+void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
+  streams_.close(id, ending);
+  planner_.replan_by(now + 2ms);
+}
+
 void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
-  if (status_ != Status::kConnected && status_ != Status::kConnecting) {
+  if (status() != Status::kConnected && status() != Status::kConnecting) {
     // The network or the station was away, so the other decoys' failures say nothing about them.
-    std::ranges::for_each(decoys_, &Decoy::forget_network);
+    decoys_.forget_network();
   }
   flow.decoy().succeeded();
-  if (silenced_.size() == kMostSilencedReaders) {
-    silenced_.pop_front();
-  }
-  silenced_.push_back(std::move(reader));
-  setbacks_ = 0;
-  decoy_answered_ = outdated_certificate_ = false;
-  set_status(Status::kConnected);
-  replan_by(now);
+  errands_.expect_tickets(std::move(reader));
+  diagnosis_.handle_proof();
+  planner_.replan_by(now);
 }
 
 void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
-  replan_by(now);
+  planner_.replan_by(now);
+  Decoy& decoy = flow.decoy();
   if (setback == Flow::Setback::kUnreachable) {
-    flow.decoy().unreachable(flow.address(), flow.started(), now);
-    if (flow.decoy().rests_until() <= now) {
-      next_seek_ = now;
+    decoy.unreachable(flow.address(), flow.started(), now);
+    if (decoy.rests_until() <= now) {
+      planner_.seek_by(now);
       return;
     }
   } else if (setback != Flow::Setback::kNotTakenOver) {
-    flow.decoy().broke_down(flow.started(), now);
+    decoy.broke_down(flow.started(), now);
   } else {
-    // A relay that is gone shows as decoys that used to work and no longer do.
-    const auto& session = flow.session();
-    if (session && flow.decoy().has_worked()) {
-      session->refusals.add(1, now);
-      session->flooded |= !flow.used_token();
-      if (session->last_heard() < flow.started() + kOnItsWay) {
-        if (session->doubted == kNever) {
-          session->accuser = flow.decoy().shared_from_this();
-        }
-        doubt(*session, now);
-      }
+    const bool refused = flow.session() && decoy.has_worked();
+    if (refused) {
+      sessions_.handle_refusal(flow, now);
     }
     // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
-    if (!session || session->doubted == kNever || !flow.decoy().has_worked()) {
-      flow.decoy().failed(flow.started(), now);
+    if (!refused || flow.session()->doubted == kNever) {
+      decoy.failed(flow.started(), now);
     }
   }
-  decoy_answered_ |= setback == Flow::Setback::kNotTakenOver;
-  outdated_certificate_ |= setback == Flow::Setback::kOutdatedCertificate;
-  const bool relay_speaks = std::ranges::any_of(flows_, [&](const auto& other) {
-    return other.second->proved() && other.second->useful(now);
-  });
-  if (relay_speaks || ++setbacks_ < kSetbacksToReport) {
-    return;
-  }
-  const WallTime wall = host_.wall_time();
-  const bool clock = (outdated_certificate_ && !decoy_answered_) ||
-                     wall + crypto::kTagLife < bundle_.issued || wall > bundle_.expires;
-  set_status(clock             ? Status::kClockWrong
-             : decoy_answered_ ? Status::kNoStation
-                               : Status::kNoNetwork);
+  diagnosis_.handle_setback(setback, flows_.relay_speaks(now), errands_.bundle());
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {
-  // Another relay answers only if the flow's tap takes the tunnel's own for gone. If that was heard
-  // lately, it has lost that one tap and no more.
-  if (const auto& asked = flow.session()) {
-    asked->forgotten |=
-        asked->home() == session->home() || now - asked->last_heard() > kLongestAbsence;
-  }
-  next_seek_ = std::min(next_seek_, now + kSeekAgain);
-  pardon_decoys();
-  session->tunnel->trust_until(now + kHaste);
-  if (std::ranges::any_of(sessions_, &Session::seems_dead)) {
-    session->hurries_until = now + kHaste;
-  }
-  sessions_.push_back(std::move(session));
-  replan_by(now);
+  sessions_.handle_greeting(flow, std::move(session), now);
+  planner_.seek_by(now + kSeekAgain);
+  planner_.replan_by(now);
 }
 
-// Successors take all of a relay's flows at once, though a quiet one may show it much later.
 void Client::handle_filler(Flow& flow, Instant now) {
-  if (Session& session = *flow.session(); flow.started() >= session.deposed) {
-    session.deposed = now;
-    doubt(session, now);
-  }
-}
-
-void Client::set_status(Status status) {
-  if (std::exchange(status_, status) != status) {
-    host_.status_changed(status);
-  }
+  sessions_.handle_filler(flow, now);
+  planner_.replan_by(now);
 }
 
 }  // namespace refract::client

@@ -60,8 +60,6 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   // The handshake failed, which no relay can be blamed for.
   void broke_down(Instant started, Instant now);
   void unreachable(const IpAddress& address, Instant started, Instant now);
-  // This build can never finish a handshake with it, and each try would stand out.
-  void retire() { retired_ = true; }
   // Its flows failed and their relay was blamed, but that relay has turned out to be alive.
   void raised_false_alarm(Instant now);
   // Its failures may have been a dead relay's. False alarms stay on its record.
@@ -77,7 +75,7 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   [[nodiscard]] bool has_worked() const { return worked_; }
   [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
   [[nodiscard]] Instant rests_until() const {
-    return retired_ ? kNever : std::max({rests_until_, shunned_until_, down_until_});
+    return std::max({rests_until_, shunned_until_, down_until_});
   }
 
   // The number of the last flow to it, among all the client's flows.
@@ -107,7 +105,6 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   // The one in use comes first.
   std::vector<IpAddress> addresses_;
   size_t addresses_tried_ = 0;
-  bool retired_ = false;
   bool worked_ = false;
   unsigned failures_ = 0;
   Instant last_failure_ = Instant::min();
@@ -118,5 +115,7 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   Instant last_breakdown_ = Instant::min();
   Instant down_until_ = Instant::min();
 };
+
+using Decoys = std::vector<std::shared_ptr<Decoy>>;
 
 }  // namespace refract::client

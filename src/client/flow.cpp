@@ -274,9 +274,6 @@ void Flow::fail(tls::Failure failure, Instant now) {
   if (proved_) {
     write_own(cover::kAlertSize, failure.alert, now);
   } else if (!visitor_) {
-    if (failure.reason == tls::kNeedsMlKem.reason) {
-      decoy_->retire();
-    }
     set_back(failure.reason == tls::kOutdatedCertificate ? Setback::kOutdatedCertificate
                                                          : Setback::kBadHandshake,
              now);

@@ -9,8 +9,6 @@
 
 namespace refract::client {
 
-using Decoys = std::vector<std::shared_ptr<Decoy>>;
-
 struct Pick {
   std::shared_ptr<Decoy> decoy;
   // In its hand.

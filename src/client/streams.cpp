@@ -1,6 +1,4 @@
-// Applications' streams: each waits for a tunnel, and then lives and dies with it.
-
-#include "client/client.hpp"
+#include "client/streams.hpp"
 
 namespace refract::client {
 namespace {
@@ -23,24 +21,19 @@ Event::Kind translate(tunnel::Event::Kind kind) {
 
 }  // namespace
 
-StreamId Client::open(const tunnel::Destination& destination, Instant now) {
-  const StreamId id = next_stream_++;
+StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
+  const StreamId id = next_++;
   streams_[id] = {destination, now};
   if (!destination.valid()) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
   }
-  if (const auto session = current()) {
-    session->demand.opened_stream(now);
-  }
   waiting_.push_back(id);
-  place_waiting(now);
-  replan_by(now + 1ms);
   return id;
 }
 
-void Client::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::StreamId within,
-                    Instant now) {
+void Streams::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::StreamId within,
+                     Instant now) {
   Stream& stream = streams_.at(id);
   stream.session = to;
   stream.id = within;
@@ -50,8 +43,7 @@ void Client::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::Str
   }
 }
 
-void Client::place_waiting(Instant now) {
-  const auto session = waiting_.empty() ? nullptr : current();
+void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const StreamId id = waiting_.front();
     Stream& stream = streams_.at(id);
@@ -73,7 +65,7 @@ void Client::place_waiting(Instant now) {
 }
 
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
-void Client::fail_unanswered(Instant now) {
+void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
     if (!stream.confirmed && !stream.failure && now - stream.opened > kLongestStall) {
       fail(id, tunnel::Ending::kTunnelLost);
@@ -82,7 +74,7 @@ void Client::fail_unanswered(Instant now) {
 }
 
 // A stream that a doubted relay has never heard of can start afresh, and nothing is sent twice.
-void Client::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
+void Streams::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
   for (auto& [id, stream] : streams_) {
     if (!stream.session || stream.session->takes_streams() ||
         to->tunnel->stream_count() >= Session::kLimits.streams) {
@@ -104,45 +96,55 @@ void Client::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
   }
 }
 
-void Client::fail(StreamId id, tunnel::Ending ending) {
+void Streams::fail(StreamId id, tunnel::Ending ending) {
   streams_.at(id).failure = ending;
   events_.push_back({Event::Kind::kReadable, id});
 }
 
-size_t Client::writable(StreamId id) {
+void Streams::fail_all(const Session& session) {
+  for (const auto& [within, id] : session.streams) {
+    fail(id, tunnel::Ending::kTunnelLost);
+  }
+}
+
+bool Streams::any_talking(const Session* session) const {
+  return std::ranges::any_of(streams_, [&](const auto& entry) {
+    return entry.second.session.get() == session && entry.second.talking();
+  });
+}
+
+size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
   return stream.session && !stream.failure ? stream.session->tunnel->writable(stream.id) : 0;
 }
 
-void Client::write(StreamId id, ByteView bytes, Instant now) {
+void Streams::write(StreamId id, ByteView bytes, Instant now) {
   Stream& stream = streams_.at(id);
   if (stream.unanswered) {
     *stream.unanswered += bytes.size();
   }
   stream.session->tunnel->write(stream.id, bytes);
   stream.session->demand.wrote(*stream.session->tunnel, now);
-  replan_by(now + 2ms);
 }
 
-void Client::finish(StreamId id, Instant now) {
+void Streams::finish(StreamId id) {
   Stream& stream = streams_.at(id);
   stream.finished = true;
   stream.session->tunnel->finish(stream.id);
-  replan_by(now + 2ms);
 }
 
-ByteView Client::peek(StreamId id) const {
+ByteView Streams::peek(StreamId id) const {
   const Stream& stream = streams_.at(id);
   return stream.session ? stream.session->tunnel->peek(stream.id) : ByteView();
 }
 
-void Client::consume(StreamId id, size_t count) {
+void Streams::consume(StreamId id, size_t count) {
   Stream& stream = streams_.at(id);
   stream.unanswered = 0;
   stream.session->tunnel->consume(stream.id, count);
 }
 
-std::optional<tunnel::Ending> Client::ending(StreamId id) const {
+std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
   const Stream& stream = streams_.at(id);
   if (stream.failure) {
     return peek(id).empty() ? stream.failure : std::nullopt;
@@ -150,7 +152,7 @@ std::optional<tunnel::Ending> Client::ending(StreamId id) const {
   return stream.session ? stream.session->tunnel->ending(stream.id) : std::nullopt;
 }
 
-void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
+void Streams::close(StreamId id, tunnel::Ending ending) {
   const Stream& stream = streams_.at(id);
   if (stream.session) {
     stream.session->tunnel->close(stream.id, ending);
@@ -159,10 +161,9 @@ void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
     std::erase(waiting_, id);
   }
   streams_.erase(id);
-  replan_by(now + 2ms);
 }
 
-void Client::collect_events(Session& session) {
+void Streams::collect_events(Session& session) {
   while (const auto event = session.tunnel->poll_event()) {
     const StreamId id = session.streams.at(event->stream);
     streams_.at(id).confirmed |= event->kind != tunnel::Event::Kind::kWritable;
@@ -170,7 +171,7 @@ void Client::collect_events(Session& session) {
   }
 }
 
-std::optional<Event> Client::poll_event() {
+std::optional<Event> Streams::poll_event() {
   while (!events_.empty()) {
     const Event event = events_.front();
     events_.pop_front();

@@ -5,7 +5,6 @@
 #include "client/world.hpp"
 #include "cover/samples.hpp"
 #include "wire/absence.hpp"
-#include "wire/error.hpp"
 
 namespace refract::client {
 namespace {
@@ -28,22 +27,6 @@ std::vector<Site> sites() {
   return {site({.host = "files.example"}),
           site({.host = "calls.example", .upload = 8000, .download = 3000, .calls = 20}),
           site({.host = "pushes.example", .download = 100, .calls = 1, .pushes = 60})};
-}
-
-TEST(Client, NeverVisitsADecoyWhoseKeyExchangeItCannotFinish) {
-  if (tls::has_ml_kem()) {
-    GTEST_SKIP() << "this libcrypto can finish every exchange";
-  }
-  std::vector<Site> listed = sites();
-  cover::Profile profile = cover::Profile::parse(listed[kFiles].profile);
-  profile.picks_ml_kem = true;
-  listed[kFiles].profile = profile.store();
-  listed[kCalls].route = listed[kPushes].route = Route::kBlocked;
-  World world(listed);
-  world.client().open({"blocked.example", 443}, world.now());
-  world.run(8s);
-  EXPECT_EQ(world.sites[kFiles].flows, 0);
-  EXPECT_THROW(World({listed[kFiles]}), Error);
 }
 
 TEST(Client, DoesNotChokeItsLinkWhenOnlyAnUploadDecoyWorks) {

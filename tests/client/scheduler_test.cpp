@@ -76,9 +76,6 @@ TEST(DecoyMemory, RestsLongerAfterEachRoundOfFailures) {
   EXPECT_GT(rest, 1min);
   files->succeeded();
   EXPECT_LT(files->rests_until(), now);
-  files->retire();
-  files->forget_failures();
-  EXPECT_EQ(files->rests_until(), kNever);
 }
 
 TEST(Timeline, AllowsForSlowStart) {

@@ -1,0 +1,105 @@
+#include "client/errands.hpp"
+
+#include "wire/error.hpp"
+
+namespace refract::client {
+namespace {
+
+using tunnel::MessageType;
+
+constexpr Duration kRefreshInterval = 1h;
+constexpr size_t kFewTokens = 16;
+constexpr size_t kMostTokens = 256;
+constexpr size_t kMostSilencedReaders = 128;
+
+}  // namespace
+
+Errands::Errands(config::Bundle bundle, std::string system_roots, Host& host, WorkingSet& decoys,
+                 Flows& flows)
+    : system_roots_(std::move(system_roots)), host_(host), decoys_(decoys), flows_(flows) {
+  adopt(std::move(bundle));
+}
+
+// Changes nothing if it throws.
+void Errands::adopt(config::Bundle bundle) {
+  auto station = std::make_shared<const Station>(Station{
+      bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
+      tls::TrustStore(bundle.roots.empty() ? system_roots_ : bundle.roots)});
+  decoys_.adopt(bundle.decoys);
+  flows_.set_station(std::move(station));
+  bundle_ = std::move(bundle);
+}
+
+void Errands::expect_tickets(SilencedReader reader) {
+  if (silenced_.size() == kMostSilencedReaders) {
+    silenced_.pop_front();
+  }
+  silenced_.push_back(std::move(reader));
+}
+
+void Errands::ask(Session& session, Instant now) {
+  tunnel::Tunnel& tunnel = *session.tunnel;
+  if (session.tokens.size() < kFewTokens && !std::exchange(session.tokens_asked, true)) {
+    tunnel.send_message(MessageType::kWantTokens, {});
+  }
+  if (now >= session.next_refresh) {
+    session.next_refresh = now + kRefreshInterval;
+    tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
+    for (const auto& decoy : decoys_.decoys()) {
+      tunnel.send_message(MessageType::kWantProfile,
+                          Writer().u32(decoy->profile().id).bytes(as_bytes(decoy->name())).view());
+    }
+  }
+}
+
+void Errands::handle_message(Session& session, const tunnel::Message& message, Instant now) {
+  Reader in(message.body);
+  switch (message.type) {
+    case MessageType::kTokens:
+      while (in.remaining() >= sizeof(crypto::Token) && session.tokens.size() < kMostTokens) {
+        session.tokens.push_back({in.array<16>(), in.array<32>()});
+      }
+      session.tokens_asked = message.body.empty();
+      break;
+    case MessageType::kProfile:
+      if (const Decoy* decoy = decoys_.use_profile(message.body)) {
+        host_.profile_received(decoy->listing(), message.body);
+      }
+      break;
+    case MessageType::kBundle:
+      if (refresh_bundle(as_text(message.body))) {
+        session.next_refresh = {};
+      }
+      break;
+    case MessageType::kSilenced:
+      if (const auto reader = std::ranges::find(silenced_, in.u32(), &SilencedReader::flow);
+          reader != silenced_.end()) {
+        reader->read(in.rest(), now);
+      }
+      break;
+    case MessageType::kGoAway:
+      session.draining = true;
+      break;
+    default:
+      break;
+  }
+}
+
+bool Errands::refresh_bundle(std::string_view text) {
+  try {
+    config::Bundle offered = config::open_bundle(text);
+    config::check_successor(bundle_, offered);
+    config::check_fresh(offered, host_.wall_time());
+    if (offered.serial == bundle_.serial) {
+      return false;
+    }
+    adopt(std::move(offered));
+  } catch (const Error&) {
+    // A relay has no say over the publisher's word: the bundle in use stays.
+    return false;
+  }
+  host_.bundle_refreshed(text);
+  return true;
+}
+
+}  // namespace refract::client

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/flows.hpp"
+#include "client/sessions.hpp"
+
+namespace refract::client {
+
+// What the client fetches from relays for itself: tokens, tickets, profiles and newer bundles.
+class Errands {
+ public:
+  // Gives the bundle to `decoys` and `flows`. Throws Error if it is of no use.
+  Errands(config::Bundle bundle, std::string system_roots, Host& host, WorkingSet& decoys,
+          Flows& flows);
+
+  [[nodiscard]] const config::Bundle& bundle() const { return bundle_; }
+
+  void ask(Session& session, Instant now);
+  void expect_tickets(SilencedReader reader);
+  void handle_message(Session& session, const tunnel::Message& message, Instant now);
+
+ private:
+  void adopt(config::Bundle bundle);
+  bool refresh_bundle(std::string_view text);
+
+  std::string system_roots_;
+  Host& host_;
+  WorkingSet& decoys_;
+  Flows& flows_;
+  config::Bundle bundle_;
+  std::deque<SilencedReader> silenced_;
+};
+
+}  // namespace refract::client

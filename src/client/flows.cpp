@@ -1,0 +1,151 @@
+#include "client/flows.hpp"
+
+#include "client/scheduler.hpp"
+
+namespace refract::client {
+namespace {
+
+// Flows that a censor has frozen stay open for as long as their persona would wait, but count only
+// toward the second limit.
+constexpr ptrdiff_t kMostUsefulFlows = 96;
+constexpr size_t kMostFlows = 240;
+// Long visits to one decoy must leave room for the others'.
+constexpr ptrdiff_t kMostFlowsToDecoy = 64;
+// As in browsers. It bounds what a server that has stalled is asked for.
+constexpr ptrdiff_t kMostHandshakes = 6;
+// A flow that is undecided for longer does not hold up the next to its decoy.
+constexpr Duration kTrial = 3s;
+// A relay that has been silent for this long may have died.
+constexpr Duration kUnheard = 400ms;
+
+// The flows to one decoy.
+struct Load {
+  ptrdiff_t open = 0;
+  ptrdiff_t useful = 0;
+  ptrdiff_t trials = 0;
+  ptrdiff_t handshakes = 0;
+};
+
+// Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
+// more in their place would choke them all.
+bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
+  constexpr ptrdiff_t kFewFlows = 8;
+  constexpr float kMostSeconds = 5;
+  if (open < kFewFlows) {
+    return false;
+  }
+  float seconds = 0;
+  for (const Card& card : decoy.typical()) {
+    seconds += std::max(total(card.forecast.up) / link.up.rate(),
+                        total(card.forecast.down) / link.down.rate());
+  }
+  return open * seconds / decoy.typical().size() > kMostSeconds;
+}
+
+}  // namespace
+
+void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
+                  Instant now) {
+  const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(), now);
+  if (session) {
+    session->last_started = now;
+  }
+  const SocketId socket = decoy->last_flow = next_socket_++;
+  flows_[socket] = std::make_unique<Flow>(socket, context_, station_, decoy, std::move(card),
+                                          std::move(session), tag, now);
+  settle(socket);
+}
+
+// A token cannot start a new tunnel. So the first flow after a silence does without, in case the
+// relay has died meanwhile, unless only tokens have been getting through.
+crypto::Tag Flows::tag_for(const IpAddress& address, Session* session, Instant now) {
+  const bool scouts = session != nullptr && !session->flooded &&
+                      now - std::max(session->last_heard(), session->last_started) > kUnheard;
+  if (session != nullptr && !session->tokens.empty() && session->doubted == kNever && !scouts) {
+    const crypto::Tag tag = make_tag(session->tokens.back(), address);
+    session->tokens.pop_back();
+    return tag;
+  }
+  return make_tag(station_->tag_public, address,
+                  session != nullptr ? session->home() : crypto::Home{}, context_.host.wall_time(),
+                  context_.random);
+}
+
+Flow* Flows::find(SocketId socket) const {
+  const auto found = flows_.find(socket);
+  return found == flows_.end() ? nullptr : found->second.get();
+}
+
+void Flows::settle(SocketId socket) {
+  if (const Flow& flow = *flows_.at(socket); flow.ended()) {
+    flows_.erase(socket);
+  } else {
+    next_timer_ = std::min(next_timer_, flow.next_timer());
+  }
+}
+
+std::vector<SocketId> Flows::take_due(Instant now) {
+  std::vector<SocketId> due;
+  next_timer_ = kNever;
+  for (const auto& [socket, flow] : flows_) {
+    if (const Instant next = flow->next_timer(); next <= now) {
+      due.push_back(socket);
+    } else {
+      next_timer_ = std::min(next_timer_, next);
+    }
+  }
+  return due;
+}
+
+void Flows::report_breaks(Instant now) {
+  for (const auto& [socket, flow] : flows_) {
+    if (!flow->useful(now)) {
+      flow->report_break();
+    }
+  }
+}
+
+bool Flows::relay_speaks(Instant now) const {
+  return std::ranges::any_of(flows_, [&](const auto& entry) {
+    return entry.second->proved() && entry.second->useful(now);
+  });
+}
+
+Supply Flows::supply_of(const Session& session, Instant now) const {
+  Supply supply;
+  for (const auto& [socket, flow] : flows_) {
+    if (flow->session().get() == &session && flow->useful(now) && !flow->decoy().only_failed()) {
+      flow->project(now, supply.room);
+      supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
+      supply.speaking |= flow->proved();
+    }
+  }
+  return supply;
+}
+
+// A decoy that is not known to work gets few flows at a time.
+Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
+  const Instant first_rested = std::ranges::min(all, {}, &Decoy::rests_until)->rests_until();
+  const Instant rested = desperate ? std::max(now, first_rested) : now;
+  absl::btree_map<const Decoy*, Load> loads;
+  ptrdiff_t useful = 0;
+  for (const auto& [socket, flow] : flows_) {
+    Load& load = loads[&flow->decoy()];
+    const int in_use = flow->useful(now) ? 1 : 0;
+    useful += in_use;
+    load.useful += in_use;
+    ++load.open;
+    load.handshakes += flow->in_handshake() ? 1 : 0;
+    load.trials += flow->undecided() && now - flow->started() < kTrial ? 1 : 0;
+  }
+  Decoys decoys = flows_.size() < kMostFlows && useful < kMostUsefulFlows ? all : Decoys();
+  std::erase_if(decoys, [&](const auto& decoy) {
+    const Load& load = loads[decoy.get()];
+    return decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
+           load.handshakes >= kMostHandshakes || crowds(*decoy, load.open, link) ||
+           (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
+  });
+  return decoys;
+}
+
+}  // namespace refract::client

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/flow.hpp"
+#include "client/link_meter.hpp"
+
+namespace refract::client {
+
+// What a tunnel's flows under way will bring.
+struct Supply {
+  Forecast room;
+  // For how much longer the relay will be heard with no long silence.
+  Duration steady{};
+  bool speaking = false;
+};
+
+// The open connections to decoys, and the limits on further ones.
+class Flows {
+ public:
+  explicit Flows(Flow::Context context) : context_(context) {}
+
+  void set_station(std::shared_ptr<const Station> station) { station_ = std::move(station); }
+
+  // With no `session` the flow asks for a new tunnel.
+  void start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
+             Instant now);
+  // Null if it has been closed.
+  [[nodiscard]] Flow* find(SocketId socket) const;
+  // Call after each call into a flow, which may be gone afterwards.
+  void settle(SocketId socket);
+  std::vector<SocketId> take_due(Instant now);
+  // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
+  [[nodiscard]] Instant next_timer() const { return next_timer_; }
+  void report_breaks(Instant now);
+
+  [[nodiscard]] size_t size() const { return flows_.size(); }
+  // How many have ever been started.
+  [[nodiscard]] uint64_t started() const { return next_socket_ - 1; }
+  [[nodiscard]] bool relay_speaks(Instant now) const;
+  [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
+  // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
+  // first may when all are resting.
+  [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;
+
+  LinkMeters link;
+
+ private:
+  crypto::Tag tag_for(const IpAddress& address, Session* session, Instant now);
+
+  Flow::Context context_;
+  std::shared_ptr<const Station> station_;
+  absl::btree_map<SocketId, std::unique_ptr<Flow>> flows_;
+  SocketId next_socket_ = 1;
+  Instant next_timer_ = kNever;
+};
+
+}  // namespace refract::client

@@ -1,0 +1,172 @@
+#include "client/planner.hpp"
+
+namespace refract::client {
+namespace {
+
+// Flows start this far apart, so that one handshake's work never delays another's.
+constexpr Duration kStagger = 3ms;
+// Where flows are being broken each brings little, and the scheduler would start dozens a second.
+constexpr Duration kBrokenStagger = 160ms;
+constexpr Duration kBusyTick = 20ms;
+constexpr Duration kIdleTick = 250ms;
+// A doubted relay is tried this often at first.
+constexpr Duration kProbeInterval = 400ms;
+// When no station answers, every so many tries use the bundle's own visits.
+constexpr unsigned kStarterEvery = 4;
+// The first tunnel is sought unasked, so that the user learns at once whether there is a station.
+constexpr Duration kFirstSeek = 10s;
+// A relay that has been in doubt for this long is tried by every route.
+constexpr Duration kLongDoubt = 3s;
+// A tunnel that replaces another spends more at first.
+constexpr float kRecoveryThrift = 0.14F;
+// The next listening flow starts when the last has this long to go.
+constexpr Duration kOverlap = 800ms;
+// After a costly one the next waits for this much silence instead, which still leaves a push on
+// time.
+constexpr Duration kCostlyPause = 1200ms;
+// Where only large, short visits work, listening without a break would take megabits a second. It
+// gets 640 kbit/s, and pushes are late.
+constexpr Duration kIdleByte = 12500ns;
+constexpr Duration kLongestDeafness = 15s;
+// Credit and the ends of streams wait this long for room in flows that are started anyway.
+constexpr Duration kLongestDebt = 3s;
+// No decoy gets less than its even share of the flows divided by this, and again by its visits'
+// size in light ones. So no card waits for ever, and the client learns whether the decoy works.
+constexpr size_t kRota = 6;
+constexpr float kLightVisit = 50e3;
+
+// A relay that refuses flows is short of something, so each refusal doubles the time between them.
+Duration stagger(const Session& session, Instant now) {
+  constexpr int kMostDoublings = 9;
+  const int refusals = std::min(static_cast<int>(session.refusals.at(now)), kMostDoublings);
+  const Duration usual =
+      session.doubted == kNever ? session.stagger : kProbeInterval + (now - session.doubted) / 8;
+  return std::max(usual, kStagger * (1 << refusals));
+}
+
+std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
+  if (doubt > kLongDoubt && !decoys.empty()) {
+    // Each decoy is reached by its own route, and any one of them may still lead to the relay.
+    return Pick{std::ranges::min(decoys, {}, &Decoy::last_flow)};
+  }
+  // The probe must not crowd the tunnel that takes over.
+  return choose_listener(decoys);
+}
+
+}  // namespace
+
+Planner::Planner(Parts parts, Scheduler scheduler, Instant now)
+    : parts_(parts),
+      scheduler_(scheduler),
+      next_plan_(now),
+      next_seek_(now),
+      first_seek_until_(now + kFirstSeek) {}
+
+void Planner::plan(Instant now) {
+  next_plan_ = kNever;
+  if (parts_.sessions.current()) {
+    first_seek_until_ = now;
+  } else if (now < first_seek_until_ || parts_.sessions.wants_another(now)) {
+    seek(now);
+    replan_by(now + kBusyTick);
+  }
+  for (const auto& session : parts_.sessions.all()) {
+    serve(session, now);
+  }
+}
+
+// Parallel tries would each make a tunnel of their own, so a second starts only if the first is
+// slow, and they thin out for as long as none is taken over.
+void Planner::seek(Instant now) {
+  if (now < next_seek_) {
+    return;
+  }
+  const auto pick = choose_opener(parts_.flows.playable(parts_.decoys.decoys(), true, now));
+  if (!pick) {
+    return;
+  }
+  const auto& [decoy, index] = *pick;
+  const bool starter = parts_.diagnosis.setbacks() % kStarterEvery == kStarterEvery - 1;
+  parts_.flows.start(decoy, starter ? decoy->starter_card() : decoy->play(index), nullptr, now);
+  const Duration pause = decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
+  next_seek_ = now + pause + Duration(parts_.random.below(pause.count() / 4));
+}
+
+// A tunnel is kept up until its relay knows that every stream has ended, and while it is in doubt
+// with no other to take its place.
+Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
+  const auto preferred = parts_.sessions.current();
+  const bool awaited = preferred.get() == &session && parts_.streams.any_waiting();
+  return {.room = awaited || !session.demand.quiet(*session.tunnel, now),
+          .contact =
+              awaited || !session.tunnel->settled() || (session.doubted != kNever && !preferred)};
+}
+
+void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
+  session->tunnel->expire(now);
+  session->owing = session->tunnel->owes_frames() ? std::min(session->owing, now) : kNever;
+  const Needs needs = needs_of(*session, now);
+  replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
+  if ((!needs.room && !needs.contact) || now - session->last_started < stagger(*session, now)) {
+    return;
+  }
+  if (const auto pick = choose(*session, needs, now)) {
+    parts_.flows.start(pick->decoy, pick->decoy->play(pick->card), session, now);
+    session->stagger = pick->decoy->horizon() == UINT64_MAX ? kStagger : kBrokenStagger;
+    replan_by(now + kStagger);
+  }
+}
+
+std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) {
+  const Supply supply = parts_.flows.supply_of(session, now);
+  const Decoys decoys = parts_.flows.playable(
+      parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
+  std::optional<Pick> pick;
+  if (session.doubted != kNever) {
+    pick = choose_probe(now - session.doubted, decoys);
+  } else if (now - kLongestDebt > session.owing) {
+    session.owing = now;
+    pick = choose_opener(decoys);
+  } else if (needs.room) {
+    pick = scheduler_.choose(demand_of(session, now), supply.room, decoys);
+  }
+  if (pick) {
+    return neglected(decoys).value_or(*pick);
+  }
+  const Duration silence = now - session.last_heard();
+  const bool pauses = session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause);
+  const bool saves =
+      !needs.room && (pauses || (now < session.next_listener && silence < kLongestDeafness));
+  if (!needs.contact || supply.steady >= kOverlap || saves) {
+    return std::nullopt;
+  }
+  pick = choose_listener(decoys);
+  if (pick) {
+    const float bytes = pick->decoy->hand()[pick->card].timeline.wire_bytes();
+    session.next_listener = now + static_cast<int64_t>(bytes) * kIdleByte;
+    session.listens_dearly = pick->decoy->mean_wire_bytes() > kLightVisit;
+  }
+  return pick;
+}
+
+Demand Planner::demand_of(Session& session, Instant now) {
+  const bool preferred = parts_.sessions.current().get() == &session;
+  const bool talking =
+      parts_.streams.any_talking(&session) || (preferred && parts_.streams.any_talking(nullptr));
+  Demand demand = session.demand.predict(*session.tunnel, talking, parts_.flows.link, now);
+  if (now < session.hurries_until) {
+    demand.most_thrift = kRecoveryThrift;
+  }
+  return demand;
+}
+
+std::optional<Pick> Planner::neglected(const Decoys& decoys) const {
+  const auto found = std::ranges::find_if(decoys, [&](const auto& decoy) {
+    const float weight = std::max(decoy->mean_wire_bytes() / kLightVisit, 1.0F);
+    return parts_.flows.started() - decoy->last_flow >=
+           weight * kRota * parts_.decoys.decoys().size();
+  });
+  return found == decoys.end() ? std::nullopt : std::optional(Pick{*found});
+}
+
+}  // namespace refract::client

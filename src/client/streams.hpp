@@ -1,0 +1,79 @@
+#pragma once
+
+#include "client/session.hpp"
+
+namespace refract::client {
+
+struct Event {
+  enum class Kind : uint8_t {
+    // A tunnel carries the stream, which can now be written to.
+    kReady,
+    // A crash has kept it waiting. Its program had better not wait for kConfirmed too.
+    kOverdue,
+    // The relay has reached the destination.
+    kConfirmed,
+    // peek() or ending() has something new. A stream that finds no tunnel gets only this.
+    kReadable,
+    kWritable,
+  };
+
+  Kind kind{};
+  StreamId stream = 0;
+};
+
+// Applications' streams: each waits for a tunnel, and then lives and dies with it.
+class Streams {
+ public:
+  // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
+  StreamId open(const tunnel::Destination& destination, Instant now);
+  size_t writable(StreamId id);
+  void write(StreamId id, ByteView bytes, Instant now);
+  void finish(StreamId id);
+  [[nodiscard]] ByteView peek(StreamId id) const;
+  void consume(StreamId id, size_t count);
+  [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;
+  void close(StreamId id, tunnel::Ending ending);
+  std::optional<Event> poll_event();
+
+  // `session` is the tunnel that takes new streams, or null.
+  void place_waiting(const std::shared_ptr<Session>& session, Instant now);
+  void move_unsent(const std::shared_ptr<Session>& to, Instant now);
+  void fail_unanswered(Instant now);
+  void fail_all(const Session& session);
+  void collect_events(Session& session);
+
+  [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
+  // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
+  [[nodiscard]] bool any_talking(const Session* session) const;
+
+ private:
+  struct Stream {
+    tunnel::Destination destination;
+    Instant opened;
+    // Null while it waits for a tunnel.
+    std::shared_ptr<Session> session;
+    tunnel::StreamId id = 0;
+    bool confirmed = false;
+    bool finished = false;
+    // Written since anything was last read. Nothing before the first read.
+    std::optional<uint64_t> unanswered;
+    std::optional<tunnel::Ending> failure;
+
+    // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
+    [[nodiscard]] bool talking() const {
+      constexpr uint64_t kGoodbye = 128;
+      return !finished || !unanswered || *unanswered > kGoodbye;
+    }
+  };
+
+  void assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::StreamId within,
+              Instant now);
+  void fail(StreamId id, tunnel::Ending ending);
+
+  absl::btree_map<StreamId, Stream> streams_;
+  std::deque<StreamId> waiting_;
+  std::deque<Event> events_;
+  StreamId next_ = 1;
+};
+
+}  // namespace refract::client
