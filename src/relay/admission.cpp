@@ -1,5 +1,7 @@
 #include "relay/admission.hpp"
 
+#include <cmath>
+
 namespace refract::relay {
 namespace {
 
@@ -15,11 +17,15 @@ constexpr Duration kSettlingTime = 2s;
 constexpr double kFewestToJudgeTimeBy = 64;
 // Clients back off when their flows are refused, and that lull must not pass for room.
 constexpr Duration kShortageMemory = 5s;
+constexpr Duration kLagMemory = 500ms;
 constexpr Duration kTolerableLag = 1ms;
 // From here on most claims would lose their race anyway.
 constexpr Duration kHopelessLag = 4ms;
-// A pause is one long lag, and must not count for long.
+// A stall loses every race while it lasts, however long that is. So it counts as this much lag.
 constexpr Duration kMaxLagSample = 10ms;
+// A shard with time to spare catches up after a stall. Unless stalls take a third of its time, as
+// under a cap on its processor, refusing flows would cure nothing.
+constexpr Duration kLagOfRareStalls = 3ms;
 // Enough to chat and to browse slowly.
 constexpr size_t kFlowsOfALightUser = 4;
 constexpr size_t kStreamsOfALightUser = 12;
@@ -37,7 +43,14 @@ size_t memory_limit(const Settings& settings) {
 
 }  // namespace
 
-void Admission::add_lag(Duration lag) { lag_ += (std::min(lag, kMaxLagSample) - lag_) / 16; }
+void Admission::add_lag(Duration lag, Duration lasting) {
+  const double weight = 1 - std::exp(-lasting / (1.0 * kLagMemory));
+  lag_ += std::chrono::duration_cast<Duration>(weight * (std::min(lag, kMaxLagSample) - lag_));
+}
+
+bool Admission::lags_by(Duration limit) const {
+  return lag_ > limit + (busy_ > kFullForHeavyUsers ? 0ms : kLagOfRareStalls);
+}
 
 void Admission::review(const Settings& settings, Instant now) {
   newcomers_ *= std::max(0.0, 1 - (now - std::exchange(reviewed_at_, now)) / (1.0 * kSettlingTime));
@@ -66,7 +79,7 @@ double Admission::memory(const Settings& settings) const {
 
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({busy_, flows(settings), memory(settings),
+                  std::max({lags_by(kTolerableLag) ? 1 : busy_, flows(settings), memory(settings),
                             part(stats_.tunnels, settings.share(settings.self().max_tunnels))}));
 }
 
@@ -85,7 +98,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
   }
-  if (busy_ > kFullForHeavyUsers && lag_ > kHopelessLag) {
+  if (lags_by(kHopelessLag)) {
     return Outcome::kOverloaded;
   }
   if (stats_.flows >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows) {
@@ -112,8 +125,7 @@ std::optional<Outcome> Admission::check_shortage(const Settings& settings) const
   if (memory(settings) > kFullForHeavyUsers) {
     return Outcome::kMemoryLimit;
   }
-  const bool late = busy_ > kFullForHeavyUsers && lag_ > kTolerableLag;
-  return late ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  return lags_by(kTolerableLag) ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_tunnel(const Settings& settings) const {
@@ -130,8 +142,8 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings) const {
   if (forecast(memory(settings), 1) > kMemoryForNewTunnels) {
     return Outcome::kMemoryLimit;
   }
-  return forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels ? Outcome::kOverloaded
-                                                                    : shortage_;
+  const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
+  return is_full || lags_by(kTolerableLag) ? Outcome::kOverloaded : shortage_;
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
@@ -160,7 +172,8 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
 }
 
 bool Admission::has_room_for_orphan(const Settings& settings) const {
-  return stats_.entries < (kEntriesPerFlow + 1) * settings.share(settings.self().max_flows);
+  return !lags_by(kTolerableLag) &&
+         stats_.entries < (kEntriesPerFlow + 1) * settings.share(settings.self().max_flows);
 }
 
 size_t& Admission::flows_to(const Settings& settings, const Endpoint& decoy) {

@@ -19,8 +19,8 @@ class Admission {
 
   // The share of its time that the shard's thread has lately been working.
   void set_busy(double busy) { busy_ = busy; }
-  // How long a datagram waited before the shard read it.
-  void add_lag(Duration lag);
+  // For `lasting`, work waited `lag` before the shard came to it.
+  void add_lag(Duration lag, Duration lasting);
 
   // Call it many times a second.
   void review(const Settings& settings, Instant now);
@@ -38,7 +38,8 @@ class Admission {
   // Counts a new tunnel against its source, unless that is over its limit.
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);
-  // An orphan is taken on even under load, since it has no plain connection to fall back to.
+  // An orphan has no plain connection to fall back to, so only a late shard or a full table refuses
+  // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
@@ -53,6 +54,7 @@ class Admission {
  private:
   // Why the heaviest users get no further flows.
   [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
+  [[nodiscard]] bool lags_by(Duration limit) const;
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings) const;
@@ -67,6 +69,7 @@ class Admission {
   std::optional<Outcome> shortage_;
   Instant short_until_;
   double busy_ = 0;
+  // The mean over the last half second or so.
   Duration lag_{};
   absl::node_hash_map<std::string, size_t> decoy_flows_;
   // Sources share buckets by a secret hash, so the table is bounded and holds no address.

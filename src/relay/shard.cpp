@@ -6,6 +6,8 @@ namespace {
 // So few that no claim waits long behind them.
 constexpr size_t kTimersPerTurn = 4;
 constexpr Duration kCatchUpInterval = 1ms;
+// Taps may have given our flows to successors, which they do after a second.
+constexpr Duration kLongStall = 900ms;
 
 backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Random& random) {
   return {.key = crypto::backplane_mac_key(settings.backplane_key()),
@@ -63,7 +65,7 @@ bool Shard::can_wait(ByteView datagram) {
 }
 
 void Shard::handle_datagram(ByteView datagram, Instant now) {
-  notice_pause(now);
+  notice_stall(now);
   const auto message = context_.port.open(datagram, now);
   if (!message) {
     ++context_.stats.bad_datagrams;
@@ -73,12 +75,15 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   Tap& tap = *context_.port.find(message->header.from.node);
+  // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
+  if (message->header.kind < backplane::Kind::kTagged) {
+    socket_lag_ = now - tap.to_local(message->header.time) - tap.round_trip / 2;
+  }
   if (message->header.kind != backplane::Kind::kPong) {
     flows_.handle_message(*message, tap, now);
     return;
   }
   context_.departures.handle_pong(tap, *message);
-  context_.admission.add_lag(now - tap.to_local(message->header.time) - tap.round_trip / 2);
   const auto pong = *message->as<backplane::Pong>();
   notice_absence(pong.echo);
   catch_ups_[tap.id].handle_pong(tap, pong, flows_, now);
@@ -88,7 +93,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
 }
 
 void Shard::handle_timer(Instant now) {
-  notice_pause(now);
+  notice_stall(now);
   const Instant packets_at = context_.timers.next();
   if (std::min({packets_at, ping_at_, catch_up_at_}) > now) {
     context_.sessions.serve_one(now);
@@ -118,13 +123,25 @@ Instant Shard::latest_timer() const {
   return std::min(others, next + kLeeway);
 }
 
-// While we stood still, taps may have taken us for dead and we have heard nothing of them.
-void Shard::notice_pause(Instant now) {
-  if (now - ping_at_ > backplane::kOwnerSilence / 2) {
-    context_.running_since = ping_at_ = now;
+// A short stall moves no flow, so it announces none again.
+void Shard::notice_stall(Instant now) {
+  const Duration stall = now - ping_at_;
+  if (stall > backplane::kPingInterval) {
+    context_.admission.add_lag(stall, stall);
+    excuse_taps(stall, now);
+    ping_at_ = now;
+  }
+  if (stall > kLongStall) {
     for (auto& [id, catch_up] : catch_ups_) {
       catch_up.suspect();
     }
+  }
+}
+
+// Taps' answers that wait in our socket must not pass for their silence (rule 1).
+void Shard::excuse_taps(Duration deaf_for, Instant now) {
+  for (auto& [id, tap] : context_.port.taps()) {
+    tap.pulse.note_deafness(deaf_for, now);
   }
 }
 
@@ -141,6 +158,11 @@ void Shard::notice_absence(Instant echo) {
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
+  const Duration lag = std::max(std::exchange(socket_lag_, {}), now - ping_at_);
+  context_.admission.add_lag(lag, backplane::kPingInterval);
+  if (lag > backplane::kPingInterval) {
+    excuse_taps(backplane::kPingInterval, now);
+  }
   context_.admission.review(settings, now);
   stats.load = context_.admission.load(settings);
   stats.taps_up = std::ranges::count_if(context_.port.taps(),

@@ -38,7 +38,8 @@ class Shard {
 
  private:
   void list_taps();
-  void notice_pause(Instant now);
+  void notice_stall(Instant now);
+  void excuse_taps(Duration deaf_for, Instant now);
   void notice_absence(Instant echo);
   void ping(Instant now);
   void catch_up(Instant now);
@@ -47,6 +48,8 @@ class Shard {
   FlowTable flows_{context_};
   std::map<uint16_t, CatchUp> catch_ups_;
   Instant ping_at_;
+  // How long the last datagram waited to be read.
+  Duration socket_lag_{};
   // The latest ping that any tap has answered.
   Instant echo_;
   Instant catch_up_at_ = kNever;

@@ -11,9 +11,8 @@ class Courier {
   Courier(const Shared& shared, backplane::Sink& sink) : shared_(shared), sink_(sink) {}
 
   void send(Peer& to, backplane::Kind kind, Instant time, ByteView body, ByteView more = {}) {
-    const Endpoint endpoint{IpAddress::from_bytes(backplane::bytes_of(to.address)), to.port};
     const MutableBytes datagram =
-        sink_.datagram(endpoint, backplane::kHeaderSize + body.size() + more.size());
+        sink_.datagram(to.endpoint(), backplane::kHeaderSize + body.size() + more.size());
     SpanWriter(datagram.subspan(backplane::kHeaderSize)).bytes(body).bytes(more);
     seal_datagram(shared_.self, to.channel, {.kind = kind, .to = to.id, .time = time}, datagram);
   }

@@ -100,15 +100,11 @@ bool Keeper::review_shards(Instant now) {
   for (const uint16_t index : shared_.relays.view()) {
     live_boots_.try_emplace(index);
   }
-  next_silence_ = kNever;
   for (auto& [index, known_boot] : live_boots_) {
     const Peer& shard = shared_.peer(index);
     const uint64_t boot = shard.is_live(now) ? raw::peek(shard.channel.boot) : 0;
     lost |= known_boot != 0 && known_boot != boot;
     known_boot = boot;
-    if (boot != 0) {
-      next_silence_ = std::min(next_silence_, shard.heard + shard.patience);
-    }
   }
   return lost && !live_boots_.empty();
 }

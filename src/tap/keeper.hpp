@@ -39,9 +39,7 @@ class Keeper {
         next_ping_(now),
         alone_at_(now) {}
 
-  [[nodiscard]] Instant next_timer() const {
-    return std::min({next_ping_, next_silence_, next_restore_});
-  }
+  [[nodiscard]] Instant next_timer() const { return std::min(next_ping_, next_restore_); }
   void handle_timer(Instant now);
 
   [[nodiscard]] const KeeperCounts& counts() const { return counts_; }
@@ -105,7 +103,6 @@ class Keeper {
   Instant next_ping_;
   // When it last heard nobody.
   Instant alone_at_;
-  Instant next_silence_ = kNever;
 
   // By place in Shared::peers: the boot of each live shard, and of each tap that needs nothing.
   std::map<uint32_t, uint64_t> live_boots_;

@@ -53,7 +53,7 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
 
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
   return choose(shared, draw,
-                [&](const Peer& peer) { return peer.accepting && peer.is_live(now); });
+                [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); });
 }
 
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {

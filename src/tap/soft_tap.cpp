@@ -43,7 +43,9 @@ void SoftTap::set_fleet(const config::Fleet& fleet) {
 }
 
 void SoftTap::start_daemon(Instant now) {
-  daemon_.reset(new Daemon{{tables(), keys_, random_.fork(), sink_}, {tables(), sink_, now}});
+  daemon_.reset(new Daemon{{tables(), keys_, random_.fork(), sink_},
+                           {tables(), sink_, now},
+                           {*tables().shared, sink_, now}});
 }
 
 void SoftTap::handle_frame(Side from, ByteView frame, Instant now) {
@@ -59,8 +61,8 @@ Instant SoftTap::next_timer() const {
   if (!daemon_) {
     return kNever;
   }
-  const Instant keeper = daemon_->keeper.next_timer();
-  return daemon_->ring.empty() ? keeper : std::min(keeper, daemon_->ring.front().time);
+  return std::min({daemon_->keeper.next_timer(), daemon_->liveness.next_timer(),
+                   daemon_->ring.empty() ? kNever : daemon_->ring.front().time});
 }
 
 void SoftTap::handle_timer(Instant now) {
@@ -75,7 +77,15 @@ void SoftTap::handle_timer(Instant now) {
   while (daemon_->checker.has_backlog()) {
     daemon_->checker.check_batch(now, wall);
   }
-  if (now >= daemon_->keeper.next_timer()) {
+  if (now >= std::min(daemon_->keeper.next_timer(), daemon_->liveness.next_timer())) {
+    daemon_->liveness.handle_timer(now);
+    daemon_->keeper.handle_timer(now);
+  }
+}
+
+void SoftTap::handle_probe_answer(uint16_t relay, bool is_listening, Instant now) {
+  if (daemon_) {
+    daemon_->liveness.handle_answer(relay, is_listening, now);
     daemon_->keeper.handle_timer(now);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "tap/checker.hpp"
 #include "tap/keeper.hpp"
+#include "tap/liveness.hpp"
 #include "tap/setup.hpp"
 #include "tap/soft_path.hpp"
 
@@ -14,11 +15,13 @@ Bytes backplane_frame(const Endpoint& to, ByteView datagram);
 // that has started empty. Times must be later than Instant{}.
 class SoftTap {
  public:
-  // Neither function may call back into the tap.
-  class Sink : public backplane::Sink {
+  // No function may call back into the tap.
+  class Sink : public backplane::Sink, public Liveness::Prober {
    public:
     // An Ethernet frame for the link.
     virtual void frame(Side toward, ByteView frame) = 0;
+    // Unanswered, as if the relay's machine were gone.
+    void probe(uint16_t /*relay*/, const Endpoint& /*control_port*/) override {}
   };
 
   // `wall` is the calendar time at `now`.
@@ -34,6 +37,7 @@ class SoftTap {
   // The daemon works only here. Hellos make the timer due at once.
   [[nodiscard]] Instant next_timer() const;
   void handle_timer(Instant now);
+  void handle_probe_answer(uint16_t relay, bool is_listening, Instant now);
 
   // To pause the daemon, just do not call handle_timer.
   void kill_daemon() { daemon_.reset(); }
@@ -50,6 +54,7 @@ class SoftTap {
   struct Daemon {
     Checker checker;
     Keeper keeper;
+    Liveness liveness;
     std::vector<HelloCopy> ring;
   };
 

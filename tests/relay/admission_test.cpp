@@ -49,10 +49,29 @@ struct AdmissionTest : testing::Test {
 TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   expect_refusals_in_order(Outcome::kOverloaded, [&](double share) {
     admission.set_busy(share);
-    for (int i = 0; i < 100; ++i) {
-      admission.add_lag(share < 1 ? 2ms : 5ms);
-    }
+    admission.add_lag(share < 1 ? 2ms : 5ms, 5s);
   });
+}
+
+// A processor cap looks like sleep.
+TEST_F(AdmissionTest, StallsCountThoughTheShardSeemsIdle) {
+  const auto stall_for = [&](Duration stall, Duration period) {
+    for (int i = 0; i < 50; ++i) {
+      admission.add_lag(0ms, period - stall);
+      admission.add_lag(stall, stall);
+    }
+  };
+  const Outcome why = Outcome::kOverloaded;
+  stall_for(100ms, 1s);
+  EXPECT_EQ(refusals(), Refusals{});
+  EXPECT_TRUE(admission.has_room_for_orphan(*settings));
+  stall_for(50ms, 100ms);
+  EXPECT_EQ(refusals(), (Refusals{why, why}));
+  EXPECT_FALSE(admission.has_room_for_orphan(*settings));
+  stall_for(80ms, 100ms);
+  EXPECT_EQ(refusals(), (Refusals{why, why, std::nullopt, why}));
+  admission.add_lag(0ms, 1s);
+  EXPECT_EQ(refusals(), Refusals{});
 }
 
 TEST_F(AdmissionTest, ShortOfFlowsLikewise) {

@@ -296,7 +296,7 @@ TEST_F(VoiceTest, APauseDoesNotBringBackAGateThatWasLongGone) {
   rig.silent = {Conversation::kGate};
   rig.wait(2s);
   rig.take(Kind::kOwn);
-  rig.now += 200ms;
+  rig.now += 1s;
   rig.wait(50ms);
   const auto notices = rig.take<backplane::Own>();
   ASSERT_FALSE(notices.empty());

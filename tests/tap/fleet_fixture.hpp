@@ -15,7 +15,7 @@ using Received = std::vector<MockRelay::Received>;
 
 inline constexpr WallTime kWall{1'800'000'000s};
 
-class Fleet : public testing::Test, SoftTap::Sink {
+class Fleet : public testing::Test, protected SoftTap::Sink {
  protected:
   Fleet() {
     for (uint16_t i = 0; i < 3; ++i) {

@@ -60,6 +60,17 @@ void raise_descriptor_limit() {
   checked(setrlimit(RLIMIT_NOFILE, &limit), "raise the limit on open files");
 }
 
+// Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So a
+// relay that takes no orders listens there too, and accepts nothing.
+Descriptor hold_control_port(const config::Relay& self) {
+  const Endpoint port{self.address, self.port};
+  const SocketAddress address = SocketAddress::of(port);
+  Descriptor listener(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+  checked(bind(listener.get(), &address.any, address.size()), "listen on " + port.to_string());
+  checked(listen(listener.get(), SOMAXCONN), "listen on " + port.to_string());
+  return listener;
+}
+
 void check_priority() {
   rlimit limit{};
   checked(getrlimit(RLIMIT_RTPRIO, &limit), "read the limit on real-time priority");
@@ -122,6 +133,8 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   for (unsigned index = 0; index < settings->self().shards; ++index) {
     shards.push_back(std::make_unique<ShardThread>(settings, index));
   }
+  const Descriptor control_port =
+      files.exported(settings->self()) ? Descriptor() : hold_control_port(settings->self());
   drop_privileges({});
   for (const auto& shard : shards) {
     shard->start();

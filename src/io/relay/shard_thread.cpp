@@ -19,6 +19,10 @@ constexpr Duration kSlice = 100us;
 
 // Well inside the replay window.
 constexpr size_t kMostPutOff = 256;
+// A batch of so many datagrams may have left more behind.
+constexpr size_t kBacklog = 64;
+// A flood must not silence the shard's pings.
+constexpr size_t kMostBatches = 128;
 
 Endpoint endpoint_of(const config::Relay& self, uint8_t index) {
   return {self.address, static_cast<uint16_t>(self.port + index)};
@@ -79,8 +83,16 @@ void ShardThread::work() {
 
 void ShardThread::handle_events(int /*fd*/, uint32_t /*events*/, Instant woke) {
   backplane_.flush(woke);
+  // After a stall, timers would repeat what the waiting datagrams acknowledge.
+  for (size_t left = kMostBatches; read_batch() >= kBacklog && left > 0; --left) {
+  }
+}
+
+size_t ShardThread::read_batch() {
+  size_t count = 0;
   Instant time = kNever;
   backplane_.receive([&](ByteView datagram) {
+    ++count;
     // Read after the batch, so that no datagram seems to come from the future.
     time = time == kNever ? now() : time;
     if (relay::Shard::can_wait(datagram) && later_.size() < kMostPutOff) {
@@ -95,6 +107,7 @@ void ShardThread::handle_events(int /*fd*/, uint32_t /*events*/, Instant woke) {
   }
   later_.clear();
   backplane_.flush(now());
+  return count;
 }
 
 void ShardThread::exchange(Instant now) {

@@ -32,6 +32,7 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   void handle_events(int fd, uint32_t events, Instant now) override;
 
   void run(const std::stop_token& stop);
+  size_t read_batch();
   void work();
   void exchange(Instant now);
   void set_punctual(bool punctual);

@@ -57,16 +57,21 @@ KeeperThread::KeeperThread(const tap::Tables& tables, const Devices& devices,
       devices_(devices),
       sink_(socket),
       keeper_(tables, sink_, now()),
+      liveness_(*tables.shared, prober_, now()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void KeeperThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "keeper");
   while (!stop.stop_requested()) {
+    liveness_.handle_timer(now());
     keeper_.handle_timer(now());
     sink_.flush();
     counts_.set(keeper_.counts());
     tend_link(now());
-    std::this_thread::sleep_until(keeper_.next_timer());
+    for (const auto [relay, is_listening] :
+         prober_.await(std::min(keeper_.next_timer(), liveness_.next_timer()))) {
+      liveness_.handle_answer(relay, is_listening, now());
+    }
   }
 }
 

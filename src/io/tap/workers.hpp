@@ -8,6 +8,7 @@
 #include "io/tap/link_state.hpp"
 #include "io/tap/maps.hpp"
 #include "io/tap/ring_reader.hpp"
+#include "io/tap/tcp_prober.hpp"
 #include "tap/checker.hpp"
 #include "tap/keeper.hpp"
 
@@ -85,6 +86,8 @@ class KeeperThread {
   const Devices& devices_;
   DatagramSink sink_;
   tap::Keeper keeper_;
+  TcpProber prober_;
+  tap::Liveness liveness_;
   std::optional<LinkState> link_;
   bool link_failed_ = false;
   std::atomic<bool> pass_link_state_ = false;

@@ -8,7 +8,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 10;
+inline constexpr uint32_t kLayoutVersion = 11;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -21,12 +21,17 @@ inline uint32_t ring_for(uint32_t queue, uint32_t checker, uint32_t checkers) {
 inline constexpr uint32_t kMaxPeers = 4096;
 
 struct alignas(64) Peer {
+  // A relay whose kernel still answers for it keeps its flows for this long (liveness.hpp).
+  static constexpr Duration kLongestStall = 1s;
+
   // The daemon writes these. A peer keeps its place for good, so its replay window is never lost.
   backplane::PeerId id;
   uint32_t address = 0;  // in network order
   uint16_t port = 0;
   bool listed = false;
   bool is_tap = false;
+  // What `heard` was when Liveness found the relay gone.
+  Instant gone_after;
 
   // The data path writes these, from pings and pongs.
   uint32_t round_trip_us = 0;
@@ -36,15 +41,22 @@ struct alignas(64) Peer {
   // The next hop's Ethernet address and then ours.
   alignas(8) ByteArray<16> ethernet{};
   Instant heard;
-  Duration patience{};  // for how long after that it counts as alive
+  Duration patience{};  // within which it meant to speak again
   uint64_t caught_up = 0;
   // How many of its flows successors have taken here, or this tap has ended.
   uint32_t depositions = 0;
 
   backplane::Channel channel;
 
+  // A relay that is late with its pings lives on, unless it has been found gone.
   [[nodiscard]] bool is_live(Instant now) const {
-    return listed && heard != Instant{} && now - heard < patience;
+    const Duration longest = is_tap ? patience : kLongestStall;
+    return listed && heard != gone_after && now - heard < std::max(patience, longest);
+  }
+  // Live and not stalled, so fit for new work.
+  [[nodiscard]] bool is_prompt(Instant now) const { return is_live(now) && now - heard < patience; }
+  [[nodiscard]] Endpoint endpoint() const {
+    return {IpAddress::from_bytes(backplane::bytes_of(address)), port};
   }
 };
 

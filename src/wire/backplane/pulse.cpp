@@ -52,6 +52,12 @@ void Pulse::note_pong(Instant echo, bool restarted, bool ready, Instant now) {
   pongs_ = restarted ? 0 : std::min(pongs_ + 1, kFirstPongs);
 }
 
+void Pulse::note_deafness(Duration span, Instant now) {
+  if (asked_ != kNever && now - span < live_until()) {
+    asked_ = std::min(asked_ + span, now);
+  }
+}
+
 uint16_t Pulse::note_ping(bool is_gate, Duration turn, Instant now) {
   pinged_ = now;
   unanswered_ = std::min(unanswered_ + 1, kMostUnanswered);

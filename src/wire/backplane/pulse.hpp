@@ -20,6 +20,8 @@ class Pulse {
   void note_sent(Kind kind, Instant now);
   void note_heard(Kind kind, Instant now);
   void note_pong(Instant echo, bool restarted, bool ready, Instant now);
+  // The shard could not hear for `span`, which therefore is no part of the tap's silence.
+  void note_deafness(Duration span, Instant now);
   // Returns Ping::patience_ms.
   uint16_t note_ping(bool is_gate, Duration turn, Instant now);
 

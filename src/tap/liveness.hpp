@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "tap/path/shared.hpp"
+
+namespace refract::tap {
+
+// Tells a relay that is gone from one that is only slow, which keeps its flows for kLongestStall.
+// When a relay's pings stop, its kernel is asked for a TCP connection to the relay's control port.
+// The kernel accepts for a stalled process and refuses for a dead one; a lost machine says nothing.
+// The answer is not authenticated, so all that it may do is hasten or put off a succession.
+class Liveness {
+ public:
+  class Prober {
+   public:
+    virtual ~Prober() = default;
+    // The answer, if any comes, goes to handle_answer after this has returned.
+    virtual void probe(uint16_t relay, const Endpoint& control_port) = 0;
+  };
+
+  Liveness(Shared& shared, Prober& prober, Instant now)
+      : shared_(shared), prober_(prober), next_timer_(now) {}
+
+  // Either may change what Peer::is_live says.
+  void handle_timer(Instant now);
+  void handle_answer(uint16_t relay, bool is_listening, Instant now);
+  [[nodiscard]] Instant next_timer() const { return next_timer_; }
+
+ private:
+  struct Relay {
+    Endpoint control_port;
+    // The last word from any of its shards, or from its kernel.
+    Instant heard;
+    // When its first live shard's patience ends.
+    Instant expected = kNever;
+    // Since `heard`. Counting probes, not time, keeps a stall of our own from convicting anyone.
+    unsigned unanswered = 0;
+
+    void hear(Instant time);
+  };
+
+  void read_shards(Instant now);
+  void give_up(uint16_t relay, Instant now);
+
+  Shared& shared_;
+  Prober& prober_;
+  std::map<uint16_t, Relay> relays_;
+  Instant next_timer_;
+};
+
+}  // namespace refract::tap

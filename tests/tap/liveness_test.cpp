@@ -1,0 +1,106 @@
+#include "tap/liveness.hpp"
+
+#include <gmock/gmock.h>
+
+#include "io/station/socket_address.hpp"
+#include "io/system/clock.hpp"
+#include "io/tap/tcp_prober.hpp"
+#include "tap/fleet_fixture.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+struct QuietRelay : Fleet {
+  QuietRelay() {
+    hand_off();
+    silent = {kFirstRelay};
+  }
+
+  void probe(uint16_t relay, const Endpoint& control_port) override {
+    EXPECT_EQ(control_port, (Endpoint{fleet.relays[0].address, fleet.relays[0].port}));
+    probed.push_back(relay);
+  }
+
+  // Its kernel gives `answer` to one probe in `one_in`.
+  void stay_quiet(Duration time, std::optional<bool> answer, unsigned one_in = 1) {
+    for (const Instant end = now + time; now < end; run(1ms)) {
+      for (const uint16_t relay : std::exchange(probed, {})) {
+        if (answer && ++probes % one_in == 0) {
+          for (auto& [id, tap] : taps) {
+            tap->handle_probe_answer(relay, *answer, now);
+          }
+        }
+      }
+    }
+    deliver();
+  }
+
+  bool lost_its_flow() { return !received(Kind::kOrphan).empty(); }
+
+  std::vector<uint16_t> probed;
+  unsigned probes = 0;
+};
+
+TEST_F(QuietRelay, KeepsItsFlowsForASecondWhileItsKernelAnswers) {
+  stay_quiet(950ms, true);
+  EXPECT_FALSE(lost_its_flow());
+  stay_quiet(100ms, true);
+  EXPECT_TRUE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, KeepsThemThoughMostProbesAreLost) {
+  stay_quiet(950ms, true, 4);
+  EXPECT_FALSE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, LosesThemAtOnceIfItsProcessIsGone) {
+  stay_quiet(kOwnerSilence / 2 + 2ms, false);
+  EXPECT_TRUE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, LosesThemSoonIfItsMachineGoesInMidStall) {
+  stay_quiet(200ms, true);
+  stay_quiet(kOwnerSilence + 2ms, std::nullopt);
+  EXPECT_TRUE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, IsNotConvictedByAStallOfTheTapsDaemon) {
+  const Instant end = now + 250ms;
+  for (; now < end; now += kPingInterval) {
+    relays[kFirstRelay + 1]->port.ping_due(0, true, now);
+    relays[kFirstRelay + 2]->port.ping_due(0, true, now);
+    deliver();
+  }
+  stay_quiet(100ms, true);
+  EXPECT_FALSE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, DrawsNoProbesOnceItSpeaksAgain) {
+  stay_quiet(100ms, true);
+  silent = {};
+  stay_quiet(2 * kPingInterval, true);
+  run(1s);
+  EXPECT_THAT(probed, IsEmpty());
+}
+
+TEST(TcpProber, TellsAListenerFromAClosedPortAndLeavesNothingToAccept) {
+  io::Descriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  auto address = io::SocketAddress::of({*IpAddress::parse("127.0.0.1"), 0});
+  socklen_t size = address.size();
+  ASSERT_EQ(bind(listener.get(), &address.any, size), 0);
+  ASSERT_EQ(getsockname(listener.get(), &address.any, &size), 0);
+
+  io::TcpProber prober;
+  using Answers = std::vector<io::TcpProber::Answer>;
+  prober.probe(7, address.endpoint());
+  EXPECT_EQ(prober.await(io::now() + 900ms), (Answers{{7, false}}));
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  for (int i = 0; i < 20; ++i) {
+    prober.probe(7, address.endpoint());
+    EXPECT_EQ(prober.await(io::now() + 900ms), (Answers{{7, true}}));
+  }
+  EXPECT_LT(accept(listener.get(), nullptr, nullptr), 0);
+}
+
+}  // namespace
+}  // namespace refract::tap::test
