@@ -53,7 +53,14 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
 // initial sequence numbers move on by about 15,000 a millisecond (RFC 6528).
 inline bool could_be_of(const Entry& entry, const Layout& layout) {
   constexpr uint32_t kMostBeforeHandoff = 128 << 10;
-  return !layout.has(Layout::kAck) || layout.ack - entry.flow.client_isn <= kMostBeforeHandoff;
+  constexpr uint32_t kMostAhead = 1 << 20, kMostBehind = 64 << 20;
+  if (!layout.has(Layout::kAck)) {
+    return !entry.superseded;
+  }
+  // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
+  const bool is_far =
+      entry.next_seq != 0 && entry.next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
+  return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff && !(entry.superseded && is_far);
 }
 
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
@@ -104,11 +111,21 @@ inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
   return Verdict::kToBackplane;
 }
 
-// A SYN-ACK for a new connection is the decoy's word that its old socket is gone, and that the tap
-// which saw the SYN took the flow for ended. A SYN proves nothing, since the censor can make one.
-inline bool ends_entry(const Entry& entry, const Layout& layout, Side side) {
-  return side == Side::kDecoy && layout.has(Layout::kSyn) &&
-         (entry.voice().phase == Phase::kClosed || layout.ack - 1 != entry.flow.client_isn);
+// Whether the decoy's packet accepts a later connection on the entry's ports. It passes, as it
+// would on an ordinary flow. It may be forged, so the entry stays, and silences the old socket as
+// before.
+inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
+  const Layout& layout = host.scratch.layout;
+  if (!layout.has(Layout::kSyn) || !layout.has(Layout::kAck)) {
+    return false;
+  }
+  const bool is_another = layout.ack - 1 != entry.flow.client_isn;
+  if (is_another) {
+    close_if_abandoned(host, entry, now);
+  }
+  const bool is_closed = entry.voice().phase == Phase::kClosed;
+  entry.superseded |= is_closed;
+  return is_another || is_closed;
 }
 
 inline bool load_head(Host& host, uint32_t offset, uint32_t size) {
@@ -120,6 +137,9 @@ inline Verdict forward(Host& host, Side side) {
   Scratch& scratch = host.scratch;
   const Layout& layout = scratch.layout;
   scratch.counters.add(Count::kPackets);
+  if (host.size() > host.shared.longest_frame && host.shared.longest_frame != 0) {
+    scratch.counters.add(Count::kOverMtu);
+  }
   if (!load_head(host, 0, host.size())) {
     return onward_from(side);
   }
@@ -129,12 +149,8 @@ inline Verdict forward(Host& host, Side side) {
   const Hash hash = hash_of(host, layout.flow);
   if (Entry* entry = find_entry(host, layout.flow, hash)) {
     const Instant now = host.now();
-    if (entry->is_live(now) && ends_entry(*entry, layout, side)) {
-      depose(host, entry->voice());
-      entry->superseded = true;
-      entry->expires = Instant{};
-    }
-    if (entry->is_live(now)) {
+    if (entry->is_live(now) &&
+        (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
       const Verdict verdict =
           side == Side::kClient ? from_client(host, *entry, now) : from_decoy(host, *entry, now);
       // A client's packet that merely passes may start a new connection on the same ports.

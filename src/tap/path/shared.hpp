@@ -128,6 +128,8 @@ struct Shared {
   bool observe_only = false;
   // False while it drains, and while the fleet has stopped handoffs.
   bool starts_handoffs = false;
+  // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
+  uint16_t longest_frame = 0;
 
   uint32_t checkers = 0;
   // A checker sets its flag before it sleeps. Whoever next copies it a hello clears it, and wakes
@@ -196,6 +198,7 @@ enum class Count : uint8_t {
   kForged,
   kReplayed,
   kTooLong,
+  kOverMtu,
   kCounts,
 };
 
