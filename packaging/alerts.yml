@@ -22,6 +22,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} leaves over 1% of hellos unchecked. Give it more checkers."
+      - alert: RefractTapLosesFrames
+        expr: rate(refract_tap_link_drops_total[5m]) > 0
+        for: 10m
+        annotations:
+          summary: "{{ $labels.instance }} loses frames of its link. Check its ports' MTU and counters."
       - alert: RefractRelayNearCapacity
         expr: refract_relay_load > 0.8
         for: 10m

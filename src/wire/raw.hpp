@@ -86,8 +86,18 @@ void poke(T& shared, std::type_identity_t<T> value) {
   *static_cast<volatile T*>(&shared) = value;
 }
 
-// Keeps the compiler from moving a store across it. x86 keeps stores in order by itself.
-inline void fence() { asm volatile("" ::: "memory"); }
+// Other processors see no load or store move past a later store, and no load past a later load.
+inline void fence() {
+#if !defined(__bpf__)
+  __atomic_thread_fence(__ATOMIC_ACQ_REL);
+#elif defined(__x86_64__)
+  asm volatile("" ::: "memory");
+#else
+  // BPF has no fence, but an atomic step that returns a value is fully ordered.
+  volatile uint64_t word = 0;
+  opaque(__sync_lock_test_and_set(&word, 1));
+#endif
+}
 
 template <typename T>
 T fetch_add(T& shared, std::type_identity_t<T> amount) {

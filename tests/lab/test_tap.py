@@ -100,6 +100,38 @@ def test_a_link_port_leaves_vlan_tags_in_the_frame(rig: Rig, side: str) -> None:
     assert "rx-vlan-offload: off" in offloads
 
 
+def test_a_full_packet_passes_under_four_labels_on_ports_of_mtu_1500(rig: Rig) -> None:
+    script = """import socket, sys
+out, back = (socket.socket(socket.AF_PACKET, socket.SOCK_RAW) for _ in "ab")
+out.bind((sys.argv[1], 0))
+back.bind((sys.argv[2], 0x8847))
+back.settimeout(10)
+frame = bytes.fromhex("020000000002 020000000001 8847" + "00001040" * 3 + "00001140") + bytes(1500)
+for each in (frame + bytes(100), frame):
+    try:
+        out.send(each)
+    except OSError:
+        pass
+assert back.recv(2000) == frame
+"""
+
+    def restart_with(mtu: int) -> None:
+        rig.stop_daemon(signal.SIGTERM)
+        for side in ("west", "east"):
+            rig.lab.output(rig.tap, ["ip", "link", "set", rig.port("tap", side), "mtu", mtu])
+        rig.start_daemon()
+
+    def dropped() -> float:
+        return rig.metric('refract_tap_link_drops_total{reason="card"}')
+
+    restart_with(1500)
+    before = dropped()
+    rig.lab.output(rig.outside, ["python3", "-c", script, rig.port("tap", "west", "o"),
+                                 rig.port("tap", "east", "o")])
+    assert dropped() == before + 1, "a frame that is longer still is counted"
+    restart_with(3000)
+
+
 def test_either_link_port_follows_the_other(rig: Rig) -> None:
     def has_carrier(side: str) -> bool:
         shown = rig.lab.output(rig.outside, ["ip", "link", "show", rig.port("tap", side, "o")])

@@ -108,6 +108,7 @@ class Conversation {
     }
     return packets;
   }
+  backplane::Passed& syn_ack() { return syn_ack_; }
   [[nodiscard]] ByteView heard() const { return bytes_[kDecoy]; }
 
   backplane::Passed passed(ByteView packet) const {
@@ -163,7 +164,7 @@ class Conversation {
   crypto::Random random_;
 
  public:
-  const FlowId flow;
+  FlowId flow;
   const crypto::Tag tag{random_.key(), random_.key(), random_.key()};
   static inline const cover::Profile profile = cover::Profile::parse(Rig::stored_profile());
   crypto::Offer offer{.client = {{1}}, .server = {{2}}, .station_key = 1, .profile = profile.id};

@@ -90,6 +90,25 @@ TEST_P(Path, AHelloWakesASleepingChecker) {
   EXPECT_EQ(from_client(flow.up(517, kHello)).hellos.size(), 1);
 }
 
+TEST_P(Path, ThePortsTakeEveryFrameAsSoonAsTheProgramIsOnThem) {
+  if (GetParam() != "kernel") {
+    GTEST_SKIP() << "only the kernel has ports";
+  }
+  EXPECT_EQ(std::system("for port in west east; do ip link show $port | grep -q PROMISC || exit 1;"
+                        " done"),
+            0);
+}
+
+TEST(LinkPorts, AFrameThatTheKernelWillNotRedirectIsCounted) {
+  const HeapTables memory(DataPath::kGeometry);
+  memory.get().shared->longest_frame = 1618;
+  SoftPath path(memory.get(), {}, [](Interface, ByteView) {});
+  for (const size_t size : {1618, 1619}) {
+    path.handle_frame(Interface::kDecoy, Bytes(size), {});
+  }
+  EXPECT_EQ(path.counters()[Count::kOverMtu], 1);
+}
+
 TEST(Rings, EachIsOneCheckersAndQueuesShareThemOnlyWhenTheyMust) {
   for (uint32_t checkers = 1; checkers <= config::kMaxCheckers; ++checkers) {
     std::set<uint32_t> used;

@@ -1,6 +1,7 @@
 #include "io/station/host_check.hpp"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <sys/capability.h>
 
 #include <memory>
@@ -31,6 +32,9 @@ bool HostCheck::need_address(const IpAddress& address) {
 }
 
 void HostCheck::finish(std::string_view node) const {
+  for (const std::string& risk : cautions_) {
+    spdlog::warn("{}", risk);
+  }
   if (!faults_.empty()) {
     throw Error("this host cannot be {}:\n  {}", node, fmt::join(faults_, "\n  "));
   }

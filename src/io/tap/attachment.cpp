@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "io/tap/cards.hpp"
+
 namespace refract::io {
 namespace {
 
@@ -77,9 +79,9 @@ bool is_attached(const Path& folder, const Devices& devices) {
 
 void attach(const Path& folder, const Devices& devices, const Maps& maps,
             const Programs& programs) {
-  for (const Interface port : {Interface::kClient, Interface::kDecoy}) {
-    devices[static_cast<size_t>(port)].keep_vlan_tags();
-  }
+  set_up_cards(devices);
+  constexpr size_t kOneVlanTag = 4;
+  maps.shared().longest_frame = devices[0].mtu() + frame::kEthernetSize + kOneVlanTag;
   fill_device_maps(devices, maps, programs);
   for (uint32_t i = 0; i < tap::kInterfaceCount; ++i) {
     const int program = programs.ingress(static_cast<Interface>(i));

@@ -1,8 +1,10 @@
 #include "io/tap/device.hpp"
 
-#include <linux/ethtool.h>
-#include <linux/sockios.h>
+#include <ifaddrs.h>
+#include <linux/if_link.h>
 #include <sys/socket.h>
+
+#include <memory>
 
 namespace refract::io {
 
@@ -17,19 +19,30 @@ ifreq Device::ask(unsigned long request) const {
   return answer;
 }
 
-void Device::set_up(bool up) const {
+uint64_t Device::drops() const {
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "list the interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> all(first, freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_data != nullptr && each->ifa_name == name_) {
+      const auto& counts = *static_cast<const rtnl_link_stats*>(each->ifa_data);
+      return uint64_t{counts.rx_dropped} + counts.rx_errors + counts.rx_missed_errors +
+             counts.tx_dropped + counts.tx_errors;
+    }
+  }
+  return 0;
+}
+
+void Device::set_flag(int flag, bool on) const {
   ifreq request = ask(SIOCGIFFLAGS);
-  request.ifr_flags = up ? request.ifr_flags | IFF_UP | IFF_PROMISC : request.ifr_flags & ~IFF_UP;
+  request.ifr_flags = static_cast<short>(on ? request.ifr_flags | flag : request.ifr_flags & ~flag);
   checked(ioctl(socket_.get(), SIOCSIFFLAGS, &request), "change the state of " + name_);
 }
 
-void Device::keep_vlan_tags() const {
-  ethtool_value flags{ETHTOOL_GFLAGS};
-  ifreq request = ask(SIOCGIFINDEX);
-  request.ifr_data = reinterpret_cast<char*>(&flags);
-  checked(ioctl(socket_.get(), SIOCETHTOOL, &request), "read the offloads of " + name_);
-  flags = {ETHTOOL_SFLAGS, flags.data & ~uint32_t{ETH_FLAG_RXVLAN}};
-  checked(ioctl(socket_.get(), SIOCETHTOOL, &request), "stop VLAN stripping on " + name_);
+void Device::set_mtu(size_t mtu) const {
+  ifreq request = ask(SIOCGIFMTU);
+  request.ifr_mtu = static_cast<int>(mtu);
+  checked(ioctl(socket_.get(), SIOCSIFMTU, &request), "set the MTU of " + name_);
 }
 
 Devices devices_of(const config::Tap& tap) {

@@ -24,13 +24,16 @@ class Device {
     return (ask(SIOCGIFFLAGS).ifr_flags & IFF_RUNNING) != 0;
   }
 
-  // A link port that is up takes frames for any address.
-  void set_up(bool up) const;
-  // Most cards take a frame's VLAN tag off before XDP sees it, and it would leave without.
-  void keep_vlan_tags() const;
+  // Frames that the card or its driver has lost, in either direction.
+  [[nodiscard]] uint64_t drops() const;
+
+  void set_up(bool up) const { set_flag(IFF_UP, up); }
+  void take_every_frame() const { set_flag(IFF_PROMISC, true); }
+  void set_mtu(size_t mtu) const;
 
  private:
   [[nodiscard]] ifreq ask(unsigned long request) const;
+  void set_flag(int flag, bool on) const;
 
   std::string name_;
   Descriptor socket_;

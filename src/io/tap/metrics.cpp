@@ -30,6 +30,9 @@ constexpr Family kRejected{"refract_tap_rejected_total", "Backplane datagrams ig
 constexpr Family kUnready{"refract_tap_unready_drops_total",
                           "Packets of listed decoys dropped before the tap had caught up."};
 
+constexpr Family kLinkDrops{"refract_tap_link_drops_total",
+                            "Frames of the link that were lost here.", "reason"};
+
 struct Row {
   Count count;
   const Family& family;
@@ -42,6 +45,7 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kRingFull, kShed, "ring_full"},
     {Count::kTableFull, kShed, "table_full"},
     {Count::kTooLong, kShed, "too_long"},
+    {Count::kOverMtu, kLinkDrops, "over_mtu"},
     {Count::kNotReady, kUnready},
     {Count::kMirrored, kActions, "mirrored"},
     {Count::kDiverted, kActions, "diverted"},
@@ -87,10 +91,11 @@ void report_checkers(std::span<const CheckerCounts> checkers, Metrics& metrics) 
 }  // namespace
 
 void report_tap(const tap::Counters& path, std::span<const CheckerCounts> checkers,
-                const tap::KeeperCounts& keeper, Metrics& metrics) {
+                const tap::KeeperCounts& keeper, uint64_t card_drops, Metrics& metrics) {
   for (const Row& row : kRows) {
     row.family.add(metrics, path[row.count], row.label);
   }
+  kLinkDrops.add(metrics, card_drops, "card");
   report_checkers(checkers, metrics);
   const auto gauge = [&](const char* name, const char* help, uint64_t value) {
     metrics.gauge(name, help, static_cast<double>(value));

@@ -7,6 +7,6 @@
 namespace refract::io {
 
 void report_tap(const tap::Counters& path, std::span<const tap::CheckerCounts> checkers,
-                const tap::KeeperCounts& keeper, Metrics& metrics);
+                const tap::KeeperCounts& keeper, uint64_t card_drops, Metrics& metrics);
 
 }  // namespace refract::io

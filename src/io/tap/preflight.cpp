@@ -5,8 +5,7 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
-#include "io/station/host_check.hpp"
-#include "io/tap/device.hpp"
+#include "io/tap/cards.hpp"
 
 namespace refract::io {
 namespace {
@@ -43,18 +42,10 @@ void check_interfaces(const config::Tap& tap, HostCheck& host) {
       all_exist = false;
     }
   }
-  if (!all_exist) {
-    return;
-  }
-  const auto& [client, decoy, backplane] = devices;
-  if (client.mtu() != decoy.mtu()) {
-    host.lacks(fmt::format("{} has MTU {} and {} has {}: they must be equal", client.name(),
-                           client.mtu(), decoy.name(), decoy.mtu()));
-  }
-  const size_t least = std::max(backplane::kLeastMtu, client.mtu());
-  if (backplane.mtu() < least) {
-    host.lacks(fmt::format("{} has MTU {}, and the backplane needs at least {}", backplane.name(),
-                           backplane.mtu(), least));
+  if (all_exist) {
+    check_cards({Card::of(tap.client_interface), Card::of(tap.decoy_interface),
+                 Card::of(tap.backplane_interface)},
+                host);
   }
 }
 

@@ -108,7 +108,8 @@ void TapService::reload() {
 void TapService::collect(Metrics& metrics) const {
   std::vector<tap::CheckerCounts> checkers(checkers_.size());
   std::ranges::transform(checkers_, checkers.begin(), &CheckerThread::counts);
-  report_tap(maps_.counters(), checkers, keeper_->counts(), metrics);
+  report_tap(maps_.counters(), checkers, keeper_->counts(),
+             devices_[0].drops() + devices_[1].drops(), metrics);
 }
 
 std::optional<std::string> TapService::trouble() const {

@@ -1,0 +1,21 @@
+#pragma once
+
+// What a tap asks of its three network cards.
+
+#include "io/station/card.hpp"
+#include "io/station/host_check.hpp"
+#include "io/tap/device.hpp"
+
+namespace refract::io {
+
+// Linux counts MPLS labels, and every VLAN tag but one, against a port's MTU, and XDP drops what
+// exceeds it. Routers do not count them, so a link port needs room above the link's 1,500.
+inline constexpr size_t kLeastLinkMtu = 1600;
+
+// Names what set_up_cards() cannot put right. The cards are in the order of tap::Interface.
+void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck& host);
+
+// Makes the cards hand XDP every frame as it was on the wire.
+void set_up_cards(const Devices& devices);
+
+}  // namespace refract::io

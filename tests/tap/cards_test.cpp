@@ -1,0 +1,65 @@
+// Cards that cannot be had here, by what their drivers report.
+
+#include "io/tap/cards.hpp"
+
+#include <gmock/gmock.h>
+
+namespace refract::io {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Cards : testing::Test {
+  HostCheck checked() {
+    HostCheck host;
+    check_cards(cards, host);
+    return host;
+  }
+
+  std::array<Card, 3> cards{{{"west", "mlx5_core", 1500, 9978},
+                             {"east", "ixgbe", 1500, 9710},
+                             {"back", "sfc", 2000, 9216}}};
+};
+
+TEST_F(Cards, OffloadsThatCanBeTurnedOffAreNoFault) {
+  cards[0].offloads = {{"rx-lro", {.on = true, .fixed = false}}};
+  cards[2].offloads = {{"rx-vlan-hw-parse", {.on = true}}};
+  EXPECT_THAT(checked().faults(), IsEmpty());
+  EXPECT_THAT(checked().cautions(), IsEmpty());
+}
+
+TEST_F(Cards, AnOffloadThatIsStuckOnIsNamed) {
+  for (const std::string name : {"rx-lro", "rx-gro-hw", "rx-vlan-stag-hw-parse"}) {
+    cards[1].offloads = {{name, {.on = true}}};
+    EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("east cannot turn " + name + " off")));
+  }
+}
+
+TEST_F(Cards, APortWithNoRoomForLabelsIsNamed) {
+  cards[0].largest_mtu = 1500;
+  EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("west allows an MTU of 1500")));
+}
+
+TEST_F(Cards, MtusThatDoNotFitTogetherAreNamed) {
+  cards[0].mtu = 2100;
+  EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("must be equal"), HasSubstr("back has")));
+}
+
+TEST_F(Cards, ADriverThatClosesItsPortAtEachSwapIsNamed) {
+  cards[0].driver = "bnxt_en";
+  EXPECT_THAT(checked().faults(), IsEmpty());
+  EXPECT_THAT(checked().cautions(), ElementsAre(HasSubstr("west goes down")));
+}
+
+TEST(Card, IsReadFromTheKernel) {
+  const Card loopback = Card::of("lo");
+  EXPECT_GE(loopback.largest_mtu, kLeastLinkMtu);
+  EXPECT_GT(loopback.mtu, 0);
+  EXPECT_TRUE(loopback.offload("loopback").on && loopback.offload("loopback").fixed);
+  EXPECT_FALSE(loopback.offload("rx-lro").on);
+}
+
+}  // namespace
+}  // namespace refract::io
