@@ -26,6 +26,26 @@ void Median::add(Duration sample) {
   sorted_.insert(std::ranges::upper_bound(sorted_, sample), sample);
 }
 
+std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
+  const tcp::Sighting& syn = trace.from_client.front();
+  const auto hello = std::ranges::find_if(
+      trace.from_client, [](const tcp::Sighting& seen) { return seen.length > 0; });
+  const auto answer = std::ranges::find_if(
+      trace.from_decoy, [&](const tcp::Sighting& seen) { return seen.header.ack > syn.end(); });
+  if (hello == trace.from_client.end() || answer == trace.from_decoy.end()) {
+    return std::nullopt;
+  }
+  return FirstTrips{trace.from_decoy.front().at - syn.at, answer->at - hello->at};
+}
+
+bool FirstTrips::allow(Duration round_trip) const {
+  // Both trips may have lost a packet, but Linux waits a second to repeat a SYN-ACK.
+  constexpr Duration kLongest = 900ms;
+  // For jitter, and for the error between two taps' clocks.
+  constexpr Duration kSlack = 3ms;
+  return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
+}
+
 void Distances::add(const Route& route, Duration round_trip) {
   if (routes_.size() == kMaxRoutes && !routes_.contains(route)) {
     *this = {};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tcp/connection.hpp"
+#include "tcp/follower.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -39,6 +40,18 @@ struct Route {
   friend H AbslHashValue(H hash, const Route& route) {
     return H::combine(std::move(hash), route.decoy, route.up_tap, route.gate);
   }
+};
+
+// Two round trips to the decoy, from one connection. Loss and queues only lengthen them, so the
+// second can show that the first, or a route's distance, is too long.
+struct FirstTrips {
+  Duration syn{};
+  // To the decoy's first acknowledgement of the hello, which may wait for the server.
+  Duration hello{};
+
+  // Nothing before the decoy has acknowledged some of the hello.
+  static std::optional<FirstTrips> of(const tcp::Trace& trace);
+  [[nodiscard]] bool allow(Duration round_trip) const;
 };
 
 // Learns each route's round trip and each decoy's jitter from many handshakes. A flow that took its
