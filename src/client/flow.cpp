@@ -9,8 +9,6 @@ namespace {
 using cover::Action;
 using cover::Side;
 
-constexpr size_t kChromiumRead = 17 << 10;
-constexpr size_t kRecordsInLibcurlBuffer = 4;
 constexpr size_t kSessionIdSize = 32;
 // A close_notify and a FIN.
 constexpr size_t kClosingSteps = 2;
@@ -96,11 +94,11 @@ void Flow::handle_connected(Instant now) {
   held_until_ = now + draw_gap(*card_.profile, cover::Flight::kHello, context_.random);
 }
 
-// How a program reads shows in the window that its kernel advertises. OpenSSL takes a header and
-// then its body; Chromium fills a buffer.
+// How a program reads shows in the window that its kernel advertises. It fills a buffer, or takes
+// a header and then its body.
 size_t Flow::read_size() const {
-  if (station_->persona.name == "chromium") {
-    return kChromiumRead;
+  if (station_->persona.read_buffer > 0) {
+    return station_->persona.read_buffer;
   }
   const ByteView partial = splitter_.partial();
   const auto header = tls::RecordHeader::parse(partial);
@@ -161,8 +159,10 @@ void Flow::handle_closed(Instant now) {
 }
 
 void Flow::handle_timer(Instant now) {
-  if (held_until_ == kNever &&
-      (!visitor_ || blocked_ || visitor_->next_timer() > now + head_start_)) {
+  if (visitor_ && !blocked_ && visitor_->patience_ends() <= now) {
+    visitor_->handle_timer(now);
+  } else if (held_until_ == kNever &&
+             (!visitor_ || blocked_ || visitor_->next_timer() > now + head_start_)) {
     end(false, now);
     return;
   }
@@ -179,7 +179,8 @@ Instant Flow::next_timer() const {
   if (!blocked_ && visitor_->next_timer() != kNever) {
     return visitor_->next_timer() - head_start_;
   }
-  return std::max(last_progress_, origin_ + next_arrival()) + kPatience;
+  return std::min(blocked_ ? kNever : visitor_->patience_ends(),
+                  std::max(last_progress_, origin_ + next_arrival()) + kPatience);
 }
 
 void Flow::handle_record(ByteView record, Instant now) {
@@ -316,8 +317,8 @@ void Flow::play(Instant now) {
 // libcurl refills its buffer only when the socket is writable, which ends before the socket is
 // full. So it stalls between records, and its kernel may send the last one's end by itself.
 void Flow::pause_upload() {
-  if (full_records_ > 0 && full_records_ % kRecordsInLibcurlBuffer == 0 && !blocked_ && !ended_ &&
-      station_->persona.name != "chromium") {
+  const size_t records = station_->persona.upload_records;
+  if (records > 0 && full_records_ > 0 && full_records_ % records == 0 && !blocked_ && !ended_) {
     blocked_ = !context_.host.is_writable(socket_);
   }
 }

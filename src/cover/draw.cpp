@@ -58,9 +58,12 @@ class Composer {
     // How a client closes depends on its last call: on whether it has left anything unread.
     last =
         outline.length(Side::kClient) == 1 && opening.length(Side::kClient) == 1 ? &opening : last;
-    const bool own_ending =
-        profile_.version == 1 || last == nullptr || streams(outline) || streams(*last);
-    add_ending(own_ending ? outline : *last);
+    const Recording* ending =
+        last == nullptr || streams(outline) || streams(*last) ? &outline : last;
+    while (ending->hung) {
+      ending = &profile_.recordings[random_.below(profile_.recordings.size())];
+    }
+    add_ending(*ending);
     return std::move(visit_);
   }
 

@@ -23,11 +23,13 @@ class Http1Writer final : public RequestWriter {
     }
     const size_t least_cookie = kCookieField.size() + cookie_minimum(request);
     const size_t reserved = kHeadEnd.size() + (request.carries_offer ? least_cookie : 0);
-    for (const auto& [name, value] : request.fields) {
-      const std::string line = fmt::format("{}{}: {}", kLineEnd, name, value);
-      if (head.size() + line.size() + reserved <= part.size) {
-        head += line;
-      }
+    const auto line = [](const Field& field) {
+      return fmt::format("{}{}: {}", kLineEnd, field.first, field.second);
+    };
+    const size_t room = part.size - std::min<size_t>(part.size, head.size() + reserved);
+    for (const Field& field :
+         fitting(request, room, [&](const Field& each) { return line(each).size(); })) {
+      head += line(field);
     }
     const size_t spare =
         std::max<size_t>(part.size, head.size() + reserved) - head.size() - kHeadEnd.size();

@@ -7,8 +7,6 @@
 namespace refract::cover {
 namespace {
 
-using Field = std::pair<std::string_view, std::string_view>;
-
 // RFC 7541 section 6.2.3: a literal that is never indexed, named by static entry 32, "cookie".
 constexpr ByteArray<2> kCookieLiteral{0x1f, 0x11};
 constexpr size_t kLengthPrefixMax = 127;
@@ -40,7 +38,7 @@ class Deflater {
     deflater_.reset(deflater);
   }
 
-  Bytes encode(const Field& field) {
+  Bytes encode(const RequestWriter::Field& field) {
     Bytes name = to_bytes(as_bytes(field.first));
     Bytes value = to_bytes(as_bytes(field.second));
     const nghttp2_nv pair{name.data(), value.data(), name.size(), value.size()};
@@ -113,12 +111,12 @@ class Http2Writer final : public RequestWriter {
       add({"content-length", std::to_string(*request.body_size)});
     }
     // Coding a field changes the table, so its size has to be known beforehand.
-    for (const Field& field : request.fields) {
-      const size_t size = indexed_.contains(field) ? 1 : tableless_.encode(field).size();
-      if (block.size() + size <= room) {
-        add(field);
-        indexed_.insert(field);
-      }
+    const auto size_of = [&](const Field& field) {
+      return indexed_.contains(field) ? 1 : tableless_.encode(field).size();
+    };
+    for (const Field& field : fitting(request, room - std::min(room, block.size()), size_of)) {
+      add(field);
+      indexed_.insert(field);
     }
     return block;
   }

@@ -98,6 +98,31 @@ void Player::leave(Instant now) {
   leaving_ = true;
 }
 
+Instant Player::expects_peer_at() const {
+  if (done() || next_timer() != kNever) {
+    return kNever;
+  }
+  const Side peer = other(side_);
+  Duration reached{};
+  for (const Side side : kSides) {
+    reached = position(side) == 0
+                  ? reached
+                  : std::max(reached, visit_.steps[side][position(side) - 1].nominal);
+  }
+  const Step& awaited = visit_.steps[peer][visit_.steps[side_][position(side_)].after_peer - 1];
+  return std::max(times_.client.back(), times_.server.back()) +
+         std::max(awaited.nominal - reached, 0ns);
+}
+
+void Player::stop_waiting(Instant now) {
+  const size_t awaited = visit_.steps[side_][position(side_)].after_peer;
+  if (awaited > visit_.ending[other(side_)]) {
+    leave(now);
+  } else {
+    advance(other(side_), awaited, now);
+  }
+}
+
 Instant Player::due(const Step& step) const {
   const Instant previous = times_[side_].back();
   if (leaving_ || step.joined) {

@@ -44,6 +44,11 @@ class Player {
   // Leaves out all but the closing steps, which are due at once.
   void leave(Instant now);
 
+  // While it waits for the peer: when a peer that keeps to the script will have come. Else kNever.
+  [[nodiscard]] Instant expects_peer_at() const;
+  // Takes the steps that it waits for as done. If they are the peer's last, it leaves.
+  void stop_waiting(Instant now);
+
   // kNever while it waits for the peer, and at the end.
   [[nodiscard]] Instant next_timer() const;
   // The next write if it is due. Polling at kNever takes any write whose time is known.

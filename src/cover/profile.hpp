@@ -119,6 +119,8 @@ struct Recording {
   bool resumed = false;
   // The client left in the middle of a response, so long after the visit's start.
   std::optional<Pause> abandoned;
+  // Set by parse(): the client hung until the server's timer ended it, so no draw ends this way.
+  bool hung = false;
 
   // How many scenes a side began.
   [[nodiscard]] size_t length(Side side) const {
@@ -160,10 +162,11 @@ struct Reception {
 
 // How a decoy's visitors behave, and how its TCP does. docs/cover.md has the stored format.
 struct Profile {
+  static constexpr uint8_t kOldestVersion = 4;
   static constexpr uint8_t kNewestVersion = 4;
   static constexpr size_t kMaxReceptions = 1023;
 
-  // A profile is drawn by the rules of the version that it was stored in.
+  // A profile is stored in the version that it was read in, and so keeps its id.
   uint8_t version = kNewestVersion;
   std::string host;
   Protocol protocol = Protocol::kHttp1;

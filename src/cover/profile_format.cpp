@@ -27,13 +27,7 @@ void walk(Codec& codec, T& value) {
     uint16_t slack = value.slack;
     uint16_t band = value.band;
     codec(side, action, joined, value.milestones, value.size, slack, value.gap, value.after_peer,
-          value.after_own);
-    if (codec.version >= 3) {
-      codec(dated);
-    }
-    if (codec.version >= 4) {
-      codec(band);
-    }
+          value.after_own, dated, band);
     if constexpr (!std::is_const_v<T>) {
       // What is too large for its field must still fail the check.
       value.side = std::min(side, Side{3});
@@ -60,10 +54,7 @@ void walk(Codec& codec, T& value) {
     codec(value.gap, value.rank);
   } else if constexpr (std::is_same_v<Type, Recording>) {
     codec(value.pauses.client, value.pauses.server, value.scenes.client, value.scenes.server,
-          value.ending, value.preamble, value.resumed, value.abandoned);
-    if (codec.version >= 4) {
-      codec(value.head);
-    }
+          value.ending, value.preamble, value.resumed, value.abandoned, value.head);
   } else if constexpr (std::is_same_v<Type, Quantiles>) {
     codec(value.points);
   } else if constexpr (std::is_same_v<Type, Paces>) {
@@ -79,12 +70,7 @@ void walk(Codec& codec, T& value) {
     for (auto& gaps : value.flight_gaps) {
       codec(gaps);
     }
-    if (codec.version >= 2) {
-      codec(value.paces);
-    }
-    if (codec.version >= 3) {
-      codec(value.dates, value.receptions);
-    }
+    codec(value.paces, value.dates, value.receptions);
   }
 }
 
@@ -305,15 +291,31 @@ void fill_pools(Profile& profile) {
   }
 }
 
+// A browser leaves each connection for the server to close. Where next to no visitor does, one that
+// did had hung.
+void note_hung_visitors(Profile& profile) {
+  constexpr Duration kTimeout = 10s;
+  constexpr size_t kShareOfAHabit = 20;
+  const auto timed_out = [&](const Recording& recording) {
+    const Beat& first = recording.ending.beats.front();
+    return first.side == Side::kServer && !recording.abandoned &&
+           1us * profile.gaps[first.gap].points.back() >= kTimeout;
+  };
+  const size_t count = std::ranges::count_if(profile.recordings, timed_out);
+  for (Recording& recording : profile.recordings) {
+    recording.hung = count * kShareOfAHabit < profile.recordings.size() && timed_out(recording);
+  }
+}
+
 Bytes inflate_body(ByteView stored) {
   Reader in(stored);
   if (as_text(in.bytes(kMagic.size())) != kMagic) {
     throw Error("this is not a profile; `refractctl profile learn` makes one");
   }
   if (const uint8_t version = in.u8();
-      in.ok() && (version == 0 || version > Profile::kNewestVersion)) {
-    throw Error("the profile has version {}, and this program reads versions 1 to {}", version,
-                Profile::kNewestVersion);
+      in.ok() && (version < Profile::kOldestVersion || version > Profile::kNewestVersion)) {
+    throw Error("the profile has version {}, and this program reads versions {} to {}", version,
+                Profile::kOldestVersion, Profile::kNewestVersion);
   }
   uLongf size = in.u32();
   const ByteView packed = in.rest();
@@ -354,6 +356,7 @@ Profile Profile::parse(ByteView stored) {
   require(loader.in.done(), "its fields do not add up");
   fill_pools(profile);
   check(profile);
+  note_hung_visitors(profile);
 
   // Of the unpacked bytes, because two builds of zlib may pack them differently.
   profile.id = Reader(crypto::hash(body)).u32();

@@ -127,6 +127,12 @@ void recut(Visit& visit, const Reception& reception) {
     return;
   }
   const uint32_t requested = visit.first_request() + 1;
+  // The cuts may wait for the request, so the request must not wait for them.
+  if (std::ranges::any_of(std::span(visit.steps.client).first(requested),
+                          [&](const Step& step) { return step.after_peer > reception.kept; }) &&
+      (reception.spills || std::ranges::any_of(reception.cuts, &Cut::after_peer))) {
+    return;
+  }
   std::vector<Step> cuts = steps_of(reception, steps[reception.kept], requested);
   Step& next = steps[end];
   next.size -= content;

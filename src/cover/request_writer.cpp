@@ -1,8 +1,8 @@
 #include "cover/request_writer.hpp"
 
-#include <utility>
+#include <absl/strings/match.h>
 
-#include "crypto/offer.hpp"
+#include <utility>
 
 namespace refract::cover {
 namespace {
@@ -41,8 +41,10 @@ RequestWriter::RequestWriter(const Profile& profile, const Visit& visit, crypto:
 
 Visitor::Content RequestWriter::write(size_t step) {
   size_t noise = 0;
+  size_t requests = 0;
   for (const Part& part : parts_of(step)) {
     noise = part.kind == Part::Kind::kBody ? payload_of(part) : 0;
+    requests += part.last && part.kind >= Part::Kind::kHead ? 1 : 0;
     if (part.kind == Part::Kind::kHead) {
       write_head(part, request_of(part));
       offered_ = true;
@@ -52,7 +54,7 @@ Visitor::Content RequestWriter::write(size_t step) {
       write_control(part);
     }
   }
-  return {std::exchange(out_, {}).take(), std::exchange(offer_at_, {}), noise};
+  return {std::exchange(out_, {}).take(), std::exchange(offer_at_, {}), noise, requests};
 }
 
 std::span<const Part> RequestWriter::parts_of(size_t step) const {
@@ -82,6 +84,25 @@ RequestWriter::Request RequestWriter::request_of(const Part& head) const {
   // A request that the visit breaks off must look unfinished.
   request.body_size = size + (ended ? 0 : 1);
   return request;
+}
+
+std::vector<RequestWriter::Field> RequestWriter::fitting(
+    const Request& request, size_t room, const std::function<size_t(const Field&)>& size_of) {
+  std::vector<Field> by_need = request.fields;
+  std::ranges::sort(by_need, {}, [](const Field& field) {
+    return std::ranges::find_if(kPublicFields, [&](const char* name) {
+      return absl::EqualsIgnoreCase({field.first.data(), field.first.size()}, name);
+    });
+  });
+  std::vector<Field> kept = request.fields;
+  for (const Field& field : by_need) {
+    if (const size_t size = size_of(field); size <= room) {
+      room -= size;
+    } else {
+      kept.erase(std::ranges::find(kept, field));
+    }
+  }
+  return kept;
 }
 
 size_t RequestWriter::cookie_minimum(const Request& request) {

@@ -1,16 +1,45 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cover/profile.hpp"
 #include "cover/visitor.hpp"
+#include "crypto/offer.hpp"
 
 namespace refract::cover {
+
+// The fields that a profile keeps, by how much a head needs them: those that decide what the answer
+// is and those that servers log come first.
+inline constexpr std::array kPublicFields{"expect",
+                                          "content-type",
+                                          "range",
+                                          "accept-encoding",
+                                          "user-agent",
+                                          "accept",
+                                          "accept-language",
+                                          "cache-control",
+                                          "connection",
+                                          "te",
+                                          "priority",
+                                          "upgrade-insecure-requests",
+                                          "sec-fetch-dest",
+                                          "sec-fetch-mode",
+                                          "sec-fetch-site",
+                                          "sec-fetch-user",
+                                          "sec-ch-ua",
+                                          "sec-ch-ua-mobile",
+                                          "sec-ch-ua-platform"};
+
+// A cookie field of this size holds an offer, in either version of HTTP.
+inline constexpr size_t kOfferRoom = crypto::kOfferChars + 12;
 
 // Spells a visit's requests as valid HTTP that fills the client's records exactly. A head keeps as
 // many of the learned fields as fit, and a random cookie takes up the rest.
 class RequestWriter {
  public:
+  using Field = std::pair<std::string_view, std::string_view>;
+
   static std::unique_ptr<RequestWriter> make(const Profile& profile, const Visit& visit,
                                              crypto::Random& random);
   virtual ~RequestWriter() = default;
@@ -27,7 +56,7 @@ class RequestWriter {
   struct Request {
     std::string_view method;
     std::string_view target;
-    std::vector<std::pair<std::string_view, std::string_view>> fields;
+    std::vector<Field> fields;
     // Nothing if it has no body.
     std::optional<uint64_t> body_size;
     bool carries_offer = false;
@@ -42,6 +71,9 @@ class RequestWriter {
   // How many of a body part's bytes count toward Content-Length.
   [[nodiscard]] virtual size_t payload_of(const Part& part) const = 0;
 
+  // Those of the request's fields that fit into `room` bytes, in the visitor's order.
+  static std::vector<Field> fitting(const Request& request, size_t room,
+                                    const std::function<size_t(const Field&)>& size_of);
   // A cookie of `size` characters, at least cookie_minimum().
   void write_cookie(size_t size, const Request& request);
   [[nodiscard]] static size_t cookie_minimum(const Request& request);

@@ -14,9 +14,14 @@ Duration Visit::duration() const {
   return std::max(steps.client.back().nominal, steps.server.back().nominal);
 }
 
+Duration Visit::longest_gap() const {
+  return std::max(std::ranges::max(steps.client, {}, &Step::gap).gap,
+                  std::ranges::max(steps.server, {}, &Step::gap).gap);
+}
+
 uint32_t Visit::first_request() const {
-  const auto head = std::ranges::find(parts, Part::Kind::kHead, &Part::kind);
-  return head == parts.end() ? 0 : head->step;
+  const auto found = std::ranges::find(parts, Part::Kind::kHead, &Part::kind);
+  return found == parts.end() ? 0 : found->step;
 }
 
 }  // namespace refract::cover

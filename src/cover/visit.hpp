@@ -118,6 +118,8 @@ struct Visit {
   // The bytes in a side's first `count` steps.
   [[nodiscard]] uint64_t offset(Side side, size_t count = SIZE_MAX) const;
   [[nodiscard]] Duration duration() const;
+  // No two steps in a row are further apart than this, but for the path's own delay.
+  [[nodiscard]] Duration longest_gap() const;
   // An index into the client's steps.
   [[nodiscard]] uint32_t first_request() const;
 

@@ -10,6 +10,7 @@ namespace refract::cover {
 
 struct Visitor::State {
   static constexpr size_t kMostAwaited = 256;
+  static constexpr Duration kGrace = 1s;
 
   Player player;
   // Both are dropped at the relay's proof.
@@ -20,6 +21,8 @@ struct Visitor::State {
   int64_t milestones = 0;
   // The same for the content of the relay's records.
   size_t content = 0;
+  // Those that have been sent whole, and have arrived whole.
+  size_t requests = 0;
   size_t responses = 0;
   bool answered = false;
   // Whether the script's record with the server's SETTINGS is still to come.
@@ -130,8 +133,24 @@ std::optional<Write> Visitor::poll(Instant now) {
   return next_timer() == kNever ? std::nullopt : state_->player.poll(now);
 }
 
+Instant Visitor::patience_ends() const {
+  if (refracted() || state_->responses < state_->requests) {
+    return kNever;
+  }
+  const Instant expected = player().expects_peer_at();
+  return expected == kNever ? kNever : expected + State::kGrace;
+}
+
+void Visitor::handle_timer(Instant now) {
+  if (const Instant at = patience_ends(); at != kNever && at <= now) {
+    state_->player.stop_waiting(now);
+  }
+}
+
 Visitor::Content Visitor::content(const Step& step) {
-  return state_->writer->write(&step - player().visit().steps.client.data());
+  Content made = state_->writer->write(&step - player().visit().steps.client.data());
+  state_->requests += made.requests;
+  return made;
 }
 
 bool Visitor::refracted() const { return state_->writer == nullptr; }

@@ -25,6 +25,8 @@ class Visitor {
     std::optional<size_t> offer_at;
     // So many of the last bytes are a body's, and may be replaced by any that look random.
     size_t noise = 0;
+    // So many requests end in it.
+    size_t requests = 0;
   };
 
   // `profile` and `random` must outlive it. `start` is when the client sent its Finished.
@@ -46,6 +48,11 @@ class Visitor {
 
   [[nodiscard]] Instant next_timer() const;
   std::optional<Write> poll(Instant now);
+  // The real decoy need not do all that the recorded one did. Once it has answered every request,
+  // what else the script expects of it is awaited until this time. Otherwise kNever.
+  [[nodiscard]] Instant patience_ends() const;
+  // If that time has come, goes on as if the decoy had done its part.
+  void handle_timer(Instant now);
   // The HTTP for a polled kRecord step. Until refracted(), call it once for each, in order.
   Content content(const Step& step);
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "crypto/random.hpp"
 #include "tls/builtin_personas.hpp"
@@ -28,6 +29,14 @@ T field(const Json& json, const char* name) {
   } catch (const Json::exception&) {
     throw Error("the persona's \"{}\" is missing or of the wrong type", name);
   }
+}
+
+void read_optional(const Json& json, const char* name, uint16_t& value) {
+  const int64_t number = json.contains(name) ? field<int64_t>(json, name) : value;
+  if (!std::in_range<uint16_t>(number)) {
+    throw Error("the persona's \"{}\" is not between 0 and {}", name, UINT16_MAX);
+  }
+  value = number;
 }
 
 Bytes hex_field(const Json& json, const char* name) {
@@ -105,6 +114,15 @@ std::optional<Alert> Persona::alert_for(ChainVerdict verdict) const {
   }
 }
 
+void Persona::infer_socket_habits() {
+  constexpr uint16_t kChromiumRead = 17 << 10;
+  constexpr uint16_t kRecordsInLibcurlBuffer = 4;
+  const auto parsed = ClientHello::parse(hello);
+  const bool boringssl = parsed && std::ranges::any_of(parsed->cipher_suites, is_grease);
+  read_buffer = boringssl ? kChromiumRead : 0;
+  upload_records = boringssl ? 0 : kRecordsInLibcurlBuffer;
+}
+
 Persona Persona::from_json(std::string_view text) {
   const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
   const Json json = text.size() <= kMaxText ? Json::parse(text, shallow, false) : Json();
@@ -129,6 +147,9 @@ Persona Persona::from_json(std::string_view text) {
       .http2_settings = hex_field(json, "http2_settings"),
   };
   check_hello(persona);
+  persona.infer_socket_habits();
+  read_optional(json, "read_buffer", persona.read_buffer);
+  read_optional(json, "upload_records", persona.upload_records);
   return persona;
 }
 
@@ -146,6 +167,8 @@ std::string Persona::to_json() const {
       {"wrong_name_alert", alert_json(wrong_name_alert)},
       {"encrypts_early_alerts", encrypts_early_alerts},
       {"sends_close_notify", sends_close_notify},
+      {"read_buffer", read_buffer},
+      {"upload_records", upload_records},
       {"http2_settings", to_hex(http2_settings)},
   };
   // One field a line.

@@ -34,9 +34,18 @@ struct Persona {
   // Whether close_notify comes before its FIN.
   bool sends_close_notify = false;
 
+  // The most that it takes from its socket at once. Zero: a record's header, and then its body.
+  uint16_t read_buffer = 0;
+  // After so many full records of an upload it waits until its socket is writable. Zero: never.
+  uint16_t upload_records = 0;
+
   // The HTTP/2 frames between the connection preface and the first request. Visits bring their own,
   // with header fields and gaps, so these only tell whether a profile is of the same program.
   Bytes http2_settings;
+
+  // Sets the two habits above to those of the TLS library that made the hello. A server cannot see
+  // them directly.
+  void infer_socket_habits();
 
   // Nothing if it goes on with the handshake.
   [[nodiscard]] std::optional<Alert> alert_for(ChainVerdict verdict) const;

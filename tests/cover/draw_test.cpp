@@ -59,9 +59,8 @@ TEST(Draw, IsTheSameEverywhere) {
 }
 
 // Half of the visits have a long answer, and only those end with a reset.
-size_t mismatched_endings(uint8_t version) {
+TEST(Draw, EndsAsTheVisitOfItsLastCallDid) {
   Profile profile = sample_profile({.download = 100, .calls = 1});
-  profile.version = version;
   for (size_t i = 0; i < profile.recordings.size(); i += 2) {
     profile.recordings[i].scenes.client.back().beats.back().size = 9000;
     profile.recordings[i].ending.beats[1].action = Action::kReset;
@@ -73,12 +72,8 @@ size_t mismatched_endings(uint8_t version) {
     const bool resets = visit.steps.client.back().action == Action::kReset;
     count += resets == sizes(visit, Side::kServer).contains(9000) ? 0 : 1;
   }
-  return count;
+  EXPECT_EQ(count, 0);
 }
-
-TEST(Draw, EndsAsTheVisitOfItsLastCallDid) { EXPECT_EQ(mismatched_endings(2), 0); }
-
-TEST(Draw, KeepsTheFirstVersionsRulesForItsProfiles) { EXPECT_GT(mismatched_endings(1), 50); }
 
 TEST(Draw, RarelyRepeatsThoughItHasFewRecordings) {
   std::set<std::pair<std::multiset<uint16_t>, std::multiset<uint16_t>>> seen;

@@ -9,6 +9,7 @@
 #include "cover/http2.hpp"
 #include "cover/learn/redaction.hpp"
 #include "cover/reception.hpp"
+#include "cover/request_writer.hpp"
 #include "cover/staged_capture.hpp"
 #include "wire/error.hpp"
 
@@ -71,6 +72,35 @@ TEST(Learner, FindsEachStepsCauseFromEitherEnd) {
     EXPECT_EQ(draw_gap(profile, Flight::kHello, random), 1ms);
     EXPECT_EQ(draw_gap(profile, Flight::kFinished, random), 2ms);
   }
+}
+
+// The head of the first request that a visit makes to the real decoy.
+std::string first_request(const Profile& profile) {
+  crypto::Random random(1);
+  const Visit visit = draw(profile, {0});
+  const Visitor::Content content = RequestWriter::make(profile, visit, random)->write(0);
+  EXPECT_EQ(content.bytes.size() + kRecordFrame, visit.steps.client[0].size);
+  return std::string(as_text(content.bytes));
+}
+
+TEST(Learner, AVisitorWithoutACookieKeepsItsFieldsInTheirOrderAndDrawsAWarning) {
+  const std::string agent = "User-Agent: " + std::string(110, 'u') + "\r\n";
+  const std::string fields = "Connection: keep-alive\r\nAccept: " + std::string(140, 'a') + "\r\n" +
+                             agent + "Accept-Encoding: gzip\r\n";
+  StagedCapture capture;
+  capture.connect();
+  capture.send(kClient, "GET / HTTP/1.1\r\nHost: decoy.example\r\n" + fields + "\r\n");
+  capture.wait(kOneWay).send(kServer, answer(10)).wait(kOneWay).close();
+  const Learner::Result learned = capture.learn();
+  EXPECT_THAT(learned.warnings, testing::Contains(HasSubstr("too short for an offer")));
+  Profile profile = Profile::parse(learned.profile);
+  EXPECT_THAT(first_request(profile), HasSubstr(fields + "Cookie: "));
+
+  // As an earlier release learned it.
+  profile.recordings[0].scenes.client[0].parts[0].cookie = false;
+  profile.recordings[0].scenes.client[0].parts[0].size += 100;
+  profile.recordings[0].scenes.client[0].beats[0].size += 100;
+  EXPECT_THAT(first_request(profile), HasSubstr(agent));
 }
 
 TEST(Learner, TicketsWaitForTheRequestOnlyIfABareAckOfItWentFirst) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "cover/draw.hpp"
 #include "cover/samples.hpp"
 #include "io/system/files.hpp"
 #include "wire/error.hpp"
@@ -26,12 +27,15 @@ TEST(Profile, SurvivesStorageWithItsId) {
 
 // A relay finds a client's profile by its id, and derives the starter in the client's bundle.
 TEST(Profile, OneThatWasStoredEarlierKeepsItsIds) {
-  const std::string stored = io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version3.profile");
+  const std::string stored = io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version4.profile");
   const Profile profile = Profile::parse(as_bytes(stored));
-  EXPECT_TRUE(profile.habits.rescales_window);
-  EXPECT_EQ(profile.id, 0xa36ca33cU);
+  EXPECT_EQ(profile.id, 0x98efaf5eU);
   EXPECT_EQ(Profile::parse(profile.store()).id, profile.id);
-  EXPECT_EQ(Profile::parse(starter_profile(profile)).id, 0x704e6b8eU);
+  EXPECT_EQ(Profile::parse(starter_profile(profile)).id, 0x1d31b2a9U);
+  const Visit visit = draw(profile, {0x123456789a0});
+  EXPECT_EQ(visit.offset(Side::kClient), 1136);
+  EXPECT_EQ(visit.offset(Side::kServer), 320108);
+  EXPECT_EQ(visit.duration(), 1053239us);
 }
 
 TEST(Profile, SaysWhatIsWrongWithAFile) {
@@ -41,6 +45,8 @@ TEST(Profile, SaysWhatIsWrongWithAFile) {
   Bytes newer = good;
   newer[16] = 200;
   expect_refusal(newer, "version 200");
+  newer[16] = 3;
+  expect_refusal(newer, "version 3");
 }
 
 TEST(Profile, RefusesVisitsThatCouldNotBePlayed) {

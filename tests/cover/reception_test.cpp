@@ -68,15 +68,6 @@ TEST(Reception, ThatDoesNotFitChangesNothing) {
   }
 }
 
-TEST(Reception, IsNotInAProfileOfTheSecondVersion) {
-  Profile old = profile();
-  old.version = 2;
-  old = Profile::parse(old.store());
-  EXPECT_THAT(old.receptions, ElementsAre());
-  EXPECT_EQ(old.recordings, profile().recordings);
-  EXPECT_EQ(draw(old, {6}), draw(profile(), {6}));
-}
-
 RC_GTEST_PROP(Reception, AClientFollowsAnyWithoutKnowingWhich, (uint64_t bits, uint8_t number)) {
   const Seed seed = Seed{bits}.with_reception(0);
   crypto::Random random(1);

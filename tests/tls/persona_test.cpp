@@ -35,6 +35,19 @@ TEST(Persona, OfLibcurlRepeatsTheCapturedHello) {
   EXPECT_EQ(hellos(persona, 1, std::string(60, 'a'))[0].size(), 517);
 }
 
+TEST(Persona, HasItsSocketHabitsUnderAnyNameAndFromAFileWithoutThem) {
+  for (const char* name : {"chromium", "libcurl"}) {
+    Persona renamed = *builtin_persona(name);
+    renamed.name = "mine";
+    const std::string older = absl::StrReplaceAll(
+        renamed.to_json(), {{"read_buffer", "unknown"}, {"upload_records", "unheard_of"}});
+    EXPECT_EQ(Persona::from_json(older), renamed);
+    renamed.read_buffer = 4096;
+    EXPECT_EQ(Persona::from_json(renamed.to_json()), renamed);
+  }
+  EXPECT_EQ(builtin_persona("chromium")->read_buffer, 17408);
+}
+
 TEST(Persona, OfChromiumDrawsGreaseAsChromiumDoes) {
   std::set<std::pair<uint16_t, uint16_t>> pairs;
   std::map<size_t, size_t> lengths;

@@ -7,6 +7,7 @@
 #include "cover/http2.hpp"
 #include "cover/learn/exchanges.hpp"
 #include "cover/learn/redaction.hpp"
+#include "cover/request_writer.hpp"
 
 namespace refract::cover {
 namespace {
@@ -19,6 +20,8 @@ using Pace = GapKind::Pace;
 constexpr Duration kNear = 1ms;
 // A cookie or date that takes fewer bytes is only a reference into HTTP/2's header table.
 constexpr size_t kSpelled = 16;
+// A cookie this much smaller than an offer costs a first request one minor field at most.
+constexpr size_t kLeastCookie = kOfferRoom - 28;
 constexpr size_t kPoolSize = 10'000;
 constexpr size_t kCookieQuantiles = 512;
 // A free body may take the size of any within this share of all bodies, up to so many bytes.
@@ -248,13 +251,19 @@ class Cutter::Job {
       targets_[piece.stream] = part.text;
       part.fields = cutter_.intern(public_fields(*piece.head));
       const size_t cookie = std::min(piece.head->cookie_size, piece.size);
-      part.cookie = cookie >= kSpelled;
+      if (!std::exchange(asked_, true)) {
+        lacks_room_ = cookie < kLeastCookie;
+        if (!lacks_room_) {
+          cutter_.cookies_.push_back(cookie);
+        }
+        part.cookie = true;
+      }
+      // Its visit is played as by a visitor who has a cookie.
+      part.cookie |=
+          cookie >= kSpelled || (lacks_room_ && transcript_.protocol == Protocol::kHttp1);
       if (part.cookie) {
         part.size -= cookie;
         beat.size -= cookie;
-        if (!std::exchange(has_cookie_, true)) {
-          cutter_.cookies_.push_back(cookie);
-        }
       }
     } else if (piece.kind == Piece::Kind::kControl) {
       Bytes frame = place.lane == Lane::kEnding ? piece.frame : harmless(piece.frame);
@@ -327,7 +336,9 @@ class Cutter::Job {
   std::map<uint32_t, uint32_t> targets_;
   std::set<uint32_t> dynamic_;
   bool answered_ = false;
-  bool has_cookie_ = false;
+  bool asked_ = false;
+  // The first request's cookie is too small to be replaced by an offer.
+  bool lacks_room_ = false;
 };
 
 std::string_view Cutter::add(const Transcript& transcript) {
@@ -509,7 +520,8 @@ Profile Cutter::finish() && {
   settle_slices();
   undo_spills(profile_, spills_);
   drop_spare_scenes();
-  profile_.cookies = Quantiles::of(std::move(cookies_), kCookieQuantiles);
+  profile_.cookies = cookies_.empty() ? Quantiles{{kOfferRoom, 2 * kOfferRoom}}
+                                      : Quantiles::of(std::move(cookies_), kCookieQuantiles);
   profile_.dates = Quantiles::of(std::move(dates_), kCookieQuantiles);
   return std::move(profile_);
 }

@@ -18,6 +18,8 @@ class Cutter {
   std::string_view add(const Transcript& transcript);
 
   [[nodiscard]] size_t size() const { return profile_.recordings.size(); }
+  // Those whose first request has no cookie that an offer could replace.
+  [[nodiscard]] size_t without_room() const { return size() - cookies_.size(); }
   // Without host, protocol and habits.
   Profile finish() &&;
 

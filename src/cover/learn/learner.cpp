@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "cover/draw.hpp"
 #include "cover/learn/cutter.hpp"
 #include "cover/request_writer.hpp"
 #include "wire/error.hpp"
@@ -10,34 +9,20 @@
 namespace refract::cover {
 namespace {
 
-constexpr size_t kTrialDraws = 200;
+// Fewer visits of one kind than this tell a censor next to nothing by their absence.
+constexpr size_t kNegligiblePercent = 5;
 
-// Whether the first request keeps its size with an offer in it.
-bool holds_offer(const Profile& profile, crypto::Random& random) {
-  const Visit visit = draw(profile, Seed::fresh(profile, true, random));
-  const auto writer = RequestWriter::make(profile, visit, random);
-  for (size_t step = 0; step < visit.ending.client; ++step) {
-    if (const Visitor::Content content = writer->write(step); content.offer_at) {
-      return content.bytes.size() + kRecordFrame == visit.steps.client[step].size;
-    }
-  }
-  return false;
-}
-
-std::vector<std::string> warnings_about(const Profile& profile, const std::string& tcp_obstacle) {
+std::vector<std::string> warnings_about(const Cutter& cutter, const std::string& tcp_obstacle) {
   std::vector<std::string> warnings;
   if (!tcp_obstacle.empty()) {
     warnings.push_back("a relay cannot pass for this server's TCP: " + tcp_obstacle);
   }
-  crypto::Random random(profile.id);
-  size_t short_requests = 0;
-  for (size_t i = 0; i < kTrialDraws; ++i) {
-    short_requests += holds_offer(profile, random) ? 0 : 1;
-  }
-  if (short_requests > 0) {
-    warnings.push_back(fmt::format(
-        "{}% of first requests are too short for an offer, and would grow; capture a browser",
-        (100 * short_requests + kTrialDraws - 1) / kTrialDraws));
+  if (const size_t percent = 100 * cutter.without_room() / cutter.size();
+      percent > kNegligiblePercent) {
+    warnings.push_back(
+        fmt::format("{}% of first requests are too short for an offer, and would grow; capture a "
+                    "browser that holds the site's cookies, of {} bytes or more",
+                    percent, kOfferRoom));
   }
   return warnings;
 }
@@ -98,16 +83,18 @@ Learner::Result Learner::finish() && {
     throw Error("no connection to {} can be used: {}", host_, list_of(skipped_));
   }
 
-  Profile profile = std::move(cutter).finish();
   const tcp::HabitsLearner::Result habits = habits_.finish();
+  std::vector<std::string> warnings = warnings_about(cutter, habits.obstacle);
+  Profile profile = std::move(cutter).finish();
   profile.host = host_;
   profile.protocol = protocol;
   profile.picks_ml_kem =
       std::ranges::any_of(transcripts_, [](const auto& entry) { return entry.second.used_ml_kem; });
   profile.habits = habits.habits;
-  Result result{profile.store(), profile.recordings.size(), std::move(skipped_)};
-  result.warnings = warnings_about(Profile::parse(result.profile), habits.obstacle);
-  return result;
+  return {.profile = profile.store(),
+          .visits = profile.recordings.size(),
+          .skipped = std::move(skipped_),
+          .warnings = std::move(warnings)};
 }
 
 }  // namespace refract::cover

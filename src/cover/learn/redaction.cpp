@@ -2,32 +2,13 @@
 
 #include <absl/strings/match.h>
 
+#include "cover/request_writer.hpp"
+
 namespace refract::cover {
 namespace {
 
 // Too short to be a credential.
 constexpr size_t kLongestKeptValue = 8;
-
-// Those that decide what the answer is come first, because a short record may not hold them all.
-constexpr std::array kPublicFields{"expect",
-                                   "content-type",
-                                   "range",
-                                   "accept-encoding",
-                                   "accept",
-                                   "user-agent",
-                                   "accept-language",
-                                   "cache-control",
-                                   "connection",
-                                   "te",
-                                   "priority",
-                                   "upgrade-insecure-requests",
-                                   "sec-fetch-dest",
-                                   "sec-fetch-mode",
-                                   "sec-fetch-site",
-                                   "sec-fetch-user",
-                                   "sec-ch-ua",
-                                   "sec-ch-ua-mobile",
-                                   "sec-ch-ua-platform"};
 
 }  // namespace
 
@@ -48,11 +29,11 @@ std::string request_line(const Head& request) {
 
 std::string public_fields(const Head& request) {
   std::string lines;
-  for (const char* name : kPublicFields) {
-    for (const Head::Field& field : request.fields) {
-      if (absl::EqualsIgnoreCase(field.name, name)) {
-        lines += field.name + ": " + field.value + "\n";
-      }
+  for (const Head::Field& field : request.fields) {
+    if (std::ranges::any_of(kPublicFields, [&](const char* name) {
+          return absl::EqualsIgnoreCase(field.name, name);
+        })) {
+      lines += field.name + ": " + field.value + "\n";
     }
   }
   return lines;

@@ -152,6 +152,7 @@ tls::Persona capture_persona(const std::string& name, std::vector<std::string> c
   }
   tls::Persona persona{.name = name};
   learn_hello(all, persona);
+  persona.infer_socket_habits();
   const size_t polite = std::ranges::count(all, tls::Alert::kCloseNotify, &Observation::alert);
   persona.sends_close_notify = 2 * polite > all.size();
   const Observation second = capture.requests(good, "h2").front();
