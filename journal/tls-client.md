@@ -31,11 +31,11 @@ with a bad certificate. That turned out to differ in three ways: curl sends `unk
 |---|---|
 | Leave the hybrid share out | A one-segment hello with another fingerprint than Chromium's. |
 | 1,184 random bytes | A 12-bit coefficient is below 3,329 with chance 0.81, so a censor's range check over 768 of them catches every hello. |
-| Write ML-KEM by hand | New cryptographic code for something that libcrypto has. |
-| A well-formed key with no private half | Chosen. Uniform coefficients are what a real key looks like. It fails only if the server picks it. |
+| Write ML-KEM by hand | Chosen in the end: 200 lines, checked against OpenSSL's answers. |
+| Ship a newer libcrypto in the packages | Debian 12 has none, so the packages would carry a library that nobody patches. |
+| A well-formed key with no private half | Used at first. A censor could forge a ServerHello that picks it, and got a plain alert where Chromium's is encrypted. Half of all sites would also have been unusable. |
 
-The algorithm is looked up by name at run time, so one binary built on 3.0 finished the hybrid exchange against OpenSSL 3.6's server when
-given that library.
+The key is ephemeral, and the decoy's TLS protects no user data, which makes code of our own a small risk here.
 
 ## TLS 1.2 under another name
 

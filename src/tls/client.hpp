@@ -18,9 +18,7 @@ class Random;
 
 namespace refract::tls {
 
-// Two failures that call for more than a retry: skip the decoy, and suspect the clock.
-inline constexpr Failure kNeedsMlKem{Alert::kInternalError,
-                                     "the server picks ML-KEM, which needs OpenSSL 3.5 or later"};
+// A failure that calls for more than a retry: suspect the clock.
 inline constexpr std::string_view kOutdatedCertificate =
     "the server's certificate has expired or is not valid yet";
 

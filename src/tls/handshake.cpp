@@ -127,9 +127,6 @@ Fault Handshake::on_server_hello(const Message& message, Instant now) {
   if (!hello->group) {
     return Failure{kMissingExtension, "the server sent no key share"};
   }
-  if (hello->group == Group::kX25519MlKem768 && !has_ml_kem()) {
-    return kNeedsMlKem;
-  }
   const KeyShare* share = hello_.share(*hello->group);
   const auto shared = share ? share->finish(hello->key_share) : std::nullopt;
   if (!shared) {

@@ -1,9 +1,9 @@
 #include "tls/key_share.hpp"
 
 #include <openssl/ec.h>
-#include <openssl/params.h>
 
-#include "crypto/random.hpp"
+#include "crypto/key.hpp"
+#include "tls/ml_kem.hpp"
 #include "tls/openssl.hpp"
 
 namespace refract::tls {
@@ -11,13 +11,6 @@ namespace {
 
 constexpr size_t kX25519Size = 32;
 constexpr size_t kX448Size = 56;
-// FIPS 203, ML-KEM-768.
-constexpr size_t kKemSeedSize = 64;
-constexpr size_t kKemPublicSize = 1184;
-constexpr size_t kKemCiphertextSize = 1088;
-constexpr size_t kKemSecretSize = 32;
-constexpr size_t kKemCoefficients = 768;
-constexpr uint64_t kKemModulus = 3329;
 
 using Point = Owned<EC_POINT, EC_POINT_clear_free>;
 
@@ -85,60 +78,22 @@ std::optional<Bytes> ecdh(const EC_GROUP* curve, ByteView private_key, ByteView 
   return to_bytes(ByteView(product).subspan(1, field_size(curve)));
 }
 
-KeyContext kem_context() {
-  return KeyContext(EVP_PKEY_CTX_new_from_name(nullptr, "ML-KEM-768", nullptr));
-}
-
-Key kem_key(ByteView seed) {
-  Bytes copy = to_bytes(seed);
-  const std::array parameters{OSSL_PARAM_construct_octet_string("seed", copy.data(), copy.size()),
-                              OSSL_PARAM_construct_end()};
-  const KeyContext context = kem_context();
-  EVP_PKEY* key = nullptr;
-  require(EVP_PKEY_keygen_init(context.get()) == 1 &&
-          EVP_PKEY_CTX_set_params(context.get(), parameters.data()) == 1 &&
-          EVP_PKEY_generate(context.get(), &key) == 1);
-  return Key(key);
-}
-
-// A real key is 12-bit coefficients that look uniform below the modulus, then a random seed. Plain
-// random bytes would fail the range check of any server or censor.
-Bytes kem_lookalike(ByteView seed) {
-  crypto::Random random(to_key(seed));
-  Writer key;
-  for (size_t i = 0; i < kKemCoefficients; i += 2) {
-    const uint64_t both = random.below(kKemModulus * kKemModulus);
-    const uint64_t packed = both % kKemModulus | both / kKemModulus << 12;
-    key.u8(packed).u8(packed >> 8).u8(packed >> 16);
-  }
-  return key.bytes(random.key()).take();
-}
-
 // Shares, private keys and the secret all put ML-KEM first and X25519 second.
 std::optional<Bytes> hybrid(ByteView private_key, ByteView peer) {
-  if (!has_ml_kem() || peer.size() != kKemCiphertextSize + kX25519Size) {
+  if (peer.size() != MlKem::kCiphertextSize + kX25519Size) {
     return std::nullopt;
   }
   const auto classic = x25519(private_key.last(kX25519Size), peer.last(kX25519Size));
-  const Key key = kem_key(private_key.first(kKemSeedSize));
-  const KeyContext context(EVP_PKEY_CTX_new(key.get(), nullptr));
-  Bytes shared(kKemSecretSize);
-  size_t size = shared.size();
-  if (!classic || EVP_PKEY_decapsulate_init(context.get(), nullptr) != 1 ||
-      EVP_PKEY_decapsulate(context.get(), shared.data(), &size, peer.data(), kKemCiphertextSize) !=
-          1) {
+  if (!classic) {
     return std::nullopt;
   }
+  Bytes shared = to_bytes(
+      MlKem::decapsulate(private_key.first(MlKem::kSeedSize), peer.first(MlKem::kCiphertextSize)));
   append(shared, *classic);
   return shared;
 }
 
 }  // namespace
-
-bool has_ml_kem() {
-  static const bool kPresent = kem_context() != nullptr;
-  return kPresent;
-}
 
 std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) {
   KeyShare share;
@@ -165,10 +120,8 @@ std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) 
       return share;
     }
     case Group::kX25519MlKem768: {
-      const ByteView secret = draw(kKemSeedSize + kX25519Size);
-      const ByteView seed = secret.first(kKemSeedSize);
-      share.public_key_ =
-          has_ml_kem() ? raw_public_key(kem_key(seed), kKemPublicSize) : kem_lookalike(seed);
+      const ByteView secret = draw(MlKem::kSeedSize + kX25519Size);
+      share.public_key_ = MlKem::public_key(secret.first(MlKem::kSeedSize));
       append(share.public_key_, crypto::public_key(to_key(secret.last(kX25519Size))));
       return share;
     }

@@ -11,10 +11,6 @@ namespace refract::tls {
 // Fills its argument with secret random bytes.
 using Entropy = std::function<void(MutableBytes)>;
 
-// Whether the libcrypto in use (3.5 and later) has ML-KEM. Without it a hybrid share looks right
-// on the wire, but cannot finish if a server picks it.
-bool has_ml_kem();
-
 // The client's half of one key exchange.
 class KeyShare {
  public:

@@ -222,9 +222,14 @@ TEST(UnusualServer, MayPadAndSplitItsRecords) {
   EXPECT_TRUE(exchange.client.poll_ticket());
 }
 
-TEST(UnusualServer, ThatPicksMlKemIsNamedWhenLibcryptoLacksIt) {
-  Exchange exchange(Type::kServerHello, put(kGroupAt, "11ec"));
-  EXPECT_EQ(exchange.finish().client.failure() == kNeedsMlKem, !has_ml_kem());
+// Chromium derives keys from any ciphertext, and so encrypts its alert.
+TEST(MisbehavingServer, ThatForgesAHybridShareGetsAnEncryptedAlert) {
+  const std::string share = "0033 0464 11ec 0460" + to_hex(Bytes(1120, 9));
+  Exchange exchange(Type::kServerHello, with_extensions(share.c_str()));
+  feed(exchange.client, exchange.server.outbox().take());
+  EXPECT_EQ(exchange.client.failure().alert, kBadRecordMac);
+  EXPECT_EQ(records_in(exchange.client.poll_output()).back()[0],
+            static_cast<uint8_t>(ContentType::kApplicationData));
 }
 
 }  // namespace

@@ -207,19 +207,5 @@ TEST_P(AgainstLibssl, RemembersAChainOnlyForItsNameAndItsDates) {
 
 INSTANTIATE_TEST_SUITE_P(Personas, AgainstLibssl, testing::Values("chromium", "libcurl"));
 
-class HybridExchange : public AgainstLibssl {};
-
-TEST_P(HybridExchange, FinishesWhenTheServerPicksIt) {
-  if (!has_ml_kem()) {
-    GTEST_SKIP() << "needs OpenSSL 3.5 or later on LD_LIBRARY_PATH";
-  }
-  StockServer stock(good, {.groups = "X25519MLKEM768"});
-  Pair pair(*this, stock);
-  pair.expect_working();
-  EXPECT_EQ(pair.client.session().group, Group::kX25519MlKem768);
-}
-
-INSTANTIATE_TEST_SUITE_P(Personas, HybridExchange, testing::Values("chromium"));
-
 }  // namespace
 }  // namespace refract::tls

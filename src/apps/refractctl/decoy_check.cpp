@@ -47,9 +47,6 @@ void check_address(const Options& options, const Endpoint& address, const tls::P
                 probe.failure.value_or(fmt::format("TLS 1.3 as {}, {}{}", persona.name,
                                                    protocol.empty() ? "http/1.1" : protocol,
                                                    probe.session.retried ? ", on a retry" : "")));
-  if (!probe.failure && probe.session.group == tls::Group::kX25519MlKem768) {
-    findings.note(true, subject, "it picks ML-KEM, so clients on OpenSSL 3.0 will skip it");
-  }
   const Milliseconds slack = probe.round_trip - Milliseconds(options.relay_ms);
   findings.note(
       slack >= kLeastSlack, subject,
