@@ -154,6 +154,10 @@ std::optional<Outcome> Handoff::admit(Instant now) {
     return Outcome::kUnknownProfile;
   }
   session_ = context_.sessions.find(offer.tunnel);
+  if ((session_ && !session_->tunnel()->can_add_flow(tunnel::flow_id(tag_secret_))) ||
+      (!from_token_ && !context_.sessions.spent_tags().spend(tag_secret_))) {
+    return Outcome::kRepeatedTag;
+  }
   if (session_) {
     return context_.admission.check_join(settings, session_->tunnel()->flow_count());
   }

@@ -81,6 +81,9 @@ void Session::handle_timer(Instant now) {
     return;
   }
   wake_at(expiry > now ? expiry : now + life);
+  if (tunnel_->worn()) {
+    send_away();
+  }
   offer_bundle();
   poke(now);
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "relay/spent_tags.hpp"
 #include "wire/bytes.hpp"
 #include "wire/time.hpp"
 
@@ -30,6 +31,8 @@ class Sessions {
   // Gives the first session in the queue one bounded turn.
   void serve_one(Instant now);
 
+  SpentTags& spent_tags() { return spent_tags_; }
+
   // Where streams read their sockets into.
   MutableBytes scratch() { return scratch_; }
 
@@ -37,6 +40,7 @@ class Sessions {
   absl::btree_map<uint64_t, std::shared_ptr<Session>> table_;
   std::deque<std::shared_ptr<Session>> queue_;
   Instant waiting_since_;
+  SpentTags spent_tags_;
   Bytes scratch_ = Bytes(64 << 10);
 };
 

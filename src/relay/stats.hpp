@@ -31,6 +31,7 @@ enum class Outcome : uint8_t {
   kUnknownProfile,
   kUnknownKey,
   kUnknownTunnel,
+  kRepeatedTag,
   // Lost to the decoy, or to another relay.
   kDecoyAnswered,
   kGateRefused,
@@ -64,6 +65,7 @@ inline constexpr auto kOutcomeNames = std::to_array<OutcomeName>({
     {"refused", "unknown_profile"},
     {"refused", "unknown_key"},
     {"refused", "unknown_tunnel"},
+    {"refused", "repeated_tag"},
     {"lost", "decoy_answered"},
     {"lost", "gate_refused"},
     {"lost", "gate_silent"},

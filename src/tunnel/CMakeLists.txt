@@ -1,1 +1,1 @@
-refract_library(tunnel refract_crypto refract_tls absl::btree)
+refract_library(tunnel refract_crypto refract_tls absl::btree absl::flat_hash_set)

@@ -15,7 +15,7 @@ using CurveKey = ByteArray<32>;
 
 // What the relay says on the first flow of a tunnel.
 struct Greeting {
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
   static constexpr size_t kSize = 45;
 
   // Goes into the offer of the tunnel's later flows. Never 0.

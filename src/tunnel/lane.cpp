@@ -77,11 +77,16 @@ void Lane::protect(Content content, uint64_t offset, MutableBytes record) {
   const MutableBytes body = record.subspan(tls::kHeaderSize);
   tls::RecordHeader{.length = static_cast<uint16_t>(body.size())}.write(record);
   body[0] = static_cast<uint8_t>(content) | (std::exchange(sealed_any_, true) ? 0 : kFirst);
+  const auto seal_with = [&](const auto& cipher) {
+    cipher.seal(nonce(role_, offset), record.first(tls::kHeaderSize),
+                body.first(body.size() - crypto::Aead::kTagSize), body);
+  };
   // An alert must open even at a peer that has not heard the whole greeting.
-  const crypto::Aead& cipher =
-      content == Content::kFrames && tunnel_cipher_ ? *tunnel_cipher_ : greeting_cipher();
-  cipher.seal(nonce(role_, offset), record.first(tls::kHeaderSize),
-              body.first(body.size() - crypto::Aead::kTagSize), body);
+  if (content == Content::kFrames && tunnel_cipher_) {
+    seal_with(*tunnel_cipher_);
+  } else {
+    seal_with(greeting_cipher());
+  }
 }
 
 std::optional<Lane::Opened> Lane::open(uint64_t offset, ByteView record, Instant now) {
@@ -95,7 +100,7 @@ std::optional<Lane::Opened> Lane::open(uint64_t offset, ByteView record, Instant
   ByteArray<tls::kMaxRecordBody> buffer;
   const ByteView body = record.subspan(tls::kHeaderSize);
   const MutableBytes plain = MutableBytes(buffer).first(body.size() - crypto::Aead::kTagSize);
-  const auto opens_with = [&](const crypto::Aead& cipher) {
+  const auto opens_with = [&](const auto& cipher) {
     return cipher.open(nonce(peer_of(role_), offset), record.first(tls::kHeaderSize), body, plain);
   };
   // A tap could compute the greeting key, so frames count only under the tunnel's.
@@ -186,11 +191,10 @@ Lane::Opened::Kind Lane::hear_greeting(ByteView part) {
   return greeting_ ? Opened::Kind::kGreeting : Opened::Kind::kFrames;
 }
 
-const crypto::Aead& Lane::greeting_cipher() {
-  if (!greeting_cipher_) {
-    greeting_cipher_.emplace(crypto::derive(tag_secret_, "greeting key"));
-  }
-  return *greeting_cipher_;
+// The key depends on the tag alone, and a relay that has restarted cannot know a replayed tag.
+crypto::Siv Lane::greeting_cipher() const {
+  static_assert(crypto::Siv::kTagSize == crypto::Aead::kTagSize);
+  return crypto::Siv(crypto::derive(tag_secret_, "greeting key"));
 }
 
 }  // namespace refract::tunnel

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "crypto/aead.hpp"
+#include "crypto/siv.hpp"
 #include "tls/protocol.hpp"
 #include "tunnel/keys.hpp"
 #include "tunnel/tunnel.hpp"
@@ -37,7 +38,7 @@ class Lane {
   Lane& operator=(const Lane&) = delete;
   ~Lane() { detach(); }
 
-  // False if the tunnel has this flow already, or too many. Until then records hold padding.
+  // False if the tunnel has ever had this flow, or has too many. Until then records hold padding.
   bool attach(std::shared_ptr<Tunnel> tunnel);
   // The flow carries no more frames. What the peer has not got goes out again on other flows.
   void detach();
@@ -69,7 +70,7 @@ class Lane {
  private:
   enum class Content : uint8_t { kFrames, kGreeting, kAlert };
 
-  const crypto::Aead& greeting_cipher();
+  [[nodiscard]] crypto::Siv greeting_cipher() const;
   [[nodiscard]] uint16_t length_mask(uint64_t end) const;
   void protect(Content content, uint64_t offset, MutableBytes record);
   std::optional<Opened> open_filler(uint64_t offset, ByteView record);
@@ -81,7 +82,6 @@ class Lane {
   std::shared_ptr<Tunnel> tunnel_;
   // The tunnel's key outlives the attachment, so that the rest of the visit can be played.
   std::optional<crypto::Aead> tunnel_cipher_;
-  std::optional<crypto::Aead> greeting_cipher_;
   std::optional<Greeting> greeting_;
   // At the relay, what is still to be said of the greeting; at the client, what has been heard.
   Bytes greeting_bytes_;

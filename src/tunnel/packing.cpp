@@ -21,7 +21,8 @@ struct Tunnel::Record {
 };
 
 bool Tunnel::add_flow(FlowId flow) {
-  return ledger_.add_flow(flow, [this](const Frame& frame) { lose(frame); });
+  return can_add_flow(flow) && past_flows_.insert(flow).second &&
+         ledger_.add_flow(flow, [this](const Frame& frame) { lose(frame); });
 }
 
 void Tunnel::remove_flow(FlowId flow) {

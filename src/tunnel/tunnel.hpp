@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <memory>
@@ -117,6 +118,12 @@ class Tunnel {
 
   [[nodiscard]] Role role() const { return role_; }
   [[nodiscard]] const Secret& secret() const { return secret_; }
+  // A flow's key depends only on its tag and on this tunnel, so no flow may join twice.
+  [[nodiscard]] bool can_add_flow(FlowId flow) const {
+    return past_flows_.size() < kMostFlowsEver && !past_flows_.contains(flow);
+  }
+  // Its memory of flows is filling up, so new streams should get a new tunnel.
+  [[nodiscard]] bool worn() const { return past_flows_.size() >= kMostFlowsEver / 16; }
   bool add_flow(FlowId flow);
   void remove_flow(FlowId flow);
   void delivered(FlowId flow, uint64_t end) { ledger_.delivered(flow, end); }
@@ -146,6 +153,8 @@ class Tunnel {
     bool signalled = false;
   };
   struct Record;
+
+  static constexpr size_t kMostFlowsEver = 1 << 20;
 
   // tunnel.cpp
   Stream* find(StreamId id);
@@ -182,6 +191,7 @@ class Tunnel {
   absl::btree_map<StreamId, std::unique_ptr<Stream>> streams_;
   // Every id that has ever been used, so that a late copy of a frame cannot reopen its stream.
   RangeSet used_;
+  absl::flat_hash_set<FlowId> past_flows_;
   Ledger ledger_;
 
   // Frames without data that wait for a record. A newer one replaces an older of its kind.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "tunnel/filler.hpp"
 #include "tunnel/pair.hpp"
 
@@ -51,6 +53,27 @@ TEST_F(LaneTest, TheTagsSecretAloneOpensNoFrames) {
   flow_.client.attach(pair.client);
   pair.client->open(kSomewhere);
   EXPECT_FALSE(flow_.up.carry(200));
+}
+
+TEST_F(LaneTest, ATagJoinsATunnelOnlyOnceHoweverLongAgo) {
+  Pair pair;
+  ASSERT_TRUE(flow_.relay.attach(pair.relay));
+  flow_.relay.detach();
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_TRUE(Lane(Role::kRelay, random_.key()).attach(pair.relay));
+  }
+  EXPECT_FALSE(Lane(Role::kRelay, tag_).attach(pair.relay));
+}
+
+TEST_F(LaneTest, TwoRelaysThatGreetOneTagShareNoKeyStream) {
+  TestFlow replayed(tag_);
+  flow_.relay.greet(greet().greeting);
+  replayed.relay.greet(greet().greeting);
+  const Bytes first = flow_.down.seal(1000);
+  const Bytes second = replayed.down.seal(1000);
+  EXPECT_LT(std::inner_product(first.begin(), first.end(), second.begin(), 0, std::plus(),
+                               std::equal_to()),
+            30);
 }
 
 TEST_F(LaneTest, FramesRideInTheBodyWithWhichARequestEnds) {

@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include "relay/conversation.hpp"
+#include "tunnel/lane.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+
+struct ReplayTest : testing::Test {
+  // The same hello and request as client `number`'s, from another port if it is a replay.
+  bool is_claimed(uint32_t number, uint64_t tunnel, uint16_t port_shift = 0) {
+    Conversation& talk = talks.emplace_back(rig, number);
+    talk.flow.key.client.port += port_shift;
+    talk.offer.tunnel = tunnel;
+    rig.take<backplane::Claim>();
+    rig.take(Kind::kEmit);
+    talk.offer_in_time();
+    if (rig.take<backplane::Claim>().empty()) {
+      return false;
+    }
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    return true;
+  }
+
+  uint64_t tunnel_of(Conversation& talk) {
+    size_t offset = talk.heard().size();
+    rig.wait(25ms);
+    talk.hear(rig);
+    tunnel::Lane lane(tunnel::Role::kClient, talk.tag.secret);
+    tls::RecordSplitter splitter;
+    for (ByteView rest = talk.heard().subspan(offset); const auto record = splitter.next(rest);
+         offset += record->size()) {
+      lane.open(offset, *record, rig.now);
+    }
+    return lane.greeting().value().tunnel;
+  }
+
+  Rig rig;
+  std::deque<Conversation> talks;
+};
+
+TEST_F(ReplayTest, AFirstFlowServesOnce) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  EXPECT_FALSE(is_claimed(0, 0, 100));
+  EXPECT_EQ(rig.stats()[Outcome::kRepeatedTag], 1);
+}
+
+TEST_F(ReplayTest, AFlowThatJoinedServesOnce) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  const uint64_t tunnel = tunnel_of(talks.back());
+  ASSERT_TRUE(is_claimed(2, tunnel));
+  EXPECT_TRUE(is_claimed(4, tunnel));
+  EXPECT_FALSE(is_claimed(2, tunnel, 100));
+  EXPECT_EQ(rig.stats()[Outcome::kRepeatedTag], 1);
+}
+
+}  // namespace
+}  // namespace refract::relay
