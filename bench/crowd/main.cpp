@@ -1,0 +1,153 @@
+// Many users in one process, each with a real client core and an address of its own; or the origin
+// of their pages. Orders are the lines of a file, which may grow meanwhile:
+//
+//   UNIX_TIME ADDRESS join NUMBER      starts the user's client
+//   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
+//   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
+//
+// Each load ends with a line of JSON.
+
+#include <fstream>
+#include <iostream>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "crowd/user.hpp"
+#include "io/system/files.hpp"
+#include "io/system/program.hpp"
+#include "web/dice.hpp"
+
+namespace refract::crowd {
+namespace {
+
+constexpr Duration kReadOrdersEvery = 50ms;
+
+struct Settings {
+  std::string orders;
+  std::string bundle;
+  std::vector<std::string> profiles;
+  std::vector<std::string> origin;
+  uint64_t seed = 1;
+  double patience = 120;
+  double seconds = 3600;
+};
+
+IpAddress address_of(const std::string& text) {
+  if (const auto address = IpAddress::parse(text)) {
+    return *address;
+  }
+  throw Error("'{}' is not an address", text);
+}
+
+class Crowd {
+ public:
+  Crowd(const Settings& settings, Kernel& kernel)
+      : settings_(settings), kernel_(kernel), orders_(settings.orders) {
+    memory_.bundle = config::open_bundle(io::read_file(settings.bundle));
+    for (const std::string& path : settings.profiles) {
+      memory_.profiles.push_back(io::read_file(path));
+    }
+    read_orders();
+  }
+
+ private:
+  struct Visit {
+    std::optional<Load> load;
+    std::optional<sim::Alarm> alarm;
+  };
+
+  void read_orders() {
+    for (std::string part; std::getline(orders_, part);) {
+      line_ += part;
+      if (!orders_.eof()) {
+        plan(std::exchange(line_, {}));
+      }
+    }
+    orders_.clear();
+    kernel_.timeline().after(kReadOrdersEvery, [this] { read_orders(); });
+  }
+
+  void plan(const std::string& line) {
+    double at = 0;
+    std::string address;
+    std::string verb;
+    uint64_t number = 0;
+    if (!(std::istringstream(line) >> at >> address >> verb >> number) ||
+        (verb != "join" && verb != "page" && verb != "direct")) {
+      throw Error("'{}' is not an order", line);
+    }
+    kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
+      if (verb == "join") {
+        users_.try_emplace(user, memory_, kernel_, user);
+      } else {
+        load(verb == "direct" ? direct_dial(user) : std::bind_front(&User::dial, &users_.at(user)),
+             number, {{"kind", verb}, {"page", number}, {"start", at}});
+      }
+    });
+  }
+
+  Dial direct_dial(const IpAddress& user) {
+    const Endpoint origin{address_of(settings_.origin[user.is_v4() ? 0 : 1]), kOriginPort};
+    return [this, user, origin](const std::string&, std::shared_ptr<Talk> talk) {
+      kernel_.carry(connect_from(user, origin), std::move(talk));
+    };
+  }
+
+  void load(Dial dial, uint64_t page, const nlohmann::json& order) {
+    sim::Timeline& timeline = kernel_.timeline();
+    const auto visit = visits_.emplace(visits_.end());
+    const auto report = [=, this, &timeline](std::string_view error) {
+      nlohmann::json line = order;
+      line.update({{"seconds", kernel_.calendar(timeline.now()) - order["start"].get<double>()},
+                   {"bytes", visit->load->bytes()},
+                   {"error", error}});
+      std::cout << line << '\n' << std::flush;
+      visit->alarm->set(kNever);
+      timeline.after({}, [this, visit] { visits_.erase(visit); });
+    };
+    visit->alarm.emplace(timeline, [report] { report("timed out"); });
+    visit->alarm->set(timeline.now() + web::from_seconds(settings_.patience));
+    visit->load.emplace(numbered_page(settings_.seed, page), std::move(dial), report);
+  }
+
+  const Settings& settings_;
+  Kernel& kernel_;
+  Memory memory_;
+  std::ifstream orders_;
+  std::string line_;
+  std::map<IpAddress, User> users_;
+  std::list<Visit> visits_;
+};
+
+void run(const Settings& settings) {
+  Kernel kernel;
+  std::optional<Crowd> crowd;
+  if (settings.orders.empty()) {
+    kernel.serve(kOriginPort);
+  } else {
+    crowd.emplace(settings, kernel);
+  }
+  const Instant end = kernel.timeline().now() + web::from_seconds(settings.seconds);
+  kernel.run([&] { return kernel.timeline().now() < end && kernel.wrong_streams == 0; });
+  if (kernel.wrong_streams > 0) {
+    throw Error("a stream had wrong bytes");
+  }
+}
+
+}  // namespace
+}  // namespace refract::crowd
+
+int main(int argc, char** argv) {
+  CLI::App app("Many users who load pages, or without --orders the origin of those pages.");
+  refract::crowd::Settings settings;
+  app.add_option("--orders", settings.orders)
+      ->check(CLI::ExistingFile)
+      ->needs(app.add_option("--bundle", settings.bundle))
+      ->needs(app.add_option("--origin", settings.origin, "IPv4, then IPv6")->expected(2));
+  app.add_option("--profiles", settings.profiles, "What each client has stored");
+  app.add_option("--seed", settings.seed, "Generates the sites");
+  app.add_option("--patience", settings.patience, "Seconds after which a load has failed");
+  app.add_option("--seconds", settings.seconds, "After which it ends");
+  return refract::io::run_program(app, argc, argv, [&] { refract::crowd::run(settings); });
+}

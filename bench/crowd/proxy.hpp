@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/client.hpp"
+#include "crowd/browser.hpp"
+#include "sim/world/timeline.hpp"
+
+namespace refract::crowd {
+
+// What a user who has been here before has on disk.
+struct Memory {
+  config::Bundle bundle;
+  std::vector<std::string> profiles;
+};
+
+// A real client core that carries talks. A subclass gives it sockets, and calls settle() after
+// each call to the core.
+class Proxy : protected client::Host {
+ public:
+  Proxy(const Memory& memory, sim::Timeline& timeline, crypto::Random random);
+
+  void dial(const std::string& host, std::shared_ptr<Talk> talk);
+
+ protected:
+  void settle();
+  [[nodiscard]] Instant now() const { return timeline_.now(); }
+  client::Client& core() { return core_; }
+
+ private:
+  struct Stream {
+    std::shared_ptr<Talk> talk;
+    bool finished = false;
+  };
+
+  void move_bytes(client::StreamId id);
+  void end(client::StreamId id, tunnel::Ending ending, std::string_view why);
+
+  sim::Timeline& timeline_;
+  crypto::Random random_;
+  client::Client core_;
+  sim::Alarm alarm_;
+  std::map<client::StreamId, Stream> streams_;
+  std::deque<client::StreamId> woken_;
+};
+
+}  // namespace refract::crowd
