@@ -2,6 +2,7 @@
 
 #include "cover/reception.hpp"
 #include "relay/session.hpp"
+#include "tcp/proxy.hpp"
 
 namespace refract::relay {
 namespace {
@@ -42,20 +43,36 @@ void Handoff::follow(const backplane::Passed& syn_ack, const Tap& gate) {
   gate_boot_ = gate.channel.boot;
   gate_clock_ahead_ = gate.clock_ahead;
   const Instant syn_ack_at = gate.to_local(syn_ack.time);
-  // Karn's rule: with a retransmission, nobody knows which SYN was answered.
-  if (syn_.copies <= 1 && syn_ack.copies <= 1) {
-    context_.distances.add(route_, syn_ack_at - syn_.time);
-  }
-  const auto distance = context_.distances.of(route_, context_.departures.to_gate(gate),
-                                              context_.departures.step(gate));
+  syn_ack_copies_ = syn_ack.copies;
   const auto first = tcp::parse_segment(syn_.view());
   const auto second = tcp::parse_segment(syn_ack.view());
-  if (!distance || !first || !second) {
+  if (!first || !second) {
     failure_ = Outcome::kUnfollowable;
     return;
   }
-  distance_ = *distance;
   follower_.emplace(*first, syn_.time, *second, syn_ack_at);
+}
+
+// A flow answers by its route's distance, so that must agree with what the flow itself has shown.
+std::optional<Outcome> Handoff::measure(const Tap& gate) {
+  const tcp::Trace& trace = follower_->trace();
+  if (tcp::is_proxied(trace)) {
+    return Outcome::kSynProxy;
+  }
+  const std::optional<FirstTrips> trips = FirstTrips::of(trace);
+  // Karn's rule: with a retransmission, nobody knows which SYN was answered.
+  if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
+    context_.distances.add(route_, trips->syn);
+  }
+  const auto distance = context_.distances.of(route_, context_.departures.to_gate(gate),
+                                              context_.departures.step(gate));
+  // Our own way to the gate is not the route's fault.
+  if (!trips || !distance ||
+      (distance->delay > 0s && !trips->allow(distance->delay + distance->to_gate))) {
+    return Outcome::kUnknownDistance;
+  }
+  distance_ = *distance;
+  return std::nullopt;
 }
 
 void Handoff::handle_copy(const backplane::Message& message, Instant at) {
@@ -91,6 +108,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
       const bool saw_flight = !follower_->decoy_bytes().empty();
       const Outcome why = saw_flight ? Outcome::kNoOffer : Outcome::kWatchLate;
       return finder_.exhausted() ? Decision(why) : Wait{};
+    }
+    if (const auto refusal = measure(*context_.port.find(route_.gate))) {
+      return *refusal;
     }
     if (const auto refusal = admit(now)) {
       return *refusal;

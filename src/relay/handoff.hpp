@@ -58,6 +58,7 @@ class Handoff {
 
  private:
   void follow(const backplane::Passed& syn_ack, const Tap& gate);
+  std::optional<Outcome> measure(const Tap& gate);
   std::optional<Outcome> admit(Instant now);
   void choose_reception();
   [[nodiscard]] Instant finished_at() const;
@@ -75,6 +76,7 @@ class Handoff {
 
   std::optional<tcp::Follower> follower_;
   backplane::LinkHeader link_;
+  uint8_t syn_ack_copies_ = 0;
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};
   tcp::Distance distance_;

@@ -1,0 +1,70 @@
+// Handshakes that would give the relay a wrong picture of the decoy.
+
+#include <gtest/gtest.h>
+
+#include "relay/conversation.hpp"
+
+namespace refract::relay {
+namespace {
+
+// Tells a flow up to its offer, with a SYN-ACK that `change` has altered.
+void offer_after(Rig& rig, Conversation& talk, const auto& change) {
+  talk.hello();
+  change(talk.syn_ack());
+  for (const uint16_t tap : {1, 2, 3}) {
+    talk.answer_watch(tap, tap == Conversation::kGate);
+  }
+  talk.handshake();
+  talk.from_client(talk.request());
+  rig.wait(100us);
+}
+
+TEST(FirstFlight, ASynAckThatCameLateNeitherIsClaimedNorSetsTheRoutesDistance) {
+  for (const Duration late : {Duration(25ms), Duration(2500ms), Duration(-15ms)}) {
+    Rig rig;
+    Conversation first(rig);
+    offer_after(rig, first, [&](backplane::Passed& syn_ack) { syn_ack.time += late; });
+    EXPECT_TRUE(rig.take<backplane::Claim>().empty());
+    EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 1);
+
+    Conversation second(rig, 1);
+    second.offer_in_time();
+    const auto claims = rig.take<backplane::Claim>();
+    ASSERT_EQ(claims.size(), 1);
+    const auto will = Will::open(claims[0].will, crypto::Envelope(kBackplaneKey), second.flow);
+    EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip);
+  }
+}
+
+TEST(FirstFlight, ARouteThatHasBecomeShorterIsNotPlayedAtItsOldLength) {
+  Rig rig;
+  for (uint32_t i = 0; i < 3; ++i) {
+    Conversation(rig, i, 40ms).offer_in_time();
+  }
+  rig.take<backplane::Claim>();
+  Conversation(rig, 3).offer_in_time();
+  EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 1);
+}
+
+TEST(FirstFlight, ASynProxysFlowStaysPlain) {
+  const auto rewrite = [](backplane::Passed& syn_ack, const auto& change) {
+    tcp::Segment segment = tcp::parse_segment(syn_ack.view()).value();
+    change(segment);
+    std::ranges::copy(tcp::to_packet(segment), syn_ack.bytes.begin());
+  };
+  for (const bool on_the_server : {true, false}) {
+    Rig rig;
+    Conversation talk(rig);
+    offer_after(rig, talk, [&](backplane::Passed& syn_ack) {
+      rewrite(syn_ack, [&](tcp::Segment& segment) {
+        segment.window = on_the_server ? 0 : segment.window;
+        segment.ttl += on_the_server ? 0 : 1;
+      });
+    });
+    EXPECT_TRUE(rig.take<backplane::Claim>().empty());
+    EXPECT_EQ(rig.stats()[Outcome::kSynProxy], 1);
+  }
+}
+
+}  // namespace
+}  // namespace refract::relay
