@@ -71,7 +71,8 @@ void Dialer::handle_timer(Instant now) {
 
 void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   for (const IpAddress& address : addresses) {
-    if (untried_.size() < kMaxAddresses && policy_.permits({address, port_})) {
+    if (untried_.size() < kMaxAddresses && policy_.permits({address, port_}) &&
+        (policy_.permits_own(address) || !egress_.is_own(address))) {
       untried_.insert(untried_.begin(), address);
     }
   }

@@ -59,6 +59,8 @@ class Egress {
  public:
   virtual ~Egress() = default;
   virtual std::unique_ptr<Lookup> resolve(std::string_view name, Lookup::Listener& listener) = 0;
+  // Whether the address is, just now, one of the relay's own host.
+  [[nodiscard]] virtual bool is_own(const IpAddress& /*address*/) const { return false; }
   // Null if the attempt cannot even start.
   virtual std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) = 0;
 };

@@ -38,6 +38,12 @@ bool EgressPolicy::permits_port(uint16_t port) const {
   return port != 0 && std::ranges::find(closed_ports_, port) == closed_ports_.end();
 }
 
+// Whoever opens loopback, or one single address, means this host. A range means its neighbours.
+bool EgressPolicy::permits_own(const IpAddress& address) const {
+  static const auto kLoopback = prefixes({"127.0.0.0/8", "::1"});
+  return any_contains(kLoopback, address) || std::ranges::count(allowed_, Prefix{address}) > 0;
+}
+
 bool EgressPolicy::permits(const Endpoint& destination) const {
   const IpAddress& address = destination.address;
   return permits_port(destination.port) && !any_contains(denied_, address) &&

@@ -16,6 +16,8 @@ class EgressPolicy {
 
   [[nodiscard]] bool permits_port(uint16_t port) const;
   [[nodiscard]] bool permits(const Endpoint& destination) const;
+  // An address of the relay's own host must pass this too. The host's services may trust it.
+  [[nodiscard]] bool permits_own(const IpAddress& address) const;
 
  private:
   std::vector<Prefix> allowed_;

@@ -55,6 +55,15 @@ TEST_F(DialerTest, JudgesTheAddressesThatANameResolvesTo) {
   EXPECT_TRUE(egress.peers.empty());
 }
 
+TEST_F(DialerTest, RefusesAnAddressOfItsOwnHostThoughItsRangeIsOpen) {
+  egress.own = at("198.18.0.9").address;
+  dial("relay.example");
+  egress.queries[0].answer({"198.18.0.9"}, now);
+  EXPECT_EQ(state, State::kForbidden);
+  EXPECT_TRUE(egress.peers.empty());
+  EXPECT_TRUE(EgressPolicy({{egress.own}}, {}, {}).permits_own(egress.own));
+}
+
 TEST_F(DialerTest, DoesNotEvenResolveForAClosedPort) {
   dial("mail.example", 25);
   EXPECT_EQ(state, State::kForbidden);

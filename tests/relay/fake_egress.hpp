@@ -50,6 +50,9 @@ class FakeEgress final : public Egress {
     return std::make_unique<FakeSocket>(peers.emplace_back(to, &listener));
   }
 
+  [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }
+
+  IpAddress own;
   std::deque<Peer> peers;
   std::deque<Query> queries;
 

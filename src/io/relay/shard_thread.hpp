@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "io/relay/backplane_socket.hpp"
+#include "io/relay/host_addresses.hpp"
 #include "io/relay/poller.hpp"
 #include "io/relay/resolver.hpp"
 #include "relay/shard.hpp"
@@ -29,6 +30,9 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
                                          relay::Lookup::Listener& listener) override;
   std::unique_ptr<relay::Socket> connect(const Endpoint& to,
                                          relay::Socket::Listener& listener) override;
+  [[nodiscard]] bool is_own(const IpAddress& address) const override {
+    return host_addresses_.contains(address);
+  }
   void handle_events(int fd, uint32_t events, Instant now) override;
 
   void run(const std::stop_token& stop);
@@ -42,6 +46,7 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   Poller poller_;
   BackplaneSocket backplane_;
   Resolver resolver_{poller_};
+  HostAddresses host_addresses_;
   std::vector<IpAddress> sources_;
   crypto::Random random_;
   relay::Shard shard_;

@@ -1,0 +1,36 @@
+"""What a relay refuses to dial."""
+
+import socket
+
+import pytest
+
+from lab import fleet, session, station
+from lab.plan import Options
+from lab.runtime import wait_until
+
+PORT = 8000
+FORBIDDEN = "(2)"  # as curl shows SOCKS5's "not allowed by ruleset"
+
+
+def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None:
+    with session.running("egress", Options(taps=1, relays=1, clients=1, decoys=("news",))) as lab:
+        relay, path = lab.plan.relays[0], fleet.fleet_file(lab)
+        # The lab's ranges stand in for public ones.
+        path.write_text(path.read_text().replace(
+            'allow = [', 'allow = ["198.18.0.0/15", "2001:db8::/32", '))
+        wait_until(lambda: "applied" in lab.log(relay, station.JOB).read_text(), "the reload")
+        with lab.inside(relay):
+            server = socket.create_server(("::", PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+        lab.output(relay, ["ip", "address", "add", "198.19.250.1/32", "dev", "lo"])
+        lab.output(relay, ["ip", "address", "add", "2001:db8:fa::1/128", "dev", "lo"])
+        lab.output(relay, ["ip", "route", "add", "local", "198.19.251.0/24", "dev", "lo"])
+        with server:
+            for host in (relay.ipv4, "198.19.250.1", "[2001:db8:fa::1]", "198.19.251.7"):
+                asked = lab.run("client0", ["curl", "-sS", "-m", 60, "--proxy", station.PROXY,
+                                            f"http://{host}:{PORT}/"],
+                                capture_output=True, text=True)
+                assert FORBIDDEN in asked.stderr, host
+            server.setblocking(False)
+            with pytest.raises(BlockingIOError):
+                server.accept()
+        lab.output("client0", ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"])
