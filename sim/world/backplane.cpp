@@ -22,6 +22,8 @@ std::string name_of(Kind kind) {
                                                   {Kind::kEmit, "Emit"},
                                                   {Kind::kRecall, "Recall"},
                                                   {Kind::kRecalled, "Recalled"},
+                                                  {Kind::kStraggler, "Straggler"},
+                                                  {Kind::kReset, "Reset"},
                                                   {Kind::kPing, "Ping"},
                                                   {Kind::kPong, "Pong"},
                                                   {Kind::kWatch, "Watch"},
@@ -67,8 +69,10 @@ void note_reset(Judge& judge, const backplane::Message& message, Instant now) {
 }
 
 void note_owner(Judge& judge, const backplane::Message& message) {
-  if (message.header.kind == Kind::kOwnReply &&
-      message.as<backplane::Reply>()->status == backplane::Status::kOk) {
+  const Kind kind = message.header.kind;
+  const auto reply = message.as<backplane::Reply>();
+  if ((kind == Kind::kOwnReply || kind == Kind::kReleaseReply || kind == Kind::kRestoreReply) &&
+      reply->epoch != 0) {
     subject_of(judge, message)->told.push_back(message.header.from.node);
   }
 }
@@ -138,7 +142,8 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   Node& receiver =
       number < taps ? static_cast<Node&>(*world_.taps[number]) : *world_.relays.at(number - taps);
   const bool is_of_connection =
-      message.header.kind == Kind::kEmit || message.header.kind == Kind::kDiverted;
+      message.header.kind == Kind::kEmit || message.header.kind == Kind::kDiverted ||
+      message.header.kind == Kind::kStraggler || message.header.kind == Kind::kReset;
   Connection* connection = is_of_connection ? subject_of(world_.judge, message) : nullptr;
   if (world_.now() < std::max(from.mute_until, receiver.deaf_until)) {
     if (connection != nullptr) {
@@ -183,8 +188,7 @@ Connection* subject_of(Judge& judge, const backplane::Message& message) {
   const Kind kind = message.header.kind;
   if (carries_packet(kind)) {
     const auto segment = tcp::parse_segment(message.body, tcp::Checksums::kIgnore);
-    return segment ? judge.find(*segment, kind == Kind::kFromClient || kind == Kind::kDiverted)
-                   : nullptr;
+    return segment ? judge.find(*segment, backplane::is_from_client(kind)) : nullptr;
   }
   const auto flow =
       kind == Kind::kPing || kind == Kind::kPong ? std::nullopt : message.as<FlowId>();

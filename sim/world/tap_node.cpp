@@ -21,9 +21,7 @@ Bytes in_ethernet(ByteView packet) {
 // The flow whose first owner acts on its grant with this message, or null.
 Connection* user_of_grant(Judge& judge, const backplane::Message& message) {
   const Kind kind = message.header.kind;
-  return kind == Kind::kEmit || (kind == Kind::kOwn && message.as<backplane::Own>()->epoch != 0)
-             ? subject_of(judge, message)
-             : nullptr;
+  return kind == Kind::kEmit || kind == Kind::kOwn ? subject_of(judge, message) : nullptr;
 }
 
 }  // namespace
@@ -77,9 +75,6 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (connection != nullptr && !connection->tagged && forwarded_ != std::vector{unchanged}) {
     world_.judge.withheld(*connection, *segment);
   }
-  if (from == Side::kClient && !forwarded_.empty() && forwarded_[0].first == Side::kClient) {
-    emitting_ = kTapItself;
-  }
   settle();
 }
 
@@ -106,14 +101,11 @@ void TapNode::handle_datagram(ByteView datagram) {
   }
   if (message.header.kind == Kind::kEmit) {
     emitting_ = epoch_of_emit(world_.judge, message);
+  } else if (message.header.kind == Kind::kReset) {
+    emitting_ = kTapItself;
   }
   if (Connection* used = user_of_grant(world_.judge, message)) {
     world_.judge.grant_used(*used);
-  }
-  // A claim in doubt at a wiped gate takes effect with the first owner notice (rule 10).
-  if (const auto own = message.as<backplane::Own>();
-      message.header.kind == Kind::kOwn && own->epoch != 0) {
-    world_.taps.at(own->gate - 1)->note_doubt(*subject_of(world_.judge, message), sender(message));
   }
   const uint64_t wins = core_->counters()[tap::Count::kClaimsWon];
   core_->handle_datagram(datagram, local_now());
@@ -121,29 +113,11 @@ void TapNode::handle_datagram(ByteView datagram) {
     note_win(*subject_of(world_.judge, message), sender(message),
              message.as<backplane::Claim>()->epoch);
   }
-  // Or, if its relay has died too, when a witness finds that nobody knows its fate.
-  if (message.header.kind == Kind::kInquiryReply) {
-    const FlowId flow = *message.as<FlowId>();
-    for (const tap::Entry& entry : core_->tables().flows) {
-      if (entry.flow == flow && entry.witnessed && entry.voice().silences()) {
-        world_.taps.at(entry.gate - 1)->note_doubt(*world_.judge.find(flow), nullptr);
-      }
-    }
-  }
   settle();
 }
 
 const RelayNode* TapNode::sender(const backplane::Message& message) const {
   return world_.relays.at(message.header.from.node - 1 - world_.taps.size()).get();
-}
-
-void TapNode::note_doubt(Connection& connection, const RelayNode* winner) const {
-  if (connection.handed_off == kNever && connection.started < booted_) {
-    world_.judge.flaw("P4 a refused flow got no page", connection);
-    connection.grant_used = true;
-    world_.judge.gate_lost_memory(connection);
-    note_win(connection, winner, 1);
-  }
 }
 
 void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const {
@@ -159,6 +133,20 @@ void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t
 
 void TapNode::frame(Side toward, ByteView frame) {
   forwarded_.emplace_back(toward, to_bytes(frame.subspan(kEthernetSize)));
+}
+
+// A relay's kernel answers for it, whether its process runs, is paused or is gone.
+void TapNode::probe(uint16_t relay, const Endpoint& /*control_port*/) {
+  const RelayNode& node = *world_.relays.at(relay - 1 - world_.taps.size());
+  if (world_.now() < std::max({mute_until, deaf_until, node.mute_until, node.deaf_until})) {
+    return;
+  }
+  world_.timeline.after(2 * (distance + node.distance), [this, relay, &node] {
+    if (core_) {
+      core_->handle_probe_answer(relay, node.is_up(), local_now());
+      settle();
+    }
+  });
 }
 
 void TapNode::settle() {
@@ -231,14 +219,14 @@ void TapNode::forget_claims() {
 
 void TapNode::list_silenced(absl::flat_hash_set<const Connection*>& connections) const {
   for (const tap::Entry& entry : core_ ? core_->tables().flows : std::span<tap::Entry>()) {
-    if (entry.is_live(local_now()) && (entry.voice().silences() || entry.witnessed)) {
+    if (entry.is_live(local_now()) && entry.voice().silences()) {
       connections.insert(world_.judge.find(entry.flow));
     }
   }
 }
 
 void TapNode::conclude() {
-  if (core_ && !core_->ready() && world_.now() > booted_ + 2 * tap::Keeper::kLongestRollCall) {
+  if (core_ && !core_->ready() && world_.now() > booted_ + 2 * backplane::kLongestRollCall) {
     world_.judge.violation(
         "P3 a tap never became ready",
         fmt::format("node {} waits for node {}", 1 + number_, core_->keeper_counts().awaited));

@@ -34,8 +34,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
  private:
   MutableBytes datagram(const Endpoint& to, size_t size) override { return room(to, size); }
   void frame(Side toward, ByteView frame) override;
+  void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
-  void note_doubt(Connection& connection, const RelayNode* winner) const;
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void forget_claims();
   void boot();

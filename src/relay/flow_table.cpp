@@ -7,7 +7,7 @@ using backplane::Kind;
 
 constexpr size_t kMaxEarly = 128;
 constexpr Duration kEarlyLife = 100ms;
-constexpr Duration kOldestSyn = 5s;
+constexpr size_t kMostCopies = 4096;
 
 // A new hello on the ports of a flow that is over. Its segments may overtake its Tagged.
 bool is_of_a_later_connection(const backplane::Message& message, const Flow& flow) {
@@ -19,13 +19,11 @@ bool is_of_a_later_connection(const backplane::Message& message, const Flow& flo
   return !flow.is_following() && (offset < 0 || offset > 2 * tcp::Follower::kMaxBytes);
 }
 
-// An offer may be late, or be of a stale entry, and must not displace what has happened since.
-bool outranks(const Flow& flow, const backplane::Orphan& orphan, Instant at) {
+// A tap's word may be late, or be of a stale entry, and must not displace what has happened since.
+bool is_later(const Flow& flow, const backplane::Restore& entry, Instant at) {
   const Notices& notices = flow.notices();
-  if (notices.flow() != orphan.flow) {
-    return !notices.released() && notices.age(at).milliseconds < orphan.age.milliseconds;
-  }
-  return notices.epoch() > orphan.epoch || (notices.epoch() == orphan.epoch && flow.is_ours());
+  return notices.flow() == entry.flow ? flow.epoch() > entry.epoch
+                                      : notices.age(at).milliseconds < entry.age.milliseconds;
 }
 
 }  // namespace
@@ -35,14 +33,11 @@ Flow* FlowTable::find(const FlowKey& key) const {
   return found == flows_.end() ? nullptr : found->second.get();
 }
 
-std::vector<FlowKey> FlowTable::keys(bool with_closed) const {
+std::vector<FlowKey> FlowTable::keys() const {
   std::vector<FlowKey> keys;
   keys.reserve(flows_.size());
   for (const auto& [key, flow] : flows_) {
-    if (!flow->notices().released() || flow->notices().owed() ||
-        (with_closed && flow->notices().owned())) {
-      keys.push_back(key);
-    }
+    keys.push_back(key);
   }
   std::ranges::sort(keys);
   return keys;
@@ -50,16 +45,19 @@ std::vector<FlowKey> FlowTable::keys(bool with_closed) const {
 
 void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Instant now) {
   const Kind kind = message.header.kind;
+  const Instant at = std::min(tap.to_local(message.header.time), now);
   if (carries_packet(kind)) {
     handle_packet(message, tap, now);
   } else if (kind == Kind::kTagged) {
     handle_tagged(message, tap, now);
   } else if (kind == Kind::kOrphan) {
     if (const auto orphan = message.as<backplane::Orphan>()) {
-      handle_orphan(*orphan, tap, std::min(tap.to_local(message.header.time), now), now);
+      handle_orphan(*orphan, tap, at, now);
     }
-  } else if (kind == Kind::kRestore || kind == Kind::kRestoreReply) {
-    custody_.handle_message(message, tap, now);
+  } else if (kind == Kind::kRestore) {
+    if (const auto copy = message.as<backplane::Restore>()) {
+      handle_copy(*copy, at, now);
+    }
   } else if (const auto id = message.as<FlowId>()) {
     // Every reply starts with its flow. A refused Emit is known by its number.
     Flow* flow = find(id->key);
@@ -73,7 +71,9 @@ void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Inst
 void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Instant now) {
   const auto key = backplane::flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
-  if (flow != nullptr && !is_of_a_later_connection(message, *flow)) {
+  if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->has_socket())) {
+    stragglers_.answer(message, tap, now);
+  } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {
     flow->handle_message(message, tap, now);
   } else if (key && message.header.kind == Kind::kStray) {
     seek_gate(message, *key, now);
@@ -108,9 +108,7 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
   if (!refusal && tagged->has_home == 0) {
     refusal = context_.admission.check_tunnel(*context_.settings);
   }
-  // Each watch may cost a flow with no gate a packet, and a client that has backed off this far has
-  // few tries left.
-  if (now - tap.to_local(tagged->syn.time) > kOldestSyn) {
+  if (now - tap.to_local(tagged->syn.time) > backplane::kOldestSyn) {
     refusal = Outcome::kWatchLate;
   }
   if (refusal) {
@@ -138,9 +136,22 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
 void FlowTable::handle_orphan(const backplane::Orphan& orphan, const Tap& gate, Instant at,
                               Instant now) {
   const Flow* old = find(orphan.flow.key);
-  if ((old == nullptr || !outranks(*old, orphan, at)) && orphan.epoch < UINT16_MAX &&
+  const bool is_known =
+      old != nullptr &&
+      (is_later(*old, orphan, at) ||
+       (old->notices().flow() == orphan.flow && old->epoch() == orphan.epoch && old->is_ours()));
+  if (!is_known && orphan.epoch < UINT16_MAX &&
       context_.admission.has_room_for_orphan(*context_.settings)) {
     replace(orphan.flow).adopt(orphan, gate, at, now);
+  }
+}
+
+// A flow of our own on those ports knows as much, or is of more use.
+void FlowTable::handle_copy(const backplane::Restore& copy, Instant at, Instant now) {
+  Flow* old = find(copy.flow.key);
+  if (old == nullptr ? copies_ < kMostCopies : old->is_copy() && !is_later(*old, copy, at)) {
+    const bool is_same = old != nullptr && old->notices().flow() == copy.flow;
+    (is_same ? *old : replace(copy.flow)).keep_copy(copy, copies_, at, now);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "relay/flow.hpp"
+#include "relay/stragglers.hpp"
 
 namespace refract::relay {
 
@@ -15,10 +16,8 @@ class FlowTable final : private Flow::Table {
 
   // Null if there is none.
   [[nodiscard]] Flow* find(const FlowKey& key) const;
-  // Those that a tap may need to be told of. In order, so that nothing depends on the hash
-  // function.
-  [[nodiscard]] std::vector<FlowKey> keys(bool with_closed = false) const;
-  Custody& custody() override { return custody_; }
+  // In order, so that nothing depends on the hash function.
+  [[nodiscard]] std::vector<FlowKey> keys() const;
 
  private:
   // A segment of a hello that overtook its Tagged.
@@ -32,12 +31,15 @@ class FlowTable final : private Flow::Table {
   void seek_gate(const backplane::Message& stray, const FlowKey& key, Instant now);
   void handle_tagged(const backplane::Message& message, Tap& tap, Instant now);
   void handle_orphan(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
+  void handle_copy(const backplane::Restore& copy, Instant at, Instant now);
   void handle_packet(const backplane::Message& message, Tap& tap, Instant now);
   Flow& replace(const FlowId& id);
 
   Context& context_;
+  // How many of the flows are copies in custody.
+  size_t copies_ = 0;
   absl::flat_hash_map<FlowKey, std::unique_ptr<Flow>> flows_;
-  Custody custody_{context_.port};
+  Stragglers stragglers_{context_};
   std::deque<Early> early_;
 };
 

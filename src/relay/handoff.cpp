@@ -2,6 +2,7 @@
 
 #include "cover/reception.hpp"
 #include "relay/session.hpp"
+#include "relay/stragglers.hpp"
 #include "tcp/proxy.hpp"
 
 namespace refract::relay {
@@ -28,7 +29,6 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
   if (reply.status != backplane::Status::kOk) {
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
-    link_ = reply.link;
     follow(reply.syn_ack, tap);
   } else if (reply.is_gate != 0 && route_.gate != tap.id) {
     failure_ = Outcome::kManyGates;  // rule 2
@@ -126,7 +126,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!notices.settled(now) || copies_.count() < passed_ || !follower_->can_take_over()) {
     return Wait{};
   }
-  // A claim that a dead gate never got is as much in doubt as any, and costs the flow (rule 10).
+  // If the gate has died, an open claim holds the flow back until the taps have inquired.
   if (context_.port.find(route_.gate)->pulse.is_overdue(now)) {
     return Outcome::kNoGate;
   }
@@ -231,16 +231,8 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) const {
   return {.flow = flow,
           .passed = passed_,
           .keep_bytes = kSilencedBytes,
-          .will = will.seal(context_.envelope, flow, context_.random)};
-}
-
-tcp::Seq Handoff::next_seq() const {
-  return follower_->trace().from_decoy.front().end() + std::ssize(follower_->decoy_bytes());
-}
-
-bool Handoff::acknowledges_more(ByteView packet) const {
-  const auto segment = tcp::parse_segment(packet);
-  return segment && segment->has(tcp::kAck) && segment->ack > next_seq();
+          .will = will.seal(context_.envelope, flow, context_.random),
+          .path = path_of(distance_, follower_->trace().from_decoy.back().header.ttl)};
 }
 
 Instant Handoff::offered_at() const { return arrival(follower_->trace(), found_->record_end); }

@@ -48,11 +48,6 @@ class Handoff {
 
   [[nodiscard]] bool following() const { return follower_.has_value(); }
   [[nodiscard]] uint16_t gate() const { return route_.gate; }
-  [[nodiscard]] const backplane::LinkHeader& link() const { return link_; }
-  // Past the decoy's bytes that have been followed.
-  [[nodiscard]] tcp::Seq next_seq() const;
-  // Whether a client's packet acknowledges more than that.
-  [[nodiscard]] bool acknowledges_more(ByteView packet) const;
   // When the offer passed the up tap.
   [[nodiscard]] Instant offered_at() const;
 
@@ -75,7 +70,6 @@ class Handoff {
   Instant watched_at_ = Instant::min();
 
   std::optional<tcp::Follower> follower_;
-  backplane::LinkHeader link_;
   uint8_t syn_ack_copies_ = 0;
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};

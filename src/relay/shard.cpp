@@ -6,8 +6,6 @@ namespace {
 // So few that no claim waits long behind them.
 constexpr size_t kTimersPerTurn = 4;
 constexpr Duration kCatchUpInterval = 1ms;
-// Taps may have given our flows to successors, which they do after a second.
-constexpr Duration kLongStall = 900ms;
 
 backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Random& random) {
   return {.key = crypto::backplane_mac_key(settings.backplane_key()),
@@ -26,8 +24,7 @@ Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, bac
                .port = {identity(*settings, index, random), sink},
                .wall_time = wall_time,
                .running_since = now},
-      ping_at_(now),
-      echo_(now) {
+      ping_at_(now) {
   list_taps();
 }
 
@@ -84,10 +81,8 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   context_.departures.handle_pong(tap, *message);
-  const auto pong = *message->as<backplane::Pong>();
-  notice_absence(pong.echo);
-  catch_ups_[tap.id].handle_pong(tap, pong, flows_, now);
-  if (catch_ups_[tap.id].is_due(tap)) {
+  catch_ups_[tap.id].handle_pong(tap, flows_, now);
+  if (catch_ups_[tap.id].is_due()) {
     catch_up_at_ = now;
   }
 }
@@ -123,18 +118,12 @@ Instant Shard::latest_timer() const {
   return std::min(others, next + kLeeway);
 }
 
-// A short stall moves no flow, so it announces none again.
 void Shard::notice_stall(Instant now) {
   const Duration stall = now - ping_at_;
   if (stall > backplane::kPingInterval) {
     context_.admission.add_lag(stall, stall);
     excuse_taps(stall, now);
     ping_at_ = now;
-  }
-  if (stall > kLongStall) {
-    for (auto& [id, catch_up] : catch_ups_) {
-      catch_up.suspect();
-    }
   }
 }
 
@@ -143,16 +132,6 @@ void Shard::excuse_taps(Duration deaf_for, Instant now) {
   for (auto& [id, tap] : context_.port.taps()) {
     tap.pulse.note_deafness(deaf_for, now);
   }
-}
-
-// With one tap, its silence cannot be told from ours.
-void Shard::notice_absence(Instant echo) {
-  if (catch_ups_.size() > 1 && echo - echo_ >= backplane::kOwnerSilence) {
-    for (auto& [id, catch_up] : catch_ups_) {
-      catch_up.note_absence();
-    }
-  }
-  echo_ = std::max(echo_, echo);
 }
 
 void Shard::ping(Instant now) {
@@ -169,7 +148,6 @@ void Shard::ping(Instant now) {
                                         [&](const auto& tap) { return tap.second.is_live(now); });
   const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
-  flows_.custody().hand_back(now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;
 }

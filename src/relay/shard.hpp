@@ -40,7 +40,6 @@ class Shard {
   void list_taps();
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
-  void notice_absence(Instant echo);
   void ping(Instant now);
   void catch_up(Instant now);
 
@@ -50,8 +49,6 @@ class Shard {
   Instant ping_at_;
   // How long the last datagram waited to be read.
   Duration socket_lag_{};
-  // The latest ping that any tap has answered.
-  Instant echo_;
   Instant catch_up_at_ = kNever;
 };
 

@@ -32,6 +32,13 @@ class FillerRecords final : public Records {
   int64_t received_;
 };
 
+// Its lengths are still those of the whole packet.
+std::optional<tcp::Header> header_of(const backplane::Passed& passed) {
+  ByteArray<backplane::kMaxPacket> packet{};
+  std::ranges::copy(passed.view(), packet.begin());
+  return tcp::parse_segment(packet, tcp::Checksums::kIgnore);
+}
+
 void reset(Context& context, const Notices& notices, tcp::Header last, Tap& gate, Instant now) {
   last.flags = tcp::kRst | tcp::kAck;
   last.sack = {};

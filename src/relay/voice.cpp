@@ -193,14 +193,6 @@ void Voice::time_out(Instant now) {
 
 bool Voice::is_stalled() const { return records_ && connection_.timeouts() >= kTimeoutsOfAStall; }
 
-void Voice::repeat_if_sent(Instant since, Instant now) {
-  if (sent_at_ >= since) {
-    now_ = now;
-    play(now);
-    connection_.repeat(now);
-  }
-}
-
 backplane::Release::Remains Voice::remains_of_client() const {
   using enum backplane::Release::Remains;
   return ending_ == tcp::Ending::kClosed && connection_.is_gone()            ? kNothing
@@ -317,7 +309,6 @@ MutableBytes Voice::reserve_packet(size_t size) {
     return context_.sessions.scratch().first(size);
   }
   if (packet_.empty()) {
-    sent_at_ = now_;
     context_.departures.sample(*gate_, due_, now_);
   }
   seal_packet();
@@ -326,7 +317,6 @@ MutableBytes Voice::reserve_packet(size_t size) {
 
 void Voice::seal_packet() {
   if (!packet_.empty()) {
-    last_sent_ = backplane::Passed::of(packet_, std::max(due_, now_));
     context_.port.seal(*gate_, backplane::Kind::kEmit, notices_.emit_number(),
                        std::exchange(packet_, {}), now_);
   }

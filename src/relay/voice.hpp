@@ -58,15 +58,8 @@ class Voice final : private tcp::Host {
   // `at` is when its last byte passed, so the decoy's distance counts from then.
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   void handle_timer(Instant now);
-  void repeat_if_sent(Instant since, Instant now);
-  [[nodiscard]] bool is_stalled() const;
-  // It has aborted for want of bytes that the client lacks, so its reset was not exact.
-  [[nodiscard]] bool left_a_hole() const { return ending_ == tcp::Ending::kHole; }
   [[nodiscard]] Instant next_timer() const;
 
-  // Past every byte that has left, and perhaps a few that are about to.
-  [[nodiscard]] tcp::Seq next_seq() const { return first_byte_ + static_cast<int64_t>(filled_); }
-  [[nodiscard]] const backplane::Passed& last_sent() const { return last_sent_; }
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   // When the last packet of the connection's close has left; kNever while it is open.
   [[nodiscard]] Instant closed_at() const { return closed_at_; }
@@ -89,6 +82,7 @@ class Voice final : private tcp::Host {
   // After every call that changes the player. Most packets do not, and so never touch its memory.
   void ask_player() { write_at_ = player_->next_timer(); }
   [[nodiscard]] Instant next_departure() const;
+  [[nodiscard]] bool is_stalled() const;
   void play(Instant until);
   void hang_up(std::optional<tls::Alert> alert, Instant at);
   void time_out(Instant now);
@@ -127,12 +121,10 @@ class Voice final : private tcp::Host {
   // Of the call in progress.
   Instant now_;
   Instant due_;
-  Instant sent_at_ = Instant::min();
   Instant idle_at_ = kNever;
   Instant closed_at_ = kNever;
   // The packet that the connection is writing, which is sealed before anything else is sent.
   MutableBytes packet_;
-  backplane::Passed last_sent_;
   Tap* gate_ = nullptr;
   tcp::Connection connection_;
 };

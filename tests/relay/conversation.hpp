@@ -81,7 +81,7 @@ class Conversation {
 
   void acknowledge(backplane::Kind reply, uint16_t epoch) {
     for (const uint16_t tap : {1, 2, 3}) {
-      rig_.send(tap, backplane::Reply{.flow = flow, .epoch = epoch}, reply);
+      rig_.send(tap, backplane::OwnReply{{.flow = flow, .epoch = epoch}}, reply);
     }
   }
 

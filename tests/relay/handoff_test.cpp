@@ -189,7 +189,7 @@ TEST_F(HandoffTest, ClaimsAgainWhenOnlyAnAckGotInFirst) {
   EXPECT_EQ(rig.stats()[Outcome::kWon], 1);
 }
 
-TEST_F(HandoffTest, Rule10AClaimInDoubtIsNeverReleased) {
+TEST_F(HandoffTest, RuleCAnOpenClaimIsNeverReleased) {
   talk.offer_in_time();
   rig.wait(backplane::kOwnLease + 20ms);
   EXPECT_EQ(rig.stats()[Outcome::kGateSilent], 1);
@@ -197,7 +197,7 @@ TEST_F(HandoffTest, Rule10AClaimInDoubtIsNeverReleased) {
   EXPECT_EQ(rig.stats().entries, 0);
 }
 
-TEST_F(HandoffTest, Rule10NoClaimGoesToAGateThatHasMissedAPing) {
+TEST_F(HandoffTest, NoClaimGoesToAGateThatHasMissedAPing) {
   watch_from({1, 2, 3});
   talk.handshake();
   rig.silent = {Conversation::kGate};
@@ -216,65 +216,25 @@ TEST_F(HandoffTest, Rule1AFinishedThatComesLateMayHavePassedBefore) {
   expect_plain(Outcome::kWatchLate);
 }
 
-TEST_F(HandoffTest, Rule10AnUnansweredClaimEndsOnceTheClientHasHeardMoreOfTheDecoy) {
-  talk.offer_in_time();
-  rig.take<Claim>();
-  talk.decoy_packet(Bytes(100));
-  talk.from_client({});
-  EXPECT_TRUE(rig.take<Release>().empty()) << "it may be forged, and the claim about to win";
-  rig.wait(4 * backplane::kSilence);
-  EXPECT_EQ(rig.stats()[Outcome::kDecoyAnswered], 1);
-  EXPECT_EQ(rig.take<Release>().at(0).epoch, 0);
-}
-
-TEST_F(HandoffTest, Rule10TheFirstClaimHasTwoWitnesses) {
-  talk.offer_in_time();
-  std::set<uint16_t> witnesses;
-  for (const Rig::Sent& sent : rig.take(Kind::kOwn)) {
-    EXPECT_EQ((backplane::Message{sent.header, sent.body}.as<backplane::Own>()->epoch), 0);
-    witnesses.insert(sent.header.to.node);
-  }
-  EXPECT_EQ(witnesses.size(), 2);
-  EXPECT_FALSE(witnesses.contains(Conversation::kGate));
-}
-
-TEST_F(HandoffTest, Rule10AClaimThatAWipedGateMayHaveGrantedEndsInAReset) {
+TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   talk.offer_in_time();
   rig.wipe(Conversation::kGate);
   rig.wait(20ms);
   talk.answer_claim(Status::kUnknown);
-  EXPECT_EQ(rig.take<backplane::Own>().back().epoch, 1);
-  talk.acknowledge(Kind::kOwnReply, 1);
-  rig.wait(300ms);
-  EXPECT_EQ(rig.take<Claim>().back().epoch, 2);
-  rig.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow, .epoch = 2});
-  rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, {.ack = 77, .known = 1}});
-  talk.acknowledge(Kind::kOwnReply, 2);
-  rig.wait(1ms);
-  const auto emitted = rig.take(Kind::kEmit);
-  ASSERT_EQ(emitted.size(), 1) << "the decoy's answer may have passed, so nothing else is said";
-  EXPECT_EQ(tcp::parse_segment(emitted[0].body)->flags, tcp::kRst);
-  EXPECT_GT(tcp::parse_segment(emitted[0].body)->seq, tcp::Seq{77});
-  EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
+  EXPECT_EQ(rig.stats().entries, 0);
+  EXPECT_TRUE(rig.take(Kind::kOwn).empty() && rig.take(Kind::kEmit).empty());
+  EXPECT_TRUE(rig.take<Release>().empty()) << "a successor may have spoken";
 }
 
-TEST_F(HandoffTest, Rule10SuchAFlowIsNotReleasedBeforeAnyTapHasAnswered) {
-  talk.offer_in_time();
-  rig.wipe(Conversation::kGate);
-  rig.wait(20ms);
-  talk.answer_claim(Status::kUnknown);
-  rig.silent = {1, 2, 3};
-  rig.wait(2s);
-  EXPECT_TRUE(rig.take<Release>().empty());
-}
-
-TEST_F(HandoffTest, Rule10AnEntrustedFlowIsGivenToWipedTapsUntilEnoughHaveIt) {
+TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenToWipedTapsUntilAllHaveIt) {
   const auto told = [&] {
     rig.wait(200ms);
     std::set<uint16_t> taps;
     for (const Rig::Sent& sent : rig.take(Kind::kRestore)) {
       taps.insert(sent.header.to.node);
-      rig.send(sent.header.to.node, backplane::Reply{.flow = talk.flow}, Kind::kRestoreReply);
+      if (!rig.silent.contains(sent.header.to.node)) {
+        rig.send(sent.header.to.node, backplane::Reply{.flow = talk.flow}, Kind::kRestoreReply);
+      }
     }
     return taps;
   };
@@ -282,7 +242,7 @@ TEST_F(HandoffTest, Rule10AnEntrustedFlowIsGivenToWipedTapsUntilEnoughHaveIt) {
   rig.wait(1s);
   rig.send(1, backplane::Restore{
                   .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate});
-  EXPECT_EQ(told(), std::set<uint16_t>{3});
+  EXPECT_EQ(told(), (std::set<uint16_t>{1, 2, 3}));
   rig.wait(10s);
   rig.wipe(1);
   EXPECT_EQ(told(), std::set<uint16_t>{1});
@@ -293,26 +253,14 @@ TEST_F(HandoffTest, Rule10AnEntrustedFlowIsGivenToWipedTapsUntilEnoughHaveIt) {
   EXPECT_TRUE(told().empty());
 }
 
-TEST_F(HandoffTest, EntrustedFlowsAreHandedBackAtThePaceOfTheAnswers) {
-  constexpr uint16_t kFlows = 1000;
-  rig.silent = {Conversation::kGate};
-  rig.wait(1s);
-  backplane::Restore entry{
-      .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate};
-  for (entry.flow.key.client.port = 0; entry.flow.key.client.port < kFlows;
-       ++entry.flow.key.client.port) {
-    rig.send(1, entry);
+TEST_F(HandoffTest, RepeatsOfACopyInCustodyThinOut) {
+  const backplane::Restore copy{.flow = talk.flow, .lease = 100s, .epoch = 1};
+  for (int second = 0; second < 10; ++second) {
+    rig.take(Kind::kRestore);
+    rig.send(1, copy);
+    rig.wait(1s);
   }
-  rig.wait(2s);
-  EXPECT_LE(rig.take(Kind::kRestore).size(), 10 * Custody::kWindow);
-  std::set<uint16_t> ports;
-  for (const Instant end = rig.now + 2s; rig.now < end; rig.wait(1ms)) {
-    for (const backplane::Restore& sent : rig.take<backplane::Restore>()) {
-      ports.insert(sent.flow.key.client.port);
-      rig.send(3, backplane::Reply{.flow = sent.flow}, Kind::kRestoreReply);
-    }
-  }
-  EXPECT_EQ(ports.size(), kFlows);
+  EXPECT_LE(rig.take(Kind::kRestore).size(), 3);
 }
 
 TEST_F(HandoffTest, ASuccessorKeepsClaimingThroughItsGatesOutage) {
@@ -330,13 +278,6 @@ TEST_F(HandoffTest, ASuccessorsClaimDoesNotKeepAWipedGateWaiting) {
   rig.wipe(Conversation::kGate);
   rig.wait(200ms);
   EXPECT_EQ(rig.last_ping[Conversation::kGate].caught_up, rig.boot(Conversation::kGate));
-}
-
-TEST_F(HandoffTest, ASuccessorGivesAWipedGateTheEntryThatItWasOffered) {
-  rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .lease = 100s, .epoch = 1}});
-  rig.wipe(Conversation::kGate);
-  rig.wait(200ms);
-  EXPECT_EQ(rig.take<backplane::Restore>().at(0).flow, talk.flow);
 }
 
 TEST_F(HandoffTest, ASuccessorIgnoresTheRefusalOfItsEarlierEpoch) {
@@ -365,40 +306,34 @@ TEST_F(HandoffTest, AnOrphanOfAnEarlierConnectionDisplacesNoFlow) {
   EXPECT_EQ(rig.take<Claim>().back().flow, talk.flow);
 }
 
-TEST_F(HandoffTest, AClientThatMayBeAheadOfWhatTheTapsRememberIsMadeToAnswer) {
+TEST_F(HandoffTest, RuleAASuccessorWithNothingToGoOnSaysNothing) {
   rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
   rig.send(Conversation::kGate,
            backplane::ClaimReply{.flow = talk.flow, .epoch = 2, .next_seq = 5000});
-  rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, {.ack = 4000, .known = 1}});
-  talk.acknowledge(Kind::kOwnReply, 2);
-  rig.wait(1ms);
-  std::vector<std::pair<uint8_t, uint32_t>> sent;
-  for (const Rig::Sent& each : rig.take(Kind::kEmit)) {
-    const tcp::Segment segment = tcp::parse_segment(each.body).value();
-    sent.emplace_back(segment.flags, segment.seq.value);
-  }
-  EXPECT_EQ(sent, (decltype(sent){{tcp::kRst, 33'000}}));
-
   rig.wait(5s);
-  rig.send(3, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, {.ack = 9000, .known = 1}},
-           Kind::kReleaseReply);
-  const auto again = rig.take(Kind::kEmit);
-  ASSERT_EQ(again.size(), 1) << "its answer went by a tap that was cut off";
-  EXPECT_EQ(tcp::parse_segment(again[0].body)->seq.value, 9000);
+  EXPECT_TRUE(rig.take(Kind::kEmit).empty() && rig.take(Kind::kReset).empty());
+  EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
 }
 
-TEST_F(HandoffTest, AnOwnerFarPastWhatTheTapsKnowTellsThemWhenItsGateFallsSilent) {
-  talk.offer_in_time();
-  const tcp::Seq won_at = tcp::Seq{rig.take<backplane::Own>().back().next_seq};
-  rig.send(
-      Conversation::kGate,
-      backplane::ClaimReply{.flow = talk.flow, .epoch = 1, .next_seq = (won_at - 30'000).value});
-  talk.acknowledge(Kind::kOwnReply, 1);
-  rig.wait(100ms);
-  rig.take(Kind::kOwn);
-  rig.silent = {Conversation::kGate};
-  rig.wait(200ms);
-  EXPECT_GT(tcp::Seq{rig.take<backplane::Own>().at(0).next_seq}, won_at);
+TEST_F(HandoffTest, RuleAAStragglerDrawsOneResetWhenTheDecoysWouldCome) {
+  const FlowKey& key = talk.flow.key;
+  const auto path = std::bit_cast<uint32_t>(path_of({.delay = 20ms}, 57));
+  const auto straggle = [&](uint8_t flags) {
+    const tcp::Segment segment{{.seq = {5}, .ack = {77}, .flags = flags}, key.client, key.decoy};
+    rig.send(3, Kind::kStraggler, tcp::to_packet(segment), path);
+  };
+  straggle(tcp::kAck);
+  straggle(tcp::kAck | tcp::kRst);
+  rig.wait(20ms);
+  EXPECT_TRUE(rig.take(Kind::kReset).empty());
+  rig.wait(1ms);
+  const auto resets = rig.take(Kind::kReset);
+  ASSERT_EQ(resets.size(), 1);
+  EXPECT_EQ(resets[0].header.to.node, 3);
+  EXPECT_EQ(tcp::Header(tcp::parse_segment(resets[0].body).value()),
+            (tcp::Header{.seq = {77}, .flags = tcp::kRst, .ttl = 57}));
+  rig.wait(10s);
+  EXPECT_TRUE(rig.take(Kind::kReset).empty());
 }
 
 TEST_F(HandoffTest, AWipedTapHasNotCaughtUpUntilItHasWhatIsInCustody) {
@@ -431,16 +366,6 @@ TEST_F(HandoffTest, AHelloLongAfterItsSynStartsNoWatch) {
   rig.send(Conversation::kUpTap, tagged);
   EXPECT_EQ(rig.stats()[Outcome::kWatchLate], 1);
   EXPECT_TRUE(rig.take(Kind::kWatch).empty());
-}
-
-TEST_F(HandoffTest, Rule10ButNotIfTheClientHasHeardTheDecoysAnswer) {
-  talk.offer_in_time();
-  talk.decoy_packet(ticket());
-  talk.from_client({});
-  rig.wipe(Conversation::kGate);
-  rig.wait(20ms);
-  rig.take<Claim>();
-  expect_plain(Outcome::kDecoyAnswered);
 }
 
 TEST_F(HandoffTest, AGateWipedBeforeAnyClaimLeavesTheFlowPlain) {
@@ -487,32 +412,6 @@ Stats after_two_users(const config::Fleet& fleet) {
     talk.answer_claim(Status::kOk);
   }
   return rig.stats();
-}
-
-TEST(Handoff, AResetThatTheGateMayHaveMissedIsRepeated) {
-  constexpr uint16_t kGate = Conversation::kGate;
-  enum class Gate : uint8_t { kSound, kBrieflyDeaf, kDark };
-  for (const Gate gate : {Gate::kSound, Gate::kBrieflyDeaf, Gate::kDark}) {
-    Rig rig;
-    Conversation talk{rig};
-    rig.send(kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
-    rig.send(kGate, backplane::ClaimReply{.flow = talk.flow, .epoch = 2});
-    rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, {.ack = 77, .known = 1}});
-    talk.acknowledge(Kind::kOwnReply, 2);
-    rig.wait(1ms);
-    ASSERT_EQ(rig.take(Kind::kEmit).size(), 1);
-    rig.wait(gate == Gate::kBrieflyDeaf ? 20ms : 0ms);
-    talk.acknowledge(Kind::kReleaseReply, 2);
-    if (gate == Gate::kDark) {
-      rig.silent = {kGate};
-    }
-    rig.wait(1s);
-    rig.silent = {};
-    rig.wait(1s);
-    EXPECT_EQ(rig.take(Kind::kEmit).size(), gate == Gate::kSound ? 0 : 1);
-    talk.acknowledge(Kind::kReleaseReply, 2);
-    EXPECT_TRUE(rig.take(Kind::kEmit).empty());
-  }
 }
 
 TEST(Admission, EachLimitRefusesOnlyTheExcess) {

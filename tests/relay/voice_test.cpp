@@ -149,33 +149,18 @@ TEST_F(VoiceTest, AClientThatFallsSilentIsNotKeptForEver) {
   EXPECT_EQ(rig.stats().entries, 0);
 }
 
-TEST_F(VoiceTest, AWipedGateGetsTheFlowAndTheWillBeforeItIsToldThatItHasCaughtUp) {
-  rig.wipe(Conversation::kGate);
-  rig.wait(50ms);
-  EXPECT_FALSE(rig.take<backplane::Own>().empty());
-  talk.acknowledge(Kind::kOwnReply, 1);
-  rig.wait(50ms);
-  EXPECT_EQ(rig.take<backplane::Claim>().at(0).will.bytes, claim.will.bytes);
-  EXPECT_NE(rig.last_ping[Conversation::kGate].caught_up, rig.boot(Conversation::kGate));
-  talk.answer_claim(Status::kOk);
-  rig.wait(50ms);
-  EXPECT_EQ(rig.last_ping[Conversation::kGate].caught_up, rig.boot(Conversation::kGate));
-}
-
-TEST_F(VoiceTest, AFlowIsNotRestoredAtAGateThatCameBackWithoutUs) {
-  listen(20ms);
-  talk.from_client({});
-  rig.silent = {Conversation::kGate};
-  rig.wait(9s);
-  rig.silent = {};
+TEST_F(VoiceTest, RuleBAFlowDiesWithItsGatesMemoryBeforeThatHasCaughtUp) {
   rig.wipe(Conversation::kGate);
   rig.wait(20ms);
-  EXPECT_EQ(rig.take<backplane::Own>().back().unconfirmed, 1);
-  rig.send(Conversation::kGate, backplane::Reply{.flow = talk.flow, .status = Status::kUnknown},
-           Kind::kOwnReply);
-  EXPECT_TRUE(rig.take<backplane::Own>().empty());
-  EXPECT_EQ(rig.take<backplane::Release>().size(), 3);
-  EXPECT_EQ(rig.stats().flows, 0);
+  rig.take(Kind::kEmit);
+  const backplane::Release release = rig.take<backplane::Release>().at(0);
+  EXPECT_EQ(release.epoch, 1);
+  EXPECT_EQ(release.path.ttl, claim.path.ttl);
+  EXPECT_TRUE(listen(1s).empty());
+  EXPECT_NE(rig.last_ping[Conversation::kGate].caught_up, rig.boot(Conversation::kGate));
+  talk.acknowledge(Kind::kReleaseReply, 1);
+  rig.wait(50ms);
+  EXPECT_EQ(rig.last_ping[Conversation::kGate].caught_up, rig.boot(Conversation::kGate));
 }
 
 TEST_F(VoiceTest, AFlowThatItsGateHasLostIsLeftToTheTapsToReset) {
@@ -191,25 +176,32 @@ TEST_F(VoiceTest, AFlowThatItsGateHasLostIsLeftToTheTapsToReset) {
   EXPECT_FALSE(releases[0].time_wait);
 }
 
-TEST_F(VoiceTest, ATapInDoubtIsReassuredOnlyWhileTheGateIsThere) {
+TEST_F(VoiceTest, ATapInDoubtIsReassured) {
   talk.from_client({}, tcp::kSyn, Kind::kDiverted, 1);
   rig.wait(200ms);
   EXPECT_FALSE(rig.take<backplane::Own>().empty());
-  talk.acknowledge(Kind::kOwnReply, 1);
-  rig.silent = {Conversation::kGate};
-  rig.wait(1s);
-  talk.from_client({}, tcp::kSyn, Kind::kDiverted, 1);
-  rig.wait(200ms);
-  EXPECT_TRUE(rig.take<backplane::Own>().empty());
 }
 
-TEST_F(VoiceTest, AFlowThatStalledBehindItsGateGoesOnAsSoonAsThatIsBack) {
-  rig.silent = {Conversation::kGate};
-  rig.wait(9s);
+TEST_F(VoiceTest, AnOwnerAnswersNoStragglerBeforeItHasFallenSilent) {
+  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  rig.wait(200ms);
+  EXPECT_TRUE(rig.take(Kind::kReset).empty());
+  rig.send(Conversation::kUpTap,
+           backplane::OwnReply{{.flow = talk.flow, .status = Status::kUnknown, .epoch = 1}});
   rig.take(Kind::kEmit);
-  rig.silent = {};
-  listen(200ms);
-  EXPECT_GT(talk.heard().size(), handoff_at);
+  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  EXPECT_TRUE(listen(5s).empty());
+  EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
+}
+
+TEST_F(VoiceTest, RuleBAFlowOutlastsOnlyAShortSilenceOfItsGate) {
+  for (const Duration outage : {1900ms, 2200ms}) {
+    rig.silent = {Conversation::kGate};
+    rig.wait(outage);
+    rig.silent = {};
+    rig.wait(200ms);
+    EXPECT_EQ(rig.take<backplane::Release>().empty(), outage < backplane::kGateSilence);
+  }
 }
 
 TEST_F(VoiceTest, AFlowThatWasIdleMeanwhileStaysSilent) {
@@ -222,32 +214,6 @@ TEST_F(VoiceTest, AFlowThatWasIdleMeanwhileStaysSilent) {
   EXPECT_TRUE(listen(200ms).empty());
 }
 
-TEST_F(VoiceTest, AnOwnerResignsAtAGateThatWasWipedWhileItWasCutOff) {
-  rig.silent = {1, 2, 3};
-  rig.wait(1s);
-  rig.take(Kind::kEmit);
-  rig.silent = {};
-  rig.wipe(Conversation::kGate);
-  rig.wait(1s);
-  talk.acknowledge(Kind::kOwnReply, 1);
-  rig.wait(300ms);
-  const backplane::Claim next = rig.take<backplane::Claim>().at(0);
-  EXPECT_EQ(next.epoch, 2);
-  EXPECT_EQ(next.will.size + next.last.size, 0) << "what it knows may be out of date";
-  EXPECT_TRUE(rig.take(Kind::kEmit).empty()) << "a successor may have spoken";
-}
-
-TEST_F(VoiceTest, AWipedGateGetsTheWillAndTheLastHeadersBack) {
-  const Bytes packet = listen(20ms).back();
-  rig.wipe(Conversation::kGate);
-  rig.wait(20ms);
-  talk.acknowledge(Kind::kOwnReply, 1);
-  const backplane::Claim again = rig.take<backplane::Claim>().at(0);
-  EXPECT_EQ(again.epoch, 1);
-  EXPECT_EQ(again.will.bytes, claim.will.bytes);
-  EXPECT_EQ(header_of(again.last)->seq, tcp::parse_segment(packet)->seq);
-}
-
 TEST_F(VoiceTest, AReleaseIsProlongedIfItsGateThenGoesAway) {
   rig.send(Conversation::kGate, Kind::kSilenced, talk.decoy_packet(Bytes(10)));
   talk.from_client({}, tcp::kRst, Kind::kDiverted);
@@ -255,52 +221,19 @@ TEST_F(VoiceTest, AReleaseIsProlongedIfItsGateThenGoesAway) {
   ASSERT_FALSE(rig.take<backplane::Release>().empty());
   talk.acknowledge(Kind::kReleaseReply, 1);
   rig.silent = {Conversation::kGate};
-  rig.wait(2s);
+  rig.wait(3s);
   EXPECT_EQ(rig.take<backplane::Release>().at(0).remains, backplane::Release::Remains::kSocket);
 }
 
 TEST_F(VoiceTest, AnOwnerThatATapHasRefusedNeverSpeaksAgain) {
   rig.silent = {Conversation::kGate};
   rig.wait(1s);
-  rig.send(1, backplane::Reply{.flow = talk.flow, .status = Status::kTaken}, Kind::kOwnReply);
+  rig.send(1, backplane::OwnReply{{.flow = talk.flow, .status = Status::kTaken}});
   rig.take(Kind::kEmit);
   rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 1}, {.known = 1}});
   rig.silent = {};
   rig.wait(1s);
   EXPECT_TRUE(rig.take(Kind::kEmit).empty());
-}
-
-TEST_F(VoiceTest, AClientIsResetThroughAGateThatReturnsWithinAMinute) {
-  for (const Duration outage : {1s, 61s}) {
-    Rig heir;
-    heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
-    heir.send(Conversation::kGate,
-              backplane::ClaimReply{.flow = talk.flow, .epoch = 2, .next_seq = 5000});
-    heir.silent = {Conversation::kGate};
-    heir.wait(200ms);
-    for (const uint16_t tap : {1, 3}) {
-      heir.send(tap, backplane::Reply{.flow = talk.flow, .epoch = 2}, Kind::kOwnReply);
-    }
-    heir.wait(outage);
-    heir.take(Kind::kEmit);
-    heir.silent = {};
-    heir.wait(100ms);
-    heir.send(Conversation::kGate, backplane::Reply{.flow = talk.flow, .epoch = 2},
-              Kind::kOwnReply);
-    heir.wait(1s);
-    EXPECT_EQ(heir.take(Kind::kEmit).empty(), outage > 60s);
-  }
-}
-
-TEST_F(VoiceTest, APauseDoesNotBringBackAGateThatWasLongGone) {
-  rig.silent = {Conversation::kGate};
-  rig.wait(2s);
-  rig.take(Kind::kOwn);
-  rig.now += 1s;
-  rig.wait(50ms);
-  const auto notices = rig.take<backplane::Own>();
-  ASSERT_FALSE(notices.empty());
-  EXPECT_TRUE(std::ranges::all_of(notices, &backplane::Own::gate_is_away));
 }
 
 TEST_F(VoiceTest, AResetFlowLingersAndLeavesALaterConnectionAlone) {
@@ -315,10 +248,9 @@ TEST_F(VoiceTest, AResetFlowLingersAndLeavesALaterConnectionAlone) {
 TEST_F(VoiceTest, AfterAPauseItGivesUpTheFlowButNotTheTunnel) {
   rig.now += 1s;
   rig.wait(5ms);
-  EXPECT_FALSE(rig.take<backplane::Own>().empty());
-  rig.send(Conversation::kGate,
-           backplane::Reply{.flow = talk.flow, .status = Status::kTaken, .epoch = 2},
-           Kind::kOwnReply);
+  const backplane::Reply taken{.flow = talk.flow, .status = Status::kTaken, .epoch = 2};
+  rig.send(Conversation::kGate, Kind::kDeposed, backplane::bytes_of(taken),
+           backplane::emit_number(talk.flow, 1));
   rig.take(Kind::kEmit);
   EXPECT_TRUE(listen(5s).empty());
   EXPECT_TRUE(rig.take<backplane::Release>().empty());
@@ -550,20 +482,8 @@ TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
   heir.wait(20ms);
   EXPECT_TRUE(flags_of(talk.hear(heir).at(0)) & tcp::kRst);
   heir.wait(300ms);
-  EXPECT_TRUE(heir.take<backplane::Release>().empty()) << "the client's challenge is yet to come";
-  heir.wait(300ms);
   EXPECT_FALSE(heir.take<backplane::Release>().empty());
   EXPECT_TRUE(heir.take(Kind::kEmit).empty()) << "what a tap said before may be behind the client";
-}
-
-TEST_F(HoleTest, AChallengeThatATapReportsLateIsAnswered) {
-  heir.send(Conversation::kGate, Kind::kRecalled, blank);
-  heir.wait(20ms);
-  heir.take(Kind::kEmit);
-  const tcp::Seq ack = last.seq + 1;
-  heir.send(3,
-            backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, {.ack = ack.value, .known = 1}});
-  EXPECT_EQ(tcp::parse_segment(heir.take(Kind::kEmit).at(0).body)->seq, ack);
 }
 
 TEST_F(VoiceTest, ASuccessorWithoutAWillResetsTheFlow) {

@@ -7,21 +7,10 @@
 namespace refract::tap::test {
 namespace {
 
-void expect_client_reset(const Connection& flow, const Effects& effects) {
-  EXPECT_THAT(effects.to_decoy, IsEmpty());
-  ASSERT_EQ(effects.to_client.size(), 1);
-  const auto reset = tcp::parse_segment(ByteView(effects.to_client[0]).subspan(14));
-  ASSERT_TRUE(reset) << "a bad checksum or length";
-  EXPECT_EQ((FlowKey{reset->destination, reset->source}), flow.id.key);
-  EXPECT_EQ(reset->flags, tcp::kRst);
-  EXPECT_EQ(reset->seq.value, Connection::kDecoyIsn + 1) << "the client's own acknowledgement";
-  EXPECT_EQ(reset->ttl, 57);
-}
-
 TEST_P(Path, APacketThatWouldNotReachTheDecoyIsLeftToTheRouters) {
   for (const Connection& each : {Connection(), Connection::ipv6()}) {
     flow = each;
-    ask(relay, Own{.flow = flow.id, .gate = 2, .link = {.ttl = 57, .size = 14}});
+    ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
     const Bytes packet = flow.up(600, Bytes(10));
     tcp::Segment segment = tcp::parse_segment(packet).value();
     segment.ttl = 7;
@@ -67,14 +56,12 @@ TEST_P(Path, NoChainOfExtensionsHidesASynOnAnOwnedFlow) {
 TEST_P(Path, AClientThatGoesOnAfterTheCloseIsResetForAsLongAsItTries) {
   for (const Connection& each : {Connection(), Connection::ipv6()}) {
     flow = each;
-    ask(relay, Own{.flow = flow.id, .gate = 2, .link = {.ttl = 57, .size = 14}});
-    ask(relay, Release{.flow = flow.id, .epoch = 1, .time_wait = 1});
+    ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+    ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
     const Bytes again = flow.up(600, Bytes(10));
-    from_client(again);
-    expect_carried(relay, Kind::kDiverted, again);
     for (int tries = 0; tries < 8; ++tries) {
+      expect_client_reset(again);
       age(120s);
-      expect_client_reset(flow, from_client(again));
     }
     age(kLongestBackoff);
     EXPECT_TRUE(passes(Side::kClient, again));
@@ -91,7 +78,7 @@ TEST_P(Path, TheDecoysResetsStaySilencedWhileTheClientTriesByAnotherLink) {
 }
 
 TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
-  const Own own{.flow = flow.id, .gate = 2, .link = {.ttl = 57, .size = 14}};
+  const Own own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}};
   ask(relay, own);
   from_client(flow.up(600, {}));
   expect_carried(relay, Kind::kDiverted, flow.up(600, {}));
@@ -105,18 +92,45 @@ TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, 1);
   age(7s);
-  expect_client_reset(flow, from_client(data));
+  expect_client_reset(data);
   EXPECT_EQ(ask(relay, own).status, Status::kUnknown);
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
 }
 
 TEST_P(Path, TheFirstBytesThatATapSeesOfAnOwnedFlowRaiseADoubt) {
-  ask(relay, Own{.flow = flow.id, .gate = 2, .link = {.ttl = 57, .size = 14}});
+  ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
   const Bytes data = flow.up(600, Bytes(10));
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, kInDoubt);
   age(7s);
-  expect_client_reset(flow, from_client(data));
+  expect_client_reset(data);
+}
+
+TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
+  expect_client_reset(flow.up(600, Bytes(10)));
+}
+
+TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
+  own_at_gate();
+  from_client(flow.up(600, Bytes(10)));
+  from_client(flow.up(600, Bytes(10)));
+  age(7s);
+  from_client(flow.up(600, Bytes(10)));
+  ASSERT_EQ(relay.inbox.back().header.kind, Kind::kStraggler);
+  EXPECT_THAT(emit(relay, 1, flow.down(1000, 100)).to_client, IsEmpty());
+}
+
+TEST_P(Path, OnlyAClosedFlowTakesAResetFromAnyRelayAndThenNothingElse) {
+  const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 1000, 0);
+  own_at_gate();
+  EXPECT_THAT(tell(other, Kind::kReset, 0, reset).to_client, IsEmpty());
+  ask(relay, Release{.flow = flow.id, .epoch = 1, .time_wait = 1});
+  EXPECT_THAT(tell(other, Kind::kReset, 0, flow.down(1000, 10)).to_client, IsEmpty());
+  EXPECT_EQ(emit(relay, 1, flow.down(1000, 0)).to_client.size(), 1);
+  EXPECT_EQ(tell(other, Kind::kReset, 0, reset).to_client.size(), 1);
+  EXPECT_THAT(emit(relay, 1, flow.down(1000, 0)).to_client, IsEmpty());
 }
 
 // Pings still come, as they do to a tap that hears but cannot send.
@@ -149,7 +163,6 @@ TEST_P(Path, AnExactResetIsReportedUntilTheClientGoesOn) {
   EXPECT_EQ(known_after(reset(1)), 1);
   EXPECT_EQ(known_after(reset(0)), ClientProgress::kReset);
   EXPECT_EQ(known_after(flow.up(600, {})), 1);
-  EXPECT_EQ(ask<OwnReply>(relay, Release{flow.id, 1}).client.ack, header.ack.value);
 }
 
 TEST_P(Path, AStaleOwnedEntryPassesAConnectionThatBeganOnAnotherLink) {
@@ -182,7 +195,7 @@ TEST_P(Path, NoOldFlowComesBackOnPortsWhereALaterConnectionWasSeen) {
                                                      [&] { ask(relay, Release{flow.id}); }};
   for (const auto& see_later_connection : sightings) {
     ++flow.id.key.client.port;
-    const Own old{.flow = flow.id, .epoch = 2, .gate = 1, .link = {.size = 14}, .age = {80'000}};
+    const Own old{.flow = flow.id, .epoch = 2, .gate = 1, .age = {80'000}};
     const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 0, 0);
     flow.id.client_isn += 50'000'000;
     see_later_connection();

@@ -247,7 +247,7 @@ TEST_F(Fleet, AStrayOfADeadWatcherGoesToAnotherRelay) {
 TEST_F(Fleet, AWipedTapWaitsForLiveRelaysOnly) {
   lagging = 12;
   wipe(1);
-  run(3 * Keeper::kRollCall);
+  run(3 * kRollCall);
   EXPECT_FALSE(taps[1]->ready());
   EXPECT_EQ(taps[1]->keeper_counts().awaited, 12);
   silent = {12};
@@ -291,7 +291,7 @@ TEST_F(Fleet, AWipedTapWaitsForARestingShard) {
   enlarge_fleet();
   lagging = 12;
   wipe(1);
-  run(3 * Keeper::kRollCall);
+  run(3 * kRollCall);
   EXPECT_FALSE(taps[1]->ready());
   lagging = 0;
   run(3 * kPingInterval);

@@ -22,7 +22,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
       wipe(1 + i);
       relays[kFirstRelay + i] = std::make_unique<MockRelay>(kFirstRelay + i, fleet.taps);
     }
-    run(Keeper::kRollCall + 2 * kPingInterval);
+    run(kRollCall + 2 * kPingInterval);
   }
 
   MutableBytes datagram(const Endpoint& to, size_t size) override {
@@ -115,8 +115,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
     pass(2, Side::kDecoy, flow.syn_ack());
     tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
     tell(kFirstRelay, {2}, Claim{flow.id});
-    const LinkHeader link = received(Kind::kClaimReply).at(0).as<ClaimReply>().link;
-    tell(kFirstRelay, {1, 2, 3}, Own{.flow = flow.id, .gate = 2, .link = link});
+    received(Kind::kClaimReply);
+    tell(kFirstRelay, {1, 2, 3}, Own{.flow = flow.id, .gate = 2});
   }
 
   // To the relays, these taps are three of many. The others never answer.

@@ -47,6 +47,7 @@ TEST_P(Path, AWholeHandoffInEveryEncapsulation) {
     expect_carried(relay, Kind::kFromClient, request);
 
     EXPECT_EQ(claim(relay, 1), Status::kOk);
+    use_grant();
     expect_reset(flow, from_decoy(flow.down(1428, 1000)));
     EXPECT_THAT(from_client(request).to_decoy, IsEmpty());
     expect_carried(relay, Kind::kDiverted, request, 1);
@@ -110,6 +111,7 @@ TEST_P(Path, HandsTheRelayNewSilencedDataAndResetsOnTheRest) {
   watch_at_gate();
   from_decoy(flow.down(0, 1000));
   ask<ClaimReply>(relay, Claim{flow.id, 1, 1, 500});
+  use_grant();
   for (const int64_t sent : {1000, 1300}) {
     const Effects effects = from_decoy(flow.down(sent, 300));
     EXPECT_TRUE(effects.to_client.empty() && effects.to_decoy.empty());
@@ -212,12 +214,24 @@ TEST_P(Path, AWatchOutlastsItsGatesUntilItsEndIsKnown) {
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
 }
 
-TEST_P(Path, AnOwnerThatSucceededItselfGetsNoRefusalOfItsOldNotice) {
-  own_at_gate();
-  ASSERT_EQ(claim(relay, 0, 2), Status::kOk);
-  tell(relay, Kind::kOwn, 0, bytes_of(Own{flow.id, 1, 1}));
-  EXPECT_THAT(relay.inbox, IsEmpty());
-  EXPECT_EQ(ask(other, Own{flow.id, 1, 1}).status, Status::kTaken);
+TEST_P(Path, AGrantOnlyDropsPacketsUntilItIsUsed) {
+  watch_at_gate();
+  ASSERT_EQ(claim(relay, 0), Status::kOk);
+  const Effects effects = from_decoy(flow.down(0, 100));
+  EXPECT_TRUE(effects.to_client.empty() && effects.to_decoy.empty());
+  EXPECT_THAT(tell(other, Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane, IsEmpty());
+  emit(relay, 1, flow.down(0, 100));
+  expect_reset(flow, from_decoy(flow.down(0, 100)));
+  EXPECT_EQ(ask<Restore>(other, Inquiry{flow.id}).epoch, 1);
+}
+
+TEST_P(Path, ACopyThatFoundNoRoomIsNotDelivered) {
+  ask(relay, Own{flow.id, 1, 2});
+  const Entry& entry = *std::ranges::find(path->tables().flows, flow.id, &Entry::flow);
+  for (const Status status : {Status::kFull, Status::kOk}) {
+    tell(other, Kind::kRestoreReply, 0, bytes_of(Reply{flow.id, status}));
+    EXPECT_EQ(entry.restored_to != 0, status == Status::kOk);
+  }
 }
 
 TEST_P(Path, AnOvertakenPacketIsNotASuccessorsLast) {
@@ -239,7 +253,7 @@ TEST_P(Path, ASecondTapThatSawTheSynAckYieldsToTheGateThatTheOwnerNames) {
 
 TEST_P(Path, AWokenRelayCannotBringAForgottenFlowBackByWayOfAWatch) {
   ask<WatchReply>(relay, Watch{flow.id});
-  const Own own{.flow = flow.id, .gate = 1, .unconfirmed = 1, .link = {.size = 14}};
+  const Own own{.flow = flow.id, .gate = 1};
   EXPECT_EQ(ask(relay, own).status, Status::kUnknown);
   EXPECT_THAT(emit(relay, 1, flow.down(0, 10)).to_client, IsEmpty());
 }
@@ -260,6 +274,7 @@ TEST_P(Path, TheGateCountsAStrayAsItsOwn) {
   expect_carried(relay, Kind::kFromDecoy, flow.down(0, 100), 1);
   EXPECT_EQ(claim(relay, 0), Status::kMoved);
   EXPECT_EQ(claim(relay, 1), Status::kOk);
+  use_grant();
   expect_reset(flow, tell(relay, Kind::kStray, 0, flow.down(100, 100)));
 }
 
@@ -319,7 +334,7 @@ TEST_P(Path, AClosedEntryOutlivesTheDecoysSocket) {
   EXPECT_EQ(ask(relay, Release{.flow = flow.id, .epoch = 1, .time_wait = 1}).status, Status::kOk);
   EXPECT_EQ(ask(relay, Own{flow.id, 1, 1}).status, Status::kUnknown);
   EXPECT_THAT(from_client(flow.up(601, {})).to_decoy, IsEmpty());
-  expect_carried(relay, Kind::kDiverted, flow.up(601, {}));
+  EXPECT_EQ(take(relay).header.kind, Kind::kStraggler);
   EXPECT_EQ(emit(relay, 1, flow.down(1000, 0)).to_client.size(), 1);
 
   age(kLongLinger - 5s);
@@ -395,6 +410,8 @@ TEST_P(Path, AFullTableRefusesWatchesAndEvictsNothing) {
     taken += ask<WatchReply>(relay, Watch{more}).status == Status::kOk ? 1 : 0;
   }
   EXPECT_EQ(taken, path->tables().flows.size());
+  ++more.key.client.port;
+  EXPECT_EQ(ask(relay, Release{more, 1}).status, Status::kFull);
   expect_reset(flow, from_decoy(flow.down(1000, 100)));
   age(kOwnLease);
   EXPECT_EQ(ask<WatchReply>(relay, Watch{more}).status, Status::kOk);

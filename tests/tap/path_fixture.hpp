@@ -30,6 +30,9 @@ class Path : public testing::TestWithParam<std::string> {
   void reconfigure() { apply_fleet(shared(), fleet, self(), tap_keys().backplane); }
 
   void age(Duration time) {
+    // The relays have pinged all along.
+    shared().steady_since -= time;
+    shared().shards_heard = path->now() + 1h;
     for (Entry& entry : path->tables().flows) {
       entry.expires -= time;
       entry.born -= time;
@@ -116,7 +119,10 @@ class Path : public testing::TestWithParam<std::string> {
     watch_at_gate();
     from_decoy(flow.down(0, 1000));
     ASSERT_EQ(claim(relay, 1), Status::kOk);
+    use_grant();
   }
+
+  void use_grant() { ask(relay, Own{flow.id, 1, 1}); }
 
   // Whether the packet, and nothing else, left by the other link port.
   bool passes(Side from, ByteView packet) {
@@ -131,6 +137,17 @@ class Path : public testing::TestWithParam<std::string> {
     EXPECT_EQ(message.header.kind, kind);
     EXPECT_EQ(message.header.number, number);
     EXPECT_EQ(message.body, packet);
+  }
+
+  // The tap answers nothing itself. It tells a relay how the decoy would, and passes that answer.
+  void expect_client_reset(const Bytes& segment) {
+    relay.inbox.clear();
+    const Effects effects = from_client(segment);
+    EXPECT_TRUE(effects.to_decoy.empty() && effects.to_client.empty());
+    expect_carried(relay, Kind::kStraggler, segment, std::bit_cast<uint32_t>(DecoyPath{.ttl = 57}));
+    const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 0, 0);
+    EXPECT_THAT(tell(other, Kind::kReset, 0, reset).to_client,
+                ElementsAre(flow.frame(Side::kDecoy, reset)));
   }
 
   std::unique_ptr<DataPath> path = GetParam() == "kernel" ? kernel_path() : native_path();

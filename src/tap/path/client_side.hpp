@@ -7,9 +7,6 @@
 
 namespace refract::tap {
 
-// Longer than any TCP waits between two tries.
-inline constexpr Duration kLongestBackoff = 130s;
-
 // Whether both of the segment's numbers are near those of the client's last one here. It may have
 // acknowledged much more by another link.
 inline bool follows(const backplane::ClientProgress& client, const Layout& layout) {
@@ -68,24 +65,18 @@ inline bool raises_doubt(const Entry& entry, const Layout& layout) {
 // The censor can forge a SYN, so only the owner's silence shows that a flow is over. A new
 // connection waits for far longer than a succession takes, and the old one for longer still.
 inline bool is_abandoned(Host& host, const Entry& entry, uint16_t owner, Instant now) {
-  constexpr Duration kForNewConnection = 500ms;
-  constexpr Duration kForOldConnection = 3s;
   const Peer& peer = host.shared.peer(owner);
   const Layout& layout = host.scratch.layout;
   const Duration doubted = entry.doubt == Instant{} ? 0s : now - entry.doubt;
-  if (!layout.has(Layout::kSyn)) {
-    // A live owner gets one more of the client's tries, since the others may just have been lost.
-    return doubted > (peer.is_live(now) ? 2 : 1) * kForOldConnection;
+  if (layout.has(Layout::kSyn)) {
+    return layout.seq != entry.flow.client_isn &&
+           std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
-  return layout.seq != entry.flow.client_isn &&
-         std::max(doubted, now - peer.heard - peer.patience) > kForNewConnection;
-}
-
-// The owner sees this in its next pong, and asks which of its flows it has lost.
-inline void depose(Host& host, Voice voice) {
-  if (voice.phase == Phase::kOwned) {
-    raw::fetch_add(host.shared.peer(voice.owner).depositions, 1);
-  }
+  // A tap that hears no relay is itself the one that is away. A live owner gets one more of the
+  // client's tries, since the others may just have been lost.
+  return now - host.shared.shards_heard < backplane::kSilence &&
+         std::min(doubted, now - host.shared.steady_since) >
+             (peer.is_live(now) ? 2 : 1) * backplane::kDoubt;
 }
 
 inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
@@ -93,9 +84,10 @@ inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   Voice voice = Voice::of(word);
   if (voice.phase == Phase::kOwned && host.shared.ready &&
       is_abandoned(host, entry, voice.owner, now)) {
-    depose(host, voice);
     voice.phase = Phase::kClosed;
-    raw::swap_if(entry.voice_word, word, voice.word());
+    if (raw::swap_if(entry.voice_word, word, voice.word())) {
+      entry.emits = false;
+    }
   }
 }
 
@@ -105,7 +97,7 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const bool is_ours = belongs(entry, layout);
   if (entry.doubt == Instant{} && (!is_ours || raises_doubt(entry, layout))) {
     entry.doubt = now;
-    entry.expires = std::max(entry.expires, now + kLongestBackoff);
+    entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {
     // A probe, or a later connection's. All that it can draw for the old one is a silenced RST.
@@ -115,30 +107,30 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   return Verdict::kToBackplane;
 }
 
-// The decoy would answer a straggler with a RST, so the entry stays for as long as more may come.
-inline Verdict answer_straggler(Host& host, Entry& entry, Instant now) {
+// The decoy would answer a straggler with a RST, so the entry stays for as long as more may come. A
+// tap can hold no packet back, and so leaves it to a relay to answer at the decoy's time.
+inline Verdict divert_straggler(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   entry.superseded |= layout.has(Layout::kSyn) && layout.seq != entry.flow.client_isn;
   if (layout.is_icmp || !belongs(entry, layout)) {
     return Verdict::kToDecoy;
   }
   if (layout.seq_end() != layout.seq) {
-    entry.expires = std::max(entry.expires, now + kLongestBackoff);
+    entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
-  if (now < entry.doubt || layout.has(Layout::kRst) || !layout.has(Layout::kAck)) {
-    host.scratch.counters.add(Count::kDiverted);
-    return Verdict::kToBackplane;
+  if (entry.gate != host.shared.self.id.node) {
+    raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
+    reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
+    entry.link.size = layout.ip;
   }
-  host.scratch.counters.add(Count::kResets);
-  const FlowKey& key = layout.flow.key;
-  return turn_into_reset(host, key.decoy, key.client, entry.link.ttl) ? Verdict::kToClient
-                                                                      : Verdict::kDrop;
+  host.scratch.counters.add(Count::kDiverted);
+  return Verdict::kToBackplane;
 }
 
 // The routers on the way to the decoy are taken to be as many as its own packets have passed.
 inline bool dies_on_the_way(const Scratch& scratch, const Entry& entry) {
   constexpr int kLinuxTtl = 64, kMostRouters = 30;
-  const int routers = kLinuxTtl - entry.link.ttl;
+  const int routers = kLinuxTtl - entry.path.ttl;
   return routers <= kMostRouters && frame::ttl_of(scratch.head, scratch.layout) <= routers;
 }
 
@@ -152,7 +144,7 @@ inline Verdict from_client(Host& host, Entry& entry, Instant now) {
     case Phase::kOwned:
       return divert(host, entry, now);
     case Phase::kClosed:
-      return answer_straggler(host, entry, now);
+      return divert_straggler(host, entry, now);
     case Phase::kWatched:
       // The owner acknowledges these bytes too, so a successor must know of them.
       if (belongs(entry, host.scratch.layout)) {

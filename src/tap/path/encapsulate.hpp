@@ -17,6 +17,10 @@ inline Entry* entry_from(Host& host, Side side, Instant now) {
   return entry != nullptr && entry->is_live(now) ? entry : nullptr;
 }
 
+inline uint32_t owner_or_spare(Host& host, Voice voice, Instant now) {
+  return host.shared.peer(voice.owner).is_live(now) ? voice.owner : host.shared.spare_relay;
+}
+
 // Sets the header's kind and number, and returns the receiver. The voice may have changed since the
 // frame was decided on, but not so that a decoy packet that passed counts as silenced: no claim can
 // win before the relay has had its copy.
@@ -25,6 +29,11 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
   backplane::Header& header = host.scratch.header;
   const Voice voice = entry.voice();
   header.number = 0;
+  if (side == Side::kClient && voice.phase == Phase::kClosed) {
+    header.kind = Kind::kStraggler;
+    header.number = raw::load<uint32_t>(&entry.path);
+    return owner_or_spare(host, voice, now);
+  }
   if (side == Side::kClient) {
     header.kind = voice.silences() ? Kind::kDiverted : Kind::kFromClient;
     if (voice.phase == Phase::kOwned && entry.doubt != Instant{}) {
@@ -39,9 +48,7 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
     if (gate != Shared::kNoPeer && host.shared.peer(gate).heard != Instant{}) {
       return gate;
     }
-    if (!host.shared.peer(voice.owner).is_live(now)) {
-      return host.shared.spare_relay;
-    }
+    return owner_or_spare(host, voice, now);
   } else if (voice.silences()) {
     header.kind = Kind::kSilenced;
   } else {

@@ -40,6 +40,15 @@ struct Voice {
   }
 };
 
+// The Ethernet header, VLAN tags and MPLS labels in front of a packet for the client.
+struct alignas(8) LinkHeader {
+  static constexpr size_t kMaxSize = 30;
+
+  ByteArray<kMaxSize> bytes{};
+  uint8_t ttl = 64;
+  uint8_t size = 0;
+};
+
 // A beat is 2^28 nanoseconds, about a quarter of a second.
 inline constexpr int kBeatBits = 28;
 
@@ -69,28 +78,30 @@ struct alignas(64) Entry {
   uint16_t longest_pause = 0;
   // The serial of the owners' last packet in the archive, or 0.
   uint32_t archived = 0;
-  // Owned: since when the tap has waited for the owner to show that it still serves the flow.
-  // Closed: until when the owner answers the client. Otherwise zero.
+  // Since when the tap has waited for the owner to show that it still serves the flow, or zero.
   Instant doubt;
   Instant born;
   // The client has opened a new connection on these ports. Even once the entry has expired, no
   // notice brings the old one back.
   bool superseded = false;
-  // This tap is not the gate, and has been told that a claim was made.
-  bool witnessed = false;
+  // This tap granted the claim, and its owner may still be heard through it.
+  bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended.
   uint16_t blanks = 0;
   uint32_t round = 0;
   // By `last`, or 0.
   uint32_t acknowledged = 0;
-  backplane::LinkHeader link;
+  backplane::DecoyPath path;
+  // The owner has acted on its grant, or some node has heard that it has.
+  bool used = false;
+  LinkHeader link;
   backplane::Passed last;
   backplane::Will will;
-  // Only a copy says who owns the flow, and the flow may have ended since that was made.
-  bool hearsay = false;
 
   [[nodiscard]] Voice voice() const { return Voice::of(raw::peek(voice_word)); }
   [[nodiscard]] bool is_live(Instant now) const { return now < expires; }
+  // A grant that has done nothing yet but drop packets, and so may still vanish with its gate.
+  [[nodiscard]] bool is_tentative() const { return voice().phase == Phase::kOwned && !used; }
 };
 
 // A SYN or a SYN-ACK of a listed decoy's connection.
@@ -100,7 +111,7 @@ struct alignas(64) Handshake {
   uint32_t hello_size = 0;
   Side side{};
   backplane::Passed packet;
-  backplane::LinkHeader link;
+  LinkHeader link;
 };
 
 // A packet that the gate emitted for an owner. Those of a flow form a chain.

@@ -8,14 +8,11 @@
 
 namespace refract::tap {
 
-// How long a closed entry outlives the decoy's last packet, once the decoy has been sent a RST.
-inline constexpr Duration kLinger = 10s;
-
 // A decoy that missed its RSTs retransmits at ever longer intervals, each twice the last.
 inline Duration linger_of(const Entry& entry) {
-  constexpr uint64_t kLongest = kLongestBackoff.count();
+  constexpr uint64_t kLongest = backplane::kLongestBackoff.count();
   const uint64_t pause = uint64_t{entry.longest_pause} << kBeatBits;
-  return Duration(std::clamp<uint64_t>(3 * pause, kLinger.count(), kLongest));
+  return Duration(std::clamp<uint64_t>(3 * pause, backplane::kLinger.count(), kLongest));
 }
 
 inline void note_silenced(Entry& entry, Instant now) {
@@ -70,7 +67,7 @@ inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
   host.scratch.counters.add(Count::kSilenced);
   if (layout.has(Layout::kRst) || !layout.has(Layout::kAck)) {
     // The decoy has no socket, and the client still sends by another link.
-    entry.expires = std::max(entry.expires, now + kLongestBackoff);
+    entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
     return Verdict::kDrop;
   }
   note_silenced(entry, now);
@@ -80,6 +77,9 @@ inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
              seq_before(entry.kept_to, layout.seq_end()) && seq_before(layout.seq, entry.keep_to)) {
     entry.kept_to = layout.seq_end();
     return Verdict::kToBackplane;
+  }
+  if (entry.is_tentative()) {
+    return Verdict::kDrop;
   }
   entry.decoy_was_reset = true;
   host.scratch.counters.add(Count::kResets);

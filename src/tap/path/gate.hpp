@@ -9,20 +9,12 @@ namespace refract::tap {
 
 using backplane::Status;
 
-// Longer than any request stays in flight. A gate keeps a released watch for as long as a tap that
-// missed the release may send it strays.
-inline constexpr Duration kTombstone = 2s;
-// For an end that may have missed its RST and has nothing to send again. Servers and clients give
-// up on an idle peer well within this. It counts from the flow's start, and stops short of 275 s:
-// then Linux's initial sequence numbers wrap, and a new connection would pass for the old one.
-inline constexpr Duration kLongLinger = 270s;
-
 inline Duration long_linger(Instant born, Instant now) {
-  constexpr int64_t kLeast = kLongestBackoff.count();
-  return Duration(std::max((born + kLongLinger - now).count(), +kLeast));
+  constexpr int64_t kLeast = backplane::kLongestBackoff.count();
+  return Duration(std::max((born + backplane::kLongLinger - now).count(), +kLeast));
 }
 
-// Whether a flow may go from one voice to the other, and if not, why.
+// Whether a flow may go from one voice to the other, and if not, why. Phase and epoch only rise.
 inline Status judge(Voice old, Voice wanted) {
   const bool same_owner = old.owner == wanted.owner;
   if (!wanted.silences()) {
@@ -31,7 +23,7 @@ inline Status judge(Voice old, Voice wanted) {
     }
     return !same_owner ? Status::kTaken : old.phase > wanted.phase ? Status::kUnknown : Status::kOk;
   }
-  if (wanted.epoch < old.epoch || (wanted.epoch == old.epoch && !same_owner)) {
+  if (wanted.epoch < old.epoch) {
     return Status::kTaken;
   }
   return old.phase > wanted.phase ? Status::kUnknown : Status::kOk;
@@ -60,13 +52,13 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.born = notice.age.born(now);
   entry.voice_word = notice.voice.word();
   entry.gate = 0;
-  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.witnessed = false;
+  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used = false;
   entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
-  entry.link.ttl = 64;
+  entry.path = notice.path;
   entry.last.time = Instant{};
   entry.last.size = 0;
   entry.will.size = 0;
@@ -75,21 +67,13 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
 // A tap is a gate only with the link header that it needs to speak to the client.
 inline void learn_gate(Host& host, Entry& entry, const Notice& notice) {
   const uint16_t self = host.shared.self.id.node;
-  entry.witnessed |= notice.witnessed;
-  // A gate that has the last headers knows best.
-  if (entry.next_seq == 0 || (entry.last.size == 0 && notice.next_seq != 0 &&
-                              seq_before(entry.next_seq, notice.next_seq))) {
-    entry.next_seq = notice.next_seq;
-  }
-  // A tap that was cut off may have seen the SYN-ACK too, and only now hears that it has no will.
-  const bool is_overruled =
-      notice.voice.silences() && entry.will.size == 0 && notice.gate != 0 && notice.gate != self;
-  if (entry.gate == self && !is_overruled) {
+  // A tap that was cut off may have seen the SYN-ACK too, and only now hears of the real gate.
+  if (entry.gate == self && (entry.emits || !notice.voice.silences())) {
     return;
   }
   if (notice.link.size != 0) {
     raw::assign(entry.link, notice.link);
-    entry.gate = notice.gate;
+    entry.gate = self;
   } else if (notice.gate != 0 && notice.gate != self) {
     entry.gate = notice.gate;
   }
@@ -111,8 +95,9 @@ inline Duration lease_of(const Host& host, const Entry& entry, const Notice& not
                              ? longest
                              : std::clamp(notice.lease, linger_of(entry), longest);
   // Or an entry that is copied from tap to tap, as they are wiped in turn, would live for ever.
-  return notice.is_copy ? std::min(lease, std::max(notice.lease, entry.born + kLongLinger - now))
-                        : lease;
+  return notice.is_copy
+             ? std::min(lease, std::max(notice.lease, entry.born + backplane::kLongLinger - now))
+             : lease;
 }
 
 // Whether a live entry stays, against a notice of another connection on the same ports. A watch
@@ -141,27 +126,21 @@ struct Outcome {
 };
 
 // kMoved means that the tap was busy with this flow, and the request should go unanswered.
-inline Outcome apply(Host& host, const Notice& notice, Hash hash, Instant now) {
+inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
   BucketLock lock(host, hash);
   if (!lock.held()) {
     return {Status::kMoved};
   }
   Entry* entry = find_entry(host, notice.flow, hash);
-  // A relay that was away may have been succeeded, and the flow closed and forgotten.
-  if (notice.unconfirmed && host.shared.ready && notice.gate == host.shared.self.id.node &&
-      !(holds(entry, notice.flow, now) && entry->voice().silences())) {
-    return {Status::kUnknown};
-  }
-  // A peer's old entry must not bring back a flow that has ended here since.
-  if (notice.only_if_new && entry != nullptr && entry->flow.client_isn == notice.flow.client_isn &&
-      entry->voice().silences()) {
-    return {Status::kOk, entry};
+  const bool is_held = holds(entry, notice.flow, now);
+  // A flow dies with its gate's memory.
+  if (notice.gate == host.shared.self.id.node && notice.voice.silences() &&
+      !(is_held && entry->emits)) {
+    notice.voice.phase = Phase::kClosed;
   }
   bool was_closed = false;
-  bool was_vouched_for = false;
-  if (holds(entry, notice.flow, now)) {
+  if (is_held) {
     was_closed = entry->voice().phase == Phase::kClosed;
-    was_vouched_for = !entry->hearsay && entry->voice().epoch == notice.voice.epoch;
     const Status status =
         change_voice(*entry, notice.voice, [&](Voice old) { return judge(old, notice.voice); });
     if (status != Status::kOk) {
@@ -188,74 +167,65 @@ inline Outcome apply(Host& host, const Notice& notice, Hash hash, Instant now) {
     entry = entry != nullptr ? entry : lock.take_free_entry(now);
     if (entry == nullptr) {
       host.scratch.counters.add(Count::kTableFull);
-      return {ends ? Status::kOk : Status::kFull};
+      return {notice.voice.phase == Phase::kReleased ? Status::kOk : Status::kFull};
     }
     host.shared.decoys_used.add(notice.flow.key.decoy);
     start_entry(*entry, notice, now);
     if (!host.shared.ready) {
       // The decoy may have been backing off behind this link while it was down.
-      entry->longest_pause = kLongestBackoff.count() >> kBeatBits;
+      entry->longest_pause = backplane::kLongestBackoff.count() >> kBeatBits;
     }
   }
   learn_gate(host, *entry, notice);
   entry->owner_boot = notice.owner_boot;
-  entry->hearsay = notice.is_copy && !was_vouched_for;
-  if (!notice.keeps_doubt) {
-    entry->doubt = notice.doubt;
+  if (notice.voice.silences()) {
+    entry->used = true;
+    entry->path = notice.path;
+    entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
+    // A copy of a closed entry may be of this very TIME-WAIT.
+    entry->emits &=
+        notice.voice.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
+  }
+  if (!notice.is_copy) {
+    entry->doubt = Instant{};
   }
   raw::fence();
   const Instant expires = now + lease_of(host, *entry, notice, now);
   // A closed entry that has met stragglers keeps the time that they gave it.
-  entry->expires = was_closed ? std::max(entry->expires, expires) : expires;
+  const bool keeps_time = was_closed || (is_held && notice.is_copy);
+  entry->expires = keeps_time ? std::max(entry->expires, expires) : expires;
   return {Status::kOk, entry};
 }
 
-// A witness has been told the gate, unless it was that gate before it was wiped.
-inline uint16_t gate_of(const Shared& shared, const Entry& entry) {
-  return entry.gate == 0 && entry.witnessed ? shared.self.id.node : entry.gate;
-}
-
 inline bool takes_first_claim(const Entry& entry, Instant now) {
-  return entry.expires - now > backplane::kWatchLease / 2;
+  return entry.expires - now > backplane::kWatchLease - backplane::kClaimWindow;
 }
 
-// At the gate, where it races the claim as a packet does.
-inline void end_watch(Entry& entry) {
+// At the gate it races the claim, as a packet does.
+inline bool end_watch(Entry& entry) {
   const uint64_t word = raw::peek(entry.voice_word);
   Voice voice = Voice::of(word);
-  if (voice.phase == Phase::kWatched) {
-    voice.phase = Phase::kReleased;
-    raw::swap_if(entry.voice_word, word, voice.word());
-  }
+  const bool is_watched = voice.phase == Phase::kWatched;
+  voice.phase = Phase::kReleased;
+  return is_watched && raw::swap_if(entry.voice_word, word, voice.word());
 }
 
 // Ends a watch that its relay has not. If all the taps have answered and none knows, the gate has
-// lost its memory. Then a claim is in doubt, and the decoy stays silenced, unless none was made.
+// lost its memory, and any grant that it made was never used.
 inline void hear_inquiry(Host& host, Entry& entry, const backplane::Inquiry& reply, Instant now) {
-  using enum backplane::Inquiry::Answer;
   const BucketLock lock(host, hash_of(host, entry.flow));
-  const uint64_t word = raw::peek(entry.voice_word);
-  Voice voice = Voice::of(word);
-  if (!lock.held() || voice.phase != Phase::kWatched || entry.gate == host.shared.self.id.node ||
-      (reply.answer == kWitnessed && !entry.witnessed)) {
+  if (!lock.held() || entry.gate == host.shared.self.id.node) {
     return;
   }
   entry.blanks = entry.round == reply.round ? entry.blanks + 1 : 1;
   entry.round = reply.round;
-  if (reply.answer != kPlain && entry.blanks != reply.asked) {
-    return;
-  }
-  const bool in_doubt = reply.answer != kPlain && entry.witnessed;
-  voice.phase = in_doubt ? Phase::kOwned : Phase::kReleased;
-  voice.epoch = in_doubt ? 1 : 0;
-  if (raw::swap_if(entry.voice_word, word, voice.word())) {
-    entry.gate = in_doubt ? gate_of(host.shared, entry) : entry.gate;
-    entry.owner_boot = 0;  // which makes it an orphan
-    entry.expires = now + (in_doubt ? +backplane::kOwnLease : +kTombstone);
+  if ((reply.answer == backplane::Inquiry::Answer::kPlain || entry.blanks == reply.asked) &&
+      end_watch(entry)) {
+    entry.expires = now + backplane::kTombstone;
   }
 }
 
-// For the tap that has started empty, or has asked.
+// For a node that may lack the entry. A tentative grant is copied as a watch.
 inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restore& to,
                            Instant now) {
   const Voice voice = entry.voice();
@@ -264,12 +234,11 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
   // One that has expired lingers once more at the asker.
   to.lease = entry.is_live(now) ? entry.expires - now : Duration{};
   to.owner = shared.peer(voice.owner).id;
-  to.epoch = voice.epoch;
-  to.gate = gate_of(shared, entry);
+  to.epoch = entry.is_tentative() ? 0 : voice.epoch;
+  to.gate = entry.gate;
   to.closed = static_cast<uint8_t>(voice.phase == Phase::kClosed || !entry.is_live(now));
-  to.witnessed = static_cast<uint8_t>(entry.witnessed);
   to.age = backplane::Age::of(entry.born, now);
-  raw::assign(to.link, entry.link);
+  to.path = entry.path;
   to.next_seq = entry.next_seq;
 }
 
@@ -304,27 +273,18 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
     host.scratch.counters.add(Count::kClaimsRefused);
     return status;
   }
+  // A claim that was refused may come again late, and its will is of an earlier handoff point.
   if (before.epoch != claim.epoch) {
     host.scratch.counters.add(Count::kClaimsWon);
+    if (claim.will.size != 0) {
+      raw::assign(entry.will, claim.will);
+    }
   }
-  if (before.owner != claimant) {
-    depose(host, before);
-  }
+  entry.emits = true;
+  entry.path = claim.path;
   entry.expires = now + backplane::kOwnLease;
   entry.doubt = Instant{};
-  entry.hearsay = false;
   entry.owner_boot = host.shared.peer(claimant).channel.boot;
-  if (claim.next_seq != 0 && (entry.next_seq == 0 || seq_before(entry.next_seq, claim.next_seq))) {
-    entry.next_seq = claim.next_seq;
-  }
-  if (claim.last.size != 0 && entry.last.size == 0) {
-    raw::assign(entry.last, claim.last);
-  }
-  entry.fin_sent |= claim.fin_sent != 0;
-  // A claim that was refused may come again late, and its will is of an earlier handoff point.
-  if (claim.will.size != 0 && (before.epoch != claim.epoch || entry.will.size == 0)) {
-    raw::assign(entry.will, claim.will);
-  }
   return status;
 }
 
@@ -332,9 +292,10 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
 // step, so a successor may learn of a packet that never left, but never misses one that did.
 inline bool admit(Host& host, Entry& entry, uint16_t sender, uint32_t number, Instant now) {
   const uint32_t epoch = number - backplane::emit_number(entry.flow, 0);
-  if (!entry.voice().is(sender, epoch)) {
+  if (!entry.emits || !entry.voice().is(sender, epoch)) {
     return false;
   }
+  entry.used = true;
   record_sent(host.scratch, entry, now);
   return Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket)).is(sender, epoch);
 }

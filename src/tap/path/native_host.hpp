@@ -24,7 +24,7 @@ using HelloRing = std::function<bool(uint32_t checker, const HelloCopy&)>;
 class Host {
  public:
   // What a frame may grow by at its front, as on the most cramped XDP driver.
-  static constexpr uint32_t kHeadroom = 152;
+  static constexpr uint32_t kHeadroom = 88;
 
   // `frame` has kHeadroom writable bytes in front of it.
   Host(const Tables& tables, Scratch& working, const HelloRing& ring, MutableBytes frame,

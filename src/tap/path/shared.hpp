@@ -8,7 +8,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 11;
+inline constexpr uint32_t kLayoutVersion = 12;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -43,8 +43,6 @@ struct alignas(64) Peer {
   Instant heard;
   Duration patience{};  // within which it meant to speak again
   uint64_t caught_up = 0;
-  // How many of its flows successors have taken here, or this tap has ended.
-  uint32_t depositions = 0;
 
   backplane::Channel channel;
 
@@ -227,16 +225,14 @@ struct Notice {
   Voice voice;
   uint64_t owner_boot = 0;
   Duration lease{};
-  backplane::LinkHeader link;
-  uint16_t gate = 0;
-  bool unconfirmed = false;
-  bool only_if_new = false;
-  bool is_copy = false;
-  bool witnessed = false;
+  // Of the SYN-ACK, if that passed here.
+  LinkHeader link;
   backplane::Age age;
+  backplane::DecoyPath path;
   uint32_t next_seq = 0;
-  bool keeps_doubt = false;
-  Instant doubt;
+  uint16_t gate = 0;
+  bool is_copy = false;
+  bool time_wait = false;
 };
 
 // One processor's working memory: XDP's stack is too small, and its verifier has an easier time

@@ -7,37 +7,18 @@
 #include <cstring>
 #include <optional>
 
+#include "wire/backplane/durations.hpp"
 #include "wire/flow.hpp"
-#include "wire/time.hpp"
 
 namespace refract::backplane {
 
-inline constexpr uint8_t kVersion = 3;
+inline constexpr uint8_t kVersion = 4;
 
 // The longest IP packet that is carried, and the longest datagram: the backplane's MTU must be at
 // least kLeastMtu.
 inline constexpr size_t kMaxPacket = 1500;
 inline constexpr size_t kMaxDatagram = 1972;
 inline constexpr size_t kLeastMtu = kMaxDatagram + 28;
-
-inline constexpr Duration kPingInterval = 15ms;
-// A peer that has not been heard for this long, though it was due at every ping, is taken for dead.
-inline constexpr Duration kSilence = 80ms;
-// A gate gives up on an owner sooner, so that the successor speaks before the client resends.
-inline constexpr Duration kOwnerSilence = 60ms;
-
-// A gate forgets a watch after this long, and takes claims only in the first half of it. Any other
-// tap keeps its watch until it hears how that ended, for kOwnLease at most.
-inline constexpr Duration kWatchLease = 10s;
-// A tap forgets an owned flow this long after the last Claim or Own for it. Repeat Own to every
-// tap after half of it.
-inline constexpr Duration kOwnLease = 120s;
-
-// So many sound taps are trusted not to lose their memory at once. With fewer, relays help.
-inline constexpr size_t kEnoughTaps = 3;
-
-// For so long after its Release, an owner that asks for it still answers the client.
-inline constexpr Duration kTimeWait = 10s;
 
 // A relay's shard, or a tap, which is its own shard 0. Node 0 is nobody.
 struct PeerId {
@@ -64,7 +45,10 @@ enum class Kind : uint8_t {
   kEmit,      // From the owner, for the client. `number` is emit_number().
   kRecall,  // From a successor: a blank segment, padded to kMaxPacket, for the gate to replace with
             // an emitted one that holds its first byte. `number` is 0, or where to go on.
-  kRecalled,  // That packet. Or the blank, and in `number` where to go on, unless it is gone.
+  kRecalled,   // That packet. Or the blank, and in `number` where to go on, unless it is gone.
+  kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
+               // DecoyPath.
+  kReset,      // The answer of a relay that has no TCP for the flow, through the same tap.
 
   // The body is the struct of the same name. A tap answers in XDP, and the asker repeats.
   kPing = 16,
@@ -76,7 +60,7 @@ enum class Kind : uint8_t {
   kOwn,
   kOwnReply,
   kRelease,
-  kReleaseReply,  // OwnReply
+  kReleaseReply,  // Reply
   kRestore,
   kRestoreReply,  // Reply
   kDeposed,       // Reply, to an Emit that was dropped, with its `number`
@@ -93,6 +77,9 @@ enum class Kind : uint8_t {
 enum Doubt : uint8_t { kNoDoubt, kInDoubt, kOfAnotherConnection };
 
 constexpr bool carries_packet(Kind kind) { return kind < Kind::kPing; }
+constexpr bool is_from_client(Kind kind) {
+  return kind == Kind::kFromClient || kind == Kind::kDiverted || kind == Kind::kStraggler;
+}
 
 // An Emit names the connection too, since a later one on the same ports has the same epochs.
 constexpr uint32_t emit_number(const FlowId& flow, uint16_t epoch) {
@@ -128,25 +115,16 @@ struct Passed {
   // How many times a SYN or SYN-ACK has passed. The last one is kept.
   uint8_t copies = 0;
 
-  // Of a packet that a relay made, which has no IP options.
-  static Passed of(ByteView packet, Instant time) {
-    const size_t ip = packet[0] >> 4 == 4 ? 20 : 40;
-    Passed passed{.time = time, .size = static_cast<uint8_t>(ip + (packet[ip + 12] >> 4) * 4)};
-    std::memcpy(passed.bytes.data(), packet.data(), passed.size);
-    return passed;
-  }
-
   [[nodiscard]] ByteView view() const { return {bytes.data(), std::min<size_t>(size, kMaxSize)}; }
 };
 
-// The Ethernet header, VLAN tags, MPLS labels and TTL of the decoy's packets at the gate. A relay
-// only keeps it, to give it to the other taps and back to a gate that was wiped.
-struct alignas(8) LinkHeader {
-  static constexpr size_t kMaxSize = 30;
+// All that it takes to answer as a decoy that has no socket: its TTL at the gate, and its distance.
+struct DecoyPath {
+  static constexpr Duration kUnit = 16us;
 
-  ByteArray<kMaxSize> bytes{};
+  uint16_t round_trip = 0;  // the least, in units
+  uint8_t jitter = 0;       // each way, in 256ths of that
   uint8_t ttl = 64;
-  uint8_t size = 0;
 };
 
 enum class Status : uint8_t {
@@ -181,10 +159,7 @@ struct Pong {
   uint64_t floor = 0;
   Instant echo;       // the ping's time
   uint8_t ready = 0;  // has caught up, and forwards
-  ByteArray<3> unused{};
-  // Counts the asker's flows that successors have taken or the tap has ended. An owner with nothing
-  // to send hears of it in no other way, and would one day speak on such a flow again.
-  uint32_t depositions = 0;
+  ByteArray<7> unused{};
 };
 
 // How long ago a connection began. Of two on the same ports, a tap keeps the younger.
@@ -204,6 +179,8 @@ struct Watch {
   uint16_t gate = 0;  // 0 until it is known
   uint16_t unused = 0;
   Age age;
+  // Some drivers leave XDP only 88 bytes by which the reply can be longer.
+  ByteArray<24> room{};
 };
 
 struct WatchReply {
@@ -214,7 +191,6 @@ struct WatchReply {
   uint8_t is_gate = 0;  // it saw the SYN-ACK
   ByteArray<6> unused{};
   Passed syn_ack;
-  LinkHeader link;  // of the SYN-ACK
 };
 
 // The relay seals it; a tap does not look inside.
@@ -229,8 +205,7 @@ struct alignas(8) Will {
 };
 
 // Epoch 1 takes the flow from the decoy, if exactly `passed` kFromDecoy packets have gone by. A
-// later epoch takes it from the owner of the epoch before. The owner may repeat a claim, which
-// gives a wiped gate its will and last headers back. An empty will leaves the old one.
+// later epoch takes it from the owner of the epoch before. An empty will leaves the old one.
 struct Claim {
   static constexpr Kind kKind = Kind::kClaim;
 
@@ -240,11 +215,8 @@ struct Claim {
   // So much of the decoy's further data comes as kSilenced. Whatever else it sends draws a RST.
   uint16_t keep_bytes = 0;
   Will will;
-  // For a wiped gate, which may see only retransmissions: past all that was sent before. Else 0.
-  uint32_t next_seq = 0;
-  uint8_t fin_sent = 0;
-  ByteArray<3> unused{};
-  Passed last;
+  DecoyPath path;
+  ByteArray<28> room{};  // as in a Watch
 };
 
 struct ClaimReply {
@@ -258,35 +230,26 @@ struct ClaimReply {
   uint32_t next_seq = 0;  // past the highest sequence number sent in the decoy's name
   Age age;
   Passed last;  // the last packet sent in the decoy's name
-  LinkHeader link;
   Will will;
 };
 
 // The owner notice, to every tap of the route group after a won claim. It makes the entry if the
-// tap has none, so it also restores a wiped tap; a wiped gate then needs the Claim again for the
-// will. At epoch 0 it goes with the first claim, has no answer, and makes a tap that claim's
-// witness.
+// tap has none: a closed one, if that tap is the gate that it names.
 struct Own {
   static constexpr Kind kKind = Kind::kOwn;
 
   FlowId flow;
   uint16_t epoch = 1;
   uint16_t gate = 0;
-  // The gate has not lately confirmed the sender, which may have been succeeded and the flow
-  // closed. Then the gate makes an entry only while it catches up, and otherwise answers kUnknown.
-  uint16_t unconfirmed = 0;
-  // The sender cannot reach the client, so a tap that doubts the flow goes on doubting.
-  uint16_t gate_is_away = 0;
-  LinkHeader link;  // from the ClaimReply
   Age age;
-  // As in the ClaimReply, or later. It comes back to a wiped gate, whose successor has no other
-  // number.
+  DecoyPath path;
+  // From the ClaimReply. It tells the flow's packets from those of a replayed SYN's connection.
   uint32_t next_seq = 0;
 };
 
-// At epoch 0 it ends a watch: ask the gate first if a claim is in doubt. At the owner's epoch it
-// ends the flow: taps keep the decoy's old socket silent, reset the client if it goes on, and let a
-// new connection through.
+// At epoch 0 it ends a watch whose claim cannot have won. At the owner's epoch it ends the flow:
+// taps keep the decoy's old socket silent, have the client reset if it goes on, and let a new
+// connection through.
 struct Release {
   static constexpr Kind kKind = Kind::kRelease;
 
@@ -298,9 +261,11 @@ struct Release {
     kLastAck = 6,  // The client may have missed our last ACK, or its reset may not be its own.
     kSocket = 30,  // The client or the decoy may have missed a RST, and may be silent for minutes.
   } remains = Remains::kNothing;
-  // For kTimeWait, taps divert the client's stragglers and do not reset it.
+  // The owner's TCP still answers, so the gate goes on passing its packets.
   uint8_t time_wait = 0;
   Age age;
+  DecoyPath path;
+  uint32_t unused = 0;
 };
 
 // A copy of an entry: for a tap that has started empty or may have missed it, or for custody.
@@ -314,15 +279,13 @@ struct Restore {
   uint16_t epoch = 0;  // 0 for a watched flow
   uint16_t gate = 0;
   uint8_t closed = 0;
-  uint8_t witnessed = 0;  // at epoch 0: a claim has been made
-  ByteArray<2> unused{};
+  ByteArray<3> unused{};
   Age age;
-  LinkHeader link;
+  DecoyPath path;
   uint32_t next_seq = 0;
-  uint32_t unused_too = 0;
 };
 
-// From a tap whose watch nobody has ended, to the others: did a claim win? (rule 10)
+// From a tap whose watch nobody has ended, to the others: did a claim win?
 struct Inquiry {
   static constexpr Kind kKind = Kind::kInquiry;
 
@@ -332,8 +295,7 @@ struct Inquiry {
   uint16_t asked = 0;
   enum class Answer : uint16_t {
     kNothing,
-    kPlain,      // No claim has won, or can.
-    kWitnessed,  // One was made, and this tap does not know its fate either.
+    kPlain,  // No claim has won, or can.
   } answer{};
 };
 

@@ -149,9 +149,8 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
 }
 
 std::optional<FlowKey> flow_of(const Message& message) {
-  const Kind kind = message.header.kind;
-  const bool from_client = kind == Kind::kFromClient || kind == Kind::kDiverted;
-  return flow_of_packet(message.body, from_client ? Side::kClient : Side::kDecoy);
+  return flow_of_packet(message.body,
+                        is_from_client(message.header.kind) ? Side::kClient : Side::kDecoy);
 }
 
 }  // namespace refract::backplane

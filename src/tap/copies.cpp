@@ -1,0 +1,145 @@
+#include "tap/copies.hpp"
+
+namespace refract::tap {
+namespace {
+
+// All the other taps send at once, and share the first of these.
+constexpr size_t kWindowOfAll = 512;
+constexpr size_t kLeastWindow = 32;
+constexpr Duration kPatience = 2 * backplane::kPingInterval;
+
+void send_copy(Courier& courier, Shared& shared, Peer& peer, const Entry& entry, Instant now) {
+  backplane::Restore copy;
+  describe_entry(shared, entry, copy, now);
+  courier.send(peer, copy, now);
+}
+
+}  // namespace
+
+bool Copies::review_taps(Instant now) {
+  Shared& shared = *tables_.shared;
+  bool changed = false;
+  for (const uint16_t place : shared.taps.view()) {
+    const Peer& tap = shared.peer(place);
+    Receiver& receiver = taps_[place];
+    const bool in_touch = is_in_touch(shared, tap, now);
+    if (receiver.boot != tap.channel.boot || receiver.in_touch != in_touch) {
+      changed = true;
+      const Instant away_since = in_touch ? kNever : tap.channel.last_echo;
+      receiver = {.boot = tap.channel.boot,
+                  .caught_up = receiver.caught_up,
+                  .in_touch = in_touch,
+                  .away_since = std::min(receiver.away_since, away_since)};
+    }
+  }
+  return changed;
+}
+
+// One tap at a time, because an entry has room for one acknowledgement. Every tap sends all that it
+// has, since none can know which of the others the wiped one hears.
+void Copies::send(Instant now) {
+  constexpr Duration kStep = 1ms;
+  next_step_ = kNever;
+  for (const uint16_t place : tables_.shared->taps.view()) {
+    Peer& tap = tables_.shared->peer(place);
+    Receiver& receiver = taps_[place];
+    const bool is_empty = receiver.caught_up != receiver.boot && !tap.ready;
+    if (!receiver.in_touch) {
+      continue;
+    }
+    if (is_empty || receiver.away_since != kNever) {
+      if (next_step_ != kNever) {
+        continue;
+      }
+      if (!receiver.is_listed) {
+        list_entries(receiver, is_empty, now);
+      }
+      if (!advance(receiver, tap, now)) {
+        next_step_ = now + kStep;
+        continue;
+      }
+    }
+    receiver = {.boot = receiver.boot, .caught_up = receiver.boot, .in_touch = true};
+  }
+}
+
+void Copies::list_entries(Receiver& receiver, bool is_empty, Instant now) {
+  receiver.is_listed = true;
+  visit_live(tables_, now, [&](const Entry& entry) {
+    if (is_empty ||
+        (entry.voice().silences() && entry.born + backplane::kOldestSyn > receiver.away_since &&
+         has_lost_its_relay(*tables_.shared, entry, now))) {
+      receiver.untold.push_back(&entry);
+    }
+  });
+}
+
+bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
+  auto& untold = receiver.untold;
+  auto& unanswered = receiver.unanswered;
+  const auto is_needless = [&](const Entry* entry) {
+    return !entry->is_live(now) || entry->restored_to == static_cast<uint32_t>(receiver.boot) ||
+           entry->voice().phase == Phase::kReleased;
+  };
+  std::erase_if(unanswered, [&](const Sent& sent) { return is_needless(sent.entry); });
+  const size_t window = std::max(kLeastWindow, kWindowOfAll / tables_.shared->taps.view().size());
+  for (; !untold.empty() && unanswered.size() < window; untold.pop_back()) {
+    if (!is_needless(untold.back())) {
+      unanswered.push_back({untold.back(), now});
+    }
+  }
+  for (Sent& sent : unanswered) {
+    if (sent.repeat_at <= now) {
+      sent.repeat_at = now + kPatience;
+      send_copy(courier_, *tables_.shared, tap, *sent.entry, now);
+    }
+  }
+  return unanswered.empty();
+}
+
+bool Custody::is_needed(Instant now) const {
+  constexpr size_t kEnoughOthers = 2;
+  const auto taps = shared_.taps.view();
+  const size_t sound = std::ranges::count_if(taps, [&](uint16_t place) {
+    return shared_.peer(place).ready && is_in_touch(shared_, shared_.peer(place), now);
+  });
+  return sound < std::min(taps.size(), kEnoughOthers);
+}
+
+bool Custody::is_at_risk(const Entry& entry, Instant now) const {
+  // A closed entry lasts this long only if one end may still be trying.
+  const bool is_in_use = entry.voice().phase == Phase::kOwned || now + 1min < entry.expires;
+  return entry.is_live(now) && entry.used && is_in_use && has_lost_its_relay(shared_, entry, now);
+}
+
+void Custody::note(const Entry& entry, Instant now) {
+  if (is_at_risk(entry, now) && is_needed(now)) {
+    due_.try_emplace(&entry, now);
+  }
+}
+
+void Custody::send(Instant now) {
+  constexpr size_t kCustodians = 3;
+  constexpr size_t kMostAtATick = 256;
+  const bool needed = is_needed(now);
+  std::erase_if(due_, [&](const auto& each) { return !needed || !is_at_risk(*each.first, now); });
+  const auto shards = shared_.relays.view();
+  size_t sent = 0;
+  for (auto& [entry, due] : due_) {
+    if (now < due || sent >= kMostAtATick) {
+      continue;
+    }
+    const size_t enough = sent + kCustodians;
+    uint16_t last_node = 0;
+    for (size_t i = 0; i < shards.size() && sent < enough; ++i) {
+      Peer& shard = shared_.peer(shards[(entry->flow.client_isn + i) % shards.size()]);
+      if (shard.is_live(now) && std::exchange(last_node, shard.id.node) != shard.id.node) {
+        send_copy(courier_, shared_, shard, *entry, now);
+        due = now + backplane::kCustodyInterval;
+        ++sent;
+      }
+    }
+  }
+}
+
+}  // namespace refract::tap

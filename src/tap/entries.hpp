@@ -1,0 +1,50 @@
+#pragma once
+
+// What the daemon's duties ask about entries and peers. They only read the flow table, and all that
+// they remember can be found there again.
+
+#include "tap/courier.hpp"
+#include "tap/path/gate.hpp"
+
+namespace refract::tap {
+
+template <typename Visit>
+void visit_live(const Tables& tables, size_t first_bucket, size_t end_bucket, Instant now,
+                Visit visit) {
+  for (size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
+    for (size_t way = 0; way < Bucket::kWays; ++way) {
+      const Entry& entry = tables.flows[bucket * Bucket::kWays + way];
+      if (tables.flow_buckets[bucket].marks[way] != 0 && entry.is_live(now)) {
+        visit(entry);
+      }
+    }
+  }
+}
+
+template <typename Visit>
+void visit_live(const Tables& tables, Instant now, Visit visit) {
+  visit_live(tables, 0, tables.flow_buckets.size(), now, visit);
+}
+
+inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
+  return static_cast<uint32_t>(shared.peer(entry.voice().owner).channel.boot) != entry.owner_boot;
+}
+
+inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {
+  return !shared.peer(entry.voice().owner).is_live(now) || has_restarted_relay(shared, entry);
+}
+
+// In this time every other tap is pinged once.
+inline Duration ping_round(const Shared& shared) {
+  return backplane::kPingInterval * std::ssize(shared.taps.view());
+}
+
+// Whether another tap both pings us and answers our pings.
+inline bool is_in_touch(const Shared& shared, const Peer& tap, Instant now) {
+  return tap.is_live(now) && now - tap.channel.last_echo < backplane::kSilence + ping_round(shared);
+}
+
+// At each tick, so as to stay inside a peer's replay window and socket buffer.
+inline constexpr size_t kMostDatagrams = 2048;
+
+}  // namespace refract::tap

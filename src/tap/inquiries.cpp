@@ -1,0 +1,48 @@
+#include "tap/inquiries.hpp"
+
+#include <ranges>
+
+namespace refract::tap {
+
+bool Inquiries::is_open(const Entry& entry, Instant now) const {
+  return entry.voice().phase == Phase::kWatched && entry.is_live(now) &&
+         entry.gate != shared_.self.id.node;
+}
+
+void Inquiries::note(const Entry& entry, Instant now) {
+  if (is_open(entry, now)) {
+    due_.try_emplace(&entry, now + backplane::kInquiryInterval);
+  }
+}
+
+void Inquiries::send(Instant alone_at, Instant now) {
+  std::erase_if(due_, [&](const auto& watch) { return !is_open(*watch.first, now); });
+  size_t sent = 0;
+  for (auto& [entry, due] : due_) {
+    // A relay that is only silent may wake, and then make a gate of a tap that knew nothing. Until
+    // it cannot, such answers are not counted.
+    const bool may_go_on =
+        now < entry->born + backplane::kOldestSyn && !has_restarted_relay(shared_, *entry);
+    if (now < due || (may_go_on && !has_lost_its_relay(shared_, *entry, now)) ||
+        sent >= kMostDatagrams) {
+      continue;
+    }
+    due = now + backplane::kInquiryInterval;
+    // A tap that has been gone since before the flow began is not its gate, unless we were the one
+    // gone.
+    const auto may_know = [&, since = entry->born - 1s](uint16_t place) {
+      const Peer& tap = shared_.peer(place);
+      return since < std::max({tap.heard + tap.patience, tap.channel.last_echo, alone_at});
+    };
+    auto taps = shared_.taps.view() | std::views::filter(may_know);
+    const backplane::Inquiry inquiry{
+        entry->flow, static_cast<uint32_t>(now.time_since_epoch() / 1ms),
+        static_cast<uint16_t>(may_go_on ? 0 : std::ranges::distance(taps))};
+    for (const uint16_t place : taps) {
+      courier_.send(shared_.peer(place), inquiry, now);
+      ++sent;
+    }
+  }
+}
+
+}  // namespace refract::tap

@@ -1,0 +1,60 @@
+#include "tap/orphans.hpp"
+
+#include "tap/relay_choice.hpp"
+
+namespace refract::tap {
+
+bool Orphans::is_orphan(const Entry& entry, Instant now) const {
+  return entry.voice().phase == Phase::kOwned && entry.is_live(now) && entry.emits &&
+         has_lost_its_relay(shared_, entry, now);
+}
+
+void Orphans::note(const Entry& entry, Instant now) {
+  if (is_orphan(entry, now)) {
+    orphans_.try_emplace(&entry, Offers{.due = now});
+  }
+}
+
+// A tap that lost sight of nearly all shards at once is itself the one that was away. The first
+// shard to be heard again must not be given the flows of all the others.
+bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
+  constexpr Duration kCalm = 1s;
+  constexpr Duration kMemory = 30s;
+  if (shards_up >= most_up_ || now - most_up_at_ > kMemory) {
+    most_up_ = shards_up;
+    most_up_at_ = now;
+  }
+  if (most_up_ > 1 && 4 * shards_up < most_up_) {
+    calm_at_ = now + kCalm;
+  }
+  return now < calm_at_;
+}
+
+// Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
+void Orphans::offer(uint64_t shards_up, Instant now) {
+  constexpr Duration kLongestWait = 250ms;
+  std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
+  if (is_isolated(shards_up, now)) {
+    return;
+  }
+  size_t sent = 0;
+  for (auto& [entry, offers] : orphans_) {
+    if (now < offers.due || sent >= kMostDatagrams) {
+      continue;
+    }
+    Peer* successor = choose_successor(shared_, ++offers_ * 0x9e3779b97f4a7c15, now);
+    if (successor == nullptr) {
+      return;
+    }
+    offers.first = std::min(offers.first, now);
+    offers.due = now + std::min((now - offers.first) / 2, kLongestWait);
+    backplane::Orphan orphan;
+    describe_entry(shared_, *entry, orphan, now);
+    // A tentative grant too is succeeded at its epoch.
+    orphan.epoch = entry->voice().epoch;
+    courier_.send(*successor, orphan, now);
+    ++sent;
+  }
+}
+
+}  // namespace refract::tap

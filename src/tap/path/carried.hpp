@@ -1,0 +1,109 @@
+#pragma once
+
+// The datagrams that carry a packet in the decoy's name.
+
+#include "tap/path/archive.hpp"
+#include "tap/path/exchange.hpp"
+
+namespace refract::tap {
+
+// Leaves the carried packet behind the link header that reaches the client.
+inline bool unwrap(Host& host, const Entry& entry) {
+  const uint32_t link_size = entry.link.size;
+  return host.move_front(static_cast<int32_t>(kBodyOffset - link_size)) &&
+         host.store<LinkHeader::kMaxSize>(0, &entry.link, link_size);
+}
+
+// Other taps may hold a watch for longer than its gate. Until its place is used again, an expired
+// entry still shows that no claim won.
+inline bool takes_stray(Entry& entry, const Layout& layout, Instant now) {
+  // The bound ends a loop through a tap downstream that does not know it is in series.
+  constexpr uint32_t kMostWatched = 1024;
+  // A stray may go to every tap, and so to the gate of an earlier flow on its ports.
+  if (!could_be_of(entry, layout)) {
+    return false;
+  }
+  const Voice voice = entry.voice();
+  if (entry.is_live(now)) {
+    return voice.phase != Phase::kWatched || voice.packets < kMostWatched;
+  }
+  return !voice.silences() && layout.has(Layout::kAck) &&
+         Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket)).packets < kMostWatched;
+}
+
+// A host that has answered as one with no socket has nothing else to say.
+inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
+  if (!entry.is_live(exchange.now) || entry.voice().phase != Phase::kClosed || entry.superseded ||
+      entry.link.size == 0 || !exchange.scratch.layout.has(Layout::kRst)) {
+    return Verdict::kDrop;
+  }
+  entry.emits = false;
+  exchange.scratch.counters.add(Count::kResets);
+  return unwrap(exchange.host, entry) ? Verdict::kToClient : Verdict::kDrop;
+}
+
+inline Verdict answer_recall(Host& host, const Entry& entry) {
+  Scratch& scratch = host.scratch;
+  backplane::Header& header = scratch.header;
+  const Found found =
+      find_archived(host, header.number != 0 ? header.number : entry.archived, scratch.layout.seq);
+  if (found.size != 0) {
+    scratch.counters.add(Count::kRecalled);
+  }
+  header.kind = Kind::kRecalled;
+  header.size = found.size != 0 ? found.size : scratch.layout.end;
+  header.number = found.rest;
+  return host.load<backplane::kMaxPacket>(kBodyOffset, &scratch.reply, header.size)
+             ? Verdict::kReply
+             : Verdict::kDrop;
+}
+
+// `entry` is null unless this is a live flow's gate.
+inline Verdict emit(Exchange& exchange, Entry* entry) {
+  Scratch& scratch = exchange.scratch;
+  const uint32_t number = scratch.header.number;
+  if (entry != nullptr && admit(exchange.host, *entry, exchange.sender, number, exchange.now)) {
+    scratch.counters.add(Count::kEmitted);
+    exchange.peer().heard = exchange.now;
+    archive(exchange.host, *entry);
+    return unwrap(exchange.host, *entry) ? Verdict::kToClient : Verdict::kDrop;
+  }
+  scratch.counters.add(Count::kDeposed);
+  const bool known =
+      entry != nullptr && number - backplane::emit_number(entry->flow, 0) <= UINT16_MAX;
+  const bool taken = known && entry->voice().phase == Phase::kOwned;
+  scratch.layout.flow.client_isn = 0;
+  exchange.reply_about(scratch.layout.flow, Kind::kDeposed,
+                       {taken ? Status::kTaken : Status::kUnknown, known ? entry : nullptr});
+  scratch.header.number = number;
+  return Verdict::kReply;
+}
+
+inline Verdict handle_carried(Exchange& exchange) {
+  Host& host = exchange.host;
+  Layout& layout = exchange.scratch.layout;
+  if (!host.shared.ready || !load_head(host, kBodyOffset, exchange.scratch.header.size) ||
+      !locate_packet(exchange.scratch.head, 0, Side::kDecoy, layout)) {
+    return Verdict::kDrop;
+  }
+  Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
+  const bool is_gate = entry != nullptr && exchange.is_gate_of(*entry);
+  const bool is_live_gate = is_gate && entry->is_live(exchange.now);
+  switch (exchange.scratch.header.kind) {
+    case Kind::kEmit:
+      return emit(exchange, is_live_gate ? entry : nullptr);
+    case Kind::kStray:
+      return is_gate && takes_stray(*entry, layout, exchange.now) && unwrap(host, *entry)
+                 ? Verdict::kAsFromDecoy
+                 : Verdict::kDrop;
+    case Kind::kRecall:
+      return is_live_gate && entry->voice().owner == exchange.sender ? answer_recall(host, *entry)
+                                                                     : Verdict::kDrop;
+    case Kind::kReset:
+      return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;
+    default:
+      return Verdict::kDrop;
+  }
+}
+
+}  // namespace refract::tap

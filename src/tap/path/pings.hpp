@@ -1,0 +1,51 @@
+#pragma once
+
+// What a tap learns from pings and pongs.
+
+#include "tap/path/exchange.hpp"
+
+namespace refract::tap {
+
+inline void note_shard_heard(Shared& shared, Instant now) {
+  if (now - shared.shards_heard > 3 * backplane::kPingInterval) {
+    shared.steady_since = now;
+  }
+  shared.shards_heard = now;
+}
+
+// Even a stale ping is answered, since the pong is how a restarted peer gets fresh again.
+inline void answer_ping(Exchange& exchange, bool fresh) {
+  Shared& shared = exchange.host.shared;
+  Peer& from = exchange.peer();
+  const auto& ping = exchange.request<backplane::Ping>();
+  if (fresh) {
+    from.ready &= ping.boot == from.channel.boot;
+    from.channel.learn(ping.boot, ping.floor);
+    reverse_ethernet(from.ethernet.data(), exchange.scratch.outer.data());
+    from.round_trip_us = ping.round_trip_us;
+    from.load = ping.load;
+    from.accepting = ping.accepting != 0;
+    from.caught_up = ping.caught_up;
+    from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
+    from.heard = exchange.now;
+    if (!from.is_tap) {
+      note_shard_heard(shared, exchange.now);
+    }
+  }
+  const Instant echo = exchange.scratch.header.time;
+  auto& pong = exchange.reply<backplane::Pong>();
+  pong.boot = shared.self.boot;
+  pong.floor = from.channel.window.highest();
+  pong.echo = echo;
+  pong.ready = shared.ready;
+}
+
+inline void hear_pong(Exchange& exchange) {
+  Peer& from = exchange.peer();
+  const auto& pong = exchange.request<backplane::Pong>();
+  if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
+    from.ready = pong.ready != 0;
+  }
+}
+
+}  // namespace refract::tap

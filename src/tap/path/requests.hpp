@@ -1,0 +1,199 @@
+#pragma once
+
+// The datagrams that name a flow. Each function that returns a bool says whether there is a reply.
+
+#include "tap/path/exchange.hpp"
+
+namespace refract::tap {
+
+// Returns the flow's SYN-ACK, if it passed here.
+inline const Handshake* read_watch(Exchange& exchange, Notice& notice, Hash hash) {
+  exchange.scratch.counters.add(Count::kWatches);
+  notice.gate = exchange.request<backplane::Watch>().gate;
+  notice.age = exchange.request<backplane::Watch>().age;
+  const uint16_t self = exchange.host.shared.self.id.node;
+  const Handshake* syn_ack = find_handshake(exchange.host, notice.flow, hash, Side::kDecoy);
+  // A watch that began again would count from zero, and an old claim might match that count.
+  const bool is_late = exchange.now - notice.age.born(exchange.now) > backplane::kOldestSyn;
+  if (is_late || syn_ack == nullptr || syn_ack->flow.client_isn != notice.flow.client_isn ||
+      (notice.gate != 0 && notice.gate != self)) {
+    return nullptr;
+  }
+  notice.gate = self;
+  notice.path.ttl = syn_ack->link.ttl;
+  raw::assign(notice.link, syn_ack->link);
+  return syn_ack;
+}
+
+inline void read_own(const backplane::Own& own, Notice& notice) {
+  notice.voice.phase = Phase::kOwned;
+  notice.voice.epoch = own.epoch;
+  notice.lease = backplane::kOwnLease;
+  notice.gate = own.gate;
+  notice.age = own.age;
+  notice.path = own.path;
+  notice.next_seq = own.next_seq;
+}
+
+inline void read_release(const backplane::Release& release, Notice& notice) {
+  const bool is_plain = release.epoch == 0;
+  notice.voice.phase = is_plain ? Phase::kReleased : Phase::kClosed;
+  notice.voice.epoch = release.epoch;
+  notice.lease = is_plain ? +backplane::kTombstone : static_cast<int>(release.remains) * 10s;
+  notice.age = release.age;
+  notice.path = release.path;
+  notice.time_wait = release.time_wait != 0;
+}
+
+inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& notice) {
+  const Phase phase = copy.closed != 0 ? Phase::kClosed : Phase::kOwned;
+  // An owner that is no longer listed still silences its decoy.
+  notice.voice = {copy.epoch == 0 ? Phase::kWatched : phase,
+                  static_cast<uint16_t>(shared.place_of(copy.owner)), copy.epoch};
+  notice.owner_boot = copy.owner_boot;
+  notice.lease = copy.lease;
+  notice.gate = copy.gate;
+  notice.age = copy.age;
+  notice.path = copy.path;
+  notice.next_seq = copy.next_seq;
+  notice.is_copy = true;
+}
+
+inline void reply_to_watch(Exchange& exchange, Outcome outcome, const Handshake* syn_ack) {
+  auto& body = exchange.reply<backplane::WatchReply>();
+  raw::assign(body.flow, exchange.request<FlowId>());
+  body.status = outcome.status;
+  body.is_gate = outcome.entry != nullptr && exchange.is_gate_of(*outcome.entry);
+  if (syn_ack != nullptr) {
+    raw::assign(body.syn_ack, syn_ack->packet);
+  } else {
+    exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
+  }
+}
+
+inline void reply_to_own(Exchange& exchange, Outcome outcome) {
+  auto& body = exchange.reply_about<backplane::OwnReply>(exchange.request<FlowId>(),
+                                                         Kind::kOwnReply, outcome);
+  if (outcome.entry != nullptr) {
+    raw::assign(body.client, outcome.entry->client);
+  }
+  // This is the gate that it names, and has lost the flow.
+  if (outcome.status == Status::kOk && exchange.scratch.notice.voice.phase == Phase::kClosed) {
+    body.status = Status::kUnknown;
+  }
+}
+
+inline bool answer_notice(Exchange& exchange, Hash hash) {
+  Shared& shared = exchange.host.shared;
+  const Kind kind = exchange.scratch.header.kind;
+  Notice& notice = exchange.scratch.notice;
+  raw::clear(notice);
+  raw::assign(notice.flow, exchange.request<FlowId>());
+  notice.voice = {.owner = exchange.sender};
+  notice.owner_boot = exchange.peer().channel.boot;
+  notice.path = {};
+  const Handshake* syn_ack = nullptr;
+  if (kind == Kind::kWatch) {
+    syn_ack = read_watch(exchange, notice, hash);
+  } else if (kind == Kind::kOwn) {
+    read_own(exchange.request<backplane::Own>(), notice);
+  } else if (kind == Kind::kRelease) {
+    read_release(exchange.request<backplane::Release>(), notice);
+  } else {
+    read_copy(shared, exchange.request<backplane::Restore>(), notice);
+  }
+
+  // A tap that starts no handoffs still takes the watches that keep other gates' promises.
+  const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
+  // A copy of a watch may be older than the watch's end.
+  const bool ignores = notice.is_copy && shared.ready && !notice.voice.silences();
+  const Outcome outcome = declines  ? Outcome{Status::kFull}
+                          : ignores ? Outcome{}
+                                    : apply(exchange.host, notice, hash, exchange.now);
+  if (kind == Kind::kWatch) {
+    reply_to_watch(exchange, outcome, syn_ack);
+  } else if (kind == Kind::kOwn) {
+    reply_to_own(exchange, outcome);
+  } else {
+    exchange.reply_about(
+        notice.flow, kind == Kind::kRelease ? Kind::kReleaseReply : Kind::kRestoreReply, outcome);
+  }
+  return outcome.status != Status::kMoved;
+}
+
+// An entry that has expired still tells how its watch ended. The gate ends one that is open, or the
+// asker would hold the decoy back for as long as the gate might later be away.
+inline bool answer_inquiry(Exchange& exchange, Entry* entry) {
+  const auto& inquiry = exchange.request<backplane::Inquiry>();
+  const bool knows = entry != nullptr && entry->flow.client_isn == inquiry.flow.client_isn;
+  const bool is_gate = knows && exchange.is_gate_of(*entry);
+  if (is_gate) {
+    end_watch(*entry);
+  }
+  if (knows && entry->voice().silences()) {
+    describe_entry(exchange.host.shared, *entry, exchange.reply<backplane::Restore>(),
+                   exchange.now);
+    return !entry->is_tentative();
+  }
+  auto& body = exchange.reply<backplane::Inquiry>(Kind::kInquiryReply);
+  raw::assign(body, inquiry);
+  if (knows && entry->voice().phase == Phase::kReleased) {
+    body.answer = backplane::Inquiry::Answer::kPlain;
+    return true;
+  }
+  // A tap that is ready has heard from the relays.
+  return exchange.host.shared.ready && !is_gate;
+}
+
+inline bool answer_claim(Exchange& exchange, Entry* entry) {
+  const auto& claim = exchange.request<backplane::Claim>();
+  auto& body = exchange.reply<backplane::ClaimReply>();
+  raw::assign(body.flow, claim.flow);
+  if (claim.epoch == 1) {
+    exchange.scratch.header.size = backplane::kLeastSize<backplane::ClaimReply>;
+  }
+  if (entry == nullptr || !exchange.is_gate_of(*entry)) {
+    body.status = Status::kUnknown;
+    return exchange.host.shared.ready;
+  }
+  body.status = take_claim(exchange.host, *entry, claim, exchange.sender, exchange.now);
+  const Voice voice = entry->voice();
+  body.epoch = voice.epoch;
+  body.passed = voice.packets;
+  if (body.status == Status::kOk) {
+    exchange.peer().heard = exchange.now;
+    raw::fence();
+    exchange.peer().patience = backplane::kOwnerSilence;
+    body.fin_sent = entry->fin_sent;
+    body.next_seq = entry->next_seq;
+    body.age = backplane::Age::of(entry->born, exchange.now);
+    raw::assign(body.last, entry->last);
+    raw::assign(body.will, entry->will);
+  }
+  return true;
+}
+
+inline bool handle_request(Exchange& exchange) {
+  const Kind kind = exchange.scratch.header.kind;
+  const FlowId& flow = exchange.request<FlowId>();
+  const Hash hash = hash_of(exchange.host, flow);
+  if (kind != Kind::kClaim && kind < Kind::kRestoreReply) {
+    return answer_notice(exchange, hash);
+  }
+  Entry* entry = find_entry(exchange.host, flow, hash);
+  if (kind == Kind::kInquiry) {
+    return answer_inquiry(exchange, entry);
+  }
+  entry = holds(entry, flow, exchange.now) ? entry : nullptr;
+  if (kind == Kind::kClaim) {
+    return answer_claim(exchange, entry);
+  }
+  if (entry != nullptr && kind == Kind::kInquiryReply) {
+    hear_inquiry(exchange.host, *entry, exchange.request<backplane::Inquiry>(), exchange.now);
+  } else if (entry != nullptr && exchange.request<backplane::Reply>().status != Status::kFull) {
+    entry->restored_to = exchange.peer().channel.boot;
+  }
+  return false;
+}
+
+}  // namespace refract::tap

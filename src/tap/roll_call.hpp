@@ -1,0 +1,46 @@
+#pragma once
+
+#include "tap/copies.hpp"
+
+namespace refract::tap {
+
+// Pings the other taps, counts who is heard, and decides when a tap that started empty has been
+// told enough to forward.
+class RollCall {
+ public:
+  struct Counts {
+    uint64_t relays_up = 0;  // shards
+    uint64_t taps_up = 0;
+    // A node that has yet to bring this tap up to date, or 0.
+    uint16_t awaited = 0;
+  };
+
+  RollCall(Shared& shared, Courier& courier, Instant now)
+      : shared_(shared), courier_(courier), alone_at_(now) {}
+
+  Counts count(Instant now);
+  // Call at every tick.
+  void ping(Copies& copies, Instant now);
+  // When this tap last heard nobody.
+  [[nodiscard]] Instant alone_at() const { return alone_at_; }
+
+ private:
+  // Each tap pings the next few at every tick, and tells the shards when one stops answering.
+  static constexpr size_t kNeighbours = 2;
+  struct Neighbour {
+    Instant pinged;
+    unsigned misses = 0;
+    Instant next_hail = Instant::min();
+  };
+
+  [[nodiscard]] Duration length(uint64_t taps_up, Instant now) const;
+  void watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now);
+  void hail_shards(uint16_t tap, Instant now);
+
+  Shared& shared_;
+  Courier& courier_;
+  Instant alone_at_;
+  std::array<Neighbour, kNeighbours> neighbours_;
+};
+
+}  // namespace refract::tap

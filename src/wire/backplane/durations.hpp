@@ -1,0 +1,77 @@
+#pragma once
+
+// The durations on which taps and relays must agree, and the orders among them that safety needs.
+
+#include "wire/time.hpp"
+
+namespace refract::backplane {
+
+// Liveness.
+inline constexpr Duration kPingInterval = 15ms;
+// A peer that has not been heard for this long, though it was due at every ping, is silent.
+inline constexpr Duration kSilence = 80ms;
+// A gate gives up on an owner sooner, so that the successor speaks before the client resends.
+inline constexpr Duration kOwnerSilence = 60ms;
+
+// Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
+// and a client that has backed off so far has few tries left.
+inline constexpr Duration kOldestSyn = 5s;
+// A relay waits so long for the offer, and a gate for the first claim.
+inline constexpr Duration kOfferTimeout = 4s;
+inline constexpr Duration kClaimWindow = 5s;
+// At the gate. Any other tap keeps a watch until it hears how that ended, for kOwnLease at most.
+inline constexpr Duration kWatchLease = 10s;
+inline constexpr Duration kInquiryInterval = 250ms;
+// A released watch stops a late Watch for longer than any request stays in flight.
+inline constexpr Duration kTombstone = 2s;
+
+// Owned flows. A tap forgets one this long after the last Claim or Own.
+inline constexpr Duration kOwnLease = 120s;
+inline constexpr Duration kOwnRenewal = 40s;
+// An owner gives up its flows at a gate that has been silent for so long.
+inline constexpr Duration kGateSilence = 2s;
+// A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
+// owner's answer waits for a release to make it needless.
+inline constexpr Duration kDoubtAnswer = 100ms;
+// With no answer the tap closes the entry: after twice as long if the owner still pings, and much
+// sooner for a new connection's SYN.
+inline constexpr Duration kDoubt = 3s;
+inline constexpr Duration kDoubtForSyn = 500ms;
+
+// Closed flows. For so long after its Release, an owner's TCP still answers the client.
+inline constexpr Duration kTimeWait = 10s;
+// How long an entry outlives the decoy's last packet, once the decoy has been sent a RST.
+inline constexpr Duration kLinger = 10s;
+// Longer than any TCP waits between two tries.
+inline constexpr Duration kLongestBackoff = 130s;
+// From the flow's start, for an end that may have missed its RST and has nothing to send again.
+inline constexpr Duration kLongLinger = 270s;
+// Linux's initial sequence numbers repeat after this, and a new connection passes for the old one.
+inline constexpr Duration kSequenceWrap = 274s;
+
+// A tap that starts empty. Once it hears anyone, it listens for so long to learn who is alive.
+inline constexpr Duration kRollCall = 3 * kSilence;
+// It waits so long for a silent tap, which may be the only one that knows of some flow.
+inline constexpr Duration kLongRollCall = 5s;
+// And so long if every tap that it hears has just started too.
+inline constexpr Duration kLongestRollCall = 30s;
+// While few taps are sound, they send relays copies of their entries this often.
+inline constexpr Duration kCustodyInterval = 500ms;
+
+static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
+              "a few lost pings must not pass for a death");
+static_assert(kOfferTimeout < kClaimWindow, "a gate takes every claim that is made in time");
+static_assert(kClaimWindow + kTombstone < kWatchLease && kWatchLease < kOwnLease,
+              "no watch ends by time while a claim can still win");
+static_assert(2 * kOwnRenewal < kOwnLease, "an entry outlasts a lost renewal");
+static_assert(kGateSilence + kSilence < kDoubt, "an owner is silent before a tap has it reset");
+static_assert(kDoubtAnswer + kOwnerSilence < kDoubtForSyn && kDoubtForSyn < kDoubt,
+              "a forged SYN ends no flow that an owner or its successor serves");
+static_assert(kTimeWait <= kLinger, "an entry outlasts its owner's TIME-WAIT");
+static_assert(kOwnLease < kLongestBackoff && kLongestBackoff < kLongLinger &&
+                  kLongLinger < kSequenceWrap,
+              "an entry outlasts a pause of either end, but not its sequence numbers");
+static_assert(kSilence < kRollCall && kRollCall < kLongRollCall && kLongRollCall < kLongestRollCall,
+              "a wiped tap hears every live peer before it forwards");
+
+}  // namespace refract::backplane
