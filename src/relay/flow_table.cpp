@@ -45,6 +45,9 @@ std::vector<FlowKey> FlowTable::keys() const {
 
 void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Instant now) {
   const Kind kind = message.header.kind;
+  if ((kind == Kind::kTagged || kind == Kind::kFromClient) && is_second_copy(message, tap)) {
+    return;
+  }
   const Instant at = std::min(tap.to_local(message.header.time), now);
   if (carries_packet(kind)) {
     handle_packet(message, tap, now);
@@ -66,6 +69,15 @@ void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Inst
       flow->handle_message(message, tap, now);
     }
   }
+}
+
+// A client's packet that came twice would pass for a retransmission, and draw a duplicate SACK.
+bool FlowTable::is_second_copy(const backplane::Message& message, const Tap& tap) {
+  if (!tap.may_be_lossy()) {
+    return false;
+  }
+  const size_t digest = std::hash<std::string_view>()(as_text(message.body));
+  return std::exchange(recent_copies_[digest % recent_copies_.size()], digest) == digest;
 }
 
 void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Instant now) {

@@ -32,6 +32,7 @@ class FlowTable final : private Flow::Table {
   void handle_tagged(const backplane::Message& message, Tap& tap, Instant now);
   void handle_orphan(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
   void handle_copy(const backplane::Restore& copy, Instant at, Instant now);
+  bool is_second_copy(const backplane::Message& message, const Tap& tap);
   void handle_packet(const backplane::Message& message, Tap& tap, Instant now);
   Flow& replace(const FlowId& id);
 
@@ -41,6 +42,7 @@ class FlowTable final : private Flow::Table {
   absl::flat_hash_map<FlowKey, std::unique_ptr<Flow>> flows_;
   Stragglers stragglers_{context_};
   std::deque<Early> early_;
+  std::array<size_t, 1024> recent_copies_{};
 };
 
 }  // namespace refract::relay

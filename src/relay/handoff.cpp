@@ -232,7 +232,8 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) const {
           .passed = passed_,
           .keep_bytes = kSilencedBytes,
           .will = will.seal(context_.envelope, flow, context_.random),
-          .path = path_of(distance_, follower_->trace().from_decoy.back().header.ttl)};
+          .path = path_of(distance_, follower_->trace().from_decoy.back().header.ttl),
+          .next_seq = (follower_->trace().from_decoy.front().end() + will.handoff_at).value};
 }
 
 Instant Handoff::offered_at() const { return arrival(follower_->trace(), found_->record_end); }

@@ -47,6 +47,14 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
     fragments_.handle_copy(copy);
     return;
   }
+  if (copy.part == HelloCopy::Part::kMirrored) {
+    using enum backplane::Kind;
+    const backplane::Header header{.kind = copy.number == 0 ? kFromClient : kFromDecoy,
+                                   .number = copy.number,
+                                   .time = copy.time};
+    courier_.send(shared_.peer(copy.watcher), header, copy.view());
+    return;
+  }
   if (copy.part != HelloCopy::Part::kFirst) {
     handle_segment(copy);
     return;
@@ -63,7 +71,7 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
 void Checker::handle_segment(const HelloCopy& copy) {
   const auto handed = std::ranges::find(handed_, copy.flow, &Handed::flow);
   if (handed != handed_.end()) {
-    courier_.send(*handed->relay, backplane::Kind::kFromClient, copy.time, copy.view());
+    tell(*handed->relay, backplane::Kind::kFromClient, copy);
   } else if (copy.part == HelloCopy::Part::kEarly) {
     early_.push(copy);
   } else if (has_backlog()) {
@@ -118,7 +126,7 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
                            .from_token = static_cast<uint8_t>(from_token),
                            .has_home = static_cast<uint8_t>(verdict.home.relay == relay->id.node)};
   envelope_.seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
-  courier_.send(*relay, tagged, hello.time, hello.view());
+  tell(*relay, backplane::Kind::kTagged, hello, backplane::bytes_of(tagged));
   if (handed_.size() == kMostHanded) {
     handed_.pop_front();
   }
@@ -126,7 +134,7 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
   for (const auto* kept : {&early_, &later_}) {
     for (size_t i = 0; i < kept->size(); ++i) {
       if (const HelloCopy& segment = (*kept)[i]; segment.flow == hello.flow) {
-        courier_.send(*relay, backplane::Kind::kFromClient, segment.time, segment.view());
+        tell(*relay, backplane::Kind::kFromClient, segment);
       }
     }
   }
@@ -146,6 +154,12 @@ Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
     }
   }
   return choose_relay(shared_, Reader(crypto::derive(verdict.secret, "relay choice")).u64(), now);
+}
+
+void Checker::tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface) {
+  for (int left = relay.lossy ? 2 : 1; left > 0; --left) {
+    courier_.send(relay, kind, copy.time, preface, copy.view());
+  }
 }
 
 void Checker::count_delay(Duration delay) {

@@ -58,6 +58,7 @@ class Checker {
   void handle_segment(const HelloCopy& copy);
   void hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, Instant now);
   Peer* relay_for(const crypto::Verdict& verdict, Instant now);
+  void tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface = {});
   void count_delay(Duration delay);
 
   Shared& shared_;

@@ -11,10 +11,15 @@ class Courier {
   Courier(const Shared& shared, backplane::Sink& sink) : shared_(shared), sink_(sink) {}
 
   void send(Peer& to, backplane::Kind kind, Instant time, ByteView body, ByteView more = {}) {
+    send(to, backplane::Header{.kind = kind, .time = time}, body, more);
+  }
+
+  void send(Peer& to, backplane::Header header, ByteView body, ByteView more = {}) {
+    header.to = to.id;
     const MutableBytes datagram =
         sink_.datagram(to.endpoint(), backplane::kHeaderSize + body.size() + more.size());
     SpanWriter(datagram.subspan(backplane::kHeaderSize)).bytes(body).bytes(more);
-    seal_datagram(shared_.self, to.channel, {.kind = kind, .to = to.id, .time = time}, datagram);
+    seal_datagram(shared_.self, to.channel, header, datagram);
   }
 
   template <typename Body>

@@ -45,6 +45,12 @@ void Liveness::handle_timer(Instant now) {
 void Liveness::handle_answer(uint16_t relay, bool is_listening, Instant now) {
   if (is_listening) {
     relays_[relay].hear(now);
+    // The backplane itself may have stalled, and held the answers up.
+    for (const uint16_t index : shared_.relays.view()) {
+      if (Peer& shard = shared_.peer(index); shard.id.node == relay) {
+        shard.gone_after = {};
+      }
+    }
   } else {
     give_up(relay, now);
   }

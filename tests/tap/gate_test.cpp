@@ -56,6 +56,20 @@ TEST_P(Path, AWholeHandoffInEveryEncapsulation) {
   }
 }
 
+TEST_P(Path, NoGapOpensAtTheHandoff) {
+  watch_at_gate();
+  from_decoy(flow.down(0, 1000));
+  const uint32_t end = tcp::parse_segment(flow.down(0, 1000))->end().value;
+  EXPECT_EQ(ask<ClaimReply>(relay, Claim{.flow = flow.id, .passed = 1, .next_seq = end - 1}).status,
+            Status::kMoved);
+  ASSERT_EQ(ask<ClaimReply>(relay, Claim{.flow = flow.id, .passed = 1, .next_seq = end}).status,
+            Status::kOk);
+  EXPECT_EQ(emit(relay, 1, flow.down(1000, 0)).to_client.size(), 1);
+  EXPECT_THAT(emit(relay, 1, flow.down(1100, 100)).to_client, IsEmpty());
+  EXPECT_EQ(emit(relay, 1, flow.down(1000, 100)).to_client.size(), 1);
+  EXPECT_EQ(emit(relay, 1, flow.down(1200, 100)).to_client.size(), 1);
+}
+
 TEST_P(Path, SilencesBehindIpOptionsExtensionsAndFirstFragments) {
   own_at_gate();
   Bytes packet = flow.down(1000, 8);

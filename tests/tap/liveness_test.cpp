@@ -17,7 +17,8 @@ struct QuietRelay : Fleet {
   }
 
   void probe(uint16_t relay, const Endpoint& control_port) override {
-    EXPECT_EQ(control_port, (Endpoint{fleet.relays[0].address, fleet.relays[0].port}));
+    const config::Relay& listed = fleet.relays[relay - kFirstRelay];
+    EXPECT_EQ(control_port, (Endpoint{listed.address, listed.port}));
     probed.push_back(relay);
   }
 
@@ -72,6 +73,14 @@ TEST_F(QuietRelay, IsNotConvictedByAStallOfTheTapsDaemon) {
     deliver();
   }
   stay_quiet(100ms, true);
+  EXPECT_FALSE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, KeepsThemIfTheBackplaneHeldTheAnswersUp) {
+  silent = {kFirstRelay, kFirstRelay + 1, kFirstRelay + 2};
+  run(100ms);
+  silent = {kFirstRelay};
+  stay_quiet(150ms, true);
   EXPECT_FALSE(lost_its_flow());
 }
 

@@ -62,6 +62,9 @@ inline Verdict answer_recall(Host& host, const Entry& entry) {
 inline Verdict emit(Exchange& exchange, Entry* entry) {
   Scratch& scratch = exchange.scratch;
   const uint32_t number = scratch.header.number;
+  if (entry != nullptr && entry->emits && leaves_gap(exchange.host, *entry)) {
+    return Verdict::kDrop;
+  }
   if (entry != nullptr && admit(exchange.host, *entry, exchange.sender, number, exchange.now)) {
     scratch.counters.add(Count::kEmitted);
     exchange.peer().heard = exchange.now;

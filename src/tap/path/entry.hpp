@@ -94,6 +94,8 @@ struct alignas(64) Entry {
   backplane::DecoyPath path;
   // The owner has acted on its grant, or some node has heard that it has.
   bool used = false;
+  // An owner's bytes have followed the decoy's.
+  bool continued = false;
   LinkHeader link;
   backplane::Passed last;
   backplane::Will will;
@@ -146,9 +148,11 @@ struct alignas(64) Bucket {
   }
 };
 
-// A segment of a candidate hello, or an IP fragment for a decoy, on its way to a checker.
+// On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, or a watched
+// flow's packet whose first copy may be lost.
 struct HelloCopy {
-  enum class Part : uint8_t { kFirst, kLater, kEarly, kFragment };  // kEarly overtook the first
+  // kEarly overtook the first.
+  enum class Part : uint8_t { kFirst, kLater, kEarly, kFragment, kMirrored };
 
   FlowId flow;
   Instant time;
@@ -156,6 +160,10 @@ struct HelloCopy {
   uint16_t size = 0;
   uint16_t payload = 0;  // an offset into the packet
   Part part{};
+  // With kMirrored: the watcher's place in Shared::peers, and the gate's count, or 0 for a
+  // client's.
+  uint16_t watcher = 0;
+  uint32_t number = 0;
   alignas(8) ByteArray<backplane::kMaxPacket> packet;
 
   [[nodiscard]] ByteView view() const { return {packet.data(), size}; }

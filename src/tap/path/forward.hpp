@@ -87,6 +87,15 @@ inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
   return turn_into_reset(host, key.client, key.decoy, 64) ? Verdict::kToDecoy : Verdict::kDrop;
 }
 
+// XDP can fork only one copy for the backplane, so the daemon sends the second.
+inline void mirror_again(Host& host, Hash hash, Voice voice, Side side) {
+  if (voice.phase == Phase::kWatched && host.shared.peer(voice.owner).lossy) {
+    host.scratch.hello.watcher = voice.owner;
+    host.scratch.hello.number = side == Side::kDecoy ? voice.packets : 0;
+    copy_to_checker(host, hash, HelloCopy::Part::kMirrored);
+  }
+}
+
 inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   Voice voice = entry.voice();
@@ -153,6 +162,9 @@ inline Verdict forward(Host& host, Side side) {
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
       const Verdict verdict =
           side == Side::kClient ? from_client(host, *entry, now) : from_decoy(host, *entry, now);
+      if (verdict == Verdict::kToClientAndBackplane || verdict == Verdict::kToDecoyAndBackplane) {
+        mirror_again(host, hash, entry->voice(), side);
+      }
       // A client's packet that merely passes may start a new connection on the same ports.
       if (side == Side::kDecoy || verdict != Verdict::kToDecoy) {
         return verdict;

@@ -52,7 +52,8 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.born = notice.age.born(now);
   entry.voice_word = notice.voice.word();
   entry.gate = 0;
-  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used = false;
+  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
+      entry.continued = false;
   entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = 0;
@@ -263,6 +264,9 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   const bool in_time = takes_first_claim(entry, now);
   const Voice before = entry.voice();
   if (before.phase == Phase::kWatched) {
+    if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {
+      return Status::kMoved;
+    }
     entry.kept_to = entry.next_seq;
     entry.keep_to = entry.next_seq + claim.keep_bytes;
   }
@@ -288,6 +292,13 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   return status;
 }
 
+// Whether the packet in scratch would show that an owner's first bytes were lost. Those are sent
+// again, and until then nothing that lies beyond them passes.
+inline bool leaves_gap(const Host& host, const Entry& entry) {
+  return !entry.continued && entry.next_seq != 0 &&
+         seq_before(entry.next_seq, host.scratch.layout.seq);
+}
+
 // Whether the owner's packet, in scratch, may go to the client. It is recorded before the deciding
 // step, so a successor may learn of a packet that never left, but never misses one that did.
 inline bool admit(Host& host, Entry& entry, uint16_t sender, uint32_t number, Instant now) {
@@ -296,6 +307,7 @@ inline bool admit(Host& host, Entry& entry, uint16_t sender, uint32_t number, In
     return false;
   }
   entry.used = true;
+  entry.continued |= host.scratch.layout.seq_end() != host.scratch.layout.seq;
   record_sent(host.scratch, entry, now);
   return Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket)).is(sender, epoch);
 }

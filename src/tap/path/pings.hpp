@@ -25,6 +25,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.round_trip_us = ping.round_trip_us;
     from.load = ping.load;
     from.accepting = ping.accepting != 0;
+    from.lossy = ping.lossy != 0;
     from.caught_up = ping.caught_up;
     from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
     from.heard = exchange.now;

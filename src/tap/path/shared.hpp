@@ -37,6 +37,7 @@ struct alignas(64) Peer {
   uint32_t round_trip_us = 0;
   uint32_t load = 0;
   bool accepting = false;
+  bool lossy = false;
   bool ready = false;
   // The next hop's Ethernet address and then ours.
   alignas(8) ByteArray<16> ethernet{};

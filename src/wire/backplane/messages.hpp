@@ -147,7 +147,8 @@ struct Ping {
   uint32_t round_trip_us = 0;
   uint32_t load = 0;      // only compared with other shards'
   uint8_t accepting = 0;  // new tunnels
-  ByteArray<5> unused{};
+  uint8_t lossy = 0;      // so the tap's daemon should send what a handoff needs a second time
+  ByteArray<4> unused{};
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
 };
@@ -216,7 +217,9 @@ struct Claim {
   uint16_t keep_bytes = 0;
   Will will;
   DecoyPath path;
-  ByteArray<28> room{};  // as in a Watch
+  // Past the decoy's last byte, or 0. It guards the count against a copy that came twice.
+  uint32_t next_seq = 0;
+  ByteArray<24> room{};  // as in a Watch
 };
 
 struct ClaimReply {

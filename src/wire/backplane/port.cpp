@@ -8,6 +8,8 @@ namespace {
 // Two clocks drift apart by microseconds in this time.
 constexpr Duration kMeasurementLife = 500ms;
 constexpr unsigned kLeastSamples = 4;
+// Two pings in the last thousand.
+constexpr double kLeastLoss = 0.0015;
 
 // A step in the offset would show in the time of every packet, so one slow ping must never set it.
 void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
@@ -24,6 +26,16 @@ void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
 }
 
 }  // namespace
+
+// Heavy loss and queues are signs of congestion, which repeats would make worse.
+bool Port::Tap::is_lossy() const {
+  constexpr double kMostLoss = 0.1;
+  constexpr Duration kQueueing = 5ms;
+  return losses.share() > kLeastLoss && losses.share() < kMostLoss &&
+         pulse.latency() < round_trip + kQueueing;
+}
+
+bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
 
 void seal_datagram(const Identity& self, Channel& channel, Header header, MutableBytes datagram) {
   header.size = static_cast<uint16_t>(datagram.size() - kHeaderSize);
@@ -78,7 +90,9 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
                   .load = load_,
                   .accepting = static_cast<uint8_t>(accepting_),
+                  .lossy = static_cast<uint8_t>(tap.is_lossy()),
                   .patience_ms = tap.pulse.note_ping(claims_[tap.id] > 0, turn_, now)};
+  tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
   std::ranges::copy(bytes_of(ping), room.begin());
@@ -93,8 +107,14 @@ void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now
 
 void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
   tap.pulse.note_sent(kind, now);
+  const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
   seal_datagram(self_, tap.channel, {.kind = kind, .number = number, .to = {tap.id}, .time = now},
-                {body.data() - kHeaderSize, kHeaderSize + body.size()});
+                datagram);
+  if (kind != Kind::kPing && tap.is_lossy()) {
+    // The tap takes each counter once.
+    const Bytes sealed = to_bytes(datagram);
+    std::ranges::copy(sealed, sink_.datagram(tap.endpoint, sealed.size()).begin());
+  }
 }
 
 std::optional<Message> Port::open(ByteView datagram, Instant now) {
@@ -140,6 +160,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
     tap.quickest = tap.quickest_before = {};
   }
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
+  tap.losses.note_pong(pong->echo);
   tap.pulse.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {
     // The tap can send us nothing but pongs until a ping has named its boot.

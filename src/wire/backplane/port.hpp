@@ -4,6 +4,7 @@
 #include <span>
 
 #include "wire/backplane/channel.hpp"
+#include "wire/backplane/loss_meter.hpp"
 #include "wire/backplane/pulse.hpp"
 
 namespace refract::backplane {
@@ -32,6 +33,7 @@ class Port {
     // channel.boot changes when the tap has started empty, and is 0 until it has been heard.
     Channel channel;
     Pulse pulse;
+    LossMeter losses;
     // Both from the quickest recent way there and the quickest way back.
     Duration round_trip{};
     Duration clock_ahead{};
@@ -51,6 +53,10 @@ class Port {
     Instant ping_leaves = kAtOnce;
 
     [[nodiscard]] bool is_live(Instant now) const { return now < pulse.live_until(); }
+    // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
+    [[nodiscard]] bool is_lossy() const;
+    // Or was, when the tap last heard.
+    [[nodiscard]] bool may_be_lossy() const;
     [[nodiscard]] Instant to_local(Instant tap_time) const { return tap_time - clock_ahead; }
   };
 

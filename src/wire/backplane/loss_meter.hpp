@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "wire/time.hpp"
+
+namespace refract::backplane {
+
+// The share of recent pings to one tap that went unanswered, alone or in twos. A longer run is an
+// outage, which repeating a datagram at once would not bridge.
+class LossMeter {
+ public:
+  void note_ping(Instant now) {
+    if (open_ == 0 || sent_[(open_ - 1) % sent_.size()] != now) {
+      sent_[open_++ % sent_.size()] = now;
+    }
+  }
+
+  void note_pong(Instant echo) {
+    const auto answered = std::ranges::find(sent_, echo);
+    if (answered == sent_.end()) {
+      closed_ = open_;
+      return;
+    }
+    const size_t later = std::ranges::count_if(sent_, [&](Instant at) { return at > echo; });
+    const size_t end = open_ - later;
+    if (end > closed_ && end - closed_ - 1 <= kLongestRun) {
+      share_ += (static_cast<double>(end - closed_ - 1) - share_) / kMemory;
+    }
+    closed_ = end;
+  }
+
+  [[nodiscard]] double share() const { return share_; }
+
+ private:
+  static constexpr size_t kLongestRun = 2;
+  static constexpr double kMemory = 1024;  // pings
+
+  std::array<Instant, 4> sent_{};
+  // How many pings have been sent, and how many of them are answered or lost.
+  size_t open_ = 0;
+  size_t closed_ = 0;
+  double share_ = 0;
+};
+
+}  // namespace refract::backplane
