@@ -45,7 +45,7 @@ class Kind(IntEnum):
 
 
 # All that the judges of the promises read.
-JUDGED = (Kind.TAGGED, Kind.CLAIM_REPLY)
+JUDGED = (Kind.TAGGED, Kind.CLAIM_REPLY, Kind.OWN)
 
 
 class Step(NamedTuple):

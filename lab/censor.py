@@ -4,7 +4,6 @@ import json
 from contextlib import contextmanager
 from typing import Iterator
 
-from lab.plan import Host
 from lab.runtime import Lab
 
 
@@ -41,25 +40,6 @@ def blocked_packets(lab: Lab) -> int:
     """Packets that clients have sent straight to the origin, name lookups included."""
     listing = lab.output(lab.plan.censor, "nft --json list counter inet censor blocked".split())
     return int(json.loads(listing)["nftables"][-1]["counter"]["packets"])
-
-
-def confine(lab: Lab, clients: list[Host], decoy: Host) -> None:
-    """From now on these clients reach only that decoy."""
-    rules = "\n".join(
-        (f"ip saddr {client.ipv4} ip daddr != {decoy.ipv4}" if client.ipv4 else
-         f"ip6 saddr {client.ipv6} ip6 daddr != {decoy.ipv6}") + " reject with tcp reset"
-        for client in clients)
-    lab.output(lab.plan.censor, ["nft", "-f", "-"], f"""
-        table inet confinement {{
-            chain forward {{
-                type filter hook forward priority filter
-                tcp flags syn jump opening
-            }}
-            chain opening {{
-                {rules}
-            }}
-        }}
-    """)
 
 
 def interfere(lab: Lab, action: str, after_bytes: int) -> None:

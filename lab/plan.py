@@ -1,5 +1,6 @@
 """The hosts of a lab and their links, as a pure function of its options."""
 
+import os
 import random
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -26,6 +27,8 @@ class Options:
     shards: int = 1
     groups: int = 1  # route groups, among which the taps and the clients are dealt out
     visits: int = 0  # per decoy, to learn profiles from; 0 chooses by the lab's size
+    # The profiles are recorded while other programs take every core.
+    busy_profiles: bool = os.environ.get("LAB_BUSY_PROFILES") == "1"
     persona: str = "libcurl"
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file

@@ -24,6 +24,8 @@ _VISITS_PER_SECOND = 0.7
 _MOST_VISITS_PER_SECOND = 14
 _CLIENTS_PER_CORE = 5
 _VISITS_PER_CLIENT, _MOST_CLIENTS, _MOST_BROWSING_CLIENTS = 6, 48, 4
+# They end with the lab.
+_SPINNER, _SPINNERS_PER_CORE = ["timeout", 900, "sh", "-c", "while :; do :; done"], 4
 
 
 def visits_for(options: Options) -> int:
@@ -54,7 +56,8 @@ def _record_decoy(lab: Lab, decoy: Host, visits: int, folder: Path) -> None:
     draft.rename(folder)
 
 
-def _record(name: str, persona: str, decoys: list[str], visits: int, folder: Path) -> None:
+def _record(name: str, persona: str, decoys: list[str], visits: int, folder: Path,
+            busy: bool) -> None:
     print(f"Recording {visits} ordinary visits to each of {', '.join(decoys)}, to learn their"
           " profiles. This happens once.", file=sys.stderr)
     most = _MOST_BROWSING_CLIENTS if persona == "chromium" else _MOST_CLIENTS
@@ -64,6 +67,8 @@ def _record(name: str, persona: str, decoys: list[str], visits: int, folder: Pat
                       persona=persona, apart=clients >= 16)
     with lifecycle.cleaned_up(name):
         lab = lifecycle.start_network(name, options)
+        for index in range(_SPINNERS_PER_CORE * CORES * busy):
+            lab.spawn(lab.plan.abroad, f"spinner{index}", _SPINNER)
         in_parallel(lambda decoy: _record_decoy(lab, decoy, visits, folder / decoy.name),
                     lab.plan.decoys)
 
@@ -87,12 +92,14 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
     sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*")]
     visits, traffic_version = visits_for(options), _digest(sources)
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
+    kind = f"busy-{kind}" if options.busy_profiles else kind
     folder = CACHE / kind / f"{visits}-{traffic_version}"
     with locked(folder.with_name(f"{visits}.lock")):
         for stale in set(folder.parent.glob(f"{visits}-*")) - {folder}:
             shutil.rmtree(stale)
         if missing := [name for name in options.decoys if not (folder / name).exists()]:
-            _record(f"{lab_name[:32]}-learn", options.persona, missing, visits, folder)
+            _record(f"{lab_name[:32]}-learn", options.persona, missing, visits, folder,
+                    options.busy_profiles)
         version = _digest([BIN / "refractctl"])
         paths = in_parallel(lambda decoy: _learn(decoy, folder / decoy.name, version),
                             Plan(options).decoys)

@@ -14,9 +14,10 @@ class Conditions:
     reroutes: int = 0
     avoided: list[str] = field(default_factory=list)  # taps that routes go around
     cut: list[str] = field(default_factory=list)  # hosts with no backplane
-    unplugged: list[str] = field(default_factory=list)  # relays with no way to the origin
+    unplugged: list[str] = field(default_factory=list)  # relays without power: they reach nobody
     routes: str = ""  # replaces the lab's own kind of routes
     decoy_delay_ms: dict[str, float] = field(default_factory=dict)  # replaces the drawn distance
+    backplane_loss: float = 0  # the share of datagrams, each way
 
 
 @dataclass(frozen=True)

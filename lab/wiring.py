@@ -114,9 +114,10 @@ def backplane_peers(plan: Plan, host: Host) -> list[Host]:
 
 def backplane(plan: Plan, conditions: Conditions) -> dict[str, Any]:
     wiring = Wiring(plan)
+    away = {*conditions.cut, *({relay.name for relay in plan.relays} & {*conditions.unplugged})}
     for host in (*plan.nodes, plan.operator):
         for peer in backplane_peers(plan, host):
-            if host.name not in conditions.cut and peer.name not in conditions.cut:
-                link = plan.backplane(host, peer)
+            if host.name not in away and peer.name not in away:
+                link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss)
                 wiring.add(host.name, peer.name, [link], destination=peer.backplane)
     return wiring.config()

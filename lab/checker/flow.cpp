@@ -10,12 +10,12 @@ constexpr size_t kMostEventsOfAKind = 16;
 constexpr int64_t kKeptAfterAcknowledged = 64 << 10;
 // Longer than a forgotten decoy socket waits between retransmissions.
 constexpr Time kLongestSilence = 130 * kSecond;
+// By then a client has tried often enough for a tap to find that nobody serves its flow.
+constexpr Time kLongestUnanswered = 7 * kSecond;
+// A route that moves can put a packet behind a later one by this much.
+constexpr Time kReordering = kSecond / 100;
 // More than a visit's longest gap and a tap's longest outage together.
 constexpr Time kLongestPause = 25 * kSecond;
-
-int64_t length(const Packet& packet) {
-  return std::ssize(packet.payload) + (packet.has(kSyn | kFin) ? 1 : 0);
-}
 
 // No other TLS 1.3 record that the lab's clients send is as short as an alert.
 bool ends_with_alert(std::string_view payload) {
@@ -141,7 +141,8 @@ void Flow::handle(Place place, const Packet& packet) {
 
 void Flow::client_sent(const Packet& packet) {
   const std::optional<Packet>& heard = headers_.last();
-  client_sent_at_ = packet.time;
+  answers_.client_sent(packet);
+  check_silence(packet.time);
   if (packet.has(kFin | kRst)) {
     if (heard && packet.time - heard->time > kLongestPause && !events_.contains("client_fin") &&
         !events_.contains("client_rst")) {
@@ -159,7 +160,7 @@ void Flow::client_sent(const Packet& packet) {
   // Bytes that got this far were not lost, so if they come again the server was slow to answer.
   const int64_t start = distance(client_base_, packet.seq);
   const int64_t answered = heard ? distance(client_base_, heard->ack) : 0;
-  if (length(packet) > 0 && start >= answered && !client_unacknowledged_.insert(start).second) {
+  if (packet.length() > 0 && start >= answered && !client_unacknowledged_.insert(start).second) {
     note("client_timeout", packet.time);
     note("heard_before_timeout", heard ? heard->time : 0);
   }
@@ -177,10 +178,10 @@ void Flow::client_hears(const Packet& packet, std::optional<Time> left_decoy) {
     server_base_ = packet.seq;
   }
   const int64_t start = distance(*server_base_, packet.seq);
-  const int64_t end = start + length(packet);
+  const int64_t end = start + packet.length();
   // A relay's bare acknowledgement can equal the silenced decoy's in every bit but the mark.
   const bool from_decoy = left_decoy && (packet.marked || !handoff_);
-  if (left_decoy && length(packet) > 0) {
+  if (left_decoy && packet.length() > 0) {
     decoy_heard_ = std::max(decoy_heard_, end);
   }
   if (left_decoy && packet.marked) {
@@ -198,53 +199,87 @@ void Flow::client_hears(const Packet& packet, std::optional<Time> left_decoy) {
   if (!history_.record(start, packet.payload)) {
     note("rewrite", packet.time);
   }
+  check_silence(packet.time);
+  check_unanswered(packet.time);
+  check_packet(packet, start);
   if (packet.has(kFin | kRst)) {
     note(packet.has(kRst) ? "server_rst" : "server_fin", packet.time);
   }
   if (ends_with_alert(packet.payload)) {
     note("server_alert", packet.time);
   }
-  if (packet.has(kRst)) {
-    check_reset(packet, start);
-  } else {
+  if (!packet.has(kRst)) {
     server_sent_ = std::max(server_sent_, end);
-    check_headers(packet);
     const int64_t answered = distance(client_base_, packet.ack);
     client_unacknowledged_.erase(client_unacknowledged_.begin(),
                                  client_unacknowledged_.lower_bound(answered));
   }
 }
 
-// The client drops a stale one without a word (RFC 5961). A server sends that, or one with no ACK,
-// only as an answer.
-void Flow::check_reset(const Packet& reset, int64_t start) {
-  const Time time = reset.time;
-  const bool is_stale = start < server_acknowledged_;
-  const bool is_unprompted = time - client_sent_at_ > kSecond;
-  if (is_stale) {
-    note("stale_rst", time);
+// Could a Linux server have sent it, if it may crash or reboot at any point?
+void Flow::check_packet(const Packet& packet, int64_t start) {
+  // The client drops such a one without a word (RFC 5961).
+  if (packet.has(kRst) && start < server_acknowledged_) {
+    note("stale_rst", packet.time);
   }
-  if (is_unprompted) {
-    note("unprompted_rst", time);
+  if (packet.has(kRst) && !packet.has(kAck)) {
+    return check_bare_reset(packet);
   }
-  if (is_unprompted && !reset.has(kAck)) {
-    note("bare_rst", time);
+  if (const auto reset = events_.find("server_rst");
+      reset != events_.end() && packet.time > reset->second.front() + kReordering) {
+    note("spoke_after_reset", packet.time);
   }
-  if (is_stale && is_unprompted) {
-    note("header_break", time);
+  if (const auto cause = answers_.cause_of_acknowledgement(packet); !cause) {
+    note("ack_of_unsent", packet.time);
+  } else if (!headers_.last() || distance(headers_.last()->ack, packet.ack) > 0) {
+    quickest_ack_ = std::min(quickest_ack_, packet.time - *cause);
+  }
+  check_headers(packet);
+}
+
+// RFC 9293, 3.10.7.1: with no socket, each segment draws one reset at its acknowledgement number.
+void Flow::check_bare_reset(const Packet& reset) {
+  note("bare_rst", reset.time);
+  if (const auto cause = answers_.cause_of_reset(reset)) {
+    quickest_reset_ = std::min(quickest_reset_, reset.time - *cause);
+  } else {
+    note("unprompted_rst", reset.time);
+  }
+  if (!headers_.fits_no_socket(reset)) {
+    note("odd_rst", reset.time);
   }
 }
 
 void Flow::check_headers(const Packet& packet) {
-  const auto [skips_ip_ids, breaks] = headers_.follow(packet);
+  const auto [skips_ip_ids, changes_flow_label, breaks] = headers_.follow(packet);
   if (skips_ip_ids) {
     note("ip_id_skip", packet.time);
+  }
+  if (changes_flow_label) {
+    note("flow_label_change", packet.time);
   }
   if (!breaks.empty()) {
     note("header_break", packet.time);
   }
   for (const char* field : breaks) {
     note(field, packet.time);
+  }
+}
+
+// An open flow stalled, whichever end breaks the silence and however it then closes.
+void Flow::check_silence(Time now) {
+  const std::optional<Packet>& heard = headers_.last();
+  const auto has = [this](const char* event) { return events_.contains(event); };
+  if (heard && now - heard->time > kLongestPause &&
+      std::ranges::none_of(std::array{"stalled", "server_fin", "server_rst", "client_rst"}, has)) {
+    note("stalled", heard->time);
+  }
+}
+
+void Flow::check_unanswered(Time now) {
+  const std::vector<Time> times = answers_.take_unanswered(now);
+  if (!times.empty() && times.back() - times.front() > kLongestUnanswered) {
+    events_.try_emplace("unanswered", times);
   }
 }
 
@@ -258,6 +293,7 @@ void Flow::shrink(Time now) {
 }
 
 nlohmann::json Flow::finish(Time now) {
+  check_unanswered(now);
   up_.expire(now - kSecond);
   down_.expire(now - kSecond);
   for (const auto& [event, way] : {std::pair("missing_up", &up_), {"missing_down", &down_}}) {
@@ -279,6 +315,9 @@ nlohmann::json Flow::finish(Time now) {
           {"handoff_offset", handoff_.value_or(0)},
           {"server_sent", server_sent_},
           {"server_acknowledged", server_acknowledged_},
+          {"last_spoken_ns", headers_.last() ? headers_.last()->time : 0},
+          {"quickest_ack_ns", quickest_ack_},
+          {"quickest_reset_ns", quickest_reset_},
           {"events", events_},
           {"trail", trail_.lines()}};
 }

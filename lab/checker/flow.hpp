@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "checker/answers.hpp"
 #include "checker/headers.hpp"
 #include "checker/trail.hpp"
 
@@ -72,15 +73,17 @@ class Flow {
  private:
   void client_sent(const Packet& packet);
   void client_hears(const Packet& packet, std::optional<Time> left_decoy);
-  void check_reset(const Packet& reset, int64_t start);
+  void check_packet(const Packet& packet, int64_t start);
+  void check_bare_reset(const Packet& reset);
   void check_headers(const Packet& packet);
+  void check_silence(Time now);
+  void check_unanswered(Time now);
   void note(const char* event, Time time);
 
   Endpoint client_;
   Endpoint decoy_;
   Time start_;
   Time last_;
-  Time client_sent_at_ = 0;
   Transit up_;
   Transit down_;
   // What was still on its way up when the client started over.
@@ -97,6 +100,10 @@ class Flow {
   int64_t server_acknowledged_ = 0;
   std::optional<int64_t> handoff_;
   ServerHeaders headers_;
+  Answers answers_;
+  // From a cause's leaving the censor to its answer's reaching it.
+  Time quickest_ack_ = Answers::kLatest;
+  Time quickest_reset_ = Answers::kLatest;
 
   std::map<std::string, std::vector<Time>, std::less<>> events_;
   size_t notes_ = 0;

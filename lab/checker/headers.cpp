@@ -8,6 +8,9 @@ constexpr Time kTick = kSecond / 1000;
 constexpr Time kMostEarly = kSecond / 4;
 // A relay may be paused for a second between making a packet and sending it.
 constexpr Time kMostLate = 2 * kSecond;
+// A server's processors can overtake each other, by a few packets.
+constexpr Time kOvertaking = kSecond / 1000;
+constexpr uint16_t kMostOvertaken = 64;
 // More packets than any window holds.
 constexpr uint16_t kMostLost = 4096;
 
@@ -15,6 +18,21 @@ constexpr uint16_t kMostLost = 4096;
 
 int64_t ServerHeaders::window(const Packet& packet) const {
   return int64_t{packet.window} << (packet.has(kSyn) ? 0 : window_scale_);
+}
+
+// Only an IP ID can show that a packet is late and not stale. Without one, time has to do.
+bool ServerHeaders::was_overtaken(const Packet& packet) {
+  std::erase_if(skipped_,
+                [&](const auto& each) { return each.second < packet.time - kOvertaking; });
+  if (!last_ || packet.ttl != last_->ttl) {
+    return false;
+  }
+  if (packet.ip_id) {
+    return skipped_.erase(*packet.ip_id) > 0;
+  }
+  const int64_t ticks = distance(last_->timestamp.value_or(0), packet.timestamp.value_or(0));
+  return packet.time - last_->time < kOvertaking && packet.flow_label == last_->flow_label &&
+         distance(last_->seq, packet.seq) < 0 && ticks >= -1 && ticks <= 0;
 }
 
 bool ServerHeaders::keeps_time(const Packet& packet) {
@@ -28,8 +46,17 @@ bool ServerHeaders::keeps_time(const Packet& packet) {
   return early < kMostEarly && early > -kMostLate;
 }
 
+bool ServerHeaders::fits_no_socket(const Packet& reset) const {
+  return last_ && reset.flags == kRst && reset.ttl == last_->ttl && reset.ip_id.value_or(0) == 0 &&
+         (reset.flow_label == 0) == (last_->flow_label == 0) && !reset.may_fragment &&
+         reset.ack == 0 && reset.window == 0 && !reset.timestamp && reset.payload.empty();
+}
+
 ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
   Findings findings;
+  if (was_overtaken(packet)) {
+    return findings;
+  }
   const auto expect = [&](bool holds, const char* name) {
     if (!holds) {
       findings.breaks.push_back(name);
@@ -46,8 +73,13 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
     const bool counts = packet.ip_id.value_or(0) != 0 && before.ip_id.value_or(0) != 0;
     const auto skipped = static_cast<uint16_t>(counts ? *packet.ip_id - *before.ip_id - 1 : 0);
     findings.skips_ip_ids = skipped != 0 && skipped <= kMostLost;
+    for (uint16_t i = 1; skipped <= kMostOvertaken && i <= skipped; ++i) {
+      skipped_[*before.ip_id + i] = packet.time;
+    }
     expect(skipped <= kMostLost, "break_in_ip_id");
     expect(packet.ttl == before.ttl, "break_in_ttl");
+    expect(packet.traffic_class == before.traffic_class, "break_in_traffic_class");
+    expect(packet.may_fragment == before.may_fragment, "break_in_dont_fragment");
     expect(acknowledged >= 0, "break_in_ack");
     expect(packet.timestamp.has_value() == before.timestamp.has_value() &&
                (!packet.timestamp ||
@@ -58,6 +90,7 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
            "break_in_window");
     // A new label is drawn at random, so none comes back.
     if (packet.flow_label != before.flow_label && !before.has(kSyn)) {
+      findings.changes_flow_label = true;
       old_flow_labels_.insert(before.flow_label);
       expect(!old_flow_labels_.contains(packet.flow_label), "break_in_flow_label");
     }

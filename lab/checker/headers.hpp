@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -13,18 +14,22 @@ class ServerHeaders {
   struct Findings {
     // As if packets had been lost on the way.
     bool skips_ip_ids = false;
+    bool changes_flow_label = false;
     // The fields that no loss explains.
     std::vector<const char*> breaks;
   };
 
-  // Takes the SYN-ACK first, and no reset.
+  // Takes the SYN-ACK first, and every packet with an ACK after it.
   Findings follow(const Packet& packet);
+  // Whether a reset with no ACK is what that host sends when it has no socket.
+  [[nodiscard]] bool fits_no_socket(const Packet& reset) const;
 
   // Without its payload.
   [[nodiscard]] const std::optional<Packet>& last() const { return last_; }
 
  private:
   [[nodiscard]] int64_t window(const Packet& packet) const;
+  bool was_overtaken(const Packet& packet);
   bool keeps_time(const Packet& packet);
 
   std::optional<Packet> last_;
@@ -33,6 +38,8 @@ class ServerHeaders {
   Time quickest_time_ = 0;
   uint32_t quickest_timestamp_ = 0;
   std::set<uint32_t> old_flow_labels_;
+  // When each of the latest IP IDs was skipped.
+  std::map<uint16_t, Time> skipped_;
 };
 
 }  // namespace checker

@@ -66,6 +66,8 @@ std::optional<Packet> parse_ip(Time time, std::string_view bytes) {
                 .destination = endpoint(1),
                 .digest = std::hash<std::string_view>()(bytes.substr(0, total)),
                 .ttl = static_cast<uint8_t>(bytes[v4 ? 8 : 7]),
+                .traffic_class = static_cast<uint8_t>(number(bytes, 0, 2) >> (v4 ? 0 : 4) & 0xfc),
+                .may_fragment = v4 && (bytes[6] & 0x40) == 0,
                 .ip_id = v4 ? std::optional<uint16_t>(number(bytes, 4, 2)) : std::nullopt,
                 .flow_label = v4 ? 0 : number(bytes, 0, 4) & 0xfffff,
                 .seq = number(tcp, 4, 4),

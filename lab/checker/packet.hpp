@@ -33,6 +33,8 @@ struct Packet {
   uint64_t digest = 0;  // of every byte, from the IP header on
   bool marked = false;  // its frame came all the way from the decoy
   uint8_t ttl = 0;
+  uint8_t traffic_class = 0;  // without ECN
+  bool may_fragment = false;
   std::optional<uint16_t> ip_id;
   uint32_t flow_label = 0;
   uint32_t seq = 0;
@@ -44,6 +46,8 @@ struct Packet {
   std::string_view payload;
 
   [[nodiscard]] bool has(uint8_t flag) const { return (flags & flag) != 0; }
+  // The sequence numbers that it takes up.
+  [[nodiscard]] int64_t length() const { return std::ssize(payload) + (has(kSyn | kFin) ? 1 : 0); }
 };
 
 // Between numbers that wrap.

@@ -5,7 +5,7 @@ from functools import cache
 
 from lab.backplane import Handoff, Step
 from lab.pcap import FlowKey
-from lab.plan import Host
+from lab.plan import CENSOR_TO_TAP, Host
 from lab.promises.record import Record, Row
 from lab.routes import Conditions, Route, route
 
@@ -13,6 +13,10 @@ SECOND = 10**9
 NEVER = 2**63
 # A packet that left before a change of route arrives up to this long after it.
 _IN_FLIGHT = SECOND // 10
+# A flow may die of a cut of 2 s, which its nodes count from the last ping before it.
+_FATAL_CUT = 19 * SECOND // 10
+# A tap that is back on the backplane has caught up after this long.
+_CATCHING_UP = SECOND
 
 
 def key_of(flow: Row) -> FlowKey:
@@ -63,7 +67,7 @@ class History:
 
     def lost_relays_packets(self, won: Step, until: int) -> bool:
         """A fault could lose the relay's packets on their way to the gate."""
-        return any({won.sender, won.receiver} & {*each.cut, *each.avoided}
+        return any({won.sender, won.receiver} & {*each.cut, *each.avoided} or each.backplane_loss
                    for each in self._conditions(won.time_ns, until)) or any(
             fault.kind == "loss" and fault.start_ns < until and won.time_ns < fault.end_ns
             for fault in self._record.faults
@@ -79,3 +83,28 @@ class History:
         """The flow's gate or one of its owners was, which loses packets between them."""
         nodes = {name for won in handoff.owners.values() for name in (won.sender, won.receiver)}
         return any(nodes.intersection(each.cut) for each in self._conditions(start, end))
+
+    def _up_taps(self, flow: Row, start: int, end: int) -> set[str]:
+        return {tap for taps in self.routes(flow, start, end) for tap in taps.up}
+
+    def had_fatal_cut(self, flow: Row, handoff: Handoff, start: int, end: int) -> bool:
+        """Its gate, its last owner or a tap that its client's packets crossed had a long cut."""
+        won = max(handoff.owners.values())
+        nodes = {won.sender, won.receiver, *self._up_taps(flow, start, end)}
+        return any(fault.kind == "cut" and fault.host in nodes and fault.start_ns < end
+                   and start < fault.end_ns and fault.end_ns - fault.start_ns >= _FATAL_CUT
+                   for fault in self._record.faults)
+
+    def reached_connected_tap(self, flow: Row, time_ns: int) -> bool:
+        """A client's packet that left the censor then did."""
+        taps = self._up_taps(flow, time_ns, time_ns)
+        return bool(taps) and not any(taps & {*each.cut, *each.avoided}
+                                      for each in self._conditions(time_ns - _CATCHING_UP, time_ns))
+
+    def least_round_trip(self, flow: Row) -> float:
+        """From the censor to the decoy, in nanoseconds."""
+        decoy = self.hosts[flow["decoy_ip"]]
+        drawn = self._record.plan.tap_to_decoy(decoy).delay_ms
+        far = min(each.decoy_delay_ms.get(decoy.name, drawn)
+                  for each in self._conditions(flow["start_ns"], flow["end_ns"]))
+        return 2e6 * (CENSOR_TO_TAP.delay_ms + far)

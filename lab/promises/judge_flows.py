@@ -4,17 +4,20 @@ from collections import defaultdict
 from operator import itemgetter
 
 from lab import labels
-from lab.backplane import Handoff
+from lab.backplane import Handoff, Kind
 from lab.promises.closes import Closes
 from lab.promises.history import NEVER, SECOND, History, closed, first, key_of
 from lab.promises.judge_orphans import judge_deposed, judge_orphan
+from lab.promises.judge_packets import count_marks_of_loss, tells
 from lab.promises.record import Record, Row
 from lab.promises.verdict import Verdict
 
 # An open flow that has been silent for this long is hung. No visit pauses for so long.
 _HUNG = 15 * SECOND
-# A paused relay's packets may come this late.
-_LAST_PACKETS = 2 * SECOND
+# Nor does one pause for longer than this, so a later fault is not why it fell silent.
+_LONGEST_PAUSE = 12 * SECOND
+# By then a client has tried often enough for a tap to find that nobody serves its flow.
+_LONGEST_UNANSWERED = 7 * SECOND
 TAMPERING = {"missing_up", "missing_down", "forged_to_decoy", "decoy_reset", "taken_over"}
 
 
@@ -24,18 +27,21 @@ def _told_to_close(flow: Row) -> int:
     return int(min([first(flow, "server_fin"), *resets]))
 
 
-def _spoke_after_close(flow: Row) -> bool:
-    """Long after both ends had closed, it was sent a packet that no closed socket sends."""
-    over = min(first(flow, "client_rst"), max(first(flow, "server_fin"), first(flow, "client_fin")))
-    return any(each > over + _LAST_PACKETS for name in ("header_break", "unprompted_rst")
-               for each in flow["events"].get(name, []))
+def _was_reset_in_life(flow: Row, handoff: Handoff) -> bool:
+    """Before either end had closed it. Only a successor may abort: clause successor-aborted."""
+    reset = first(flow, "server_rst")
+    if reset == first(flow, "bare_rst"):
+        return reset < first(flow, "server_fin", "client_rst", "rst_left_client")
+    return len(handoff.owners) == 1 and reset < first(
+        flow, "server_fin", "client_alert", "client_fin", "client_rst", "rst_left_client")
 
 
 def _lost_its_reset(flow: Row) -> bool:
     """The client reset a flow that was in order, and its link lost that. A decoy would wait too."""
-    return bool(first(flow, "rst_left_client") < flow["end_ns"] + _HUNG
+    stalled = first(flow, "stalled")
+    return bool(first(flow, "rst_left_client") < min(stalled, flow["end_ns"]) + _HUNG
                 and first(flow, "client_fin", "client_alert", "client_timeout") == NEVER
-                and flow["server_acknowledged"] == flow["server_sent"])
+                and (flow["server_acknowledged"] == flow["server_sent"] or stalled != NEVER))
 
 
 def gap_was_mended(flow: Row) -> bool:
@@ -69,7 +75,8 @@ class FlowJudge:
             if not self._record.plan.access(self._history.hosts[flow["client_ip"]])[0].loss:
                 return True
             self._verdict.note("resets_not_taken", flow)
-        if min(told, first(flow, "client_rst")) != NEVER or self._end - flow["end_ns"] <= _HUNG:
+        is_open = min(told, first(flow, "client_rst")) == NEVER
+        if "stalled" not in flow["events"] and not (is_open and self._end - flow["end_ns"] > _HUNG):
             return False
         if _lost_its_reset(flow):
             self._verdict.note("client_resets_lost", flow)
@@ -84,46 +91,59 @@ class FlowJudge:
         return bool(flow["decoy_heard"] > (handoff.handoff_seq - flow["server_isn"]) % 2**32
                     or flow["decoy_heard_until_ns"] + to_gate > shut)
 
-    def _lost_voice_and_gate(self, flow: Row, handoff: Handoff) -> bool:
-        """It changed hands at a gate that had been wiped, and its client's close drew a reset."""
-        last, gave_up = max(handoff.owners.values()), first(flow, "client_gave_up")
-        return (self._history.wiped_gate(handoff.owners[1], last.time_ns)
-                and any(each > gave_up for each in flow["events"].get("server_rst", [])))
+    def _judge_death(self, flow: Row, handoff: Handoff) -> None:
+        """A flow may stall or be reset only under a clause of the fault model."""
+        if not _was_reset_in_life(flow, handoff) and not self._is_hung(flow):
+            return
+        spoke = min(flow["last_spoken_ns"], first(flow, "stalled", "server_rst"))
+        until = min(spoke + _LONGEST_PAUSE, first(flow, "server_rst"))
+        won = min(handoff.owners.values())
+        if self._history.wiped_gate(won._replace(time_ns=max(won.time_ns, spoke - SECOND)), until):
+            self._verdict.note("died_with_gate", flow)
+        elif self._history.had_fatal_cut(flow, handoff, spoke - SECOND, until):
+            self._verdict.note("died_cut_off", flow)
+        else:
+            self._convict("died_without_cause", until, flow, handoff)
+
+    def _went_unanswered(self, flow: Row) -> int:
+        """When a segment first drew nothing that clause no-answer does not cover."""
+        times = [each for each in flow["events"].get("unanswered", [])
+                 if self._history.reached_connected_tap(flow, each)]
+        return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:
         apart = self._history.is_not_hidden(flow, min(handoff.owners.values()), when)
         self._verdict.note(f"not_hidden_{what}" if apart else what,
                            {**flow, "owners": handoff.owners})
-        if what == "hung" and not apart:
-            self._verdict.counts["hung_without_memory"] += self._lost_voice_and_gate(flow, handoff)
 
     def _judge_owned(self, flow: Row, handoff: Handoff) -> None:
         events, won = flow["events"], handoff.owners[1]
         self._verdict.counts["handoffs"] += 1
+        self._verdict.counts["moved"] += len(handoff.owners) > 1
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
             broken.setdefault("leak", max(flow["decoy_heard_until_ns"], won.time_ns))
-        if self._is_hung(flow):
-            broken["hung"] = min(flow["end_ns"], first(flow, "client_gave_up") - _HUNG)
+        if (unanswered := self._went_unanswered(flow)) != NEVER:
+            broken["unanswered"] = unanswered
+        broken |= tells(flow, self._history)
+        self._judge_death(flow, handoff)
         if ("gap" in broken and self._history.lost_relays_packets(won, broken["gap"])
                 and gap_was_mended(flow)):
-            del broken["gap"]
-            self._verdict.note("first_packets_lost", flow)
+            broken["first_packets_lost"] = broken.pop("gap")
         for what, when in broken.items():
             self._convict(what, when, flow, handoff)
         if (len(handoff.owners) > 1 and self._closes.is_odd(self._decoy(flow), flow)
                 and not self._history.is_not_hidden(flow, won, closed(flow))):
             self._verdict.note("orphans_with_odd_close", {**flow, "owners": handoff.owners})
-        if _spoke_after_close(flow) and not self._history.is_not_hidden(flow, won, closed(flow)):
-            self._verdict.note("spoke_after_close", {**flow, "owners": handoff.owners})
-        if "bare_rst" in events and not self._history.is_not_hidden(flow, won, closed(flow)):
-            self._verdict.note("bare_resets", {**flow, "owners": handoff.owners})
+        if not self._history.is_not_hidden(flow, won, flow["end_ns"]):
+            count_marks_of_loss("refracted", flow, self._verdict)
         for judge in (judge_orphan, judge_deposed):
             judge(flow, handoff, self._record.faults, self._history, self._verdict)
 
     def _judge_fallback(self, flow: Row, answered: bool) -> None:
         """Anything but valid HTTP under the real keys would make the decoy close first."""
         self._verdict.counts["fallbacks"] += 1
+        self._verdict.counts["fallbacks_with_a_gate"] += self._had_a_gate(flow)
         client_closed = first(flow, "client_alert", "client_fin", "client_rst")
         if (not answered or "forged_to_decoy" in flow["events"]
                 or first(flow, "server_fin", "server_rst", "decoy_reset") < client_closed
@@ -132,14 +152,15 @@ class FlowJudge:
         elif {"missing_up", "missing_down"} & flow["events"].keys():
             self._verdict.note("fallbacks_that_lost_a_packet", flow)
 
-    def _was_reset_in_doubt(self, flow: Row, handoff: Handoff) -> bool:
-        """Its gate was wiped before it could answer the claim, so nobody knows who won."""
-        granted = min(handoff.owners.values())
-        return bool(self._history.wiped_gate(granted._replace(time_ns=flow["start_ns"]),
-                                             granted.time_ns)
-                    and flow["decoy_heard_until_ns"] < granted.time_ns
-                    and not {"leak", "rewrite"} & flow["events"].keys()
-                    and not self._is_hung(flow))
+    def _grant_died_unused(self, flow: Row, handoff: Handoff) -> bool:
+        """No tap heard its relay act on it before the gate was wiped, so the flow stays plain."""
+        return (Kind.OWN not in handoff.steps and "taken_over" not in flow["events"]
+                and len(handoff.owners) == 1
+                and self._history.wiped_gate(handoff.owners[1], flow["end_ns"]))
+
+    def _had_a_gate(self, flow: Row) -> bool:
+        return all(taps.kind in ("symmetric", "split")
+                   for taps in self._history.routes(flow, flow["start_ns"], flow["start_ns"]))
 
     def _earlier(self, flow: Row) -> list[Row]:
         """The last connection on the same ports, if there was one."""
@@ -175,12 +196,8 @@ class FlowJudge:
             return
         handoff = self._handoff(flow)
         logged = labels.find(self._record.proxy_flows, key_of(flow), flow["start_ns"])
-        if handoff and 1 in handoff.owners:
+        if handoff and 1 in handoff.owners and not self._grant_died_unused(flow, handoff):
             self._judge_owned(flow, handoff)
-        elif (handoff and handoff.owners and not (logged and logged.answered)
-              and self._was_reset_in_doubt(flow, handoff)):
-            self._verdict.counts["fallbacks"] += 1
-            self._verdict.note("claims_in_doubt", {**flow, "owners": handoff.owners})
         elif self._hears_bypassed_relay(flow):
             self._verdict.note("not_hidden_unclaimed", flow)
         elif handoff or logged:
@@ -191,6 +208,9 @@ class FlowJudge:
             self._verdict.counts["ordinary"] += 1
             if TAMPERING & flow["events"].keys():
                 self._verdict.note("harmed", flow)
+            elif found := tells(flow, self._history):
+                self._verdict.note("tells_of_real_decoys", {**flow, "tells": found})
+            count_marks_of_loss("ordinary", flow, self._verdict)
 
 
 def judge_flows(record: Record, verdict: Verdict) -> None:

@@ -46,12 +46,6 @@ def _breaks(flow: Row, handoff: Handoff, history: History, start: int, end: int)
                   if start < each < end and not history.is_not_hidden(flow, won, each))
 
 
-def _only_lost_packets(flow: Row, handoff: Handoff, history: History, breaks: list[int]) -> bool:
-    """Each is a skip in IP IDs after a wipe of its gate, as after any router's outage."""
-    return all(each not in flow["events"].get("header_break", [])
-               and history.wiped_gate(handoff.owners[1], each) for each in breaks)
-
-
 def judge_deposed(flow: Row, handoff: Handoff, faults: list[Fault], history: History,
                   verdict: Verdict) -> None:
     """A woken relay's packet would not continue its successor's IP ID or acknowledgement."""
@@ -64,7 +58,6 @@ def judge_deposed(flow: Row, handoff: Handoff, faults: list[Fault], history: His
                     wiped = history.wiped_gate(handoff.owners[1], breaks[0])
                     verdict.note("orphans_with_header_break" if wiped else "old_epoch",
                                  {**flow, "owners": handoff.owners})
-                    verdict.counts["skips"] += _only_lost_packets(flow, handoff, history, breaks)
 
 
 def judge_orphan(flow: Row, handoff: Handoff, faults: list[Fault], history: History,
@@ -78,9 +71,8 @@ def judge_orphan(flow: Row, handoff: Handoff, faults: list[Fault], history: Hist
         flaws = _flaws(flow, start, succeeded, until)
         if history.is_not_hidden(flow, handoff.owners[1], min(closed(flow), flow["end_ns"])):
             flaws = [flaw for flaw in flaws if flaw != "aborted"]
-        if breaks := _breaks(flow, handoff, history, succeeded, until):
+        if _breaks(flow, handoff, history, succeeded, until):
             flaws.append("with_header_break")
-            verdict.counts["skips"] += _only_lost_packets(flow, handoff, history, breaks)
         verdict.counts["orphans"] += 1
         for flaw in flaws:
             verdict.note(f"orphans_{flaw}", {**flow, "crash": (crash.kind, crash.host, start),

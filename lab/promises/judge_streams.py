@@ -70,6 +70,16 @@ def _recovery(streams: list[tuple[Row, str]], crash: Fault) -> float | None:
     return float(min(after, default=math.inf) - crash.start_ns) / 1e9
 
 
+def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None:
+    """How long the application took to hear that the relay of its stream had lost power."""
+    app, origin = ends
+    for crash in crashes:
+        if (crash.kind == "wipe" and crash.host == origin["relay"]
+                and origin["start_ns"] < crash.start_ns < app["end_ns"]):
+            verdict.note("errors_after_power_loss", (app["end_ns"] - crash.start_ns) / 1e9)
+            return
+
+
 def _judge_client(client: str, streams: list[list[Row]], crashes: list[Fault], claims: list[Step],
                   verdict: Verdict) -> None:
     for ends in streams:
@@ -77,6 +87,8 @@ def _judge_client(client: str, streams: list[list[Row]], crashes: list[Fault], c
         verdict.counts["stream_bytes"] += sum(end["received"] for end in ends)
         if kind := _kind(ends, crashes, claims):
             verdict.note(kind, [{**ends[0], "client": client}, *ends[1:]])
+        if kind == "streams_cut_by_crash" and len(ends) > 1 and not _whole(ends[0]):
+            _time_error(ends, crashes, verdict)
     answered = [(app, arrivals[0]["relay"]) for app, *arrivals in streams
                 if app["first_byte_ns"] and arrivals]
     for crash in crashes:

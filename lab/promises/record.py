@@ -85,8 +85,7 @@ def watching(lab: Lab) -> Iterator[None]:
 
 
 @contextmanager
-def streaming(lab: Lab, seed: int, each: int, linger: float = 0,
-              ramp: float = 0) -> Iterator[None]:
+def streaming(lab: Lab, seed: int, each: int, linger: float = 0) -> Iterator[None]:
     """`each` streams at a time through every proxy. Those open at the end are let finish."""
     program, env = [sys.executable, "-m", streams.__name__], {"PYTHONPATH": str(ROOT)}
     origin, grace = lab.plan.origin, 2 * streams.GRACE_SECONDS + streams.PATIENCE_SECONDS
@@ -95,7 +94,6 @@ def streaming(lab: Lab, seed: int, each: int, linger: float = 0,
     for user, client in enumerate(lab.plan.clients):
         flags = ["--user", user, "--seed", seed, "--streams", each]
         lab.spawn(client, _STREAMS, [*program, "app", *flags], env)
-        time.sleep(ramp / len(lab.plan.clients))
     yield
     in_parallel(lambda client: lab.stop(client, _STREAMS, grace=grace), lab.plan.clients, 250)
     time.sleep(linger)

@@ -7,7 +7,7 @@ import signal
 import socket
 import struct
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from lab import faults, station
 from lab.backplane import KIND_OFFSET, Kind
@@ -25,6 +25,11 @@ _OUTAGE_SHARE, _OUTAGE_SECONDS = 0.25, (5, 10)
 _REST_SECONDS = 3.0
 # A lone crash has this long to itself. Half stay dead for longer than recovery may take.
 _LONE_SECONDS, _LONE_DEAD_SECONDS = 4.0, 2.5
+# A stall of a relay, such as a busy machine causes, and how often one comes.
+_STALL_SECONDS, _STALL_GAP_SECONDS = (0.03, 0.25), 1.0
+# A relay may be paused or cut off for so long and keep its streams. Power stays off for longer
+# than its streams may take to fail.
+_ABSENCE_SECONDS, _POWERLESS_SECONDS = 3.0, 8.0
 _ETH_P_ALL, _SO_ATTACH_FILTER = 3, 26
 
 
@@ -64,15 +69,58 @@ def draw(plan: Plan, seed: int, count: int, seconds: float) -> list[Fault]:
     return schedule
 
 
-def lone_crashes(plan: Plan, seed: int, count: int) -> list[Fault]:
+def lone_crashes(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     """The relays take turns, so each has had the longest to gather users."""
     dice = random.Random(seed)
     return [
         Fault((1 + index) * _LONE_SECONDS, dice.choice(("kill", "wipe")),
               plan.relays[index % len(plan.relays)].name,
               dice.choice((_LONE_DEAD_SECONDS, dice.uniform(0.02, _LONGEST_SECONDS))))
-        for index in range(count)
+        for index in range(int(seconds / _LONE_SECONDS))
     ]
+
+
+def _one_by_one(faults: list[Fault], seconds: float, rest: float) -> list[Fault]:
+    """As many as fit, in turn."""
+    schedule, at = [], 0.0
+    for fault in faults:
+        if at + fault.seconds <= seconds:
+            schedule.append(replace(fault, at=at))
+        at += fault.seconds + rest
+    return schedule
+
+
+def stalls(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    dice = random.Random(seed)
+    return [Fault(index * _STALL_GAP_SECONDS, "stall", dice.choice(plan.relays).name,
+                  dice.choice((*_STALL_SECONDS, dice.uniform(*_STALL_SECONDS))))
+            for index in range(int(seconds / _STALL_GAP_SECONDS))]
+
+
+def lone_tap_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """Each round has every fault of a tap once, with a brief and a long cut and wipe."""
+    dice, faults = random.Random(seed), []
+    for _ in range(int(seconds)):
+        kinds = [(kind, dice.uniform(0.02, _LONGEST_SECONDS)) for kind in _WEIGHTS]
+        kinds += [(kind, dice.uniform(*_OUTAGE_SECONDS)) for kind in ("cut", "wipe")]
+        faults += [Fault(0, kind, "" if kind == "reroute" else dice.choice(plan.taps).name, lasts)
+                   for kind, lasts in dice.sample(kinds, len(kinds))]
+    return _one_by_one(faults, seconds, _LONE_SECONDS)
+
+
+def absences(plan: Plan, seconds: float) -> list[Fault]:
+    """The relays take turns to lose power, and to be paused and cut off for as long as they may."""
+    kinds = ("wipe", _POWERLESS_SECONDS), ("pause", _ABSENCE_SECONDS), ("cut", _ABSENCE_SECONDS)
+    relays = [relay.name for relay in plan.relays]
+    return _one_by_one([Fault(0, kind, relays[(turn + index) % len(relays)], lasts)
+                        for turn in range(int(seconds)) for index, (kind, lasts) in enumerate(kinds)
+                        ], seconds, _LONE_SECONDS)
+
+
+def _stall(lab: Lab, host: Host, seconds: float) -> None:
+    faults.pause(lab, host)
+    time.sleep(seconds)
+    faults.resume(lab, host)
 
 
 def _signal_at_step(lab: Lab, host: Host, fault: Fault) -> None:
@@ -102,6 +150,8 @@ def _inflict(lab: Lab, fault: Fault) -> None:
     lab.check_running(fault.host, station.JOB)
     if fault.step:
         _signal_at_step(lab, lab.plan.host(fault.host), fault)
+    elif fault.kind == "stall":
+        _stall(lab, lab.plan.host(fault.host), fault.seconds)
     elif fault.kind == "wipe":
         faults.wipe(lab, lab.plan.host(fault.host), fault.seconds)
     else:

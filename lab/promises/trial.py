@@ -15,7 +15,7 @@ from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
 from lab.runtime import ROOT, Lab
 
 _WARM_UP_SECONDS = 4
-_TRACED = (*VIOLATIONS, *TELLS, "resets_not_taken", "claims_in_doubt")
+_TRACED = (*VIOLATIONS, *TELLS, "resets_not_taken", "tells_of_real_decoys")
 
 
 def evidence(lab: Lab) -> Path:
@@ -42,12 +42,12 @@ def _judge_logs(lab: Lab, verdict: Verdict) -> None:
 
 
 def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
-        bypass: bool = False, settle: float = 20, ramp: float = 0, traced: bool = False) -> Verdict:
+        bypass: bool = False, settle: float = 20, traced: bool = False) -> Verdict:
     """Keeps `streams` going through each proxy, during the faults and for `seconds` after."""
     seed = lab.plan.seed
     with record.watching(lab), trace.recording(lab) if traced else nullcontext():
         traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
-        with record.streaming(lab, seed, streams, ramp=ramp):
+        with record.streaming(lab, seed, streams):
             time.sleep(_WARM_UP_SECONDS)
             schedule.play(lab, faults)
             time.sleep(seconds)

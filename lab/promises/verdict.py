@@ -15,26 +15,36 @@ VIOLATIONS = {
     "lost": "P2: streams lost with no relay crash",
     "clean_cut": "P2: cuts shown as a clean end",
     "silent_cut": "P2: cuts that the application never heard of",
-    "hung": "P2: owned flows that were never closed",
+    "died_without_cause": "P2: owned flows that stalled or were reset, with no cause",
+    "unanswered": "P2: dead flows whose segments drew no reset",
     "harmed": "P3: ordinary flows harmed",
     "broken_fallback": "P4: refused flows that did not finish with the decoy",
     "logged": "daemons that logged a user or a destination",
     "direct": "connections from a client straight to the origin",
 }
-# No promise names these, but no decoy would do them. Each is traced like a violation.
+# Packets that the decoy could not have sent. Each is traced like a violation.
 TELLS = {
-    "spoke_after_close": "flows that were sent a stale packet after their close",
-    "bare_resets": "flows that were aborted by a RST with no ACK",
+    "bare_resets": "flows sent a RST with no ACK that answers no segment",
+    "odd_resets": "flows sent such a RST with other headers than a rebooted decoy's",
+    "too_soon": "flows answered sooner than the decoy could",
+    "spoke_after_reset": "flows sent a socket's packet after a RST",
+    "header_break": "flows whose headers no one socket would send",
+    "first_packets_lost": "handoffs with a gap where a fault lost their first packets",
 }
-# What looks like a violation, and is shown by further evidence to break no promise.
+# Where faults overlap these only have to be rare. Under a lone fault there may be none.
+RARE = ("gap", "broken_fallback", *TELLS)
+# What looks like a violation, and is let off on further evidence by a clause of the fault model.
 ALLOWED = {
-    "client_resets_lost": "flows whose client's reset was lost on its link",
-    "resets_not_taken": "flows whose reset may have been lost on the client's link",
-    "first_packets_lost": "handoffs whose first packets a fault lost",
-    "syns_on_half_open_ports": "SYNs that met a half-open connection",
-    "fallbacks_that_lost_a_packet": "refused flows that lost a packet, and finished",
-    "claims_in_doubt": "flows reset since their gate was wiped under the claim",
-    "streams_cut_by_crash": "streams cut by their relay's crash",
+    "died_with_gate": "gate-wiped: flows that died",
+    "died_cut_off": "cut-off: flows that died",
+    "client_resets_lost": "lossy-path: flows whose client's reset was lost",
+    "resets_not_taken": "lossy-path: flows whose reset may have been lost",
+    "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
+    "fallbacks_that_lost_a_packet": "held-watch: refused flows that lost a packet, and finished",
+    "streams_cut_by_crash": "relay-lost: streams cut",
+}
+# No promise speaks of these, since no byte is wrong or missing.
+OTHERS = {
     "streams_unfinished": "streams still moving at the end",
     "streams_refused": "streams refused",
 }
@@ -61,3 +71,7 @@ class Verdict:
     @property
     def violations(self) -> dict[str, list[Any]]:
         return {what: self.cases[what] for what in VIOLATIONS if self.counts[what]}
+
+    @property
+    def tells(self) -> dict[str, list[Any]]:
+        return {what: self.cases[what] for what in TELLS if self.counts[what]}

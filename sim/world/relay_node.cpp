@@ -10,7 +10,7 @@ namespace {
 // What a paused process's socket buffer holds.
 constexpr size_t kMostWaiting = 4096;
 // The longest pause that must cost no stream.
-constexpr Duration kHarmlessPause = 1s;
+constexpr Duration kHarmlessPause = 3s;
 
 }  // namespace
 

@@ -44,6 +44,12 @@ class WatcherTest : public testing::Test {
             .payload = payload};
   }
 
+  Packet bare_reset(uint32_t offset) {
+    Packet reset = down(offset, "", kRst);
+    reset.ack = 0;
+    return reset;
+  }
+
   void carry_up(const Packet& packet) {
     watcher_.handle(Place::kLeavingCensor, packet);
     watcher_.handle(Place::kReachingDecoy, packet);
@@ -105,7 +111,7 @@ TEST_F(WatcherTest, AnAcknowledgementEqualToTheDecoysIsALeakOnlyWithItsMark) {
 
 TEST_F(WatcherTest, ADecoysResetIsALeak) {
   relay_sends(down(6, "relay"));
-  carry_down(down(6, "", kRst));
+  carry_down(down(6, "", kRst | kAck));
   EXPECT_THAT(events(), UnorderedElementsAre("taken_over", "leak", "server_rst"));
 }
 
@@ -137,6 +143,17 @@ TEST_F(WatcherTest, AnIpIdThatJumps) {
   }
   EXPECT_THAT(events(), ElementsAre("ip_id_skip"));
   EXPECT_EQ(reports_[0]["events"]["ip_id_skip"].size(), 1U);
+}
+
+TEST_F(WatcherTest, APacketMayBeOvertakenButOnlyBriefly) {
+  for (const uint16_t id : {7, 10, 8, 11, 9}) {
+    now_ += id == 9 ? kSecond / 100 : 0;
+    Packet packet = down(6, "");
+    packet.ip_id = id;
+    carry_down(packet);
+  }
+  events();
+  EXPECT_EQ(reports_[0]["events"]["header_break"], nlohmann::json::array({now_}));
 }
 
 TEST_F(WatcherTest, AnIpIdThatGoesBackIsNoLoss) {
@@ -206,30 +223,73 @@ TEST_F(WatcherTest, AResetThatItsLinkLostDoesNotCloseTheFlow) {
 TEST_F(WatcherTest, AClientThatClosesAfterALongSilenceGaveUp) {
   now_ += 30 * kSecond;
   carry_up(up(1, "", kRst));
-  EXPECT_THAT(events(), UnorderedElementsAre("client_gave_up", "client_rst"));
+  EXPECT_THAT(events(), UnorderedElementsAre("client_gave_up", "client_rst", "stalled"));
 }
 
 TEST_F(WatcherTest, AResetBehindTheClientsAcknowledgementIsStale) {
   Packet acknowledgement = up(1, "");
   acknowledgement.ack = kServerBase + 6;
   carry_up(acknowledgement);
-  relay_sends(down(6, "", kRst));
-  relay_sends(down(5, "", kRst));
+  relay_sends(down(6, "", kRst | kAck));
+  relay_sends(down(5, "", kRst | kAck));
   EXPECT_THAT(events(), UnorderedElementsAre("taken_over", "server_rst", "stale_rst"));
   EXPECT_EQ(reports_[0]["events"]["stale_rst"], nlohmann::json::array({now_}));
 }
 
-TEST_F(WatcherTest, AStaleResetThatAnswersNothingIsABreak) {
-  Packet acknowledgement = up(1, "");
-  acknowledgement.ack = kServerBase + 6;
-  carry_up(acknowledgement);
-  now_ += 2 * kSecond;
-  relay_sends(down(6, "", kRst | kAck));
-  relay_sends(down(5, "", kRst));
+TEST_F(WatcherTest, EachSegmentDrawsOneBareResetAtItsOwnNumber) {
+  carry_up(up(1, "GET"));
+  now_ += 999;
+  carry_down(bare_reset(2));
+  const Time misplaced = now_;
+  carry_down(bare_reset(1));
+  carry_down(bare_reset(1));
+  EXPECT_THAT(events(), UnorderedElementsAre("server_rst", "bare_rst", "unprompted_rst"));
+  EXPECT_EQ(reports_[0]["events"]["unprompted_rst"], nlohmann::json::array({misplaced, now_}));
+  EXPECT_EQ(reports_[0]["quickest_reset_ns"], 1001);
+}
+
+TEST_F(WatcherTest, ABareResetHasTheHeadersOfAHostWithNoSocket) {
+  std::vector resets(4, bare_reset(1));
+  resets[0].ttl = 63;
+  resets[1].ip_id = 9;
+  resets[2].timestamp = 9;
+  resets[3].window = 9;
+  for (const Packet& reset : resets) {
+    carry_up(up(1, ""));
+    carry_down(reset);
+  }
+  EXPECT_THAT(events(), UnorderedElementsAre("server_rst", "bare_rst", "odd_rst"));
+  EXPECT_EQ(reports_[0]["events"]["odd_rst"].size(), resets.size());
+}
+
+TEST_F(WatcherTest, NoSocketSpeaksAfterAReset) {
+  carry_down(down(6, "", kRst | kAck));
+  now_ += kSecond;
+  carry_down(down(6, "more"));
+  EXPECT_THAT(events(), UnorderedElementsAre("server_rst", "spoke_after_reset"));
+}
+
+TEST_F(WatcherTest, NoByteIsAcknowledgedBeforeItWasSent) {
+  Packet early = down(6, "");
+  early.ack = 2;
+  carry_down(early);
+  EXPECT_THAT(events(), ElementsAre("ack_of_unsent"));
+}
+
+TEST_F(WatcherTest, AFlowThatStallsAndThenClosesHasStalled) {
+  now_ += 60 * kSecond;
+  carry_down(down(6, "", kFin | kAck));
+  EXPECT_THAT(events(), UnorderedElementsAre("stalled", "server_fin"));
+}
+
+TEST_F(WatcherTest, TriesThatDrawNothingForLongAreListed) {
+  for (const uint32_t offset : {1, 2, 3}) {
+    now_ += 8 * kSecond;
+    carry_up(up(offset, "x"));
+  }
+  carry_down(bare_reset(1));
   events();
-  EXPECT_EQ(reports_[0]["events"]["bare_rst"], nlohmann::json::array({now_}));
-  EXPECT_EQ(reports_[0]["events"]["unprompted_rst"].size(), 2U);
-  EXPECT_EQ(reports_[0]["events"]["header_break"], nlohmann::json::array({now_}));
+  EXPECT_EQ(reports_[0]["events"]["unanswered"].size(), 2U);
 }
 
 TEST_F(WatcherTest, TheTrailHasThePacketsOfNoteAndTheLast) {

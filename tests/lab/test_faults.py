@@ -6,6 +6,7 @@ from lab.promises import trial
 from lab.promises.schedule import Fault
 
 OPTIONS = Options(taps=2, relays=2, clients=4, routes="split", decoys=("news", "files", "app"))
+STRAY = ("bare_resets", "odd_resets", "spoke_after_reset")
 
 
 def one_after_another(*faults: tuple[str, str, str]) -> list[Fault]:
@@ -22,6 +23,7 @@ def test_no_stream_is_lost_while_the_relays_live() -> None:
     with session.running("faults", OPTIONS) as lab:
         verdict = trial.run(lab, faults, seconds=2, bypass=True, settle=1)
     assert verdict.violations == {}
+    assert verdict.tells.keys().isdisjoint(STRAY), verdict.tells
     assert verdict.counts["handoffs"] > 20 and verdict.counts["ordinary"] > 0
     assert verdict.counts["not_hidden_leak"] > 0, "the checker is blind to a real leak"
 
@@ -33,6 +35,7 @@ def test_a_relay_crash_is_an_error_at_both_ends_and_a_successor_ends_its_flows()
     with session.running("crashes", OPTIONS) as lab:
         verdict = trial.run(lab, faults, seconds=3, settle=8)
     assert verdict.violations == {}
+    assert verdict.tells.keys().isdisjoint(STRAY), verdict.tells
     assert verdict.counts["orphans"] > 0 and verdict.counts["streams_cut_by_crash"] > 0
     assert verdict.cases["orphans_with_header_break"] == []
     assert max(verdict.recovery_seconds) < float("inf")

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from lab.backplane import Handoff, Step
+from lab.backplane import Handoff, Kind, Step
 from lab.labels import Logged
 from lab.pcap import FlowKey
 from lab.plan import Options, Plan
@@ -20,6 +20,7 @@ from lab.routes import Conditions
 PLAN = Plan(Options(clients=2))
 KEY = FlowKey(PLAN.clients[0].ipv4, 40000, PLAN.decoys[0].ipv4, 443)
 S = 10**9
+DIED = "died_without_cause"
 CLOSED = {"client_fin": [14 * S], "server_fin": [15 * S]}
 
 
@@ -33,6 +34,7 @@ def facts(events: Row, **fields: Any) -> Row:
     return {**KEY._asdict(), "start_ns": 10 * S, "end_ns": 15 * S, "client_isn": 1,
             "server_isn": 2**32 - 1, "decoy_heard": 100, "decoy_heard_until_ns": 10 * S,
             "handoff_offset": 150, "server_sent": 200, "server_acknowledged": 200,
+            "last_spoken_ns": 12 * S, "quickest_ack_ns": S, "quickest_reset_ns": S,
             "events": events, **fields}
 
 
@@ -54,13 +56,15 @@ def flow_violations(kind: str, events: Row, heard: int = 100, until: int = 10 * 
 @pytest.mark.parametrize("kind, events, expected", [
     ("owned", {**CLOSED, "taken_over": [11 * S], "missing_down": [11 * S]}, []),
     ("owned", {**CLOSED, "leak": [12 * S]}, ["leak"]),
-    ("owned", {"taken_over": [11 * S]}, ["hung"]),
-    ("owned", {"client_gave_up": [45 * S], "client_rst": [45 * S]}, ["hung"]),
-    ("owned", {"server_rst": [13 * S]}, []),
-    ("owned", {"server_rst": [13 * S], "stale_rst": [13 * S]}, ["hung"]),
-    ("owned", {"server_rst": [13 * S, 14 * S], "stale_rst": [13 * S]}, []),
-    ("owned", {"server_rst": [13 * S, 46 * S], "stale_rst": [13 * S], "client_gave_up": [45 * S]},
-     ["hung"]),
+    ("owned", {"taken_over": [11 * S]}, [DIED]),
+    ("owned", {"client_gave_up": [45 * S], "client_rst": [45 * S]}, [DIED]),
+    ("owned", {"server_rst": [13 * S]}, [DIED]),
+    ("owned", {"server_rst": [13 * S], "client_alert": [12 * S]}, []),
+    ("owned", {"server_rst": [13 * S], "bare_rst": [13 * S], "client_fin": [12 * S]}, [DIED]),
+    ("owned", {**CLOSED, "server_rst": [16 * S], "bare_rst": [16 * S]}, []),
+    ("owned", {"stalled": [12 * S], "server_fin": [72 * S]}, [DIED]),
+    ("refused", {"stalled": [12 * S], "client_fin": [71 * S], "server_fin": [72 * S]},
+     ["broken_fallback"]),
     ("refused", CLOSED, []),
     ("refused", {"client_fin": [14 * S]}, ["broken_fallback"]),
     ("refused", {**CLOSED, "taken_over": [11 * S]}, ["unclaimed"]),
@@ -73,6 +77,17 @@ def test_flows(kind: str, events: Row, expected: list[str]) -> None:
     assert flow_violations(kind, events) == expected
 
 
+@pytest.mark.parametrize("events, expected", [
+    ({"server_rst": [13 * S]}, []),
+    ({"server_rst": [13 * S], "stale_rst": [13 * S]}, [DIED]),
+    ({"server_rst": [13 * S, 14 * S], "stale_rst": [13 * S]}, []),
+    ({"server_rst": [13 * S, 46 * S], "stale_rst": [13 * S], "client_gave_up": [45 * S]}, [DIED]),
+    ({"server_rst": [13 * S], "bare_rst": [13 * S]}, [DIED]),
+])
+def test_a_successor_may_abort_but_must_be_heard(events: Row, expected: list[str]) -> None:
+    assert list(judged("owned", [facts(events)], 12 * S).violations) == expected
+
+
 @pytest.mark.parametrize("events, acknowledged, hung", [
     ({"rst_left_client": [15 * S]}, 200, False),
     ({}, 200, True),
@@ -80,38 +95,40 @@ def test_flows(kind: str, events: Row, expected: list[str]) -> None:
     ({"rst_left_client": [15 * S], "client_fin": [14 * S]}, 200, True),
     ({"rst_left_client": [15 * S], "client_timeout": [14 * S]}, 200, True),
     ({"rst_left_client": [15 * S]}, 199, True),
+    ({"rst_left_client": [13 * S], "stalled": [12 * S], "server_fin": [72 * S]}, 199, False),
+    ({"rst_left_client": [42 * S], "stalled": [12 * S], "server_fin": [72 * S]}, 199, True),
 ])
 def test_only_a_lost_reset_excuses_silence(events: Row, acknowledged: int, hung: bool) -> None:
     verdict = judged("owned", [facts(events, server_acknowledged=acknowledged)])
-    assert list(verdict.violations) == ["hung"] * hung
+    assert list(verdict.violations) == [DIED] * hung
 
 
 @pytest.mark.parametrize("client, excused", [(0, False), (1, True)])
 def test_only_a_lossy_link_excuses_a_reset_that_was_not_taken(client: int, excused: bool) -> None:
     key = KEY._replace(client_ip=PLAN.clients[client].ipv4)
     flow = facts({"server_rst": [13 * S], "client_gave_up": [45 * S]}, client_ip=key.client_ip)
-    handoffs = {(key, 1): Handoff(key, 1, {}, {1: Step(11 * S, "tap0", "relay0")}, 99)}
+    handoffs = {(key, 1): Handoff(key, 1, {}, {1: Step(11 * S, "tap0", "relay0"),
+                                               2: Step(12 * S, "tap0", "relay1")}, 99)}
     verdict = Verdict()
     judge_flows(record(flows=[flow], handoffs=handoffs), verdict)
     assert verdict.counts["resets_not_taken"] == excused
-    assert list(verdict.violations) == ([] if excused else ["hung"])
+    assert list(verdict.violations) == ([] if excused else [DIED])
 
 
-@pytest.mark.parametrize("wiped, answered, heard_until, in_doubt", [
-    ("tap0", False, 10, True),
-    ("tap1", False, 10, False),
-    ("tap0", True, 10, False),
-    ("tap0", False, 14, False),
+@pytest.mark.parametrize("wiped, used, answered, expected", [
+    ("tap0", False, True, []),
+    ("tap0", False, False, ["broken_fallback"]),
+    ("tap0", True, True, ["leak"]),
+    ("tap1", False, True, ["leak"]),
 ])
-def test_a_claim_is_in_doubt_only_at_a_wiped_gate_and_before_the_decoys_answer(
-        wiped: str, answered: bool, heard_until: int, in_doubt: bool) -> None:
-    flow = facts({"taken_over": [13 * S], "server_rst": [13 * S]},
-                 decoy_heard_until_ns=heard_until * S)
-    verdict = judged("refused", [flow], 13 * S,
-                     faults=[Fault(0, "wipe", wiped, start_ns=11 * S, end_ns=12 * S)],
-                     proxy_flows={KEY: [Logged(10 * S, "fallback", answered)]})
-    assert verdict.counts["claims_in_doubt"] == in_doubt
-    assert list(verdict.violations) == ([] if in_doubt else ["unclaimed", "broken_fallback"])
+def test_only_a_grant_that_died_unused_leaves_a_plain_flow(wiped: str, used: bool, answered: bool,
+                                                           expected: list[str]) -> None:
+    won, verdict = Step(11 * S, "tap0", "relay0"), Verdict()
+    handoff = Handoff(KEY, 1, {Kind.OWN: won} if used else {}, {1: won}, 99)
+    judge_flows(record(flows=[facts(CLOSED, decoy_heard=200)], handoffs={(KEY, 1): handoff},
+                       faults=[Fault(0, "wipe", wiped, start_ns=11 * S + 1, end_ns=12 * S)],
+                       proxy_flows={KEY: [Logged(10 * S, "fallback", answered)]}), verdict)
+    assert list(verdict.violations) == expected
 
 
 @pytest.mark.parametrize("earlier, from_decoy, retried, expected", [
@@ -155,17 +172,15 @@ def test_orphans(events: Row, succeeded: float, flaws: list[str]) -> None:
         f"orphans_{flaw}" for flaw in flaws]
 
 
-@pytest.mark.parametrize("wiped, event, only_lost", [
-    ("tap0", "header_break", 0), ("tap1", "header_break", 0),
-    ("tap0", "ip_id_skip", 1), ("tap1", "ip_id_skip", 0),
+@pytest.mark.parametrize("wiped, event", [
+    ("tap0", "header_break"), ("tap1", "header_break"),
+    ("tap0", "ip_id_skip"), ("tap1", "ip_id_skip"),
 ])
-def test_no_wiped_tap_excuses_a_break_in_the_headers(wiped: str, event: str,
-                                                     only_lost: int) -> None:
+def test_no_wiped_tap_excuses_a_break_in_the_headers(wiped: str, event: str) -> None:
     faults = [Fault(0, "wipe", wiped, start_ns=11 * S + 1, end_ns=12 * S),
               Fault(0, "kill", "relay0", start_ns=12 * S, end_ns=13 * S)]
     verdict = judged("owned", [facts({**CLOSED, event: [13 * S]})], 12 * S + 1, faults=faults)
     assert verdict.counts["orphans_with_header_break"] == 1
-    assert verdict.counts["skips"] == only_lost
 
 
 @pytest.mark.parametrize("event, change, counted", [
@@ -199,30 +214,43 @@ def test_a_successor_closes_as_the_decoy_does(usual: str, ours: str, odd: int) -
 @pytest.mark.parametrize("breaks, expected", [([], []), ([13 * S + 1], ["old_epoch"])])
 def test_a_woken_relay_must_not_be_heard(breaks: list[int], expected: list[str]) -> None:
     pause = Fault(0, "pause", "relay0", start_ns=12 * S, end_ns=13 * S)
-    flow = facts({**CLOSED, "header_break": breaks})
+    flow = facts({**CLOSED, "header_break": breaks} if breaks else CLOSED)
     assert list(judged("owned", [flow], 12 * S + 1, faults=[pause]).violations) == expected
 
 
-@pytest.mark.parametrize("wiped, explained", [("tap0", 1), ("tap1", 0)])
-def test_a_wiped_gate_explains_a_hung_flow_but_does_not_excuse_it(wiped: str,
-                                                                  explained: int) -> None:
-    flow = facts({"client_gave_up": [45 * S], "server_rst": [45 * S + 1]})
-    verdict = judged("owned", [flow], 14 * S,
-                     faults=[Fault(0, "wipe", wiped, start_ns=12 * S, end_ns=13 * S)])
-    assert list(verdict.violations) == ["hung"]
-    assert verdict.counts["hung_without_memory"] == explained
+@pytest.mark.parametrize("kind, host, start, end, excused", [
+    ("wipe", "tap0", 12, 13, True), ("wipe", "tap1", 12, 13, False),
+    ("wipe", "tap0", 30, 31, False), ("wipe", "relay0", 12, 13, False),
+    ("cut", "tap0", 12, 14, True), ("cut", "relay0", 12, 14, True),
+    ("cut", "tap0", 12, 13, False), ("cut", "relay1", 12, 14, False),
+    ("pause", "tap0", 12, 15, False),
+])
+def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str, start: int,
+                                                           end: int, excused: bool) -> None:
+    flow = facts({"taken_over": [11 * S], "client_gave_up": [45 * S], "server_rst": [45 * S + 1]})
+    verdict = judged("owned", [flow],
+                     faults=[Fault(0, kind, host, start_ns=start * S, end_ns=end * S)])
+    assert list(verdict.violations) == ([] if excused else [DIED])
 
 
-@pytest.mark.parametrize("event", ["header_break", "unprompted_rst"])
-@pytest.mark.parametrize("at, counted", [(14, 0), (16, 0), (80, 1)])
-def test_a_stale_packet_long_after_the_close_is_counted(event: str, at: int, counted: int) -> None:
-    verdict = judged("owned", [facts({**CLOSED, event: [at * S]})])
-    assert verdict.counts["spoke_after_close"] == counted
+@pytest.mark.parametrize("cut_until, expected", [(0, ["unanswered"]), (14, [])])
+def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
+                                                                expected: list[str]) -> None:
+    history = [(0, Conditions(cut=["tap0", "tap1"])), (cut_until * S, Conditions())]
+    events = {**CLOSED, "unanswered": [13 * S, 16 * S, 22 * S]}
+    assert flow_violations("owned", events, conditions=history) == expected
 
 
-def test_an_abort_with_no_acknowledgement_is_counted() -> None:
-    flow = facts({"server_rst": [13 * S], "bare_rst": [13 * S]})
-    assert judged("owned", [flow]).counts["bare_resets"] == 1
+@pytest.mark.parametrize("event, fields, tell", [
+    ("unprompted_rst", {}, "bare_resets"), ("odd_rst", {}, "odd_resets"),
+    ("spoke_after_reset", {}, "spoke_after_reset"), ("header_break", {}, "header_break"),
+    ("ack_of_unsent", {}, "header_break"), ("", {"quickest_reset_ns": S // 100}, "too_soon"),
+    ("", {"quickest_ack_ns": S // 100}, "too_soon"),
+])
+def test_a_packet_that_no_decoy_sends_is_a_tell(event: str, fields: Row, tell: str) -> None:
+    flow = facts({**CLOSED, event: [80 * S]}, **fields)
+    assert list(judged("owned", [flow]).tells) == [tell]
+    assert judged("ordinary", [flow]).counts["tells_of_real_decoys"] == 1
 
 
 def test_a_trace_tells_of_the_faults_and_of_the_ports_earlier_flow(tmp_path: Path) -> None:
@@ -246,10 +274,11 @@ def test_a_packet_that_came_to_the_gate_after_its_decision_is_a_leak() -> None:
     assert flow_violations("owned", CLOSED, heard=101, clock_error_ns=S) == ["leak"]
 
 
-@pytest.mark.parametrize("kind, expected", [("loss", []), ("pause", ["gap"])])
-def test_only_a_fault_that_loses_packets_excuses_a_gap(kind: str, expected: list[str]) -> None:
+@pytest.mark.parametrize("kind, expected", [("loss", ["first_packets_lost"]), ("pause", ["gap"])])
+def test_a_gap_that_a_fault_explains_is_still_a_tell(kind: str, expected: list[str]) -> None:
     faults = [Fault(0, kind, "relay0", start_ns=9 * S, end_ns=13 * S)]
-    assert flow_violations("owned", {**CLOSED, "gap": [12 * S]}, faults=faults) == expected
+    verdict = judged("owned", [facts({**CLOSED, "gap": [12 * S]})], faults=faults)
+    assert [*verdict.violations, *verdict.tells] == expected
 
 
 def test_a_gap_that_stays_is_never_excused() -> None:

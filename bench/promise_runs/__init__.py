@@ -1,0 +1,1 @@
+"""The parts of `./run bench promises`, and their figures."""

@@ -1,0 +1,168 @@
+"""The figures of any set of runs, each with its target."""
+
+import math
+from collections import Counter
+
+import numpy
+from scipy.stats import beta, fisher_exact
+
+from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
+from bench.report import Figure
+from lab.promises.verdict import ALLOWED, OTHERS, RARE, TELLS, VIOLATIONS
+
+_HANDOFFS_PER_CHECK = 50_000
+_MARKS = {"ip_id_skip": "skipped IP IDs", "flow_label_change": "changed their flow label"}
+
+
+def _counts(runs: list[Run]) -> Counter[str]:
+    return sum((run.counts for run in runs), Counter[str]())
+
+
+def _samples(runs: list[Run], what: str) -> list[float]:
+    return [each for run in runs for each in run.samples[what]]
+
+
+def _percent(part: int, whole: int) -> float:
+    return 100 * part / (whole or math.nan)
+
+
+def _bound(failures: int, trials: int) -> float:
+    """The highest failure rate, per million, that these counts leave open at 95% confidence."""
+    return 1e6 * float(beta.ppf(0.95, failures + 1, trials - failures))
+
+
+def _totals(runs: list[Run]) -> list[Figure]:
+    counts, is_whole = _counts(runs), {run.part for run in runs} == PARTS.keys()
+
+    def bound(trials: str, *failures: str) -> Figure:
+        return Figure(f"bound on the failure rate of {trials}",
+                      _bound(sum(counts[what] for what in failures), counts[trials]), "per million")
+
+    return [
+        Figure("handoffs", counts["handoffs"], at_least=_HANDOFFS_PER_CHECK if is_whole else 1),
+        Figure("refused flows", counts["fallbacks"]),
+        Figure("ordinary flows", counts["ordinary"], at_least=1),
+        Figure("streams", counts["streams"]),
+        Figure("wire checked", counts["wire_bytes"] / 1e9, "GB"),
+        Figure("faults", counts["faults"]),
+        *(Figure(title, counts[what], at_most=0) for what, title in VIOLATIONS.items()
+          if what not in RARE),
+        Figure("real decoys' flows that the judge says no decoy could have sent",
+               counts["tells_of_real_decoys"], at_most=0),
+        bound("handoffs", "leak", "rewrite", "old_epoch", "died_without_cause", "unanswered"),
+        bound("streams", "corrupt", "lost", "clean_cut", "silent_cut"),
+        bound("fallbacks", "broken_fallback", "unclaimed"),
+        bound("ordinary", "harmed"),
+        Figure("untapped-route, left-out-tap: leaks", counts["not_hidden_leak"],
+               at_least=1 if any(run.part == OVERLAPPING for run in runs) else None),
+        Figure("untapped-route, left-out-tap: other flaws",
+               sum(counts[f"not_hidden_{what}"] for what in VIOLATIONS | TELLS if what != "leak")),
+        *(Figure(title, counts[what]) for what, title in (ALLOWED | OTHERS).items()),
+    ]
+
+
+def _rare(title: str, counts: Counter[str], lone: bool) -> list[Figure]:
+    """A flow with two kinds of flaw counts twice."""
+    flaws = sum(counts[what] for what in RARE)
+    return [
+        *(Figure(f"{title}: {(VIOLATIONS | TELLS)[what]}", counts[what]) for what in RARE
+          if counts[what]),
+        Figure(f"{title}: gaps, impossible packets and refused flows with no page",
+               1e4 * flaws / (counts["handoffs"] + counts["fallbacks"]), "in 10,000 flows",
+               at_most=0 if lone else 1),
+    ]
+
+
+def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
+    """What the faults cost where no promise is broken."""
+    gated, died = counts["fallbacks_with_a_gate"], counts["died_with_gate"] + counts["died_cut_off"]
+    figures = [
+        Figure(f"{title}: flows with a gate that fell back",
+               _percent(gated, gated + counts["handoffs"]), "%", at_most=2 if binding else None),
+        Figure(f"{title}: flows that died", _percent(died, counts["handoffs"]), "%"),
+    ]
+    for mark, text in _MARKS.items():
+        ours, theirs = ((counts[f"{kind}_with_{mark}"], counts[f"{kind}_open_to_{mark}"])
+                        for kind in ("refracted", "ordinary"))
+        chance = fisher_exact([(hit, of - hit) for hit, of in (ours, theirs)], "greater")[1]
+        figures.append(Figure(f"{title}: flows that {text}", _percent(*ours), "%",
+                              _percent(*theirs)))
+        if binding:
+            figures.append(Figure(f"{title}: chance of so many that {text}, at the ordinary rate",
+                                  chance, at_least=0.01))
+    return figures
+
+
+def _recovery(title: str, waits: list[float], most: float | None = None) -> list[Figure]:
+    p50, p99 = numpy.quantile(waits or [math.nan], (0.5, 0.99), method="higher")
+    return [
+        Figure(f"{title}: users", len(waits), at_least=300 if most else None),
+        Figure(f"{title}: new stream, p50", p50, "s"),
+        Figure(f"{title}: new stream, p99", p99, "s", at_most=most),
+    ]
+
+
+def _orphans(title: str, counts: Counter[str], lone: bool) -> list[Figure]:
+    """The targets speak of one crash, so they bind those that met no other fault."""
+    def share(text: str, flaw: str, most: float | None = None) -> Figure:
+        percent = 100 * counts[f"orphans_{flaw}"] / (counts["orphans"] or math.nan)
+        return Figure(f"{title}: {text}", percent, "%", at_most=most if lone else None)
+
+    return [
+        Figure(f"{title}: flows", counts["orphans"], at_least=1),
+        Figure(f"{title}: flows with a break in their headers",
+               counts["orphans_with_header_break"], at_most=0 if lone else None),
+        Figure(f"{title}: flows that closed unlike their decoy's",
+               counts["orphans_with_odd_close"], at_most=0 if lone else None),
+        Figure(f"{title}: flows with no successor", counts["orphans_abandoned"],
+               at_most=0 if lone else None),
+        share("client timed out first", "late", 1),
+        share("client was answered, but resent", "resent"),
+        share("aborted", "aborted", 2),
+    ]
+
+
+def _dips(runs: list[Run]) -> list[Figure]:
+    failures = _samples(runs, "failures_after_dip")
+    before, after = (float(numpy.median(_samples(runs, f"pages_{when}_dip") or [math.inf]))
+                     for when in ("before", "after"))
+    return [
+        Figure("dip: seeds", len(runs)),
+        Figure("dip: pages", _counts(runs)["pages"]),
+        Figure("dip: pages that failed", len(failures)),
+        Figure("dip: last failure after its end", max([0, *failures]), "s", at_most=10),
+        Figure("dip: median page after it, and before", after, "s", before),
+        Figure("dip: flows that changed hands", _counts(runs)["moved"]),
+    ]
+
+
+def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
+    counts = _counts(runs)
+    if part == OVERLAPPING:
+        return [Figure(f"{part}: faults set off by a step of a handoff", counts["faults_at_steps"]),
+                *_orphans(part, counts, lone=False), *_recovery(part, _samples(runs, "recoveries"))]
+    if part == "crashes":
+        return [*_orphans(part, counts, lone=True),
+                *_recovery(part, _samples(runs, "recoveries"), most=2)]
+    if part == "absences":
+        errors = _samples(runs, "errors_after_power_loss")
+        return [Figure(f"{part}: flows taken from a paused relay", counts["deposed"], at_least=1),
+                Figure(f"{part}: streams whose relay lost power", len(errors), at_least=1),
+                Figure(f"{part}: longest time until their error", max([0, *errors]), "s",
+                       at_most=5)]
+    if part == "stalls":
+        return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
+                Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
+    return _dips(runs) if part == "dip" else []
+
+
+def of(runs: list[Run]) -> list[Figure]:
+    figures = _totals(runs)
+    for part in PARTS:
+        if own := [run for run in runs if run.part == part]:
+            counts = _counts(own)
+            figures += [Figure(f"{part}: handoffs", counts["handoffs"]),
+                        *_rare(part, counts, lone=part != OVERLAPPING),
+                        *_cost(part, counts, binding=part in ("taps", "loss-1")),
+                        *_own_figures(part, own)]
+    return figures

@@ -1,0 +1,141 @@
+"""Each part is one lab under one kind of trouble."""
+
+import time
+from collections import Counter
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Callable, NamedTuple
+
+from bench.fleet_runs import crowd
+from lab import links, session, station, throttle, traffic
+from lab.plan import Options
+from lab.promises import record, schedule, trial
+from lab.promises.schedule import Fault
+from lab.promises.verdict import Verdict
+from lab.runtime import Lab, wait_until
+
+_FAULTS_PER_SECOND = 5 / 6
+# Long enough for the client of a flow that died at the end to give up, and to be answered.
+_SETTLE_SECONDS = 35
+# The relays' quota as a multiple of their mean use, and the seconds for which it holds.
+_USUAL_CAP, _DIP_CAP = 1.25, 0.6
+_WARM_UP, _UNCAPPED, _BEFORE_DIP, _DIP = 15, 20, 15, 37
+_READING_SECONDS = (3, 10)
+
+
+@dataclass
+class Run:
+    """What the figures need of one lab. It is saved as JSON, so that machines can share a check."""
+
+    part: str
+    seed: int
+    counts: Counter[str]
+    samples: dict[str, list[float]] = field(default_factory=dict)  # in seconds
+
+
+def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False) -> Verdict:
+    verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=_SETTLE_SECONDS,
+                        traced=True)
+    verdict.counts["faults"] = len(faults)
+    verdict.counts["faults_at_steps"] = sum(bool(each.step) for each in faults)
+    verdict.cases["stalls"] = [(each.end_ns - each.start_ns) / 1e9 for each in faults
+                               if each.kind == "stall"]
+    return verdict
+
+
+def _overlapping(lab: Lab, seconds: float) -> Verdict:
+    count = round(seconds * _FAULTS_PER_SECOND)
+    return _under(schedule.draw(lab.plan, lab.plan.seed, count, seconds), lab, bypass=True)
+
+
+def _crashes(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.lone_crashes(lab.plan, lab.plan.seed, seconds), lab)
+
+
+def _absences(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.absences(lab.plan, seconds), lab)
+
+
+def _stalls(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.stalls(lab.plan, lab.plan.seed, seconds), lab)
+
+
+def _taps(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.lone_tap_faults(lab.plan, lab.plan.seed, seconds), lab)
+
+
+def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
+    with links.changing(lab) as conditions:
+        conditions.backplane_loss = share
+    return _under([], lab, seconds)
+
+
+def _play_dip(lab: Lab, after: float) -> int:
+    """Returns when the dip ended."""
+    pids = [lab.pid(relay, station.JOB) or 0 for relay in lab.plan.relays]
+    time.sleep(_WARM_UP)
+    before = sum(map(throttle.cpu_seconds, pids))
+    time.sleep(_UNCAPPED)
+    mean = (sum(map(throttle.cpu_seconds, pids)) - before) / _UNCAPPED / len(pids)
+    for cap, seconds in ((_USUAL_CAP, _BEFORE_DIP), (_DIP_CAP, _DIP), (_USUAL_CAP, after)):
+        began = time.time_ns()
+        with throttle.capped(dict.fromkeys(pids, cap * mean)):
+            time.sleep(seconds)
+    return began
+
+
+def _dip(lab: Lab, seconds: float) -> Verdict:
+    """Users browse while the relays have a quota of CPU, which is too small for a while."""
+    clients = lab.plan.clients
+    with record.watching(lab):
+        traffic.start_ordinary(lab, len(clients) / 2, lab.plan.seed)
+        for user, client in enumerate(clients):
+            crowd.browse(lab, client, user, _WARM_UP + _UNCAPPED + _BEFORE_DIP + _DIP + seconds,
+                         _READING_SECONDS)
+        ended = _play_dip(lab, seconds)
+        traffic.stop_ordinary(lab)
+        wait_until(lambda: not any(lab.pid(client, crowd.JOB) for client in clients),
+                   "the last pages", 180)
+        time.sleep(_SETTLE_SECONDS)
+    loads, verdict = crowd.loads(lab, clients), trial.judge(lab, [])
+    verdict.counts["pages"] = len(loads)
+    verdict.cases["pages_after_dip"] = [load["seconds"] for load in loads
+                                        if load["start_ns"] > ended]
+    verdict.cases["pages_before_dip"] = [load["seconds"] for load in loads
+                                         if load["start_ns"] < ended - _DIP * 1e9]
+    verdict.cases["failures_after_dip"] = [(load["start_ns"] - ended) / 1e9 + load["seconds"]
+                                           for load in loads if not load["ok"]]
+    return verdict
+
+
+class Part(NamedTuple):
+    play: Callable[[Lab, float], Verdict]
+    seconds: float
+    options: Options
+
+
+# Traffic analysis is not judged here, so a small sample of visits will do. With three relays, each
+# fault of one strikes many of the users.
+_LAB = Options(taps=4, relays=3, clients=17, routes="mixed", visits=crowd.VISITS)
+OVERLAPPING = "overlapping"
+PARTS = {
+    OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
+    "crashes": Part(_crashes, 170, _LAB),
+    "absences": Part(_absences, 150, _LAB),
+    "stalls": Part(_stalls, 120, _LAB),
+    "taps": Part(_taps, 200, _LAB),
+    "loss-1": Part(partial(_lossy, 0.01), 90, _LAB),
+    "loss-2": Part(partial(_lossy, 0.02), 90, _LAB),
+    "busy-profiles": Part(partial(_lossy, 0), 120, replace(_LAB, busy_profiles=True)),
+    "dip": Part(_dip, 60, replace(_LAB, relays=2)),
+}
+_SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
+            "failures_after_dip")
+
+
+def run(name: str, seed: int, clients: int, seconds: float | None) -> Run:
+    part = PARTS[name]
+    with session.running(f"{name}{seed}", replace(part.options, seed=seed, clients=clients)) as lab:
+        verdict = part.play(lab, seconds or part.seconds)
+    samples = {what: verdict.cases[what] for what in _SAMPLED}
+    return Run(name, seed, verdict.counts, {**samples, "recoveries": verdict.recovery_seconds})
