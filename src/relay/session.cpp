@@ -12,6 +12,7 @@ constexpr Duration kBurst = 100ms;
 constexpr size_t kBytesPerTurn = 128 << 10;
 constexpr size_t kStreamsPerTurn = 4;
 constexpr size_t kTokensPerRequest = 32;
+constexpr size_t kMaxOwed = 64;
 
 tunnel::Limits limits_of(const config::Limits& limits) {
   const size_t bytes = size_t{limits.kilobytes_per_tunnel} << 10;
@@ -110,9 +111,19 @@ void Session::handle_message(const tunnel::Message& message) {
     owe({MessageType::kTokens, *tokens, tokens});
   } else if (message.type == MessageType::kWantProfile) {
     const uint32_t held = request.u32();
-    const Settings::Decoy* decoy = settings->decoy_named(as_text(request.rest()));
-    if (decoy != nullptr && decoy->profile_id != held) {
-      owe({MessageType::kProfile, decoy->stored_profile, settings});
+    const Settings::Decoy* decoy = settings->catalogue().named(as_text(request.rest()));
+    if (decoy != nullptr && decoy->script->whole.id != held) {
+      owe({MessageType::kProfile, decoy->script->stored, decoy->script});
+    }
+  } else if (message.type == MessageType::kWantStarter) {
+    if (const Settings::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
+      owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
+    }
+  } else if (message.type == MessageType::kWantCatalogue) {
+    const auto part = std::make_shared<Bytes>(settings->catalogue().part(request.u64()));
+    if (const uint64_t held = request.u64();
+        held != config::listings_digest(*part) && (held != 0 || !part->empty())) {
+      owe({MessageType::kCatalogue, *part, part});
     }
   } else if (message.type == MessageType::kWantBundle) {
     bundle_serial_ = request.u64();
@@ -134,7 +145,7 @@ void Session::owe(Owed message) {
     return other.type == message.type && (message.type != tunnel::MessageType::kProfile ||
                                           other.body.data() == message.body.data());
   });
-  if (!repeated) {
+  if (!repeated && (message.type != tunnel::MessageType::kProfile || owed_.size() < kMaxOwed)) {
     owed_.push_back(std::move(message));
   }
   send_owed();

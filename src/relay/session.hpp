@@ -57,7 +57,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;
-  // At most one of each kind, and one profile for each decoy.
+  // At most one of each kind, and a few profiles.
   std::vector<Owed> owed_;
   // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 
 #include "config/fleet.hpp"
 #include "config/keys.hpp"
-#include "cover/profile.hpp"
+#include "relay/catalogue.hpp"
 #include "relay/egress_policy.hpp"
 
 namespace refract::relay {
@@ -15,23 +13,24 @@ namespace refract::relay {
 // reload replaces it whole.
 class Settings {
  public:
-  struct Decoy {
-    config::Decoy listed;
-    uint32_t profile_id = 0;
-    Bytes stored_profile;
-  };
+  using Decoy = Catalogue::Decoy;
 
   // Throws Error if the fleet has no relay of that name.
   Settings(config::Fleet fleet, std::string_view name, config::NodeKeys keys);
 
-  // Lists a decoy and adds its profile, which clients get on request.
-  void add_decoy(const config::Decoy& decoy, Bytes stored_profile);
-  // Plays a profile and its starter, and returns its id. Throws Error if it does not parse.
-  uint32_t add_profile(ByteView stored);
+  // As Catalogue's.
+  void add_decoy(const config::Decoy& decoy, Bytes stored_profile,
+                 const Catalogue* earlier = nullptr) {
+    catalogue_.add_decoy(decoy, std::move(stored_profile), earlier);
+  }
+  void add_profile(ByteView stored, const Catalogue* earlier = nullptr) {
+    catalogue_.add_profile(to_bytes(stored), earlier);
+  }
   // The signed bundle to hand to clients that have an older one. Throws Error if it is not sound.
   void set_bundle(std::string text);
 
   [[nodiscard]] const config::Fleet& fleet() const { return fleet_; }
+  [[nodiscard]] const Catalogue& catalogue() const { return catalogue_; }
   [[nodiscard]] const config::Relay& self() const { return self_; }
   [[nodiscard]] const crypto::Key& backplane_key() const { return keys_.backplane; }
   [[nodiscard]] const std::string& bundle() const { return bundle_; }
@@ -44,17 +43,18 @@ class Settings {
 
   // Each is null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
-  [[nodiscard]] const Decoy* decoy_at(const Endpoint& endpoint) const;
-  [[nodiscard]] const Decoy* decoy_named(std::string_view name) const;
-  [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const;
+  [[nodiscard]] const Decoy* decoy_at(const Endpoint& endpoint) const {
+    return catalogue_.at(endpoint);
+  }
+  [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const {
+    return catalogue_.profile(id);
+  }
 
  private:
   config::Fleet fleet_;
   config::Relay self_;
   config::NodeKeys keys_;
-  std::vector<Decoy> decoys_;
-  absl::flat_hash_map<Endpoint, size_t> decoy_index_;
-  absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Profile>> profiles_;
+  Catalogue catalogue_;
   std::string bundle_;
   uint64_t bundle_serial_ = 0;
 };

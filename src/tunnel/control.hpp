@@ -26,6 +26,13 @@ enum class MessageType : uint8_t {
   kSilenced = 7,
   // From the relay, empty: it is draining, so new streams belong in a new tunnel.
   kGoAway = 8,
+  // From the client: its place in the catalogue, and the digest of the part that it has, in 8 bytes
+  // each. The relay answers with kCatalogue if that part has changed.
+  kWantCatalogue = 9,
+  // From the relay: listings, which replace the last.
+  kCatalogue = 10,
+  // From the client: a decoy's name. The relay answers with its starter, as kProfile.
+  kWantStarter = 11,
 };
 
 // Messages arrive once and in order.

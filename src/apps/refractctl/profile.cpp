@@ -5,6 +5,7 @@
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "cover/draw.hpp"
+#include "cover/summary.hpp"
 #include "io/system/files.hpp"
 #include "wire/error.hpp"
 
@@ -35,22 +36,13 @@ void learn(const LearnOptions& options) {
 double milliseconds(Duration time) { return static_cast<double>(time.count()) / 1e6; }
 
 void print_summary(const cover::Profile& profile) {
-  constexpr uint64_t kDraws = 1000;
-  crypto::Random random(profile.id);
-  cover::PerSide<uint64_t> bytes;
-  Duration time{};
-  for (uint64_t i = 0; i < kDraws; ++i) {
-    const cover::Visit visit = draw(profile, cover::Seed::fresh(profile, true, random));
-    bytes.client += visit.offset(cover::Side::kClient);
-    bytes.server += visit.offset(cover::Side::kServer);
-    time += visit.duration();
-  }
+  const cover::Summary mean = cover::summarise(profile, 1000);
   fmt::print("host      {}\nid        {:08x}\nprotocol  {}\n", profile.host, profile.id,
              profile.protocol == cover::Protocol::kHttp2 ? "HTTP/2" : "HTTP/1.1");
   fmt::print("visits    {}, of which {} resumed\n", profile.recordings.size(),
              profile.pools[cover::opening_pool(true)].size());
   fmt::print("mean      {} bytes up and {} down, in {:.0f} ms and the time to carry them\n",
-             bytes.client / kDraws, bytes.server / kDraws, milliseconds(time / kDraws));
+             mean.bytes.client, mean.bytes.server, milliseconds(mean.duration));
 }
 
 void print_visit(const cover::Profile& profile, const cover::Visit& visit) {

@@ -1,0 +1,48 @@
+#include "config/catalogue.hpp"
+
+#include "crypto/key.hpp"
+
+namespace refract::config {
+
+Bytes write_listings(std::span<const Listing> listings) {
+  Writer out;
+  for (const Listing& listing : listings) {
+    out.prefixed(1, as_bytes(listing.name)).u16(listing.port).u8(listing.addresses.size());
+    for (const IpAddress& address : listing.addresses) {
+      out.bytes(address.bytes);
+    }
+    out.u32(listing.profile).u32(listing.up).u32(listing.down);
+    out.u32(listing.milliseconds).u32(listing.turns);
+  }
+  return out.take();
+}
+
+std::optional<std::vector<Listing>> read_listings(ByteView body) {
+  std::vector<Listing> listings;
+  Reader in(body);
+  while (in.ok() && !in.empty()) {
+    Listing& listing = listings.emplace_back();
+    listing.name = as_text(in.prefixed(1));
+    listing.port = in.u16();
+    listing.addresses.resize(in.u8());
+    for (IpAddress& address : listing.addresses) {
+      address = {in.array<16>()};
+    }
+    for (uint32_t* field :
+         {&listing.profile, &listing.up, &listing.down, &listing.milliseconds, &listing.turns}) {
+      *field = in.u32();
+    }
+    if (listing.name.empty() || listing.addresses.empty() ||
+        listing.addresses.size() > kMaxListedAddresses || listings.size() > kMaxListings) {
+      in.fail();
+    }
+  }
+  return in.ok() ? std::optional(std::move(listings)) : std::nullopt;
+}
+
+uint64_t listings_digest(ByteView body) {
+  const crypto::Key hash = crypto::hash(body);
+  return Reader(hash).u64() | 1;
+}
+
+}  // namespace refract::config
