@@ -17,6 +17,10 @@ constexpr std::string_view kScheme = "refract:";
 constexpr std::string_view kDigits = "abcdefghijklmnopqrstuvwxyz234567";
 constexpr uint8_t kVersion = 1;
 constexpr size_t kMaxBody = 16 << 20;
+constexpr size_t kMaxDecoys = 4096;
+
+// Most of a bundle is profiles, which are packed already.
+size_t most_body(size_t packed) { return std::min(kMaxBody, (256 << 10) + 16 * packed); }
 
 std::string to_base32(ByteView bytes) {
   std::string text;
@@ -100,7 +104,7 @@ Bundle read_body(ByteView body) {
                 .relay_public = in.array<32>(),
                 .persona = std::string(as_text(in.prefixed(4))),
                 .roots = std::string(as_text(in.prefixed(4)))};
-  while (!in.empty()) {
+  while (!in.empty() && bundle.decoys.size() < kMaxDecoys) {
     Bundle::Decoy& decoy = bundle.decoys.emplace_back();
     decoy.name = as_text(in.prefixed(1));
     decoy.port = in.u16();
@@ -109,7 +113,7 @@ Bundle read_body(ByteView body) {
     }
     decoy.profile = to_bytes(in.prefixed(4));
   }
-  if (!in.ok()) {
+  if (!in.done()) {
     throw Error("the bundle is signed but malformed; ask its publisher for a new one");
   }
   return bundle;
@@ -135,8 +139,11 @@ std::string sign_body(ByteView body, const crypto::Key& signing_key) {
   out.u32(size).prefixed(4, ByteView(packed).first(size));
   out.bytes(crypto::sign(signing_key, out.view()));
   std::string text = std::string(kScheme) + to_base32(out.view());
-  if (body.size() > kMaxBody || text.size() > kMaxBundleText) {
-    throw Error("the bundle would be larger than {} MB; list fewer decoys", kMaxBundleText >> 20);
+  if (body.size() > most_body(size) || text.size() > kMaxBundleText) {
+    throw Error(
+        "the bundle would be larger than {} MB, packed or not; give the first decoys smaller "
+        "profiles",
+        kMaxBundleText >> 20);
   }
   return text;
 }
@@ -179,8 +186,12 @@ Bundle open_bundle(std::string_view text) {
   if (!in.empty()) {
     throw Error("the bundle has other text after its end: copy the bundle alone");
   }
-  Bytes body(std::min<size_t>(size, kMaxBody));
-  size = body.size();
+  if (size > most_body(packed.size())) {
+    throw Error(
+        "the bundle is signed but unpacks to more than any real one; ask its publisher for a new "
+        "one");
+  }
+  Bytes body(size);
   if (uncompress(body.data(), &size, packed.data(), packed.size()) != Z_OK) {
     throw Error("the bundle is signed but does not unpack; ask its publisher for a new one");
   }

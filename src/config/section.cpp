@@ -9,9 +9,39 @@ namespace {
   throw Error("{}:{}: {}", place.path ? *place.path : "", place.begin.line, cause);
 }
 
+// Where the string that starts at `at` ends.
+size_t skip_string(std::string_view text, size_t at) {
+  const char quote = text[at];
+  const size_t marks = text.substr(at).starts_with(std::string(3, quote)) ? 3 : 1;
+  const std::string end(marks, quote);
+  for (at += marks; at < text.size() && !text.substr(at).starts_with(end); ++at) {
+    at += quote == '"' && text[at] == '\\' ? 1 : 0;
+  }
+  // A long string may end in quotes of its own.
+  return marks == 1 ? at + 1 : text.find_first_not_of(quote, at);
+}
+
+// toml++ recurses once for each part of a dotted name, with no limit.
+void check_depth(std::string_view text, std::string_view file) {
+  constexpr size_t kMostDots = 16;
+  size_t dots = 0;
+  for (size_t at = 0; at < text.size();) {
+    const char letter = text[at];
+    dots = letter == '\n' || letter == ',' ? 0 : dots + (letter == '.' ? 1 : 0);
+    if (dots > kMostDots) {
+      throw Error("{}:{}: a name has more than {} dots", file,
+                  1 + std::ranges::count(text.substr(0, at), '\n'), kMostDots);
+    }
+    at = letter == '#'                     ? text.find('\n', at)
+         : letter == '"' || letter == '\'' ? skip_string(text, at)
+                                           : at + 1;
+  }
+}
+
 }  // namespace
 
 toml::table parse_toml(std::string_view text, std::string_view file) {
+  check_depth(text, file);
   try {
     return toml::parse(text, file);
   } catch (const toml::parse_error& error) {

@@ -11,8 +11,15 @@ namespace {
 
 constexpr std::string_view kMagic = "refract profile\n";
 constexpr size_t kMaxBody = 64 << 20;
-// Deflate cannot do better, so a header that promises more is a lie.
-constexpr size_t kMaxRatio = 1032;
+
+// The lab's profiles unpack to 3 to 10 times their stored size.
+size_t most_memory(size_t stored) { return std::min(8 * kMaxBody, (128 << 10) + 200 * stored); }
+
+void require(bool holds, std::string_view otherwise) {
+  if (!holds) {
+    throw Error("the profile is damaged: {}", otherwise);
+  }
+}
 
 // Storing and loading walk the same list of fields. Every number is a varint.
 template <typename Codec, typename T>
@@ -113,6 +120,8 @@ struct Storer {
 struct Loader {
   uint8_t version;
   Reader in;
+  // The memory that its lists may still take.
+  size_t room;
 
   template <typename... Ts>
   void operator()(Ts&... values) {
@@ -132,6 +141,8 @@ struct Loader {
     } else if constexpr (List<T>) {
       value.clear();
       for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) {
+        require(room >= sizeof(value[0]), "it unpacks to far more than any real one");
+        room -= sizeof(value[0]);
         get(value.emplace_back());
       }
       value.shrink_to_fit();
@@ -144,12 +155,6 @@ struct Loader {
     }
   }
 };
-
-void require(bool holds, std::string_view otherwise) {
-  if (!holds) {
-    throw Error("the profile is damaged: {}", otherwise);
-  }
-}
 
 void check(const Quantiles& quantiles) {
   require(!quantiles.points.empty() && std::ranges::is_sorted(quantiles.points),
@@ -319,7 +324,7 @@ Bytes inflate_body(ByteView stored) {
   }
   uLongf size = in.u32();
   const ByteView packed = in.rest();
-  require(in.ok() && size > 0 && size <= std::min(kMaxBody, packed.size() * kMaxRatio),
+  require(in.ok() && size > 0 && size <= std::min(kMaxBody, most_memory(stored.size())),
           "it is cut off or too large");
   Bytes body(size);
   uLong used = packed.size();
@@ -348,7 +353,7 @@ Bytes Profile::store() const {
 
 Profile Profile::parse(ByteView stored) {
   const Bytes body = inflate_body(stored);
-  Loader loader{stored[kMagic.size()], Reader(body)};
+  Loader loader{stored[kMagic.size()], Reader(body), most_memory(stored.size())};
   const std::optional<tcp::Habits> habits = tcp::Habits::read(loader.in);
   require(habits.has_value(), "this program cannot play its TCP habits");
   Profile profile{.version = loader.version, .habits = *habits};
