@@ -52,6 +52,7 @@ class Station:
     def set_up(self):
         plan = self.lab.plan
         self.ctl("init")
+        self.ctl("set", "station", "persona", OPTIONS.persona)
         for node in plan.nodes:
             ports = ["--client-interface", "west", "--decoy-interface", "east",
                      "--backplane-interface", "backplane"] if node in plan.taps else []
@@ -62,7 +63,6 @@ class Station:
                      "--profile", profile)
         # What a lab needs and the internet does not.
         self.ctl("set", "station", "roots", self.lab.ca_file)
-        self.ctl("set", "station", "persona", OPTIONS.persona)
         self.ctl("set", "egress", "allow", json.dumps(plan.origin.addresses))
         for tap in plan.taps:
             self.ctl("set", tap.name, "max_flows", OPTIONS.tap_flows)
@@ -146,6 +146,34 @@ def test_handoffs_stop_and_start(running, halt, undo, state):
     assert running.won() == won
     running.ctl(*undo)
     running.start(running.lab.plan.clients[0])
+    assert running.fetch()
+
+
+def test_stop_works_whatever_is_wrong_with_the_operators_folder(running):
+    fleet_file, profile = running.folder / "fleet.toml", next(running.folder.glob("profiles/*"))
+    sound = {path: path.read_bytes() for path in (fleet_file, profile)}
+    for path in sound:
+        path.write_text("[[half an edit")
+    assert "the nodes have stopped" in running.ctl("stop", ok=False)
+    for node in running.lab.plan.nodes:
+        assert "handoffs = false" in (running.folder / node.name / "fleet.toml").read_text()
+    for path, content in sound.items():
+        path.write_bytes(content)
+    running.ctl("apply")
+    assert running.states() == {"ready"}
+
+
+def test_the_backplane_key_can_be_replaced(running):
+    def keys():
+        return {path.read_text() for path in running.folder.glob("**/keys/backplane.key")}
+
+    old = keys()
+    assert "handoffs are on" in running.ctl("key", "replace-backplane", ok=False)
+    running.ctl("stop")
+    running.ctl("key", "replace-backplane")
+    assert len(keys()) == 1 and keys() != old
+    in_parallel(running.start, running.lab.plan.nodes)
+    running.ctl("start")
     assert running.fetch()
 
 

@@ -29,6 +29,7 @@ def ctl(tmp_path):
         return done.stdout + done.stderr
 
     run("init")
+    run("set", "station", "persona", "libcurl")
     run(*TAP)
     run("relay", "add", "relay0", "--address", "127.0.0.3")
     return run
@@ -152,6 +153,41 @@ def test_an_untidy_decoy_list_reads_as_a_clean_one(ctl, learned, tmp_path):
     decoys = tomllib.loads((tmp_path / "fleet.toml").read_text())["decoy"]
     assert [(decoy["name"], len(decoy["addresses"])) for decoy in decoys] == [
         ("news.example", 2), ("files.example", 1)]
+
+
+def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
+    ctl("decoy", "remove", "files.example")
+    before = files(tmp_path)
+    assert "not those of the persona" in ctl("set", "station", "persona", "chromium", ok=False)
+    assert "last decoy" in ctl("decoy", "remove", "news.example", ok=False)
+    recording = learned["news"].parent
+    keys = (recording / "client0.keys").read_text().splitlines(keepends=True)
+    (tmp_path / "some.keys").write_text("".join(keys[:20]))
+    ctl("profile", "learn", "--capture", recording / "client0.pcap", "--keylog", "some.keys",
+        "--host", "news.example", "--out", "few")
+    assert "and needs 16" in ctl("decoy", "add", "news.example", "--address=192.0.2.1",
+                                 "--profile", "few", ok=False)
+    assert files(tmp_path).items() >= before.items()
+    ctl("decoy", "opt-out", "news.example")
+    assert (tmp_path / "bundle.txt").read_bytes() == before["bundle.txt"]
+
+
+def test_a_name_of_endless_dots_is_refused(ctl, tmp_path):
+    fleet = tmp_path / "fleet.toml"
+    sound = fleet.read_text()
+    for name in ("a." * 100_000 + "a", "'#,'." * 100_000 + "a", '"\\"".' * 100_000 + "a"):
+        fleet.write_text(f'{sound}x = """a""""\n[{name}]\n')
+        assert "more than 16 dots" in ctl("check", ok=False)
+    fleet.write_text(f"{sound}# {'.' * 99}\n")
+    ctl("check")
+
+
+def test_a_small_bundle_cannot_swell_in_the_client(tmp_path):
+    bundle = ROOT / "tests/operator/swelling-bundle.txt"
+    said = subprocess.run(["prlimit", f"--data={200 << 20}", "unshare", "--net",
+                           BIN / "refract-client", bundle, "--state", tmp_path],
+                          stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30)
+    assert said.returncode == 1 and "the profile is damaged" in said.stderr
 
 
 def test_commands_at_once_lose_no_change(ctl):

@@ -1,6 +1,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
+#include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -39,8 +40,10 @@ void add_bundle(CLI::App& app) {
     if (fleet.decoys.empty()) {
       throw Error("a bundle needs a decoy; add one with `refractctl decoy add`");
     }
-    print(
-        publish_bundle(files, describe_station(files, fleet), std::chrono::days(days->as<int>())));
+    const std::string text =
+        sign_station(files, check_fleet(files, fleet), std::chrono::days(days->as<int>()));
+    io::write_file(files.bundle_path(), text);
+    print(config::open_bundle(text));
     fmt::print("Give users {}, and the publisher's fingerprint by another way.\n",
                files.bundle_path().string());
     require_delivered(deliver(files, fleet));

@@ -10,33 +10,62 @@
 
 namespace refract::ctl {
 
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet) {
-  // A bundle draws on every key and file.
+namespace {
+
+// Two commands at once would each write the file without the other's change.
+auto lock_folder(const io::FleetFiles& files) {
+  const int folder = open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC);
+  flock(folder, LOCK_EX);
+  return absl::Cleanup([folder] { close(folder); });
+}
+
+std::string stopped(std::string_view fleet, const std::string& file) {
+  config::FleetText text(fleet, file);
+  text.set("station", {"handoffs", "false"});
+  return text.text();
+}
+
+}  // namespace
+
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
+                           const config::Fleet& checked) {
   std::ignore = files.key("backplane");
+  check_decoys(files, fleet, checked);
   return describe_station(files, fleet);
 }
 
 bool try_change(const io::FleetFiles& files, const Edit& edit) {
-  // Two commands at once would each write the file without the other's change.
-  const int folder = open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC);
-  const absl::Cleanup unlock = [&] { close(folder); };
-  flock(folder, LOCK_EX);
-
+  const auto lock = lock_folder(files);
   const std::string name = files.fleet_path().string();
+  const config::Fleet before = files.fleet();
   config::FleetText text(io::read_text(files.fleet_path()), name);
-  edit(text, files.fleet());
+  edit(text, before);
   config::Fleet fleet;
-  config::Bundle station;
+  std::optional<std::string> bundle;
   try {
     fleet = config::parse_fleet(text.text(), name);
-    station = check_fleet(files, fleet);
+    bundle = renewed_bundle(files, check_fleet(files, fleet, before));
   } catch (const Error& error) {
     throw Error("nothing was changed: {}", error.what());
   }
   io::write_file(files.fleet_path(), text.text());
   files.remove_retired_keys(fleet);
-  renew_bundle(files, station);
+  save_bundle(files, bundle);
   return deliver(files, fleet);
+}
+
+void stop_handoffs(const io::FleetFiles& files) {
+  const auto lock = lock_folder(files);
+  const bool all =
+      edit_on_nodes(files, [](std::string_view fleet) { return stopped(fleet, "its fleet file"); });
+  try {
+    io::write_file(files.fleet_path(),
+                   stopped(io::read_text(files.fleet_path()), files.fleet_path().string()));
+  } catch (const Error& error) {
+    throw Error("{} stopped, but the next `apply` would start them again: {}",
+                all ? "the nodes have" : "some nodes have", error.what());
+  }
+  require_delivered(all);
 }
 
 void change_fleet(const io::FleetFiles& files, const Edit& edit) {

@@ -9,14 +9,19 @@
 namespace refract::ctl {
 
 // Returns the station as a bundle would describe it. Throws Error if a file that the fleet names is
-// missing or bad.
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet);
+// missing or bad. Profiles that `checked` names too are taken to be sound.
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
+                           const config::Fleet& checked = {});
 
 using Edit = std::function<void(config::FleetText&, const config::Fleet&)>;
 
 // Edits the fleet file if the result is valid, and leaves it alone if not. Then it renews the
 // bundle and sends the change to the nodes. Returns false if one of them did not take it.
 [[nodiscard]] bool try_change(const io::FleetFiles& files, const Edit& edit);
+
+// Has every node stop handoffs in the fleet file that it runs, and then notes that in ours. So no
+// flaw in our folder can hold it up.
+void stop_handoffs(const io::FleetFiles& files);
 
 // These throw Error instead.
 void change_fleet(const io::FleetFiles& files, const Edit& edit);

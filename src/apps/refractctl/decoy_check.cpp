@@ -4,7 +4,6 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
-#include "cover/http2.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/system/roots.hpp"
 #include "wire/error.hpp"
@@ -58,27 +57,14 @@ void check_address(const Options& options, const Endpoint& address, const tls::P
   }
 }
 
-// A browser's hello in front of another program's frames would stand out.
-bool is_of(const cover::Profile& profile, const tls::Persona& persona) {
-  const ByteView frames = persona.http2_settings;
-  const std::string_view settings =
-      as_text(Reader(frames).bytes(cover::kFrameHeaderSize + Reader(frames).u24()));
-  return profile.protocol != cover::Protocol::kHttp2 ||
-         std::ranges::any_of(profile.texts, [&](const std::string& text) {
-           return !settings.empty() && text.find(settings) != std::string::npos;
-         });
-}
-
 void check_visits(const Options& options, const tls::Persona& persona, Findings& findings) {
   const cover::Learner::Result learned =
       learn_from(options.host, options.captures, options.key_logs);
   for (const std::string& warning : learned.warnings) {
     findings.note(false, "captures", warning);
   }
-  if (!is_of(cover::Profile::parse(learned.profile), persona)) {
-    findings.note(
-        false, "captures",
-        fmt::format("their HTTP/2 settings are not those of the persona {}", persona.name));
+  if (const auto flaw = flaw_of(cover::Profile::parse(learned.profile), persona)) {
+    findings.note(false, "captures", *flaw);
   }
   if (learned.warnings.empty()) {
     findings.note(

@@ -112,8 +112,15 @@ void add_decoys(CLI::App& app) {
   CLI::App* remove = decoy->add_subcommand("remove", "Unlist a decoy");
   const CLI::Option* removed = remove->add_option("HOST")->required();
   remove->callback([=] {
-    change_fleet(fleet_files(*remove), [&](FleetText& text, const config::Fleet&) {
+    const io::FleetFiles files = fleet_files(*remove);
+    change_fleet(files, [&](FleetText& text, const config::Fleet&) {
       text.remove("decoy", removed->as<std::string>());
+      if (exists(files.bundle_path()) && !files.fleet().decoys.empty() &&
+          config::parse_fleet(text.text(), "").decoys.empty()) {
+        throw Error(
+            "nothing was changed: it is the last decoy; add another first, or run `refractctl "
+            "stop`");
+      }
     });
   });
 

@@ -15,6 +15,9 @@ void export_node(const io::FleetFiles& files, std::string_view name, const io::P
 // relays hand out the bundle that uses it. Names the nodes that it could not, and then returns
 // false.
 [[nodiscard]] bool deliver(const io::FleetFiles& files, const config::Fleet& fleet);
+// Changes the fleet file that each node has, and nothing else. Returns as deliver() does.
+[[nodiscard]] bool edit_on_nodes(const io::FleetFiles& files,
+                                 const std::function<std::string(std::string_view)>& edit);
 // Throws Error if not.
 void require_delivered(bool delivered);
 

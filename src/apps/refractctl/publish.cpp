@@ -1,24 +1,33 @@
 #include "apps/refractctl/publish.hpp"
 
-#include "cover/profile.hpp"
+#include <set>
+
+#include "config/catalogue.hpp"
+#include "cover/http2.hpp"
 #include "io/system/clock.hpp"
-#include "tls/persona.hpp"
 #include "tls/trust_store.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
 namespace {
 
-Bytes starter_visits(const io::FleetFiles& files, const config::Decoy& decoy) {
+// Fewer would repeat so often that a censor needs no classifier.
+constexpr size_t kLeastVisits = 16;
+
+cover::Profile profile_of(const io::FleetFiles& files, const config::Decoy& decoy,
+                          const tls::Persona* judge) {
   if (!io::FleetFiles::inside(decoy.profile)) {
     throw Error("the profile of {} must lie in the fleet file's folder, or below it", decoy.name);
   }
   return io::parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
-    const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
+    cover::Profile profile = cover::Profile::parse(as_bytes(stored));
     if (profile.host != decoy.name) {
       throw Error("it was learned from {}, not from {}", profile.host, decoy.name);
     }
-    return cover::starter_profile(profile);
+    if (const auto flaw = judge != nullptr ? flaw_of(profile, *judge) : std::nullopt) {
+      throw Error("{} cannot be listed: {}", decoy.name, *flaw);
+    }
+    return profile;
   });
 }
 
@@ -41,6 +50,38 @@ std::string persona_of(const io::FleetFiles& files, const config::Fleet& fleet) 
   return io::parse_file(files.resolve(fleet.persona), tls::Persona::from_json).to_json();
 }
 
+std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Persona& persona) {
+  if (profile.recordings.size() < kLeastVisits) {
+    return fmt::format("its profile has {} visit(s), and needs {}", profile.recordings.size(),
+                       kLeastVisits);
+  }
+  // A browser's hello in front of another program's frames would stand out.
+  const ByteView frames = persona.http2_settings;
+  const std::string_view settings =
+      as_text(Reader(frames).bytes(cover::kFrameHeaderSize + Reader(frames).u24()));
+  if (profile.protocol == cover::Protocol::kHttp2 &&
+      std::ranges::none_of(profile.texts, [&](const std::string& text) {
+        return !settings.empty() && text.find(settings) != std::string::npos;
+      })) {
+    return fmt::format("its visits' HTTP/2 settings are not those of the persona {}", persona.name);
+  }
+  return std::nullopt;
+}
+
+void check_decoys(const io::FleetFiles& files, const config::Fleet& fleet,
+                  const config::Fleet& checked) {
+  std::set<std::pair<std::string_view, std::string_view>> known;
+  for (const config::Decoy& decoy : checked.decoys) {
+    known.emplace(decoy.name, decoy.profile);
+  }
+  const tls::Persona persona = tls::load_persona(persona_of(files, fleet));
+  for (const config::Decoy& decoy : fleet.decoys) {
+    if (fleet.persona != checked.persona || !known.contains({decoy.name, decoy.profile})) {
+      profile_of(files, decoy, &persona);
+    }
+  }
+}
+
 config::Bundle describe_station(const io::FleetFiles& files, const config::Fleet& fleet) {
   config::Bundle bundle{
       .publisher = crypto::verifying_key(files.key("publisher")),
@@ -57,34 +98,39 @@ config::Bundle describe_station(const io::FleetFiles& files, const config::Fleet
       return pem;
     });
   }
-  for (const config::Decoy& decoy : fleet.decoys) {
-    bundle.decoys.push_back(
-        {decoy.name, decoy.addresses, decoy.port, starter_visits(files, decoy)});
+  for (const config::Decoy& decoy :
+       std::span(fleet.decoys).first(std::min(fleet.decoys.size(), config::kMaxStarters))) {
+    bundle.decoys.push_back({decoy.name, decoy.addresses, decoy.port,
+                             cover::starter_profile(profile_of(files, decoy, nullptr))});
   }
   return bundle;
 }
 
-config::Bundle publish_bundle(const io::FleetFiles& files, config::Bundle bundle,
-                              std::chrono::days life) {
+std::string sign_station(const io::FleetFiles& files, config::Bundle bundle,
+                         std::chrono::days life) {
   bundle.issued = io::wall_now();
   bundle.expires = bundle.issued + life;
   // From the clock, so that serials keep rising even if bundle.txt is lost.
   bundle.serial = std::max<uint64_t>(bundle.issued.time_since_epoch().count(),
                                      published(files).value_or(config::Bundle{}).serial + 1);
-  io::write_file(files.bundle_path(), config::sign_bundle(bundle, files.key("publisher")) + "\n");
-  return bundle;
+  return config::sign_bundle(bundle, files.key("publisher")) + "\n";
 }
 
-void renew_bundle(const io::FleetFiles& files, const config::Bundle& station) {
+std::optional<std::string> renewed_bundle(const io::FleetFiles& files,
+                                          const config::Bundle& station) {
   std::optional<config::Bundle> old = published(files);
-  if (!old) {
-    return;
+  if (!old || station.decoys.empty()) {
+    return std::nullopt;
   }
   const auto life = std::chrono::ceil<std::chrono::days>(old->expires - old->issued);
   old->serial = 0;
   old->issued = old->expires = {};
-  if (*old != station) {
-    publish_bundle(files, station, life);
+  return *old == station ? std::nullopt : std::optional(sign_station(files, station, life));
+}
+
+void save_bundle(const io::FleetFiles& files, const std::optional<std::string>& text) {
+  if (text) {
+    io::write_file(files.bundle_path(), *text);
     fmt::print("Signed a new {}.\n", files.bundle_path().string());
   }
 }

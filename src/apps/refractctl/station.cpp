@@ -43,7 +43,7 @@ config::Bundle check(const io::FleetFiles& files) {
 }
 
 void apply(const io::FleetFiles& files) {
-  renew_bundle(files, check(files));
+  save_bundle(files, renewed_bundle(files, check(files)));
   require_delivered(deliver(files, files.fleet()));
 }
 
@@ -68,6 +68,18 @@ void retire(const io::FleetFiles& files) {
   fmt::print("Key {} is deleted. Bundles that hold it no longer work.\n", keys[0]);
 }
 
+// Nodes with different keys cannot hear each other, so no handoff may be under way.
+void replace_backplane(const io::FleetFiles& files) {
+  const config::Fleet fleet = files.fleet();
+  if (fleet.handoffs) {
+    throw Error("handoffs are on; run `refractctl stop` first, and wait until no relay has a flow");
+  }
+  check_fleet(files, fleet, fleet);
+  files.replace_key("backplane");
+  require_delivered(deliver(files, fleet));
+  fmt::print("Every node has the new key. Restart each, and then run `refractctl start`.\n");
+}
+
 void add_command(CLI::App& parent, const char* name, const char* help,
                  const std::function<void(const io::FleetFiles&)>& run) {
   parent.add_subcommand(name, help)->callback([&parent, run] { run(fleet_files(parent)); });
@@ -79,15 +91,16 @@ void add_station(CLI::App& app) {
   add_command(app, "init", "Make a new station's keys and fleet file", init);
   add_command(app, "check", "Check the fleet file and every file that it names", check);
   add_command(app, "apply", "Send the fleet file, keys, profiles and bundle to the nodes", apply);
-  add_command(app, "stop", "Stop new handoffs everywhere", [](const io::FleetFiles& files) {
-    change_setting(files, "station", {"handoffs", "false"});
-  });
+  add_command(app, "stop", "Stop new handoffs everywhere", stop_handoffs);
   add_command(app, "start", "Allow handoffs again", [](const io::FleetFiles& files) {
     change_setting(files, "station", {"handoffs", "true"});
   });
 
-  CLI::App* key = app.add_subcommand("key", "Replace the station key")->require_subcommand(1);
+  CLI::App* key = app.add_subcommand("key", "Replace the station key or the backplane's")
+                      ->require_subcommand(1);
   add_command(*key, "rotate", "Add a new key beside the old one, and put it in the bundle", rotate);
+  add_command(*key, "replace-backplane", "Give a stopped station a new backplane key",
+              replace_backplane);
   add_command(*key, "retire", "Delete the old key", retire);
 
   CLI::App* set = app.add_subcommand("set", "Change one setting of the fleet file");

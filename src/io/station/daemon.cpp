@@ -120,6 +120,9 @@ void Daemon::run(const config::Node& self, std::function<void()> reload_node) {
   if (files_.exported(self)) {
     control.emplace(self, files_.key(FleetFiles::node_key(self)),
                     [this, self](const Json& request) {
+                      if (request.contains("show")) {
+                        return Json{{"text", read_text(files_.fleet_path())}};
+                      }
                       return request.contains("files") ? apply(request) : status(self);
                     });
   }

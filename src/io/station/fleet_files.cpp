@@ -35,8 +35,12 @@ Path FleetFiles::key_path(std::string_view name) const {
 
 void FleetFiles::make_key(std::string_view name) const {
   if (!exists(key_path(name))) {
-    write_file(key_path(name), to_hex(system_random().key()) + "\n", Access::kPrivate);
+    replace_key(name);
   }
+}
+
+void FleetFiles::replace_key(std::string_view name) const {
+  write_file(key_path(name), to_hex(system_random().key()) + "\n", Access::kPrivate);
 }
 
 void FleetFiles::remove_retired_keys(const config::Fleet& fleet) const {

@@ -23,6 +23,7 @@ class FleetFiles {
   [[nodiscard]] Path key_path(std::string_view name) const;
   // Keeps one that exists: users may hold bundles that depend on it.
   void make_key(std::string_view name) const;
+  void replace_key(std::string_view name) const;
 
   // The name of the key that refractctl shares with one node. `refractctl export` makes it.
   static std::string node_key(const config::Node& node) { return "node-" + node.name; }
