@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   handshake.handle_input(in.rest());
   using State = client::ProxyHandshake::State;
   if ((handshake.state() == State::kDone && !handshake.destination().valid()) ||
-      (handshake.state() == State::kFailed && handshake.poll_output().empty())) {
+      (handshake.state() == State::kFailed && handshake.error().empty())) {
     std::abort();
   }
   return 0;

@@ -7,38 +7,9 @@
 namespace refract::web {
 namespace {
 
-struct Reading {
-  HttpRequest request;
-  std::optional<Content> body;
-
-  static Reading& of(http_parser* parser) { return *static_cast<Reading*>(parser->data); }
-};
-
-const http_parser_settings kCallbacks = {
-    .on_url =
-        [](http_parser* parser, const char* at, size_t size) {
-          Reading::of(parser).request.path.append(at, size);
-          return 0;
-        },
-    .on_body =
-        [](http_parser* parser, const char* at, size_t size) {
-          auto& [request, body] = Reading::of(parser);
-          if (!body) {
-            body.emplace(request.path);
-          }
-          request.body_is_right &= body->expect({at, size});
-          return 0;
-        },
-    .on_message_complete =
-        [](http_parser* parser) {
-          http_parser_pause(parser, 1);
-          return 0;
-        },
-};
-
 std::string head(int status, std::string_view type, size_t size) {
-  return fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\r\n", status,
-                     http_status_str(static_cast<http_status>(status)), type, size);
+  return fmt::format("HTTP/1.1 {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\r\n",
+                     http_status(status), type, size);
 }
 
 }  // namespace
@@ -48,18 +19,23 @@ HttpPeer::HttpPeer(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {
 }
 
 std::optional<HttpRequest> HttpPeer::read_request() {
-  Reading reading;
-  http_parser_init(&parser_, HTTP_REQUEST);
-  parser_.data = &reading;
-  while (parser_.http_errno == HPE_OK) {
+  constexpr size_t kLongestHead = 64 << 10;
+  Http1Parser parser(Http1Parser::Kind::kRequests, kLongestHead);
+  std::optional<Content> body;
+  bool body_is_right = true;
+  while (parser.is_reading()) {
     if (unread_.empty()) {
-      unread_ = {buffer_.data(), socket_.read_some(asio::buffer(buffer_))};
+      unread_ = as_bytes({buffer_.data(), socket_.read_some(asio::buffer(buffer_))});
     }
-    unread_.remove_prefix(
-        http_parser_execute(&parser_, &kCallbacks, unread_.data(), unread_.size()));
+    if (const ByteView payload = parser.read(unread_); !payload.empty()) {
+      if (!body) {
+        body.emplace(parser.head().target);
+      }
+      body_is_right &= body->expect(as_text(payload));
+    }
   }
-  parser_.data = nullptr;
-  return parser_.http_errno == HPE_PAUSED ? std::optional(reading.request) : std::nullopt;
+  return parser.failed() ? std::nullopt
+                         : std::optional(HttpRequest{parser.head().target, body_is_right});
 }
 
 void HttpPeer::answer_text(int status, std::string_view type, std::string_view body) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <http_parser.h>
-
 #include <asio/ip/tcp.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "content.hpp"
+#include "wire/http1.hpp"
 
 namespace refract::web {
 
@@ -35,9 +34,8 @@ class HttpPeer {
   void write(std::string_view head, std::string_view body = {});
 
   asio::ip::tcp::socket socket_;
-  http_parser parser_{};
   std::string buffer_ = std::string(size_t{64} * 1024, '\0');
-  std::string_view unread_;
+  ByteView unread_;
 };
 
 }  // namespace refract::web

@@ -1,1 +1,1 @@
-refract_library(client refract_tunnel refract_cover refract_bundle http_parser)
+refract_library(client refract_tunnel refract_cover refract_bundle)

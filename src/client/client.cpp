@@ -133,6 +133,10 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
     decoys_.forget_network();
   }
   flow.decoy().succeeded();
+  flow.decoy().addresses().met_station(flow.address());
+  for (const auto& decoy : decoys_.decoys()) {
+    decoy->addresses().follow(flow.address());
+  }
   errands_.expect_tickets(std::move(reader));
   diagnosis_.handle_proof();
   planner_.replan_by(now);
@@ -141,22 +145,23 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
 void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   planner_.replan_by(now);
   Decoy& decoy = flow.decoy();
-  if (setback == Flow::Setback::kUnreachable) {
-    decoy.unreachable(flow.address(), flow.started(), now);
-    if (decoy.rests_until() <= now) {
+  using enum Addresses::Verdict;
+  const bool answered = setback == Flow::Setback::kNotTakenOver;
+  const bool refused = answered && flow.session() && decoy.has_worked();
+  if (refused) {
+    sessions_.handle_refusal(flow, now);
+  }
+  // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
+  if (!refused || flow.session()->doubted == kNever) {
+    const auto verdict = answered ? decoy.addresses().met_no_station(flow.address())
+                                  : decoy.addresses().broke_down(flow.address());
+    if (verdict == kNoStation) {
+      decoy.failed(flow.started(), now);
+    } else if (verdict == kDown) {
+      decoy.broke_down(flow.started(), now);
+    } else if (setback == Flow::Setback::kUnreachable) {
       planner_.seek_by(now);
       return;
-    }
-  } else if (setback != Flow::Setback::kNotTakenOver) {
-    decoy.broke_down(flow.started(), now);
-  } else {
-    const bool refused = flow.session() && decoy.has_worked();
-    if (refused) {
-      sessions_.handle_refusal(flow, now);
-    }
-    // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
-    if (!refused || flow.session()->doubted == kNever) {
-      decoy.failed(flow.started(), now);
     }
   }
   diagnosis_.handle_setback(setback, flows_.relay_speaks(now), errands_.bundle());

@@ -1,7 +1,5 @@
 #include "client/decoy.hpp"
 
-#include <functional>
-
 namespace refract::client {
 namespace {
 
@@ -23,8 +21,6 @@ Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random)
       starter_(std::make_shared<const cover::Profile>(cover::Profile::parse(listing_.profile))),
       random_(std::move(random)),
       addresses_(listing_.addresses) {
-  // As browsers do, prefer IPv6.
-  std::ranges::partition(addresses_, std::not_fn(&IpAddress::is_v4));
   set_profile(starter_);
 }
 
@@ -99,7 +95,6 @@ void Decoy::measured(Duration round_trip) {
   }
   // Our own queues and lost packets only ever lengthen a sample.
   *round_trip_ += (round_trip - *round_trip_) / (round_trip < *round_trip_ ? 2 : 32);
-  addresses_tried_ = 0;
 }
 
 void Decoy::awaited(uint64_t end, bool came) {
@@ -136,17 +131,6 @@ void Decoy::broke_down(Instant started, Instant now) {
     last_breakdown_ = now;
     ++breakdowns_;
     down_until_ = now + rest(worked_ ? breakdowns_ : 3 + 2 * breakdowns_);
-  }
-}
-
-void Decoy::unreachable(const IpAddress& address, Instant started, Instant now) {
-  if (address != addresses_.front()) {
-    return;
-  }
-  std::ranges::rotate(addresses_, addresses_.begin() + 1);
-  if (++addresses_tried_ >= addresses_.size()) {
-    addresses_tried_ = 0;
-    broke_down(started, now);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "client/addresses.hpp"
 #include "client/forecast.hpp"
 #include "config/bundle.hpp"
 #include "cover/draw.hpp"
@@ -29,7 +30,8 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
 
   [[nodiscard]] const config::Bundle::Decoy& listing() const { return listing_; }
   [[nodiscard]] const std::string& name() const { return listing_.name; }
-  [[nodiscard]] Endpoint endpoint() const { return {addresses_.front(), listing_.port}; }
+  [[nodiscard]] Endpoint endpoint() const { return {addresses_.current(), listing_.port}; }
+  Addresses& addresses() { return addresses_; }
   [[nodiscard]] const cover::Profile& profile() const { return *profile_; }
   void set_profile(std::shared_ptr<const cover::Profile> profile);
 
@@ -59,7 +61,6 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   void failed(Instant started, Instant now);
   // The handshake failed, which no relay can be blamed for.
   void broke_down(Instant started, Instant now);
-  void unreachable(const IpAddress& address, Instant started, Instant now);
   // Its flows failed and their relay was blamed, but that relay has turned out to be alive.
   void raised_false_alarm(Instant now);
   // Its failures may have been a dead relay's. False alarms stay on its record.
@@ -102,9 +103,7 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   std::optional<Duration> round_trip_;
   tunnel::Horizon horizon_;
 
-  // The one in use comes first.
-  std::vector<IpAddress> addresses_;
-  size_t addresses_tried_ = 0;
+  Addresses addresses_;
   bool worked_ = false;
   unsigned failures_ = 0;
   Instant last_failure_ = Instant::min();

@@ -5,28 +5,34 @@ namespace {
 
 // This many flows in a row are not taken over before the state says so.
 constexpr unsigned kSetbacksToReport = 4;
+constexpr size_t kRemembered = 12;
 
 }  // namespace
 
 void Diagnosis::handle_proof() {
   setbacks_ = 0;
-  decoy_answered_ = outdated_certificate_ = false;
+  recent_.clear();
   set_status(Status::kConnected);
 }
 
 void Diagnosis::handle_setback(Flow::Setback setback, bool relay_speaks,
                                const config::Bundle& bundle) {
-  decoy_answered_ |= setback == Flow::Setback::kNotTakenOver;
-  outdated_certificate_ |= setback == Flow::Setback::kOutdatedCertificate;
+  using enum Flow::Setback;
+  recent_.push_front(setback);
+  recent_.resize(std::min(recent_.size(), kRemembered));
   if (relay_speaks || ++setbacks_ < kSetbacksToReport) {
     return;
   }
+  // The flow that got furthest says the most.
+  const auto seen = [&](Flow::Setback kind) { return std::ranges::count(recent_, kind) > 0; };
   const WallTime wall = host_.wall_time();
-  const bool clock = (outdated_certificate_ && !decoy_answered_) ||
+  const bool clock = (seen(kOutdatedCertificate) && !seen(kNotTakenOver)) ||
                      wall + crypto::kTagLife < bundle.issued || wall > bundle.expires;
-  set_status(clock             ? Status::kClockWrong
-             : decoy_answered_ ? Status::kNoStation
-                               : Status::kNoNetwork);
+  set_status(clock                         ? Status::kClockWrong
+             : seen(kNotTakenOver)         ? Status::kNoStation
+             : seen(kUntrustedCertificate) ? Status::kIntercepted
+             : seen(kBadHandshake)         ? Status::kHandshakesFail
+                                           : Status::kNoNetwork);
 }
 
 void Diagnosis::set_status(Status status) {

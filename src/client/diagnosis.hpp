@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "client/flow.hpp"
 
 namespace refract::client {
@@ -12,7 +14,10 @@ class Diagnosis {
   void handle_proof();
   // `relay_speaks` on some other flow.
   void handle_setback(Flow::Setback setback, bool relay_speaks, const config::Bundle& bundle);
-  void handle_network_change() { setbacks_ = 0; }
+  void handle_network_change() {
+    setbacks_ = 0;
+    recent_.clear();
+  }
 
   [[nodiscard]] Status status() const { return status_; }
   // Since the last flow that was taken over.
@@ -23,8 +28,8 @@ class Diagnosis {
 
   Host& host_;
   unsigned setbacks_ = 0;
-  bool decoy_answered_ = false;
-  bool outdated_certificate_ = false;
+  // The last few of them. An older one may be of another network.
+  std::deque<Flow::Setback> recent_;
   Status status_ = Status::kConnecting;
 };
 

@@ -25,6 +25,14 @@ crypto::Offer::Keys offer_keys(const tls::RecordCipher& cipher) {
   return {cipher.keys().key, cipher.keys().iv};
 }
 
+Flow::Setback setback_of(const tls::Failure& failure) {
+  using enum Flow::Setback;
+  return failure.reason == tls::kOutdatedCertificate ? kOutdatedCertificate
+         : failure.reason == tls::kOtherHost || failure.reason == tls::kUnknownIssuer
+             ? kUntrustedCertificate
+             : kBadHandshake;
+}
+
 }  // namespace
 
 void SilencedReader::read(ByteView records, Instant now) {
@@ -144,6 +152,16 @@ void Flow::report_break() {
       card_.timeline.time_of(Side::kServer, next + kClosingSteps) != Duration::max() && visitor_ &&
       !std::exchange(break_reported_, true)) {
     decoy_->awaited(card_.timeline.end_of(next), false);
+  }
+}
+
+void Flow::race(Instant now) {
+  if (!connected_) {
+    decoy_->addresses().kept_waiting(address_, now - started_);
+  }
+  if (is_raced() && decoy_->addresses().current_works()) {
+    set_back_ = true;
+    end(false, now);
   }
 }
 
@@ -275,9 +293,7 @@ void Flow::fail(tls::Failure failure, Instant now) {
   if (proved_) {
     write_own(cover::kAlertSize, failure.alert, now);
   } else if (!visitor_) {
-    set_back(failure.reason == tls::kOutdatedCertificate ? Setback::kOutdatedCertificate
-                                                         : Setback::kBadHandshake,
-             now);
+    set_back(setback_of(failure), now);
   }
   flush();
   end(false, now);

@@ -37,6 +37,7 @@ class Flow {
   enum class Setback : uint8_t {
     kUnreachable,
     kBadHandshake,
+    kUntrustedCertificate,
     kOutdatedCertificate,
     // The handshake worked, and then the decoy answered or nobody did.
     kNotTakenOver,
@@ -75,8 +76,14 @@ class Flow {
   [[nodiscard]] Instant next_timer() const;
   // Tells the decoy, once, that the server's next record has not come.
   void report_break();
+  // Lets another address race its SYN, and ends the flow if that one has won.
+  void race(Instant now);
 
   [[nodiscard]] bool ended() const { return ended_; }
+  // Its SYN is unanswered, and the decoy's turn has passed to another address.
+  [[nodiscard]] bool is_raced() const {
+    return !connected_ && address_ != decoy_->endpoint().address;
+  }
   // Neither taken over nor given up yet.
   [[nodiscard]] bool undecided() const { return !proved_ && !set_back_; }
   [[nodiscard]] bool in_handshake() const { return !visitor_; }

@@ -102,7 +102,9 @@ void Flows::report_breaks(Instant now) {
     if (!flow->useful(now)) {
       flow->report_break();
     }
+    flow->race(now);
   }
+  absl::erase_if(flows_, [](const auto& entry) { return entry.second->ended(); });
 }
 
 bool Flows::relay_speaks(Instant now) const {
@@ -136,7 +138,7 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     load.useful += in_use;
     ++load.open;
     load.handshakes += flow->in_handshake() ? 1 : 0;
-    load.trials += flow->undecided() && now - flow->started() < kTrial ? 1 : 0;
+    load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
   Decoys decoys = flows_.size() < kMostFlows && useful < kMostUsefulFlows ? all : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {

@@ -19,6 +19,10 @@ enum class Status : uint8_t {
   // No decoy answers at all.
   kNoNetwork,
   kClockWrong,
+  // Something answers in the decoys' place, with a certificate that we do not trust.
+  kIntercepted,
+  // Connections open, and their handshakes fail.
+  kHandshakesFail,
 };
 
 enum class Outcome : uint8_t {

@@ -1,9 +1,8 @@
 #include "client/proxy_handshake.hpp"
 
 #include <absl/strings/ascii.h>
-#include <fmt/format.h>
-#include <http_parser.h>
 
+#include "crypto/key.hpp"
 #include "wire/address.hpp"
 
 namespace refract::client {
@@ -20,7 +19,7 @@ constexpr uint8_t kConnect = 1;
 constexpr uint8_t kIpv4 = 1;
 constexpr uint8_t kName = 3;
 constexpr uint8_t kIpv6 = 4;
-constexpr size_t kLongestHttpHead = 16 << 10;
+constexpr uint8_t kCredentials = 1;
 
 enum class Socks : uint8_t {
   kSucceeded = 0,
@@ -37,33 +36,38 @@ Bytes socks_reply(Socks code) {
   return Writer().u8(kSocks5).u8(static_cast<uint8_t>(code)).u8(0).u8(kIpv4).u32(0).u16(0).take();
 }
 
-Bytes http_refusal(std::string_view status, std::string_view why) {
-  return to_bytes(
-      as_bytes(fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain\r\nContent-Length: "
-                           "{}\r\nConnection: close\r\n\r\n{}\n",
-                           status, why.size() + 1, why)));
+Bytes socks4_reply(bool granted) {
+  constexpr uint8_t kGranted = 0x5a, kRejected = 0x5b;
+  return Writer().u8(0).u8(granted ? kGranted : kRejected).u16(0).u32(0).take();
+}
+
+// Fails `in` if the text has no end yet.
+std::string_view read_terminated(Reader& in) {
+  const std::string_view text = as_text(in.bytes(as_text(Reader(in).rest()).find('\0')));
+  in.u8();
+  return text;
 }
 
 struct Refusal {
   Socks socks;
-  std::string_view http;
+  unsigned http;
   std::string_view why;
 };
 
 Refusal refusal(Ending ending) {
   switch (ending) {
     case Ending::kRefused:
-      return {Socks::kRefused, "502 Bad Gateway", "The destination refused the connection."};
+      return {Socks::kRefused, 502, "The destination refused the connection."};
     case Ending::kUnreachable:
-      return {Socks::kHostUnreachable, "502 Bad Gateway", "The destination does not answer."};
+      return {Socks::kHostUnreachable, 502, "The destination does not answer."};
     case Ending::kUnknownHost:
-      return {Socks::kHostUnreachable, "502 Bad Gateway", "No host has that name."};
+      return {Socks::kHostUnreachable, 502, "No host has that name."};
     case Ending::kForbidden:
-      return {Socks::kNotAllowed, "403 Forbidden", "The relay does not connect to that address."};
+      return {Socks::kNotAllowed, 403, "The relay does not connect to that address."};
     case Ending::kTunnelLost:
-      return {Socks::kNetworkUnreachable, "503 Service Unavailable", "No relay is in reach."};
+      return {Socks::kNetworkUnreachable, 503, "No relay is in reach."};
     default:
-      return {Socks::kFailure, "502 Bad Gateway", "The relay could not open the connection."};
+      return {Socks::kFailure, 502, "The relay could not open the connection."};
   }
 }
 
@@ -72,18 +76,19 @@ Refusal refusal(Ending ending) {
 void ProxyHandshake::handle_input(ByteView bytes) {
   append(input_, bytes);
   if (stage_ == Stage::kFirstByte && !input_.empty()) {
-    stage_ = input_[0] == kSocks5 ? Stage::kMethods : Stage::kHttp;
-    if (input_[0] == kSocks4) {
-      fail("SOCKS4 is not supported: use SOCKS5 with remote names (socks5h)",
-           ByteArray<8>{0, 0x5b});
-    } else if (stage_ == Stage::kHttp && !absl::ascii_isalpha(input_[0])) {
-      fail("neither SOCKS5 nor HTTP", ByteArray<2>{kSocks5, kNoMethod});
+    stage_ = input_[0] == kSocks5   ? Stage::kMethods
+             : input_[0] == kSocks4 ? Stage::kSocks4
+                                    : Stage::kHttp;
+    if (stage_ == Stage::kHttp && !absl::ascii_isalpha(input_[0]) &&
+        !absl::ascii_isspace(input_[0])) {
+      fail("neither SOCKS nor HTTP", ByteArray<2>{kSocks5, kNoMethod});
     }
   }
   while (state_ == State::kReading && !input_.empty()) {
     const size_t taken = stage_ == Stage::kMethods       ? read_methods()
                          : stage_ == Stage::kCredentials ? read_credentials()
                          : stage_ == Stage::kRequest     ? read_request()
+                         : stage_ == Stage::kSocks4      ? read_socks4()
                                                          : read_http();
     if (taken == 0) {
       return;
@@ -99,32 +104,43 @@ size_t ProxyHandshake::read_methods() {
   if (!in.ok()) {
     return 0;
   }
-  const bool open = std::ranges::count(methods, kNoAuthentication) > 0;
+  const bool open = password_.empty() && std::ranges::count(methods, kNoAuthentication) > 0;
   if (!open && std::ranges::count(methods, kPassword) == 0) {
-    return fail("no SOCKS5 authentication method in common", ByteArray<2>{kSocks5, kNoMethod});
+    return fail(password_.empty() ? "no SOCKS5 authentication method in common"
+                                  : "the proxy's password is missing",
+                ByteArray<2>{kSocks5, kNoMethod});
   }
   append(output_, ByteArray<2>{kSocks5, open ? kNoAuthentication : kPassword});
   stage_ = open ? Stage::kRequest : Stage::kCredentials;
   return input_.size() - in.remaining();
 }
 
-// RFC 1929. Any are accepted: Tor and some browsers insist on sending them.
+// RFC 1929. With no password any are accepted: Tor and some browsers insist on sending them. Some
+// programs give SOCKS's own version here.
 size_t ProxyHandshake::read_credentials() {
   Reader in(input_);
-  if (in.u8() != 1) {
+  const uint8_t version = in.u8();
+  if (version != kCredentials && version != kSocks5) {
     return fail("malformed SOCKS5 credentials", ByteArray<2>{1, 1});
   }
   in.prefixed(1);
-  in.prefixed(1);
+  const ByteView password = in.prefixed(1);
   if (!in.ok()) {
     return 0;
   }
-  append(output_, ByteArray<2>{1, 0});
+  if (!admits(as_text(password))) {
+    return fail("the proxy's password is wrong", ByteArray<2>{version, 1});
+  }
+  append(output_, ByteArray<2>{version, 0});
   stage_ = Stage::kRequest;
   return input_.size() - in.remaining();
 }
 
 size_t ProxyHandshake::read_request() {
+  // It has sent its credentials without waiting to hear that none are needed.
+  if (input_[0] == kCredentials) {
+    return read_credentials();
+  }
   Reader in(input_);
   if (in.u8() != kSocks5) {
     return fail("malformed SOCKS5 request", socks_reply(Socks::kFailure));
@@ -136,7 +152,7 @@ size_t ProxyHandshake::read_request() {
     return fail("unknown SOCKS5 address type", socks_reply(Socks::kBadAddressType));
   }
   const ByteView address = type == kName ? in.prefixed(1) : in.bytes(type == kIpv4 ? 4 : 16);
-  destination_.port = in.u16();
+  const uint16_t port = in.u16();
   if (!in.ok()) {
     return 0;
   }
@@ -144,66 +160,62 @@ size_t ProxyHandshake::read_request() {
     return fail("only SOCKS5 CONNECT is supported, not BIND or UDP",
                 socks_reply(Socks::kBadCommand));
   }
-  destination_.host = type == kName ? as_text(address) : IpAddress::from_bytes(address).to_string();
-  if (!destination_.valid()) {
+  if (!set_destination(
+          type == kName ? as_text(address) : IpAddress::from_bytes(address).to_string(), port)) {
     return fail("the host name is empty or not printable ASCII", socks_reply(Socks::kFailure));
   }
-  state_ = State::kDone;
   return input_.size() - in.remaining();
 }
 
-size_t ProxyHandshake::read_http() {
-  const auto refuse = [this](std::string_view status, std::string_view why) {
-    return fail(why, http_refusal(status, why));
-  };
-  struct Head {
-    std::string target;
-    bool whole = false;
-  } head;
-  http_parser_settings settings{};
-  settings.on_url = [](http_parser* parser, const char* at, size_t size) {
-    static_cast<Head*>(parser->data)->target.append(at, size);
+// With an address of 0.0.0.x, SOCKS4a gives a name after the user's.
+size_t ProxyHandshake::read_socks4() {
+  constexpr size_t kLongest = 1024;
+  Reader in(ByteView(input_).first(std::min(input_.size(), kLongest)));
+  in.u8();
+  const uint8_t command = in.u8();
+  const uint16_t port = in.u16();
+  const ByteArray<4> address = in.array<4>();
+  read_terminated(in);
+  const bool named = Reader(address).u24() == 0;
+  const std::string host =
+      named ? std::string(read_terminated(in)) : IpAddress::from_bytes(address).to_string();
+  if (!in.ok() && input_.size() < kLongest) {
     return 0;
-  };
-  settings.on_headers_complete = [](http_parser* parser) {
-    static_cast<Head*>(parser->data)->whole = true;
-    constexpr int kNothingMoreIsHttp = 2;
-    return kNothingMoreIsHttp;
-  };
-  http_parser parser;
-  http_parser_init(&parser, HTTP_REQUEST);
-  parser.data = &head;
-  const size_t taken =
-      http_parser_execute(&parser, &settings, reinterpret_cast<const char*>(input_.data()),
-                          std::min(input_.size(), kLongestHttpHead));
-  // Any web page can send this to a port of the user's computer, and can tell whether HTTP came
-  // back.
-  const std::string_view text = as_text(input_);
-  const size_t target = text.find_first_not_of(' ', text.find(' '));
-  if (target != std::string_view::npos && text[target] == '/') {
-    return fail("this is a proxy, not a web server", {});
   }
-  if (parser.http_errno != HPE_OK) {
-    return refuse("400 Bad Request", "malformed HTTP request");
+  if (!password_.empty()) {
+    return fail("SOCKS4 cannot give the proxy's password: use SOCKS5", socks4_reply(false));
   }
-  if (!head.whole) {
-    return input_.size() < kLongestHttpHead
-               ? 0
-               : refuse("431 Request Header Fields Too Large", "the HTTP request is too long");
+  if (!in.ok() || command != kConnect || !set_destination(host, port)) {
+    return fail("only SOCKS4 CONNECT to a printable name or an address is supported",
+                socks4_reply(false));
   }
-  if (parser.method != HTTP_CONNECT) {
-    return refuse("501 Not Implemented", "only HTTP CONNECT is supported: use SOCKS5 for http://");
+  return std::min(input_.size(), kLongest) - in.remaining();
+}
+
+bool ProxyHandshake::admits(std::string_view password) const {
+  return password_.empty() ||
+         crypto::same_bytes(crypto::hash(as_bytes(password)), crypto::hash(as_bytes(password_)));
+}
+
+// Programs pass on a name as they have it: with a C string's end, or an address in a URL's
+// brackets.
+bool ProxyHandshake::set_destination(std::string_view host, uint16_t port) {
+  host.remove_suffix(host.ends_with('\0') ? 1 : 0);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
   }
-  http_parser_url url{};
-  if (http_parser_parse_url(head.target.data(), head.target.size(), 1, &url) == 0) {
-    const auto& host = url.field_data[UF_HOST];
-    destination_ = {head.target.substr(host.off, host.len), url.port};
+  destination_ = {std::string(host), port};
+  state_ = destination_.valid() ? State::kDone : state_;
+  return destination_.valid();
+}
+
+Bytes ProxyHandshake::take_early_data() {
+  if (!forwarder_) {
+    return std::exchange(input_, {});
   }
-  if (!destination_.valid()) {
-    return refuse("400 Bad Request", "the target of CONNECT must be HOST:PORT");
-  }
-  state_ = State::kDone;
-  return taken;
+  Bytes early = forwarder_->take_request_head();
+  append(early, forwarder_->own_part(std::exchange(input_, {})));
+  return early;
 }
 
 size_t ProxyHandshake::fail(std::string_view error, ByteView reply) {
@@ -214,6 +226,12 @@ size_t ProxyHandshake::fail(std::string_view error, ByteView reply) {
 }
 
 Bytes ProxyHandshake::reply(std::optional<Ending> failure) const {
+  if (stage_ == Stage::kSocks4) {
+    return socks4_reply(!failure);
+  }
+  if (forwarder_ && !failure) {
+    return {};
+  }
   if (stage_ != Stage::kHttp) {
     return socks_reply(failure ? refusal(*failure).socks : Socks::kSucceeded);
   }

@@ -4,15 +4,19 @@
 #include <string>
 #include <utility>
 
-#include "tunnel/types.hpp"
+#include "client/http_forwarder.hpp"
 
 namespace refract::client {
 
-// The server's side of what an application says before its stream begins: SOCKS5 (RFC 1928) or an
-// HTTP CONNECT request (RFC 9110 section 9.3.6), told apart by the first byte.
+// The server's side of what an application says before its stream begins: SOCKS5 (RFC 1928),
+// SOCKS4 and 4a, or the head of an HTTP request, told apart by the first byte. proxy_handshake.cpp
+// has SOCKS, and proxy_http.cpp has HTTP.
 class ProxyHandshake {
  public:
   enum class State : uint8_t { kReading, kDone, kFailed };
+
+  // With a password, a program has to give it. Any user name will do.
+  explicit ProxyHandshake(std::string password = "") : password_(std::move(password)) {}
 
   // Takes bytes. In kFailed, send the output and close.
   void handle_input(ByteView bytes);
@@ -24,27 +28,42 @@ class ProxyHandshake {
 
   // In kDone.
   [[nodiscard]] const tunnel::Destination& destination() const { return destination_; }
-  // What the application sent without waiting for the reply.
-  Bytes take_early_data() { return std::exchange(input_, {}); }
+  // What the destination is to get of all that the application has sent so far.
+  Bytes take_early_data();
+  // Null unless the request is for an `http://` address.
+  HttpForwarder* forwarder() { return forwarder_ ? &*forwarder_ : nullptr; }
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
 
  private:
-  enum class Stage : uint8_t { kFirstByte, kMethods, kCredentials, kRequest, kHttp };
+  enum class Stage : uint8_t { kFirstByte, kMethods, kCredentials, kRequest, kSocks4, kHttp };
 
   // Each returns how many bytes it took, or 0 if it needs more.
   size_t read_methods();
   size_t read_credentials();
   size_t read_request();
+  size_t read_socks4();
   size_t read_http();
   size_t fail(std::string_view error, ByteView reply);
 
+  [[nodiscard]] bool admits(std::string_view password) const;
+  bool set_destination(std::string_view host, uint16_t port);
+  bool set_authority(std::string_view authority, uint16_t usual_port);
+  void accept_http_head();
+  void refuse_http(unsigned status, std::string_view why);
+  static Bytes http_refusal(unsigned status, std::string_view why);
+
+  std::string password_;
   State state_ = State::kReading;
   Stage stage_ = Stage::kFirstByte;
   Bytes input_;
   Bytes output_;
   std::string_view error_;
   tunnel::Destination destination_;
+  Http1Parser http_{Http1Parser::Kind::kRequests, HttpForwarder::kLongestHead / 4};
+  // The request's first bytes.
+  std::string opening_;
+  std::optional<HttpForwarder> forwarder_;
 };
 
 }  // namespace refract::client

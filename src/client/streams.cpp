@@ -47,6 +47,11 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const StreamId id = waiting_.front();
     Stream& stream = streams_.at(id);
+    if (session && session->tunnel->stream_count() >= Session::kLimits.streams) {
+      full_at_ = now;
+      return;
+    }
+    stream.opened = std::max(stream.opened, full_at_);
     const auto placed = session && now - session->last_heard() < kFresh
                             ? session->tunnel->open(stream.destination)
                             : std::nullopt;
@@ -67,7 +72,8 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
 void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
-    if (!stream.confirmed && !stream.failure && now - stream.opened > kLongestStall) {
+    if (stream.session && !stream.confirmed && !stream.failure &&
+        now - stream.opened > kLongestStall) {
       fail(id, tunnel::Ending::kTunnelLost);
     }
   }

@@ -49,6 +49,7 @@ class Streams {
  private:
   struct Stream {
     tunnel::Destination destination;
+    // Not counting its wait for room in a full tunnel.
     Instant opened;
     // Null while it waits for a tunnel.
     std::shared_ptr<Session> session;
@@ -72,6 +73,8 @@ class Streams {
 
   absl::btree_map<StreamId, Stream> streams_;
   std::deque<StreamId> waiting_;
+  // When a stream last found the tunnel full. Such a wait has no limit.
+  Instant full_at_ = Instant::min();
   std::deque<Event> events_;
   StreamId next_ = 1;
 };

@@ -21,6 +21,9 @@ namespace refract::tls {
 // A failure that calls for more than a retry: suspect the clock.
 inline constexpr std::string_view kOutdatedCertificate =
     "the server's certificate has expired or is not valid yet";
+// And for these, suspect a box on the way.
+inline constexpr std::string_view kOtherHost = "the server's certificate names another host";
+inline constexpr std::string_view kUnknownIssuer = "the server's certificate has no known root";
 
 struct ClientOptions {
   std::string server_name;

@@ -254,9 +254,9 @@ Fault Handshake::judge(ChainVerdict verdict) {
     case ChainVerdict::kOutdated:
       return refuse(kOutdatedCertificate);
     case ChainVerdict::kWrongName:
-      return refuse("the server's certificate names another host");
+      return refuse(kOtherHost);
     case ChainVerdict::kUnknownIssuer:
-      return refuse("the server's certificate has no known root");
+      return refuse(kUnknownIssuer);
     default:
       return refuse("the server's certificate is not valid");
   }

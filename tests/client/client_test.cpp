@@ -220,6 +220,52 @@ TEST_F(ClientTest, RecoversWhenTheNetworkComesBack) {
   EXPECT_EQ(client_.status(), Status::kConnected);
 }
 
+TEST_F(ClientTest, FindsTheFamilyThatMeetsAStationForEachDecoy) {
+  world_.sites[kFiles].ipv6 = Site::Ipv6::kSilent;
+  world_.sites[kCalls].ipv6 = Site::Ipv6::kUntapped;
+  world_.sites[kPushes].ipv6 = Site::Ipv6::kTapped;
+  world_.sites[kPushes].route = Route::kUntapped;
+  EXPECT_TRUE(echoes(open(), std::string(500'000, 'x'), 200s));
+  world_.run(120s);
+  EXPECT_LE(world_.sites[kFiles].ipv6_dials, 1);
+  EXPECT_LE(world_.sites[kCalls].ipv6_dials, 1);
+  EXPECT_GT(world_.sites[kPushes].ipv6_dials, 3);
+  EXPECT_LE(world_.sites[kPushes].flows - world_.sites[kPushes].ipv6_dials, 1);
+}
+
+TEST(Client, WithOneDecoyABadIpv6RouteCostsUnderASecond) {
+  const auto time_to_connect = [](Site::Ipv6 ipv6) {
+    World world({site({})});
+    world.sites[0].ipv6 = ipv6;
+    const Instant start = world.now();
+    EXPECT_TRUE(world.run(9s, [&] { return world.client().status() == Status::kConnected; }));
+    const Duration taken = world.now() - start;
+    EXPECT_TRUE(world.run(9s, [&] { return world.client().flow_count() == 0; }));
+    return taken;
+  };
+  const Duration control = time_to_connect(Site::Ipv6::kNone);
+  EXPECT_LT(time_to_connect(Site::Ipv6::kSilent), control + 1s);
+  EXPECT_LT(time_to_connect(Site::Ipv6::kUntapped), control + 1s);
+}
+
+TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
+  std::vector<StreamId> ids(600);
+  std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
+  world_.run(100s);
+  EXPECT_FALSE(programs_[ids.back()].ready);
+  for (const StreamId id : std::span(ids).first(100)) {
+    client_.close(id, Ending::kReset, world_.now());
+  }
+  ASSERT_TRUE(world_.run(20s, [&] { return programs_[ids.back()].ready; }));
+  EXPECT_TRUE(echoes(ids.back(), "at last"));
+}
+
+TEST_F(ClientTest, NamesHandshakesThatAreCut) {
+  route_all(Route::kClosing);
+  open();
+  EXPECT_EQ(client_.status(), Status::kHandshakesFail);
+}
+
 TEST_F(ClientTest, NamesAWrongClock) {
   world_.clock_error = -24h * 30;
   open();

@@ -14,8 +14,8 @@ using tunnel::Destination;
 Bytes hex(std::string_view text) { return *from_hex(text); }
 Bytes text(std::string_view text) { return to_bytes(as_bytes(text)); }
 
-ProxyHandshake fed(const Bytes& input, size_t piece = SIZE_MAX) {
-  ProxyHandshake handshake;
+ProxyHandshake fed(const Bytes& input, size_t piece = SIZE_MAX, const std::string& password = "") {
+  ProxyHandshake handshake(password);
   for (ByteView rest = input; !rest.empty(); rest = rest.subspan(std::min(piece, rest.size()))) {
     handshake.handle_input(rest.first(std::min(piece, rest.size())));
   }
@@ -30,6 +30,17 @@ TEST(ProxyHandshake, ReadsEveryKindOfRequestInAnyPieces) {
       {hex("050102 01 0161 0162 05010003 0161 0001"), {"a", 1}},
       {text("CONNECT a.example:443 HTTP/1.1\r\nHost: a.example:443\r\n\r\n"), {"a.example", 443}},
       {text("CONNECT [2001:db8::1]:8000 HTTP/1.0\n\n"), {"2001:db8::1", 8000}},
+      // As programs bend the rules.
+      {hex("0401 01bb c0000201 6100"), {"192.0.2.1", 443}},
+      {hex("0401 01bb 00000001 00 612e6200"), {"a.b", 443}},
+      {hex("050102 05 0161 00 05010003 0161 0001"), {"a", 1}},
+      {hex("05020002 01 0161 0162 05010003 0161 0001"), {"a", 1}},
+      {hex("050100 05010003 026100 0050"), {"a", 80}},
+      {hex("050100 05010003 055b3a3a315d 0050"), {"::1", 80}},
+      {text("\r\nconnect  a_b.example.:22  HTTP/1.1 \r\n\r\n"), {"a_b.example.", 22}},
+      {text("CONNECT a.example HTTP/1.1\r\nContent-Length: 0\r\n\r\n"), {"a.example", 443}},
+      {text("CONNECT https://a.example:8443/ HTTP/1.1\r\n\r\n"), {"a.example", 8443}},
+      {text("CONNECT 2001:db8::1:443 HTTP/1.0\r\n\r\n"), {"2001:db8::1", 443}},
   };
   for (auto [input, destination] : cases) {
     append(input, as_bytes("early"));
@@ -49,16 +60,16 @@ TEST(ProxyHandshake, NamesWhatIsWrong) {
     Bytes reply;
   };
   const std::vector<Case> cases{
-      {hex("0401 01bb c0000201 00"), "SOCKS4", hex("005b")},
+      {hex("0402 01bb c0000201 00"), "SOCKS4", hex("005b")},
       {hex("160301"), "neither", hex("05ff")},
       {hex("0500"), "method", hex("05ff")},
       {hex("050102 09"), "credentials", hex("0502 0101")},
       {hex("050100 05030001 00000000 0000"), "UDP", hex("0500 0507")},
       {hex("050100 05010009"), "address type", hex("0500 0508")},
       {hex("050100 05010003 00 0050"), "host name", hex("0500 0501")},
-      {hex("050100 05010003 026100 0050"), "host name", hex("0500 0501")},
-      {text("GET http://a.example/ HTTP/1.1\r\n\r\n"), "only HTTP CONNECT", text("HTTP/1.1 501")},
-      {text("CONNECT a.example HTTP/1.1\r\n\r\n"), "HOST:PORT", text("HTTP/1.1 400")},
+      {hex("050100 05010003 020061 0050"), "host name", hex("0500 0501")},
+      {text("GET ftp://a.example/ HTTP/1.1\r\n\r\n"), "only CONNECT", text("HTTP/1.1 501")},
+      {text("CONNECT :443 HTTP/1.1\r\n\r\n"), "HOST:PORT", text("HTTP/1.1 400")},
       {text("CONNECT a:70000 HTTP/1.1\r\n\r\n"), "HOST:PORT", text("HTTP/1.1 400")},
       {text("hello\r\n"), "malformed", text("HTTP/1.1 400")},
       {text("CONNECT a:1 HTTP/1.1\r\nA: " + std::string(20'000, 'a')), "too long",
@@ -88,6 +99,41 @@ TEST(ProxyHandshake, RepliesInTheRequestsProtocol) {
   EXPECT_THAT(to_hex(http.reply(std::nullopt)), StartsWith(to_hex(text("HTTP/1.1 200"))));
   EXPECT_THAT(to_hex(http.reply(tunnel::Ending::kForbidden)),
               StartsWith(to_hex(text("HTTP/1.1 403"))));
+}
+
+TEST(ProxyHandshake, AsksEveryProtocolForThePassword) {
+  const auto state = [](const Bytes& input) { return fed(input, 1, "pw").state(); };
+  const std::string request = "GET http://a/ HTTP/1.1\r\nproxy-authorization: Basic ";
+  EXPECT_EQ(state(hex("05020002 01 0161 027077 05010003 0161 0001")), State::kDone);
+  EXPECT_EQ(state(text(request + "YTpwdw==\r\n\r\n")), State::kDone);
+  for (const Bytes& input : {hex("050100"), hex("05020002 05010003 0161 0001"),
+                             hex("050102 01 0161 0170"), hex("0401 01bb c0000201 707700"),
+                             text(request + "YTpw\r\n\r\n"), text(request + "\r\n\r\n")}) {
+    EXPECT_EQ(state(input), State::kFailed) << to_hex(input);
+  }
+  EXPECT_THAT(
+      std::string(as_text(fed(text("CONNECT a:1 HTTP/1.1\r\n\r\n"), 1, "pw").poll_output())),
+      StartsWith("HTTP/1.1 407 Proxy Authentication Required\r\nProxy-Authenticate: Basic"));
+}
+
+TEST(ProxyHandshake, ForwardsOnePlainRequestAndNothingOfTheProxys) {
+  ProxyHandshake handshake =
+      fed(text("POST http://me@A.example:8080?q HTTP/1.1\r\nHost: b\r\nProxy-Authorization: "
+               "x\r\nConnection: keep-alive\r\n"
+               "Transfer-Encoding: chunked\r\n\r\n2\r\na"));
+  EXPECT_EQ(handshake.destination(), (Destination{"A.example", 8080}));
+  EXPECT_EQ(handshake.reply(std::nullopt), Bytes());
+  EXPECT_EQ(as_text(handshake.take_early_data()),
+            "POST /?q HTTP/1.1\r\nHost: A.example:8080\r\nTransfer-Encoding: "
+            "chunked\r\nConnection: close\r\n\r\n2\r\na");
+  HttpForwarder& http = *handshake.forwarder();
+  EXPECT_EQ(as_text(http.own_part(as_bytes("b\r\n0\r\n\r\nGET http://other/"))), "b\r\n0\r\n\r\n");
+  ByteView answer =
+      as_bytes("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200\nConnection: keep-alive\n\nbody");
+  EXPECT_EQ(http.read_response_head(answer), text("HTTP/1.1 100 Continue\r\n\r\n"));
+  EXPECT_EQ(http.read_response_head(answer), text("HTTP/1.1 200 \r\nConnection: close\r\n\r\n"));
+  EXPECT_FALSE(http.awaits_response_head());
+  EXPECT_EQ(as_text(answer), "body");
 }
 
 RC_GTEST_PROP(ProxyHandshake, PiecesChangeNothing, (const Bytes& request)) {

@@ -44,7 +44,7 @@ struct World::Hosted {
 // The other end of one connection: the decoy, and after an offer the relay or its successor.
 class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
  public:
-  FarEnd(World& world, size_t site)
+  FarEnd(World& world, size_t site, const IpAddress& address)
       : up(std::make_shared<Pipe>(world.agenda, world.up, world.down, world.sites[site].round_trip,
                                   world.random_)),
         down(std::make_shared<Pipe>(world.agenda, world.down, world.up,
@@ -52,7 +52,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
         world_(world),
         site_(world.sites[site]),
         hosted_(*world.hosted_[site]),
-        address_(world.bundle.decoys[site].addresses.back()),
+        address_(address),
         tls_(hosted_.credentials,
              {.protocol = hosted_.full.protocol == cover::Protocol::kHttp2 ? "h2" : "http/1.1"},
              world.random_) {}
@@ -177,7 +177,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
       return;
     }
     arrivals_.push_back(world_.now());
-    if (offer && verdict_.tagged() && site_.route == Site::Route::kTapped && take_over(*offer)) {
+    const bool tapped =
+        address_.is_v4() ? site_.route == Site::Route::kTapped : site_.ipv6 == Site::Ipv6::kTapped;
+    if (offer && verdict_.tagged() && tapped && take_over(*offer)) {
       lane_->open_early(received_ + record.size(), plain->content, world_.now());
       return;
     }
@@ -290,11 +292,10 @@ World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
     const ByteArray<4> address{198, 19, 0, static_cast<uint8_t>(hosted_.size())};
     const Hosted& hosted = *hosted_.emplace_back(Hosted::of(site.profile));
     bundle.roots += hosted.credentials.root;
-    // The user's network has no IPv6.
-    bundle.decoys.push_back({hosted.full.host,
-                             {*IpAddress::parse("2001:db8::1"), IpAddress::from_bytes(address)},
-                             443,
-                             hosted.stored_starter});
+    IpAddress ipv6 = *IpAddress::parse("2001:db8::");
+    ipv6.bytes.back() = address.back();
+    bundle.decoys.push_back(
+        {hosted.full.host, {ipv6, IpAddress::from_bytes(address)}, 443, hosted.stored_starter});
   }
   client_.emplace(bundle, Options{scheduler}, static_cast<Host&>(*this), random_, now());
 }
@@ -375,13 +376,18 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
 void World::connect(SocketId socket, const Endpoint& decoy) {
   const size_t site = decoy.address.bytes.back();
   dialled += decoy.address.is_v4() ? 1 : 0;
-  if (!decoy.address.is_v4() || sites[site].route == Site::Route::kBlocked) {
+  sites[site].ipv6_dials += decoy.address.is_v4() ? 0 : 1;
+  if (!decoy.address.is_v4() && sites[site].ipv6 == Site::Ipv6::kSilent) {
+    return;
+  }
+  if (decoy.address.is_v4() ? sites[site].route == Site::Route::kBlocked
+                            : sites[site].ipv6 == Site::Ipv6::kNone) {
     agenda.at(now() + (decoy.address.is_v4() ? sites[site].round_trip : 0ms),
               [this, socket] { client_->handle_closed(socket, now()); });
     return;
   }
   ++sites[site].flows;
-  const auto far = far_ends_[socket] = std::make_shared<FarEnd>(*this, site);
+  const auto far = far_ends_[socket] = std::make_shared<FarEnd>(*this, site, decoy.address);
   const auto with_far = [this, socket](auto action) {
     if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {
       action(*std::shared_ptr(found->second));

@@ -17,6 +17,8 @@ struct Site {
     kStalled,
     kClosing,
   };
+  // With kNone the user's network has no IPv6, and with kSilent its route leads nowhere.
+  enum class Ipv6 : uint8_t { kNone, kSilent, kUntapped, kTapped };
 
   // In its stored form.
   Bytes profile;
@@ -24,9 +26,11 @@ struct Site {
   Route route = Route::kTapped;
   // The censor lets a flow bring no more than this.
   uint64_t freeze_after = UINT64_MAX;
+  Ipv6 ipv6 = Ipv6::kNone;
 
   // What has happened to it.
   size_t flows = 0;
+  size_t ipv6_dials = 0;
   size_t resumed = 0;
   // What the decoy itself was sent.
   std::string heard;

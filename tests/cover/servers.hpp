@@ -4,13 +4,12 @@
 // request writers.
 
 #include <fmt/format.h>
-#include <http_parser.h>
 #include <nghttp2/nghttp2.h>
 
 #include <map>
 #include <utility>
 
-#include "wire/bytes.hpp"
+#include "wire/http1.hpp"
 
 namespace refract::cover {
 
@@ -30,28 +29,18 @@ class TestServer {
 
 class Http1Server final : public TestServer {
  public:
-  Http1Server() {
-    http_parser_init(&parser_, HTTP_REQUEST);
-    parser_.data = this;
-  }
-
   Bytes handle(ByteView bytes) override {
-    const http_parser_settings callbacks{
-        .on_header_value =
-            [](http_parser* parser, const char* text, size_t size) {
-              if (std::string_view(text, size).starts_with("s=")) {
-                static_cast<Http1Server*>(parser->data)->cookies.emplace_back(text, size);
-              }
-              return 0;
-            },
-        .on_message_complete =
-            [](http_parser* parser) {
-              static_cast<Http1Server*>(parser->data)->answer();
-              return 0;
-            }};
-    const std::string_view input = as_text(bytes);
-    http_parser_execute(&parser_, &callbacks, input.data(), input.size());
-    errors += parser_.http_errno == HPE_OK ? 0 : 1;
+    while (!bytes.empty() && parser_.is_reading()) {
+      parser_.read(bytes);
+      if (parser_.state() == Http1Parser::State::kDone) {
+        if (const auto cookie = parser_.head().find("cookie")) {
+          cookies.emplace_back(*cookie);
+        }
+        answer();
+        parser_.restart();
+      }
+    }
+    errors += parser_.failed() ? 1 : 0;
     return std::exchange(out_, {});
   }
 
@@ -65,7 +54,7 @@ class Http1Server final : public TestServer {
     out_.resize(out_.size() + kAnswerSize);
   }
 
-  http_parser parser_{};
+  Http1Parser parser_{Http1Parser::Kind::kRequests, 1 << 16};
   Bytes out_;
 };
 

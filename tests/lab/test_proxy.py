@@ -90,10 +90,10 @@ def test_a_refusal_has_its_socks_code(lab: Lab, host: str, port: int, code: int)
 
 def test_rubbish_gets_an_answer_and_a_line_in_the_log(lab: Lab) -> None:
     with dial(lab) as app:
-        app.sendall(b"GET http://blocked.example/ HTTP/1.1\r\n\r\n")
+        app.sendall(b"GET ftp://blocked.example/ HTTP/1.1\r\n\r\n")
         assert read_all(app).startswith(b"HTTP/1.1 501")
     log = lab.log("client0", station.JOB).read_text()
-    assert "only HTTP CONNECT" in log and "blocked.example" not in log
+    assert "only CONNECT" in log and "blocked.example" not in log
 
 
 def test_a_killed_client_is_a_reset_and_no_end(lab: Lab, server: socket.socket) -> None:
@@ -112,7 +112,7 @@ def test_bad_arguments_name_their_cause(lab: Lab, tmp_path: Path) -> None:
         (tmp_path / "none",): "No such file",
         (tmp_path / "cut",): "cut off",
         (text[20:],): "a bundle starts with",
-        (good, "--listen", "0.0.0.0:1081"): "loopback",
+        (good, "--listen", "0.0.0.0:1081"): "give the proxy a password",
         (good, "--listen", "1081"): "an address and a port",
         # The lab's own client has the port, so these two get as far as listening.
         (tmp_path / "untidy",): "Address already in use",

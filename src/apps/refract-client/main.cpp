@@ -1,7 +1,9 @@
+#include <absl/strings/ascii.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "io/client/managed_transport.hpp"
+#include "io/client/publisher.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
 #include "wire/error.hpp"
@@ -13,17 +15,32 @@ struct Arguments {
   std::string bundle;
   std::string listen = "127.0.0.1:1080";
   io::Path state;
+  io::Path password_file;
+  std::optional<std::string> publisher;
   io::ClientSettings settings;
 };
 
-Endpoint loopback_endpoint(const std::string& text) {
+// The first line of the file.
+std::string read_password(const io::Path& file) {
+  // SOCKS5 can carry no more.
+  constexpr size_t kShortest = 8, kLongest = 255;
+  const std::string text = io::read_text(file, 4096);
+  std::string password(absl::StripAsciiWhitespace(text.substr(0, text.find('\n'))));
+  if (password.size() < kShortest || password.size() > kLongest) {
+    throw Error("the password in {} must have {} to {} characters", file.string(), kShortest,
+                kLongest);
+  }
+  return password;
+}
+
+Endpoint listen_endpoint(const std::string& text, bool has_password) {
   const auto endpoint = Endpoint::parse(text);
   if (!endpoint) {
     throw Error("--listen takes an address and a port, such as 127.0.0.1:1080, not \"{}\"", text);
   }
-  if (!Prefix::parse("127.0.0.0/8")->contains(endpoint->address) &&
+  if (!has_password && !Prefix::parse("127.0.0.0/8")->contains(endpoint->address) &&
       endpoint->address != IpAddress::parse("::1")) {
-    throw Error("--listen takes only a loopback address: the proxy has no password");
+    throw Error("to listen beyond loopback, give the proxy a password with --password-file");
   }
   return *endpoint;
 }
@@ -45,11 +62,19 @@ void serve(const Arguments& arguments) {
   const std::string text = is_pasted(arguments.bundle)
                                ? arguments.bundle
                                : io::read_text(arguments.bundle, config::kMaxBundleText);
+  if (arguments.publisher) {
+    io::check_publisher(config::open_bundle(text), *arguments.publisher);
+  } else if (!state.has_publisher()) {
+    io::ask_about_publisher(config::open_bundle(text));
+  }
   io::run_client(state.admit(text, io::wall_now()), state, arguments.settings);
 }
 
 void run(Arguments arguments) {
-  arguments.settings.listen = loopback_endpoint(arguments.listen);
+  if (!arguments.password_file.empty()) {
+    arguments.settings.password = read_password(arguments.password_file);
+  }
+  arguments.settings.listen = listen_endpoint(arguments.listen, !arguments.password_file.empty());
   arguments.settings.listening = [](const Endpoint& address) {
     spdlog::info("SOCKS5 and HTTP CONNECT proxy at {}", address.to_string());
   };
@@ -83,9 +108,15 @@ int main(int argc, char** argv) {
                "refract-client");
   app.add_option("bundle", arguments.bundle, "The bundle's file, or the bundle itself as one line")
       ->required();
-  app.add_option("--listen", arguments.listen, "Where to serve SOCKS5 and HTTP CONNECT")
+  app.add_option("--listen", arguments.listen, "Where to serve SOCKS and HTTP")
       ->type_name("ADDRESS:PORT")
       ->capture_default_str();
+  app.add_option("--password-file", arguments.password_file,
+                 "Holds a password that programs must give. Needed to listen beyond loopback")
+      ->type_name("FILE");
+  app.add_option("--publisher", arguments.publisher,
+                 "Refuse a bundle unless its publisher has this fingerprint")
+      ->type_name("FINGERPRINT");
   app.add_option("--state", arguments.state,
                  "Where to keep the publisher's key and decoys' profiles [~/.local/state/refract]")
       ->type_name("FOLDER");

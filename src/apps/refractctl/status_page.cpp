@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "apps/refractctl/survey.hpp"
 #include "io/station/http_server.hpp"
@@ -88,14 +89,14 @@ class History {
 void serve_status_page(const io::FleetFiles& files, const Endpoint& listen) {
   History history;
   history.add(survey(files), io::now());
-  const io::HttpServer server(listen, [&](httplib::Server& routes) {
-    routes.Get("/", [](const httplib::Request&, httplib::Response& response) {
-      response.set_content(kPage.data(), kPage.size(), "text/html; charset=utf-8");
-    });
-    routes.Get("/status.json", [&](const httplib::Request&, httplib::Response& response) {
-      response.set_content(history.json(), "application/json");
-    });
-  });
+  using Response = io::HttpServer::Response;
+  const auto page = [](const std::string& /*body*/) {
+    return Response{.type = "text/html; charset=utf-8", .body = std::string(kPage)};
+  };
+  const auto figures = [&](const std::string& /*body*/) {
+    return Response{.type = "application/json", .body = history.json()};
+  };
+  const io::HttpServer server(listen, {{"/", {page}}, {"/status.json", {figures}}});
   fmt::print("http://{}/\n", server.endpoint().to_string());
   std::fflush(stdout);
   while (true) {

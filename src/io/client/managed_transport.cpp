@@ -50,15 +50,8 @@ std::optional<ManagedTransport> ManagedTransport::from_environment() {
   if (!variable("TOR_PT_PROXY").empty()) {
     give_up("PROXY-ERROR flows must go straight to the decoys");
   }
-  bool wanted = false;
-  for (const std::string& transport : transports) {
-    if (transport == kName || transport == "*") {
-      wanted = true;
-    } else {
-      say(fmt::format("CMETHOD-ERROR {} the only transport here is {}", transport, kName));
-    }
-  }
-  if (!wanted) {
+  // The specification has a proxy ignore the names that it does not know.
+  if (std::ranges::count(transports, kName) + std::ranges::count(transports, "*") == 0) {
     say("CMETHODS DONE");
     throw Error("Tor did not ask for the transport \"{}\"", kName);
   }

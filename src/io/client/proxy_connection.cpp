@@ -25,13 +25,20 @@ bool answers_early(Kind kind, const tunnel::Destination& destination) {
 
 }  // namespace
 
-ProxyConnection::ProxyConnection(Loop& loop, Socket socket)
-    : loop_(loop), socket_(std::move(socket)), deadline_(socket_.get_executor()) {}
+ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& password,
+                                 std::function<void()> ended)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      deadline_(socket_.get_executor()),
+      handshake_(password),
+      ended_(std::move(ended)) {}
 
 void ProxyConnection::start() {
   std::error_code ignored;
   socket_.set_option(Socket::linger(true, 0), ignored);
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  // A phone may leave the network without a word.
+  socket_.set_option(Socket::keep_alive(true), ignored);
   socket_.non_blocking(true, ignored);
   deadline_.expires_after(kHandshakeTimeout);
   deadline_.async_wait([this, self = shared_from_this()](std::error_code cancelled) {
@@ -87,7 +94,8 @@ void ProxyConnection::handle_event(Kind kind) {
   if (kind == Kind::kReady) {
     loop_.core().write(*stream_, handshake_.take_early_data(), now());
   }
-  const bool answers = kind == Kind::kConfirmed || answers_early(kind, handshake_.destination());
+  const bool answers = kind == Kind::kConfirmed || (handshake_.forwarder() == nullptr &&
+                                                    answers_early(kind, handshake_.destination()));
   if (answers && !std::exchange(answered_, true) && !say(handshake_.reply(std::nullopt))) {
     return;
   }
@@ -104,7 +112,7 @@ void ProxyConnection::handle_event(Kind kind) {
 // got it and went on, the next read would show a clean end.
 bool ProxyConnection::say(const Bytes& reply) {
   std::error_code error;
-  socket_.write_some(asio::buffer(reply), error);
+  write(reply, error);
   if (error) {
     end(Ending::kReset);
   }
@@ -113,7 +121,7 @@ bool ProxyConnection::say(const Bytes& reply) {
 
 void ProxyConnection::refuse(ByteView reply) {
   std::error_code ignored;
-  socket_.write_some(asio::buffer(reply.data(), reply.size()), ignored);
+  write(reply, ignored);
   // Unread input would turn the close into a reset, which could overtake the reply.
   socket_.read_some(asio::buffer(loop_.scratch().data(), loop_.scratch().size()), ignored);
   socket_.set_option(Socket::linger(false, 0), ignored);
@@ -135,26 +143,47 @@ void ProxyConnection::upload() {
   } else if (error && error != asio::error::would_block) {
     end(Ending::kReset);
   } else {
-    core.write(*stream_, loop_.scratch().first(size), now());
+    const ByteView bytes = loop_.scratch().first(size);
+    client::HttpForwarder* http = handshake_.forwarder();
+    core.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
     await(Socket::wait_read, awaiting_input_, &ProxyConnection::upload);
+  }
+}
+
+size_t ProxyConnection::write(ByteView bytes, std::error_code& error) {
+  return socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
+}
+
+void ProxyConnection::pass_response_head(std::error_code& error) {
+  client::Client& core = loop_.core();
+  client::HttpForwarder* http = handshake_.forwarder();
+  while (!error) {
+    const ByteView bytes = core.peek(*stream_);
+    if (!head_.empty()) {
+      head_.erase(head_.begin(), head_.begin() + static_cast<ptrdiff_t>(write(head_, error)));
+    } else if (http == nullptr || !http->awaits_response_head() || bytes.empty()) {
+      return;
+    } else if (ByteView rest = bytes; auto passed = http->read_response_head(rest)) {
+      head_ = std::move(*passed);
+      core.consume(*stream_, bytes.size() - rest.size());
+    } else {
+      error = std::make_error_code(std::errc::protocol_error);
+    }
   }
 }
 
 void ProxyConnection::download() {
   client::Client& core = loop_.core();
   std::error_code error;
-  for (ByteView bytes = core.peek(*stream_); !bytes.empty(); bytes = core.peek(*stream_)) {
-    core.consume(*stream_, socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error));
-    if (error == asio::error::would_block) {
-      await(Socket::wait_write, awaiting_room_, &ProxyConnection::download);
-      return;
-    }
-    if (error) {
-      end(Ending::kReset);
-      return;
-    }
+  pass_response_head(error);
+  while (!error && !core.peek(*stream_).empty()) {
+    core.consume(*stream_, write(core.peek(*stream_), error));
   }
-  const auto ending = core.ending(*stream_);
+  if (error == asio::error::would_block) {
+    await(Socket::wait_write, awaiting_room_, &ProxyConnection::download);
+    return;
+  }
+  const auto ending = error ? Ending::kReset : core.ending(*stream_);
   if (ending == Ending::kFinished) {
     downloaded_ = true;
     socket_.shutdown(Socket::shutdown_send, error);
@@ -179,6 +208,9 @@ void ProxyConnection::end(Ending ending) {
   if (stream_) {
     loop_.core().close(*stream_, ending, now());
     loop_.release(*stream_);
+  }
+  if (const auto ended = std::exchange(ended_, nullptr)) {
+    ended();
   }
 }
 

@@ -10,7 +10,8 @@ namespace refract::io {
 class ProxyConnection : public Loop::StreamOwner,
                         public std::enable_shared_from_this<ProxyConnection> {
  public:
-  ProxyConnection(Loop& loop, Socket socket);
+  ProxyConnection(Loop& loop, Socket socket, const std::string& password,
+                  std::function<void()> ended);
   void start();
 
  private:
@@ -23,6 +24,8 @@ class ProxyConnection : public Loop::StreamOwner,
   void refuse(ByteView reply);
   void upload();
   void download();
+  size_t write(ByteView bytes, std::error_code& error);
+  void pass_response_head(std::error_code& error);
   void end_if_complete();
   void end(tunnel::Ending ending);
 
@@ -30,7 +33,10 @@ class ProxyConnection : public Loop::StreamOwner,
   Socket socket_;
   asio::steady_timer deadline_;
   client::ProxyHandshake handshake_;
+  std::function<void()> ended_;
   std::optional<client::StreamId> stream_;
+  // What the program has yet to get of a response's head.
+  Bytes head_;
   bool answered_ = false;
   bool awaiting_input_ = false;
   bool awaiting_room_ = false;

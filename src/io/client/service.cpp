@@ -14,6 +14,7 @@
 #include "io/client/decoy_socket.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/system/clock.hpp"
+#include "io/system/program.hpp"
 #include "io/system/roots.hpp"
 #include "wire/error.hpp"
 
@@ -33,8 +34,18 @@ std::string_view describe(Status status) {
     case Status::kConnected:
       return "connected";
     case Status::kNoStation:
-      return "no station on this network: the decoys answer, but no relay does. Try another "
-             "network or a newer bundle, and check that this computer's clock is right";
+      return "no station on this network: the decoys answer, but no relay does. Either no route to "
+             "them passes a station, or a tool such as GoodbyeDPI alters the connections too much, "
+             "or the clock is a day off. Try without such tools, on another network, or with a "
+             "newer bundle";
+    case Status::kIntercepted:
+      return "intercepted: something answers in the decoys' place, with a certificate that is not "
+             "theirs. Log in to this network if it has a sign-in page, or switch off HTTPS "
+             "scanning in your antivirus or proxy";
+    case Status::kHandshakesFail:
+      return "handshakes fail: connections to the decoys open, and are then cut, altered or left "
+             "unanswered. Switch off any tool that rewrites them, or try another network or a "
+             "newer bundle";
     case Status::kNoNetwork:
       return "no network: none of the decoys can be reached";
     case Status::kClockWrong:
@@ -58,10 +69,18 @@ nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowRe
 
 Duration clock_offset() { return wall_now().time_since_epoch() - now().time_since_epoch(); }
 
+// Programs' connections must leave descriptors for the flows that carry them.
+size_t most_connections() {
+  constexpr size_t kForFlows = 280;
+  const size_t limit = raise_descriptor_limit();
+  return limit - std::min(kForFlows, limit / 2);
+}
+
 class Service : private client::Host {
  public:
   Service(const config::Bundle& bundle, const StateFolder& state, const ClientSettings& settings)
       : state_(state),
+        password_(settings.password),
         core_(bundle, {settings.scheduler, bundle.roots.empty() ? system_roots() : ""}, *this,
               random_, now()) {
     for (const Path& profile : state.find_profiles(bundle)) {
@@ -96,7 +115,11 @@ class Service : private client::Host {
   }
 
  private:
+  // Beyond the limit, connections wait in the kernel's queue.
   void accept() {
+    if (connections_ == most_connections_) {
+      return;
+    }
     acceptor_.async_accept([this](std::error_code error, Socket socket) {
       if (error) {
         // Out of descriptors, most likely. The connection waits in the kernel's queue.
@@ -108,10 +131,19 @@ class Service : private client::Host {
         clock_offset_ = offset;
         core_.handle_network_change(now());
       }
-      std::make_shared<ProxyConnection>(loop_, std::move(socket))->start();
-      loop_.settle();
+      ++connections_;
       accept();
+      std::make_shared<ProxyConnection>(loop_, std::move(socket), password_, [this] {
+        handle_ended();
+      })->start();
+      loop_.settle();
     });
+  }
+
+  void handle_ended() {
+    if (connections_-- == most_connections_) {
+      accept();
+    }
   }
 
   void connect(client::SocketId id, const Endpoint& decoy) override {
@@ -161,6 +193,9 @@ class Service : private client::Host {
   }
 
   const StateFolder& state_;
+  std::string password_;
+  size_t most_connections_ = most_connections();
+  size_t connections_ = 0;
   asio::io_context io_{1};
   asio::thread_pool disk_{1};
   crypto::Random random_ = system_random();

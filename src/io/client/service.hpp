@@ -10,6 +10,8 @@ namespace refract::io {
 
 struct ClientSettings {
   Endpoint listen;
+  // Empty for none.
+  std::string password;
   client::Scheduler scheduler;
   // One JSON line for each flow that ends. Empty for none.
   Path flow_log;

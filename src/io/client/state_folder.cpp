@@ -62,6 +62,8 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now) const {
   return newest;
 }
 
+bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }
+
 void StateFolder::save_refreshed(std::string_view text) const {
   write_file(path_ / kRefreshed, text, Access::kPrivate);
 }

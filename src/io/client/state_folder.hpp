@@ -19,6 +19,7 @@ class StateFolder {
   // pins its publisher. Throws Error if `text` is bad, has another publisher, is older than one
   // given before, or has expired.
   [[nodiscard]] config::Bundle admit(std::string_view text, WallTime now) const;
+  [[nodiscard]] bool has_publisher() const;
   void save_refreshed(std::string_view text) const;
 
   // Largest first, since unpacking one takes room on top of those before it. Deletes those of

@@ -7,6 +7,7 @@
 #include "io/relay/shard_thread.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/monitor.hpp"
+#include "io/system/program.hpp"
 
 namespace refract::io {
 namespace {
@@ -50,14 +51,6 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     parse_file(files.bundle_path(), [&](const std::string& text) { settings->set_bundle(text); });
   }
   return settings;
-}
-
-// Every stream takes a descriptor.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  checked(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on open files");
-  limit.rlim_cur = limit.rlim_max;
-  checked(setrlimit(RLIMIT_NOFILE, &limit), "raise the limit on open files");
 }
 
 // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So a
@@ -127,6 +120,7 @@ void check_relay(const FleetFiles& files, const std::string& name) {
 void run_relay(const FleetFiles& files, const std::string& name) {
   Daemon daemon(files);
   std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
+  // Every stream takes a descriptor.
   raise_descriptor_limit();
   check_priority();
   Shards shards;

@@ -1,5 +1,7 @@
 #include "io/station/control.hpp"
 
+#include <httplib.h>
+
 #include "crypto/aead.hpp"
 #include "io/station/http_server.hpp"
 #include "io/system/clock.hpp"
@@ -12,6 +14,9 @@ using crypto::Aead;
 using crypto::Key;
 
 constexpr size_t kMaxMessage = 64 << 20;
+// A longer request has to show in its head that its sender holds the key.
+constexpr size_t kMaxUnproven = 64 << 10;
+constexpr const char* kProof = "Refract-Length-Proof";
 constexpr const char* kType = "application/octet-stream";
 
 // A fresh salt, then the message under a key of its own.
@@ -42,6 +47,16 @@ Key reply_key(const Key& key, std::string_view sealed_request) {
   return crypto::derive(key, "reply", {as_bytes(sealed_request).first(sizeof(Key))});
 }
 
+std::string length_proof(const Key& key, uint64_t length) {
+  return to_hex(crypto::derive(key, "length", {Writer().u64(length).view()}));
+}
+
+size_t longest_request(const Key& key, const Http1Head& head) {
+  const std::string proof = length_proof(key, head.content_length.value_or(0));
+  const bool proven = crypto::same_bytes(as_bytes(head.find(kProof).value_or("")), as_bytes(proof));
+  return proven ? kMaxMessage : kMaxUnproven;
+}
+
 }  // namespace
 
 Json ask_node(const config::Node& node, const Key& key, const Json& request) {
@@ -52,7 +67,8 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   httplib::Client client(node.address.to_string(), node.port);
   client.set_connection_timeout(2s);
   client.set_read_timeout(request.contains("files") ? 30s : 2s);
-  const httplib::Result result = client.Post("/control", sealed, kType);
+  const httplib::Result result =
+      client.Post("/control", {{kProof, length_proof(key, sealed.size())}}, sealed, kType);
   if (!result) {
     throw Error("no answer from {}", Endpoint{node.address, node.port}.to_string());
   }
@@ -67,12 +83,11 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
 }
 
 ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer) {
-  const auto serve = [key, answer = std::move(answer)](const httplib::Request& in,
-                                                       httplib::Response& out) {
-    const std::optional<Json> request = open(key, in.body);
+  const auto serve = [key,
+                      answer = std::move(answer)](const std::string& body) -> HttpServer::Response {
+    const std::optional<Json> request = open(key, body);
     if (!request) {
-      out.status = 403;
-      return;
+      return {.status = 403};
     }
     Json reply;
     try {
@@ -80,12 +95,11 @@ ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer
     } catch (const std::exception& error) {
       reply = {{"error", error.what()}};
     }
-    out.set_content(seal(reply_key(key, in.body), reply), kType);
+    return {.type = kType, .body = seal(reply_key(key, body), reply)};
   };
-  server_ =
-      std::make_unique<HttpServer>(Endpoint{node.address, node.port}, [&](httplib::Server& server) {
-        server.set_payload_max_length(kMaxMessage).Post("/control", serve);
-      });
+  const auto longest = [key](const Http1Head& head) { return longest_request(key, head); };
+  server_ = std::make_unique<HttpServer>(Endpoint{node.address, node.port},
+                                         HttpServer::Routes{{"/control", {serve, longest}}});
 }
 
 ControlPort::~ControlPort() = default;

@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <limits>
+
 #include "io/station/http_server.hpp"
 
 namespace refract::io {
@@ -40,23 +42,21 @@ void Metrics::histogram(std::string_view name, std::string_view help,
 
 std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(families_); }
 
-Monitor::Monitor(const Endpoint& listen, Collect collect, Trouble trouble)
-    : server_(std::make_unique<HttpServer>(listen, [&](httplib::Server& server) {
-        server.Get("/metrics", [collect = std::move(collect), trouble](
-                                   const httplib::Request&, httplib::Response& response) {
-          Metrics metrics;
-          metrics.gauge("refract_ready", "1 if /health says that the node is ready",
-                        trouble() ? 0 : 1);
-          collect(metrics);
-          response.set_content(metrics.text(), "text/plain; version=0.0.4");
-        });
-        server.Get("/health", [trouble = std::move(trouble)](const httplib::Request&,
-                                                             httplib::Response& response) {
-          const std::optional<std::string> cause = trouble();
-          response.status = cause ? 503 : 200;
-          response.set_content(cause.value_or("ready") + "\n", "text/plain");
-        });
-      })) {}
+Monitor::Monitor(const Endpoint& listen, Collect collect, Trouble trouble) {
+  const auto scrape = [collect = std::move(collect), trouble](const std::string& /*body*/) {
+    Metrics metrics;
+    metrics.gauge("refract_ready", "1 if /health says that the node is ready", trouble() ? 0 : 1);
+    collect(metrics);
+    return HttpServer::Response{.type = "text/plain; version=0.0.4", .body = metrics.text()};
+  };
+  const auto health = [trouble = std::move(trouble)](const std::string& /*body*/) {
+    const std::optional<std::string> cause = trouble();
+    return HttpServer::Response{.status = cause ? 503U : 200U,
+                                .body = cause.value_or("ready") + "\n"};
+  };
+  server_ = std::make_unique<HttpServer>(
+      listen, HttpServer::Routes{{"/metrics", {scrape}}, {"/health", {health}}});
+}
 
 Monitor::~Monitor() = default;
 

@@ -1,0 +1,88 @@
+#include "client/addresses.hpp"
+
+namespace refract::client {
+namespace {
+
+// Chromium's.
+constexpr Duration kHeadStart = 300ms;
+// An address that has worked may lose one SYN.
+constexpr Duration kSecondSyn = 1500ms;
+constexpr int kLives = 3;
+
+}  // namespace
+
+template <typename Wanted>
+bool Addresses::bring_forward(Wanted wanted) {
+  const auto found = std::ranges::find_if(turns_, wanted);
+  if (found != turns_.end()) {
+    std::rotate(turns_.begin(), found, found + 1);
+  }
+  return found != turns_.end();
+}
+
+Addresses::Addresses(const std::vector<IpAddress>& listed) {
+  turns_.reserve(listed.size());
+  for (const IpAddress& address : listed) {
+    turns_.push_back({address});
+  }
+  // As browsers do, prefer IPv6.
+  bring_forward([](const Turn& turn) { return !turn.address.is_v4(); });
+}
+
+void Addresses::met_station(const IpAddress& address) {
+  if (!current_works() || address == current()) {
+    bring_forward([&](const Turn& turn) { return turn.address == address; });
+    std::ranges::for_each(turns_, [](Turn& turn) { turn.tried = false; });
+    turns_.front().lives = kLives;
+    answered_in_round_ = false;
+    has_own_news_ = true;
+  }
+}
+
+void Addresses::follow(const IpAddress& address) {
+  if (!has_own_news_) {
+    bring_forward([&](const Turn& turn) { return turn.address.is_v4() == address.is_v4(); });
+  }
+}
+
+void Addresses::kept_waiting(const IpAddress& address, Duration waited) {
+  const bool rival =
+      std::any_of(turns_.begin() + 1, turns_.end(), [](const Turn& turn) { return !turn.tried; });
+  if (rival && address == current() && waited > (current_works() ? kSecondSyn : kHeadStart)) {
+    pass_turn();
+  }
+}
+
+Addresses::Verdict Addresses::broke_down(const IpAddress& address) {
+  return address == current() ? pass_turn() : Verdict::kTryAnother;
+}
+
+Addresses::Verdict Addresses::met_no_station(const IpAddress& address) {
+  if (address != current()) {
+    return Verdict::kTryAnother;
+  }
+  if (current_works() && --turns_.front().lives > 0) {
+    return Verdict::kNoStation;
+  }
+  answered_in_round_ = true;
+  for (Turn& turn : turns_) {
+    turn.tried |= turn.address.is_v4() == address.is_v4();
+  }
+  return pass_turn();
+}
+
+Addresses::Verdict Addresses::pass_turn() {
+  const bool was_v4 = current().is_v4();
+  turns_.front() = {.address = current(), .tried = true};
+  has_own_news_ = true;
+  std::ranges::rotate(turns_, turns_.begin() + 1);
+  if (bring_forward(
+          [&](const Turn& turn) { return !turn.tried && turn.address.is_v4() != was_v4; }) ||
+      bring_forward([](const Turn& turn) { return !turn.tried; })) {
+    return Verdict::kTryAnother;
+  }
+  std::ranges::for_each(turns_, [](Turn& turn) { turn.tried = false; });
+  return std::exchange(answered_in_round_, false) ? Verdict::kNoStation : Verdict::kDown;
+}
+
+}  // namespace refract::client

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/address.hpp"
+#include "wire/time.hpp"
+
+namespace refract::client {
+
+// Which of a decoy's addresses to dial. IPv4 and IPv6 take different routes, and either may lead
+// nowhere or past no tap. So the one that meets a station is kept, and otherwise they take turns.
+// A decoy has failed only when a whole round of turns has.
+class Addresses {
+ public:
+  // What to hold against the decoy. A round is judged by the try that got furthest.
+  enum class Verdict : uint8_t { kTryAnother, kNoStation, kDown };
+
+  explicit Addresses(const std::vector<IpAddress>& listed);
+
+  [[nodiscard]] const IpAddress& current() const { return turns_.front().address; }
+  [[nodiscard]] bool current_works() const { return turns_.front().lives > 0; }
+
+  void met_station(const IpAddress& address);
+  // Some other decoy's `address` has met a station. With nothing better to go by, so will ours of
+  // that family.
+  void follow(const IpAddress& address);
+  // Its SYN has been unanswered for this long. The next may race it, as in RFC 8305.
+  void kept_waiting(const IpAddress& address, Duration waited);
+
+  // No handshake was completed.
+  Verdict broke_down(const IpAddress& address);
+  // Each such try costs a visit, so it counts for its whole family.
+  Verdict met_no_station(const IpAddress& address);
+
+ private:
+  struct Turn {
+    IpAddress address;
+    // In this round.
+    bool tried = false;
+    // How many failures in a row it is still forgiven, for having worked.
+    int lives = 0;
+  };
+
+  Verdict pass_turn();
+  template <typename Wanted>
+  bool bring_forward(Wanted wanted);
+
+  // The one in use comes first.
+  std::vector<Turn> turns_;
+  bool answered_in_round_ = false;
+  bool has_own_news_ = false;
+};
+
+}  // namespace refract::client
