@@ -25,8 +25,8 @@ class Listener {
 
   io::Descriptor socket_;
   io::DatagramSink sink_{socket_};
-  backplane::Port port_;
-  backplane::Port::Tap* tap_ = nullptr;
+  relay::Port port_;
+  relay::Port::Tap* tap_ = nullptr;
   Instant next_ping_;
   std::set<FlowId> tagged_;
   uint64_t answered_ = 0;

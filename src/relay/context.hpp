@@ -6,14 +6,14 @@
 #include "relay/departures.hpp"
 #include "relay/distances.hpp"
 #include "relay/egress.hpp"
+#include "relay/port.hpp"
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
-#include "wire/backplane/port.hpp"
 
 namespace refract::relay {
 
-using Tap = backplane::Port::Tap;
+using Tap = Port::Tap;
 
 // What the flows and tunnels of one shard have in common.
 struct Context {
@@ -21,7 +21,7 @@ struct Context {
   crypto::Home home;
   crypto::Random& random;
   Egress& egress;
-  backplane::Port port;
+  Port port;
   WallTime wall_time;
   // When the shard started, or last woke from a pause.
   Instant running_since;

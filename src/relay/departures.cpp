@@ -8,7 +8,7 @@ constexpr size_t kEnoughSamples = 5;
 
 }  // namespace
 
-void Departures::sample(backplane::Port::Tap& gate, Instant due, Instant now) {
+void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
   Gate& known = gates_[gate.id];
   if (known.sent + kSampleInterval <= now) {
     known.due = due;
@@ -17,7 +17,7 @@ void Departures::sample(backplane::Port::Tap& gate, Instant due, Instant now) {
   }
 }
 
-void Departures::handle_pong(const backplane::Port::Tap& gate, const backplane::Message& pong) {
+void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
   if (pong.as<backplane::Pong>()->echo == known.sent) {
     const Duration delay = gate.to_local(pong.header.time) - known.due;
@@ -26,13 +26,13 @@ void Departures::handle_pong(const backplane::Port::Tap& gate, const backplane::
   }
 }
 
-Duration Departures::to_gate(const backplane::Port::Tap& gate) const {
+Duration Departures::to_gate(const Port::Tap& gate) const {
   const auto known = gates_.find(gate.id);
   const bool measured = known != gates_.end() && known->second.delay.size() >= kEnoughSamples;
   return measured ? known->second.delay.value() : gate.round_trip / 2;
 }
 
-Duration Departures::step(const backplane::Port::Tap& gate) const {
+Duration Departures::step(const Port::Tap& gate) const {
   const auto known = gates_.find(gate.id);
   const bool measured = known != gates_.end() && known->second.step.size() >= kEnoughSamples;
   return measured ? known->second.step.value() : 0ns;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "relay/distances.hpp"
-#include "wire/backplane/port.hpp"
+#include "relay/port.hpp"
 
 namespace refract::relay {
 
@@ -17,15 +17,15 @@ class Departures {
   static constexpr Duration kLongestLead = 500us;
   static constexpr Duration kShortestLead = 200us;
 
-  explicit Departures(backplane::Port& port) : port_(port) {}
+  explicit Departures(Port& port) : port_(port) {}
 
   // Packets that were due at `due` are about to be sent. Now and then a ping goes in front of them.
-  void sample(backplane::Port::Tap& gate, Instant due, Instant now);
-  void handle_pong(const backplane::Port::Tap& gate, const backplane::Message& pong);
+  void sample(Port::Tap& gate, Instant due, Instant now);
+  void handle_pong(const Port::Tap& gate, const backplane::Message& pong);
 
-  [[nodiscard]] Duration to_gate(const backplane::Port::Tap& gate) const;
+  [[nodiscard]] Duration to_gate(const Port::Tap& gate) const;
   // The median difference between one such delay and the next.
-  [[nodiscard]] Duration step(const backplane::Port::Tap& gate) const;
+  [[nodiscard]] Duration step(const Port::Tap& gate) const;
 
  private:
   struct Gate {
@@ -36,7 +36,7 @@ class Departures {
     Instant sent = Instant::min();
   };
 
-  backplane::Port& port_;
+  Port& port_;
   std::map<uint16_t, Gate> gates_;
 };
 

@@ -81,7 +81,7 @@ bool FlowTable::is_second_copy(const backplane::Message& message, const Tap& tap
 }
 
 void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Instant now) {
-  const auto key = backplane::flow_of(message);
+  const auto key = flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->has_socket())) {
     stragglers_.answer(message, tap, now);

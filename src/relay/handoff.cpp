@@ -127,7 +127,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return Wait{};
   }
   // If the gate has died, an open claim holds the flow back until the taps have inquired.
-  if (context_.port.find(route_.gate)->pulse.is_overdue(now)) {
+  if (context_.port.find(route_.gate)->pings.is_overdue(now)) {
     return Outcome::kNoGate;
   }
   preamble_ = read_preamble(follower_->decoy_bytes(), found_->offer);

@@ -139,12 +139,12 @@ bool Notices::settled(Instant now) const {
 bool Notices::owed() const {
   return std::ranges::any_of(waiting_, [&](uint16_t id) {
     const Tap* tap = context_.port.find(id);
-    return tap != nullptr && tap->pulse.live_until() > watched_from_;
+    return tap != nullptr && tap->pings.live_until() > watched_from_;
   });
 }
 
 void Notices::send_notice(Tap& tap, Instant now) {
-  backplane::Port& port = context_.port;
+  Port& port = context_.port;
   if (notice_ == Kind::kWatch) {
     // With no gate named, or a second tap that saw the SYN-ACK would not say so (rule 2).
     port.send(tap, backplane::Watch{.flow = flow_, .age = age(now)}, now);
@@ -186,7 +186,7 @@ void Notices::expect_reply(const Tap& tap, Instant now) {
   // the answer is just load.
   const Duration patience = kFirstPatience * ((claim_ ? 1 : 4) << retries_);
   const Duration answer =
-      claim_ && notice_ == Kind::kWatch ? tap.round_trip : std::min(tap.pulse.latency(), kSlowest);
+      claim_ && notice_ == Kind::kWatch ? tap.round_trip : std::min(tap.pings.latency(), kSlowest);
   retry_at_ = std::min(retry_at_, now + answer + patience);
 }
 

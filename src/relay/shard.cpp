@@ -41,7 +41,7 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
 }
 
 void Shard::list_taps() {
-  std::vector<backplane::Port::Listed> listed;
+  std::vector<Port::Listed> listed;
   for (const config::Tap& tap : context_.settings->fleet().taps) {
     listed.push_back({tap.id, {tap.address, tap.port}});
   }
@@ -130,7 +130,7 @@ void Shard::notice_stall(Instant now) {
 // Taps' answers that wait in our socket must not pass for their silence (rule 1).
 void Shard::excuse_taps(Duration deaf_for, Instant now) {
   for (auto& [id, tap] : context_.port.taps()) {
-    tap.pulse.note_deafness(deaf_for, now);
+    tap.pings.note_deafness(deaf_for, now);
   }
 }
 

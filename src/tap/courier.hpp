@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tap/path/shared.hpp"
-#include "wire/backplane/port.hpp"
+#include "wire/backplane/sink.hpp"
 
 namespace refract::tap {
 

@@ -1,1 +1,1 @@
-refract_test(tap refract_io_tap refract_tcp PkgConfig::pcap)
+refract_test(tap refract_io_tap refract_relay PkgConfig::pcap)

@@ -10,6 +10,7 @@
 namespace refract::tap::test {
 
 using namespace backplane;
+using refract::relay::Port;
 using testing::IsEmpty;
 using Received = std::vector<MockRelay::Received>;
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "crypto/envelope.hpp"
+#include "relay/port.hpp"
 #include "tap/frames.hpp"
-#include "wire/backplane/port.hpp"
 
 namespace refract::tap::test {
 
@@ -28,7 +28,7 @@ class MockRelay : public backplane::Sink {
 
   MockRelay(uint16_t node, std::span<const config::Tap> taps, uint64_t boot = kBoot)
       : id(node), port({crypto::backplane_mac_key(tap_keys().backplane), boot, {node}}, *this) {
-    std::vector<backplane::Port::Listed> listed;
+    std::vector<refract::relay::Port::Listed> listed;
     for (const config::Tap& tap : taps) {
       listed.push_back({tap.id, {tap.address, tap.port}});
     }
@@ -48,7 +48,7 @@ class MockRelay : public backplane::Sink {
   }
 
   uint16_t id;
-  backplane::Port port;
+  refract::relay::Port port;
   std::vector<Datagram> outbox;
   std::vector<Received> inbox;
 };

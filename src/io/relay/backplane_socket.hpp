@@ -7,7 +7,7 @@
 
 #include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
-#include "wire/backplane/port.hpp"
+#include "wire/backplane/sink.hpp"
 
 namespace refract::io {
 

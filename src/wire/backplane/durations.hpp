@@ -13,6 +13,14 @@ inline constexpr Duration kSilence = 80ms;
 // A gate gives up on an owner sooner, so that the successor speaks before the client resends.
 inline constexpr Duration kOwnerSilence = 60ms;
 
+// Nodes that ping each other in turn: whether one has begun since `last`. `seed` spreads the turns
+// of different pairs.
+inline bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t seed) {
+  const uint64_t phase = seed * 0x9e3779b97f4a7c15 >> 16;
+  const auto into_turn = (now.time_since_epoch().count() + phase) % interval.count();
+  return interval == kPingInterval || last < now - Duration(into_turn);
+}
+
 // Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
 // and a client that has backed off so far has few tries left.
 inline constexpr Duration kOldestSyn = 5s;

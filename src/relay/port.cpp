@@ -1,8 +1,11 @@
-#include "wire/backplane/port.hpp"
+#include "relay/port.hpp"
 
 #include "wire/frame.hpp"
 
-namespace refract::backplane {
+namespace refract::relay {
+
+using namespace backplane;
+
 namespace {
 
 // Two clocks drift apart by microseconds in this time.
@@ -32,16 +35,10 @@ bool Port::Tap::is_lossy() const {
   constexpr double kMostLoss = 0.1;
   constexpr Duration kQueueing = 5ms;
   return losses.share() > kLeastLoss && losses.share() < kMostLoss &&
-         pulse.latency() < round_trip + kQueueing;
+         pings.latency() < round_trip + kQueueing;
 }
 
 bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
-
-void seal_datagram(const Identity& self, Channel& channel, Header header, MutableBytes datagram) {
-  header.size = static_cast<uint16_t>(datagram.size() - kHeaderSize);
-  channel.seal(self, header, datagram.data() + kHeaderSize);
-  std::memcpy(datagram.data(), &header, kHeaderSize);
-}
 
 void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
@@ -67,14 +64,14 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   Tap* neglected = nullptr;
   for (auto& [id, tap] : taps_) {
     const bool is_gate = claims_[id] > 0;
-    if (tap.pulse.is_due(is_gate, turn_, self_.boot * id, now)) {
+    if (tap.pings.is_due(is_gate, turn_, self_.boot * id, now)) {
       // Or four lost pings would make a gate give our flows away.
-      if (is_gate && tap.pulse.has_just_missed(now)) {
+      if (is_gate && tap.pings.has_just_missed(now)) {
         ping(tap, now);
       }
       ping(tap, now);
-    } else if (tap.pulse.has_backed_off() &&
-               (neglected == nullptr || tap.pulse.last_ping() < neglected->pulse.last_ping())) {
+    } else if (tap.pings.has_backed_off() &&
+               (neglected == nullptr || tap.pings.last_ping() < neglected->pings.last_ping())) {
       neglected = &tap;
     }
   }
@@ -91,7 +88,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .load = load_,
                   .accepting = static_cast<uint8_t>(accepting_),
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
-                  .patience_ms = tap.pulse.note_ping(claims_[tap.id] > 0, turn_, now)};
+                  .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
@@ -106,7 +103,7 @@ void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now
 }
 
 void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
-  tap.pulse.note_sent(kind, now);
+  tap.pings.note_sent(kind, now);
   const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
   seal_datagram(self_, tap.channel, {.kind = kind, .number = number, .to = {tap.id}, .time = now},
                 datagram);
@@ -138,13 +135,13 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
   if (!fresh) {
     return std::nullopt;
   }
-  tap->pulse.note_heard(header.kind, now);
+  tap->pings.note_heard(header.kind, now);
   return message;
 }
 
 void Port::answer_hail(const Message& message, Instant now) {
   Tap* tap = find(message.as<Hail>().value_or(Hail{}).tap);
-  if (tap != nullptr && tap->pulse.last_ping() + kPingInterval <= now) {
+  if (tap != nullptr && tap->pings.last_ping() + kPingInterval <= now) {
     ping(*tap, now);
   }
 }
@@ -161,7 +158,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   }
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
   tap.losses.note_pong(pong->echo);
-  tap.pulse.note_pong(pong->echo, restarted, pong->ready != 0, now);
+  tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {
     // The tap can send us nothing but pongs until a ping has named its boot.
     ping(tap, now);
@@ -174,4 +171,4 @@ std::optional<FlowKey> flow_of(const Message& message) {
                         is_from_client(message.header.kind) ? Side::kClient : Side::kDecoy);
 }
 
-}  // namespace refract::backplane
+}  // namespace refract::relay

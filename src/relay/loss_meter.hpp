@@ -5,7 +5,7 @@
 
 #include "wire/time.hpp"
 
-namespace refract::backplane {
+namespace refract::relay {
 
 // The share of recent pings to one tap that went unanswered, alone or in twos. A longer run is an
 // outage, which repeating a datagram at once would not bridge.
@@ -44,4 +44,4 @@ class LossMeter {
   double share_ = 0;
 };
 
-}  // namespace refract::backplane
+}  // namespace refract::relay

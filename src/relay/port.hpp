@@ -3,26 +3,11 @@
 #include <map>
 #include <span>
 
-#include "wire/backplane/channel.hpp"
-#include "wire/backplane/loss_meter.hpp"
-#include "wire/backplane/pulse.hpp"
+#include "relay/loss_meter.hpp"
+#include "relay/ping_schedule.hpp"
+#include "wire/backplane/sink.hpp"
 
-namespace refract::backplane {
-
-// Where a core puts its datagrams.
-class Sink {
- public:
-  virtual ~Sink() = default;
-  // Room for one datagram, which the caller fills before it asks for the next.
-  virtual MutableBytes datagram(const Endpoint& to, size_t size) = 0;
-  // Datagrams asked for from now on should leave at `due`. Only a relay holds any back.
-  virtual void hold_until(Instant /*due*/) {}
-};
-
-inline constexpr Instant kAtOnce = Instant::min();
-
-// Writes the header in front of a body that is already in place.
-void seal_datagram(const Identity& self, Channel& channel, Header header, MutableBytes datagram);
+namespace refract::relay {
 
 // A relay shard's end of the backplane: it seals and opens datagrams, and keeps track of the taps.
 class Port {
@@ -31,8 +16,8 @@ class Port {
     uint16_t id = 0;
     Endpoint endpoint;
     // channel.boot changes when the tap has started empty, and is 0 until it has been heard.
-    Channel channel;
-    Pulse pulse;
+    backplane::Channel channel;
+    PingSchedule pings;
     LossMeter losses;
     // Both from the quickest recent way there and the quickest way back.
     Duration round_trip{};
@@ -50,9 +35,9 @@ class Port {
     // started empty does not forward until then.
     uint64_t caught_up = 0;
     // No ping may overtake one that is held, whose pong would then look stale.
-    Instant ping_leaves = kAtOnce;
+    Instant ping_leaves = backplane::kAtOnce;
 
-    [[nodiscard]] bool is_live(Instant now) const { return now < pulse.live_until(); }
+    [[nodiscard]] bool is_live(Instant now) const { return now < pings.live_until(); }
     // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
     [[nodiscard]] bool is_lossy() const;
     // Or was, when the tap last heard.
@@ -65,7 +50,7 @@ class Port {
     Endpoint endpoint;
   };
 
-  Port(const Identity& self, Sink& sink) : self_(self), sink_(sink) {}
+  Port(const backplane::Identity& self, backplane::Sink& sink) : self_(self), sink_(sink) {}
 
   // Taps that stay keep their state and their place in memory. `shards` counts the whole fleet's.
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
@@ -74,42 +59,43 @@ class Port {
 
   // Call every kPingInterval.
   void ping_due(uint32_t load, bool accepting, Instant now);
-  void ping(Tap& tap, Instant now, Instant due = kAtOnce);
+  void ping(Tap& tap, Instant now, Instant due = backplane::kAtOnce);
   [[nodiscard]] Duration turn() const { return turn_; }
   // The gauge of the flows that we claim or own at a gate. It outlasts the tap's listing.
   size_t& claims_at(uint16_t gate) { return claims_[gate]; }
 
   template <typename Body>
   void send(Tap& tap, const Body& body, Instant now) {
-    send(tap, Body::kKind, 0, bytes_of(body), now);
+    send(tap, Body::kKind, 0, backplane::bytes_of(body), now);
   }
-  void send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now);
+  void send(Tap& tap, backplane::Kind kind, uint32_t number, ByteView body, Instant now);
 
   // For a body written in place: fill the room, and seal it before anything else is sent.
-  MutableBytes prepare(const Tap& tap, size_t body_size, Instant due = kAtOnce) {
+  MutableBytes prepare(const Tap& tap, size_t body_size, Instant due = backplane::kAtOnce) {
     sink_.hold_until(due);
-    return sink_.datagram(tap.endpoint, kHeaderSize + body_size).subspan(kHeaderSize);
+    return sink_.datagram(tap.endpoint, backplane::kHeaderSize + body_size)
+        .subspan(backplane::kHeaderSize);
   }
-  void seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now);
+  void seal(Tap& tap, backplane::Kind kind, uint32_t number, MutableBytes body, Instant now);
 
   // Nothing, unless the datagram is authentic, fresh and from a listed tap. A pong or a hail has
   // already had its effect when it is returned.
-  std::optional<Message> open(ByteView datagram, Instant now);
+  std::optional<backplane::Message> open(ByteView datagram, Instant now);
 
  private:
-  bool accept_pong(Tap& tap, const Message& message, Instant now);
-  void answer_hail(const Message& message, Instant now);
+  bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
+  void answer_hail(const backplane::Message& message, Instant now);
 
-  Identity self_;
-  Sink& sink_;
+  backplane::Identity self_;
+  backplane::Sink& sink_;
   std::map<uint16_t, Tap> taps_;
   std::map<uint16_t, size_t> claims_;
-  Duration turn_ = kPingInterval;
+  Duration turn_ = backplane::kPingInterval;
   uint32_t load_ = 0;
   bool accepting_ = false;
 };
 
 // The flow of a carried packet, by the side of the link that its kind says it came from.
-std::optional<FlowKey> flow_of(const Message& message);
+std::optional<FlowKey> flow_of(const backplane::Message& message);
 
-}  // namespace refract::backplane
+}  // namespace refract::relay

@@ -1,8 +1,11 @@
-#include "wire/backplane/pulse.hpp"
+#include "relay/ping_schedule.hpp"
 
 #include <algorithm>
 
-namespace refract::backplane {
+namespace refract::relay {
+
+using namespace backplane;
+
 namespace {
 
 constexpr size_t kShardsHeardInATick = 4;
@@ -19,13 +22,7 @@ Duration turn_interval(size_t taps, size_t shards) {
   return kPingInterval * static_cast<int64_t>(ticks);
 }
 
-bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t seed) {
-  const uint64_t phase = seed * 0x9e3779b97f4a7c15 >> 16;
-  const auto into_turn = (now.time_since_epoch().count() + phase) % interval.count();
-  return interval == kPingInterval || last < now - Duration(into_turn);
-}
-
-void Pulse::note_sent(Kind kind, Instant now) {
+void PingSchedule::note_sent(Kind kind, Instant now) {
   if (!carries_packet(kind)) {
     asked_ = std::min(asked_, now);
   }
@@ -36,7 +33,7 @@ void Pulse::note_sent(Kind kind, Instant now) {
   }
 }
 
-void Pulse::note_heard(Kind kind, Instant now) {
+void PingSchedule::note_heard(Kind kind, Instant now) {
   heard_ = now;
   asked_ = kNever;
   if (carries_packet(kind)) {
@@ -44,7 +41,7 @@ void Pulse::note_heard(Kind kind, Instant now) {
   }
 }
 
-void Pulse::note_pong(Instant echo, bool restarted, bool ready, Instant now) {
+void PingSchedule::note_pong(Instant echo, bool restarted, bool ready, Instant now) {
   latency_ = now - echo;
   unanswered_ = latency_ < kSilence ? 0 : unanswered_;
   echo_ = echo;
@@ -52,13 +49,13 @@ void Pulse::note_pong(Instant echo, bool restarted, bool ready, Instant now) {
   pongs_ = restarted ? 0 : std::min(pongs_ + 1, kFirstPongs);
 }
 
-void Pulse::note_deafness(Duration span, Instant now) {
+void PingSchedule::note_deafness(Duration span, Instant now) {
   if (asked_ != kNever && now - span < live_until()) {
     asked_ = std::min(asked_ + span, now);
   }
 }
 
-uint16_t Pulse::note_ping(bool is_gate, Duration turn, Instant now) {
+uint16_t PingSchedule::note_ping(bool is_gate, Duration turn, Instant now) {
   pinged_ = now;
   unanswered_ = std::min(unanswered_ + 1, kMostUnanswered);
   const bool rests = !is_gate && turn > kPingInterval;
@@ -67,7 +64,7 @@ uint16_t Pulse::note_ping(bool is_gate, Duration turn, Instant now) {
   return static_cast<uint16_t>(patience / 1ms);
 }
 
-bool Pulse::is_due(bool is_gate, Duration turn, uint64_t seed, Instant now) const {
+bool PingSchedule::is_due(bool is_gate, Duration turn, uint64_t seed, Instant now) const {
   if (has_backed_off() && !is_gate) {
     return is_new_turn(pinged_, now, turn, seed);
   }
@@ -80,22 +77,22 @@ bool Pulse::is_due(bool is_gate, Duration turn, uint64_t seed, Instant now) cons
   return !may_rest || is_new_turn(echo_, now, turn, seed);
 }
 
-bool Pulse::has_backed_off() const { return unanswered_ == kMostUnanswered; }
+bool PingSchedule::has_backed_off() const { return unanswered_ == kMostUnanswered; }
 
-bool Pulse::has_just_missed(Instant now) const {
+bool PingSchedule::has_just_missed(Instant now) const {
   return unanswered_ > 0 && !has_backed_off() && pinged_ + 2 * latency_ < now;
 }
 
-bool Pulse::is_overdue(Instant now) const {
+bool PingSchedule::is_overdue(Instant now) const {
   constexpr Duration kLeeway = 10ms;
   return asked_ < now - latency_ - kLeeway;
 }
 
-Instant Pulse::live_until() const {
+Instant PingSchedule::live_until() const {
   if (heard_ == Instant::min()) {
     return heard_;
   }
   return asked_ == kNever ? kNever : std::max(heard_ + kSilence, asked_ + kSilence - kPingInterval);
 }
 
-}  // namespace refract::backplane
+}  // namespace refract::relay

@@ -6,19 +6,16 @@
 
 #include "wire/backplane/messages.hpp"
 
-namespace refract::backplane {
+namespace refract::relay {
 
 // The time between two turns of a tap. Up to seven shards ping every tap at every tick, so that a
 // tap always hears several shards in a tick, and can tell one's death from a stall of its own.
 Duration turn_interval(size_t taps, size_t shards);
 
-// Whether a turn has begun since `last`. `seed` spreads the turns of different pairs.
-bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t seed);
-
-class Pulse {
+class PingSchedule {
  public:
-  void note_sent(Kind kind, Instant now);
-  void note_heard(Kind kind, Instant now);
+  void note_sent(backplane::Kind kind, Instant now);
+  void note_heard(backplane::Kind kind, Instant now);
   void note_pong(Instant echo, bool restarted, bool ready, Instant now);
   // The shard could not hear for `span`, which therefore is no part of the tap's silence.
   void note_deafness(Duration span, Instant now);
@@ -55,4 +52,4 @@ class Pulse {
   Instant resting_since_ = kNever;
 };
 
-}  // namespace refract::backplane
+}  // namespace refract::relay

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "wire/backplane/channel.hpp"
+
+namespace refract::backplane {
+
+// Where a core puts its datagrams.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+  // Room for one datagram, which the caller fills before it asks for the next.
+  virtual MutableBytes datagram(const Endpoint& to, size_t size) = 0;
+  // Datagrams asked for from now on should leave at `due`. Only a relay holds any back.
+  virtual void hold_until(Instant /*due*/) {}
+};
+
+inline constexpr Instant kAtOnce = Instant::min();
+
+// Writes the header in front of a body that is already in place.
+inline void seal_datagram(const Identity& self, Channel& channel, Header header,
+                          MutableBytes datagram) {
+  header.size = static_cast<uint16_t>(datagram.size() - kHeaderSize);
+  channel.seal(self, header, datagram.data() + kHeaderSize);
+  std::memcpy(datagram.data(), &header, kHeaderSize);
+}
+
+}  // namespace refract::backplane

@@ -1,0 +1,117 @@
+#include "relay/port.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "crypto/envelope.hpp"
+
+namespace refract::relay {
+namespace {
+
+using namespace backplane;
+
+const MacKey kKey = crypto::backplane_mac_key({1});
+
+// A port, and a tap that answers by hand.
+class Ports : public testing::Test, Sink {
+ protected:
+  Ports() { port.set_taps(std::array{Port::Listed{1}}); }
+
+  MutableBytes datagram(const Endpoint&, size_t size) override { return sent.emplace_back(size); }
+
+  Bytes from_tap(Kind kind, ByteView body, Instant time = {}) {
+    Bytes datagram(kHeaderSize);
+    append(datagram, body);
+    seal_datagram({kKey, 5, {1}}, channel, {.kind = kind, .to = {9, 2}, .time = time}, datagram);
+    return datagram;
+  }
+
+  Bytes pong(Instant echo, Instant time) {
+    return from_tap(Kind::kPong, bytes_of(Pong{.boot = 5, .echo = echo}), time);
+  }
+
+  Port port{{kKey, 7, {9, 2}}, *this};
+  Channel channel{.boot = 7};
+  std::vector<Bytes> sent;
+  const Instant start{1h};
+};
+
+TEST_F(Ports, OpenEachDatagramOnceAndOnlyWhole) {
+  const Bytes datagram = from_tap(Kind::kOrphan, bytes_of(Orphan{{.epoch = 3}}));
+  for (size_t i = 0; i < datagram.size(); ++i) {
+    Bytes altered = datagram;
+    altered[i] ^= 0x80;
+    EXPECT_FALSE(port.open(altered, start));
+    EXPECT_FALSE(port.open(ByteView(datagram).first(i), start));
+  }
+  EXPECT_EQ(port.open(datagram, start).value().as<Orphan>()->epoch, 3);
+  EXPECT_FALSE(port.open(datagram, start));
+}
+
+TEST_F(Ports, RefuseWhatWasMeantForAnEarlierBoot) {
+  channel.boot = 6;
+  EXPECT_FALSE(port.open(from_tap(Kind::kOrphan, bytes_of(Orphan{})), start));
+  EXPECT_FALSE(port.open(pong(start, start), start));
+}
+
+TEST_F(Ports, TakeTheClockOffsetFromTheQuickestPing) {
+  const Port::Tap& tap = *port.find(1);
+  const Bytes quick = pong(start, start + 5s + 200us);
+  ASSERT_TRUE(port.open(quick, start + 400us));
+  ASSERT_TRUE(port.open(pong(start + 15ms, start + 5s + 18ms), start + 19ms));
+  EXPECT_EQ(tap.round_trip, 400us);
+  EXPECT_EQ(tap.to_local(start + 5s), start);
+  EXPECT_TRUE(tap.is_live(start + kSilence));
+  port.ping_due(0, true, start + 30ms);
+  EXPECT_FALSE(port.open(quick, start + 1s)) << "a replayed pong is no sign of life";
+  EXPECT_FALSE(tap.is_live(start + 1s));
+}
+
+TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
+  constexpr Duration kDelay = 500ms;
+  std::vector<Port::Listed> taps(24);
+  std::ranges::generate(taps, [id = uint16_t{0}]() mutable { return Port::Listed{++id}; });
+  port.set_taps(taps, 150);
+  std::deque<Header> on_their_way;
+  for (Instant now = start; now < start + 5s; now += kPingInterval) {
+    sent.clear();
+    for (; !on_their_way.empty() && on_their_way[0].time + kDelay <= now;
+         on_their_way.pop_front()) {
+      const Header& ping = on_their_way[0];
+      Bytes datagram(kHeaderSize);
+      append(datagram, bytes_of(Pong{.boot = 5, .echo = ping.time, .ready = 1}));
+      seal_datagram({kKey, 5, ping.to}, channel, {.kind = Kind::kPong, .to = {9, 2}}, datagram);
+      port.open(datagram, now);
+    }
+    port.ping_due(0, true, now);
+    for (const Bytes& datagram : sent) {
+      std::memcpy(&on_their_way.emplace_back(), datagram.data(), kHeaderSize);
+    }
+  }
+  EXPECT_LE(std::ssize(on_their_way), 5 * kDelay / kPingInterval / 2);
+}
+
+TEST_F(Ports, SendTwiceOnlyWhileLossIsLight) {
+  Port::Tap& tap = *port.find(1);
+  Instant now = start;
+  const auto copies_after = [&](int lost, int one_in) {
+    for (int i = 0; i < 5000; ++i, now += kPingInterval) {
+      port.ping(tap, now);
+      if (i % one_in >= lost) {
+        port.open(pong(now, now), now + 1ms);
+      }
+    }
+    sent.clear();
+    port.send(tap, Watch{}, now);
+    return sent.size();
+  };
+  EXPECT_EQ(copies_after(0, 1), 1);
+  EXPECT_EQ(copies_after(30, 500), 1) << "outages";
+  EXPECT_EQ(copies_after(1, 50), 2);
+  EXPECT_EQ(sent[0], sent[1]);
+  EXPECT_EQ(copies_after(1, 4), 1) << "congestion";
+}
+
+}  // namespace
+}  // namespace refract::relay
