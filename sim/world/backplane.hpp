@@ -2,7 +2,7 @@
 
 #include "sim/world/link.hpp"
 #include "sim/world/world.hpp"
-#include "wire/backplane/port.hpp"
+#include "wire/backplane/sink.hpp"
 
 namespace refract::sim {
 

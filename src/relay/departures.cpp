@@ -5,6 +5,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 30ms;
 constexpr size_t kEnoughSamples = 5;
+// More than this is a stall or a queue, which may be gone for the next packet. To make up for it
+// would send that one sooner than the decoy could have.
+constexpr Duration kLongestWakeUp = 250us;
 
 }  // namespace
 
@@ -20,7 +23,8 @@ void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
 void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
   if (pong.as<backplane::Pong>()->echo == known.sent) {
-    const Duration delay = gate.to_local(pong.header.time) - known.due;
+    const Duration delay =
+        std::min(gate.to_local(pong.header.time) - known.due, gate.round_trip / 2 + kLongestWakeUp);
     known.delay.add(delay);
     known.step.add(abs(delay - std::exchange(known.last, delay)));
   }

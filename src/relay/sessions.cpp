@@ -27,15 +27,12 @@ void Sessions::announce_bundle(Instant now) {
 }
 
 void Sessions::enqueue(std::shared_ptr<Session> session, Instant now) {
-  if (queue_.empty()) {
-    waiting_since_ = now;
-  }
-  queue_.push_back(std::move(session));
+  queue_.push_back({std::move(session), now});
 }
 
 void Sessions::serve_one(Instant now) {
   if (!queue_.empty()) {
-    const std::shared_ptr<Session> session = std::move(queue_.front());
+    const std::shared_ptr<Session> session = std::move(queue_.front().session);
     queue_.pop_front();
     session->serve(now);
   }

@@ -14,7 +14,7 @@ namespace refract::relay {
 class Session;
 
 // A shard's tunnels, and the queue of those that have work for their sockets. That work has no
-// deadline, so it waits until no packet is due.
+// deadline, so it waits for the packets that are due, but not for long.
 class Sessions {
  public:
   // Null if there is none.
@@ -26,8 +26,10 @@ class Sessions {
   void announce_bundle(Instant now);
 
   void enqueue(std::shared_ptr<Session> session, Instant now);
-  // Since when the queue has not been empty; kNever if it is.
-  [[nodiscard]] Instant waiting_since() const { return queue_.empty() ? kNever : waiting_since_; }
+  // Since when the first in the queue has waited; kNever if there is none.
+  [[nodiscard]] Instant waiting_since() const {
+    return queue_.empty() ? kNever : queue_.front().since;
+  }
   // Gives the first session in the queue one bounded turn.
   void serve_one(Instant now);
 
@@ -37,9 +39,13 @@ class Sessions {
   MutableBytes scratch() { return scratch_; }
 
  private:
+  struct Waiting {
+    std::shared_ptr<Session> session;
+    Instant since;
+  };
+
   absl::btree_map<uint64_t, std::shared_ptr<Session>> table_;
-  std::deque<std::shared_ptr<Session>> queue_;
-  Instant waiting_since_;
+  std::deque<Waiting> queue_;
   SpentTags spent_tags_;
   Bytes scratch_ = Bytes(64 << 10);
 };

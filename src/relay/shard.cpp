@@ -6,6 +6,9 @@ namespace {
 // So few that no claim waits long behind them.
 constexpr size_t kTimersPerTurn = 4;
 constexpr Duration kCatchUpInterval = 1ms;
+// Streams give way only to packets that fell due within this time of their asking. Otherwise a full
+// shard would send nothing but padding, for which its clients would open still more flows.
+constexpr Duration kStreamsPatience = 1ms;
 
 backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Random& random) {
   return {.key = crypto::backplane_mac_key(settings.backplane_key()),
@@ -90,7 +93,9 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
 void Shard::handle_timer(Instant now) {
   notice_stall(now);
   const Instant packets_at = context_.timers.next();
-  if (std::min({packets_at, ping_at_, catch_up_at_}) > now) {
+  const Instant streams_at = context_.sessions.waiting_since();
+  const bool streams_starve = streams_at < std::min(packets_at, now) - kStreamsPatience;
+  if (std::min(ping_at_, catch_up_at_) > now && (packets_at > now || streams_starve)) {
     context_.sessions.serve_one(now);
     return;
   }
@@ -137,7 +142,9 @@ void Shard::excuse_taps(Duration deaf_for, Instant now) {
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
-  const Duration lag = std::max(std::exchange(socket_lag_, {}), now - ping_at_);
+  const Duration lag = std::max(
+      std::exchange(socket_lag_, {}),
+      now - std::min(ping_at_, std::min(context_.timers.next(), now) + Departures::kLongestLead));
   context_.admission.add_lag(lag, backplane::kPingInterval);
   if (lag > backplane::kPingInterval) {
     excuse_taps(backplane::kPingInterval, now);
