@@ -1,27 +1,25 @@
 """What one relay core does, beside HAProxy on the same core. Every byte is checked."""
 
 import json
-import os
-import statistics
+import math
 import sys
 import time
 from argparse import Namespace
 from dataclasses import astuple, dataclass
-from threading import Timer
 from typing import Callable
 
-from bench import relay_rig, users
+from bench import relay_pages, relay_rig, tape
 from bench.relay_cores import Cores, busy_seconds, cpu_seconds
+from bench.relay_pages import PagesRig, Step
 from bench.relay_rig import Rig
 from bench.report import Figure, parser, report
 from lab import station
 from lab.network import BLOCKED_NAME
-from lab.plan import Host, Options
-from lab.runtime import BIN, CORES, Lab, in_parallel, run
+from lab.runtime import BIN, in_parallel, run
 
 WARM_UP_SECONDS = 4
-# When every user has begun to load pages and none has finished.
-STEADY_SECONDS = (6, 16)
+SLIP, CLOSE_ENOUGH = 1.1, 1.08
+OVERLOADS = (1, 1.5, 3)
 # A crowd that fills a core without offloads. Many more would only starve each other of the rest.
 CLIENTS = {"bulk": 32, "100k": 10}
 WON = 'refract_relay_handoffs_total{outcome="won",reason=""}'
@@ -128,92 +126,96 @@ def connections(args: Namespace) -> list[Figure]:
 
 
 def shards(args: Namespace) -> list[Figure]:
-    def measure(count: int) -> Work:
-        with relay_rig.direct(args.seed, Cores.split(count), "bulk", False) as rig:
-            return _ours(rig, args, "bulk", 2, crowds=min(count, 3))
-
-    one, figures = measure(1), []
-    for count in args.shards:
-        name, work = f"{count} shards against one", measure(count)
-        figures += [Figure(name, work.bytes * 8e-9 / work.seconds, "Gbit/s",
-                           one.bytes * 8e-9 / one.seconds,
-                           ratio_at_least=6.5 if count == 8 else None),
-                    Figure(f"{name}: failed fetches", work.failed, "", one.failed, at_most=0),
-                    *_usage(name, work, one)]
-    return figures
+    """Each replays the same tape, so they share only the machine's memory and caches."""
+    one, many = (tape.replay(args.seed, shards=count)[0] for count in (1, args.shards))
+    return [Figure(f"a page on a tape of {one['flows']:,} flows", one["ms_per_page"], "ms"),
+            Figure(f"{args.shards} shards against one, on tapes", many["pages_per_second"],
+                   "pages/s", one["pages_per_second"],
+                   ratio_at_least=6.5 if args.shards == 8 else None)]
 
 
-def _admit(lab: Lab, client: Host) -> None:
-    """A busy shard refuses new tunnels, so every user gets one before the load begins."""
-    lab.output(client, ["curl", "--silent", "--show-error", "--output", os.devnull, "--retry", 3,
-                        "--retry-all-errors", "--proxy", station.PROXY, f"https://{BLOCKED_NAME}/"])
+def _step(rig: PagesRig, rate: float, newcomers: float = 0) -> Step:
+    step = rig.step(rate, newcomers)
+    print(step, file=sys.stderr)
+    return step
 
 
-def _explain_failures(lab: Lab, runs: list[users.Run]) -> None:
-    """What the clients and the relay said goes with the lab."""
-    for client, user in zip(lab.plan.clients, runs):
-        for line in user.lines:
-            if not line["ok"]:
-                print(f"{client.name}'s page failed after {line['seconds']:.1f} s: {line['error']}",
-                      *lab.log(client, station.JOB).read_text().splitlines()[-3:],
-                      sep="\n  ", file=sys.stderr)
-    print(f"handoffs: {dict(station.outcomes(lab, lab.plan.relays[0]))}", file=sys.stderr)
+def _holds(step: Step, light: Step) -> bool:
+    """A limit that is missed even at a light load, which is reported, may slip by no more."""
+    return (step.median_ratio <= max(2, SLIP * light.median_ratio)
+            and step.p99_ratio <= 3 and step.wire <= max(2, SLIP * light.wire))
+
+
+def _search(rig: PagesRig, first: float) -> Step:
+    """Raises the load until a limit gives way, and then narrows in on that rate."""
+    light = best = _step(rig, first)
+    too_much = math.inf
+    while too_much > CLOSE_ENOUGH * best.offered:
+        guess = best.offered * min(2.5, max(1.15, best.shard_cores ** -1.2))
+        step = _step(rig, min(guess, math.sqrt(best.offered * too_much)))
+        if _holds(step, light):
+            best = step
+        else:
+            too_much = step.offered
+    return best
+
+
+def _page_figures(name: str, best: Step) -> list[Figure]:
+    return [Figure(name, best.carried, "/s", at_least=120),
+            Figure(f"{name}: mean size", best.page_megabytes, "MB"),
+            Figure(f"{name}: failed", best.failed, at_most=0),
+            Figure(f"{name}: median", best.median, "s", best.direct_median, ratio_at_most=2),
+            Figure(f"{name}: p99", best.p99, "s", best.direct_p99, ratio_at_most=3),
+            Figure(f"{name}: wire per useful byte", best.wire, at_most=2),
+            Figure(f"{name}: handoffs", best.handoffs_per_page, "a page"),
+            Figure(f"{name}: the shard", 1e3 * best.shard_cores / best.carried, "ms a page"),
+            Figure(f"{name}: the taps", 1e3 * best.tap_cores / best.carried, "ms a page"),
+            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores")]
 
 
 def pages(args: Namespace) -> list[Figure]:
-    """On the standard lab, with users who hardly stop to read."""
-    # Traffic analysis is not judged here, so a small sample of visits will do.
-    options = Options(relays=1, clients=args.users, seed=args.seed, visits=120)
-    browse = ["browse", "--pages", 100, "--reading", 0.5, 1.5, "--seconds", STEADY_SECONDS[1]]
-    with relay_rig.standard(options) as rig:
-        lab, clients = rig.lab, rig.lab.plan.clients
-        in_parallel(lambda client: _admit(lab, client), clients, threads=8)
-        # Meanwhile the new clients fetch their decoys' profiles, once for good.
-        direct = users.direct(lab, clients, browse, at_once=len(clients))
-        in_parallel(lambda client: users.wait_for_rest(lab, client), clients)
-        marks: list[Work] = []
-        for after in STEADY_SECONDS:
-            Timer(after, lambda: marks.append(Work.so_far(rig))).start()
-        ours = users.through_proxy(lab, clients, browse, spread=3)
-        _explain_failures(lab, ours)
-    start, end = marks
-    # Only pages that a user got to both ways can be compared.
-    mine, theirs = zip(*(map(users.seconds, pair) for one, other in zip(ours, direct)
-                         for pair in zip(one.lines, other.lines)))
-    work = end - start
-    loaded = [line for line in users.lines(ours)
-              if start.seconds < line["start_ns"] / 1e9 + users.seconds(line) <= end.seconds]
-    megabytes = sum(line["bytes_down"] for line in loaded) / 1e6
-    return [Figure("page loads", len(loaded) / work.busy_seconds, "/s a core", at_least=120),
-            Figure("page loads: rate", len(loaded) / work.seconds, "/s"),
-            Figure("page loads: mean size", megabytes / max(len(loaded), 1), "MB"),
-            Figure("page loads: failed", sum(not line["ok"] for line in users.lines(ours)), "",
-                   sum(not line["ok"] for line in users.lines(direct)), at_most=0),
-            Figure("page loads: median", statistics.median(mine), "s", statistics.median(theirs),
-                   ratio_at_most=2),
-            Figure("page loads: p99", users.quantile(mine, 0.99), "s",
-                   users.quantile(theirs, 0.99), ratio_at_most=3),
-            Figure("page loads: wire per useful byte", users.overhead(ours), "",
-                   users.overhead(direct), at_most=2),
-            *_usage("page loads", work)]
+    figures = []
+    for taps in args.taps:
+        name = f"page loads, {taps} taps"
+        with relay_pages.running(args.seed, taps) as rig:
+            best = _step(rig, args.rate) if args.rate else _search(rig, args.first_rate)
+            figures += _page_figures(name, best)
+            if not args.rate:
+                # Up to 0.55 ms on the backplane, once to the relay and once to the gate.
+                figures.append(Figure(f"{name}: gate closed at 80% of that, p99",
+                                      _step(rig, 0.8 * best.offered).gate_p99_ms, "ms", at_most=2))
+    return figures
+
+
+def overload(args: Namespace) -> list[Figure]:
+    """First the users who have tunnels ask for too much, and then newcomers do."""
+    with relay_pages.running(args.seed, args.taps[0]) as rig:
+        capacity = args.rate or _search(rig, args.first_rate).offered
+        rig.prepare(OVERLOADS[-1] * capacity, capacity)
+        steps = {f"{times:g}x capacity": _step(rig, times * capacity) for times in OVERLOADS}
+        surge = _step(rig, 0.8 * capacity, newcomers=2.2 * capacity)
+    steps["3x capacity, with newcomers"] = surge
+    peak = max(step.useful_gbit_s for step in steps.values())
+    return [figure for name, step in steps.items() for figure in (
+        Figure(f"{name}: useful bytes", step.useful_gbit_s, "Gbit/s", peak,
+               ratio_at_least=0.9 if name.startswith("3x") else None),
+        Figure(f"{name}: p99 of admitted users", step.p99, "s", step.direct_p99,
+               ratio_at_most=3 if step is surge else None))]
 
 
 def room(_: Namespace) -> list[Figure]:
     full = json.loads(run([BIN / "bench-relay-room"]))
     name = f"{full['tunnels']:,} tunnels, {full['flows']:,} flows"
     buffers = full["tunnels"] * BUFFER_PER_TUNNEL
-    one, eight = (json.loads(run([BIN / "bench-relay-room", "--race", count]))["flows_per_second"]
-                  for count in (1, 8))
     return [Figure(name, full["bytes"] / 1e9, "GB"),
             Figure(f"{name}, 64 KB buffered a tunnel", (full["bytes"] + buffers) / 1e9, "GB",
                    at_most=4),
             Figure("a new flow when full, against empty", full["last_us"], "us", full["first_us"],
-                   ratio_at_most=1.25),
-            Figure("8 shards against one, with no kernel", eight, "flows/s", one)]
+                   ratio_at_most=1.25)]
 
 
 PARTS: dict[str, Callable[[Namespace], list[Figure]]] = {
-    part.__name__: part for part in (pages, bulk, connections, shards, room)
+    part.__name__: part for part in (pages, overload, bulk, connections, shards, room)
 }
 
 
@@ -221,8 +223,10 @@ def main() -> int:
     arguments = parser(__doc__)
     arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
     arguments.add_argument("--seconds", type=int, default=8, help="of each throughput run")
-    arguments.add_argument("--users", type=int, default=min(2 * CORES, 56), help="who load pages")
-    arguments.add_argument("--shards", type=int, nargs="+", default=[2, 4, 8], help="beside one")
+    arguments.add_argument("--taps", type=int, nargs="+", default=[2, 24], help="for pages")
+    arguments.add_argument("--first-rate", type=float, default=15, help="a light load of pages")
+    arguments.add_argument("--rate", type=float, help="pages a second, in place of the search")
+    arguments.add_argument("--shards", type=int, default=8, help="to set beside one")
     args = arguments.parse_args()
     figures = []
     for part in args.only:

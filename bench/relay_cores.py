@@ -18,6 +18,7 @@ from lab.runtime import Lab, run
 
 # Microseconds between polls, for a port that carries claims and for any other.
 PROMPT, LAZY = 200, 1000
+FOR_EVER = 2**31 - 1
 _turns = count()
 
 
@@ -64,19 +65,20 @@ def _mask(cores: Sequence[int]) -> str:
     return ",".join(digits[max(end - 8, 0):end] for end in reversed(range(len(digits), 0, -8)))
 
 
-def steer(lab: Lab, host: Host, interface: str, cores: Sequence[int]) -> None:
+def steer(lab: Lab, host: Host | str, interface: str, cores: Sequence[int]) -> None:
     """Spreads the host's own TCP over these cores, so that its port is soon polled again."""
     shell(lab, host, f"for q in /sys/class/net/{interface}/queues/rx-*; do",
           f"echo {_mask(cores)} > $q/rps_cpus; done")
 
 
-def _poll(lab: Lab, host: Host | str, interface: str, every_us: int) -> None:
+def _poll(lab: Lab, host: Host | str, interface: str, every_us: int,
+          idle_polls: int = FOR_EVER) -> None:
     # A veth polls only with GRO on, which `gro_max_size` may keep from merging. Unless it also
     # forwards UDP, it leaves out what comes from a sender with segmentation offload.
     device = f"/sys/class/net/{interface}"
     shell(lab, host, f"ethtool -K {interface} gro on rx-udp-gro-forwarding on",
           f"echo {every_us * 1000} > {device}/gro_flush_timeout",
-          f"echo {2**31 - 1} > {device}/napi_defer_hard_irqs")
+          f"echo {idle_polls} > {device}/napi_defer_hard_irqs")
 
 
 def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Sequence[int],
@@ -99,13 +101,13 @@ def poll_on_cores(lab: Lab, host: Host, interface: str, every_us: int, cores: Se
 
 
 def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
-                    cores: Sequence[int]) -> set[int]:
+                    cores: Sequence[int], idle_polls: int = FOR_EVER) -> set[int]:
     """Returns the threads, one for each queue."""
     def threads() -> set[int]:
         rows = map(str.split, run(["ps", "-o", "pid=,comm=", "--ppid", 2]).splitlines())
         return {int(row[0]) for row in rows if row[1].startswith(f"napi/{interface}"[:15])}
 
-    _poll(lab, host, interface, every_us)
+    _poll(lab, host, interface, every_us, idle_polls)
     before = threads()
     shell(lab, host, f"echo 1 > /sys/class/net/{interface}/threaded")
     started = threads() - before
@@ -115,3 +117,8 @@ def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
         # A veth's ring holds 256 frames, and overflows if its thread waits behind a program.
         os.setpriority(os.PRIO_PROCESS, pid, -20)
     return started
+
+
+def deepen(lab: Lab, host: Host | str, interface: str) -> None:
+    """A veth's ring holds 256 frames. With a queue before it, a full ring drops none."""
+    shell(lab, host, f"tc qdisc add dev {interface} root pfifo limit 4096")

@@ -1,7 +1,7 @@
-"""Labs in which a relay's cores can be saturated, and HAProxy measured in its place.
+"""A lab in which downloads can fill a relay's core, and HAProxy be measured in its place.
 
-`standard` keeps every simulated link. In `direct` only the decoy stays behind the link simulator,
-because a claim needs its distance; the other links are veth pairs with the standard lab's MTUs.
+Only the decoy stays behind the link simulator, because a claim needs its distance. The other links
+are veth pairs with the standard lab's MTUs.
 """
 
 import os
@@ -15,7 +15,7 @@ from bench.affinity import confined_to
 from bench.relay_cores import (
     LAZY, PROMPT, Cores, pin, poll_in_threads, poll_on_cores, shell, steer,
 )
-from lab import fleet, lifecycle, links, network, profiles, station, traffic, wiring
+from lab import fleet, lifecycle, links, network, profiles, station, traffic
 from lab.capture import Recorder
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host, Options
@@ -136,23 +136,6 @@ def _set_apart(lab: Lab, cores: Cores) -> Rig:
         for name in (TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE):
             pids |= poll_in_threads(lab, tap, name, PROMPT, cores.others)
     return Rig(lab, cores, pids)
-
-
-@contextmanager
-def standard(options: Options) -> Iterator[Rig]:
-    """The standard lab, with one shard on a core of its own."""
-    name, cores = f"{lab_name()}-relay", Cores.split(1)
-    learned = profiles.learned(name, options)
-    with lifecycle.cleaned_up(name), confined_to(cores.others):
-        lab = lifecycle.start_network(name, options)
-        relay = lab.plan.relays[0]
-        for interface, fabric, every_us in ((UPLINK, wiring.INTERNET, LAZY),
-                                            (BACKPLANE_INTERFACE, wiring.BACKPLANE, PROMPT)):
-            poll_on_cores(lab, relay, interface, every_us, cores.measured, fabric, relay.name)
-            poll_in_threads(lab, fabric, relay.name, PROMPT, cores.others)
-        fleet.create(lab, learned)
-        station.start(lab)
-        yield _set_apart(lab, cores)
 
 
 def file_path(lab: Lab, name: str) -> Path:

@@ -78,17 +78,18 @@ def changing(lab: Lab) -> Iterator[Conditions]:
         _apply(lab, edited)
 
 
-def launch(lab: Lab, more: dict[str, list[object]] | None = None) -> None:
+def launch(lab: Lab, more: dict[str, list[object]] | None = None,
+           threads: dict[str, int] | None = None) -> None:
     plan = lab.plan
     most = max(1, CORES // 3)
     wanted = {INTERNET: 2 + len(plan.clients) // 4,
               BACKPLANE: max(1 + len(plan.relays) // 2, min(5, len(plan.clients) // 4))}
-    wanted = {fabric: min(threads, most) for fabric, threads in wanted.items()}
+    wanted = {fabric: min(count, most) for fabric, count in wanted.items()}
     if plan.options.apart and LINK_CORES:
         # A thread that has to wait for another's core delivers milliseconds late.
         wanted = {INTERNET: LINK_CORES - LINK_CORES // 3, BACKPLANE: LINK_CORES // 3}
-    for fabric, threads in wanted.items():
-        flags = ["--control", _control_path(lab, fabric), "--threads", threads]
+    for fabric, count in (threads or wanted).items():
+        flags = ["--control", _control_path(lab, fabric), "--threads", count]
         flags += ["--by-pair"] if fabric == BACKPLANE else []
         lab.spawn(fabric, JOB, [BIN / "lab-linksim", *flags, *(more or {}).get(fabric, [])])
     for fabric in wanted:

@@ -7,6 +7,7 @@
 namespace refract::crowd {
 namespace {
 
+constexpr size_t kLookup = 60;
 constexpr size_t kHello = 517;
 constexpr size_t kServerFlight = 1500;
 constexpr size_t kPreface = 450;
@@ -16,8 +17,8 @@ constexpr size_t kAnswerHead = 120;
 
 }  // namespace
 
-Load::Load(web::Plan plan, Dial dial, std::function<void(std::string_view)> done)
-    : plan_(std::move(plan)), dial_(std::move(dial)), done_(std::move(done)) {
+Load::Load(web::Plan plan, Dial dial, Names names, std::function<void(std::string_view)> done)
+    : plan_(std::move(plan)), dial_(std::move(dial)), names_(names), done_(std::move(done)) {
   next_stage();
 }
 
@@ -54,6 +55,16 @@ void Load::start(const web::Request& request) {
   }
   host.talk = std::make_shared<Talk>(Talk::Role::kBrowser);
   host.talk->failed = [this](std::string_view why) { end(why); };
+  if (names_ == Names::kLookedUpHere) {
+    // The lab's name server is the origin, so a lookup is one more round trip.
+    host.talk->ask(kLookup, kLookup, name, [this, &host, name] { shake_hands(host, name); });
+  } else {
+    shake_hands(host, name);
+  }
+  dial_(request.host, host.talk);
+}
+
+void Load::shake_hands(Host& host, uint64_t name) {
   host.talk->ask(kHello, kServerFlight, name, [this, &host, name] {
     host.secured = true;
     host.talk->ask(kPreface, kTickets, name, [] {});
@@ -61,7 +72,6 @@ void Load::start(const web::Request& request) {
       start(*waiting);
     }
   });
-  dial_(request.host, host.talk);
 }
 
 void Load::end(std::string_view error) {

@@ -17,8 +17,10 @@ using Dial = std::function<void(const std::string& host, std::shared_ptr<Talk> t
 // of libcurl and nginx, with TLS and HTTP/2.
 class Load {
  public:
+  enum class Names : uint8_t { kLookedUpByProxy, kLookedUpHere };
+
   // `done` gets an empty error if every byte came, and must not destroy the load.
-  Load(web::Plan plan, Dial dial, std::function<void(std::string_view error)> done);
+  Load(web::Plan plan, Dial dial, Names names, std::function<void(std::string_view error)> done);
   Load(const Load&) = delete;
   Load& operator=(const Load&) = delete;
   ~Load() { hang_up(); }
@@ -35,11 +37,13 @@ class Load {
 
   void next_stage();
   void start(const web::Request& request);
+  void shake_hands(Host& host, uint64_t name);
   void end(std::string_view error);
   void hang_up();
 
   web::Plan plan_;
   Dial dial_;
+  Names names_;
   std::function<void(std::string_view)> done_;
   std::map<std::string, Host> hosts_;
   size_t stage_ = 0;

@@ -108,7 +108,10 @@ class Crowd {
     };
     visit->alarm.emplace(timeline, [report] { report("timed out"); });
     visit->alarm->set(timeline.now() + web::from_seconds(settings_.patience));
-    visit->load.emplace(numbered_page(settings_.seed, page), std::move(dial), report);
+    visit->load.emplace(
+        numbered_page(settings_.seed, page), std::move(dial),
+        order["kind"] == "direct" ? Load::Names::kLookedUpHere : Load::Names::kLookedUpByProxy,
+        report);
   }
 
   const Settings& settings_;

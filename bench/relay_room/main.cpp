@@ -1,14 +1,11 @@
 // Fills one shard's core with tunnels and flows, in virtual time and behind scripted taps. Prints
 // the memory that they take, and what a flow costs when the shard is empty and when it is full.
-// Or races several such cores, to see whether they slow each other down.
 
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <ctime>
-#include <thread>
 
-#include "io/system/clock.hpp"
 #include "io/system/program.hpp"
 #include "relay/conversation.hpp"
 #include "tunnel/lane.hpp"
@@ -83,32 +80,11 @@ void fill() {
              microseconds.back());
 }
 
-void race(size_t shards) {
-  constexpr uint32_t kStepsEach = 2;
-  const Instant start = io::now();
-  std::vector<std::jthread> threads(shards);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([] {
-      Rig rig(roomy_fleet());
-      for (uint32_t step = 0; step < kStepsEach; ++step) {
-        add_step(rig, step);
-      }
-    });
-  }
-  threads.clear();
-  fmt::print("{{\"flows_per_second\":{}}}\n",
-             1.0s * shards * kStepsEach * kFlowsPerStep / (io::now() - start));
-}
-
 }  // namespace
 }  // namespace refract::relay
 
 int main(int argc, char** argv) {
   using namespace refract;
   CLI::App app("Fills a relay's core with flows, and prints what that takes as JSON.");
-  size_t shards = 0;
-  app.add_option("--race", shards, "Instead, time this many shards side by side")
-      ->check(CLI::Range(1, 64));
-  return io::run_program(app, argc, argv,
-                         [&] { shards == 0 ? relay::fill() : relay::race(shards); });
+  return io::run_program(app, argc, argv, relay::fill);
 }

@@ -128,6 +128,7 @@ void Users::add(unsigned number, Instant joins, Instant loads) {
   timeline_.at(loads, [this, number] {
     loads_.emplace_back(crowd::numbered_page(seed_, number),
                         std::bind_front(&User::dial, users_.at(number).get()),
+                        crowd::Load::Names::kLookedUpByProxy,
                         [this](std::string_view error) { failed_ += error.empty() ? 0 : 1; });
   });
 }

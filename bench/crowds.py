@@ -1,0 +1,167 @@
+"""Thousands of users on a lab's host `abroad`, each with a real client core and links of its own.
+
+Their flows leave by a cable of their own and do not cross the censor, whose link is folded into
+theirs. Their direct loads take the host's usual cable, over links of the same kind.
+"""
+
+import json
+import math
+from dataclasses import asdict, dataclass, replace
+from pathlib import Path
+from typing import Any, Callable, Iterable
+
+from bench.relay_cores import shell
+from lab import fleet, network
+from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
+from lab.routes import Conditions, route
+from lab.runtime import BIN, Lab, run
+from lab.wiring import INTERNET, east_port, west_port
+
+CABLE = "crowd"
+PORT = "abroad-crowd"
+ORIGIN_PORT = 8443
+PATIENCE_SECONDS = 60
+# Users are numbered as clients, from so far up that the last byte of an address tells them apart.
+_FIRST, _PREFIXES = 3072, 1024
+LEAST_LAST_BYTE = 22
+_ETHERNET_HEADER = 14
+Table = dict[str, Any]
+
+
+def user(number: int) -> Host:
+    """An IPv6 user lies in the prefix of a client of its route group."""
+    host = client_host(_FIRST + number)
+    return host if host.ipv4 else replace(
+        host, ipv6=f"2001:db8:1:{number % _PREFIXES}::{number:x}:80")
+
+
+def _in_series(first: Link, *rest: Link) -> dict[str, float]:
+    return asdict(replace(first, delay_ms=sum(link.delay_ms for link in (first, *rest)),
+                          jitter_ms=sum(link.jitter_ms for link in (first, *rest))))
+
+
+def table(plan: Plan, conditions: Conditions, users: Iterable[int],
+          at_edge: Callable[[str], str] = str) -> Table:
+    """For the internet's link simulator. `at_edge` names the users' ports, as taps see them."""
+    links: dict[str, dict[str, float]] = {}
+    routes = []
+
+    def add(start: str, end: str, link: str, source: str, destination: str) -> None:
+        routes.append({"from": start, "to": end, "links": [link], "source": source,
+                       "destination": destination})
+
+    for decoy in plan.decoys:
+        for tap in plan.taps:
+            for name in (f"{tap.name}>{decoy.name}", f"{decoy.name}>{tap.name}"):
+                links[name] = asdict(plan.tap_to_decoy(decoy))
+    for host in map(user, users):
+        near, family = host.addresses[0], 0 if host.ipv4 else 1
+        for way, link in zip(("up", "down"), plan.access(host)):
+            links[f"{near} {way}"] = _in_series(link, CENSOR_TO_TAP)
+            links[f"{near} {way} direct"] = _in_series(link, CENSOR_TO_TAP, TO_ORIGIN)
+        origin = plan.origin.addresses[family]
+        add(plan.abroad.name, plan.origin.name, f"{near} up direct", near, origin)
+        add(plan.origin.name, plan.abroad.name, f"{near} down direct", origin, near)
+        for decoy in plan.decoys:
+            far, taps = decoy.addresses[family], route(plan, conditions, host, decoy)
+            for tap_name in taps.up:
+                add(PORT, west_port(tap_name), f"{near} up", near, far)
+            for tap_name in taps.down:
+                add(decoy.name, east_port(tap_name), f"{decoy.name}>{tap_name}", far, near)
+            for tap in plan.route_group(host):
+                add(east_port(tap.name), at_edge(decoy.name), f"{tap.name}>{decoy.name}", near, far)
+        for tap in plan.route_group(host):
+            add(west_port(tap.name), at_edge(PORT), f"{near} down", "", near)
+    return {"links": links, "routes": routes}
+
+
+def joined(first: Table, *more: Table) -> Table:
+    return {**first, "links": {k: v for each in (first, *more) for k, v in each["links"].items()},
+            "routes": [line for each in (first, *more) for line in each["routes"]]}
+
+
+def plug_in(lab: Lab) -> None:
+    host = lab.plan.abroad
+    run(["ip", "link", "add", "name", PORT, "netns", lab.namespace(INTERNET), "up", "type", "veth",
+         "peer", "name", CABLE, "address", network.INTERNET_MAC, "netns", lab.namespace(host)])
+    shell(lab, host, f"ip link set {CABLE} addrgenmode none", f"ip link set {CABLE} arp off up",
+          f"ethtool -K {CABLE} tx off", "sysctl net.ipv6.ip_nonlocal_bind=1",
+          "ip route add local 198.18.0.0/16 dev lo", "ip route add local 2001:db8:1::/48 dev lo",
+          *(f"ip route add {address} dev {CABLE} congctl cubic"
+            for decoy in lab.plan.decoys for address in decoy.addresses))
+
+
+def serve(lab: Lab, processes: int) -> None:
+    origin = lab.plan.origin
+    for index in range(processes):
+        lab.spawn(origin, f"pages{index}", [BIN / "bench-crowd"])
+    lab.wait_for(origin, "pages0", lambda: lab.listening(origin, ORIGIN_PORT))
+
+
+@dataclass(frozen=True)
+class Load:
+    kind: str
+    page: int
+    start: float
+    seconds: float
+    bytes: int
+    error: str
+
+    @property
+    def end(self) -> float:
+        return self.start + self.seconds
+
+    @property
+    def wait(self) -> float:
+        """A failed load is infinitely slow."""
+        return math.inf if self.error else self.seconds
+
+
+def read_loads(logs: Iterable[Path]) -> list[Load]:
+    return [Load(**json.loads(line)) for log in logs for line in log.read_text().split("\n")[:-1]
+            if line.startswith("{")]
+
+
+class Crowd:
+    """Times are the calendar's."""
+
+    def __init__(self, lab: Lab, processes: int) -> None:
+        self._lab, self._host = lab, lab.plan.abroad
+        self._jobs = [f"crowd{index}" for index in range(processes)]
+        for job in self._jobs:
+            self._start(job)
+
+    def _start(self, job: str) -> None:
+        lab = self._lab
+        (lab.dir / job).touch()
+        # The links and the station must not wait for a user's core.
+        lab.spawn(self._host, job, [
+            "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
+            "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
+            "--patience", PATIENCE_SECONDS,
+            "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])
+
+    def order(self, verb: str, times: Iterable[tuple[int, float]]) -> None:
+        """For each user and time. A user's page has the user's number."""
+        lines: dict[str, list[str]] = {job: [] for job in self._jobs}
+        for number, at in times:
+            lines[self._jobs[number // 4 % len(self._jobs)]].append(
+                f"{at:.6f} {user(number).addresses[0]} {verb} {number}\n")
+        for job, orders in lines.items():
+            with (self._lab.dir / job).open("a") as file:
+                file.writelines(orders)
+
+    def loads(self, kind: str, since: float = 0) -> list[Load]:
+        """Those that have ended."""
+        for job in self._jobs:
+            self._lab.check_running(self._host, job)
+        return [load for load in read_loads(self._lab.log(self._host, job) for job in self._jobs)
+                if load.kind == kind and load.start >= since]
+
+    def wire_bytes(self) -> int:
+        """IP bytes of the users' flows, both ways."""
+        with self._lab.inside(self._host):
+            rows = Path("/proc/thread-self/net/dev").read_text().splitlines()
+        row = next(line for line in rows if f"{CABLE}:" in line)
+        fields = [int(field) for field in row.partition(":")[2].split()]
+        return fields[0] + fields[8] - _ETHERNET_HEADER * (fields[1] + fields[9])

@@ -1,0 +1,239 @@
+"""A lab in which a crowd can fill one shard with pages, and one step of load in it."""
+
+import math
+import random
+import sys
+import time
+from collections import Counter
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Iterator
+
+from bench import crowds
+from bench.affinity import confined_to
+from bench.crowds import Crowd
+from bench.relay_cores import (
+    PROMPT, Cores, busy_seconds, deepen, pin, poll_in_threads, poll_on_cores, steer,
+)
+from bench.users import quantile
+from lab import fleet, lifecycle, links, network, profiles, station, wiring
+from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
+from lab.plan import Options
+from lab.routes import Conditions
+from lab.runtime import Lab, in_parallel, lab_name
+from lab.wiring import BACKPLANE, INTERNET
+
+# Of each step. Pages of the first seconds only fill the shard.
+FILLING_SECONDS, COUNTED_SECONDS = 6, 16
+_STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
+# Getting a tunnel costs a shard about a sixth of what a page does.
+_JOINS_PER_PAGE = 2
+_CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
+
+
+@dataclass(frozen=True)
+class Step:
+    """Rates and cores are those of the counted seconds, and waits those of the pages begun then."""
+
+    offered: float
+    carried: float
+    page_megabytes: float
+    useful_gbit_s: float
+    failed: int
+    median: float
+    direct_median: float
+    p99: float
+    direct_p99: float
+    wire: float
+    handoffs_per_page: float
+    plain_percent: float
+    gate_p99_ms: float
+    shard_cores: float
+    tap_cores: float
+    decoy_cores: float
+    other_cores: float
+    frames_missed: int
+
+    @property
+    def median_ratio(self) -> float:
+        return self.median / self.direct_median
+
+    @property
+    def p99_ratio(self) -> float:
+        return self.p99 / self.direct_p99
+
+    def __str__(self) -> str:
+        return (f"{self.offered:.1f} offered, {self.carried:.1f} pages/s of "
+                f"{self.page_megabytes:.2f} MB, {self.useful_gbit_s:.2f} Gbit/s, "
+                f"{self.failed} failed; "
+                f"median {self.median:.2f} s, {self.median_ratio:.2f}x, "
+                f"p99 {self.p99_ratio:.2f}x, wire {self.wire:.2f}, "
+                f"{self.handoffs_per_page:.1f} handoffs a page, {self.plain_percent:.1f}% plain, "
+                f"gate p99 {self.gate_p99_ms:g} ms; cores: shard {self.shard_cores:.2f}, "
+                f"taps {self.tap_cores:.2f}, decoys {self.decoy_cores:.2f}, "
+                f"others {self.other_cores:.1f}; {self.frames_missed} frames missed")
+
+
+def _sleep_until(when: float) -> None:
+    time.sleep(max(0, when - time.time()))
+
+
+def _gate_p99_ms(done: Counter[str]) -> float:
+    """The upper bound of the histogram's bucket."""
+    buckets = sorted((float(name.removeprefix(_CLAIMS)[:-2]), count)
+                     for name, count in done.items() if name.startswith(_CLAIMS))
+    return next((1e3 * bound for bound, count in buckets if count >= 0.99 * buckets[-1][1]),
+                math.nan)
+
+
+class PagesRig:
+    """In each step, user N loads page N. So steps share their direct loads, and compare well."""
+
+    def __init__(self, lab: Lab, cores: Cores, tap_cores: list[int],
+                 decoy_cores: list[int]) -> None:
+        self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
+        self._decoy_cores = decoy_cores
+        self._crowd = Crowd(lab, max(1, len(cores.others) // 2))
+        self._users = 0
+        self._table = wiring.internet(lab.plan, Conditions())
+
+    def _totals(self) -> Counter[str]:
+        totals: dict[str, float] = station.metrics(self.lab, self.lab.plan.relays[0])
+        totals |= {"time": time.time(), "shard": busy_seconds(self._cores.measured),
+                   "taps": busy_seconds(self._tap_cores),
+                   "decoys": busy_seconds(self._decoy_cores),
+                   "others": busy_seconds(self._cores.others)}
+        return Counter(totals)
+
+    def _missed(self) -> int:
+        counters = [links.counters(self.lab, fabric) for fabric in (INTERNET, BACKPLANE)]
+        return sum(each["missed"] + each["refused"] for each in counters)
+
+    def _wire_up(self, users: range) -> None:
+        self._table = crowds.joined(self._table, crowds.table(self.lab.plan, Conditions(), users))
+        links.ask(self.lab, INTERNET, self._table)
+
+    def _wait_for_rest(self, rate: float) -> None:
+        """Until the visits that are still played out are a small part of a load at that rate."""
+        before, deadline = 0, time.time() + crowds.PATIENCE_SECONDS
+        while (wire := self._crowd.wire_bytes()) - before > rate * 1e5 and time.time() < deadline:
+            before = wire
+            time.sleep(0.5)
+
+    def _grow(self, users: int, rate: float) -> None:
+        """A busy shard refuses new tunnels, so users get theirs between steps."""
+        new, self._users = range(self._users, users), max(self._users, users)
+        if not new:
+            return
+        self._wire_up(new)
+        start = time.time() + 0.2
+        times = [(user, start + index / (_JOINS_PER_PAGE * rate)) for index, user in enumerate(new)]
+        self._crowd.order("join", times)
+        self._crowd.order("direct", times)
+        _sleep_until(times[-1][1] + 1)
+        self._wait_for_rest(rate)
+
+    def prepare(self, most: float, rate: float) -> None:
+        """For steps of up to `most` pages a second, on a shard that carries only `rate`."""
+        self._grow(round(most * _STEP_SECONDS) + 1, rate)
+
+    def _arrivals(self, users: list[int], start: float) -> list[tuple[int, float]]:
+        draw = random.Random(self.lab.plan.seed + len(users))
+        gaps = list(accumulate(draw.expovariate(1) for _ in users))
+        return [(user, start + _STEP_SECONDS * gap / gaps[-1]) for user, gap in zip(users, gaps)]
+
+    def step(self, rate: float, newcomers: float = 0) -> Step:
+        """Newcomers come on top, with no tunnel yet, and their waits are not judged."""
+        self.prepare(rate, rate)
+        counted, users = round(rate * COUNTED_SECONDS), round(rate * _STEP_SECONDS)
+        strangers = range(self._users, self._users + round(newcomers * _STEP_SECONDS))
+        if strangers:
+            self._wire_up(strangers)
+            self._users = strangers.stop
+        wire, missed = self._crowd.wire_bytes(), self._missed()
+        start = time.time() + 0.3
+        # The counted pages are the same ones in every step, and more.
+        self._crowd.order("page", self._arrivals([*range(counted, users), *range(counted)], start))
+        for verb in ("join", "page"):
+            self._crowd.order(verb, self._arrivals(list(strangers), start))
+        _sleep_until(start + FILLING_SECONDS)
+        before = self._totals()
+        _sleep_until(start + _STEP_SECONDS)
+        done = self._totals()
+        done.subtract(before)
+        while len(loads := self._crowd.loads("page", start)) < users + len(strangers):
+            time.sleep(0.5)
+        self._wait_for_rest(rate)
+        return self._judge(rate + newcomers, loads, counted, done, before["time"],
+                           self._crowd.wire_bytes() - wire, self._missed() - missed)
+
+    def _judge(self, rate: float, loads: list[crowds.Load], counted: int, done: Counter[str],
+               since: float, wire: int, missed: int) -> Step:
+        seconds = done["time"]
+        ended = [load for load in loads if not load.error and since < load.end <= since + seconds]
+        waits = [load.wait for load in loads if load.page < counted]
+        # Leaving out a direct load that is still going can only make the limits stricter.
+        direct = [load.seconds for load in self._crowd.loads("direct") if load.page < counted]
+        outcomes = {name: count for name, count in done.items() if "_handoffs_total" in name}
+        won = sum(count for name, count in outcomes.items() if '"won"' in name)
+        if failures := Counter(load.error for load in loads if load.error):
+            print(f"failures: {dict(failures)}", file=sys.stderr)
+        if won < 0.98 * sum(outcomes.values()):
+            print(f"handoffs: {dict(+Counter(outcomes))}", file=sys.stderr)
+        return Step(
+            rate, len(ended) / seconds, sum(load.bytes for load in loads) / len(loads) / 1e6,
+            done["refract_relay_useful_bytes_total"] * 8e-9 / seconds, failures.total(),
+            quantile(waits, 0.5), quantile(direct, 0.5), quantile(waits, 0.99),
+            quantile(direct, 0.99), wire / max(1, sum(load.bytes for load in loads)),
+            won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
+            _gate_p99_ms(done), done["shard"] / seconds, done["taps"] / seconds,
+            done["decoys"] / seconds, done["others"] / seconds, missed)
+
+
+def _receive_apart(lab: Lab, cores: Cores, tap_cores: list[int]) -> None:
+    """Each host's packets are received on its own cores, from a ring as deep as a card's."""
+    relay = lab.plan.relays[0]
+    for interface, fabric in ((UPLINK, INTERNET), (BACKPLANE_INTERFACE, BACKPLANE)):
+        poll_on_cores(lab, relay, interface, PROMPT, cores.measured, fabric, relay.name)
+        poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
+        deepen(lab, relay, interface)
+        deepen(lab, fabric, relay.name)
+    for tap in lab.plan.taps:
+        for interface, fabric, port in ((BACKPLANE_INTERFACE, BACKPLANE, tap.name),
+                                        (TAP_WEST, INTERNET, wiring.west_port(tap.name)),
+                                        (TAP_EAST, INTERNET, wiring.east_port(tap.name))):
+            poll_in_threads(lab, tap, interface, PROMPT // 2, tap_cores, idle_polls=1)
+            steer(lab, fabric, port, cores.others)
+            deepen(lab, fabric, port)
+
+
+@contextmanager
+def running(seed: int, taps: int) -> Iterator[PagesRig]:
+    """On split routes with offloads off. The shard, taps and decoys have cores of their own."""
+    # Traffic analysis is not judged here, so a small sample of visits will do.
+    options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
+                      seed=seed, visits=120, tap_flows=600_000 // taps)
+    name, split = f"{lab_name()}-relay", Cores.split(1)
+    each = max(1, round(len(split.others) / 7))
+    decoy_cores, tap_cores = split.others[:each], split.others[each:2 * each] or split.others
+    cores = Cores(split.measured, split.others[2 * each:] or split.others)
+    learned = profiles.learned(name, options)
+    with lifecycle.cleaned_up(name), confined_to(cores.others):
+        lab = lifecycle.make_folder(name, options)
+        share = math.ceil(len(cores.others) / 4)
+        network.create(lab)
+        crowds.plug_in(lab)
+        links.launch(lab, threads={INTERNET: share, BACKPLANE: min(share, 4)})
+        links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
+                                       wiring.backplane(lab.plan, Conditions())))
+        with confined_to(decoy_cores):
+            lifecycle.start_sites(lab)
+        crowds.serve(lab, math.ceil(share / 2))
+        _receive_apart(lab, cores, tap_cores)
+        fleet.create(lab, learned)
+        with confined_to(tap_cores):
+            in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
+        in_parallel(lambda node: station.wait_ready(lab, node), lab.plan.nodes)
+        pin(lab.pid(lab.plan.relays[0], station.JOB) or 0, cores.measured)
+        yield PagesRig(lab, cores, tap_cores, decoy_cores)
