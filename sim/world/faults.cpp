@@ -125,8 +125,15 @@ void Faults::note_cut(const Node& node) {
   auto& [from, until] = cuts_[&node];
   from = until + 100ms < world_.now() ? world_.now() : from;
   until = std::max(node.mute_until, node.deaf_until);
-  if (until - from < kFatalCut) {
-    return;
+  if (until - from >= kFatalCut) {
+    doom_flows_of(node, until);
+  }
+}
+
+// A claim in flight, or a route that moves, brings further flows to the node.
+void Faults::doom_flows_of(const Node& node, Instant until) {
+  if (world_.now() + kFatalCut < until + 200ms) {
+    world_.timeline.after(100ms, [this, &node, until] { doom_flows_of(node, until); });
   }
   for (Connection& connection : world_.judge.connections()) {
     const auto is_it = [&](const Node* each) { return each == &node; };

@@ -28,6 +28,7 @@ class Faults {
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
   void note_cut(const Node& node);
+  void doom_flows_of(const Node& node, Instant until);
 
   World& world_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;

@@ -216,6 +216,8 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
   if (epoch == kTapItself && connection.handed_off != kNever && segment.flags == tcp::kRst) {
     count("resets that taps sent to clients");
     connection.relay_reset = std::min(connection.relay_reset, timeline_.now());
+  } else if (epoch == kTapItself && connection.gate_lost_power && segment.flags == tcp::kRst) {
+    flaw("P4 a refused flow was reset, after its grant had died unused", connection);
   } else if (epoch == kTapItself) {
     violation("P4 a tap spoke on a flow that was not taken over", connection);
   } else if (epoch != connection.epoch) {
