@@ -160,6 +160,15 @@ def _search(rig: PagesRig, first: float) -> Step:
     return best
 
 
+def _best_of(rig: PagesRig, rates: list[float]) -> Step:
+    light = best = _step(rig, rates[0])
+    for rate in rates[1:]:
+        if not _holds(step := _step(rig, rate), light):
+            break
+        best = step
+    return best
+
+
 def _page_figures(name: str, best: Step) -> list[Figure]:
     return [Figure(name, best.carried, "/s", at_least=120),
             Figure(f"{name}: mean size", best.page_megabytes, "MB"),
@@ -178,9 +187,9 @@ def pages(args: Namespace) -> list[Figure]:
     for taps in args.taps:
         name = f"page loads, {taps} taps"
         with relay_pages.running(args.seed, taps) as rig:
-            best = _step(rig, args.rate) if args.rate else _search(rig, args.first_rate)
+            best = _best_of(rig, args.rates) if args.rates else _search(rig, args.first_rate)
             figures += _page_figures(name, best)
-            if not args.rate:
+            if not args.rates:
                 # Up to 0.55 ms on the backplane, once to the relay and once to the gate.
                 figures.append(Figure(f"{name}: gate closed at 80% of that, p99",
                                       _step(rig, 0.8 * best.offered).gate_p99_ms, "ms", at_most=2))
@@ -190,7 +199,7 @@ def pages(args: Namespace) -> list[Figure]:
 def overload(args: Namespace) -> list[Figure]:
     """First the users who have tunnels ask for too much, and then newcomers do."""
     with relay_pages.running(args.seed, args.taps[0]) as rig:
-        capacity = args.rate or _search(rig, args.first_rate).offered
+        capacity = args.rates[0] if args.rates else _search(rig, args.first_rate).offered
         rig.prepare(OVERLOADS[-1] * capacity, capacity)
         steps = {f"{times:g}x capacity": _step(rig, times * capacity) for times in OVERLOADS}
         surge = _step(rig, 0.8 * capacity, newcomers=2.2 * capacity)
@@ -225,7 +234,7 @@ def main() -> int:
     arguments.add_argument("--seconds", type=int, default=8, help="of each throughput run")
     arguments.add_argument("--taps", type=int, nargs="+", default=[2, 24], help="for pages")
     arguments.add_argument("--first-rate", type=float, default=15, help="a light load of pages")
-    arguments.add_argument("--rate", type=float, help="pages a second, in place of the search")
+    arguments.add_argument("--rates", type=float, nargs="+", help="to try, in place of the search")
     arguments.add_argument("--shards", type=int, default=8, help="to set beside one")
     args = arguments.parse_args()
     figures = []

@@ -30,6 +30,7 @@ _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
 # Getting a tunnel costs a shard about a sixth of what a page does.
 _JOINS_PER_PAGE = 2
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
+_LATE = 'link_lateness_seconds_bucket{le="'
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,7 @@ class Step:
     decoy_cores: float
     other_cores: float
     frames_missed: int
+    links_late_p99_ms: float
 
     @property
     def median_ratio(self) -> float:
@@ -72,17 +74,18 @@ class Step:
                 f"{self.handoffs_per_page:.1f} handoffs a page, {self.plain_percent:.1f}% plain, "
                 f"gate p99 {self.gate_p99_ms:g} ms; cores: shard {self.shard_cores:.2f}, "
                 f"taps {self.tap_cores:.2f}, decoys {self.decoy_cores:.2f}, "
-                f"others {self.other_cores:.1f}; {self.frames_missed} frames missed")
+                f"others {self.other_cores:.1f}; {self.frames_missed} frames missed, "
+                f"links up to {self.links_late_p99_ms:g} ms late at p99")
 
 
 def _sleep_until(when: float) -> None:
     time.sleep(max(0, when - time.time()))
 
 
-def _gate_p99_ms(done: Counter[str]) -> float:
+def _p99_ms(done: Counter[str], histogram: str) -> float:
     """The upper bound of the histogram's bucket."""
-    buckets = sorted((float(name.removeprefix(_CLAIMS)[:-2]), count)
-                     for name, count in done.items() if name.startswith(_CLAIMS))
+    buckets = sorted((float(name.removeprefix(histogram)[:-2]), count)
+                     for name, count in done.items() if name.startswith(histogram))
     return next((1e3 * bound for bound, count in buckets if count >= 0.99 * buckets[-1][1]),
                 math.nan)
 
@@ -94,12 +97,15 @@ class PagesRig:
                  decoy_cores: list[int]) -> None:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
-        self._crowd = Crowd(lab, max(1, len(cores.others) // 2))
+        self._crowd = Crowd(lab, math.ceil(len(cores.others) * 2 / 3))
         self._users = 0
         self._table = wiring.internet(lab.plan, Conditions())
 
     def _totals(self) -> Counter[str]:
         totals: dict[str, float] = station.metrics(self.lab, self.lab.plan.relays[0])
+        late = links.ask(self.lab, INTERNET)["lateness"]
+        totals |= {f"{_LATE}{2**bucket / 1e6}\"}}": count
+                   for bucket, count in enumerate(accumulate(late))}
         totals |= {"time": time.time(), "shard": busy_seconds(self._cores.measured),
                    "taps": busy_seconds(self._tap_cores),
                    "decoys": busy_seconds(self._decoy_cores),
@@ -187,8 +193,8 @@ class PagesRig:
             quantile(waits, 0.5), quantile(direct, 0.5), quantile(waits, 0.99),
             quantile(direct, 0.99), wire / max(1, sum(load.bytes for load in loads)),
             won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
-            _gate_p99_ms(done), done["shard"] / seconds, done["taps"] / seconds,
-            done["decoys"] / seconds, done["others"] / seconds, missed)
+            _p99_ms(done, _CLAIMS), done["shard"] / seconds, done["taps"] / seconds,
+            done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
 
 
 def _receive_apart(lab: Lab, cores: Cores, tap_cores: list[int]) -> None:
@@ -221,15 +227,15 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
     learned = profiles.learned(name, options)
     with lifecycle.cleaned_up(name), confined_to(cores.others):
         lab = lifecycle.make_folder(name, options)
-        share = math.ceil(len(cores.others) / 4)
+        share = math.ceil(len(cores.others) / 2)
         network.create(lab)
         crowds.plug_in(lab)
-        links.launch(lab, threads={INTERNET: share, BACKPLANE: min(share, 4)})
+        links.launch(lab, threads={INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
         links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
                                        wiring.backplane(lab.plan, Conditions())))
         with confined_to(decoy_cores):
             lifecycle.start_sites(lab)
-        crowds.serve(lab, math.ceil(share / 2))
+        crowds.serve(lab, math.ceil(share / 4))
         _receive_apart(lab, cores, tap_cores)
         fleet.create(lab, learned)
         with confined_to(tap_cores):
