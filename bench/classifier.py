@@ -3,6 +3,7 @@
 import argparse
 import json
 import math
+import shutil
 import subprocess
 import sys
 import time
@@ -12,11 +13,11 @@ from statistics import NormalDist
 from typing import Any
 
 from bench.report import Figure, parser, report
-from lab import session
-from lab.classifier import trial
-from lab.classifier.scenarios import DeafTaps, DyingRelays
+from lab import profiles, session
+from lab.classifier import budget, scenarios, trial
+from lab.classifier.capture import tabulate
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
-from lab.runtime import RELAY_CORES, ROOT
+from lab.runtime import RELAY_CORES, ROOT, Lab, lab_name
 
 PROMISE = 52
 CAUGHT = 75
@@ -24,7 +25,15 @@ TRAINING_FLOWS, TEST_FLOWS, TEST_FLOWS_PER_DECOY = 20_000, 10_000, 1000
 # Pairs that give those counts, with room for flows that the capture's ends cut off.
 PAIRS, PAIRS_PER_DECOY = 18_500, 2000
 
+# Of the frames, in percent, that the link simulators may deliver over 0.5 ms late.
+MOST_OVERDUE = 1
+SOURCE_TARGETS = {"the product": PROMISE, "plain flows": 52, "schedule alone": 53,
+                  "client alone": 52, "relay alone": 57, "script alone": 52}
+# An experimental build picks its design by these bits of a visit's seed.
+ARM_SHIFT = 20
+
 WARM_UP_SECONDS = 15
+PROFILE_VISITS = 3000
 CHROMIUM_PROFILE_VISITS = 240  # A visit costs a browser a quarter of a second of CPU.
 
 
@@ -34,17 +43,27 @@ def arguments() -> argparse.Namespace:
                          help="24 clients for a minute and no controls: finds any strong tell")
     options.add_argument("--flows", choices=("refracted", "fallback", "orphaned"),
                          default="refracted", help="the class to judge; orphans lost their relay")
+    options.add_argument("--budget", action="store_true",
+                         help="score schedule, client, relay and script, each alone")
+    options.add_argument("--arms", type=int, default=1,
+                         help="score so many designs apart, which flows draw by their seeds")
     options.add_argument("--seconds", type=float, help="capture no longer than this")
     options.add_argument("--routes", choices=ROUTE_MODES, default="mixed")
     options.add_argument("--decoys", default=",".join(STANDARD_DECOYS))
     options.add_argument("--persona", choices=("libcurl", "chromium"), default="libcurl",
                          help="also the program that makes the ordinary visits")
     options.add_argument("--clients", type=int, help="48, or 24 if quick")
+    options.add_argument("--first-client", type=int, default=0,
+                         help="for a share of the clients, if other machines record the rest")
+    options.add_argument("--with", dest="shares", type=Path, nargs="*", default=[],
+                         help="the folders that those recorded, to be scored together")
+    options.add_argument("--profiles", type=Path, help="a folder that `--only learn` has filled")
+    options.add_argument("--client-flags", default="", help="for each refract-client")
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
-    options.add_argument("--only", choices=("record", "score"),
-                         help="one half of the work; only recording needs a quiet machine")
+    options.add_argument("--only", choices=("learn", "record", "score"),
+                         help="one part of the work; scoring needs no quiet machine")
     options.add_argument("--keep-capture", action="store_true", help="it takes about 25 GB")
     return options.parse_args()
 
@@ -53,24 +72,72 @@ def enough(pairs: Counter[str]) -> bool:
     return pairs.total() >= PAIRS and min(pairs.values()) >= PAIRS_PER_DECOY
 
 
-def record(args: argparse.Namespace) -> None:
-    seconds = args.seconds or (60 if args.quick else 1200)
+def lab_options(args: argparse.Namespace) -> Options:
     # A shard has a core to itself, as in service. The scenario of dying relays counts on four.
-    relays = 4 if args.flows == "orphaned" else min(max(RELAY_CORES, 2), 4)
-    options = Options(taps=4, relays=relays, clients=args.clients or (24 if args.quick else 48),
-                      routes=args.routes, seed=args.seed, decoys=tuple(args.decoys.split(",")),
-                      jitter=not args.no_jitter, persona=args.persona, apart=True,
-                      visits=CHROMIUM_PROFILE_VISITS if args.persona == "chromium" else 0)
-    with session.running("classifier", options) as lab:
-        trial.start_load(lab, seconds + 2 * WARM_UP_SECONDS)
+    relays = 4 if args.flows == "orphaned" else min(RELAY_CORES, 4)
+    return Options(taps=4, relays=relays, clients=args.clients or (24 if args.quick else 48),
+                   first_client=args.first_client, routes=args.routes, seed=args.seed,
+                   decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
+                   persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()),
+                   visits=CHROMIUM_PROFILE_VISITS if args.persona == "chromium" else PROFILE_VISITS)
+
+
+def learn(args: argparse.Namespace) -> None:
+    args.out.mkdir(parents=True, exist_ok=True)
+    for name, path in profiles.learned(lab_name(), lab_options(args)).items():
+        shutil.copy(path, args.out / f"{name}.profile")
+
+
+def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
+    """Makes four classes at once: ordinary, echoed, fallback and refracted."""
+    echoes, taps = scenarios.Echoes(lab), scenarios.DeafTaps(lab)
+
+    def wait(spell: float) -> None:
+        echoes.feed()
+        taps.wait(spell)
+
+    for _ in range(scenarios.ECHO_SECONDS // 5):
+        wait(5)
+    trial.record(lab, args.out, seconds, lambda _: False, wait=wait)
+    echoes.relabel(args.out)
+
+
+def record(args: argparse.Namespace) -> None:
+    seconds = args.seconds or (60 if args.quick else 300 if args.budget else 1200)
+    options = lab_options(args)
+    given = args.profiles and {name: args.profiles / f"{name}.profile" for name in options.decoys}
+    with session.running("classifier", options, given) as lab:
+        trial.start_load(lab, seconds + 2 * WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
         time.sleep(WARM_UP_SECONDS)
-        if args.flows == "orphaned":
-            dying = DyingRelays(lab)
+        if args.budget:
+            record_sources(lab, args, seconds)
+        elif args.flows == "orphaned":
+            dying = scenarios.DyingRelays(lab)
             trial.record(lab, args.out, seconds, lambda _: False, wait=dying.wait)
             dying.relabel(args.out)
         else:
-            wait = DeafTaps(lab).wait if args.flows == "fallback" else time.sleep
+            wait = scenarios.DeafTaps(lab).wait if args.flows == "fallback" else time.sleep
             trial.record(lab, args.out, seconds, enough, args.flows, wait)
+        if args.arms > 1:
+            scenarios.relabel(args.out, args.flows, (
+                (row, f"{args.flows}/{(row['visit'] >> ARM_SHIFT) % args.arms}")
+                for row in scenarios.proxied(lab)))
+    tabulate(args.out)
+    if not args.keep_capture:
+        (args.out / "wire.pcap").unlink()
+
+
+def lateness_figures(folders: list[Path]) -> list[Figure]:
+    shares = [json.loads((folder / trial.LATENESS_FILE).read_text()) for folder in folders]
+    return [Figure(f"{fabric}: frames over 0.5 ms late",
+                   max(100 * each[fabric]["overdue"] / each[fabric]["frames"] for each in shares),
+                   "%", at_most=MOST_OVERDUE) for fabric in shares[0]]
+
+
+def budget_figures(folders: list[Path]) -> list[Figure]:
+    subprocess.run([sys.executable, "-m", "lab.classifier.budget", *folders], check=True)
+    return [Figure(name, share["overall"]["accuracy"], "%", 50, at_most=SOURCE_TARGETS.get(name))
+            for name, share in json.loads((folders[0] / budget.FILE).read_text()).items()]
 
 
 def above_promise(name: str, score: dict[str, float], comparisons: int) -> Figure:
@@ -107,23 +174,27 @@ def control_figure(name: str, score: dict[str, float]) -> Figure:
 
 def classify(args: argparse.Namespace) -> dict[str, Any]:
     """In a process of its own, which is given the capture and the labels and nothing else."""
-    command = [sys.executable, "-m", "lab.classifier", str(args.out), "--seed", str(args.seed)]
-    command += ["--classes", *dict.fromkeys([args.flows, "fallback"])]
+    command = [sys.executable, "-m", "lab.classifier", args.out, *args.shares]
+    command += ["--seed", str(args.seed), "--classes", *dict.fromkeys([args.flows, "fallback"])]
     subprocess.run(command + ["--no-controls"] * args.quick, check=True)
-    if not args.keep_capture:
-        (args.out / "wire.pcap").unlink(missing_ok=True)
     results: dict[str, Any] = json.loads((args.out / "scores.json").read_text())
     return results
 
 
 def main() -> bool:
     args = arguments()
+    if args.only == "learn":
+        learn(args)
+        return True
     if args.only != "score":
         record(args)
+    folders = [args.out, *args.shares]
+    figures = lateness_figures(folders)
     if args.only == "record":
-        return True
+        return report("classifier", args.seed, figures)
+    if args.budget or args.arms > 1:
+        return report("classifier", args.seed, figures + budget_figures(folders))
     results = classify(args)
-    figures = []
     if args.flows not in results["classes"]:
         figures.append(Figure(f"{args.flows}: test flows", 0, at_least=TEST_FLOWS))
     for kind, scores in results["classes"].items():

@@ -24,8 +24,8 @@ LABS = Path("/run/refract-lab")
 NAMESPACES = Path("/run/netns")
 CORES = len(os.sched_getaffinity(0))
 # Those that the link simulators get to themselves in a lab whose hosts are `apart`.
-LINK_CORES = round(CORES * 0.4) if CORES >= 10 else 0
-RELAY_CORES = round(CORES / 8)
+LINK_CORES = round(CORES * 0.4) if CORES >= 8 else 0
+RELAY_CORES = max(round(CORES / 8), 2)
 CLONE_NEWNET = 0x40000000
 
 Argv = Sequence[object]

@@ -1,6 +1,7 @@
 """A whole lab, the product included: for good, or for the length of a test or a benchmark."""
 
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Iterator
 
 from lab import fleet, lifecycle, profiles, station
@@ -8,11 +9,11 @@ from lab.plan import Options
 from lab.runtime import Lab, lab_name
 
 
-def _start(name: str, options: Options) -> Lab:
+def _start(name: str, options: Options, given: dict[str, Path] | None = None) -> Lab:
     lifecycle.check(options)
     if not options.product:
         return lifecycle.start_network(name, options)
-    learned = profiles.learned(name, options)
+    learned = given or profiles.learned(name, options)
     lab = lifecycle.start_network(name, options)
     fleet.create(lab, learned)
     station.start(lab)
@@ -29,8 +30,12 @@ def up(name: str, options: Options) -> Lab:
 
 
 @contextmanager
-def running(purpose: str, options: Options = Options()) -> Iterator[Lab]:
-    """A lab for the length of the block, named after $LAB and its purpose."""
+def running(purpose: str, options: Options = Options(),
+            given: dict[str, Path] | None = None) -> Iterator[Lab]:
+    """A lab for the length of the block, named after $LAB and its purpose.
+
+    It learns its decoys' profiles unless they are `given`.
+    """
     name = f"{lab_name()}-{purpose}"
     with lifecycle.cleaned_up(name):
-        yield _start(name, options)
+        yield _start(name, options, given)

@@ -36,22 +36,24 @@ def _show(title: str, scores: Scores) -> None:
     print(f"  caught at 0.1% false alarms: {scores.hits_at_rare_alarms:.2f}%", flush=True)
 
 
-def _alive_at_a_kill(capture: Capture, folder: Path) -> list[Label]:
+def _alive_at_a_kill(capture: Capture, folders: list[Path]) -> list[Label]:
     """A long flow is likelier to lose its relay, so ordinary ones are sampled the same way."""
-    kills = np.array(json.loads((folder / KILLS_FILE).read_text()))
+    kills = {client: np.array(times) for folder in folders
+             for client, times in json.loads((folder / KILLS_FILE).read_text()).items()}
     draw = np.random.default_rng(0)
 
     def survives(label: Label) -> bool:
         flow = Flow(capture.wire(label.flow))
-        offsets = (kills - label.start_ns) / 1e6
+        offsets = (kills[label.client] - label.start_ns) / 1e6
         met = np.count_nonzero((offsets > flow.request) & (offsets < flow.time[-1]))
         return bool(draw.random() < met / _KILLS_TO_BE_SURE)
 
     return [label for label in capture.labels if label.kind != "ordinary" or survives(label)]
 
 
-def _test_class(capture: Capture, kind: str, folder: Path, seed: int) -> Scores | None:
-    labels = _alive_at_a_kill(capture, folder) if kind == "orphaned" else capture.labels
+def _test_class(capture: Capture, kind: str, folders: list[Path], seed: int) -> Scores | None:
+    folder = folders[0]
+    labels = _alive_at_a_kill(capture, folders) if kind == "orphaned" else capture.labels
     pairs = dataset.pair_up(labels, kind, seed)
     if len(pairs) < _FEWEST_PAIRS:
         print(f"\n{kind} against ordinary: only {len(pairs)} pairs of flows, too few to score")
@@ -82,14 +84,16 @@ def _run_controls(capture: Capture, seed: int) -> dict[str, Scores]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="lab.classifier", description=__doc__)
     parser.add_argument("folder", type=Path, help="holds wire.pcap and labels.csv")
+    parser.add_argument("more", type=Path, nargs="*", help="the same of the lab's other clients")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--classes", nargs="*", default=["refracted", "fallback"],
                         help="the labels to tell from ordinary")
     parser.add_argument("--no-controls", action="store_true")
     args = parser.parse_args()
 
-    capture = Capture(args.folder)
-    classes = {kind: _test_class(capture, kind, args.folder, args.seed) for kind in args.classes}
+    capture = Capture(args.folder, *args.more)
+    folders = [args.folder, *args.more]
+    classes = {kind: _test_class(capture, kind, folders, args.seed) for kind in args.classes}
     controls = {} if args.no_controls else _run_controls(capture, args.seed)
     (args.folder / "scores.json").write_text(json.dumps({
         "version": 1,

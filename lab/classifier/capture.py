@@ -3,7 +3,7 @@
 import csv
 import ipaddress
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -71,14 +71,34 @@ class Label:
 
 
 class Capture:
-    """A folder with wire.pcap and labels.csv, as `lab capture` writes them."""
+    """Folders as `lab capture` writes them. Several must be of different clients."""
 
+    def __init__(self, *folders: Path) -> None:
+        self._places: list[tuple[_Folder, int]] = []
+        self.labels: list[Label] = []
+        for folder in map(_Folder, folders):
+            for label in folder.labels:
+                self.labels.append(replace(label, flow=len(self._places)))
+                self._places.append((folder, label.flow))
+
+    def wire(self, flow: int) -> Wire:
+        folder, index = self._places[flow]
+        return folder.wire(index)
+
+
+def tabulate(folder: Path) -> Path:
+    """The folder of tables that stands in for wire.pcap from now on."""
+    tables = folder / "tables"
+    pcap, done = folder / "wire.pcap", tables / "done"
+    if not done.exists() or (pcap.exists() and pcap.stat().st_mtime > done.stat().st_mtime):
+        run([BIN / "lab-flows", pcap, tables])
+        done.touch()
+    return tables
+
+
+class _Folder:
     def __init__(self, folder: Path) -> None:
-        tables = folder / "tables"
-        pcap, done = folder / "wire.pcap", tables / "done"
-        if not done.exists() or (pcap.exists() and pcap.stat().st_mtime > done.stat().st_mtime):
-            run([BIN / "lab-flows", pcap, tables])
-            done.touch()
+        tables = tabulate(folder)
         self._flows = _table(tables / "flows.bin", FLOW)
         self._packets = _table(tables / "packets.bin", PACKET)
         self._records = _table(tables / "records.bin", RECORD)

@@ -35,7 +35,7 @@ class Dataset:
         return np.array([getattr(label, attribute) for label in self.labels])
 
 
-def pair_up(labels: list[Label], kind: str, seed: int) -> list[Pair]:
+def pair_up(labels: list[Label], kind: str, seed: int, innocent: str = "ordinary") -> list[Pair]:
     """Balances each client's flows to each decoy, and so each decoy, route and address family.
 
     With `kind` "ordinary" both halves are ordinary, which is the null control.
@@ -47,8 +47,8 @@ def pair_up(labels: list[Label], kind: str, seed: int) -> list[Pair]:
         cells[label.client, label.decoy][label.kind].append(label)
     pairs: list[Pair] = []
     for cell in cells.values():
-        ordinary = cell["ordinary"]
-        halves = (ordinary[::2], ordinary[1::2]) if kind == "ordinary" else (ordinary, cell[kind])
+        ordinary = cell[innocent]
+        halves = (ordinary[::2], ordinary[1::2]) if kind == innocent else (ordinary, cell[kind])
         pairs += zip(halves[0], halves[1])
     return [pairs[index] for index in draw.permutation(len(pairs))]
 
@@ -120,4 +120,4 @@ def _in_processes(
 def cores() -> int:
     """All of a small machine, and half of a large one."""
     available = len(os.sched_getaffinity(0))
-    return max(min(available, 2), available // 2)
+    return max(min(available, 8), available // 2)

@@ -41,7 +41,7 @@ class Verdict:
 
 def judge(data: Dataset, seed: int) -> Verdict:
     decoy = np.unique(data.column("decoy"), return_inverse=True)[1]
-    task = Task(_scaled(data.values, decoy, data.split == TRAIN), data.suspect, data.split, decoy,
+    task = Task(scaled(data.values, decoy, data.split == TRAIN), data.suspect, data.split, decoy,
                 seed)
     # Side by side with a thread each: OpenMP's barriers make a busy machine ten times slower.
     with threadpool_limits(1):
@@ -54,19 +54,19 @@ def judge(data: Dataset, seed: int) -> Verdict:
     return Verdict(best, accuracy, scores[best][data.split == TEST])
 
 
-def _scaled(values: Array, decoy: Array, training: Array) -> Array:
+def scaled(values: Array, decoy: Array, training: Array) -> Array:
     """Centres each feature on its decoy's median, so that microseconds survive binning."""
-    scaled = np.empty_like(values)
+    centred = np.empty_like(values)
     for each in np.unique(decoy):
         own = decoy == each
         ordered = np.sort(values[own & training] if (own & training).any() else values[own], axis=0)
         known = np.maximum(np.count_nonzero(~np.isnan(ordered), axis=0) - 1, 0)
         low, middle, high = (np.nan_to_num(ordered[known * tenth // 10, np.arange(len(known))])
                              for tenth in (1, 5, 9))
-        scaled[own] = np.arcsinh((values[own] - middle) / np.where(high > low, high - low, 1))
-    varies = (np.nan_to_num(scaled[training], nan=1) != np.nan_to_num(scaled[training][0], nan=1))
+        centred[own] = np.arcsinh((values[own] - middle) / np.where(high > low, high - low, 1))
+    varies = np.nan_to_num(centred[training], nan=1) != np.nan_to_num(centred[training][0], nan=1)
     one_hot = np.eye(decoy.max() + 1, dtype=np.float32)[decoy]
-    return np.hstack([scaled[:, varies.any(axis=0)], one_hot])
+    return np.hstack([centred[:, varies.any(axis=0)], one_hot])
 
 
 def _probability(model: Any, values: Array) -> Array:
@@ -100,7 +100,7 @@ def _random_forest(task: Task) -> Array:
     return _probability(model, values)
 
 
-def _linear(task: Task) -> Array:
+def linear(task: Task) -> Array:
     """With each feature's size as well, so that it sees a change of spread."""
     values = np.clip(np.nan_to_num(task.values), -3, 3)
     values = np.hstack([values, np.abs(values)])
@@ -116,5 +116,5 @@ _MODELS: dict[str, Callable[[Task], Array]] = {
     "boosted trees": _boosted_trees,
     "boosted trees per decoy": _boosted_trees_per_decoy,
     "random forest": _random_forest,
-    "linear": _linear,
+    "linear": linear,
 }

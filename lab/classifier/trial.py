@@ -1,13 +1,17 @@
 """Puts ordinary visitors and the proxy's users on a lab, and captures them at the censor."""
 
+import json
 import sys
 import time
 from collections import Counter
 from pathlib import Path
 from typing import Callable
 
-from lab import capture, labels, station, traffic
+from lab import capture, labels, links, station, traffic
 from lab.runtime import Lab
+from lab.wiring import BACKPLANE, INTERNET
+
+LATENESS_FILE = "lateness.json"
 
 # With 48 clients this keeps about ten cores busy. More would overload the lab itself.
 _USERS_PER_CLIENT = 2
@@ -18,7 +22,7 @@ _STEP_SECONDS = 5
 def start_load(lab: Lab, seconds: float) -> None:
     """Every client browses, chats and uploads, and every fourth also watches a video."""
     traffic.start_ordinary(lab, _VISITS_PER_CLIENT * len(lab.plan.clients), lab.plan.seed)
-    for index, client in enumerate(lab.plan.clients):
+    for index, client in enumerate(lab.plan.clients, lab.plan.options.first_client):
         common = ["--proxy", station.PROXY, "--seed", lab.plan.seed, "--seconds", seconds,
                   "--user", index * _USERS_PER_CLIENT]
         acts: dict[str, list[object]] = {"browse": ["--users", _USERS_PER_CLIENT], "chat": []}
@@ -49,6 +53,7 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
            outcome: str = "refracted", wait: Callable[[float], None] = time.sleep) -> None:
     """Captures until there are enough pairs or the time is up. `wait` passes the time."""
     with capture.capturing(lab, folder, gentle=True):
+        before = {fabric: links.ask(lab, fabric) for fabric in (INTERNET, BACKPLANE)}
         since, end = time.time_ns(), time.monotonic() + seconds
         while time.monotonic() < end:
             wait(_STEP_SECONDS)
@@ -57,3 +62,7 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
                 print("pairs of flows:", dict(pairs), end="\r", file=sys.stderr)
             if enough(pairs):
                 break
+        (folder / LATENESS_FILE).write_text(json.dumps({
+            fabric: {name: links.ask(lab, fabric)[name] - counted[name]
+                     for name in ("frames", "overdue", "missed")}
+            for fabric, counted in before.items()}))

@@ -46,6 +46,7 @@ nlohmann::json report(std::list<Worker>& workers, const Carrier* carrier) {
     sums["lost"] += counters.fabric.lost;
     sums["overflowed"] += counters.fabric.overflowed;
     sums["missed"] += counters.missed + counters.fabric.shed;
+    sums["overdue"] += counters.overdue;
     sums["refused"] += counters.refused;
     std::ranges::transform(lateness, counters.lateness, lateness.begin(), std::plus());
   }

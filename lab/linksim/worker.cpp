@@ -46,6 +46,7 @@ void Worker::deliver_due_frames() {
     }
     const size_t bucket = std::bit_width(static_cast<uint64_t>((time - delivery->due) / 1us));
     ++counters_.lateness[std::min(bucket, counters_.lateness.size() - 1)];
+    counters_.overdue += time - delivery->due > kAllowedLateness ? 1 : 0;
     if (delivery->port < 0) {
       outbox_->add(delivery->port, delivery->frame, time);
     } else if (!socket_.send(delivery->port, delivery->frame)) {

@@ -12,10 +12,14 @@ namespace refract::linksim {
 // Bucket i counts the frames that left under 2^i microseconds after they were due.
 using Lateness = std::array<uint64_t, 20>;
 
+// The lab's links are not those that it describes if over 1% of frames are later than this.
+inline constexpr Duration kAllowedLateness = 500us;
+
 struct WorkerCounters {
   FabricCounters fabric;
   uint64_t missed = 0;   // never read
   uint64_t refused = 0;  // by the far port, because it was down or full
+  uint64_t overdue = 0;  // more than kAllowedLateness after they were due
   Lateness lateness{};
 };
 

@@ -53,6 +53,7 @@ void add_visitor_commands(CLI::App& app) {
     command->add_option("--rate", options.rate, "Visits a second")->check(CLI::PositiveNumber);
     command->add_option("--visits", options.visits, "Stop after this many");
     command->add_option("--seconds", options.seconds, "Start none after this long");
+    command->add_option("--starts", options.starts, "Start visits when this file says");
     return command->callback([run] { run(options); });
   };
   add_ca_option(*add("visit", "Make ordinary visits to decoys", run_visitor), options.ca_file);

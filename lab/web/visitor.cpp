@@ -1,5 +1,6 @@
 #include "visitor.hpp"
 
+#include <fstream>
 #include <future>
 #include <iostream>
 #include <map>
@@ -37,15 +38,26 @@ std::string draw_cookie(Dice& dice) {
 template <typename Handler>
 void for_each_visit(const VisitorOptions& options, Handler&& handle) {
   Dice dice(options.seed);
+  const auto visit = [&](Duration start, const std::string& decoy) {
+    handle(Visit{start, decoy, draw_cookie(dice), dice.chance(kResumingVisits),
+                 draw_visit(decoy, dice)});
+  };
+  if (!options.starts.empty()) {
+    const Duration began = std::chrono::system_clock::now().time_since_epoch();
+    std::ifstream lines(options.starts);
+    int64_t at = 0;
+    for (std::string decoy; lines >> at >> decoy;) {
+      visit(Duration(at) - began, decoy);
+    }
+    return;
+  }
   Duration start{};
   for (size_t made = 0; made < options.visits; ++made) {
     start += dice.exponential(1 / options.rate);
     if (start > from_seconds(options.seconds)) {
       return;
     }
-    const std::string& decoy = options.decoys[dice.between(0, options.decoys.size() - 1)];
-    handle(Visit{start, decoy, draw_cookie(dice), dice.chance(kResumingVisits),
-                 draw_visit(decoy, dice)});
+    visit(start, options.decoys[dice.between(0, options.decoys.size() - 1)]);
   }
 }
 

@@ -13,6 +13,8 @@ struct VisitorOptions {
   double rate = 1;  // Visits a second, as a Poisson process.
   size_t visits = SIZE_MAX;
   double seconds = 6 * 3600;  // No visit starts later than this.
+  // In place of that process: a file or pipe of lines "CALENDAR_NANOSECONDS DECOY", in order.
+  std::string starts;
 };
 
 // Makes ordinary visits, each on a connection and a thread of its own, and reports each.

@@ -38,6 +38,8 @@ struct FlowReport {
   Outcome outcome = Outcome::kFailed;
   // A successor finished it.
   bool orphaned = false;
+  // The seed of its visit.
+  uint64_t visit = 0;
 };
 
 // What the client asks of the machine that it runs on. None of these may call back into it.

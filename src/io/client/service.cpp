@@ -64,7 +64,8 @@ nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowRe
           {"start_ns", Duration(socket.started().time_since_epoch()).count()},
           {"outcome", report.outcome == client::Outcome::kRefracted ? "refracted" : "fallback"},
           {"answered", report.outcome != client::Outcome::kFailed},
-          {"orphaned", report.orphaned}};
+          {"orphaned", report.orphaned},
+          {"visit", report.visit}};
 }
 
 Duration clock_offset() { return wall_now().time_since_epoch() - now().time_since_epoch(); }
