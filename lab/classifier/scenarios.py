@@ -83,7 +83,8 @@ class Echoes:
             starts = sorted((row["start_ns"], row["decoy"].partition(".")[0])
                             for row in _rows(station.flow_log(self._lab, client)))
             pipe.write("".join(f"{start + ECHO_SECONDS * 10**9} {decoy}\n"
-                               for start, decoy in starts if since < start <= self._until_ns).encode())
+                               for start, decoy in starts
+                               if since < start <= self._until_ns).encode())
 
     def relabel(self, folder: Path) -> None:
         relabel(folder, "ordinary", ((row, "echoed") for client in self._pipes

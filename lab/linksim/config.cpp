@@ -28,6 +28,8 @@ LinkSpec parse_link(const nlohmann::json& json) {
   return {.delay = milliseconds(json, "delay_ms"),
           .jitter = milliseconds(json, "jitter_ms"),
           .loss = json.value("loss", 0.0),
+          .reordering = json.value("reordering", 0.0),
+          .hold = milliseconds(json, "hold_ms"),
           .bits_per_second = json.value("mbit_s", 0.0) * 1e6,
           .buffer = milliseconds(json, "buffer_ms")};
 }

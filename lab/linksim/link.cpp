@@ -22,7 +22,8 @@ std::optional<Instant> Link::carry(Instant sent, size_t bytes) {
   }
   const Duration jitter(static_cast<int64_t>(uniform() * spec_.jitter.count()));
   last_arrival_ = std::max(last_arrival_, sent + spec_.delay + jitter);
-  return last_arrival_;
+  const bool held = spec_.reordering > 0 && uniform() < spec_.reordering;
+  return last_arrival_ + (held ? spec_.hold : 0ns);
 }
 
 }  // namespace refract::linksim

@@ -12,6 +12,8 @@ struct LinkSpec {
   Duration delay{};
   Duration jitter{};           // a uniform extra delay of up to this much
   double loss = 0;             // the share of frames lost at random
+  double reordering = 0;       // the share of frames that later ones may overtake
+  Duration hold{};             // for this long
   double bits_per_second = 0;  // 0 for no limit
   Duration buffer{};           // a frame that would wait longer than this for the line is dropped
 };

@@ -7,7 +7,7 @@ from typing import Any, Awaitable, Callable
 from lab.pcap import ACK, FIN, PSH, RST, SYN, Segment
 from lab.probes import forge
 from lab.probes.handshake import HANDSHAKE_PROBES
-from lab.probes.puppet import Heard, Puppet, Unsuitable
+from lab.probes.puppet import Heard, Puppet, Unsuitable, ends
 
 Probe = Callable[[Puppet], Awaitable[str]]
 
@@ -18,6 +18,14 @@ _SHORTEST_EVENT = 100
 _FULL_SEGMENT = 1200
 _BURST = 8
 _ALERT = 24
+_CHANGE_CIPHER_SPEC = b"\x14\x03\x03\x00\x01\x01"
+_MOST_ODD_RECORDS = 24
+_WELL_INTO_A_BODY = 40_000
+_LONGEST_VISIT_SECONDS = 40
+_WATCHED_SEGMENTS = 100
+_LONGEST_HOLD = 0.01  # A segment that was sent again comes a round trip late.
+# Longer than the timers of nginx and Apache.
+SILENCE_SECONDS = 85
 
 
 def _words(words: list[str]) -> str:
@@ -57,6 +65,59 @@ def _when_quiet(flags: int = ACK, **segment: Any) -> Probe:
 
 def _record(payload: bytes) -> Probe:
     return _when_quiet(ACK | PSH, payload=payload)
+
+
+async def _until_closed(flow: Puppet, seconds: float) -> float | None:
+    """When the server began its last words, if it closes in time."""
+    for waited in range(round(seconds)):
+        if any(each.flags & (FIN | RST) for each in await flow.listen(1)):
+            return waited + 1
+    return None
+
+
+async def _silence(flow: Puppet, when: Callable[[Segment], bool]) -> str:
+    await flow.cut_off(when, _LONGEST_VISIT_SECONDS)
+    await flow.settle()
+    known = len(flow.heard)
+    closed = await _until_closed(flow, SILENCE_SECONDS)
+    if closed is None:
+        return "still open"
+    words = _control([each for each in flow.heard[known:] if each.length or each.flags != ACK])
+    return f"{words} after {5 * round(closed / 5)} s"
+
+
+async def withheld_close(flow: Puppet) -> str:
+    return await _silence(flow, lambda segment: flow.answered() and ends(segment))
+
+
+async def withheld_body(flow: Puppet) -> str:
+    return await _silence(flow, lambda segment: flow.server_acked > _WELL_INTO_A_BODY
+                          and segment.length > _FULL_SEGMENT and not segment.flags & PSH)
+
+
+async def many_change_cipher_specs(flow: Puppet) -> str:
+    await flow.cut_off(lambda _: flow.answered())
+    await flow.settle()
+    for count in range(1, _MOST_ODD_RECORDS):
+        flow.write(_CHANGE_CIPHER_SPEC)
+        heard = await flow.listen(2 * _LONGER_THAN_A_ROUND_TRIP)
+        if any(each.flags & (FIN | RST) for each in heard):
+            return f"closed at number {count}"
+    return "still open"
+
+
+async def watched(flow: Puppet) -> str:
+    """Touches nothing. A hole in the server's stream was made before it came to the censor."""
+    await flow.until(lambda: sum(each.length > 0 for each in flow.heard) >= _WATCHED_SEGMENTS)
+    data = [each for each in flow.heard if each.length][:_WATCHED_SEGMENTS]
+    kinds = set()
+    for index, each in enumerate(data):
+        earlier = data[:index]
+        overtakers = [other for other in earlier if other.start > each.start]
+        repeats = any(0 <= each.start - other.start < other.length for other in earlier)
+        if overtakers and not repeats:
+            kinds.add("loss" if each.at - overtakers[0].at > _LONGEST_HOLD else "reordering")
+    return " and ".join(sorted(kinds)) or "in order"
 
 
 async def _withhold_record(flow: Puppet) -> bytes:
@@ -169,7 +230,8 @@ RECORD_PROBES: dict[str, Probe] = {
     "forged record": _record(b"\x17\x03\x03\x00\x28" + bytes(40)),
     "empty record": _record(b"\x17\x03\x03\x00\x00"),
     "overlong record": _record(b"\x17\x03\x03\x50\x00"),
-    "late ChangeCipherSpec": _record(b"\x14\x03\x03\x00\x01\x01"),
+    "late ChangeCipherSpec": _record(_CHANGE_CIPHER_SPEC),
+    "many ChangeCipherSpecs": many_change_cipher_specs,
     "plain alert": _record(b"\x15\x03\x03\x00\x02\x01\x00"),
     "early FIN": _when_quiet(FIN | ACK),
 }
@@ -181,4 +243,12 @@ BURST_PROBES: dict[str, Probe] = {
     "zero window": zero_window,
     "smaller MTU": smaller_mtu,
 }
-PROBES = SEGMENT_PROBES | RECORD_PROBES | BURST_PROBES | HANDSHAKE_PROBES
+# These depend on the server's timers, and take over a minute.
+SILENCE_PROBES: dict[str, Probe] = {
+    "withheld close": withheld_close,
+    "withheld body": withheld_body,
+}
+# It shows something only where the path between the taps and the decoy is rough.
+PATH_PROBES: dict[str, Probe] = {"watched": watched}
+PROBES = (SEGMENT_PROBES | RECORD_PROBES | BURST_PROBES | HANDSHAKE_PROBES | SILENCE_PROBES
+          | PATH_PROBES)

@@ -15,7 +15,7 @@ from contextlib import suppress
 from lab.network import UPLINK
 from lab.pcap import ACK, SYN, FlowKey, Segment, parse_segment
 from lab.probes import forge
-from lab.probes.catalogue import PROBES
+from lab.probes.catalogue import PROBES, SILENCE_PROBES, SILENCE_SECONDS
 from lab.probes.puppet import Puppet, Unsuitable
 
 _ETH_P_ALL = 3
@@ -71,8 +71,9 @@ class Middlebox:
 
     async def _probe(self, syn: Segment, name: str) -> None:
         flow = self._flows[syn.flow]
+        seconds = _LONGEST_PROBE_SECONDS + (name in SILENCE_PROBES) * (SILENCE_SECONDS + 30)
         with suppress(Unsuitable, TimeoutError):
-            reaction = await asyncio.wait_for(PROBES[name](flow), _LONGEST_PROBE_SECONDS)
+            reaction = await asyncio.wait_for(PROBES[name](flow), seconds)
             print(json.dumps({"flow": syn.flow, "probe": name, "reaction": reaction}), flush=True)
         flow.hang_up()
         del self._flows[syn.flow]

@@ -25,10 +25,17 @@ class Heard(NamedTuple):
     flags: int
     fresh: bool
     frame: bytes
+    at: float  # seconds
 
 
 class Unsuitable(Exception):
     """The flow never came to the state that its probe needs."""
+
+
+def ends(segment: Segment) -> bool:
+    """Whether it holds an alert or a close."""
+    alert = any(segment.payload[-size:].startswith(header) for header, size in _ALERTS)
+    return alert or bool(segment.flags & (FIN | RST))
 
 
 class Puppet:
@@ -53,8 +60,7 @@ class Puppet:
         return (segment.seq - self._client_origin) % 2**32
 
     def _note_end(self, segment: Segment, sender: str) -> None:
-        alert = any(segment.payload[-size:].startswith(header) for header, size in _ALERTS)
-        if not self.first_to_end and (alert or segment.flags & (FIN | RST)):
+        if not self.first_to_end and ends(segment):
             self.first_to_end = sender
 
     def from_client(self, segment: Segment, frame: bytes) -> list[bytes]:
@@ -88,7 +94,8 @@ class Puppet:
             self.server_end = max(self.server_end, start + segment.length + (segment.flags & FIN))
         if self.server_acked > self._hello_end + _PAST_THE_HANDSHAKE:
             self.heard.append(
-                Heard(start, segment.length, self.server_acked, segment.flags, fresh, frame))
+                Heard(start, segment.length, self.server_acked, segment.flags, fresh, frame,
+                      segment.time_ns / 1e9))
         if self._acknowledging and (segment.length or segment.flags & FIN):
             self.say()
 
@@ -135,11 +142,12 @@ class Puppet:
         await asyncio.sleep(seconds)
         return self.heard[known:]
 
-    async def cut_off(self, when: Callable[[Segment], bool]) -> None:
+    async def cut_off(self, when: Callable[[Segment], bool],
+                      seconds: float = _PATIENCE_SECONDS) -> None:
         """Drops the first of the client's segments for which `when` holds, and all after it."""
         self._cut_when = when
         try:
-            await asyncio.wait_for(self._cut.wait(), _PATIENCE_SECONDS)
+            await asyncio.wait_for(self._cut.wait(), seconds)
         except TimeoutError:
             raise Unsuitable from None
 

@@ -1,16 +1,19 @@
 """Probes a running lab's flows, and sorts the reactions by what each flow really was."""
 
 import json
+import shutil
 import sys
 import time
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from pathlib import Path
 
-from lab import labels, station, traffic
+from lab import labels, profiles, session, station, traffic
 from lab.pcap import FlowKey
-from lab.probes.catalogue import RECORD_PROBES
+from lab.plan import Options
+from lab.probes.catalogue import RECORD_PROBES, SILENCE_PROBES, SILENCE_SECONDS
 from lab.probes.handshake import HANDSHAKE_PROBES
-from lab.runtime import ROOT, Lab, wait_until
+from lab.runtime import BIN, ROOT, Lab, in_parallel, lab_name, wait_until
 
 _VISITS_PER_CLIENT = 3  # a second
 _FLOWS_END_WITHIN_SECONDS = 8
@@ -41,6 +44,18 @@ def _start_middleboxes(lab: Lab, probes: list[str], seconds: float) -> None:
     """)
 
 
+def probed_profiles(options: Options, folder: Path,
+                    seconds: int = SILENCE_SECONDS) -> dict[str, Path]:
+    """Copies of the lab's profiles, to which `refractctl profile probe` has added."""
+    paths = {name: Path(shutil.copy(path, folder / f"{name}.profile"))
+             for name, path in profiles.learned(lab_name(), options).items()}
+    with session.running("limits", replace(options, product=False, clients=1)) as lab:
+        in_parallel(lambda decoy: lab.output("client0", [
+            BIN / "refractctl", "profile", "probe", paths[decoy.name], "--address", decoy.ipv4,
+            "--seconds", seconds]), lab.plan.decoys)
+    return paths
+
+
 def run(lab: Lab, probes: list[str], seconds: float) -> dict[str, Reactions]:
     """Keyed by the probe's name, and by the decoy's too where the server's program reacts."""
     censor, clients = lab.plan.censor, lab.plan.clients
@@ -50,7 +65,7 @@ def run(lab: Lab, probes: list[str], seconds: float) -> dict[str, Reactions]:
         lab.spawn(client, "browse", [traffic.LAB_WEB, "browse", "--proxy", station.PROXY, "--user",
                                      user, "--seconds", seconds, "--reading", 0, 1])
     wait_until(lambda: not any(lab.pid(censor, _job(client.name)) for client in clients),
-               "the probes to end", seconds + 30)
+               "the probes to end", seconds + SILENCE_SECONDS + 60)
     lab.output(censor, "nft delete table inet probes".split())
     traffic.stop_ordinary(lab)
     time.sleep(_FLOWS_END_WITHIN_SECONDS)
@@ -67,11 +82,13 @@ def _sort(lab: Lab) -> dict[str, Reactions]:
         for line in lab.log(lab.plan.censor, _job(client.name)).read_text().splitlines()[1:]:
             result = json.loads(line)
             flow, name = FlowKey(*result["flow"]), result["probe"]
-            name += f" ({decoys[flow.decoy_ip]})" if name in RECORD_PROBES else ""
+            name += f" ({decoys[flow.decoy_ip]})" if name in RECORD_PROBES | SILENCE_PROBES else ""
             # Meddling with a handshake keeps a tagged flow plain, and a visit from being logged.
             early = name in HANDSHAKE_PROBES
+            # A visitor that is cut off outlasts the run, and a proxy does not.
+            silent = result["probe"] in SILENCE_PROBES
             if outcomes.get(flow) == "refracted" or (early and flow in outcomes):
                 found[name].refracted[result["reaction"]] += 1
-            elif (early or flow.client_port in ordinary) and flow not in outcomes:
+            elif (early or silent or flow.client_port in ordinary) and flow not in outcomes:
                 found[name].ordinary[result["reaction"]] += 1
     return dict(sorted(found.items()))

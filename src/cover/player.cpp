@@ -123,6 +123,12 @@ void Player::stop_waiting(Instant now) {
   }
 }
 
+bool Player::awaits_body() const {
+  const auto next =
+      std::ranges::equal_range(visit_.parts, position(Side::kClient), {}, &Part::step);
+  return !next.empty() && next.front().kind == Part::Kind::kBody;
+}
+
 Instant Player::due(const Step& step) const {
   const Instant previous = times_[side_].back();
   if (leaving_ || step.joined) {

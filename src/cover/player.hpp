@@ -61,6 +61,9 @@ class Player {
   // The record that a successor must complete before its first poll(); zeros if there is none.
   [[nodiscard]] Unfinished unfinished() const { return unfinished_; }
 
+  // The client's next record holds more of a request's body.
+  [[nodiscard]] bool awaits_body() const;
+
   [[nodiscard]] const Visit& visit() const { return visit_; }
   // How many of a side's steps have been done, or have arrived.
   [[nodiscard]] size_t position(Side side) const { return times_[side].size() - 1; }

@@ -82,6 +82,7 @@ Bytes starter_profile(const Profile& profile) {
                   .protocol = profile.protocol,
                   .picks_ml_kem = profile.picks_ml_kem,
                   .habits = profile.habits,
+                  .limits = profile.limits,
                   .first_overlaps = profile.first_overlaps,
                   .later_overlap = profile.later_overlap,
                   .cookies = Quantiles::of(profile.cookies.points, kStarterQuantiles),

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "cover/limits.hpp"
 #include "cover/visit.hpp"
 #include "tcp/habits.hpp"
 
@@ -163,16 +164,17 @@ struct Reception {
 // How a decoy's visitors behave, and how its TCP does. docs/cover.md has the stored format.
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
-  static constexpr uint8_t kNewestVersion = 4;
+  static constexpr uint8_t kNewestVersion = 5;
   static constexpr size_t kMaxReceptions = 1023;
 
   // A profile is stored in the version that it was read in, and so keeps its id.
   uint8_t version = kNewestVersion;
   std::string host;
   Protocol protocol = Protocol::kHttp1;
-  // The server chooses a key exchange that a client on an old libcrypto cannot finish.
+  // Unused. Version 4 stores it, and so its id depends on it.
   bool picks_ml_kem = false;
   tcp::Habits habits;
+  Limits limits;
   // Whether a client's first pause, and its later ones, count from the start of its last scene and
   // not from the end: it does not wait for answers.
   bool first_overlaps = false;

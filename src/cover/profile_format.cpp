@@ -71,13 +71,31 @@ void walk(Codec& codec, T& value) {
   } else if constexpr (std::is_same_v<Type, Reception>) {
     codec(value.resumed, value.arrivals[0], value.arrivals[1], value.kept, value.cuts,
           value.spills);
+  } else if constexpr (std::is_same_v<Type, Parting>) {
+    codec(value.records, value.linger_ms, value.resets);
+  } else if constexpr (std::is_same_v<Type, Timeout>) {
+    codec(value.ms, value.parting);
+  } else if constexpr (std::is_same_v<Type, Tolerance>) {
+    codec(value.ignored, value.parting);
+  } else if constexpr (std::is_same_v<Type, Limits>) {
+    codec(value.idle, value.unfinished);
+    for (auto& tolerance : value.odd) {
+      codec(tolerance);
+    }
   } else {
-    codec(value.host, value.protocol, value.picks_ml_kem, value.first_overlaps, value.later_overlap,
-          value.gaps, value.cookies, value.texts, value.recordings);
+    codec(value.host, value.protocol);
+    if (codec.version == 4) {
+      codec(value.picks_ml_kem);
+    }
+    codec(value.first_overlaps, value.later_overlap, value.gaps, value.cookies, value.texts,
+          value.recordings);
     for (auto& gaps : value.flight_gaps) {
       codec(gaps);
     }
     codec(value.paces, value.dates, value.receptions);
+    if (codec.version >= 5) {
+      codec(value.limits);
+    }
   }
 }
 
@@ -252,7 +270,26 @@ void check(const Reception& reception) {
   }
 }
 
+void check(const Parting& parting) {
+  require(parting.records.size() <= Limits::kMostRecords &&
+              std::ranges::all_of(
+                  parting.records,
+                  [](size_t size) { return size >= kAlertSize && size <= kMaxRecordSize; }),
+          "a server's last records have impossible sizes");
+}
+
+void check(const Limits& limits) {
+  for (const Timeout& timeout : {limits.idle, limits.unfinished}) {
+    require(timeout.ms <= Limits::kLongestMs, "a timeout is longer than an hour");
+    check(timeout.parting);
+  }
+  for (const Tolerance& tolerance : limits.odd) {
+    check(tolerance.parting);
+  }
+}
+
 void check(const Profile& profile) {
+  check(profile.limits);
   require(!profile.host.empty() && profile.host.size() <= 253, "it names no host");
   require(profile.protocol <= Protocol::kHttp2, "unknown protocol");
   require(std::ranges::any_of(profile.recordings, &Recording::has_all_scenes), "it has no visits");

@@ -7,6 +7,7 @@
 #include "relay/distances.hpp"
 #include "relay/egress.hpp"
 #include "relay/port.hpp"
+#include "relay/roughness.hpp"
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
@@ -32,6 +33,8 @@ struct Context {
   Stats stats;
   Admission admission{stats, random};
   Distances distances;
+  // By decoy.
+  absl::flat_hash_map<IpAddress, RoughnessMeter> paths;
   Departures departures{port};
   Timers timers;
   Sessions sessions;

@@ -55,7 +55,8 @@ class Tickets {
 class TunnelRecords final : public Records {
  public:
   TunnelRecords(Context& context, Takeover& takeover, Instant now)
-      : lane_(tunnel::Role::kRelay, takeover.tag_secret),
+      : profile_(takeover.profile),
+        lane_(tunnel::Role::kRelay, takeover.tag_secret),
         session_(takeover.session ? takeover.session : greet(context, takeover, now)),
         offset_(takeover.found.script_at),
         plain_(std::move(takeover.found.client_cipher)),
@@ -66,13 +67,20 @@ class TunnelRecords final : public Records {
   }
 
   Heard read(ByteView bytes, cover::Player& player, Instant at) override {
-    Heard heard = Heard::kNothing;
+    using enum Heard::Kind;
+    Heard heard;
     while (const auto record = splitter_.next(bytes)) {
-      heard = open(*record, at);
-      offset_ += record->size();
-      if (heard == Heard::kForgery || heard == Heard::kFatalAlert) {
-        break;
+      const Heard::Kind kind = open(*record, at);
+      // The client did not send it, so it takes no room in the client's stream.
+      if (kind == kOddity && ignored_++ < profile_->limits.of(cover::oddity_of(*record)).ignored) {
+        continue;
       }
+      if (kind == kOddity || kind == kFatalAlert) {
+        return {kind, cover::oddity_of(*record)};
+      }
+      heard.kind = kind;
+      ignored_ = 0;
+      offset_ += record->size();
       player.handle_record(at);
       poke(at);
     }
@@ -119,7 +127,7 @@ class TunnelRecords final : public Records {
   }
 
   // The client speaks to the decoy, under the real keys, until it has seen a record of ours.
-  Heard open(ByteView record, Instant at) {
+  Heard::Kind open(ByteView record, Instant at) {
     if (session_ && !session_->ended()) {
       // The record may draw credit, and the tunnel may have been idle since memory was plentiful.
       session_->account();
@@ -138,12 +146,12 @@ class TunnelRecords final : public Records {
       plain_.reset();
       tickets_.reset();
     } else {
-      return Heard::kForgery;
+      return Heard::Kind::kOddity;
     }
     if (!alert) {
-      return Heard::kNothing;
+      return Heard::Kind::kNothing;
     }
-    return alert == tls::Alert::kCloseNotify ? Heard::kClose : Heard::kFatalAlert;
+    return alert == tls::Alert::kCloseNotify ? Heard::Kind::kClose : Heard::Kind::kFatalAlert;
   }
 
   void poke(Instant now) {
@@ -160,6 +168,9 @@ class TunnelRecords final : public Records {
     }
   }
 
+  std::shared_ptr<const cover::Profile> profile_;
+  // Since the last record that opened.
+  uint8_t ignored_ = 0;
   tunnel::Lane lane_;
   std::shared_ptr<Session> session_;
   tls::RecordSplitter splitter_;
@@ -187,6 +198,7 @@ std::vector<std::pair<Bytes, Instant>> early_bytes(const Takeover& takeover) {
 
 std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeover takeover,
                                  Instant now) {
+  context.paths[takeover.follower.trace().decoy.address].add(takeover.follower.trace());
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
   Voice::Part part{.profile = takeover.profile,

@@ -18,7 +18,7 @@ class FillerRecords final : public Records {
   Heard read(ByteView bytes, cover::Player& player, Instant at) override {
     received_ += std::ssize(bytes);
     player.handle_bytes(std::max<int64_t>(received_, 0), at);
-    return Heard::kNothing;
+    return {};
   }
 
   void seal(uint64_t offset, MutableBytes record, std::optional<tls::Alert> alert,

@@ -7,8 +7,12 @@ namespace {
 
 constexpr unsigned kTimeoutsOfAStall = 2;
 constexpr uint64_t kDeliveryStep = 8 << 10;
-// nginx's patience with a client that neither sends nor reads.
-constexpr Duration kIdleTimeout = 60s;
+// A script may be silent for longer than the decoy's timer, and its client may be this late.
+constexpr Duration kLateness = 2s;
+// nginx's patience with a client that does not read.
+constexpr Duration kLongestBlockedWrite = 60s;
+constexpr Duration kLongestClose = 120s;
+constexpr Duration kBetweenCalls = 40us;
 // A successor's connection stays in the past until the taps have said what the client did then.
 constexpr Duration kTimeForReports = 3ms;
 constexpr Duration kLongestRoundTrip = 300ms;
@@ -60,6 +64,23 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
 }
 
 void Voice::handle_packet(ByteView packet, Instant at) {
+  release_held(at);
+  const std::optional<Duration> late = roughness_.draw(context_.random);
+  if (late > 0ns && held_.empty()) {
+    held_ = to_bytes(packet);
+    held_until_ = at + *late;
+  } else if (late) {
+    take_packet(packet, at);
+  }
+}
+
+void Voice::release_held(Instant until) {
+  if (held_until_ <= until) {
+    take_packet(std::exchange(held_, {}), std::exchange(held_until_, kNever));
+  }
+}
+
+void Voice::take_packet(ByteView packet, Instant at) {
   now_ = at;
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
   play(at + distance_.jitter);
@@ -141,6 +162,7 @@ void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
 }
 
 void Voice::handle_timer(Instant now) {
+  release_held(now);
   now_ = now;
   gate_ = context_.port.find(notices_.gate());
   if (idle_at_ <= now) {
@@ -175,20 +197,32 @@ Instant Voice::next_departure() const {
 
 Instant Voice::next_timer() const {
   const Instant due = next_departure();
-  return std::min({idle_at_, inquire_at_, due == kNever ? kNever : due - Departures::kLongestLead});
+  return std::min({idle_at_, inquire_at_, held_until_,
+                   due == kNever ? kNever : due - Departures::kLongestLead});
+}
+
+const cover::Timeout& Voice::timeout() const {
+  return player_->awaits_body() ? profile_->limits.unfinished : profile_->limits.idle;
 }
 
 // First it closes. If that does not end the connection either, it resets.
 void Voice::time_out(Instant now) {
-  if (playing_ && !player_->done()) {
-    player_->leave(now);
-    ask_player();
-  } else {
+  idle_at_ = now + kLongestClose;
+  if (!playing_ || player_->done()) {
     playing_ = false;
     connection_.cancel_calls();
     connection_.abort(now);
+    return;
   }
-  idle_at_ = now + 2 * kIdleTimeout;
+  const Instant due =
+      active_at_ +
+      std::max<Duration>({1ms * timeout().ms, player_->visit().longest_gap() + kLateness,
+                          connection_.unfilled() > 0 ? kLongestBlockedWrite : 0s});
+  if (due > now) {
+    idle_at_ = due;
+  } else {
+    hang_up(timeout().parting, tls::Alert::kCloseNotify, now);
+  }
 }
 
 bool Voice::is_stalled() const { return records_ && connection_.timeouts() >= kTimeoutsOfAStall; }
@@ -202,7 +236,11 @@ backplane::Release::Remains Voice::remains_of_client() const {
 
 void Voice::count(size_t bytes, Instant at) {
   context_.stats.cover_bytes += bytes;
-  idle_at_ = closed_at_ == kNever ? at + kIdleTimeout : kNever;
+  active_at_ = at;
+  const cover::Limits& limits = profile_->limits;
+  const Duration least =
+      playing_ ? 1ms * std::min(limits.idle.ms, limits.unfinished.ms) : kLongestClose;
+  idle_at_ = closed_at_ == kNever ? at + least : kNever;
 }
 
 void Voice::count_in_flight() {
@@ -236,17 +274,19 @@ void Voice::receive(ByteView bytes, Instant at) {
     return;
   }
   count(bytes.size(), at);
-  switch (records_->read(bytes, *player_, at)) {
-    case Records::Heard::kNothing:
+  const Records::Heard heard = records_->read(bytes, *player_, at);
+  switch (heard.kind) {
+    using enum Records::Heard::Kind;
+    case kNothing:
       break;
-    case Records::Heard::kClose:
+    case kClose:
       player_->handle_close(at);
       break;
-    case Records::Heard::kFatalAlert:
-      hang_up(std::nullopt, at);
+    case kFatalAlert:
+      hang_up({.records = {}}, {}, at);
       break;
-    case Records::Heard::kForgery:
-      hang_up(tls::Alert::kBadRecordMac, at);
+    case kOddity:
+      hang_up(profile_->limits.of(heard.oddity).parting, tls::Alert::kBadRecordMac, at);
       break;
   }
   ask_player();
@@ -260,17 +300,20 @@ void Voice::receive_end(Instant at) {
   }
 }
 
-void Voice::hang_up(std::optional<tls::Alert> alert, Instant at) {
+void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at) {
   ask_player();
   play(at);
   if (std::exchange(playing_, false) && !player_->done()) {
     at += profile_->habits.read_delay(context_.random.unit());
-    if (alert) {
-      slots_.push_back({.size = cover::kAlertSize, .alert = alert});
-      written_ += cover::kAlertSize;
-      connection_.write(cover::kAlertSize, at);
+    for (const uint16_t size : parting.records) {
+      slots_.push_back(
+          {.size = size, .alert = size == cover::kAlertSize ? std::optional(alert) : std::nullopt});
+      written_ += size;
+      connection_.write(size, at);
+      at += kBetweenCalls;
     }
-    connection_.close(at);
+    at += 1ms * parting.linger_ms;
+    parting.resets ? connection_.abort(at) : connection_.close(at);
   }
 }
 
@@ -304,15 +347,18 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 }
 
 MutableBytes Voice::reserve_packet(size_t size) {
-  if (gate_ == nullptr) {
-    // It has left the fleet, and the connection will time out.
+  // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
+  const bool spared = !std::exchange(continued_, filled_ > first_offset_);
+  const std::optional<Duration> late = spared ? 0ns : roughness_.draw(context_.random);
+  // Without a gate, which has left the fleet, the connection will time out.
+  if (gate_ == nullptr || !late) {
     return context_.sessions.scratch().first(size);
   }
   if (packet_.empty()) {
     context_.departures.sample(*gate_, due_, now_);
   }
   seal_packet();
-  return packet_ = context_.port.prepare(*gate_, size, due_);
+  return packet_ = context_.port.prepare(*gate_, size, due_ + *late);
 }
 
 void Voice::seal_packet() {

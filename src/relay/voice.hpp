@@ -3,6 +3,7 @@
 #include "cover/player.hpp"
 #include "cover/profile.hpp"
 #include "relay/recall.hpp"
+#include "relay/roughness.hpp"
 #include "tcp/connection.hpp"
 
 namespace refract::relay {
@@ -11,7 +12,13 @@ namespace refract::relay {
 class Records {
  public:
   // What the client's bytes amount to.
-  enum class Heard : uint8_t { kNothing, kClose, kFatalAlert, kForgery };
+  struct Heard {
+    enum class Kind : uint8_t { kNothing, kClose, kFatalAlert, kOddity };
+
+    Kind kind = Kind::kNothing;
+    // One more than the decoy ignores.
+    cover::Oddity oddity{};
+  };
 
   virtual ~Records() = default;
 
@@ -84,7 +91,10 @@ class Voice final : private tcp::Host {
   [[nodiscard]] Instant next_departure() const;
   [[nodiscard]] bool is_stalled() const;
   void play(Instant until);
-  void hang_up(std::optional<tls::Alert> alert, Instant at);
+  void hang_up(const cover::Parting& parting, tls::Alert alert, Instant at);
+  void take_packet(ByteView packet, Instant at);
+  void release_held(Instant until);
+  [[nodiscard]] const cover::Timeout& timeout() const;
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
@@ -115,12 +125,20 @@ class Voice final : private tcp::Host {
   tcp::Seq first_byte_;
   uint64_t written_;
   uint64_t filled_;
+  uint64_t first_offset_ = filled_;
+  bool continued_ = false;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;
+  Roughness roughness_ = context_.paths[notices_.flow().key.decoy.address].roughness();
+  // A packet of the client's that the decoy's path would have held up, and until when.
+  Bytes held_;
+  Instant held_until_ = kNever;
   // Of the call in progress.
   Instant now_;
   Instant due_;
+  Instant active_at_;
+  // No later than the decoy's timer would run out.
   Instant idle_at_ = kNever;
   Instant closed_at_ = kNever;
   // The packet that the connection is writing, which is sealed before anything else is sent.

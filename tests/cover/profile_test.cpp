@@ -38,6 +38,18 @@ TEST(Profile, OneThatWasStoredEarlierKeepsItsIds) {
   EXPECT_EQ(visit.duration(), 1053239us);
 }
 
+TEST(Profile, OfVersion4TakesLimitsAsVersion5AndDrawsAsBefore) {
+  const Profile old =
+      Profile::parse(as_bytes(io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version4.profile")));
+  Profile probed = old;
+  probed.version = 5;
+  probed.limits.idle = {5000, {.records = {39}, .linger_ms = 7, .resets = true}};
+  const Profile read = Profile::parse(probed.store());
+  EXPECT_EQ(read.limits, probed.limits);
+  EXPECT_EQ(Profile::parse(starter_profile(read)).limits, probed.limits);
+  EXPECT_EQ(draw(read, {0x123456789a0}), draw(old, {0x123456789a0}));
+}
+
 TEST(Profile, SaysWhatIsWrongWithAFile) {
   const Bytes good = sample_profile().store();
   expect_refusal({}, "not a profile");

@@ -23,6 +23,7 @@ struct SampleOptions {
   bool receptions = false;
   // The client keeps the connection open for this long after its last answer.
   std::chrono::microseconds keep_alive{};
+  Limits limits;
 };
 
 class SampleBuilder {
@@ -38,6 +39,7 @@ class SampleBuilder {
     Profile profile{
         .host = options_.host,
         .protocol = options_.protocol,
+        .limits = options_.limits,
         .first_overlaps = options_.overlapping,
         .later_overlap = options_.overlapping,
         .gaps = {{{20, 80}}, {{100, 400}}, {{10'000, 300'000}}},

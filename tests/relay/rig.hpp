@@ -23,7 +23,11 @@ class Rig : private backplane::Sink {
   }
 
   static const Bytes& stored_profile() {
-    static const Bytes kStored = cover::SampleBuilder({.download = 5000, .calls = 1}).store();
+    static const Bytes kStored = [] {
+      cover::Limits limits{.idle = {65'000, {.records = {39, cover::kAlertSize}}}};
+      limits.odd[static_cast<size_t>(cover::Oddity::kChangeCipherSpec)].ignored = 2;
+      return cover::SampleBuilder({.download = 5000, .calls = 1, .limits = limits}).store();
+    }();
     return kStored;
   }
 

@@ -140,6 +140,25 @@ TEST_F(VoiceTest, ABadRecordDrawsAnAlertAndAClose) {
   EXPECT_EQ(records().back().second.alert, tls::Alert::kBadRecordMac);
 }
 
+TEST_F(VoiceTest, IgnoresAsManyOddRecordsAsItsDecoy) {
+  listen(20ms);
+  for (const bool closes : {false, false, true}) {
+    talk.from_client(cover::example_of(cover::Oddity::kChangeCipherSpec));
+    EXPECT_EQ((flags_of(listen(100ms).back()) & tcp::kFin) != 0, closes);
+  }
+}
+
+TEST_F(VoiceTest, EndsAnIdleConnectionWhenAndHowItsDecoyDoes) {
+  listen(20ms);
+  talk.from_client({});
+  const size_t before = records().size();
+  EXPECT_TRUE(listen(64'900ms).empty());
+  EXPECT_TRUE(flags_of(listen(120ms).back()) & tcp::kFin);
+  ASSERT_EQ(records().size(), before + 2);
+  EXPECT_EQ(records()[before].first, 39);
+  EXPECT_EQ(records().back().second.alert, tls::Alert::kCloseNotify);
+}
+
 TEST_F(VoiceTest, AClientThatFallsSilentIsNotKeptForEver) {
   listen(20ms);
   talk.from_client({});

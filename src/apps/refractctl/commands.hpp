@@ -16,6 +16,7 @@ void add_decoys(CLI::App& app);
 void add_decoy_check(CLI::App& app);
 void add_persona(CLI::App& app);
 void add_profile(CLI::App& app);
+void add_profile_probe(CLI::App& app);
 void add_bundle(CLI::App& app);
 void add_status(CLI::App& app);
 

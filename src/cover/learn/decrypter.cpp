@@ -82,7 +82,6 @@ void Decrypter::read_server_hello(ByteView body) {
     trouble_ = "have no keys in the key log";
   } else if (!hello->is_retry()) {
     suite_ = *suite;
-    heading_.used_ml_kem = hello->group == tls::Group::kX25519MlKem768;
     heading_.resumed = hello->ticket_index.has_value();
     for (const Side side : kSides) {
       directions_[side].cipher.emplace(tls::traffic_keys(suite_, secrets_->handshake[side]));

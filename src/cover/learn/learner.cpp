@@ -88,8 +88,6 @@ Learner::Result Learner::finish() && {
   Profile profile = std::move(cutter).finish();
   profile.host = host_;
   profile.protocol = protocol;
-  profile.picks_ml_kem =
-      std::ranges::any_of(transcripts_, [](const auto& entry) { return entry.second.used_ml_kem; });
   profile.habits = habits.habits;
   return {.profile = profile.store(),
           .visits = profile.recordings.size(),

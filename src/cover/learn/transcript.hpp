@@ -38,7 +38,6 @@ struct Transcript {
   ByteArray<32> client_random{};
   Protocol protocol = Protocol::kHttp1;
   bool resumed = false;
-  bool used_ml_kem = false;
   PerSide<std::vector<Event>> events;
   // When the client's Finished left, and when it arrived.
   PerSide<Instant> start;

@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_library(io_survey refract_tls refract_io_system OpenSSL::SSL)
+  refract_library(io_survey refract_cover refract_io_system OpenSSL::SSL)
 endif()

@@ -1,0 +1,140 @@
+#include "io/survey/limits_probe.hpp"
+
+#include <future>
+
+#include "cover/draw.hpp"
+#include "cover/visitor.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::io {
+namespace {
+
+using cover::Side;
+
+// Within this of the close, a record belongs to the server's parting.
+constexpr Duration kLongestParting = 3s;
+// For a server's reaction, beyond the round trip.
+constexpr Duration kReaction = 100ms;
+constexpr uint8_t kMostOddRecords = 40;
+constexpr Duration kLongestAnswer = 60s;
+
+struct Heard {
+  Instant at;
+  uint16_t size = 0;
+};
+
+void establish(TlsLink& link, const Site& site) {
+  if (const auto failure = link.shake_hands()) {
+    throw Error("cannot visit {}: {}", site.host, *failure);
+  }
+}
+
+std::vector<Heard> listen(TlsLink& link, Duration span) {
+  std::vector<Heard> heard;
+  const Instant deadline = now() + span;
+  while (const auto record = link.next_record(deadline)) {
+    heard.push_back({now(), static_cast<uint16_t>(record->size())});
+  }
+  return heard;
+}
+
+// The link has just ended.
+cover::Parting parting_of(const TlsLink& link, std::span<const Heard> last) {
+  cover::Parting parting{.records = {}, .resets = link.end() == TlsLink::End::kReset};
+  for (const Heard& record : last.first(std::min(last.size(), cover::Limits::kMostRecords))) {
+    parting.records.push_back(
+        std::clamp<uint16_t>(record.size, cover::kAlertSize, cover::kMaxRecordSize));
+    parting.linger_ms = (now() - record.at) / 1ms;
+  }
+  return parting;
+}
+
+// Sends the client's first `steps` without their pauses. It then awaits the answers that are owed.
+void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visit, size_t steps) {
+  crypto::Random random = system_random();
+  cover::Visitor visitor(profile, visit, random, now());
+  size_t requests = 0;
+  for (;;) {
+    const bool done = visitor.player().position(Side::kClient) >= steps;
+    if (const auto write = done ? std::nullopt : visitor.poll(kNever)) {
+      for (const cover::Step& step : write->steps) {
+        if (step.action == cover::Action::kRecord &&
+            &step < visitor.player().visit().steps.client.data() + steps) {
+          const cover::Visitor::Content content = visitor.content(step);
+          requests += content.requests;
+          link.tls().write(content.bytes);
+        }
+      }
+      link.flush();
+    } else if (done && visitor.responses() >= requests) {
+      return;
+    } else if (const auto record = link.next_record(now() + kLongestAnswer)) {
+      visitor.handle_decoy_record(link.tls().handle_record(*record, now()), now());
+    } else {
+      throw Error("{} broke off a visit of its profile", profile.host);
+    }
+  }
+}
+
+cover::Timeout probe_timeout(const Site& site, const cover::Profile& profile,
+                             const cover::Visit& visit, size_t steps, Duration patience) {
+  TlsLink link(site);
+  establish(link, site);
+  play(link, profile, visit, steps);
+  Instant silent_since = now();
+  std::vector<Heard> heard = listen(link, patience);
+  if (link.end() == TlsLink::End::kNone) {
+    return {
+        static_cast<uint32_t>(std::min<int64_t>(3 * patience / 1ms, cover::Limits::kLongestMs))};
+  }
+  const auto last = std::ranges::upper_bound(heard, now() - kLongestParting, {}, &Heard::at);
+  silent_since = last == heard.begin() ? silent_since : (last - 1)->at;
+  const Instant gave_up = last == heard.end() ? now() : last->at;
+  return {static_cast<uint32_t>((gave_up - silent_since) / 1ms),
+          parting_of(link, {last, heard.end()})};
+}
+
+cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile,
+                                 const cover::Visit& visit, cover::Oddity oddity) {
+  TlsLink link(site);
+  establish(link, site);
+  play(link, profile, visit, visit.first_request());
+  const Duration reaction = kReaction + 2us * link.info().tcpi_rtt;
+  listen(link, 2 * reaction);
+  for (uint8_t ignored = 0; ignored < kMostOddRecords; ++ignored) {
+    link.send(example_of(oddity));
+    std::vector<Heard> heard = listen(link, reaction);
+    if (!heard.empty()) {
+      std::ranges::copy(listen(link, kLongestParting), std::back_inserter(heard));
+    }
+    if (link.end() != TlsLink::End::kNone) {
+      return {ignored, parting_of(link, heard)};
+    }
+  }
+  return {UINT8_MAX};
+}
+
+}  // namespace
+
+cover::Limits probe_limits(const Site& site, const cover::Profile& profile, Duration patience) {
+  crypto::Random random = system_random();
+  const cover::Visit visit = draw(profile, cover::Seed::fresh(profile, false, random));
+  const auto time = [&](size_t steps) {
+    return std::async(std::launch::async,
+                      [&, steps] { return probe_timeout(site, profile, visit, steps, patience); });
+  };
+  const auto body = std::ranges::find(visit.parts, cover::Part::Kind::kBody, &cover::Part::kind);
+  std::future<cover::Timeout> idle = time(visit.ending.client);
+  std::future<cover::Timeout> unfinished =
+      body == visit.parts.end() ? std::future<cover::Timeout>() : time(body->step);
+
+  cover::Limits limits;
+  for (size_t odd = 0; odd < cover::kOddities; ++odd) {
+    limits.odd[odd] = probe_tolerance(site, profile, visit, static_cast<cover::Oddity>(odd));
+  }
+  limits.idle = idle.get();
+  limits.unfinished = unfinished.valid() ? unfinished.get() : limits.idle;
+  return limits;
+}
+
+}  // namespace refract::io

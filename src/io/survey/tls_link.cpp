@@ -1,0 +1,73 @@
+#include "io/survey/tls_link.hpp"
+
+#include <poll.h>
+
+#include "io/station/socket_address.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::io {
+namespace {
+
+constexpr std::chrono::seconds kPatience = 5s;
+
+Descriptor connect_to(const Endpoint& endpoint) {
+  const auto address = SocketAddress::of(endpoint);
+  Descriptor link(
+      checked(socket(address.any.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+  const timeval patience{.tv_sec = kPatience.count()};
+  checked(setsockopt(link.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience),
+          "set a timeout");
+  const std::string action = "connect to " + endpoint.to_string();
+  const int result = connect(link.get(), &address.any, address.size());
+  errno = errno == EINPROGRESS ? ETIMEDOUT : errno;
+  checked(result, action);
+  return link;
+}
+
+}  // namespace
+
+TlsLink::TlsLink(const Site& site)
+    : random_(system_random()),
+      socket_(connect_to(site.address)),
+      tls_(site.persona, site.roots, {site.host, random_.key(), random_.key(), {}, wall_now()},
+           random_, now()) {
+  socklen_t size = sizeof info_;
+  checked(getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info_, &size), "read TCP's state");
+}
+
+std::optional<std::string> TlsLink::shake_hands() {
+  const Instant deadline = now() + kPatience;
+  for (flush(); tls_.state() == tls::Client::State::kHandshaking; flush()) {
+    const auto record = next_record(deadline);
+    if (!record) {
+      return "the server did not finish a TLS handshake";
+    }
+    tls_.handle_record(*record, now());
+  }
+  if (tls_.state() == tls::Client::State::kFailed) {
+    return std::string(tls_.failure().reason);
+  }
+  return std::nullopt;
+}
+
+std::optional<ByteView> TlsLink::next_record(Instant deadline) {
+  while (end_ == End::kNone) {
+    if (const auto record = splitter_.next(input_)) {
+      return record;
+    }
+    pollfd readable{.fd = socket_.get(), .events = POLLIN};
+    if (now() >= deadline || poll(&readable, 1, static_cast<int>((deadline - now()) / 1ms)) <= 0) {
+      break;
+    }
+    const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
+    end_ = size > 0 ? End::kNone : size == 0 ? End::kFin : End::kReset;
+    input_ = ByteView(buffer_).first(std::max<ssize_t>(size, 0));
+  }
+  return std::nullopt;
+}
+
+void TlsLink::send(ByteView bytes) {
+  ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+}
+
+}  // namespace refract::io

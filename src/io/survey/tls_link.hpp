@@ -1,0 +1,52 @@
+#pragma once
+
+#include <netinet/tcp.h>
+
+#include "crypto/random.hpp"
+#include "io/station/descriptor.hpp"
+#include "tls/client.hpp"
+#include "wire/address.hpp"
+
+namespace refract::io {
+
+// A decoy, and who visits it. The references must outlive every link.
+struct Site {
+  std::string host;
+  Endpoint address;
+  const tls::Persona& persona;
+  const tls::TrustStore& roots;
+};
+
+// One untagged TLS connection, on a socket that blocks.
+class TlsLink {
+ public:
+  enum class End : uint8_t { kNone, kFin, kReset };
+
+  // Throws Error if the address takes no connection.
+  explicit TlsLink(const Site& site);
+
+  // Why the handshake did not finish, if it did not.
+  std::optional<std::string> shake_hands();
+  // Nothing at the deadline, or at the end(). It stays valid until the next call.
+  std::optional<ByteView> next_record(Instant deadline);
+  void send(ByteView bytes);
+  // Sends what tls() has written.
+  void flush() { send(tls_.poll_output()); }
+
+  tls::Client& tls() { return tls_; }
+  [[nodiscard]] End end() const { return end_; }
+  // As it was after the TCP handshake.
+  [[nodiscard]] const tcp_info& info() const { return info_; }
+
+ private:
+  crypto::Random random_;
+  Descriptor socket_;
+  tcp_info info_{};
+  tls::Client tls_;
+  tls::RecordSplitter splitter_;
+  ByteArray<4096> buffer_{};
+  ByteView input_;
+  End end_ = End::kNone;
+};
+
+}  // namespace refract::io
