@@ -15,6 +15,7 @@ void give_up_flows_at(const Tap& gate, bool restarted, FlowTable& flows, Instant
 
 void CatchUp::handle_pong(const Tap& tap, FlowTable& flows, Instant now) {
   lost_at_ = kNever;
+  is_lost_ = false;
   if (std::exchange(boot_, tap.channel.boot) != tap.channel.boot) {
     behind_ = true;
     give_up_flows_at(tap, true, flows, now);
@@ -22,13 +23,15 @@ void CatchUp::handle_pong(const Tap& tap, FlowTable& flows, Instant now) {
 }
 
 bool CatchUp::advance(Tap& tap, bool silent, FlowTable& flows, Instant now) {
+  // A tap that is deaf may still be heard, so only a pong counts.
+  if (silent || tap.pings.has_backed_off()) {
+    lost_at_ = std::min(lost_at_, now + backplane::kGateSilence);
+  }
+  if (lost_at_ <= now && !std::exchange(is_lost_, true)) {
+    give_up_flows_at(tap, false, flows, now);
+  }
   if (silent || boot_ == 0) {
-    if (!std::exchange(behind_, true)) {
-      lost_at_ = now + backplane::kGateSilence;
-    } else if (lost_at_ <= now) {
-      lost_at_ = kNever;
-      give_up_flows_at(tap, false, flows, now);
-    }
+    behind_ = true;
     return false;
   }
   if (std::exchange(behind_, false)) {

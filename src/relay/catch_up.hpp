@@ -21,6 +21,7 @@ class CatchUp {
   bool behind_ = true;
   // When the flows of which this silent tap is the gate are given up.
   Instant lost_at_ = kNever;
+  bool is_lost_ = false;
   std::vector<FlowKey> untold_;
   std::vector<FlowKey> unanswered_;
 };

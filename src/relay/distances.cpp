@@ -6,6 +6,7 @@ namespace refract::relay {
 namespace {
 
 constexpr size_t kMaxRoutes = 1 << 14;
+constexpr size_t kFewSamples = 16;
 constexpr unsigned kStraysOfANewPath = 8;
 constexpr Duration kStrayMargin = 200us;
 // Two round trips differ by four even draws from [0, jitter]. This is the median of that difference
@@ -72,7 +73,11 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
   }
   const Duration typical = std::max(round_trip(route.decoy, known->second.median) - to_gate, 0ns);
   // Each direction adds half the jitter on average.
-  const Duration spread = std::min(jitter(route.decoy), typical / 2);
+  Duration spread = std::min(jitter(route.decoy), typical / 2);
+  if (const Median& all = pooled_.at(route.decoy); all.size() < kFewSamples) {
+    // One slow sample makes it look huge, and answers would come far sooner than any has.
+    spread = std::clamp<Duration>(typical + to_gate - all.least() + kStrayMargin, 0ns, spread);
+  }
   // Variances add, so ours is taken out of the decoy's.
   const double whole = spread / 1.0ns;
   const double own = step / 1.0ns / kMedianStepOneWay;

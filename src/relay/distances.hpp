@@ -19,6 +19,7 @@ class Median {
   void add(Duration sample);
   // Zero before the first sample.
   [[nodiscard]] Duration value() const { return sorted_.empty() ? 0s : sorted_[size() / 2]; }
+  [[nodiscard]] Duration least() const { return sorted_.empty() ? 0s : sorted_.front(); }
   [[nodiscard]] size_t size() const { return sorted_.size(); }
 
  private:

@@ -131,6 +131,15 @@ void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
   schedule(now);
 }
 
+bool Flow::takes_straggler(Instant now) {
+  if (is<Speaking>()) {
+    // That tap has closed the flow, and nothing reopens an entry.
+    handle_refusal(0, now);
+    schedule(now);
+  }
+  return is<Adopting, TimeWait>();
+}
+
 void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Instant now) {
   const backplane::Header& header = message.header;
   const Instant at = std::min(tap.to_local(header.time), now);
@@ -152,9 +161,6 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
   } else if (header.kind == Kind::kSilenced) {
     notices_.note_silenced_data();
     voice->handle_silenced(message.body);
-  } else if (header.kind == Kind::kStraggler && is<Speaking>()) {
-    // That tap has closed a flow on these ports. Its answer will say whether it is this one.
-    notices_.reassure(tap, now);
   } else if (header.kind == Kind::kStraggler) {
     voice->handle_packet(message.body, at);
   } else if (header.kind == Kind::kFromClient || header.kind == Kind::kDiverted) {

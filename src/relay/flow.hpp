@@ -33,6 +33,8 @@ class Flow final : private Timed {
 
   // Any carried packet or reply about this flow.
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
+  // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
+  bool takes_straggler(Instant now);
   // The tap is back, or has started empty.
   void remind(const Tap& tap, bool restarted, Instant now);
   // The tap has started empty, or been silent for kGateSilence.
@@ -47,8 +49,6 @@ class Flow final : private Timed {
   // Whether the client depends on us for this connection, or may.
   [[nodiscard]] bool is_ours() const { return is<Claiming, Adopting, Speaking>(); }
   [[nodiscard]] bool is_copy() const { return is<KeepingCopy>(); }
-  // Whether a TCP of ours answers the client, or is about to.
-  [[nodiscard]] bool has_socket() const { return is<Adopting, Speaking, TimeWait>(); }
 
  private:
   // Nothing has been done to the connection.

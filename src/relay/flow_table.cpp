@@ -81,9 +81,13 @@ bool FlowTable::is_second_copy(const backplane::Message& message, const Tap& tap
 }
 
 void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Instant now) {
+  const bool is_late = tap.to_local(message.header.time) + backplane::kLongestQueue < now;
+  if (is_late && (message.header.kind == Kind::kStray || message.header.kind == Kind::kStraggler)) {
+    return;
+  }
   const auto key = flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
-  if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->has_socket())) {
+  if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
   } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {
     flow->handle_message(message, tap, now);

@@ -58,10 +58,10 @@ Recalled Outbox::recall() {
 }
 
 bool Outbox::flush(Instant now) {
-  while (!waiting_.empty() && due_ <= now) {
+  while (next_timer() <= now) {
     const Recalled recalled = recall();
     if (recalled == Recalled::kAwaited) {
-      due_ = now + kRecallInterval;
+      recall_at_ = now + kRecallInterval;
       break;
     }
     if (recalled == Recalled::kLost) {

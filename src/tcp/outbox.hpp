@@ -19,7 +19,9 @@ class Outbox final : public Socket::Output {
   // Builds each packet that is due. False if one needs a dead relay's bytes that are lost: then
   // all that waited has been dropped.
   [[nodiscard]] bool flush(Instant now);
-  [[nodiscard]] Instant next_timer() const { return waiting_.empty() ? kNever : due_; }
+  [[nodiscard]] Instant next_timer() const {
+    return waiting_.empty() ? kNever : std::max(due_, recall_at_);
+  }
 
   [[nodiscard]] int64_t filled() const { return filled_; }
   [[nodiscard]] int64_t announced() const { return announced_; }
@@ -56,6 +58,7 @@ class Outbox final : public Socket::Output {
 
   Queue<Waiting> waiting_;
   Instant due_{Duration::min()};  // of the first waiting segment
+  Instant recall_at_{Duration::min()};
   std::optional<Seq> last_stamp_;
   Queue<Write> writes_;
   Queue<uint32_t> unfilled_;

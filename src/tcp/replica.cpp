@@ -109,7 +109,9 @@ Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
   for (const Sighting& decoy : std::span(trace.from_decoy).subspan(1)) {
     for (; client_sightings < trace.from_client.size(); ++client_sightings) {
       const Sighting& client = trace.from_client[client_sightings];
-      if (!decoy_saw_first(client, decoy, distance)) {
+      const bool lacks_acknowledged =
+          socket.receiver().received() < socket.client_offset(decoy.header.ack);
+      if (!lacks_acknowledged && !decoy_saw_first(client, decoy, distance)) {
         break;
       }
       advance(client.at);

@@ -1,5 +1,7 @@
 #include "tcp/socket.hpp"
 
+#include "wire/frame.hpp"
+
 namespace refract::tcp {
 namespace {
 
@@ -42,8 +44,11 @@ Socket::Socket(const KernelClock& clock, const Habits& habits, const Origin& ori
 
 bool Socket::adopt(const Sighting& from_decoy) {
   const Header& header = from_decoy.header;
-  ip_id_ = header.ip_id + 1;
-  last_stamp_ = header.timestamps ? header.timestamps->value : last_stamp_;
+  // The path may have reordered the decoy's packets.
+  if (!std::exchange(has_adopted_, true) || !frame::is_overtaken(header.ip_id, ip_id_ - 1)) {
+    ip_id_ = header.ip_id + 1;
+    last_stamp_ = header.timestamps ? header.timestamps->value : last_stamp_;
+  }
   sender_.note_transmission();
   if (from_decoy.length > 0) {
     const int64_t start = own_offset(header.seq);

@@ -161,6 +161,7 @@ class Socket final : private Transmitter {
   Micros predecessor_sent_ = 0;
   int64_t urgent_offset_ = -1;
   uint16_t ip_id_ = 0;
+  bool has_adopted_ = false;
   uint32_t last_stamp_ = 0;
   uint32_t client_stamp_;
   uint32_t client_label_ = 0;

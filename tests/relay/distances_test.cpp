@@ -27,6 +27,13 @@ TEST_F(DistancesTest, KnowsNothingOfARouteWithoutASample) {
   EXPECT_FALSE(distances.of({.up_tap = 2, .gate = 1}, 0ms));
 }
 
+TEST_F(DistancesTest, OneSlowSampleAmongFewMakesNoAnswerEarly) {
+  for (const Duration round_trip : {10ms, 30ms, 10ms}) {
+    feed(1, round_trip, 0ms);
+  }
+  EXPECT_GE(distance().delay, 9500us);
+}
+
 TEST_F(DistancesTest, RecoversDelayAndJitterDespiteStragglers) {
   for (int i = 0; i < 10; ++i) {
     feed(49, 10ms, 300us);

@@ -201,14 +201,9 @@ TEST_F(VoiceTest, ATapInDoubtIsReassured) {
   EXPECT_FALSE(rig.take<backplane::Own>().empty());
 }
 
-TEST_F(VoiceTest, AnOwnerAnswersNoStragglerBeforeItHasFallenSilent) {
+TEST_F(VoiceTest, AnOwnerFallsSilentAndAnswersWhenATapHasClosedItsFlow) {
   talk.from_client({}, tcp::kAck, Kind::kStraggler);
-  rig.wait(200ms);
-  EXPECT_TRUE(rig.take(Kind::kReset).empty());
-  rig.send(Conversation::kUpTap,
-           backplane::OwnReply{{.flow = talk.flow, .status = Status::kUnknown, .epoch = 1}});
-  rig.take(Kind::kEmit);
-  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  EXPECT_EQ(rig.take<backplane::Release>().at(0).epoch, 1);
   EXPECT_TRUE(listen(5s).empty());
   EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
 }

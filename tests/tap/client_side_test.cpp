@@ -92,6 +92,8 @@ TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, 1);
   age(7s);
+  from_client(data);
+  expect_carried(relay, Kind::kDiverted, data, 1);
   expect_client_reset(data);
   EXPECT_EQ(ask(relay, own).status, Status::kUnknown);
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
@@ -102,6 +104,7 @@ TEST_P(Path, TheFirstBytesThatATapSeesOfAnOwnedFlowRaiseADoubt) {
   const Bytes data = flow.up(600, Bytes(10));
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, kInDoubt);
+  from_client(data);
   age(7s);
   expect_client_reset(data);
 }
@@ -114,8 +117,9 @@ TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
 
 TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
   own_at_gate();
-  from_client(flow.up(600, Bytes(10)));
-  from_client(flow.up(600, Bytes(10)));
+  for (int tries = 0; tries < 3; ++tries) {
+    from_client(flow.up(600, Bytes(10)));
+  }
   age(7s);
   from_client(flow.up(600, Bytes(10)));
   ASSERT_EQ(relay.inbox.back().header.kind, Kind::kStraggler);

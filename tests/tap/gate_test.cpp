@@ -259,6 +259,18 @@ TEST_P(Path, AnOvertakenPacketIsNotASuccessorsLast) {
   EXPECT_EQ(tcp::parse_segment(won.last.view())->ack, later.ack);
 }
 
+TEST_P(Path, ASuccessorGoesOnFromTheHighestIpId) {
+  own_at_gate();
+  const Bytes packet = flow.down(1000, 0);
+  tcp::Segment segment = tcp::parse_segment(packet).value();
+  for (const uint16_t ip_id : {502, 501}) {
+    segment.ip_id = ip_id;
+    emit(relay, 1, to_packet(segment));
+  }
+  const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
+  EXPECT_EQ(tcp::parse_segment(won.last.view())->ip_id, 502);
+}
+
 TEST_P(Path, ASecondTapThatSawTheSynAckYieldsToTheGateThatTheOwnerNames) {
   watch_at_gate();
   ask(relay, Own{flow.id, 1, 2});

@@ -52,6 +52,30 @@ TEST_F(FollowerTest, WaitsForClientBytesThatTheDecoyHasAcknowledged) {
   EXPECT_TRUE(can_take_over_after(request()));
 }
 
+TEST_F(FollowerTest, IpIdsGoOnFromTheHighestThoughItPassedFirst) {
+  for (Instant at = kLater; const uint16_t ip_id : {1002, 1001}) {
+    Segment ack = segment(false, kAnswer, 0, kHello, at);
+    ack.ip_id = ip_id;
+    followed.handle_segment(ack, at += 1us);
+  }
+  host.now = kLater + 1ms;
+  host.filled = kAnswer;
+  connection.emplace(std::move(followed), Habits{}, Distance{}, host, random).write(10, host.now);
+  wait(1ms);
+  EXPECT_EQ(last_sent().ip_id, 1003);
+}
+
+TEST_F(FollowerTest, NoAcknowledgementGoesBackThoughTheTapSawAnotherOrder) {
+  followed.handle_segment(segment(true, kHello + 200, 50, kAnswer, kLater), kLater + 1ms);
+  followed.handle_segment(request(), kLater + 2ms);
+  followed.handle_segment(segment(false, kAnswer, 0, kHello + 100, kLater), kLater);
+  host.now = kLater + 3ms;
+  host.filled = kAnswer;
+  connection.emplace(std::move(followed), Habits{}, Distance{}, host, random).write(10, host.now);
+  wait(1ms);
+  EXPECT_EQ(parse_segment(host.sent.at(0).packet)->ack, kClientBase + kHello + 100);
+}
+
 TEST_F(FollowerTest, RefusesAfterFinButKeepsItsBytes) {
   Segment fin = request();
   fin.flags |= kFin;

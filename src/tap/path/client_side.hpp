@@ -72,11 +72,14 @@ inline bool is_abandoned(Host& host, const Entry& entry, uint16_t owner, Instant
     return layout.seq != entry.flow.client_isn &&
            std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
-  // A tap that hears no relay is itself the one that is away. A live owner gets one more of the
-  // client's tries, since the others may just have been lost.
+  // A live owner gets more of the client's tries, since the first may just have been lost.
+  const bool is_live =
+      peer.is_live(now) && static_cast<uint32_t>(peer.channel.boot) == entry.owner_boot;
+  // A tap that hears no relay is itself the one that is away.
   return now - host.shared.shards_heard < backplane::kSilence &&
          std::min(doubted, now - host.shared.steady_since) >
-             (peer.is_live(now) ? 2 : 1) * backplane::kDoubt;
+             (is_live ? 2 : 1) * backplane::kDoubt &&
+         (!is_live || entry.doubted_packets > 1);
 }
 
 inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
@@ -97,8 +100,10 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const bool is_ours = belongs(entry, layout);
   if (entry.doubt == Instant{} && (!is_ours || raises_doubt(entry, layout))) {
     entry.doubt = now;
+    entry.doubted_packets = 0;
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
+  entry.doubted_packets += entry.doubted_packets < UINT8_MAX ? 1 : 0;
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {
     // A probe, or a later connection's. All that it can draw for the old one is a silenced RST.
     return Verdict::kToDecoyAndBackplane;

@@ -39,7 +39,13 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   entry.fin_sent |= layout.has(Layout::kFin);
   // A packet that was overtaken would leave a successor waiting for bytes that will not come again.
   constexpr uint32_t kMostOvertaken = 1 << 20;
-  if (entry.acknowledged == 0 || entry.acknowledged - layout.ack - 1 >= kMostOvertaken) {
+  // Or have it use an IP ID again.
+  const uint8_t* ip = frame::at(scratch.head, layout.ip);
+  const bool has_earlier_id =
+      ip[0] >> 4 == 4 &&
+      frame::is_overtaken(raw::load_be16(ip + 4), raw::load_be16(&entry.last.bytes[4]));
+  if (entry.acknowledged == 0 ||
+      (entry.acknowledged - layout.ack - 1 >= kMostOvertaken && !has_earlier_id)) {
     entry.acknowledged = layout.ack;
     record_headers(scratch, now, entry.last);
   }

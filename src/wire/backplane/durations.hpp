@@ -41,10 +41,13 @@ inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.
 inline constexpr Duration kDoubtAnswer = 100ms;
-// With no answer the tap closes the entry: after twice as long if the owner still pings, and much
-// sooner for a new connection's SYN.
+// With no answer the tap closes the entry: after twice as long, and one more try, if the owner
+// still pings, and much sooner for a new connection's SYN.
 inline constexpr Duration kDoubt = 3s;
 inline constexpr Duration kDoubtForSyn = 500ms;
+
+// A relay that wakes from a pause drops the strays and stragglers that have waited for longer.
+inline constexpr Duration kLongestQueue = 200ms;
 
 // Closed flows. For so long after its Release, an owner's TCP still answers the client.
 inline constexpr Duration kTimeWait = 10s;
