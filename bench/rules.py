@@ -43,12 +43,14 @@ MUTANTS = [
            "turn_into_reset(host, key.client, key.decoy, 64)", "false", "reroute"),
     Mutant("9: a closed entry eats a new connection", "tap/path/forward.hpp",
            "!could_be_of(entry, layout)", "false", "reroute"),
-    Mutant("10: a wiped tap is ready at once", "tap/keeper.cpp",
-           "counts_.awaited == 0 && now - alone_at_ >= roll_call_length(now)", "true",
+    Mutant("A: a reset is sent at once", "relay/stragglers.cpp",
+           "now) + least +", "now) +", "wipe-tap"),
+    Mutant("D: a wiped tap is ready at once", "tap/roll_call.cpp",
+           "counts.awaited == 0 && now - alone_at_ >= length(counts.taps_up, now)", "true",
            "wipe-tap"),
     Mutant("12: a tap's clock is taken for ours", "relay/flow.cpp",
            "tap.to_local(message.header.time);", "message.header.time;", "none"),
-    Mutant("the gate ignores epochs", "tap/path/entry.hpp",
+    Mutant("10: the gate ignores epochs", "tap/path/entry.hpp",
            " && owner == peer && epoch == at_epoch", "", "pause-relay"),
 ]
 

@@ -86,52 +86,57 @@ end:
       followed = taps[gate].passed;
       followed_to = taps[gate].passed_to;
       claim_sent = true;
-      taps[TAPS - 1].witnessed = with(WITNESS); /* it is never the gate */
       move_on(CLAIMING)
     }
   :: d_step {
       relay == CLAIMING && claim_answer == WON ->
       move_on(OWNING);
       own_sent[1] = true;
+      remembers[1] = true;
       will_sent = !with(WILL_IN_CLAIM)
     }
   :: d_step { relay == CLAIMING && claim_answer == REFUSED -> give_up() }
   :: d_step {
-      relay == CLAIMING && claim_answer == FORGOTTEN ->
+      relay == CLAIMING && gate_was_wiped ->
       if
-      :: with(DOUBT) && with(MUTE_IN_DOUBT) -> own_sent[1] = true; move_on(RESETTING)
-      :: !with(MUTE_IN_DOUBT) -> own_sent[1] = true; move_on(OWNING)
+      :: with(PATIENCE) -> watch_sent = false; move_on(DONE)
       :: else -> give_up()
       fi
     }
-  :: d_step { relay == CLAIMING && !with(PATIENCE) -> give_up() }
-  :: atomic {
-      /* It dies with a claim open, and the gate may lose its memory too. */
-      relay == CLAIMING && node_faults > 0 && unflushed == 0 ->
-      node_faults--;
-      move_on(DEAD);
-      watch_sent = false;
-      if
-      :: wipe(gate)
-      :: suspected = handed_off
-      fi
-    }
   :: d_step { relay == OWNING -> handle_emit(1) }
-  :: d_step { relay == OWNING || relay == RESETTING -> close_sent[1] = true; move_on(DONE) }
+  :: d_step { relay == OWNING -> close_sent[1] = true; move_on(DONE) }
+  :: d_step {
+      /* It dies. Whatever it has sent is lost with it, or has arrived. */
+      (relay == CLAIMING || remembers[1]) && may_lose(remembers[1]) ->
+      losses--;
+      move_on(DONE);
+      remembers[1] = false;
+      watch_sent = false; claim_sent = false; own_sent[1] = false; close_sent[1] = false
+    }
   od
 }
 
+/* The gate may give up on the owner at any time, so a pause needs no fault. */
 proctype Successor() {
 end:
   do
-  :: d_step { !suspected && node_faults > 0 && handed_off -> node_faults--; suspected = true }
   :: d_step {
-      suspected && !drained && taps[gate].phase == OWNED && taps[gate].epoch == 1 ->
-      succession_sent = true
+      !drained && gate != NOBODY && taps[gate].is_gate && taps[gate].phase == OWNED &&
+      taps[gate].epoch == 1 ->
+      assert(taps[gate].has_will); /* P2: the successor can close as the decoy would */
+      taps[gate].epoch = 2;
+      succeeded = true;
+      own_sent[2] = true;
+      remembers[2] = true
     }
-  :: d_step { succession_won && !own_sent[2] && !drained -> own_sent[2] = true }
   :: d_step { own_sent[2] && !close_sent[2] -> handle_emit(2) }
   :: d_step { own_sent[2] && !close_sent[2] -> close_sent[2] = true }
+  :: d_step {
+      remembers[2] && may_lose(true) ->
+      losses--;
+      remembers[2] = false;
+      own_sent[2] = false; close_sent[2] = false
+    }
   od
 }
 
@@ -139,20 +144,13 @@ proctype Backplane(byte t) {
 end:
   do
   :: d_step { watch_sent -> handle_watch(t) }
-  :: atomic { claim_sent && t == gate && !taps[t].wiped -> handle_claim(t) }
+  :: atomic { claim_sent && t == gate && !gate_was_wiped -> handle_claim(t) }
   :: d_step { will_sent && t == gate -> taps[t].has_will = true }
   :: d_step { release_sent -> handle_release(t) }
-  :: d_step {
-      succession_sent && t == gate && taps[t].phase == OWNED ->
-      assert(taps[t].has_will); /* P2: the successor can close as the decoy would */
-      taps[t].epoch = 2;
-      succeeded = true;
-      succession_won = true
-    }
-  :: d_step { own_sent[1] -> advance(t, OWNED, 1) }
-  :: d_step { own_sent[2] -> advance(t, OWNED, 2) }
-  :: d_step { close_sent[1] -> advance(t, CLOSED, 1) }
-  :: d_step { close_sent[2] -> advance(t, CLOSED, 2) }
+  :: d_step { own_sent[1] -> handle_notice(t, OWNED, 1) }
+  :: d_step { own_sent[2] -> handle_notice(t, OWNED, 2) }
+  :: d_step { close_sent[1] -> handle_notice(t, CLOSED, 1) }
+  :: d_step { close_sent[2] -> handle_notice(t, CLOSED, 2) }
   od
 }
 
@@ -161,30 +159,47 @@ proctype Lifetime(byte t) {
 end:
   do
   :: d_step {
-      node_faults > 0 && !drained && unflushed == 0 -> /* a reboot outlasts a poll */
-      node_faults--;
+      !taps[t].wiped && may_lose(knows(t)) && unflushed == 0 -> /* a reboot outlasts a poll */
+      losses--;
       wipe(t)
     }
   :: d_step {
       taps[t].wiped ->
       if
-      :: with(CATCH_UP) ->
-        advance(t, taps[(t + 1) % TAPS].phase, taps[(t + 1) % TAPS].epoch);
-        advance(t, taps[(t + 2) % TAPS].phase, taps[(t + 2) % TAPS].epoch);
-        if
-        :: relay == FOLLOWING -> handle_watch(t)
-        :: else
-        fi
+      :: with(CATCH_UP) -> take_copies(t)
+      :: else
+      fi;
+      take_notice_of(t, 1);
+      take_notice_of(t, 2);
+      if
+      :: with(CUSTODY) -> advance(t, custody_phase, custody_epoch)
+      :: else
+      fi;
+      if
+      :: relay == FOLLOWING -> handle_watch(t)
       :: else
       fi;
       taps[t].wiped = false
+    }
+  :: d_step {
+      /* A relay keeps the entry of a flow whose own relay is gone. */
+      knows(t) && !remembers[1] && !remembers[2] && losses > 0 && custody_phase == NONE ->
+      custody_phase = taps[t].phase;
+      custody_epoch = taps[t].epoch
+    }
+  :: d_step {
+      /* The owner has left the gate's doubt unanswered, and a relay resets the client. */
+      t == gate && taps[t].phase == OWNED && taps[t].used && !taps[t].wiped ->
+      taps[t].phase = CLOSED;
+      taps[t].muted = true;
+      gate_has_reset = true
     }
   :: d_step {
       taps[t].phase == WATCHED && may_expire && (taps[t].is_gate || !with(INQUIRY)) ->
       handle_release(t) /* an expired entry still shows that no claim won */
     }
   :: d_step {
-      taps[t].phase == WATCHED && may_expire && !taps[t].is_gate && all_taps(is_ready) ->
+      taps[t].phase == WATCHED && may_expire && !taps[t].is_gate && all_taps(can_answer) ->
       hear_inquiry(t)
     }
   :: d_step { taps[t].phase == RELEASED && drained -> forget(t) }
@@ -202,10 +217,11 @@ proctype Time() {
 end:
   d_step {
     /* Requests are repeated until every tap has the last of them, and then they die out. */
-    relay == DONE && succeeded == close_sent[2] && all_taps(is_quiet) ->
+    relay == DONE && own_sent[2] == close_sent[2] && all_taps(is_quiet) ->
     drained = true;
-    watch_sent = false; claim_sent = false; will_sent = false; succession_sent = false;
+    watch_sent = false; claim_sent = false; will_sent = false;
     release_sent = false;
+    remembers[1] = false; remembers[2] = false; custody_phase = NONE; custody_epoch = 0; losses = 0;
     own_sent[1] = false; own_sent[2] = false; close_sent[1] = false; close_sent[2] = false
   }
 }

@@ -1,5 +1,5 @@
 /* Each safeguard has a switch. `spin -DWITHOUT=NAME` leaves one out, and the search must then fail.
- * The tens give the rule's number in docs/handoff.md. */
+ * The tens give the rule's number in docs/handoff.md; rules A to E are 21 to 25. */
 
 #define WATCH_FIRST 10     /* every tap watched before the client's Finished passed */
 #define ONE_GATE 20        /* exactly one tap saw the SYN-ACK */
@@ -7,7 +7,6 @@
 #define NO_DROPPING 31     /* nor does it drop them */
 #define WILL_IN_CLAIM 40
 #define IDEMPOTENT 50      /* a repeated claim gets the same answer */
-#define PATIENCE 51        /* a relay never releases a flow whose claim is unanswered */
 #define BOUND_OFFER 60
 #define BOUNDARY 70        /* no claim inside a record */
 #define UNANSWERED 71      /* no claim once the answer has begun */
@@ -16,14 +15,19 @@
 #define LINGER 90          /* an entry outlives its flow */
 #define SPARE_NEW 91       /* but lets a new connection on the same ports through */
 #define OUTLAST_CLIENT 92  /* and stays until a client that missed the end has been reset */
-#define CATCH_UP 100       /* a wiped tap is restored before it forwards */
-#define DOUBT 101          /* a claim that a wiped gate has forgotten silences the decoy */
-#define MUTE_IN_DOUBT 102  /* but the relay does not speak */
-#define INQUIRY 103        /* only a gate ends a watch without asking the others */
-#define WITNESS 104        /* a claim outlives its gate and its relay */
+#define EPOCHS 100         /* the gate drops a deposed relay's packets */
 #define BY_SEQUENCE 110    /* P1 is judged by sequence range, not by when a packet left */
 #define LOCAL_CLOCKS 120   /* a lease runs on the clock of the tap that holds it */
-#define EPOCHS 130         /* the gate drops a deposed relay's packets */
+#define MUTED 210          /* a gate that has had the client reset passes nothing more */
+#define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
+#define TENTATIVE 230      /* an unused grant resets no decoy */
+#define UNCOPIED 231       /* and is copied as a watch */
+#define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */
+#define INQUIRY 233        /* only a gate ends a watch without asking the others */
+#define CATCH_UP 240       /* a wiped tap has the other taps' entries before it forwards */
+#define REPEATED_NOTICES 241 /* and the relays' notices */
+#define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */
+#define CUSTODY 250        /* and the copies that relays keep */
 
 #ifndef WITHOUT
 #define WITHOUT 0

@@ -25,36 +25,37 @@ typedef Tap {
   bool wiped; /* and not yet ready */
   byte passed; /* how many decoy packets it let through as a gate */
   byte passed_to; /* and the highest of them */
-  bool witnessed;
+  bool used; /* its grant is no longer tentative */
+  bool muted; /* it has closed the flow itself */
   bool has_will
 };
 Tap taps[TAPS];
 
 /* The backplane. A request, once sent, may arrive at any time, any number of times, or never, until
  * the network drains. An answer waits in its slot, where it may be overwritten or never read. */
-bool watch_sent, claim_sent, will_sent, succession_sent, release_sent;
+bool watch_sent, claim_sent, will_sent, release_sent;
 bool own_sent[3], close_sent[3]; /* by epoch */
 bool drained;
 bool claims_over; /* the first half of the gate's lease has passed */
 
 #define WON 1
 #define REFUSED 2
-#define FORGOTTEN 3
 #define EARLY 1
 #define LATE 2
 byte watch_answer[TAPS];
 bool gate_answer[TAPS];
 byte claim_answer;
-bool succession_won;
 
 /* The first relay. */
 #define FOLLOWING 0
 #define CLAIMING 1
 #define OWNING 2
-#define RESETTING 3
-#define DONE 4
-#define DEAD 5
+#define DONE 3
 byte relay;
+/* By epoch: it has won, is alive, and will tell a wiped tap. */
+bool remembers[3];
+/* A tap's entry, which a relay keeps for it. */
+byte custody_phase, custody_epoch;
 byte gate = NOBODY;
 byte followed, followed_to; /* its copy of the gate's `passed` and `passed_to` */
 
@@ -71,12 +72,13 @@ byte silenced; /* packets since the flow closed */
 /* What may still go wrong. */
 bool may_reroute = true;
 bool may_lose_reset = true;
-#ifndef NODE_FAULTS
-#define NODE_FAULTS 1
+#ifndef LOSSES
+#define LOSSES 2
 #endif
-byte node_faults = NODE_FAULTS;
-bool suspected; /* the first relay is dead, or only paused */
+byte losses = LOSSES; /* of a tap's or a relay's memory */
 
 /* The record that the assertions judge. */
-bool handed_off, succeeded;
+bool handed_off; /* false again if the grant dies unused */
+bool acted; /* a tap has had an owner's notice or packet */
+bool succeeded, gate_was_wiped, gate_has_reset;
 byte heard_to; /* the highest decoy packet that any tap let through */

@@ -1,5 +1,12 @@
 /* What a tap does with the decoy's packets and with the relays' requests. */
 
+#define silences(t) (taps[t].phase >= OWNED)
+#define is_tentative(t) (taps[t].phase == OWNED && !taps[t].used)
+#define knows(t) (silences(t) && !is_tentative(t))
+#define knowers (knows(0) + knows(1) + knows(2) + remembers[1] + remembers[2] + (custody_phase != NONE))
+/* The clause all-forgot: the last node that knows of a handoff keeps its memory. */
+#define may_lose(knowledge) (losses > 0 && !drained && !(handed_off && acted && knowledge && knowers == 1))
+
 inline let_through(packet) {
   assert(!handed_off); /* P1 */
   heard_to = (packet > heard_to -> packet : heard_to);
@@ -7,6 +14,7 @@ inline let_through(packet) {
 }
 
 inline reset_decoy() {
+  assert(acted); /* P4: the flow could still turn out plain */
   if
   :: may_lose_reset -> may_lose_reset = false
   :: decoy_alive = false
@@ -15,7 +23,7 @@ inline reset_decoy() {
 
 inline handle_decoy_packet(t, packet) {
   if
-  :: taps[t].wiped && with(CATCH_UP) -> skip /* its link is down */
+  :: taps[t].wiped -> skip /* its link is down */
   :: else ->
     if
     :: taps[t].phase == NONE || taps[t].phase == RELEASED -> let_through(packet)
@@ -32,7 +40,7 @@ inline handle_decoy_packet(t, packet) {
     :: taps[t].phase >= OWNED ->
       silenced = (taps[t].phase == CLOSED && silenced < 2 -> silenced + 1 : silenced);
       if
-      :: with(REPEATED_RESET) -> reset_decoy()
+      :: with(REPEATED_RESET) && !(is_tentative(t) && with(TENTATIVE)) -> reset_decoy()
       :: else
       fi
     fi
@@ -45,11 +53,14 @@ inline forget(t) {
   taps[t].is_gate = false;
   taps[t].passed = 0;
   taps[t].passed_to = 0;
-  taps[t].witnessed = false;
+  taps[t].used = false;
+  taps[t].muted = false;
   taps[t].has_will = false
 }
 
 inline wipe(t) {
+  handed_off = handed_off && (acted || t != gate);
+  gate_was_wiped = gate_was_wiped || t == gate;
   forget(t);
   taps[t].saw_syn_ack = false;
   taps[t].wiped = true
@@ -72,7 +83,6 @@ inline handle_watch(t) {
 
 inline handle_claim(t) {
   if
-  :: !taps[t].is_gate -> claim_answer = FORGOTTEN /* the relay sees that the boot has changed */
   :: taps[t].is_gate && taps[t].phase == OWNED && taps[t].epoch == 1 ->
     claim_answer = (with(IDEMPOTENT) -> WON : REFUSED)
   :: taps[t].phase == WATCHED && taps[t].is_gate && !claims_over &&
@@ -81,15 +91,12 @@ inline handle_claim(t) {
     assert(offer_is_genuine && followed_to == heard_to);
     assert(heard_to != HALF_TICKET && heard_to != ANSWER);
     handed_off = true;
+    taps[t].passed = 0; followed = 0; /* so that they do not tell states apart */
     decoy_sent = ANSWER; /* from here on, any packet is as forbidden as any other */
     taps[t].phase = OWNED;
     taps[t].epoch = 1;
     taps[t].has_will = with(WILL_IN_CLAIM);
-    claim_answer = WON;
-    if
-    :: !with(REPEATED_RESET) -> reset_decoy()
-    :: else
-    fi
+    claim_answer = WON
   :: taps[t].epoch == 2 || taps[t].phase == CLOSED -> skip
   :: else -> claim_answer = REFUSED
   fi;
@@ -99,7 +106,7 @@ inline handle_claim(t) {
 /* A release at epoch 0. */
 inline handle_release(t) {
   if
-  :: taps[t].phase <= WATCHED -> taps[t].phase = RELEASED; taps[t].witnessed = false
+  :: taps[t].phase <= WATCHED -> taps[t].phase = RELEASED
   :: else
   fi
 }
@@ -110,37 +117,53 @@ inline advance(t, to_phase, to_epoch) {
   :: to_phase == CLOSED && !with(LINGER) -> forget(t)
   :: else ->
     if
-    :: to_epoch >= taps[t].epoch && to_phase >= taps[t].phase ->
-      taps[t].phase = to_phase;
-      taps[t].witnessed = taps[t].witnessed && to_phase == WATCHED;
-      taps[t].epoch = to_epoch
+    :: to_phase >= OWNED &&
+       ((to_epoch >= taps[t].epoch && to_phase >= taps[t].phase) || !with(ONLY_RISES)) ->
+      taps[t].phase = (t == gate && gate_was_wiped && with(GATE_DIES) -> CLOSED : to_phase);
+      taps[t].is_gate = taps[t].is_gate || (t == gate && !with(GATE_DIES));
+      taps[t].epoch = to_epoch;
+      taps[t].used = true
+    :: to_phase == WATCHED && taps[t].phase == NONE && taps[t].wiped -> taps[t].phase = WATCHED
     :: else
     fi
   fi
 }
 
-#define any_tap(test) (test(0) || test(1) || test(2))
-#define is_ready(t) (!taps[t].wiped)
-#define silences(t) (taps[t].phase >= OWNED)
-#define knows_plain(t) (taps[t].phase == RELEASED || (taps[t].phase == WATCHED && taps[t].is_gate))
-#define is_witness(t) (taps[t].phase == WATCHED && taps[t].witnessed)
+inline handle_notice(t, to_phase, to_epoch) {
+  acted = true;
+  advance(t, to_phase, to_epoch)
+}
 
-/* A tap whose watch nobody has ended has asked the others, after the time for claims. */
-inline hear_inquiry(t) {
+#define shown_phase(t) (is_tentative(t) && with(UNCOPIED) -> WATCHED : taps[t].phase)
+
+inline take_copies(t) {
+  advance(t, shown_phase((t + 1) % TAPS), taps[(t + 1) % TAPS].epoch);
+  advance(t, shown_phase((t + 2) % TAPS), taps[(t + 2) % TAPS].epoch)
+}
+
+inline take_notice_of(t, owner) {
   if
-  :: any_tap(silences) ->
-    advance(t, taps[(t + 1) % TAPS].phase, taps[(t + 1) % TAPS].epoch);
-    advance(t, taps[(t + 2) % TAPS].phase, taps[(t + 2) % TAPS].epoch)
-  :: !any_tap(silences) && is_witness(t) && !any_tap(knows_plain) -> advance(t, OWNED, 1)
-  :: !any_tap(silences) && (any_tap(knows_plain) || !any_tap(is_witness)) -> handle_release(t)
+  :: remembers[owner] && with(REPEATED_NOTICES) ->
+    handle_notice(t, (close_sent[owner] -> CLOSED : OWNED), owner)
   :: else
   fi
 }
 
+#define can_answer(t) (!taps[t].wiped && !is_tentative(t))
+
+/* A tap whose watch nobody has ended has asked the others, after the time for claims. */
+inline hear_inquiry(t) {
+  take_copies(t);
+  handle_release(t)
+}
+
 inline handle_emit(epoch_of_sender) {
   if
-  :: !taps[gate].wiped && taps[gate].phase == OWNED &&
-     (taps[gate].epoch == epoch_of_sender || !with(EPOCHS)) ->
+  :: !taps[gate].wiped && taps[gate].is_gate && silences(gate) &&
+     !(taps[gate].muted && with(MUTED)) && (taps[gate].epoch == epoch_of_sender || !with(EPOCHS)) ->
+    assert(!gate_has_reset); /* a server with no socket says nothing more */
+    acted = true;
+    taps[gate].used = true;
     assert(handed_off && succeeded == (epoch_of_sender == 2)); /* one voice at a time */
     assert(epoch_of_sender == 2 || followed_to == heard_to) /* and no other bytes for a range */
   :: else

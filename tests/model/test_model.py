@@ -14,9 +14,9 @@ SAFEGUARDS = dict(re.findall(r"^#define (\w+) (\d\d+)", (MODEL / "rules.pml").re
 def search(folder: Path, without: str) -> str:
     shutil.copytree(MODEL, folder, dirs_exist_ok=True)
     for command in (["spin", f"-DWITHOUT={without}", "-a", "handoff.pml"],
-                    ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"]):
+                    ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
-    return subprocess.check_output(["./pan", "-E", "-w22"], cwd=folder, text=True)
+    return subprocess.check_output(["./pan", "-E", "-w24"], cwd=folder, text=True)
 
 
 def test_no_order_of_events_breaks_a_promise(tmp_path: Path) -> None:
@@ -26,7 +26,7 @@ def test_no_order_of_events_breaks_a_promise(tmp_path: Path) -> None:
 
 
 def test_every_rule_has_a_switch() -> None:
-    assert {int(number) // 10 for number in SAFEGUARDS.values()} >= set(range(1, 13))
+    assert {int(number) // 10 for number in SAFEGUARDS.values()} >= {*range(1, 13), *range(21, 26)}
 
 
 @pytest.mark.parametrize("safeguard", SAFEGUARDS)
