@@ -64,6 +64,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     up.add_argument("--routes", choices=ROUTE_MODES, help=f"default {usual.routes}")
     up.add_argument("--decoys", type=lambda text: tuple(text.split(",")), metavar="A,B",
                     help=f"default {','.join(usual.decoys)}")
+    up.add_argument("--catalogue", type=int, metavar="N", help="list this many sites in all")
+    up.add_argument("--get-only", action="store_true", help="only decoys that are sent no POST")
     up.add_argument("--visits", type=int, metavar="N", help="to learn each decoy's profile from")
     up.add_argument("--persona", help=f"default {usual.persona}")
     up.add_argument("--no-jitter", dest="jitter", action="store_false")

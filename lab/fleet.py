@@ -58,7 +58,7 @@ def _text(plan: Plan, persona: str) -> str:
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
         lines += _node("[[relay]]", relay, number, shards=plan.options.shards)
         lines += plan.options.relay_settings
-    for decoy in plan.decoys:
+    for decoy in plan.sites:
         lines += _table("[[decoy]]", name=server_name(decoy), addresses=decoy.addresses,
                         profile=f"{decoy.name}.profile")
     return "\n".join(lines) + "\n"

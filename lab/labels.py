@@ -72,7 +72,7 @@ def write(lab: Lab, wire: Path, out: Path) -> None:
     time.sleep(_SETTLE_SECONDS)
     plan, history, ours = lab.plan, links.history(lab), client_flows(lab)
     clients = {address: host for host in plan.clients for address in host.addresses}
-    decoys = {address: host for host in plan.decoys for address in host.addresses}
+    decoys = {address: host for host in plan.sites for address in host.addresses}
     with out.open("w", newline="") as file:
         rows = csv.writer(file, lineterminator="\n")
         rows.writerow(HEADER)

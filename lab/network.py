@@ -86,6 +86,8 @@ def _address_commands(plan: Plan, host: Host) -> list[str]:
         if address:
             commands.append(f"address add {address} dev {UPLINK}")
             commands.append(f"route add {everything} dev {UPLINK} congctl cubic")
+    commands += [f"address add {address} dev {UPLINK}"
+                 for site in plan.sites_on(host) for address in site.addresses]
     if host == plan.censor:
         commands += [f"route add {each.addresses[0]} dev {each.name}" for each in plan.clients]
     if host.backplane:
@@ -103,7 +105,7 @@ def _address_commands(plan: Plan, host: Host) -> list[str]:
 def _write_names(lab: Lab, host: Host) -> None:
     """A host knows the decoys and the blocked site; other names it asks of the origin's DNS."""
     plan = lab.plan
-    names = {server_name(decoy): decoy for decoy in plan.decoys} | {BLOCKED_NAME: plan.origin}
+    names = {server_name(decoy): decoy for decoy in plan.sites} | {BLOCKED_NAME: plan.origin}
     lines = ["127.0.0.1 localhost", "::1 localhost"]
     for name, server in names.items():
         lines += [f"{server.ipv4} {name}"] if host.ipv4 else []

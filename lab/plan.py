@@ -9,8 +9,12 @@ from ipaddress import ip_network
 from lab.errors import LabError
 
 STANDARD_DECOYS = ("news", "files", "app", "photos", "feed")
-ROUTE_MODES = ("symmetric", "split", "mixed", "series", "one-way", "untapped")
+GET_ONLY_DECOYS = ("news", "files", "feed", "docs", "tiles")
+ROUTE_MODES = ("symmetric", "split", "mixed", "sparse", "series", "one-way", "untapped")
 MAX_HOSTS = 250
+MAX_CATALOGUE = 5000
+# Of each kind, so many further sites have content of their own. The rest repeat theirs.
+_CONTENTS_PER_KIND = 9
 ACCESS_BUFFER_MS = 100
 _MOST_GROUPED_CLIENTS = 1024
 BACKPLANE_PREFIX = "198.19.128.0/17"
@@ -24,6 +28,8 @@ class Options:
     routes: str = "symmetric"
     seed: int = 1
     decoys: tuple[str, ...] = STANDARD_DECOYS
+    catalogue: int = 0  # sites in all: the decoys, and more of the same kinds in turn
+    get_only: bool = False
     shards: int = 1
     groups: int = 1  # route groups, among which the taps and the clients are dealt out
     visits: int = 0  # per decoy, to learn profiles from; 0 chooses by the lab's size
@@ -40,7 +46,15 @@ class Options:
     first_client: int = 0
     here: tuple[str, ...] = ()  # this machine's hosts, if the lab is spread over several
 
+    def __post_init__(self) -> None:
+        if self.get_only and self.decoys == STANDARD_DECOYS:
+            object.__setattr__(self, "decoys", GET_ONLY_DECOYS)
+
     def check(self) -> None:
+        if self.catalogue and not len(self.decoys) <= self.catalogue <= MAX_CATALOGUE:
+            raise LabError(f"--catalogue must be between {len(self.decoys)} and {MAX_CATALOGUE}")
+        if self.get_only and not set(self.decoys) <= set(GET_ONLY_DECOYS):
+            raise LabError(f"--get-only has only {', '.join(GET_ONLY_DECOYS)}")
         for kind in ("taps", "relays", "clients", "shards"):
             if not 1 <= getattr(self, kind) <= MAX_HOSTS:
                 raise LabError(f"--{kind} must be between 1 and {MAX_HOSTS}")
@@ -49,7 +63,7 @@ class Options:
         if not 1 <= self.groups <= self.taps:
             raise LabError("--groups must be between 1 and the number of taps")
         if self.product and self.taps < 2 * self.groups and self.routes in ("split", "mixed",
-                                                                            "series"):
+                                                                            "sparse", "series"):
             raise LabError(f"--routes {self.routes} needs at least two taps in each group")
 
 
@@ -77,6 +91,11 @@ class Host:
     def addresses(self) -> list[str]:
         return [address for address in (self.ipv4, self.ipv6) if address]
 
+    @property
+    def machine(self) -> str:
+        """A catalogue's site, named as s0051-1.news, is an address on the decoy of its kind."""
+        return self.name.rpartition(".")[2]
+
 
 CENSOR_TO_TAP = Link(5, 0.5)
 TAP_TO_TAP = Link(0.5, 0.05)
@@ -85,6 +104,12 @@ TO_ORIGIN = Link(10, 0.1)
 
 def _server(name: str, network: int, number: int, backplane: str = "") -> Host:
     return Host(name, f"198.19.{network}.{number}", f"2001:db8:2:{network}::{number}", backplane)
+
+
+def _site(kinds: tuple[str, ...], index: int) -> Host:
+    turn, kind = divmod(index, len(kinds))
+    name = f"s{index:04}-{turn % _CONTENTS_PER_KIND}.{kinds[kind]}"
+    return _server(name, 16 + index // MAX_HOSTS, 1 + index % MAX_HOSTS)
 
 
 def client_host(index: int) -> Host:
@@ -114,6 +139,8 @@ class Plan:
         self.abroad = _server("abroad", 2, 10)
         self.censor = _server("censor", 3, 1)
         self.decoys = [_server(name, 4, 10 + names.index(name)) for name in options.decoys]
+        more = range(options.catalogue - len(self.decoys))
+        self.sites = self.decoys + [_site(options.decoys, index) for index in more]
         self.origin = _server("origin", 5, 10)
 
     @property
@@ -127,6 +154,17 @@ class Plan:
         here = self.options.here
         return {host.name: host for host in [*hosts, *self.decoys, self.origin, self.abroad]
                 if not here or host.name in here}
+
+    def sites_on(self, host: Host) -> list[Host]:
+        """Those of the catalogue, without the decoy's own."""
+        return [site for site in self.sites[len(self.decoys):] if site.machine == host.name]
+
+    def twin(self, site: Host) -> Host:
+        """The first site with the same content."""
+        kinds = len(self.decoys)
+        if site in self.decoys:
+            return site
+        return self.sites[kinds + int(site.name[1:5]) % (kinds * _CONTENTS_PER_KIND)]
 
     def host(self, name: str) -> Host:
         if name not in self.hosts:

@@ -7,6 +7,8 @@ import hashlib
 import math
 import shutil
 import sys
+import zlib
+from dataclasses import replace
 from pathlib import Path
 from typing import Iterable
 
@@ -22,6 +24,8 @@ SEED = -1
 _VISITS_PER_SECOND = 0.7
 # To each decoy in all: as much as the visitors of a measured lab make.
 _MOST_VISITS_PER_SECOND = 14
+_CATALOGUE_VISITS = 64
+_HEAD_SIZE = 21  # of a stored profile
 _CLIENTS_PER_CORE = 5
 _VISITS_PER_CLIENT, _MOST_CLIENTS, _MOST_BROWSING_CLIENTS = 6, 48, 4
 # They end with the lab.
@@ -37,70 +41,99 @@ def _digest(paths: Iterable[Path]) -> str:
     return hashlib.sha256(b"".join(path.read_bytes() for path in sorted(paths))).hexdigest()[:12]
 
 
-def _record_decoy(lab: Lab, decoy: Host, visits: int, folder: Path) -> None:
+def _record_decoy(lab: Lab, decoy: Host, sites: list[Host], visits: int, folder: Path) -> None:
     """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
     clients = lab.plan.clients
     draft = folder.with_suffix(".draft")
     shutil.rmtree(draft, ignore_errors=True)
     draft.mkdir(parents=True)
-    only = " or ".join(f"host {address}" for address in decoy.addresses)
+    only = " or ".join(f"host {address}" for site in sites for address in site.addresses)
     recorders = in_parallel(lambda host: Recorder(
         lab, host, draft / f"{host.name}.pcap", only=only, buffer_mb=64 if host == decoy else 8,
         gentle=True), [decoy, *clients])
-    each = math.ceil(visits / len(clients))
+    each = math.ceil(visits * len(sites) / len(clients))
     rate = min(_VISITS_PER_SECOND, _MOST_VISITS_PER_SECOND / len(clients))
     in_parallel(lambda host: traffic.record_visits(
-        lab, host.name, decoy.name, each, SEED, draft / f"{host.name}.keys", rate
+        lab, host.name, [site.name for site in sites], each, SEED, draft / f"{host.name}.keys", rate
     ), clients, threads=len(clients))
     in_parallel(Recorder.stop, recorders, threads=len(recorders))
     draft.rename(folder)
 
 
-def _record(name: str, persona: str, decoys: list[str], visits: int, folder: Path,
-            busy: bool) -> None:
-    print(f"Recording {visits} ordinary visits to each of {', '.join(decoys)}, to learn their"
-          " profiles. This happens once.", file=sys.stderr)
-    most = _MOST_BROWSING_CLIENTS if persona == "chromium" else _MOST_CLIENTS
+def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
+    """The decoys; or, if there is a catalogue, the further sites on each."""
+    what = f"{wanted.catalogue} sites" if wanted.catalogue else ", ".join(wanted.decoys)
+    print(f"Recording {visits} ordinary visits to each of {what}, to learn their profiles."
+          " This happens once.", file=sys.stderr)
+    most = _MOST_BROWSING_CLIENTS if wanted.persona == "chromium" else _MOST_CLIENTS
+    in_all = visits * max(1, wanted.catalogue // len(wanted.decoys) - 1)
     # An overloaded machine would put its own delays into the visits.
-    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(visits / _VISITS_PER_CLIENT))
-    options = Options(clients=clients, seed=SEED, decoys=tuple(decoys), product=False,
-                      persona=persona, apart=clients >= 16)
-    with lifecycle.cleaned_up(name):
-        lab = lifecycle.start_network(name, options)
-        for index in range(_SPINNERS_PER_CORE * CORES * busy):
+    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / _VISITS_PER_CLIENT))
+    options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
+                      catalogue=wanted.catalogue, get_only=wanted.get_only,
+                      persona=wanted.persona, apart=clients >= 16)
+    with lifecycle.cleaned_up(f"{name[:32]}-learn"):
+        lab = lifecycle.start_network(f"{name[:32]}-learn", options)
+        for index in range(_SPINNERS_PER_CORE * CORES * wanted.busy_profiles):
             lab.spawn(lab.plan.abroad, f"spinner{index}", _SPINNER)
-        in_parallel(lambda decoy: _record_decoy(lab, decoy, visits, folder / decoy.name),
-                    lab.plan.decoys)
+        sites = {decoy: lab.plan.sites_on(decoy) if options.catalogue else [decoy]
+                 for decoy in lab.plan.decoys}
+        in_parallel(lambda host: _record_decoy(lab, host, sites[host], visits, folder / host.name),
+                    [decoy for decoy in sites if sites[decoy]])
 
 
-def _learn(decoy: Host, recording: Path, version: str) -> Path:
-    profile = recording / f"{version}.profile"
+def _learn(site: Host, recording: Path, version: str) -> Path:
+    profile = recording / f"{site.name}-{version}.profile"
     if not profile.exists():
         command: list[object] = [BIN / "refractctl", "profile", "learn"]
         for flag, pattern in (("--capture", "*.pcap"), ("--keylog", "*.keys")):
             command += [word for path in sorted(recording.glob(pattern)) for word in (flag, path)]
-        draft = recording / "draft"
-        run([*command, "--host", server_name(decoy), "--out", draft])
-        for stale in recording.glob("*.profile"):
+        draft = profile.with_suffix(".draft")
+        run([*command, "--host", server_name(site), "--out", draft])
+        for stale in recording.glob(f"{site.name}-*.profile"):
             stale.unlink()
         draft.rename(profile)
     return profile
 
 
+def _renamed(profile: Path, twin: Host, site: Host) -> Path:
+    """A site's profile, from that of its twin, whose name is as long."""
+    copy = profile.with_name(profile.name.replace(twin.name, site.name))
+    if not copy.exists():
+        head, packed = profile.read_bytes()[:_HEAD_SIZE], profile.read_bytes()[_HEAD_SIZE:]
+        body = zlib.decompress(packed).replace(twin.name.encode(), site.name.encode())
+        copy.write_bytes(head + zlib.compress(body))
+    return copy
+
+
+def _of_catalogue(lab_name: str, plan: Plan, cache: Path, version: str) -> dict[str, Path]:
+    further = plan.sites[len(plan.decoys):]
+    twins = list(dict.fromkeys(map(plan.twin, further)))
+    options = replace(plan.options, catalogue=len(plan.decoys) + len(twins))
+    folder = cache / "-".join((*options.decoys, str(options.catalogue)))
+    if not all((folder / twin.machine).exists() for twin in twins):
+        shutil.rmtree(folder, ignore_errors=True)
+        _record(lab_name, options, min(visits_for(options), _CATALOGUE_VISITS), folder)
+    paths = dict(zip(twins, in_parallel(lambda twin: _learn(twin, folder / twin.machine, version),
+                                        twins, threads=CORES)))
+    return {site.name: _renamed(paths[plan.twin(site)], plan.twin(site), site) for site in further}
+
+
 def learned(lab_name: str, options: Options) -> dict[str, Path]:
-    """Each decoy's profile file."""
+    """Each site's profile file."""
     sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*")]
     visits, traffic_version = visits_for(options), _digest(sources)
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
     kind = f"busy-{kind}" if options.busy_profiles else kind
+    kind = f"get-only-{kind}" if options.get_only else kind
     folder = CACHE / kind / f"{visits}-{traffic_version}"
+    plan = Plan(options)
     with locked(folder.with_name(f"{visits}.lock")):
         for stale in set(folder.parent.glob(f"{visits}-*")) - {folder}:
             shutil.rmtree(stale)
-        if missing := [name for name in options.decoys if not (folder / name).exists()]:
-            _record(f"{lab_name[:32]}-learn", options.persona, missing, visits, folder,
-                    options.busy_profiles)
+        if missing := tuple(name for name in options.decoys if not (folder / name).exists()):
+            _record(lab_name, replace(options, decoys=missing, catalogue=0), visits, folder)
         version = _digest([BIN / "refractctl"])
-        paths = in_parallel(lambda decoy: _learn(decoy, folder / decoy.name, version),
-                            Plan(options).decoys)
-    return dict(zip(options.decoys, paths))
+        paths = in_parallel(lambda decoy: _learn(decoy, folder / decoy.name, version), plan.decoys)
+        further = _of_catalogue(lab_name, plan, folder, version)
+    return dict(zip(options.decoys, paths)) | further

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from lab.plan import Host, Plan
 
 MIXED = {"symmetric": 30, "split": 50, "one-way": 10, "untapped": 10}
+SPARSE = {"symmetric": 3, "split": 7, "untapped": 90}
 
 
 @dataclass
@@ -39,8 +40,9 @@ class Route:
 def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Route:
     """A reroute keeps a route's kind and moves each direction to the next tap."""
     draw = plan.random("route", client.name, decoy.name)
-    drawn = draw.choices(list(MIXED), list(MIXED.values()))[0]
     mode = conditions.routes or plan.options.routes
+    shares = SPARSE if mode == "sparse" else MIXED
+    drawn = draw.choices(list(shares), list(shares.values()))[0]
     group = plan.route_group(client)
     order = [tap.name for tap in draw.sample(group, len(group))]
     turned = [order[(i + conditions.reroutes) % len(order)] for i in range(len(order))]
@@ -55,4 +57,4 @@ def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Rout
         "series": Route(both, both),
         "one-way": Route((first,)),
         "untapped": Route(),
-    }[drawn if mode == "mixed" else mode]
+    }[drawn if mode in ("mixed", "sparse") else mode]

@@ -33,7 +33,7 @@ def collect(lab: Lab) -> dict[str, Any]:
     routes = [
         {"client": client.name, "decoy": decoy.name, "kind": taps.kind, **asdict(taps)}
         for client in plan.clients
-        for decoy in plan.decoys
+        for decoy in plan.sites
         for taps in [route(plan, conditions, client, decoy)]
     ]
     return {

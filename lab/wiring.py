@@ -34,14 +34,15 @@ class Wiring:
 
     def add(self, start: str, end: str, links: Iterable[Link], source: str = "",
             destination: str = "") -> None:
-        """All routes from one port to another share their links."""
+        """All routes from one port, or one site, to another share their links."""
         names = []
         for hop, link in enumerate(links):
             names.append(f"{start}>{end}/{hop}")
             jitter = link.jitter_ms if self._plan.options.jitter else 0
             self._links[names[-1]] = asdict(replace(link, jitter_ms=jitter))
         self._routes.append(
-            {"from": start, "to": end, "links": names, "source": source, "destination": destination}
+            {"from": Host(start).machine, "to": Host(end).machine, "links": names,
+             "source": source, "destination": destination}
         )
 
     def reach(self, start: str, host: Host, links: list[Link]) -> None:
@@ -57,13 +58,17 @@ def _distance(plan: Plan, conditions: Conditions, decoy: Host) -> Link:
     return replace(link, delay_ms=conditions.decoy_delay_ms.get(decoy.name, link.delay_ms))
 
 
+def _facing(server: Host, client: Host) -> str:
+    return server.ipv4 if client.ipv4 else server.ipv6
+
+
 def _add_route(wiring: Wiring, plan: Plan, conditions: Conditions, client: Host,
                decoy: Host) -> None:
     """Steers one pair as far as its last tap, from where packets follow that tap's defaults."""
     taps = route(plan, conditions, client, decoy)
     far = _distance(plan, conditions, decoy)
     near_end = client.addresses[0]
-    far_end = decoy.ipv4 if client.ipv4 else decoy.ipv6
+    far_end = _facing(decoy, client)
     port, link = plan.censor.name, CENSOR_TO_TAP
     for tap in taps.up:
         wiring.add(port, west_port(tap), [link], near_end, far_end)
@@ -83,12 +88,14 @@ def _add_abroad(wiring: Wiring, plan: Plan, host: Host, far: Link) -> None:
 def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
     wiring = Wiring(plan)
     censor = plan.censor.name
-    servers = {decoy: _distance(plan, conditions, decoy) for decoy in plan.decoys}
+    servers = {decoy: _distance(plan, conditions, decoy) for decoy in plan.sites}
     for server, far in {**servers, plan.origin: TO_ORIGIN}.items():
         wiring.reach(censor, server, [CENSOR_TO_TAP, far])
         for client in plan.clients:
-            wiring.add(server.name, censor, [far, CENSOR_TO_TAP], destination=client.addresses[0])
-        _add_abroad(wiring, plan, server, far)
+            source = "" if server.machine == server.name else _facing(server, client)
+            wiring.add(server.name, censor, [far, CENSOR_TO_TAP], source, client.addresses[0])
+        if server.machine == server.name:
+            _add_abroad(wiring, plan, server, far)
     for tap in plan.taps:
         wiring.add(west_port(tap.name), censor, [CENSOR_TO_TAP])
         for decoy, far in servers.items():
@@ -97,7 +104,7 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
         up, down = plan.access(client)
         wiring.add(client.name, censor_port(client), [up])
         wiring.add(censor_port(client), client.name, [down])
-        for decoy in plan.decoys:
+        for decoy in plan.sites:
             _add_route(wiring, plan, conditions, client, decoy)
     for relay in plan.relays:
         if relay.name not in conditions.unplugged:

@@ -11,7 +11,7 @@ from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, Site
 LAB_WEB = str(BIN / "lab-web")
 
 # Raise the number whenever the content or the certificates change.
-_FOLDER = CACHE / "sites-1"
+_FOLDER = CACHE / "sites-2"
 
 _KEYS = {"rsa": ["rsa:2048"], "ecdsa": ["ec", "-pkeyopt", "ec_paramgen_curve:P-256"]}
 _AUTHORITY = ["basicConstraints=critical,CA:TRUE", "keyUsage=critical,keyCertSign"]

@@ -20,6 +20,7 @@ _MANY = 20
 def visitor_command(lab: Lab, decoys: list[str], rate: float, seed: int, host: str) -> list[str]:
     own_seed = zlib.crc32(f"{seed} {host}".encode())
     options = ["--rate", str(rate), "--seed", str(own_seed), "--decoy", *decoys]
+    options += ["--get-only"] if lab.plan.options.get_only else []
     if lab.plan.options.persona == "chromium":
         python = ["env", f"PYTHONPATH={ROOT}", sys.executable]
         return [*python, "-m", "lab.traffic.chromium", str(issuer_file()), *options]
@@ -28,7 +29,7 @@ def visitor_command(lab: Lab, decoys: list[str], rate: float, seed: int, host: s
 
 def start_ordinary(lab: Lab, rate: float, seed: int) -> None:
     """`rate` is the flows a second of all client hosts together."""
-    decoys = [decoy.name for decoy in lab.plan.decoys]
+    decoys = [decoy.name for decoy in lab.plan.sites]
     each = rate / len(lab.plan.clients)
     for client in lab.plan.clients:
         lab.spawn(client.name, JOB, visitor_command(lab, decoys, each, seed, client.name))
@@ -48,14 +49,14 @@ def visits_made(lab: Lab, host: str) -> list[dict[str, Any]]:
 def record_visits(
     lab: Lab,
     host: str,
-    decoy: str,
+    decoys: list[str],
     count: int,
     seed: int,
     keylog: Path,
     rate: float = _RECORDING_RATE,
 ) -> None:
     """Makes about `count` visits, appends their TLS secrets to `keylog`, and waits for them."""
-    command = visitor_command(lab, [decoy], rate, seed, f"{host} {decoy}")
+    command = visitor_command(lab, decoys, rate, seed, " ".join([host, *decoys]))
     # Among many hosts, one would need far longer than the mean to make an exact number.
     command += ["--visits", str(count)] if count < _MANY else ["--seconds", str(count / rate)]
     lab.run(

@@ -53,7 +53,7 @@ def _server_command(site: Site, folder: Path) -> list[str]:
 
 def _nginx_locations(site: Site) -> str:
     if site.static:
-        return ""
+        return "gzip on;" if site.name == "docs" else ""
     if site is not ORIGIN:
         return "location / { proxy_pass http://backend; }"
     return """

@@ -26,7 +26,11 @@ DECOYS = {
     )
 }
 
-# Kept out of development, to show that a profile can be learned from an unknown server.
-EXTRA = {"wiki": Site("wiki", "wiki.example", "haproxy", "h2", "ecdsa")}
+EXTRA = {
+    # Kept out of development, to show that a profile can be learned from an unknown server.
+    "wiki": Site("wiki", "wiki.example", "haproxy", "h2", "ecdsa"),
+    "docs": Site("docs", "docs.example", "nginx", "h2", "ecdsa", static=True),
+    "tiles": Site("tiles", "tiles.example", "nginx", "http/1.1", "ecdsa"),
+}
 
 ORIGIN = Site("origin", "blocked.example", "nginx", "h2", "ecdsa")

@@ -55,7 +55,7 @@ struct Browser::Transfer {
   }
 
   static size_t receive(char* data, size_t /*one*/, size_t size, Transfer* self) {
-    if (!self->answer.expect({data, size})) {
+    if (self->request.generated && !self->answer.expect({data, size})) {
       return 0;
     }
     self->received += size;

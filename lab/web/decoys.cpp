@@ -1,9 +1,11 @@
 #include "decoys.hpp"
 
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "content.hpp"
+#include "manual.hpp"
 #include "wire/error.hpp"
 
 namespace refract::web {
@@ -20,15 +22,15 @@ struct Shelf {
   [[nodiscard]] Request object(size_t rank) const {
     std::string path = fmt::format("/{}/{}.{}", folder, rank, extension);
     const size_t size = Dice(path).size(sizes);
-    return {fmt::format("{}.example", decoy), std::move(path), size};
+    return {.path = std::move(path), .answer_size = size};
   }
 
-  // `wanted` different objects, all at once.
-  [[nodiscard]] Stage draw(Dice& dice, size_t wanted, Duration pause = {}) const {
+  // `wanted` different objects, all at once. Each content has other favourites.
+  [[nodiscard]] Stage draw(Dice& dice, size_t content, size_t wanted, Duration pause = {}) const {
     Stage stage{pause};
     for (std::set<size_t> seen; seen.size() < wanted;) {
       if (const size_t rank = dice.zipf(count); seen.insert(rank).second) {
-        stage.requests.push_back(object(rank));
+        stage.requests.push_back(object((rank + content % count) % count));
       }
     }
     return stage;
@@ -40,31 +42,32 @@ constexpr Shelf kAssets{"news", "assets", "png", 2000, {8e3, 1.3}};
 constexpr Shelf kDownloads{"files", "downloads", "zip", 300, {200e3, 1.2}};
 constexpr Shelf kArticles{"wiki", "article", "html", 300, {25e3, 0.9}};
 constexpr Shelf kFigures{"wiki", "figures", "png", 600, {15e3, 0.7}};
+constexpr Shelf kTiles{"tiles", "tile", "png", 5000, {3e3, 1.0}};
 
-Request post(std::string host, std::string_view folder, Dice& dice, const LogNormal& sizes,
-             Duration offset = {}) {
-  return {std::move(host), fmt::format("/{}/{}", folder, dice.zipf(100)), std::nullopt,
-          dice.size(sizes), offset};
+Request post(std::string_view folder, Dice& dice, const LogNormal& sizes, Duration offset = {}) {
+  return {
+      {}, fmt::format("/{}/{}", folder, dice.zipf(100)), std::nullopt, dice.size(sizes), offset};
 }
 
-Plan news(Dice& dice) {
+Plan news(Dice& dice, size_t content) {
   Plan plan;
   for (size_t pages = dice.between(1, 2); pages > 0; --pages) {
-    plan.push_back(kStories.draw(dice, 1, dice.seconds(1, 5)));
-    plan.push_back(kAssets.draw(dice, dice.between(5, 30)));
+    plan.push_back(kStories.draw(dice, content, 1, dice.seconds(1, 5)));
+    plan.push_back(kAssets.draw(dice, content, dice.between(5, 30)));
   }
   return plan;
 }
 
-Plan files(Dice& dice) {
+Plan files(Dice& dice, size_t content) {
   Plan plan(dice.between(1, 4));
-  std::ranges::generate(plan, [&] { return kDownloads.draw(dice, 1, dice.seconds(0, 1)); });
+  std::ranges::generate(plan,
+                        [&] { return kDownloads.draw(dice, content, 1, dice.seconds(0, 1)); });
   return plan;
 }
 
 // The first call opens the session. The others go by the clock, so they may overlap.
-Plan app(Dice& dice) {
-  const auto call = [&](Duration at) { return post("app.example", "api", dice, {1e3, 0.8}, at); };
+Plan app(Dice& dice, size_t /*content*/) {
+  const auto call = [&](Duration at) { return post("api", dice, {1e3, 0.8}, at); };
   Plan plan{{.requests = {call({})}}, {}};
   Duration offset{};
   for (size_t calls = dice.between(5, 40); calls > 1; --calls) {
@@ -74,30 +77,24 @@ Plan app(Dice& dice) {
   return plan;
 }
 
-Plan photos(Dice& dice) {
+Plan photos(Dice& dice, size_t /*content*/) {
   Plan plan(dice.between(1, 3));
-  std::ranges::generate(plan, [&] {
-    return Stage{dice.seconds(0, 1), {post("photos.example", "upload", dice, {150e3, 1.0})}};
-  });
+  std::ranges::generate(
+      plan, [&] { return Stage{dice.seconds(0, 1), {post("upload", dice, {150e3, 1.0})}}; });
   return plan;
 }
 
-Plan feed(Dice& dice) {
+Plan feed(Dice& dice, size_t /*content*/) {
   const std::chrono::milliseconds length(dice.between(10'000, 30'000));
-  Stage stage{.requests = {{"feed.example", fmt::format("/events/{}", length.count())}}};
+  Stage stage{.requests = {{.path = fmt::format("/events/{}", length.count())}}};
   for (Duration at = dice.seconds(2, 10); at < length; at += dice.seconds(2, 10)) {
-    stage.requests.push_back(post("feed.example", "upload", dice, {200, 0.5}, at));
+    stage.requests.push_back(post("upload", dice, {200, 0.5}, at));
   }
   return {stage};
 }
 
-// Served by the back end, which takes an object's size from its path.
-Plan wiki(Dice& dice) {
-  Plan plan;
-  for (size_t articles = dice.between(1, 4); articles > 0; --articles) {
-    plan.push_back(kArticles.draw(dice, 1, dice.seconds(0.2, 2)));
-    plan.push_back(kFigures.draw(dice, dice.between(1, 8)));
-  }
+// The back end takes an object's size from its path.
+Plan from_back_end(Plan plan) {
   for (Stage& stage : plan) {
     for (Request& request : stage.requests) {
       request.path = fmt::format("/bytes/{}{}", *request.answer_size, request.path);
@@ -106,23 +103,49 @@ Plan wiki(Dice& dice) {
   return plan;
 }
 
+Plan tiles(Dice& dice, size_t content) {
+  Plan plan(dice.between(5, 40));
+  std::ranges::generate(plan,
+                        [&] { return kTiles.draw(dice, content, 1, dice.exponential(0.150)); });
+  return from_back_end(plan);
+}
+
+Plan wiki(Dice& dice, size_t content) {
+  Plan plan;
+  for (size_t articles = dice.between(1, 4); articles > 0; --articles) {
+    plan.push_back(kArticles.draw(dice, content, 1, dice.seconds(0.2, 2)));
+    plan.push_back(kFigures.draw(dice, content, dice.between(1, 8)));
+  }
+  return from_back_end(plan);
+}
+
 }  // namespace
 
-Plan draw_visit(std::string_view decoy, Dice& dice) {
-  constexpr std::pair<std::string_view, Plan (*)(Dice&)> kVisits[] = {
-      {"news", news},     {"files", files}, {"app", app},
-      {"photos", photos}, {"feed", feed},   {"wiki", wiki}};
-  for (const auto& [name, draw] : kVisits) {
-    if (name == decoy) {
-      Plan plan = draw(dice);
-      plan.front().pause = {};
-      return plan;
+Plan draw_visit(std::string_view site, bool get_only, Dice& dice) {
+  static const std::map<std::string_view, Plan (*)(Dice&, size_t)> kVisits{
+      {"news", news}, {"files", files}, {"app", app},          {"photos", photos},
+      {"feed", feed}, {"wiki", wiki},   {"docs", read_manual}, {"tiles", tiles}};
+  const auto kind = kVisits.find(site.substr(site.find('.') + 1));
+  if (kind == kVisits.end()) {
+    throw Error("no decoy is named '{}'", site);
+  }
+  const size_t dash = site.find('-');
+  Plan plan =
+      kind->second(dice, dash == std::string_view::npos ? 0 : Dice(site.substr(dash)).bits());
+  plan.front().pause = {};
+  for (Stage& stage : plan) {
+    std::erase_if(stage.requests,
+                  [&](const Request& request) { return get_only && request.upload_size > 0; });
+    for (Request& request : stage.requests) {
+      request.host = fmt::format("{}.example", site);
     }
   }
-  throw Error("no decoy is named '{}'", decoy);
+  return plan;
 }
 
 void write_static_sites(const std::filesystem::path& root) {
+  std::filesystem::create_directories(root);
+  std::filesystem::create_directory_symlink(kManual, root / "docs");
   for (const Shelf& shelf : {kStories, kAssets, kDownloads}) {
     std::filesystem::create_directories(root / shelf.decoy / shelf.folder);
     for (size_t rank = 0; rank < shelf.count; ++rank) {

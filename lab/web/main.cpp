@@ -50,6 +50,7 @@ void add_visitor_commands(CLI::App& app) {
     CLI::App* command = app.add_subcommand(name, purpose);
     command->add_option("--seed", options.seed);
     command->add_option("--decoy", options.decoys, "Decoys to choose among");
+    command->add_flag("--get-only", options.get_only, "Leave out every POST");
     command->add_option("--rate", options.rate, "Visits a second")->check(CLI::PositiveNumber);
     command->add_option("--visits", options.visits, "Stop after this many");
     command->add_option("--seconds", options.seconds, "Start none after this long");

@@ -14,6 +14,7 @@ struct Request {
   std::optional<size_t> answer_size;  // Empty where the server chooses it.
   size_t upload_size = 0;             // Above zero makes it a POST.
   Duration offset{};                  // From the start of its stage.
+  bool generated = true;              // Its answer is Content, and so can be checked.
 };
 
 // Requests that may overlap, in order of offset. A stage starts `pause` after the one before it

@@ -40,7 +40,7 @@ void for_each_visit(const VisitorOptions& options, Handler&& handle) {
   Dice dice(options.seed);
   const auto visit = [&](Duration start, const std::string& decoy) {
     handle(Visit{start, decoy, draw_cookie(dice), dice.chance(kResumingVisits),
-                 draw_visit(decoy, dice)});
+                 draw_visit(decoy, options.get_only, dice)});
   };
   if (!options.starts.empty()) {
     const Duration began = std::chrono::system_clock::now().time_since_epoch();

@@ -10,6 +10,7 @@ struct VisitorOptions {
   std::string ca_file;
   uint64_t seed = 1;
   std::vector<std::string> decoys = {"news", "files", "app", "photos", "feed"};
+  bool get_only = false;
   double rate = 1;  // Visits a second, as a Poisson process.
   size_t visits = SIZE_MAX;
   double seconds = 6 * 3600;  // No visit starts later than this.

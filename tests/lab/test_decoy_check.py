@@ -25,7 +25,7 @@ def test_it_lists_a_decoy_only_if_its_visits_can_carry_an_offer(tmp_path: Path) 
                 "--capture", recorder.path, "--keylog", keys,
             ], capture_output=True, text=True)
 
-        browser = check(lambda: traffic.record_visits(lab, "client0", "news", 12, 1, keys, 4))
+        browser = check(lambda: traffic.record_visits(lab, "client0", ["news"], 30, 1, keys, 6))
         assert browser.returncode == 0 and "can be listed" in browser.stdout, browser.stdout
 
         curl = ["env", f"SSLKEYLOGFILE={keys}", "curl", "-s", "--cacert", lab.ca_file,
