@@ -285,7 +285,6 @@ void Connection::close(Instant at) { impl_->call(Impl::Verb::kClose, 0, at); }
 void Connection::abort(Instant at) { impl_->call(Impl::Verb::kAbort, 0, at); }
 size_t Connection::cancel_calls() { return impl_->cancel_calls(); }
 
-void Connection::repeat(Instant at) { impl_->interrupt(&Socket::repeat, at); }
 void Connection::inquire(Instant at) { impl_->interrupt(&Socket::inquire, at); }
 void Connection::adopt_fin(Instant at) { impl_->interrupt(&Socket::adopt_fin, at); }
 

@@ -72,8 +72,6 @@ class Connection {
   // Forgets the calls that are not yet done, and returns how many of them were writes.
   size_t cancel_calls();
 
-  // The last packets are known to be lost. It sends again, or acknowledges, without waiting.
-  void repeat(Instant at);
   // A successor that has heard no ACK, and has no bytes to draw one with, takes the dead relay's
   // last segment for lost. A keep-alive would draw nothing from a client that lacks it.
   void inquire(Instant at);

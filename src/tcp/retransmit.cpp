@@ -177,11 +177,6 @@ void Sender::handle_timer() {
   }
 }
 
-void Sender::hurry() {
-  round_trip_.forget_backoff();
-  handle_timer();
-}
-
 bool Sender::is_out_of_patience() const {
   if (window_ == 0 && !orphan_) {
     return clock_.ticks() - last_ack_ > clock_.to_ticks(kMaxTimeout);

@@ -26,10 +26,6 @@ void RoundTrip::sample(Micros oldest, Micros newest, int64_t acked, int64_t sent
     }
   }
   smoothed8_ = std::max<int64_t>(smoothed8_, 1);
-  forget_backoff();
-}
-
-void RoundTrip::forget_backoff() {
   timeout_ = std::min(clock_.to_ticks(smoothed() + margin_), clock_.to_ticks(kMaxTimeout));
 }
 

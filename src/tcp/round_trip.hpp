@@ -15,7 +15,6 @@ class RoundTrip {
 
   // `acked` and `sent` are stream offsets, which tell when a flight has passed.
   void sample(Micros oldest, Micros newest, int64_t acked, int64_t sent);
-  void forget_backoff();
   void back_off() { timeout_ = std::min(2 * timeout_, clock_.to_ticks(kMaxTimeout)); }
 
   [[nodiscard]] Micros smoothed() const { return smoothed8_ >> 3; }

@@ -55,8 +55,6 @@ class Sender {
 
   [[nodiscard]] Instant next_timer() const { return deadline_; }
   void handle_timer();
-  // Runs the timer now, and from its shortest timeout on.
-  void hurry();
   void stop();
 
   [[nodiscard]] int64_t acked() const { return acked_; }

@@ -257,14 +257,6 @@ void Socket::handle_packet_too_big(const PacketTooBig& report) {
   sender_.lower_mss(static_cast<int32_t>(mtu) - header_size(ipv4_, terms_));
 }
 
-void Socket::repeat() {
-  if (is_open() && sender_.next_timer() != kNever) {
-    sender_.hurry();
-  } else if (is_open()) {
-    send_ack();
-  }
-}
-
 void Socket::inquire() {
   if (is_open() && predecessor_sent_ != 0 && sender_.next_timer() == kNever) {
     sender_.inherit(std::max<int64_t>(sender_.acked() - sender_.mss(), 0), predecessor_sent_);

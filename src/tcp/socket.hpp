@@ -62,7 +62,6 @@ class Socket final : private Transmitter {
   void abort(Ending ending = Ending::kAborted);
 
   // See Connection.
-  void repeat();
   void inquire();
   void adopt_fin();
 

@@ -7,6 +7,7 @@
 
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -43,6 +44,7 @@ Daemon::Daemon(FleetFiles files)
       seen_(stamps()),
       applied_(content_hash(read_file(files_.fleet_path()))),
       challenge_(to_hex(system_random().key())) {
+  survive_broken_invariants();
   const sigset_t signals = awaited_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
