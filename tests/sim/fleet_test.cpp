@@ -30,6 +30,16 @@ TEST(Fleet, KeepsItsPromisesWhileTapsFailAndRoutesMove) {
   EXPECT_GT(report.counts["handoffs"], 20);
 }
 
+TEST(Fleet, SendsOnlyWhatTheDecoyCouldUnderLoneFaults) {
+  for (const Fault fault : {kKillRelay, kWipeTap, kTapPowerLoss, kLongCutTap}) {
+    Scenario scenario = brief({fault});
+    scenario.lone = true;
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_GT(report.counts["handoffs"], 20);
+  }
+}
+
 TEST(Fleet, LosesNoStreamToTheCensor) {
   Report report = simulate(brief({kFreeze, kReset, kAlter}));
   EXPECT_THAT(report.violations, IsEmpty());
