@@ -45,6 +45,8 @@ def _totals(runs: list[Run]) -> list[Figure]:
         Figure("streams", counts["streams"]),
         Figure("wire checked", counts["wire_bytes"] / 1e9, "GB"),
         Figure("faults", counts["faults"]),
+        *(Figure(f"the links' lateness in the worst lab, {which}",
+                 1e3 * max(_samples(runs, f"lateness_{which}")), "ms") for which in ("p99", "max")),
         *(Figure(title, counts[what], at_most=0) for what, title in VIOLATIONS.items()
           if what not in RARE),
         Figure("real decoys' flows that the judge says no decoy could have sent",
@@ -75,10 +77,15 @@ def _rare(title: str, counts: Counter[str], lone: bool) -> list[Figure]:
 
 def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
     """What the faults cost where no promise is broken."""
-    gated, died = counts["fallbacks_with_a_gate"], counts["died_with_gate"] + counts["died_cut_off"]
+    def fell_back(where: str) -> float:
+        plain = counts[f"fallbacks_with_{where}"]
+        return _percent(plain, plain + counts[f"handoffs_with_{where}"])
+
+    died = counts["died_with_gate"] + counts["died_cut_off"]
     figures = [
-        Figure(f"{title}: flows with a gate that fell back",
-               _percent(gated, gated + counts["handoffs"]), "%", at_most=2 if binding else None),
+        Figure(f"{title}: flows with a gate that fell back", fell_back("a_gate"), "%"),
+        Figure(f"{title}: the same, where their own taps had no fault", fell_back("sound_taps"),
+               "%", at_most=2 if binding else None),
         Figure(f"{title}: flows that died", _percent(died, counts["handoffs"]), "%"),
     ]
     for mark, text in _MARKS.items():

@@ -13,6 +13,7 @@ from lab.promises import record, schedule, trial
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
 from lab.runtime import Lab, wait_until
+from lab.wiring import BACKPLANE, INTERNET
 
 _FAULTS_PER_SECOND = 5 / 6
 # Long enough for the client of a flow that died at the end to give up, and to be answered.
@@ -133,9 +134,21 @@ _SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_afte
             "failures_after_dip")
 
 
+def _lateness(lab: Lab) -> dict[str, list[float]]:
+    """A link simulator that stalls cuts nodes off, which no schedule had asked for."""
+    fabrics = INTERNET, BACKPLANE
+    return {
+        "lateness_p99": [links.counters(lab, each)["late_us_p99"] / 1e6 for each in fabrics],
+        "lateness_max": [2**bucket / 1e6 for each in fabrics for bucket, frames
+                         in enumerate(links.ask(lab, each)["lateness"]) if frames],
+    }
+
+
 def run(name: str, seed: int, clients: int, seconds: float | None) -> Run:
     part = PARTS[name]
     with session.running(f"{name}{seed}", replace(part.options, seed=seed, clients=clients)) as lab:
         verdict = part.play(lab, seconds or part.seconds)
+        lateness = _lateness(lab)
     samples = {what: verdict.cases[what] for what in _SAMPLED}
-    return Run(name, seed, verdict.counts, {**samples, "recoveries": verdict.recovery_seconds})
+    return Run(name, seed, verdict.counts, {**samples, **lateness,
+                                            "recoveries": verdict.recovery_seconds})

@@ -18,6 +18,7 @@ _HUNG = 15 * SECOND
 _LONGEST_PAUSE = 12 * SECOND
 # By then a client has tried often enough for a tap to find that nobody serves its flow.
 _LONGEST_UNANSWERED = 7 * SECOND
+_HANDSHAKE = SECOND // 2
 TAMPERING = {"missing_up", "missing_down", "forged_to_decoy", "decoy_reset", "taken_over"}
 
 
@@ -116,9 +117,21 @@ class FlowJudge:
         self._verdict.note(f"not_hidden_{what}" if apart else what,
                            {**flow, "owners": handoff.owners})
 
+    def _count_outcome(self, outcome: str, flow: Row) -> None:
+        """No flow can be taken over without a gate, or while one of its own taps is away."""
+        start = flow["start_ns"]
+        routes = self._history.routes(flow, start, start)
+        if all(taps.kind in ("symmetric", "split") for taps in routes):
+            self._verdict.counts[f"{outcome}_with_a_gate"] += 1
+            own = {tap for taps in routes for tap in (*taps.up, *taps.down)}
+            self._verdict.counts[f"{outcome}_with_sound_taps"] += not any(
+                fault.host in own and fault.start_ns < start + _HANDSHAKE and start < fault.end_ns
+                for fault in self._record.faults)
+
     def _judge_owned(self, flow: Row, handoff: Handoff) -> None:
         events, won = flow["events"], handoff.owners[1]
         self._verdict.counts["handoffs"] += 1
+        self._count_outcome("handoffs", flow)
         self._verdict.counts["moved"] += len(handoff.owners) > 1
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
@@ -143,7 +156,7 @@ class FlowJudge:
     def _judge_fallback(self, flow: Row, answered: bool) -> None:
         """Anything but valid HTTP under the real keys would make the decoy close first."""
         self._verdict.counts["fallbacks"] += 1
-        self._verdict.counts["fallbacks_with_a_gate"] += self._had_a_gate(flow)
+        self._count_outcome("fallbacks", flow)
         client_closed = first(flow, "client_alert", "client_fin", "client_rst")
         if (not answered or "forged_to_decoy" in flow["events"]
                 or first(flow, "server_fin", "server_rst", "decoy_reset") < client_closed
@@ -157,10 +170,6 @@ class FlowJudge:
         return (Kind.OWN not in handoff.steps and "taken_over" not in flow["events"]
                 and len(handoff.owners) == 1
                 and self._history.wiped_gate(handoff.owners[1], flow["end_ns"]))
-
-    def _had_a_gate(self, flow: Row) -> bool:
-        return all(taps.kind in ("symmetric", "split")
-                   for taps in self._history.routes(flow, flow["start_ns"], flow["start_ns"]))
 
     def _earlier(self, flow: Row) -> list[Row]:
         """The last connection on the same ports, if there was one."""

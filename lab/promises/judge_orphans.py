@@ -13,7 +13,7 @@ def _flaws(flow: Row, crash: int, succeeded: int, until: int) -> list[str]:
     timeouts = zip(events.get("client_timeout", []), events.get("heard_before_timeout", []))
     if heard := [heard for time_ns, heard in timeouts if time_ns in soon]:
         flaws.append("late" if heard[0] < succeeded else "resent")
-    if first(flow, "server_rst") < min(first(flow, "server_fin", "client_fin"), until):
+    if first(flow, "server_rst") < min(first(flow, "server_fin", "client_fin", "bare_rst"), until):
         flaws.append("aborted")
     elif succeeded == NEVER and closed(flow) not in soon:
         flaws.append("abandoned")
@@ -67,6 +67,8 @@ def judge_orphan(flow: Row, handoff: Handoff, faults: list[Fault], history: Hist
     for (crash, succeeded), until in zip(crashes, ends):
         start = crash.start_ns
         if history.is_not_hidden(flow, handoff.owners[1], start + SECOND):
+            continue
+        if succeeded == NEVER and history.wiped_gate(handoff.owners[1], start + SECOND):
             continue
         flaws = _flaws(flow, start, succeeded, until)
         if history.is_not_hidden(flow, handoff.owners[1], min(closed(flow), flow["end_ns"])):
