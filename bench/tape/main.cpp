@@ -8,6 +8,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "io/relay/heap.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
@@ -140,6 +141,7 @@ void run(const Recipe& recipe, const io::Path& path, unsigned repeats, unsigned 
 }  // namespace refract::tape
 
 int main(int argc, char** argv) {
+  refract::io::use_huge_pages();
   CLI::App app("Times a shard's core on a tape of its inputs.");
   app.option_defaults()->always_capture_default();
   refract::tape::Recipe recipe;

@@ -3,8 +3,8 @@
 
 #include <benchmark/benchmark.h>
 
-#include "tcp/queue.hpp"
 #include "tcp/rig.hpp"
+#include "wire/queue.hpp"
 
 namespace refract::tcp::test {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "tcp/burst.hpp"
-#include "tcp/queue.hpp"
 #include "tcp/round_trip.hpp"
+#include "wire/queue.hpp"
 
 namespace refract::tcp {
 

@@ -22,32 +22,46 @@ void Ledger::Flow::pop() {
 }
 
 Ledger::Flow* Ledger::find(FlowId id) {
-  const auto found = std::ranges::find(slots_, id, &Slot::id);
-  return found == slots_.end() ? nullptr : found->flow.get();
+  if (last_found_ == nullptr || last_found_id_ != id) {
+    const auto found = by_id_.find(id);
+    last_found_ = found == by_id_.end() ? nullptr : found->second;
+    last_found_id_ = id;
+  }
+  return last_found_;
 }
 
 bool Ledger::add_flow(FlowId id, Sink lost) {
   if (find(id) != nullptr) {
     return false;
   }
-  if (slots_.size() == kMaxFlows) {
-    const auto ended = std::ranges::find_if(slots_, [](const Slot& s) { return !s.flow->live; });
-    if (ended == slots_.end()) {
+  if (flows_.size() == kMaxFlows) {
+    const auto ended = std::ranges::find(flows_, false, &Flow::live);
+    if (ended == flows_.end()) {
       return false;
     }
-    for (const Sent& sent : ended->flow->sent) {
+    for (const Sent& sent : (*ended)->sent) {
       lost(sent.frame);
     }
-    slots_.erase(ended);
+    forget(**ended);
+    flows_.erase(ended);
   }
-  slots_.push_back({.id = id});
+  by_id_[id] = flows_.emplace_back(std::make_unique<Flow>(id)).get();
+  ++live_flows_;
   return true;
+}
+
+void Ledger::forget(const Flow& flow) {
+  last_found_ = nullptr;
+  by_id_.erase(flow.id);
+  std::erase_if(owed_acks_, [&](const OwedAck& ack) { return ack.flow == flow.id; });
+  std::erase_if(uncopied_, [&](const Uncopied& each) { return each.flow == &flow; });
 }
 
 void Ledger::end_flow(FlowId id, Sink lost) {
   Flow& flow = *find(id);
   flow.live = false;
-  slot(id).acks_owed = kAckRepeats;
+  --live_flows_;
+  owe_ack(flow);
   if (flow.delivered < flow.sent.size()) {
     stall(flow, lost);
   }
@@ -65,13 +79,12 @@ void Ledger::stall(Flow& flow, Sink lost) {
   flow.copied_bytes = 0;
 }
 
-size_t Ledger::live_flows() const {
-  return std::ranges::count_if(slots_, [](const Slot& s) { return s.flow->live; });
-}
-
 void Ledger::sent(FlowId id, uint64_t end, const Frame& frame, Instant now) {
   Flow& flow = *find(id);
   flow.sent.push_back({frame, end, now});
+  if (!std::exchange(flow.listed, true)) {
+    uncopied_.push_back({now, &flow});
+  }
   if (flow.sent.size() > kMaxFramesPerFlow) {
     next_expiry_ = now;
   }
@@ -118,7 +131,7 @@ void Ledger::expire(Instant now, Sink lost) {
     return;
   }
   next_expiry_ = now + kExpiryInterval;
-  for (const auto& [id, acks_owed, flow] : slots_) {
+  for (const auto& flow : flows_) {
     if (flow->delivered < flow->sent.size() &&
         latest_arrived_ - kOvertaken > std::max(flow->progressed, flow->sent[flow->delivered].at)) {
       stall(*flow, lost);
@@ -132,23 +145,37 @@ void Ledger::expire(Instant now, Sink lost) {
       flow->pop();
     }
   }
-  std::erase_if(slots_, [](const Slot& s) {
-    return !s.flow->live && s.flow->sent.empty() && s.acks_owed == 0;
+  std::erase_if(flows_, [&](const auto& flow) {
+    const bool is_over = !flow->live && flow->sent.empty() &&
+                         std::ranges::count(owed_acks_, flow->id, &OwedAck::flow) == 0;
+    if (is_over) {
+      forget(*flow);
+    }
+    return is_over;
   });
 }
 
-void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
+Ledger::Flow* Ledger::oldest_uncopied(FlowId except) {
+  const Flow* const own = find(except);
+  const auto age = [&](const Uncopied& each) { return each.flow == own ? kNever : each.since; };
   while (true) {
-    Flow* oldest = nullptr;
-    for (const auto& [id, acks_owed, flow] : slots_) {
-      if (id != except && flow->copied < flow->sent.size() &&
-          (oldest == nullptr || flow->sent[flow->copied].at < oldest->sent[oldest->copied].at)) {
-        oldest = flow.get();
-      }
+    const auto oldest = std::ranges::min_element(uncopied_, {}, age);
+    if (oldest == uncopied_.end() || oldest->flow == own) {
+      return nullptr;
     }
-    if (oldest == nullptr) {
-      return;
+    Flow& flow = *oldest->flow;
+    if (flow.copied == flow.sent.size()) {
+      flow.listed = false;
+      uncopied_.erase(oldest);
+    } else if (const Instant at = flow.sent[flow.copied].at;
+               std::exchange(oldest->since, at) == at) {
+      return &flow;
     }
+  }
+}
+
+void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
+  while (Flow* oldest = oldest_uncopied(except)) {
     Sent& sent = oldest->sent[oldest->copied];
     Frame rest = sent.frame;
     rest.offset += oldest->copied_bytes;
@@ -164,27 +191,34 @@ void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
 }
 
 void Ledger::received(FlowId id, uint64_t end) {
-  Slot& found = slot(id);
-  found.flow->read = end;
-  found.acks_owed = kAckRepeats;
+  Flow& flow = *find(id);
+  flow.read = end;
+  owe_ack(flow);
+}
+
+void Ledger::owe_ack(const Flow& flow) {
+  const auto owed = std::ranges::find(owed_acks_, flow.id, &OwedAck::flow);
+  (owed != owed_acks_.end() ? *owed : owed_acks_.emplace_back()) = {flow.id, kAckRepeats,
+                                                                    !flow.live, flow.read};
 }
 
 void Ledger::write_acks(SpanWriter& out, size_t most, Acks which) {
   const size_t stop = out.size() + std::min(most, out.remaining());
-  for (auto next = slots_.begin(); next != slots_.end(); ++next) {
-    if (next->acks_owed < (which == Acks::kNew ? kAckRepeats : 1)) {
+  for (auto next = owed_acks_.begin(); next != owed_acks_.end(); ++next) {
+    if (which == Acks::kNew && next->repeats < kAckRepeats) {
       continue;
     }
-    const Frame ack{.type = next->flow->live ? Frame::Type::kAck : Frame::Type::kLastAck,
-                    .id = next->id,
-                    .offset = next->flow->read};
+    const Frame ack{.type = next->last ? Frame::Type::kLastAck : Frame::Type::kAck,
+                    .id = next->flow,
+                    .offset = next->read};
     if (out.size() + ack.header_size() > stop) {
-      std::rotate(slots_.begin(), next, slots_.end());
-      return;
+      std::rotate(owed_acks_.begin(), next, owed_acks_.end());
+      break;
     }
     ack.write(out);
-    next->acks_owed -= which == Acks::kUncounted ? 0 : 1;
+    next->repeats -= which == Acks::kUncounted ? 0 : 1;
   }
+  std::erase_if(owed_acks_, [](const OwedAck& ack) { return ack.repeats == 0; });
 }
 
 }  // namespace refract::tunnel

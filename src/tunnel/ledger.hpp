@@ -1,14 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <deque>
 #include <memory>
 #include <vector>
 
 #include "tunnel/frame.hpp"
 #include "tunnel/horizon.hpp"
+#include "wire/queue.hpp"
 #include "wire/time.hpp"
 
 namespace refract::tunnel {
@@ -37,7 +38,7 @@ class Ledger {
 
   bool add_flow(FlowId id, Sink lost);
   void end_flow(FlowId id, Sink lost);
-  [[nodiscard]] size_t live_flows() const;
+  [[nodiscard]] size_t live_flows() const { return live_flows_; }
 
   void sent(FlowId id, uint64_t end, const Frame& frame, Instant now);
   void delivered(FlowId id, uint64_t end);
@@ -71,12 +72,15 @@ class Ledger {
   };
 
   struct Flow {
+    FlowId id = 0;
     bool live = true;
+    // It is in uncopied_.
+    bool listed = false;
     bool written_off = false;
     bool stalled = false;
     // When an acknowledgement last freed one of its frames.
     Instant progressed{};
-    std::deque<Sent> sent;
+    Queue<Sent> sent;
     // The frames before this one have reached the peer's TCP.
     size_t delivered = 0;
     // Those before this one have reached it, or have been replaced.
@@ -88,19 +92,35 @@ class Ledger {
     void pop();
   };
 
-  // Every record scans these, so what it looks for is kept apart from the flows' own memory.
-  struct Slot {
-    FlowId id = 0;
-    uint8_t acks_owed = 0;
-    std::unique_ptr<Flow> flow = std::make_unique<Flow>();
+  struct OwedAck {
+    FlowId flow = 0;
+    uint8_t repeats = 0;
+    bool last = false;
+    uint64_t read = 0;
   };
 
-  Slot& slot(FlowId id) { return *std::ranges::find(slots_, id, &Slot::id); }
+  struct Uncopied {
+    // Its first frame that has no copy was sent no sooner than this.
+    Instant since;
+    Flow* flow = nullptr;
+  };
+
   Flow* find(FlowId id);
   void stall(Flow& flow, Sink lost);
+  void owe_ack(const Flow& flow);
+  void forget(const Flow& flow);
+  Flow* oldest_uncopied(FlowId except);
 
-  // In the order in which their acknowledgements are written.
-  std::vector<Slot> slots_;
+  // Oldest first. Filling a record touches no flow but its own and those that it copies from.
+  std::vector<std::unique_ptr<Flow>> flows_;
+  absl::flat_hash_map<FlowId, Flow*> by_id_;
+  Flow* last_found_ = nullptr;
+  FlowId last_found_id_ = 0;
+  size_t live_flows_ = 0;
+  // In the order in which they are written.
+  std::vector<OwedAck> owed_acks_;
+  // Every flow that has frames to copy, and some that no longer have.
+  std::vector<Uncopied> uncopied_;
   Instant next_expiry_{};
   // When the latest frame that has been acknowledged was sent.
   Instant latest_arrived_{};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "io/relay/heap.hpp"
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
 #include "io/station/daemon.hpp"
@@ -118,6 +119,7 @@ void check_relay(const FleetFiles& files, const std::string& name) {
 }
 
 void run_relay(const FleetFiles& files, const std::string& name) {
+  use_huge_pages();
   Daemon daemon(files);
   std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
   // Every stream takes a descriptor.

@@ -1,8 +1,8 @@
 #include "io/relay/shard_thread.hpp"
 
-#include <malloc.h>
 #include <sys/prctl.h>
 
+#include "io/relay/heap.hpp"
 #include "io/relay/tcp_socket.hpp"
 #include "io/system/clock.hpp"
 
@@ -124,7 +124,7 @@ void ShardThread::exchange(Instant now) {
   const size_t held = shard_.stats().entries + shard_.stats().tunnels;
   most_held_ = std::max(most_held_, held);
   if (shard_.stats().flows == 0 && 2 * held < most_held_) {
-    malloc_trim(0);
+    trim_heap();
     most_held_ = held;
   }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-namespace refract::tcp {
+namespace refract {
 
 // A contiguous first-in, first-out list. Unlike std::deque it costs nothing while unused, which
 // matters with several in each of 80,000 flows. Any change may move the elements.
@@ -50,4 +50,4 @@ class Queue {
   size_t first_ = 0;
 };
 
-}  // namespace refract::tcp
+}  // namespace refract

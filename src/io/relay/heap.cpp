@@ -1,0 +1,17 @@
+#include "io/relay/heap.hpp"
+
+#include <mimalloc.h>
+
+namespace refract::io {
+
+void use_huge_pages() {
+  mi_option_enable(mi_option_large_os_pages);
+  // Memory that is given back between two pages breaks its huge page up, and is soon asked for
+  // again.
+  constexpr long kKeepMilliseconds = 60'000;
+  mi_option_set(mi_option_decommit_delay, kKeepMilliseconds);
+}
+
+void trim_heap() { mi_collect(true); }
+
+}  // namespace refract::io
