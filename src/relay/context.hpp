@@ -11,6 +11,7 @@
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
+#include "relay/timetable.hpp"
 
 namespace refract::relay {
 
@@ -36,6 +37,7 @@ struct Context {
   // By decoy.
   absl::flat_hash_map<IpAddress, RoughnessMeter> paths;
   Departures departures{port};
+  Timetable timetable{port, departures};
   Timers timers;
   Sessions sessions;
 

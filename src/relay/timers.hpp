@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "wire/time.hpp"
@@ -46,7 +48,12 @@ class Timed {
 
  protected:
   // Replaces the deadline; kNever stops the timer.
-  void wake_at(Instant deadline) { timers_.set(*this, deadline); }
+  void wake_at(Instant deadline) {
+    if (std::exchange(deadline_, deadline) != deadline) {
+      timers_.set(*this, deadline);
+    }
+  }
+  void wake_by(Instant deadline) { wake_at(std::min(deadline, deadline_)); }
 
  private:
   friend Timers;
@@ -56,6 +63,7 @@ class Timed {
 
   Timers& timers_;
   size_t index_ = kStopped;
+  Instant deadline_ = kNever;
 };
 
 }  // namespace refract::relay
