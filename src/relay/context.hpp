@@ -11,7 +11,6 @@
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
-#include "relay/timetable.hpp"
 
 namespace refract::relay {
 
@@ -37,7 +36,6 @@ struct Context {
   // By decoy.
   absl::flat_hash_map<IpAddress, RoughnessMeter> paths;
   Departures departures{port};
-  Timetable timetable{port, departures};
   Timers timers;
   Sessions sessions;
 

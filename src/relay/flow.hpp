@@ -2,7 +2,6 @@
 
 #include <variant>
 
-#include "relay/ack_inbox.hpp"
 #include "relay/handoff.hpp"
 #include "relay/voice.hpp"
 
@@ -32,8 +31,6 @@ class Flow final : private Timed {
   void adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
   void keep_copy(const backplane::Restore& copy, size_t& gauge, Instant at, Instant now);
 
-  // Takes a packet that can wait for the flow's next turn.
-  bool put_off(const backplane::Message& message, const Tap& tap, Instant now);
   // Any carried packet or reply about this flow.
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
   // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
@@ -111,7 +108,6 @@ class Flow final : private Timed {
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
-  void take_acks();
   void replay_held(Instant now);
 
   // The changes of state.
@@ -127,9 +123,6 @@ class Flow final : private Timed {
   [[nodiscard]] Instant deadline(Instant now) const;
   void schedule(Instant now);
 
-  // All that a bare acknowledgement touches comes first. The leeway is zero unless we speak.
-  AckInbox acks_;
-  Duration ack_leeway_{};
   Context& context_;
   Table& table_;
   Counted entry_;

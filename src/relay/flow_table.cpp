@@ -87,9 +87,6 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   }
   const auto key = flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
-  if (flow != nullptr && flow->put_off(message, tap, now)) {
-    return;
-  }
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
   } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {

@@ -92,11 +92,6 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
 
 void Shard::handle_timer(Instant now) {
   notice_stall(now);
-  if (const Instant built_at = context_.timetable.next_timer(); built_at <= now) {
-    context_.stats.lateness.add(std::max(now - built_at - Departures::kLongestLead, 0ns));
-    context_.timetable.handle_timer(now);
-    return;
-  }
   const Instant packets_at = context_.timers.next();
   const Instant streams_at = context_.sessions.waiting_since();
   const bool streams_starve = streams_at < std::min(packets_at, now) - kStreamsPatience;
@@ -107,7 +102,6 @@ void Shard::handle_timer(Instant now) {
   if (packets_at <= now) {
     context_.stats.lateness.add(std::max(now - packets_at - Departures::kLongestLead, 0ns));
     context_.timers.run(now, kTimersPerTurn);
-    context_.timetable.handle_timer(now);
   }
   if (ping_at_ <= now) {
     ping(now);
@@ -118,8 +112,8 @@ void Shard::handle_timer(Instant now) {
 }
 
 Instant Shard::next_timer() const {
-  return std::min({context_.timers.next(), context_.timetable.next_timer(), ping_at_, catch_up_at_,
-                   context_.sessions.waiting_since()});
+  return std::min(
+      {context_.timers.next(), ping_at_, catch_up_at_, context_.sessions.waiting_since()});
 }
 
 Instant Shard::latest_timer() const {

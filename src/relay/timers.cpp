@@ -12,7 +12,7 @@ constexpr size_t kWays = 4;
 void Timers::run(Instant now, size_t most) {
   for (; most > 0 && next() <= now; --most) {
     Timed& owner = *heap_.front().owner;
-    owner.wake_at(kNever);
+    set(owner, kNever);
     owner.handle_timer(now);
   }
 }

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
-#include <utility>
 #include <vector>
 
 #include "wire/time.hpp"
@@ -48,12 +46,7 @@ class Timed {
 
  protected:
   // Replaces the deadline; kNever stops the timer.
-  void wake_at(Instant deadline) {
-    if (std::exchange(deadline_, deadline) != deadline) {
-      timers_.set(*this, deadline);
-    }
-  }
-  void wake_by(Instant deadline) { wake_at(std::min(deadline, deadline_)); }
+  void wake_at(Instant deadline) { timers_.set(*this, deadline); }
 
  private:
   friend Timers;
@@ -63,7 +56,6 @@ class Timed {
 
   Timers& timers_;
   size_t index_ = kStopped;
-  Instant deadline_ = kNever;
 };
 
 }  // namespace refract::relay

@@ -164,6 +164,7 @@ void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
 void Voice::handle_timer(Instant now) {
   release_held(now);
   now_ = now;
+  gate_ = context_.port.find(notices_.gate());
   if (idle_at_ <= now) {
     time_out(now);
   }
@@ -171,13 +172,14 @@ void Voice::handle_timer(Instant now) {
     connection_.inquire(now);
     inquire_at_ = kNever;
   }
-  const Instant horizon =
-      now + std::clamp<Duration>(distance_.delay * 4 / 5, Departures::kLongestLead, 15ms);
+  // Packets are built ahead of their time, and wait in the sink.
+  const Instant horizon = now + Departures::kLongestLead;
   due_ = next_departure();
   do {
     const Instant until = std::clamp(due_, now, horizon);
-    play(std::max(now, until - distance_.delay));
+    play(until);
     connection_.handle_timer(until);
+    seal_packet();
   } while ((due_ = next_departure()) <= horizon);
   if (is_stalled()) {
     records_->handle_stall();
@@ -340,6 +342,7 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
   if (!recall_) {
     recall_ = std::make_unique<Recall>(context_, notices_, first_byte_);
   }
+  seal_packet();
   return recall_->fetch(offset, bytes, now_);
 }
 
@@ -347,17 +350,22 @@ MutableBytes Voice::reserve_packet(size_t size) {
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
   const std::optional<Duration> late = spared ? 0ns : roughness_.draw(context_.random);
-  if (!late) {
+  // Without a gate, which has left the fleet, the connection will time out.
+  if (gate_ == nullptr || !late) {
     return context_.sessions.scratch().first(size);
   }
-  tcp::StampClock stamps = connection_.stamps();
-  stamps.origin += distance_.delay + distance_.jitter + *late;
-  return context_.timetable.add({.due = due_ + *late,
-                                 .stamps = stamps,
-                                 .emit_number = notices_.emit_number(),
-                                 .gate = notices_.gate(),
-                                 .size = static_cast<uint16_t>(size)},
-                                now_);
+  if (packet_.empty()) {
+    context_.departures.sample(*gate_, due_, now_);
+  }
+  seal_packet();
+  return packet_ = context_.port.prepare(*gate_, size, due_ + *late);
+}
+
+void Voice::seal_packet() {
+  if (!packet_.empty()) {
+    context_.port.seal(*gate_, backplane::Kind::kEmit, notices_.emit_number(),
+                       std::exchange(packet_, {}), now_);
+  }
 }
 
 void Voice::ended(tcp::Ending ending) {

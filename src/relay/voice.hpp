@@ -66,8 +66,6 @@ class Voice final : private tcp::Host {
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
-  // How long after it passed its tap a bare acknowledgement may be handed over, at no cost.
-  [[nodiscard]] Duration ack_leeway() const { return distance_.delay - Departures::kLongestLead; }
 
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   // When the last packet of the connection's close has left; kNever while it is open.
@@ -100,6 +98,7 @@ class Voice final : private tcp::Host {
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
+  void seal_packet();
   void settle();
 
   Context& context_;
@@ -142,6 +141,9 @@ class Voice final : private tcp::Host {
   // No later than the decoy's timer would run out.
   Instant idle_at_ = kNever;
   Instant closed_at_ = kNever;
+  // The packet that the connection is writing, which is sealed before anything else is sent.
+  MutableBytes packet_;
+  Tap* gate_ = nullptr;
   tcp::Connection connection_;
 };
 

@@ -103,7 +103,6 @@ class Connection::Impl {
   [[nodiscard]] size_t unacknowledged() const {
     return uncalled_ + std::max<int64_t>(outbox_.announced() - socket().sender().acked(), 0);
   }
-  [[nodiscard]] StampClock stamps() const { return replica_.clock.stamps(); }
   [[nodiscard]] const Socket& socket() const { return replica_.socket; }
 
  private:
@@ -295,8 +294,6 @@ Instant Connection::next_timer() const { return impl_->next_timer(); }
 bool Connection::is_gone() const { return impl_->is_gone(); }
 size_t Connection::unfilled() const { return impl_->unfilled(); }
 size_t Connection::unacknowledged() const { return impl_->unacknowledged(); }
-
-StampClock Connection::stamps() const { return impl_->stamps(); }
 
 Duration Connection::round_trip() const {
   return std::as_const(*impl_).socket().sender().round_trip().smoothed() * 1us;

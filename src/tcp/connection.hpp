@@ -6,7 +6,6 @@
 #include "tcp/ending.hpp"
 #include "tcp/follower.hpp"
 #include "tcp/habits.hpp"
-#include "tcp/kernel_clock.hpp"
 #include "tcp/legacy.hpp"
 
 namespace refract::tcp {
@@ -89,7 +88,6 @@ class Connection {
   // The bytes of write() calls that are not yet filled, and not yet acknowledged.
   [[nodiscard]] size_t unfilled() const;
   [[nodiscard]] size_t unacknowledged() const;
-  [[nodiscard]] StampClock stamps() const;
   [[nodiscard]] Duration round_trip() const;
   // Timeouts in a row without progress. Above zero, the flow is stalled.
   [[nodiscard]] unsigned timeouts() const;

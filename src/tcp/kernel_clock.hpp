@@ -13,14 +13,6 @@ namespace refract::tcp {
 using Micros = int64_t;
 using Ticks = int64_t;
 
-// The timestamp option's clock, which showed `stamp` at `origin`.
-struct StampClock {
-  Instant origin;
-  uint32_t stamp = 0;
-
-  [[nodiscard]] uint32_t at(Instant time) const { return stamp + (time - origin) / 1ms; }
-};
-
 // The decoy kernel's three clocks: microseconds, the millisecond timestamp, and the timer tick.
 class KernelClock {
  public:
@@ -47,8 +39,9 @@ class KernelClock {
   [[nodiscard]] Micros micros() const { return micros_; }
   [[nodiscard]] Ticks ticks() const { return ticks_; }
   [[nodiscard]] uint32_t stamp() const { return origin_stamp_ + micros_ / 1000; }
-  [[nodiscard]] StampClock stamps() const { return {origin_, origin_stamp_}; }
-  [[nodiscard]] uint32_t stamp_at(Instant time) const { return stamps().at(time); }
+  [[nodiscard]] uint32_t stamp_at(Instant time) const {
+    return origin_stamp_ + (time - origin_) / 1ms;
+  }
   // How long ago the timestamp was `stamp`.
   [[nodiscard]] Micros since(uint32_t stamp) const {
     return static_cast<int32_t>(this->stamp() - stamp) * Micros{1000};
