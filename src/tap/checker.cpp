@@ -52,7 +52,10 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
     const backplane::Header header{.kind = copy.number == 0 ? kFromClient : kFromDecoy,
                                    .number = copy.number,
                                    .time = copy.time};
-    courier_.send(shared_.peer(copy.watcher), header, copy.view());
+    // Any later, and the relay would not know it for a second copy.
+    if (now - copy.time < kDeadline) {
+      courier_.send(shared_.peer(copy.watcher), header, copy.view());
+    }
     return;
   }
   if (copy.part != HelloCopy::Part::kFirst) {
