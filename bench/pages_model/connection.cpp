@@ -51,8 +51,8 @@ class Direct : public Connection {
 // The relay's leg to the origin is fast, so only its round trip and slow start are modelled.
 class Proxied : public Connection, public std::enable_shared_from_this<Proxied> {
  public:
-  Proxied(World& world, uint16_t port)
-      : world_(world), id_(world.client().open({"blocked.example", port}, world.now())) {}
+  Proxied(World& world, const tunnel::Destination& destination)
+      : world_(world), id_(world.client().open(destination, world.now())) {}
   ~Proxied() override {
     if (world_.client().writable(id_) > 0) {
       world_.client().write(id_, zeros(kGoodbye), world_.now());
@@ -171,8 +171,9 @@ void Connection::arrived_down(size_t bytes) {
 }
 
 Dialer direct(World& world, Duration round_trip, crypto::Random& random) {
-  return
-      [&world, round_trip, &random] { return std::make_shared<Direct>(world, round_trip, random); };
+  return [&world, round_trip, &random](const std::string&) {
+    return std::make_shared<Direct>(world, round_trip, random);
+  };
 }
 
 // The relay's side finds a connection by its destination's port.
@@ -192,8 +193,9 @@ Dialer proxied(World& world) {
       tunnel->close(event.stream, tunnel::Ending::kReset);
     }
   };
-  return [&world, dialled] {
-    const auto connection = std::make_shared<Proxied>(world, dialled->size() + 1);
+  return [&world, dialled](const std::string& host) {
+    const auto connection = std::make_shared<Proxied>(
+        world, tunnel::Destination{host, static_cast<uint16_t>(dialled->size() + 1)});
     dialled->push_back(connection);
     return connection;
   };

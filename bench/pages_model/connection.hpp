@@ -39,7 +39,7 @@ class Connection {
 };
 
 // A connection ends when it is dropped.
-using Dialer = std::function<std::shared_ptr<Connection>()>;
+using Dialer = std::function<std::shared_ptr<Connection>(const std::string& host)>;
 
 // Over the user's link with no censor.
 Dialer direct(client::World& world, Duration round_trip, crypto::Random& random);

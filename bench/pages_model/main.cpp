@@ -28,8 +28,20 @@ std::vector<Site> sites_of(const json& task) {
 User::Lines act(User user, const json& task) {
   const std::string activity = task["activity"];
   const web::Dice dice(task["user"].get<std::string>());
-  if (activity == "browse") {
-    return user.browse(task["seed"], dice, task["amount"]);
+  if (activity == "browse" || activity == "linger") {
+    return user.browse(task["seed"], dice, task["amount"], activity == "linger");
+  }
+  if (activity == "replay") {
+    return user.replay(task["pages"], dice);
+  }
+  if (activity == "poll") {
+    return user.poll(task["amount"]);
+  }
+  if (activity == "copy") {
+    return user.copy(task["amount"]);
+  }
+  if (activity == "talk") {
+    return user.talk(task["amount"], milliseconds(task["interval_ms"]));
   }
   if (activity == "video") {
     return user.watch_video();
@@ -42,17 +54,6 @@ User::Lines act(User user, const json& task) {
   }
   return activity == "download" ? user.transfer(task["amount"], 0)
                                 : user.transfer(0, task["amount"]);
-}
-
-// Of the visits that were played, to show whether the scheduler's choice shifts them.
-std::vector<uint64_t> visit_bytes(const Site& site) {
-  const cover::Profile profile = cover::Profile::parse(site.profile);
-  std::vector<uint64_t> sizes;
-  for (const cover::Seed seed : site.seeds) {
-    const cover::Visit visit = draw(profile, seed);
-    sizes.push_back(visit.offset(cover::Side::kClient) + visit.offset(cover::Side::kServer));
-  }
-  return sizes;
 }
 
 json run(const json& task) {
@@ -84,7 +85,9 @@ json run(const json& task) {
   answer["wire_bytes"] = world.up.bytes + world.down.bytes;
   for (const Site& site : world.sites) {
     answer["flows"].push_back(site.flows);
-    answer["visit_bytes"].push_back(visit_bytes(site));
+    if (task.contains("measure_visits")) {
+      answer["visits"].push_back(client::measure_visits(site));
+    }
   }
   return answer;
 }

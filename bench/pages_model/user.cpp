@@ -29,7 +29,7 @@ web::Plan only(size_t down, size_t up) {
 void User::start(const web::Request& request) {
   Host& host = hosts_[request.host];
   if (!host.connection) {
-    host.connection = dial_();
+    host.connection = dial_(request.host);
     host.connection->ask(kHello, kServerFlight, [this, &host] {
       host.secured = true;
       host.connection->ask(kPreface, kTickets, [] {});
@@ -37,7 +37,7 @@ void User::start(const web::Request& request) {
     });
   }
   if (host.secured && request.upload_size > kUploadWindow) {
-    upload(*host.connection, request.upload_size);
+    move(*host.connection, request.upload_size, kUploadWindow, true);
   } else if (host.secured) {
     host.connection->ask(kRequestHead + request.upload_size, kAnswerHead + *request.answer_size,
                          [this] { --unanswered_; });
@@ -46,22 +46,24 @@ void User::start(const web::Request& request) {
   }
 }
 
-void User::upload(Connection& connection, size_t bytes) {
+void User::move(Connection& connection, size_t bytes, size_t window, bool upward) {
   unsent_ = bytes;
-  for (size_t lane = 0; lane < kUploadWindow / kPiece; ++lane) {
-    send_piece(connection);
+  for (size_t lane = 0; lane < window / kPiece; ++lane) {
+    send_piece(connection, upward);
   }
   --unanswered_;
 }
 
-void User::send_piece(Connection& connection) {
+void User::send_piece(Connection& connection, bool upward) {
   if (const size_t piece = std::min(unsent_, kPiece); piece > 0) {
     unsent_ -= piece;
     ++unanswered_;
-    connection.ask(piece, kWindowUpdate, [this, &connection] {
-      --unanswered_;
-      send_piece(connection);
-    });
+    // A receiver of ssh's opens the window for three pieces at a time.
+    connection.ask(upward ? piece : kWindowUpdate / 3, upward ? kWindowUpdate : piece,
+                   [this, &connection, upward] {
+                     --unanswered_;
+                     send_piece(connection, upward);
+                   });
   }
 }
 
@@ -88,15 +90,92 @@ nlohmann::json User::play(const web::Plan& plan) {
           {"bytes_up", up}};
 }
 
-User::Lines User::browse(uint64_t seed, web::Dice dice, size_t pages) {
+User::Lines User::browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers) {
   Lines lines;
   while (lines.size() < pages) {
-    const uint64_t before = world_.up.bytes + world_.down.bytes;
+    const uint64_t before = wire();
     lines.push_back(play(web::draw_page(seed, dice)));
+    world_.run(lingers ? dice.seconds(5, 60) : 0s);
     hosts_.clear();
-    world_.run(dice.seconds(5, 60));
-    lines.back()["wire"] = world_.up.bytes + world_.down.bytes - before;
+    world_.run(lingers ? 0s : dice.seconds(5, 60));
+    lines.back()["wire"] = wire() - before;
   }
+  return lines;
+}
+
+User::Lines User::replay(const nlohmann::json& pages, web::Dice dice) {
+  Lines lines;
+  for (const auto& rounds : pages) {
+    const Instant began = world_.now();
+    const uint64_t before = wire();
+    size_t all_up = 0;
+    size_t all_down = 0;
+    bool ok = true;
+    for (const auto& round : rounds) {
+      world_.run(1ms * round["think_ms"].get<int>());
+      for (const auto& [number, up, down] :
+           round["exchanges"].get<std::vector<std::array<size_t, 3>>>()) {
+        auto& connection = hosts_[std::to_string(number)].connection;
+        connection = connection ? connection : dial_("site" + std::to_string(number));
+        const size_t awaited = down > 0 ? 1 : 0;
+        unanswered_ += awaited;
+        connection->ask(up, down, [this, awaited] { unanswered_ -= awaited; });
+        all_up += up;
+        all_down += down;
+      }
+      ok = ok && world_.run(kTimeout, [this] { return unanswered_ == 0; });
+    }
+    lines.push_back({{"ok", ok},
+                     {"seconds", to_seconds(world_.now() - began)},
+                     {"bytes_down", all_down},
+                     {"bytes_up", all_up}});
+    world_.run(dice.seconds(5, 60));
+    lines.back()["wire"] = wire() - before;
+  }
+  return lines;
+}
+
+User::Lines User::poll(size_t pages) {
+  constexpr size_t kSmallPage = 30'000;
+  Lines lines;
+  while (lines.size() < pages) {
+    const Instant next = world_.now() + 1min;
+    const uint64_t before = wire();
+    lines.push_back(play(only(kSmallPage, 0)));
+    hosts_.clear();
+    world_.run(std::max(next - world_.now(), 0ns));
+    lines.back()["wire"] = wire() - before;
+  }
+  return lines;
+}
+
+User::Lines User::copy(size_t bytes) {
+  constexpr size_t kSshWindow = 2 << 20;
+  const Instant began = world_.now();
+  bool ok = play(only(0, 0))["ok"];
+  unanswered_ = 1;
+  move(*hosts_.begin()->second.connection, bytes, kSshWindow, false);
+  ok = ok && world_.run(kTimeout, [this] { return unanswered_ == 0; });
+  return {{{"ok", ok},
+           {"seconds", to_seconds(world_.now() - began)},
+           {"bytes_down", bytes},
+           {"bytes_up", 0}}};
+}
+
+User::Lines User::talk(size_t messages, Duration interval) {
+  constexpr size_t kMessage = 50 + 22;
+  Lines lines(messages, {{"ok", false}, {"bytes_down", kMessage}, {"bytes_up", kMessage}});
+  play(only(0, 0));
+  for (nlohmann::json& line : lines) {
+    const uint64_t before = wire();
+    hosts_.begin()->second.connection->ask(kMessage, kMessage, [this, &line, sent = world_.now()] {
+      line.update({{"ok", true}, {"seconds", to_seconds(world_.now() - sent)}});
+    });
+    world_.run(interval);
+    line["wire"] = wire() - before;
+  }
+  world_.run(kTimeout, [&] { return lines.back()["ok"].get<bool>(); });
+  hosts_.clear();
   return lines;
 }
 
@@ -154,7 +233,7 @@ User::Lines User::chat(web::Dice dice) {
 }
 
 std::shared_ptr<Connection> User::call(size_t up, size_t down, const std::function<void()>& done) {
-  auto connection = dial_();
+  auto connection = dial_(web::kOrigin);
   connection->await_proxy([=, &self = *connection] { self.ask(up, down, done); });
   return connection;
 }

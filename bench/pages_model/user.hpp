@@ -16,7 +16,16 @@ class User {
 
   User(client::World& world, Dialer dial) : world_(world), dial_(std::move(dial)) {}
 
-  Lines browse(uint64_t seed, web::Dice dice, size_t pages);
+  // A browser that `lingers` keeps its connections open while its user reads.
+  Lines browse(uint64_t seed, web::Dice dice, size_t pages, bool lingers);
+  // A session that bench/browser_traces.py has recorded.
+  Lines replay(const nlohmann::json& pages, web::Dice dice);
+  // One small page a minute, each over a new connection.
+  Lines poll(size_t pages);
+  // As scp receives it: the sender stays within a window.
+  Lines copy(size_t bytes);
+  // Sends 50 bytes every `interval`, and says when each was echoed.
+  Lines talk(size_t messages, Duration interval);
   Lines transfer(size_t down, size_t up);
   // Counts stalls in 40 s at 1.5 Mbit/s, and says how near the buffer came to running dry.
   Lines watch_video();
@@ -35,15 +44,17 @@ class User {
 
   nlohmann::json play(const web::Plan& plan);
   void start(const web::Request& request);
-  void upload(Connection& connection, size_t bytes);
-  void send_piece(Connection& connection);
+  // Moves `bytes` in pieces, of which `window` bytes are under way at a time.
+  void move(Connection& connection, size_t bytes, size_t window, bool upward);
+  void send_piece(Connection& connection, bool upward);
+  [[nodiscard]] uint64_t wire() const { return world_.up.bytes + world_.down.bytes; }
   std::shared_ptr<Connection> call(size_t up, size_t down, const std::function<void()>& done);
 
   client::World& world_;
   Dialer dial_;
   std::map<std::string, Host> hosts_;
   size_t unanswered_ = 0;
-  // Of the one large upload.
+  // Of the one large transfer.
   size_t unsent_ = 0;
 };
 

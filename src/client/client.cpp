@@ -6,6 +6,9 @@ namespace {
 // However often its relays are in doubt, the client asks for no more tunnels than this allows.
 constexpr Duration kSeekAgain = 400ms;
 
+// With the headers of its packets, and of those that acknowledge them.
+constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
+
 }  // namespace
 
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
@@ -15,6 +18,8 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       diagnosis_(host),
       errands_(std::move(bundle), std::move(options.system_roots), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, diagnosis_, random}, options.scheduler, now) {
+  decoys_.restore(options.learned);
+  decoys_.review(now);
 }
 
 template <typename Action>
@@ -26,7 +31,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   const uint64_t sent = flow->sent();
   const Instant heard = flow->session() ? flow->session()->last_heard() : kNever;
   action(*flow);
-  flows_.link.up.carried(flow->sent() - sent, now);
+  carried(flows_.link.up, flow->sent() - sent, now);
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
       sessions_.handle_word(*flow, now);
@@ -46,6 +51,17 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   planner_.replan_by(now + 10ms);
 }
 
+void Client::carried(LinkMeter& way, size_t bytes, Instant now) {
+  way.carried(bytes, now);
+  spent_ += wire_size(bytes);
+}
+
+void Client::set_allowance(uint64_t bytes, Instant now) {
+  if (std::exchange(allowance_, bytes) != bytes) {
+    planner_.replan_by(now);
+  }
+}
+
 void Client::handle_connected(SocketId socket, Instant now) {
   with_flow(socket, now, [&](Flow& flow) { flow.handle_connected(now); });
 }
@@ -61,7 +77,7 @@ std::optional<Instant> Client::busy_until(SocketId socket) const {
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
-  flows_.link.down.carried(bytes.size(), now);
+  carried(flows_.link.down, bytes.size(), now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });
 }
 
@@ -75,6 +91,7 @@ void Client::handle_closed(SocketId socket, Instant now) {
 
 void Client::handle_network_change(Instant now) {
   decoys_.forget_network();
+  sessions_.handle_network_change(now);
   diagnosis_.handle_network_change();
   planner_.seek_by(now);
   planner_.replan_by(now);
@@ -90,7 +107,13 @@ void Client::handle_timer(Instant now) {
 }
 
 void Client::plan(Instant now) {
+  if (spent_ >= allowance_) {
+    streams_.fail_all(tunnel::Ending::kOverLimit);
+    planner_.stop();
+    return;
+  }
   flows_.report_breaks(now);
+  decoys_.review(now);
   sessions_.review(now);
   const auto session = sessions_.current();
   streams_.place_waiting(session, now);
@@ -103,11 +126,13 @@ void Client::plan(Instant now) {
 
 StreamId Client::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = streams_.open(destination, now);
-  const auto session = sessions_.current();
-  if (session && destination.valid()) {
-    session->demand.opened_stream(now);
+  if (spent_ >= allowance_) {
+    streams_.fail_all(tunnel::Ending::kOverLimit);
+    return id;
   }
-  streams_.place_waiting(session, now);
+  // Bytes that are sent early to a relay that has forgotten the tunnel cost their stream.
+  sessions_.review(now);
+  streams_.place_waiting(sessions_.current(), now);
   planner_.replan_by(now + 1ms);
   return id;
 }
@@ -134,9 +159,7 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
   }
   flow.decoy().succeeded();
   flow.decoy().addresses().met_station(flow.address());
-  for (const auto& decoy : decoys_.decoys()) {
-    decoy->addresses().follow(flow.address());
-  }
+  decoys_.met_station(flow.address());
   errands_.expect_tickets(std::move(reader));
   diagnosis_.handle_proof();
   planner_.replan_by(now);
@@ -164,7 +187,8 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
       return;
     }
   }
-  diagnosis_.handle_setback(setback, flows_.relay_speaks(now), errands_.bundle());
+  diagnosis_.handle_setback(setback, flows_.relay_speaks(now) || decoys_.is_searching(),
+                            errands_.bundle());
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {

@@ -9,6 +9,8 @@ struct Options {
   Scheduler scheduler;
   // PEM, for a bundle that brings no roots of its own.
   std::string system_roots;
+  // What poll_learned() last gave in an earlier run, if anything.
+  Bytes learned;
 };
 
 // The client without its sockets and clock: applications' streams in, flows to decoys out.
@@ -19,7 +21,11 @@ class Client : private Flow::Listener {
   // Throws Error if the bundle is of no use. `host` and `random` must outlive the client.
   Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random, Instant now);
 
-  // A profile from an earlier run or from a relay. Null if it is bad or for no listed decoy.
+  // The decoys in use, of which profiles from an earlier run are welcome.
+  [[nodiscard]] const Decoys& decoys() const { return decoys_.decoys(); }
+  // Which decoys work from this network, if that has changed. It is worth storing.
+  std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
+  // Null if it is bad or for none of the decoys in use.
   const Decoy* use_profile(ByteView stored) { return decoys_.use_profile(stored); }
 
   // Flows. News of a socket that has been closed is ignored.
@@ -54,6 +60,12 @@ class Client : private Flow::Listener {
   void close(StreamId id, tunnel::Ending ending, Instant now);
   std::optional<Event> poll_event() { return streams_.poll_event(); }
 
+  // About what its flows have put on the wire, both ways, with their packets' headers.
+  [[nodiscard]] uint64_t spent() const { return spent_; }
+  // Once spent() has come to this, streams fail and no flow starts. Those under way play to their
+  // end.
+  void set_allowance(uint64_t bytes, Instant now);
+
   [[nodiscard]] Status status() const { return diagnosis_.status(); }
   [[nodiscard]] size_t flow_count() const { return flows_.size(); }
 
@@ -61,6 +73,7 @@ class Client : private Flow::Listener {
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
   void plan(Instant now);
+  void carried(LinkMeter& way, size_t bytes, Instant now);
   void handle_proof(Flow& flow, SilencedReader reader, Instant now) override;
   void handle_setback(Flow& flow, Flow::Setback setback, Instant now) override;
   void handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) override;
@@ -73,6 +86,8 @@ class Client : private Flow::Listener {
   Diagnosis diagnosis_;
   Errands errands_;
   Planner planner_;
+  uint64_t spent_ = 0;
+  uint64_t allowance_ = UINT64_MAX;
 };
 
 }  // namespace refract::client

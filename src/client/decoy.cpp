@@ -3,71 +3,29 @@
 namespace refract::client {
 namespace {
 
-// A larger hand gives more choice, but the cards left in it are those least wanted, and are missing
-// from what a censor has seen so far. So a hand is kept to a small share of the visits made.
-constexpr size_t kLargestHand = 8;
-constexpr size_t kPlayedPerCard = 12;
-constexpr size_t kTypicalVisits = 8;
 constexpr size_t kMostTickets = 4;
-constexpr size_t kMeanMemory = 128;
 constexpr unsigned kMostDoublings = 12;
 
 Duration rest(unsigned doublings) { return 125ms * (1 << std::min(doublings, kMostDoublings)); }
 
 }  // namespace
 
-Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random)
+Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely)
     : listing_(std::move(listing)),
       starter_(std::make_shared<const cover::Profile>(cover::Profile::parse(listing_.profile))),
       random_(std::move(random)),
-      addresses_(listing_.addresses) {
+      addresses_(listing_.addresses),
+      likely_(likely) {
   set_profile(starter_);
 }
 
 void Decoy::set_profile(std::shared_ptr<const cover::Profile> profile) {
   profile_ = std::move(profile);
-  sampled_ = 0;
-  typical_.resize(kTypicalVisits);
-  std::ranges::generate(typical_, [this] { return sample(); });
-  hand_ = {deal(profile_)};
+  deck_.emplace(profile_, path(), random_.fork());
 }
 
-Card Decoy::deal(std::shared_ptr<const cover::Profile> profile) {
-  const cover::Seed seed = cover::Seed::fresh(*profile, true, random_);
-  Card card{std::move(profile), seed};
-  plan(card);
-  return card;
-}
-
-Card Decoy::sample() {
-  Card card = deal(profile_);
-  sampled_ = std::min(sampled_ + 1, kMeanMemory);
-  mean_wire_bytes_ += (card.timeline.wire_bytes() - mean_wire_bytes_) / sampled_;
-  return card;
-}
-
-void Decoy::plan(Card& card) const {
-  card.timeline = Timeline(draw(*card.profile, card.seed.with_round_trip(round_trip())),
-                           round_trip(), horizon());
-  card.forecast = {};
-  card.timeline.project({}, 0ms, card.forecast);
-}
-
-void Decoy::plan_all() {
-  for (auto* cards : {&typical_, &hand_}) {
-    std::ranges::for_each(*cards, [this](Card& card) { plan(card); });
-  }
-}
-
-Card Decoy::play(size_t index) {
-  Card card = std::move(hand_[index]);
-  hand_.erase(hand_.begin() + static_cast<ptrdiff_t>(index));
-  typical_[played_++ % kTypicalVisits] = sample();
-  if (hand_.empty()) {
-    hand_.resize(std::min(1 + played_ / kPlayedPerCard, kLargestHand));
-    std::ranges::generate(hand_, [this] { return deal(profile_); });
-  }
-  return card;
+Card Decoy::starter_card() {
+  return {starter_, cover::Seed::fresh(*starter_, true, random_), path()};
 }
 
 void Decoy::keep(tls::Ticket ticket) {
@@ -91,7 +49,7 @@ void Decoy::measured(Duration round_trip) {
   round_trip = std::clamp<Duration>(round_trip, 1ms, 2s);
   if (!round_trip_) {
     round_trip_ = round_trip;
-    plan_all();
+    deck_->replan(path());
   }
   // Our own queues and lost packets only ever lengthen a sample.
   *round_trip_ += (round_trip - *round_trip_) / (round_trip < *round_trip_ ? 2 : 32);
@@ -105,7 +63,7 @@ void Decoy::awaited(uint64_t end, bool came) {
     horizon_.broke(end);
   }
   if (horizon() != before) {
-    plan_all();
+    deck_->replan(path());
   }
 }
 

@@ -4,29 +4,20 @@
 #include <memory>
 
 #include "client/addresses.hpp"
-#include "client/forecast.hpp"
+#include "client/deck.hpp"
 #include "config/bundle.hpp"
-#include "cover/draw.hpp"
 #include "tls/ticket.hpp"
 #include "tunnel/horizon.hpp"
 
 namespace refract::client {
 
-// A visit that has been drawn and not yet played.
-struct Card {
-  std::shared_ptr<const cover::Profile> profile;
-  cover::Seed seed;
-  Timeline timeline;
-  // Of a flow that starts now.
-  Forecast forecast;
-};
-
 // One decoy as this client knows it: the visits that it owes, its tickets, and whether flows to it
 // are taken over from this network.
 class Decoy : public std::enable_shared_from_this<Decoy> {
  public:
-  // Throws Error if the starter profile is bad.
-  Decoy(config::Bundle::Decoy listing, crypto::Random random);
+  // Throws Error if the starter profile is bad. Flows to one that is not `likely` to work are not
+  // counted on until one has.
+  Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely = true);
 
   [[nodiscard]] const config::Bundle::Decoy& listing() const { return listing_; }
   [[nodiscard]] const std::string& name() const { return listing_.name; }
@@ -35,16 +26,10 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   [[nodiscard]] const cover::Profile& profile() const { return *profile_; }
   void set_profile(std::shared_ptr<const cover::Profile> profile);
 
-  // Visits that are never played. Whether to use the decoy is judged on these too, so that no visit
-  // can be put off for ever.
-  [[nodiscard]] std::span<const Card> typical() const { return typical_; }
-  // A new hand is dealt only when the last is played out, so choosing among its cards changes when
-  // a visit is made and never whether.
-  [[nodiscard]] std::span<const Card> hand() const { return hand_; }
-  Card play(size_t index);
+  [[nodiscard]] const Deck& deck() const { return *deck_; }
+  Card play(size_t stratum) { return deck_->play(stratum); }
   // For a relay that may not know the stored profile.
-  Card starter_card() { return deal(starter_); }
-  [[nodiscard]] float mean_wire_bytes() const { return mean_wire_bytes_; }
+  Card starter_card();
 
   void keep(tls::Ticket ticket);
   std::optional<tls::Ticket> take_ticket(Instant now);
@@ -74,6 +59,7 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   [[nodiscard]] bool works() const { return worked_ && failures_ == 0 && breakdowns_ == 0; }
   [[nodiscard]] bool is_down() const { return breakdowns_ > 0; }
   [[nodiscard]] bool has_worked() const { return worked_; }
+  [[nodiscard]] bool is_counted_on() const { return worked_ || (likely_ && !only_failed()); }
   [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
   [[nodiscard]] Instant rests_until() const {
     return std::max({rests_until_, shunned_until_, down_until_});
@@ -85,25 +71,19 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;
 
-  Card deal(std::shared_ptr<const cover::Profile> profile);
-  Card sample();
-  void plan(Card& card) const;
-  void plan_all();
+  [[nodiscard]] Card::Path path() const { return {round_trip(), horizon()}; }
 
   config::Bundle::Decoy listing_;
   std::shared_ptr<const cover::Profile> starter_;
   std::shared_ptr<const cover::Profile> profile_;
   crypto::Random random_;
-  std::vector<Card> typical_;
-  std::vector<Card> hand_;
-  size_t played_ = 0;
-  float mean_wire_bytes_ = 0;
-  size_t sampled_ = 0;
+  std::optional<Deck> deck_;
   std::deque<tls::Ticket> tickets_;
   std::optional<Duration> round_trip_;
   tunnel::Horizon horizon_;
 
   Addresses addresses_;
+  bool likely_;
   bool worked_ = false;
   unsigned failures_ = 0;
   Instant last_failure_ = Instant::min();

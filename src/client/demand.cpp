@@ -1,162 +1,286 @@
-// The figures here describe a browser loading pages. journal/scheduler.md says how they were found.
+// The figures here were fitted to browsers loading pages. journal/scheduler.md says how.
 
 #include "client/demand.hpp"
-
-#include <cmath>
 
 namespace refract::client {
 namespace {
 
-// Bytes that are expected over a span of time after some sign of them.
+// Bytes or exchanges that are expected over a span of time after some sign of them. Its start and
+// length are in round trips.
 struct Guess {
-  float bytes;
-  Duration from;
-  Duration until;
+  float amount;
+  float from;
+  float span;
 };
 
 // A new stream is most often a TLS connection: a request follows its handshake, and then answers.
-constexpr Guess kRequest{500, 160ms, 160ms};
-constexpr Guess kAnswers{70e3, 120ms, 680ms};
+constexpr Guess kRequest{400, 2.1F, 1};
+constexpr Guess kAnswers{72e3, 4.9F, 4.5F};
 constexpr size_t kMostOpened = 16;
-// The first stream after a quiet spell fetches a document, which names further objects.
-constexpr Guess kObjects{300e3, 1600ms, 2200ms};
-// Each byte of one wave of objects is a sign of the next.
-constexpr Guess kNextWave{0.16F, 380ms, 980ms};
+// A burst begins with a few exchanges, which fetch a document. That names further objects.
+constexpr Guess kOpening{3.2F, 1.7F, 7.7F};
+constexpr Guess kObjects{230e3, 13, 10};
+constexpr Guess kObjectRequests{1500, 8.0F, 6.0F};
+// The more of a page has come, the less of that is still to come.
+constexpr float kFirstWave = 1e6;
+// For each byte of a request.
+constexpr Guess kReplies{47, 2.7F, 5.2F};
+constexpr float kLongestRequests = 610;
+constexpr float kMostRequests = 3100;
+// An answer follows what a program wrote, and often the program's next word follows that.
+constexpr Guess kRejoinder{1.8F, 0.72F, 6.6F};
+constexpr float kLastRejoinder = 4e6;
+// Once a wave of objects is through, the browser asks for the next. For each byte of the last.
+constexpr Guess kNextRequests{1.1F, 0.26F, 7.8F};
+constexpr Guess kNextBytes{500, 0.5F, 3.0F};
+constexpr Guess kNextWave{0.1F, 1.5F, 6.9F};
+// The larger a page has grown, the less likely is another wave.
+constexpr float kLastWave = 1.7e6;
+// A backlog gets this share of the link in the end, whatever room there is for it yet.
+constexpr float kLeastShare = 0.27F;
+// Exchanges a second while there is a backlog, which needs acknowledgements and credit.
+constexpr float kBacklogExchanges = 0.12F;
+// Times are in round trips of this length, and only in part in the real ones.
+constexpr float kUsualRoundTrip = 0.08F;
+constexpr float kRealShare = 0.54F;
 
-constexpr Duration kUrgencyLife = 700ms;
+// A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
+constexpr float kWholePage = 320e3;
+// A second matters less in a large page than in a small one.
+constexpr float kPagePatience = 1.8F;
+constexpr float kSmallPage = 1.5e6;
+constexpr float kPatienceGrowth = 0.24F;
+// Cover for a page that is far smaller than a visit would be many times its size.
+constexpr float kTinyPage = 100e3;
+constexpr float kTinyPatience = 2.5F;
+
 constexpr Duration kQuietAfter = 3s;
-// A backlog needs acknowledgements, as urgently as an exchange this long ago needs an answer.
-constexpr Duration kBacklogAge = 2500ms;
+constexpr Duration kWaveLife = 650ms;
+constexpr Duration kRequestLife = 150ms;
+constexpr float kLastWords = 1000;
 // An answer this small is a push, to which no reply is expected.
 constexpr float kPushBytes = 4000;
-constexpr float kLastWords = 1000;
 
-// A second matters less in a large page than in a small one.
-constexpr float kSmallPage = 0.6e6;
-constexpr float kMostPatience = 6;
-// A large object is part of a page, and no download, if two streams were opened this lately.
+// A burst that stays this small is small talk. One that has no pause is cut into lengths.
+constexpr float kSmallTalk = 2500;
+constexpr Duration kTalkLength = 4s;
+// Small talk waits this long for room that is coming anyway, in each direction.
+constexpr Duration kLineWait = 3300ms;
+constexpr Duration kPushWait = 600ms;
+// So many writes of late are typing, which needs quick exchanges, or a chat.
+constexpr float kTyping = 3.5F;
+constexpr float kKeyExchanges = 0.5F;
+constexpr float kChatting = 1.6F;
+
+// A burst of few streams that has grown this large is a transfer. It wastes little at any speed, so
+// it is not held back. Its sender may wait for a window, so more follows what is in sight.
+constexpr float kBulkDown = 3e6;
+constexpr float kBulkUp = 200e3;
+constexpr size_t kBulkStreams = 2;
 constexpr Duration kPageSpan = 6s;
-// A long download wastes little at any speed, so it is not held back. A long upload fills the link
-// with its best visits alone, and haste would only add poor ones.
-constexpr uint64_t kBulkBytes = 3'500'000;
-constexpr uint64_t kBulkEnds = 2'000'000;
-constexpr float kBulkWait = 1.3F;
-constexpr float kDownloadPatience = 0.3F;
-constexpr float kUpload = 200e3;
-constexpr float kUploadPatience = 1.3F;
+constexpr float kDownloadPatience = 0.4F;
+constexpr float kUploadPatience = 1.0F;
+constexpr Guess kMoreDown{1.0F, 2.0F, 16.0F};
+constexpr Guess kMoreUp{1.0F, 2.0F, 12.0F};
+constexpr float kDownloadExchanges = 0.5F;
+constexpr float kUploadExchanges = 0.1F;
 // The upward meter is slow, and has seen only light traffic when an upload begins.
-constexpr float kUploadExcess = 2;
-constexpr float kBulkUrgency = 0.03F;
-// A user who has been kept waiting for this many of the last eight seconds is not held back
-// either.
-constexpr float kLongWait = 4;
-constexpr float kOverduePatience = 0.8F;
+constexpr float kUploadExcess = 2.0F;
+
 // A video shows as one large answer after another. It stalls unless it gets its rate.
 constexpr uint64_t kLeastRound = 100'000;
 constexpr float kVideoRounds = 1.2F;
 constexpr float kVideoThrift = 0.3F;
 
-// The part of the span that is past is dropped.
-void spread(Series& series, const Guess& guess, float times, Duration since) {
-  const int64_t first = (guess.from - since) / kBin;
-  const int64_t last = (guess.until - since) / kBin;
-  for (int64_t bin = std::max<int64_t>(first, 0); since < guess.until && bin <= last; ++bin) {
-    series.at(bin) += times * guess.bytes / static_cast<float>(last - first + 1);
+// Adds `times` the guess, whose sign comes in `sign` seconds. What is past is dropped.
+void spread(Series& series, const Guess& guess, float times, float sign, float round_trip) {
+  const float from = sign + guess.from * round_trip;
+  const float span = guess.span * round_trip;
+  for (size_t bin = 0; bin < kBins; ++bin) {
+    const float within = std::min(start_of(bin + 1), from + span) - std::max(start_of(bin), from);
+    series[bin] += times * guess.amount * std::max(within, 0.0F) / span;
   }
+}
+
+void expect_steadily(Series& series, float per_second, float seconds) {
+  spread(series, {per_second * seconds, 0, 1}, 1, 0, std::max(seconds, width_of(0)));
+}
+
+// In how many seconds the known backlog will have come.
+float through_in(const Demand& demand, const Series& room) {
+  float left = demand.down;
+  float seconds = 0;
+  for (size_t bin = 0; bin < kBins && left > 0; ++bin) {
+    const float link = demand.link_down * width_of(bin);
+    const float served = std::min(std::max(room[bin], kLeastShare * link), link);
+    seconds += width_of(bin) * std::min(left / served, 1.0F);
+    left -= served;
+  }
+  return seconds;
 }
 
 }  // namespace
 
-void DemandModel::opened_stream(Instant now) {
+DemandModel::DemandModel(std::shared_ptr<History> history)
+    : history_(std::move(history)), wave_(kWaveLife), writes_(kWaveLife), requests_(kRequestLife) {}
+
+void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
+                                Instant now) {
+  spoke(host, tunnel, now);
   if (opened_.size() == kMostOpened) {
     opened_.pop_front();
   }
   opened_.push_back(now);
   opened_in_round_ = true;
-  if (now - last_active_ >= kQuietAfter) {
-    page_began_ = now;
-  }
-  last_active_ = now;
+  ++burst_.streams;
 }
 
-void DemandModel::wrote(const tunnel::Tunnel& tunnel, Instant now) {
-  last_active_ = now;
+void DemandModel::wrote(const std::string& host, size_t bytes, const tunnel::Tunnel& tunnel,
+                        Instant now) {
+  const bool apart = now - last_spoke_ > kTick;
+  spoke(host, tunnel, now);
+  const auto amount = static_cast<float>(bytes);
+  burst_.up += amount;
+  writes_.add(amount, now);
+  requests_.add(std::min(amount, kLongestRequests), now);
+  if (tunnel.unsent() <= bytes) {
+    sending_since_ = now;
+  }
+  if (apart && is_small_talk()) {
+    keys_.add(1, now);
+    lines_.add(1, now);
+  }
   const uint64_t answered = tunnel.counters().received - received_before_round_;
-  if (tunnel.awaited() == 0 && answered > kLeastRound) {
+  if (answered > kLeastRound && tunnel.awaited() == 0) {
     received_before_round_ += answered;
     rounds_.add(std::exchange(opened_in_round_, false) ? 0 : 1, now);
   }
 }
 
-Demand DemandModel::predict(const tunnel::Tunnel& tunnel, bool talking, const LinkMeters& link,
-                            Instant now) {
+void DemandModel::spoke(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
+  const bool paused = now - last_active_ >= kQuietAfter;
+  const bool drawn_out = burst_.up + burst_.down < kSmallTalk && now - burst_.began > kTalkLength &&
+                         (opened_.empty() || now - opened_.back() > kTalkLength);
+  if (paused || drawn_out || (is_small_talk() && host != burst_.host)) {
+    if (!burst_.host.empty()) {
+      history_->note(burst_.host, burst_.up + burst_.down, now);
+    }
+    observe(tunnel, now);
+    burst_ = {host, now, history_->bytes_of(host).value_or(kWholePage)};
+  }
+  last_active_ = last_spoke_ = now;
+}
+
+void DemandModel::observe(const tunnel::Tunnel& tunnel, Instant now) {
+  const uint64_t announced = std::max(announced_, tunnel.counters().user_bytes + tunnel.awaited());
+  const auto fresh = static_cast<float>(announced - std::exchange(announced_, announced));
+  wave_.add(fresh, now);
+  burst_.down += fresh;
+  if (std::max({tunnel.unsent(), tunnel.awaited(), static_cast<uint64_t>(fresh)}) > kPushBytes) {
+    last_active_ = now;
+  }
+}
+
+bool DemandModel::is_small_talk() const {
+  return std::max(burst_.expected, burst_.up + burst_.down) < kSmallTalk;
+}
+
+// A large object is part of a page if streams were opened for others lately.
+bool DemandModel::is_bulk(Instant now) const {
+  const bool in_page =
+      burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
+  return !in_page && (burst_.down > kBulkDown || burst_.up > kBulkUp);
+}
+
+Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now) {
+  observe(tunnel, now);
   Demand demand{.up = static_cast<float>(tunnel.unsent()),
                 .down = static_cast<float>(tunnel.awaited()),
-                .link_up = link.up.rate() * ratio(kBin, 1s),
-                .link_down = link.down.rate() * ratio(kBin, 1s)};
-  observe(tunnel, demand, now);
-  // The last words of streams that are closing are in no hurry.
-  if (!talking && demand.down == 0 && demand.up < kLastWords) {
+                .link_up = setting.link.up.rate(),
+                .link_down = setting.link.down.rate()};
+  if (!setting.talking && demand.down == 0 && demand.up < kLastWords) {
+    // The last words of streams that are closing are in no hurry.
     last_active_ = {};
     demand.up = 0;
-  }
-  bulk_ = tunnel.longest_backlog() > (bulk_ ? kBulkEnds : kBulkBytes);
-  const bool in_page = opened_.size() > 1 && now - opened_[opened_.size() - 2] < kPageSpan;
-  demand.patience = bulk_ && !in_page ? kDownloadPatience : patience(now);
-  if (demand.up > kUpload) {
-    demand.patience = kUploadPatience;
-    demand.link_up *= kUploadExcess;
-    // A program writes only what its server's window allows. While it goes on, more will follow.
-    demand.up += writes_.at(now);
-  } else if (bulk_ && waited_.at(now) > kBulkWait) {
-    // The relay announces only what it buffers. While that is being refilled, more will follow.
-    demand.down += wave_.at(now);
-  }
-  if (rounds_.at(now) > kVideoRounds && now - last_active_ < kQuietAfter) {
+  } else if (is_small_talk() || now - last_active_ >= kQuietAfter) {
+    expect_talk(demand, setting, now);
+  } else if (rounds_.at(now) > kVideoRounds && demand.up < kPushBytes) {
     demand.most_thrift = kVideoThrift;
-  }
-  if (now - last_active_ < kQuietAfter) {
-    const float urgency = std::exp(-ratio(now - last_active_, kUrgencyLife));
-    guess(demand, urgency, now);
-    const float step = std::exp(-ratio(kBin, kUrgencyLife));
-    std::ranges::generate(demand.urgency, [step, next = bulk_ ? kBulkUrgency : urgency]() mutable {
-      return std::exchange(next, next * step);
-    });
+    spread(demand.exchanges, kRejoinder, 1, -ratio(now - last_spoke_, 1s), kUsualRoundTrip);
+  } else if (is_bulk(now)) {
+    expect_bulk(demand, now);
+  } else {
+    expect_page(demand, setting, now);
   }
   return demand;
 }
 
-void DemandModel::observe(const tunnel::Tunnel& tunnel, const Demand& known, Instant now) {
-  const uint64_t announced = std::max(announced_, tunnel.counters().received + tunnel.awaited());
-  const auto fresh = static_cast<float>(announced - std::exchange(announced_, announced));
-  wave_.add(fresh, now);
-  page_.add(fresh, now);
-  const uint64_t written = std::max(written_, tunnel.counters().sent + tunnel.unsent());
-  writes_.add(static_cast<float>(written - std::exchange(written_, written)), now);
-  if (std::max(known.up, known.down) > kPushBytes) {
-    last_active_ = std::max(last_active_, now - kBacklogAge);
-    waited_.add(ratio(std::min(now - observed_, 2 * kBin), 1s), now);
+void DemandModel::expect_talk(Demand& demand, const Setting& setting, Instant now) const {
+  if (keys_.at(now) > kTyping) {
+    expect_steadily(demand.exchanges, kKeyExchanges, ratio(kQuietAfter, 1s));
+    return;
   }
-  observed_ = now;
+  const auto wait_for_room = [&](float& backlog, const Series& room, Duration within) {
+    if (total(room, within) >= backlog) {
+      backlog = 0;
+    } else {
+      demand.exchanges[0] = 1;
+    }
+  };
+  wait_for_room(demand.up, setting.supply.up,
+                std::max(sending_since_ + kLineWait - now, kPushWait));
+  wait_for_room(demand.down, setting.supply.down, kPushWait);
 }
 
-void DemandModel::guess(Demand& demand, float urgency, Instant now) const {
+void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant now) const {
+  const float size = std::max(burst_.expected, burst_.up + burst_.down);
+  const float weight = std::min(size / kWholePage, 1.0F);
+  const float round_trip = std::lerp(kUsualRoundTrip, ratio(setting.round_trip, 1s), kRealShare);
+  const auto expect = [&](Series& series, const Guess& guess, float times, Instant sign) {
+    spread(series, guess, times, ratio(sign - now, 1s), round_trip);
+  };
   for (const Instant opened : opened_) {
-    spread(demand.expected.up, kRequest, 1, now - opened);
-    spread(demand.expected.down, kAnswers, 1, now - opened);
+    expect(demand.expected.up, kRequest, 1, opened);
+    expect(demand.expected.down, kAnswers, weight, opened);
   }
-  spread(demand.expected.down, kObjects, 1, now - page_began_);
-  spread(demand.expected.down, kNextWave, urgency * wave_.at(now), 0ms);
+  expect(demand.exchanges, kOpening, 1, burst_.began);
+  const float ahead = weight * std::exp(-burst_.down / kFirstWave);
+  expect(demand.expected.up, kObjectRequests, ahead, burst_.began);
+  expect(demand.expected.down, kObjects, ahead, burst_.began);
+  expect(demand.exchanges, kRejoinder, std::exp(-burst_.down / kLastRejoinder), last_spoke_);
+  expect(demand.expected.down, kReplies,
+         weight * std::min(requests_.at(last_spoke_), kMostRequests), last_spoke_);
+  if (demand.down > kPushBytes) {
+    const float end = through_in(demand, setting.supply.down);
+    const float chance = std::exp(-burst_.down / kLastWave);
+    expect_steadily(demand.exchanges, kBacklogExchanges, end);
+    spread(demand.exchanges, kNextRequests, chance, end, round_trip);
+    spread(demand.expected.up, kNextBytes, chance, end, round_trip);
+    spread(demand.expected.down, kNextWave, chance * burst_.down, end, round_trip);
+  }
+  demand.patience = size < kTinyPage
+                        ? kTinyPatience
+                        : kPagePatience * std::pow(1 + burst_.down / kSmallPage, kPatienceGrowth);
 }
 
-float DemandModel::patience(Instant now) const {
-  const bool overdue = waited_.at(now) > kLongWait;
-  return overdue ? kOverduePatience : std::clamp(page_.at(now) / kSmallPage, 1.0F, kMostPatience);
+void DemandModel::expect_bulk(Demand& demand, Instant now) const {
+  const bool upward = burst_.up > burst_.down;
+  demand.patience = upward ? kUploadPatience : kDownloadPatience;
+  if (upward) {
+    demand.link_up *= kUploadExcess;
+    spread(demand.expected.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
+  } else {
+    spread(demand.expected.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
+  }
+  const float fading = std::exp(-ratio(now - last_active_, kWaveLife));
+  expect_steadily(demand.exchanges, fading * (upward ? kUploadExchanges : kDownloadExchanges), 1);
 }
 
 bool DemandModel::quiet(const tunnel::Tunnel& tunnel, Instant now) const {
   return now - last_active_ >= kQuietAfter && tunnel.awaited() == 0 && tunnel.unsent() == 0 &&
          !tunnel.owes_frames();
 }
+
+bool DemandModel::chatting(Instant now) const { return lines_.at(now) > kChatting; }
 
 }  // namespace refract::client

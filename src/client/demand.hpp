@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client/fading.hpp"
+#include "client/history.hpp"
 #include "client/link_meter.hpp"
 #include "tunnel/tunnel.hpp"
 
@@ -16,48 +17,80 @@ struct Demand {
   float down = 0;
   // Bytes that will probably start to wait in each bin.
   Forecast expected;
-  // From 0 to 1: how likely it is, in each bin, that the user is waiting for a short exchange.
-  Series urgency{};
+  // How many short exchanges the user will probably wait for in each bin.
+  Series exchanges{};
   // How much less than usual a second of waiting matters.
   float patience = 1;
   // Demand that cannot wait, such as a video's, is served as if the thrift were no higher.
   float most_thrift = INFINITY;
-  // What the user's link can carry in one bin.
+  // What the user's link can carry in a second.
   float link_up = 0;
   float link_down = 0;
 };
 
-// Predicts demand from how programs have been using a tunnel. It sees sizes and times only.
+// Predicts demand from how programs have been using a tunnel. It sees hosts, sizes and times only.
+//
+// A burst is all that follows when a program speaks after a pause: a page, a transfer, or a line of
+// small talk. Streams need not close at its end, since browsers keep them open.
 class DemandModel {
  public:
-  void opened_stream(Instant now);
-  void wrote(const tunnel::Tunnel& tunnel, Instant now);
+  // What predict() cannot see in the tunnel.
+  struct Setting {
+    // Some stream has more to say or to hear.
+    bool talking = false;
+    const Forecast& supply;
+    const LinkMeters& link;
+    Duration round_trip{};
+  };
 
-  // `talking` says whether any stream has more to say or to hear.
-  Demand predict(const tunnel::Tunnel& tunnel, bool talking, const LinkMeters& link, Instant now);
+  explicit DemandModel(std::shared_ptr<History> history);
+
+  void opened_stream(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
+  void wrote(const std::string& host, size_t bytes, const tunnel::Tunnel& tunnel, Instant now);
+
+  Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
   // Nothing is waiting or expected.
   [[nodiscard]] bool quiet(const tunnel::Tunnel& tunnel, Instant now) const;
+  // A short message every few seconds. The next should find room on a light visit.
+  [[nodiscard]] bool chatting(Instant now) const;
 
  private:
-  void observe(const tunnel::Tunnel& tunnel, const Demand& known, Instant now);
-  void guess(Demand& demand, float urgency, Instant now) const;
-  [[nodiscard]] float patience(Instant now) const;
+  struct Burst {
+    // Of the stream that began it.
+    std::string host;
+    Instant began{};
+    // What that host's bursts have lately come to.
+    float expected = 0;
+    float up = 0;
+    float down = 0;
+    size_t streams = 0;
+  };
 
-  // When the latest streams were opened, and the first of them after a quiet spell.
+  void spoke(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
+  void observe(const tunnel::Tunnel& tunnel, Instant now);
+  [[nodiscard]] bool is_small_talk() const;
+  [[nodiscard]] bool is_bulk(Instant now) const;
+  void expect_talk(Demand& demand, const Setting& setting, Instant now) const;
+  void expect_page(Demand& demand, const Setting& setting, Instant now) const;
+  void expect_bulk(Demand& demand, Instant now) const;
+
+  std::shared_ptr<History> history_;
+  Burst burst_;
+  // When the latest streams were opened.
   std::deque<Instant> opened_;
-  Instant page_began_{};
+  Instant last_spoke_{};
   Instant last_active_{};
-  Instant observed_{};
-  bool bulk_ = false;
-  // Seconds with a backlog.
-  Fading waited_{8s};
-  // All that the relay has announced, and the part that belongs to this wave and this page.
+  // Since then there have been bytes to send.
+  Instant sending_since_{};
+  // All that the relay has announced, and the latest of it.
   uint64_t announced_ = 0;
-  Fading wave_{650ms};
-  Fading page_{3s};
-  // All that programs have written, and the latest of it.
-  uint64_t written_ = 0;
-  Fading writes_{650ms};
+  Fading wave_;
+  // The latest of what programs have written, and of that what may be requests.
+  Fading writes_;
+  Fading requests_;
+  // Writes of small talk, over a short time and a long one.
+  Fading keys_{1500ms};
+  Fading lines_{20s};
   // A round is a large answer that was taken whole before the next request, with no new stream.
   Fading rounds_{12s};
   uint64_t received_before_round_ = 0;

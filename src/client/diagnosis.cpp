@@ -15,12 +15,11 @@ void Diagnosis::handle_proof() {
   set_status(Status::kConnected);
 }
 
-void Diagnosis::handle_setback(Flow::Setback setback, bool relay_speaks,
-                               const config::Bundle& bundle) {
+void Diagnosis::handle_setback(Flow::Setback setback, bool hopeful, const config::Bundle& bundle) {
   using enum Flow::Setback;
   recent_.push_front(setback);
   recent_.resize(std::min(recent_.size(), kRemembered));
-  if (relay_speaks || ++setbacks_ < kSetbacksToReport) {
+  if (hopeful || ++setbacks_ < kSetbacksToReport) {
     return;
   }
   // The flow that got furthest says the most.

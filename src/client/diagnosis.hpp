@@ -12,8 +12,8 @@ class Diagnosis {
   explicit Diagnosis(Host& host) : host_(host) {}
 
   void handle_proof();
-  // `relay_speaks` on some other flow.
-  void handle_setback(Flow::Setback setback, bool relay_speaks, const config::Bundle& bundle);
+  // It is `hopeful` if a relay speaks on some other flow, or more decoys are yet to be tried.
+  void handle_setback(Flow::Setback setback, bool hopeful, const config::Bundle& bundle);
   void handle_network_change() {
     setbacks_ = 0;
     recent_.clear();

@@ -45,10 +45,18 @@ void Errands::ask(Session& session, Instant now) {
   if (now >= session.next_refresh) {
     session.next_refresh = now + kRefreshInterval;
     tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
-    for (const auto& decoy : decoys_.decoys()) {
+    tunnel.send_message(MessageType::kWantCatalogue,
+                        Writer().u64(decoys_.place()).u64(catalogue_digest_).view());
+    session.profiles_asked.clear();
+  }
+  for (const auto& decoy : decoys_.settled()) {
+    if (session.profiles_asked.insert(decoy).second) {
       tunnel.send_message(MessageType::kWantProfile,
                           Writer().u32(decoy->profile().id).bytes(as_bytes(decoy->name())).view());
     }
+  }
+  while (const auto name = decoys_.poll_wanted_starter()) {
+    tunnel.send_message(MessageType::kWantStarter, as_bytes(*name));
   }
 }
 
@@ -69,6 +77,12 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
     case MessageType::kBundle:
       if (refresh_bundle(as_text(message.body))) {
         session.next_refresh = {};
+      }
+      break;
+    case MessageType::kCatalogue:
+      if (const auto listings = config::read_listings(message.body)) {
+        catalogue_digest_ = config::listings_digest(message.body);
+        decoys_.adopt(*listings);
       }
       break;
     case MessageType::kSilenced:

@@ -5,7 +5,8 @@
 
 namespace refract::client {
 
-// What the client fetches from relays for itself: tokens, tickets, profiles and newer bundles.
+// What the client fetches from relays for itself: tokens, tickets, its part of the catalogue,
+// profiles and newer bundles.
 class Errands {
  public:
   // Gives the bundle to `decoys` and `flows`. Throws Error if it is of no use.
@@ -27,6 +28,7 @@ class Errands {
   WorkingSet& decoys_;
   Flows& flows_;
   config::Bundle bundle_;
+  uint64_t catalogue_digest_ = 0;
   std::deque<SilencedReader> silenced_;
 };
 

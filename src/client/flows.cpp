@@ -31,15 +31,17 @@ struct Load {
 bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
   constexpr ptrdiff_t kFewFlows = 8;
   constexpr float kMostSeconds = 5;
+  constexpr Duration kSpan = 3200ms;
   if (open < kFewFlows) {
     return false;
   }
   float seconds = 0;
-  for (const Card& card : decoy.typical()) {
-    seconds += std::max(total(card.forecast.up) / link.up.rate(),
-                        total(card.forecast.down) / link.down.rate());
+  for (const Deck::Stratum& stratum : decoy.deck().strata()) {
+    const Forecast& room = stratum.card.forecast;
+    seconds += std::max(total(room.up, kSpan) / link.up.rate(),
+                        total(room.down, kSpan) / link.down.rate());
   }
-  return open * seconds / decoy.typical().size() > kMostSeconds;
+  return open * seconds / decoy.deck().strata().size() > kMostSeconds;
 }
 
 }  // namespace
@@ -116,13 +118,24 @@ bool Flows::relay_speaks(Instant now) const {
 Supply Flows::supply_of(const Session& session, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && flow->useful(now) && !flow->decoy().only_failed()) {
+    if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
       flow->project(now, supply.room);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
     }
   }
   return supply;
+}
+
+std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {
+  std::vector<Duration> times;
+  for (const auto& [socket, flow] : flows_) {
+    if (flow->session().get() == &session && flow->useful(now)) {
+      std::ranges::copy(flow->room_times(bytes, now), std::back_inserter(times));
+    }
+  }
+  std::ranges::sort(times);
+  return times;
 }
 
 // A decoy that is not known to work gets few flows at a time.

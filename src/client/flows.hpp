@@ -35,10 +35,11 @@ class Flows {
   void report_breaks(Instant now);
 
   [[nodiscard]] size_t size() const { return flows_.size(); }
-  // How many have ever been started.
-  [[nodiscard]] uint64_t started() const { return next_socket_ - 1; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
+  // As in Timeline, of all its flows and in order.
+  [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,
+                                                 Instant now) const;
   // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
   // first may when all are resting.
   [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;

@@ -11,6 +11,14 @@ constexpr float kHandshakeBytes = 5000;
 constexpr float kPacketOverhead = 1.07F;
 constexpr int kFrameHeader = 8;
 
+constexpr auto kBinOfTick = [] {
+  std::array<uint8_t, kBinTicks.back()> bins{};
+  for (size_t bin = 0; bin < kBins; ++bin) {
+    std::fill(bins.begin() + kBinTicks[bin], bins.begin() + kBinTicks[bin + 1], bin);
+  }
+  return bins;
+}();
+
 // What the client sends before the relay's first record can have come is HTTP, with room only in a
 // body.
 int room_in(const cover::Visit& visit, Side side, size_t index, Duration round_trip) {
@@ -56,6 +64,14 @@ class Window {
 };
 
 }  // namespace
+
+float total(const Series& series, Duration until) {
+  float sum = 0;
+  for (size_t bin = 0; bin < kBins && kBinTicks[bin + 1] * kTick <= until; ++bin) {
+    sum += series[bin];
+  }
+  return sum;
+}
 
 void Forecast::add(const Forecast& other) {
   for (size_t bin = 0; bin < kBins; ++bin) {
@@ -103,17 +119,27 @@ void Timeline::project(cover::PerSide<size_t> position, Duration elapsed, Foreca
   for (const Side side : {Side::kClient, Side::kServer}) {
     Series& series = side == Side::kClient ? into.up : into.down;
     for (size_t step = position[side]; step < slots_[side].size(); ++step) {
-      const size_t bin = std::max(slots_[side][step].at - elapsed, Duration{}) / kBin;
-      if (bin >= kBins) {
+      const size_t tick = std::max(slots_[side][step].at - elapsed, Duration{}) / kTick;
+      if (tick >= kBinOfTick.size()) {
         break;
       }
-      series[bin] += slots_[side][step].room;
+      series[kBinOfTick[tick]] += slots_[side][step].room;
     }
   }
 }
 
 Duration Timeline::time_of(Side side, size_t step) const {
   return step < slots_[side].size() ? slots_[side][step].at : Duration::max();
+}
+
+std::vector<Duration> Timeline::room_times(float bytes, Duration elapsed) const {
+  std::vector<Duration> times;
+  for (const Slot& slot : slots_.client) {
+    if (slot.at > elapsed && slot.room >= bytes) {
+      times.push_back(slot.at - elapsed);
+    }
+  }
+  return times;
 }
 
 Duration Timeline::steady_until(size_t position, Duration gap) const {

@@ -1,24 +1,31 @@
 #pragma once
 
 #include <array>
-#include <numeric>
 #include <vector>
 
 #include "cover/visit.hpp"
 
 namespace refract::client {
 
-inline constexpr Duration kBin = 40ms;
-inline constexpr size_t kBins = 80;
-
 constexpr float ratio(Duration part, Duration whole) {
   return static_cast<float>(part.count()) / static_cast<float>(whole.count());
 }
 
+// The near future is cut into bins, which widen as less is known. Bin i ends where i + 1 begins.
+inline constexpr Duration kTick = 40ms;
+inline constexpr std::array kBinTicks{0,  2,  3,  4,  5,  6,  7,  8,  10, 12,  14, 16,
+                                      19, 22, 25, 31, 37, 44, 53, 65, 80, 105, 140};
+inline constexpr size_t kBins = kBinTicks.size() - 1;
+
+// In seconds.
+constexpr float start_of(size_t bin) { return ratio(kBinTicks[bin] * kTick, 1s); }
+constexpr float width_of(size_t bin) { return start_of(bin + 1) - start_of(bin); }
+
 // Bytes in each bin of the near future.
 using Series = std::array<float, kBins>;
 
-inline float total(const Series& series) { return std::reduce(series.begin(), series.end()); }
+// Of the bins that are over by `until`.
+float total(const Series& series, Duration until = Duration::max());
 
 // The room that records will have: those from the client when they leave, and those from the relay
 // when they arrive.
@@ -46,6 +53,8 @@ class Timeline {
   [[nodiscard]] uint64_t end_of(size_t step) const { return slots_.server.at(step).end; }
   // Until the relay's records first leave a longer silence than `gap`.
   [[nodiscard]] Duration steady_until(size_t position, Duration gap) const;
+  // In how long each of the client's records with room for `bytes` leaves, that has not yet.
+  [[nodiscard]] std::vector<Duration> room_times(float bytes, Duration elapsed) const;
   // About what the whole connection puts on the wire.
   [[nodiscard]] float wire_bytes() const { return wire_bytes_; }
 

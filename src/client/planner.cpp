@@ -30,10 +30,11 @@ constexpr Duration kIdleByte = 12500ns;
 constexpr Duration kLongestDeafness = 15s;
 // Credit and the ends of streams wait this long for room in flows that are started anyway.
 constexpr Duration kLongestDebt = 3s;
-// No decoy gets less than its even share of the flows divided by this, and again by its visits'
-// size in light ones. So no card waits for ever, and the client learns whether the decoy works.
-constexpr size_t kRota = 6;
-constexpr float kLightVisit = 50e3;
+constexpr uint64_t kCalmBacklog = 300'000;
+// While most decoys turn out not to work, the next is tried this soon.
+constexpr Duration kSearchPause = 120ms;
+// Light visits for a chat start at least this far apart.
+constexpr Duration kChatStagger = 700ms;
 
 // A relay that refuses flows is short of something, so each refusal doubles the time between them.
 Duration stagger(const Session& session, Instant now) {
@@ -47,7 +48,8 @@ Duration stagger(const Session& session, Instant now) {
 std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
   if (doubt > kLongDoubt && !decoys.empty()) {
     // Each decoy is reached by its own route, and any one of them may still lead to the relay.
-    return Pick{std::ranges::min(decoys, {}, &Decoy::last_flow)};
+    const auto decoy = std::ranges::min(decoys, {}, &Decoy::last_flow);
+    return Pick{decoy, decoy->deck().most_owed()};
   }
   // The probe must not crowd the tunnel that takes over.
   return choose_listener(decoys);
@@ -88,7 +90,10 @@ void Planner::seek(Instant now) {
   const auto& [decoy, index] = *pick;
   const bool starter = parts_.diagnosis.setbacks() % kStarterEvery == kStarterEvery - 1;
   parts_.flows.start(decoy, starter ? decoy->starter_card() : decoy->play(index), nullptr, now);
-  const Duration pause = decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
+  const Duration pause =
+      !decoy->is_counted_on() && parts_.decoys.is_searching()
+          ? kSearchPause
+          : decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
   next_seek_ = now + pause + Duration(parts_.random.below(pause.count() / 4));
 }
 
@@ -111,7 +116,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     return;
   }
   if (const auto pick = choose(*session, needs, now)) {
-    parts_.flows.start(pick->decoy, pick->decoy->play(pick->card), session, now);
+    parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
     session->stagger = pick->decoy->horizon() == UINT64_MAX ? kStagger : kBrokenStagger;
     replan_by(now + kStagger);
   }
@@ -128,10 +133,19 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     session.owing = now;
     pick = choose_opener(decoys);
   } else if (needs.room) {
-    pick = scheduler_.choose(demand_of(session, now), supply.room, decoys);
+    pick = scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
   }
   if (pick) {
-    return neglected(decoys).value_or(*pick);
+    // A round trip is measured well only while the link is not yet busy.
+    const bool calm = session.doubted == kNever && session.tunnel->awaited() < kCalmBacklog;
+    const auto decoy = calm ? parts_.decoys.stand_in(pick->decoy) : pick->decoy;
+    return decoy == pick->decoy ? *pick : Pick{decoy, decoy->deck().most_owed()};
+  }
+  if (session.demand.chatting(now) && now - session.last_started > kChatStagger) {
+    pick = choose_talker(decoys, parts_.flows.room_times(session, kLineBytes, now));
+    if (pick) {
+      return pick;
+    }
   }
   const Duration silence = now - session.last_heard();
   const bool pauses = session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause);
@@ -142,31 +156,23 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   }
   pick = choose_listener(decoys);
   if (pick) {
-    const float bytes = pick->decoy->hand()[pick->card].timeline.wire_bytes();
+    const float bytes = pick->decoy->deck().strata()[pick->stratum].card.timeline.wire_bytes();
     session.next_listener = now + static_cast<int64_t>(bytes) * kIdleByte;
-    session.listens_dearly = pick->decoy->mean_wire_bytes() > kLightVisit;
+    session.listens_dearly = pick->decoy->deck().mean_wire_bytes() > kLightVisit;
   }
   return pick;
 }
 
-Demand Planner::demand_of(Session& session, Instant now) {
+Demand Planner::demand_of(Session& session, const Supply& supply, Instant now) {
   const bool preferred = parts_.sessions.current().get() == &session;
   const bool talking =
       parts_.streams.any_talking(&session) || (preferred && parts_.streams.any_talking(nullptr));
-  Demand demand = session.demand.predict(*session.tunnel, talking, parts_.flows.link, now);
+  Demand demand = session.demand.predict(
+      *session.tunnel, {talking, supply.room, parts_.flows.link, parts_.decoys.round_trip()}, now);
   if (now < session.hurries_until) {
     demand.most_thrift = kRecoveryThrift;
   }
   return demand;
-}
-
-std::optional<Pick> Planner::neglected(const Decoys& decoys) const {
-  const auto found = std::ranges::find_if(decoys, [&](const auto& decoy) {
-    const float weight = std::max(decoy->mean_wire_bytes() / kLightVisit, 1.0F);
-    return parts_.flows.started() - decoy->last_flow >=
-           weight * kRota * parts_.decoys.decoys().size();
-  });
-  return found == decoys.end() ? std::nullopt : std::optional(Pick{*found});
 }
 
 }  // namespace refract::client

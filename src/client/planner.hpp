@@ -25,6 +25,8 @@ class Planner {
   void plan(Instant now);
   [[nodiscard]] Instant next_timer() const { return next_plan_; }
   void replan_by(Instant deadline) { next_plan_ = std::min(next_plan_, deadline); }
+  // Until replan_by().
+  void stop() { next_plan_ = kNever; }
   // The next try for a tunnel, if one is needed, waits no longer than this.
   void seek_by(Instant deadline) { next_seek_ = std::min(next_seek_, deadline); }
 
@@ -40,8 +42,7 @@ class Planner {
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;
   std::optional<Pick> choose(Session& session, Needs needs, Instant now);
-  Demand demand_of(Session& session, Instant now);
-  [[nodiscard]] std::optional<Pick> neglected(const Decoys& decoys) const;
+  Demand demand_of(Session& session, const Supply& supply, Instant now);
 
   Parts parts_;
   Scheduler scheduler_;

@@ -1,95 +1,120 @@
 #include "client/scheduler.hpp"
 
 #include <cmath>
-#include <numeric>
 
 namespace refract::client {
 namespace {
 
-constexpr float kBinSeconds = ratio(kBin, 1s);
 constexpr float kMegabyte = 1e6;
 // A flow costs the station as much as this many bytes more.
-constexpr float kFlowBytes = 25e3;
+constexpr float kFlowBytes = 26e3;
 // What a useful byte that is still waiting after the last bin will cost on the wire.
-constexpr float kWirePerUseful = 1.8F;
+constexpr float kWirePerUseful = 1.9F;
 
 // The share of the expected bytes that really come is spread wide.
-constexpr std::array<float, 3> kScenarios{0.25F, 0.9F, 2.2F};
-// A queue counts as the share of its bytes that are waiting, and as several if it is longer.
-constexpr float kWholeQueue = 1.7e6;
-constexpr float kLeastQueue = 100;
+constexpr std::array<float, 3> kScenarios{0.24F, 1.0F, 0.87F};
+
+// What a second with a queue is worth. The user waits for its last byte, so a short queue counts
+// for more than its share: for half of `most` at `half` bytes.
+struct Queueing {
+  float most;
+  float half;
+  float per_megabyte;
+};
+constexpr Queueing kDownward{2, 250e3, 1.1F};
+constexpr Queueing kUpward{1.6F, 500, 0.6F};
+// The share of the link's peak rate that flows can be expected to fill.
+constexpr float kLinkShare = 1.1F;
 
 // A short exchange: a request one way, a handshake flight or a small answer the other.
-constexpr float kRequestBytes = 400;
-constexpr float kAnswerBytes = 2700;
-// Short exchanges a second on the path that decides when a page is done.
-constexpr float kExchangeRate = 3.2F;
-constexpr float kLongestWait = 1.5F;
+constexpr float kRequestBytes = 540;
+constexpr float kAnswerBytes = 6000;
+constexpr float kAnswerWeight = 1.3F;
+constexpr float kLongestWait = 0.91F;
 
-// How far a decoy is judged by its best card, and not by its typical visits. A large card then
-// waits for a large page, but a poor one does not block its decoy.
+// How far a decoy is judged by its best card, and not by all strata. A large card then waits for a
+// large page, but a poor one does not block its decoy.
 constexpr float kSway = 0.5F;
+// Every stratum is played in the end, so a card's own size counts only in part toward its price.
+// Each visit that its stratum is owed takes this share of a mean visit off.
+constexpr float kOwnSize = 0.6F;
+constexpr float kDebtCredit = 0.2F;
+// The chance that a decoy works, if its last flow did not.
+constexpr float kHope = 0.7F;
 
-// The bytes a second that a backlog gets at any price.
+// The bytes a second that a backlog gets at any price, over this long.
 constexpr float kLeastRate = 16e3;
+constexpr Duration kReliefSpan = 3200ms;
 
-// The seconds for which bytes wait. Those left at the end cost `later` each, since a visit that
-// takes them now spares one then.
-float queueing(float known, const Series& expected, float scale, const Series& room, float link,
-               float later) {
-  // Room that the link has not got round to is still there, for a while.
-  constexpr float kBinsOfBacklog = 10;
-  float queue = known;
-  float total = known + kLeastQueue;
+// In seconds: how long a line may wait for room, and by how much a visit must shorten the time in
+// which it would wait for longer.
+constexpr float kLineWait = 1.8F;
+constexpr float kLeastGain = 0.6F;
+
+struct Queue {
+  float known;
+  const Series& expected;
+  float scale;
+  float link;
+};
+
+// The seconds that a queue costs. Bytes left at the end cost `later` each, since a visit that takes
+// them now spares one then.
+float queueing(const Queue& queue, const Queueing& worth, const Series& room, float later) {
+  float waiting = queue.known;
+  // Room that the link has not got round to is still there.
   float unserved = 0;
-  float waiting = 0;
+  float seconds = 0;
   for (size_t bin = 0; bin < kBins; ++bin) {
     unserved += room[bin];
-    const float served = std::min(unserved, link);
+    const float served = std::min(unserved, queue.link * width_of(bin));
     unserved -= served;
-    total += scale * expected[bin];
-    queue = std::max(queue + scale * expected[bin] - served, 0.0F);
-    waiting += queue;
+    waiting = std::max(waiting + queue.scale * queue.expected[bin] - served, 0.0F);
+    const float weight = worth.most / (waiting + worth.half) + worth.per_megabyte / kMegabyte;
+    seconds += start_of(bin) < ratio(kReliefSpan, 1s) ? waiting * weight * width_of(bin) : 0;
   }
-  const float left = std::max(queue - std::min(unserved, kBinsOfBacklog * link), 0.0F);
-  return waiting / std::min(total, kWholeQueue) * kBinSeconds + later * left;
+  return seconds + later * waiting;
 }
 
 // The seconds that short messages wait until records have had room for `bytes`.
-float slot_wait(const Series& urgency, const Series& room, float bytes) {
+float slot_wait(const Series& exchanges, const Series& room, float bytes) {
   float total = 0;
   float wait = kLongestWait;
   for (size_t bin = kBins; bin-- > 0;) {
     const float missed = std::max(1 - room[bin] / bytes, 0.0F);
-    wait = std::min(missed * (wait + kBinSeconds), kLongestWait);
-    total += urgency[bin] * wait;
+    wait = std::min(missed * (wait + width_of(bin)), kLongestWait);
+    total += exchanges[bin] * wait;
   }
-  return total * kBinSeconds * kExchangeRate;
+  return total;
 }
 
 float expected_wait(const Demand& demand, const Forecast& supply, float thrift) {
   const float later = kWirePerUseful * thrift / kMegabyte;
   // Room that waits in the kernel is filled already, and of no use to bytes that come later.
   const float link_up = demand.up > 0 ? demand.link_up : INFINITY;
-  float wait = slot_wait(demand.urgency, supply.up, kRequestBytes) +
-               slot_wait(demand.urgency, supply.down, kAnswerBytes) +
-               queueing(demand.up, demand.expected.up, 1, supply.up, link_up, later);
+  float wait = slot_wait(demand.exchanges, supply.up, kRequestBytes) +
+               kAnswerWeight * slot_wait(demand.exchanges, supply.down, kAnswerBytes) +
+               queueing({demand.up, demand.expected.up, 1, link_up}, kUpward, supply.up, later);
   for (const float scale : kScenarios) {
-    wait +=
-        queueing(demand.down, demand.expected.down, scale, supply.down, demand.link_down, later) /
-        kScenarios.size();
+    wait += queueing({demand.down, demand.expected.down, scale, kLinkShare * demand.link_down},
+                     kDownward, supply.down, later) /
+            kScenarios.size();
   }
   return wait;
 }
 
-// What `measure` gives for a decoy's typical visit, less the chance that it is not taken over.
+// What `measure` gives for a decoy's mean visit, less the chance that it is not taken over.
 template <typename Measure>
 float typically(const Decoy& decoy, Measure measure) {
   float total = 0;
-  for (const Card& card : decoy.typical()) {
-    total += measure(card);
+  float count = 0;
+  for (const Deck::Stratum& stratum : decoy.deck().strata()) {
+    if (!stratum.seeds.empty()) {
+      total += measure(stratum.card);
+      ++count;
+    }
   }
-  return (decoy.works() ? 1 : 0.7F) * total / static_cast<float>(decoy.typical().size());
+  return (decoy.works() ? 1 : kHope) * total / count;
 }
 
 // The decoy with the highest score, if any has one above zero.
@@ -99,7 +124,7 @@ std::optional<Pick> best_decoy(const Decoys& decoys, Score score) {
   float best_score = 0;
   for (const auto& decoy : decoys) {
     if (const float scored = score(*decoy); scored > best_score) {
-      best = {decoy};
+      best = {decoy, decoy->deck().most_owed()};
       best_score = scored;
     }
   }
@@ -115,38 +140,44 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
     return before - expected_wait(demand, with, thrift);
   };
   const auto price = [&](float bytes) { return thrift * (bytes + kFlowBytes) / kMegabyte; };
-  const auto yield = [&](const Card& card) {
-    return saving(card) / price(card.timeline.wire_bytes());
-  };
-  auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
-    const float cost = price(decoy.mean_wire_bytes());
-    if (before <= cost) {
-      return 0.0F;
+  std::optional<Pick> pick;
+  float best_yield = 1;
+  for (const auto& decoy : decoys) {
+    const Deck& deck = decoy->deck();
+    const float mean = deck.mean_wire_bytes();
+    if (before <= best_yield * price(mean)) {
+      continue;
     }
-    const float held = yield(*std::ranges::max_element(decoy.hand(), {}, yield));
-    return std::lerp(typically(decoy, saving) / cost, held, kSway) - 1;
-  });
-  if (pick) {
-    const auto profit = [&](const Card& card) {
-      return saving(card) - price(card.timeline.wire_bytes());
-    };
-    const std::span<const Card> hand = pick->decoy->hand();
-    pick->card = std::ranges::max_element(hand, {}, profit) - hand.begin();
+    size_t best = 0;
+    float best_profit = -INFINITY;
+    for (size_t index = 0; index < deck.strata().size(); ++index) {
+      if (const Deck::Stratum& stratum = deck.strata()[index]; deck.may_play(stratum)) {
+        const float bytes = std::lerp(mean, stratum.card.timeline.wire_bytes(), kOwnSize) -
+                            kDebtCredit * mean * static_cast<float>(stratum.owed - 1);
+        if (const float profit = saving(stratum.card) - price(bytes); profit > best_profit) {
+          best = index;
+          best_profit = profit;
+        }
+      }
+    }
+    const float yield =
+        std::lerp(typically(*decoy, saving) / price(mean), 1 + best_profit / price(mean), kSway);
+    if (yield > best_yield) {
+      best_yield = yield;
+      pick = {decoy, best};
+    }
   }
   return pick;
 }
 
-float coming_second(const Series& series) {
-  return std::accumulate(series.begin(), series.begin() + 1s / kBin, 0.0F);
-}
+float coming_second(const Series& series) { return total(series, 1s); }
 
 std::optional<Pick> choose_by_level(const Demand& demand, const Forecast& supply,
                                     const Decoys& decoys, float thrift) {
-  const float warmth = demand.urgency[0] / thrift;
-  const float up =
-      std::min(demand.up + 8e3F * warmth, demand.link_up * (1s / kBin)) - coming_second(supply.up);
-  const float down = std::min(demand.down + 150e3F * warmth, demand.link_down * (1s / kBin)) -
-                     coming_second(supply.down);
+  const float warmth = std::min(coming_second(demand.exchanges), 1.0F) / thrift;
+  const float up = std::min(demand.up + 8e3F * warmth, demand.link_up) - coming_second(supply.up);
+  const float down =
+      std::min(demand.down + 150e3F * warmth, demand.link_down) - coming_second(supply.down);
   const bool upward = up > kRequestBytes;
   if (!upward && down < kAnswerBytes) {
     return std::nullopt;
@@ -156,7 +187,7 @@ std::optional<Pick> choose_by_level(const Demand& demand, const Forecast& supply
       return upward ? std::min(up, coming_second(card.forecast.up))
                     : std::min(down, coming_second(card.forecast.down));
     });
-    return met * met / (decoy.mean_wire_bytes() + kFlowBytes);
+    return met * met / (decoy.deck().mean_wire_bytes() + kFlowBytes);
   });
 }
 
@@ -165,17 +196,17 @@ std::optional<Pick> choose_by_level(const Demand& demand, const Forecast& supply
 // way.
 std::optional<Pick> relieve(Series Forecast::* way, float backlog, Series Forecast::* back,
                             float link_back, const Forecast& supply, const Decoys& decoys) {
-  if (total(supply.*way) >= std::min(backlog, kLeastRate * kBins * kBinSeconds)) {
+  if (total(supply.*way, kReliefSpan) >= std::min(backlog, kLeastRate * ratio(kReliefSpan, 1s))) {
     return std::nullopt;
   }
-  const bool full = coming_second(supply.*back) > link_back * (1s / kBin) / 2;
+  const bool full = coming_second(supply.*back) > link_back / 2;
   return best_decoy(decoys, [&](const Decoy& decoy) {
     // One is added because the few typical visits may all have their room later.
-    const float room =
-        typically(decoy, [&](const Card& card) { return 1 + total(card.forecast.*way); });
+    const float room = typically(
+        decoy, [&](const Card& card) { return 1 + total(card.forecast.*way, kReliefSpan); });
     const float load =
-        typically(decoy, [&](const Card& card) { return total(card.forecast.*back); });
-    return full && load > kFlowBytes ? 0 : room / (decoy.mean_wire_bytes() + kFlowBytes);
+        typically(decoy, [&](const Card& card) { return total(card.forecast.*back, kReliefSpan); });
+    return full && load > kFlowBytes ? 0 : room / (decoy.deck().mean_wire_bytes() + kFlowBytes);
   });
 }
 
@@ -201,8 +232,39 @@ std::optional<Pick> choose_listener(const Decoys& decoys) {
     const auto steady = [](const Card& card) {
       return static_cast<float>(card.timeline.steady_until(0, kLongestSilence) / 1ms + 1);
     };
-    return typically(decoy, steady) / decoy.mean_wire_bytes();
+    return typically(decoy, steady) / decoy.deck().mean_wire_bytes();
   });
+}
+
+std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration> coming) {
+  // The seconds in which a line would no longer be late. A visit with no room must not block its
+  // deck.
+  const auto gain = [&](const Card& card) {
+    const std::vector<Duration> own = card.timeline.room_times(kLineBytes, 0s);
+    if (own.empty()) {
+      return kLeastGain;
+    }
+    const auto next = std::ranges::lower_bound(coming, own.front());
+    const float at = ratio(own.front(), 1s);
+    const float from = std::max(next == coming.begin() ? 0 : ratio(next[-1], 1s), at - kLineWait);
+    return (next == coming.end() ? at : std::min(at, ratio(*next, 1s) - kLineWait)) - from;
+  };
+  for (const auto& decoy : decoys) {
+    const Deck& deck = decoy->deck();
+    const auto speaks = [](const Card& card) {
+      return total(card.forecast.up) >= kLineBytes ? 1.0F : 0.0F;
+    };
+    if (deck.mean_wire_bytes() > kLightVisit || typically(*decoy, speaks) == 0) {
+      continue;
+    }
+    for (size_t index = 0; index < deck.strata().size(); ++index) {
+      if (const Deck::Stratum& stratum = deck.strata()[index];
+          deck.may_play(stratum) && gain(stratum.card) >= kLeastGain) {
+        return Pick{decoy, index};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Pick> choose_opener(const Decoys& decoys) {
@@ -211,7 +273,7 @@ std::optional<Pick> choose_opener(const Decoys& decoys) {
       return std::sqrt((1 + coming_second(card.forecast.up)) *
                        (1 + coming_second(card.forecast.down)));
     };
-    return typically(decoy, talk) / (decoy.mean_wire_bytes() + kFlowBytes);
+    return typically(decoy, talk) / (decoy.deck().mean_wire_bytes() + kFlowBytes);
   });
 }
 

@@ -11,8 +11,8 @@ namespace refract::client {
 
 struct Pick {
   std::shared_ptr<Decoy> decoy;
-  // In its hand.
-  size_t card = 0;
+  // In its deck.
+  size_t stratum = 0;
 };
 
 struct Scheduler {
@@ -37,6 +37,14 @@ inline constexpr Duration kLongestSilence = 2050ms;
 
 // The decoy that keeps a tunnel listening for the fewest bytes a second.
 std::optional<Pick> choose_listener(const Decoys& decoys);
+
+// Visits of up to this many bytes are light.
+inline constexpr float kLightVisit = 50e3;
+// A line of a chat, with what TLS and the tunnel add to it.
+inline constexpr float kLineBytes = 110;
+
+// A light visit that would now bring room for a line into a gap between the times in `coming`.
+std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration> coming);
 
 // The decoy whose visits bring the most room each way soon, for a tunnel that has no flow yet.
 std::optional<Pick> choose_opener(const Decoys& decoys);

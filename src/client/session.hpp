@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
+
 #include "client/decoy.hpp"
 #include "client/demand.hpp"
 #include "crypto/tag.hpp"
@@ -65,12 +67,16 @@ struct Session {
   bool lost = false;
 
   absl::btree_map<tunnel::StreamId, StreamId> streams;
-  DemandModel demand;
+  DemandModel demand{nullptr};
+  // Since then it has had streams.
+  Instant in_use_since{};
   std::vector<crypto::Token> tokens;
   // A public-key tag has been passed over, as happens in a flood of hellos.
   bool flooded = false;
   bool tokens_asked = false;
   Instant next_refresh{};
+  // Since the last refresh.
+  std::set<std::weak_ptr<Decoy>, std::owner_less<>> profiles_asked;
 };
 
 }  // namespace refract::client

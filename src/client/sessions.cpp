@@ -27,8 +27,9 @@ bool shows_life(const Flow& flow, const Session& session) {
 // Giving a tunnel up loses bytes that its relay has acknowledged. Unless another relay says that it
 // is gone, a dead relay cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
-  const Instant stalled = session.streams.empty() ? session.doubted : session.last_heard();
-  return stalled < now - kLongestStall || session.last_heard() < now - kLongestIdle;
+  return session.streams.empty()
+             ? session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle
+             : std::max(session.last_heard(), session.in_use_since) < now - kLongestStall;
 }
 
 }  // namespace
@@ -51,7 +52,8 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
         asked->home() == session->home() || now - asked->last_heard() > kLongestAbsence;
   }
   decoys_.pardon();
-  session->tunnel->trust_until(now + kHaste);
+  session->demand = DemandModel(history_);
+  session->tunnel->trust_until(kNever);
   if (std::ranges::any_of(sessions_, &Session::seems_dead)) {
     session->hurries_until = now + kHaste;
   }
@@ -61,6 +63,7 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
 void Sessions::handle_word(const Flow& flow, Instant now) {
   if (Session& session = *flow.session(); shows_life(flow, session)) {
     session.doubted = kNever;
+    session.tunnel->trust_until(kNever);
     if (const auto accuser = std::exchange(session.accuser, nullptr);
         accuser && accuser.get() != &flow.decoy()) {
       accuser->raised_false_alarm(now);
@@ -135,6 +138,12 @@ void Sessions::review(Instant now) {
     }
   }
   std::erase_if(sessions_, &Session::lost);
+}
+
+void Sessions::handle_network_change(Instant now) {
+  for (const auto& session : sessions_) {
+    session->tunnel->trust_until(now);
+  }
 }
 
 void Sessions::lose(Session& session) {

@@ -26,6 +26,9 @@ class Sessions {
   // A decoy that has worked has answered a tunnel's flow itself.
   void handle_refusal(const Flow& flow, Instant now);
 
+  // Nothing is sent early until each relay has been heard again.
+  void handle_network_change(Instant now);
+
   void lose(Session& session);
   void review(Instant now);
 
@@ -36,6 +39,7 @@ class Sessions {
   Streams& streams_;
   WorkingSet& decoys_;
   std::vector<std::shared_ptr<Session>> sessions_;
+  std::shared_ptr<History> history_ = std::make_shared<History>();
   Instant seek_until_{};
 };
 

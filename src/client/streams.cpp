@@ -4,9 +4,6 @@ namespace refract::client {
 namespace {
 
 constexpr Duration kLongestWait = 10s;
-// A stream cannot move once it has been written to, so it goes only to a relay that has just
-// spoken.
-constexpr Duration kFresh = 2500ms;
 
 Event::Kind translate(tunnel::Event::Kind kind) {
   switch (kind) {
@@ -37,7 +34,11 @@ void Streams::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::St
   Stream& stream = streams_.at(id);
   stream.session = to;
   stream.id = within;
+  if (to->streams.empty()) {
+    to->in_use_since = now;
+  }
   to->streams[within] = id;
+  to->demand.opened_stream(stream.destination.host, *to->tunnel, now);
   if (now < to->hurries_until) {
     events_.push_back({Event::Kind::kOverdue, id});
   }
@@ -47,20 +48,14 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const StreamId id = waiting_.front();
     Stream& stream = streams_.at(id);
-    if (session && session->tunnel->stream_count() >= Session::kLimits.streams) {
+    if (session && !session->tunnel->has_room()) {
       full_at_ = now;
       return;
     }
     stream.opened = std::max(stream.opened, full_at_);
-    const auto placed = session && now - session->last_heard() < kFresh
-                            ? session->tunnel->open(stream.destination)
-                            : std::nullopt;
-    if (placed) {
+    if (session) {
       events_.push_back({Event::Kind::kReady, id});
-      assign(id, session, *placed, now);
-      if (stream.opened < session->greeted) {
-        session->demand.opened_stream(now);
-      }
+      assign(id, session, *session->tunnel->open(stream.destination), now);
     } else if (now - stream.opened >= kLongestWait) {
       fail(id, tunnel::Ending::kTunnelLost);
     } else {
@@ -82,8 +77,7 @@ void Streams::fail_unanswered(Instant now) {
 // A stream that a doubted relay has never heard of can start afresh, and nothing is sent twice.
 void Streams::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
   for (auto& [id, stream] : streams_) {
-    if (!stream.session || stream.session->takes_streams() ||
-        to->tunnel->stream_count() >= Session::kLimits.streams) {
+    if (!stream.session || stream.session->takes_streams() || !to->tunnel->has_room()) {
       continue;
     }
     const auto written =
@@ -93,7 +87,6 @@ void Streams::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
     }
     stream.session->streams.erase(stream.id);
     assign(id, to, *to->tunnel->open(stream.destination), now);
-    to->demand.opened_stream(now);
     to->tunnel->write(stream.id, *written);
     if (stream.finished) {
       to->tunnel->finish(stream.id);
@@ -110,6 +103,15 @@ void Streams::fail(StreamId id, tunnel::Ending ending) {
 void Streams::fail_all(const Session& session) {
   for (const auto& [within, id] : session.streams) {
     fail(id, tunnel::Ending::kTunnelLost);
+  }
+}
+
+void Streams::fail_all(tunnel::Ending ending) {
+  waiting_.clear();
+  for (const auto& [id, stream] : streams_) {
+    if (!stream.failure) {
+      fail(id, ending);
+    }
   }
 }
 
@@ -130,7 +132,7 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
     *stream.unanswered += bytes.size();
   }
   stream.session->tunnel->write(stream.id, bytes);
-  stream.session->demand.wrote(*stream.session->tunnel, now);
+  stream.session->demand.wrote(stream.destination.host, bytes.size(), *stream.session->tunnel, now);
 }
 
 void Streams::finish(StreamId id) {

@@ -40,6 +40,7 @@ class Streams {
   void move_unsent(const std::shared_ptr<Session>& to, Instant now);
   void fail_unanswered(Instant now);
   void fail_all(const Session& session);
+  void fail_all(tunnel::Ending ending);
   void collect_events(Session& session);
 
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }

@@ -3,41 +3,294 @@
 #include "wire/error.hpp"
 
 namespace refract::client {
+namespace {
 
-void WorkingSet::adopt(const std::vector<config::Bundle::Decoy>& listed) {
-  Decoys decoys;
-  for (const config::Bundle::Decoy& listing : listed) {
-    const auto known = std::ranges::find(decoys_, listing, &Decoy::listing);
-    if (!listing.addresses.empty()) {
-      decoys.push_back(known != decoys_.end() ? *known
-                                              : std::make_shared<Decoy>(listing, random_.fork()));
-    }
+// A member that is to rest for longer gives way to another.
+constexpr Duration kLongRest = 1500ms;
+// One more is on trial for each that has failed, up to so many.
+constexpr size_t kMostTrials = 4;
+// After so many failures in a row the next member waits, twice as long each time.
+constexpr unsigned kPromptTrials = 24;
+constexpr unsigned kMostDoublings = 9;
+// A member's visits between two that its challengers take.
+constexpr size_t kChallengeEvery = 4;
+constexpr Duration kAskAgain = 20s;
+
+}  // namespace
+
+void WorkingSet::adopt(const std::vector<config::Bundle::Decoy>& bundled) {
+  candidates_.set_bundled(bundled);
+  drop_unlisted();
+}
+
+void WorkingSet::adopt(const std::vector<config::Listing>& listed) {
+  candidates_.set_listed(listed);
+  drop_unlisted();
+}
+
+// So does one that has moved, or has been learned anew.
+void WorkingSet::drop_unlisted() {
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    std::erase_if(groups_[kind].members, [&](const auto& member) {
+      const auto found = candidates_.by_name().find(member->name());
+      if (found == candidates_.by_name().end() || found->second.listing != member->listing()) {
+        return true;
+      }
+      found->second.kind = static_cast<Kind>(kind);
+      found->second.is_member = true;
+      return false;
+    });
   }
-  if (decoys.empty()) {
-    throw Error("the bundle lists no decoy");
-  }
-  decoys_ = std::move(decoys);
+  learned_ = true;
+}
+
+void WorkingSet::restore(ByteView stored) { candidates_.restore(stored); }
+
+std::optional<Bytes> WorkingSet::poll_learned() {
+  return std::exchange(learned_, false) ? std::optional(candidates_.store()) : std::nullopt;
 }
 
 const Decoy* WorkingSet::use_profile(ByteView stored) {
   try {
     auto profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
-    const auto decoy = std::ranges::find(decoys_, profile->host, &Decoy::name);
-    if (decoy == decoys_.end()) {
+    const auto found = candidates_.by_name().find(profile->host);
+    if (found == candidates_.by_name().end()) {
       return nullptr;
     }
-    (*decoy)->set_profile(std::move(profile));
-    return decoy->get();
+    Candidate& candidate = found->second;
+    if (candidate.listing.profile.empty()) {
+      if (profile->id != candidate.profile) {
+        candidate.listing.profile = to_bytes(stored);
+      }
+      return nullptr;
+    }
+    const Decoys& members = group_of(candidate.kind).members;
+    const auto member = std::ranges::find(members, profile->host, &Decoy::name);
+    // A starter that was asked for twice must not take the whole profile's place.
+    if (member == members.end() || std::ranges::equal(stored, candidate.listing.profile)) {
+      return nullptr;
+    }
+    (*member)->set_profile(std::move(profile));
+    return member->get();
   } catch (const Error&) {
     return nullptr;
   }
 }
 
+std::optional<std::string> WorkingSet::poll_wanted_starter() {
+  if (wanted_.empty()) {
+    return std::nullopt;
+  }
+  std::string name = std::move(wanted_.back());
+  wanted_.pop_back();
+  return name;
+}
+
+// Starters are public and repeat themselves, so a decoy that is in use needs its whole profile
+// soon. One that has no rival will be used if it works at all.
+Decoys WorkingSet::settled() const {
+  std::array<size_t, kKinds> rivals{};
+  for (const auto& [name, each] : candidates_.by_name()) {
+    ++rivals[static_cast<size_t>(each.kind)];
+  }
+  Decoys settled;
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    const Decoys& members = groups_[kind].members;
+    if (!members.empty() && (rivals[kind] == 1 || is_proven(*members.front()))) {
+      settled.push_back(members.front());
+    }
+  }
+  return settled;
+}
+
+void WorkingSet::review(Instant now) {
+  offered_.clear();
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    Group& group = groups_[kind];
+    drop_failing(static_cast<Kind>(kind), now);
+    keep_nearest(group);
+    fill(static_cast<Kind>(kind), now);
+    // While the best has trouble, its challenger may be all that works.
+    const bool sound = !group.members.empty() && is_proven(*group.members.front()) &&
+                       group.members.front()->rests_until() <= now;
+    offered_.insert(offered_.end(), group.members.begin(),
+                    sound ? group.members.begin() + 1 : group.members.end());
+  }
+}
+
+// It has worked in this run, or was working when the last one ended.
+bool WorkingSet::is_proven(const Decoy& member) const {
+  const Candidate& candidate = candidates_.by_name().at(member.name());
+  return candidate.round_trip && candidate.failures == 0 && !member.only_failed();
+}
+
+// The last of its kind stays, and rests as long as it must.
+void WorkingSet::drop_failing(Kind kind, Instant now) {
+  Group& group = group_of(kind);
+  for (const auto& member : Decoys(group.members)) {
+    if (member->rests_until() < now + kLongRest ||
+        (group.members.size() == 1 &&
+         (now < group.next_admission || candidates_.likeliest(kind, true) == nullptr))) {
+      continue;
+    }
+    Candidate& candidate = candidate_of(*member);
+    ++candidate.failures;
+    candidate.failed = now;
+    if (!candidate.round_trip && !candidate.in_bundle) {
+      candidate.listing.profile = Bytes();
+    }
+    drop(group, member);
+    ++group.failures;
+    if (group.members.empty()) {
+      admit(*candidates_.likeliest(kind, true), now);
+    }
+    const unsigned beyond = std::max(group.failures, kPromptTrials) - kPromptTrials;
+    const bool again = candidate.failures > 1;
+    const unsigned doublings =
+        std::min(std::max(beyond, again ? candidate.failures : 0), kMostDoublings);
+    group.next_admission = doublings == 0 ? now : now + 1s * (1 << doublings);
+  }
+}
+
+void WorkingSet::keep_nearest(Group& group) {
+  for (const auto& member : Decoys(group.members)) {
+    if (!member->works()) {
+      continue;
+    }
+    Candidate& candidate = candidate_of(*member);
+    learned_ |= !candidate.round_trip || candidate.failures > 0;
+    candidate.round_trip = member->round_trip();
+    candidate.failures = 0;
+    const std::shared_ptr<Decoy> best = group.members.front();
+    if (member == best) {
+      learned_ |= !std::exchange(candidate.is_best, true);
+      continue;
+    }
+    const bool wins = !is_proven(*best) || is_nearer(member->round_trip(), best->round_trip());
+    if (wins) {
+      std::iter_swap(group.members.begin(), std::ranges::find(group.members, member));
+    }
+    if (is_proven(*best)) {
+      drop(group, wins ? best : member);
+    } else {
+      group.failures = 0;
+    }
+  }
+}
+
+void WorkingSet::fill(Kind kind, Instant now) {
+  Group& group = group_of(kind);
+  if (!group.members.empty() && now < group.next_admission) {
+    return;
+  }
+  if (!group.members.empty() && is_proven(*group.members.front())) {
+    if (group.members.size() == 1 && group.members.front()->works()) {
+      if (Candidate* next =
+              candidates_.challenger(kind, group.members.front()->round_trip(), now)) {
+        admit(*next, now);
+      }
+    }
+    return;
+  }
+  const size_t on_trial = std::ranges::count_if(
+      group.members, [&](const auto& member) { return member->rests_until() < now + kLongRest; });
+  if (on_trial >= std::min<size_t>(1 + group.failures, kMostTrials)) {
+    return;
+  }
+  // A starter takes a moment to fetch, so one that is at hand does as well as any that is no
+  // likelier.
+  Candidate* ready = candidates_.likeliest(kind, true);
+  Candidate* other = candidates_.likeliest(kind, false);
+  if (other != nullptr && (ready == nullptr || ready->failures > other->failures)) {
+    admit(*other, now);
+  }
+  if (ready != nullptr && (group.members.empty() || ready->failures == 0 || ready->round_trip)) {
+    admit(*ready, now);
+  }
+}
+
+// If it has no starter yet, that is asked for instead.
+bool WorkingSet::admit(Candidate& candidate, Instant now) {
+  if (candidate.listing.profile.empty()) {
+    if (candidate.asked < now - kAskAgain) {
+      candidate.asked = now;
+      std::erase(wanted_, candidate.listing.name);
+      wanted_.push_back(candidate.listing.name);
+    }
+    return false;
+  }
+  const bool likely =
+      candidate.failures == 0 && (candidate.round_trip || candidates_.hope() > 0.5F);
+  try {
+    group_of(candidate.kind)
+        .members.push_back(std::make_shared<Decoy>(candidate.listing, random_.fork(), likely));
+  } catch (const Error&) {
+    // It was damaged on the disk.
+    candidate.listing.profile = Bytes();
+    return false;
+  }
+  if (station_met_at_) {
+    group_of(candidate.kind).members.back()->addresses().follow(*station_met_at_);
+  }
+  candidate.is_member = true;
+  return true;
+}
+
+void WorkingSet::drop(Group& group, const std::shared_ptr<Decoy>& member) {
+  Candidate& candidate = candidate_of(*member);
+  candidate.is_member = candidate.is_best = false;
+  std::erase(group.members, member);
+  learned_ = true;
+}
+
+std::shared_ptr<Decoy> WorkingSet::stand_in(const std::shared_ptr<Decoy>& chosen) {
+  Group& group = group_of(candidate_of(*chosen).kind);
+  const auto challenger = std::ranges::find_if(group.members, [](const auto& member) {
+    return !member->has_worked() && !member->only_failed();
+  });
+  if (challenger == group.members.end() || !chosen->works() ||
+      ++group.visits_since_challenge < kChallengeEvery) {
+    return chosen;
+  }
+  group.visits_since_challenge = 0;
+  return *challenger;
+}
+
+Duration WorkingSet::round_trip() const {
+  return std::ranges::min(
+             offered_, {},
+             [](const auto& decoy) { return std::pair(!decoy->has_worked(), decoy->round_trip()); })
+      ->round_trip();
+}
+
+bool WorkingSet::is_searching() const {
+  return std::ranges::any_of(candidates_.by_name(), [](const auto& entry) {
+    return entry.second.in_bundle && entry.second.untried() && !entry.second.is_member;
+  });
+}
+
+void WorkingSet::met_station(const IpAddress& address) {
+  station_met_at_ = address;
+  for (const auto& decoy : offered_) {
+    decoy->addresses().follow(address);
+  }
+}
+
 void WorkingSet::pardon() {
-  for (const auto& decoy : decoys_) {
+  for (const auto& decoy : offered_) {
     if (decoy->has_worked()) {
       decoy->pardon();
     }
+  }
+}
+
+void WorkingSet::forget_failures() { std::ranges::for_each(offered_, &Decoy::forget_failures); }
+
+void WorkingSet::forget_network() {
+  std::ranges::for_each(offered_, &Decoy::forget_network);
+  for (Group& group : groups_) {
+    group.failures = std::min<unsigned>(group.failures, kMostTrials);
+    group.next_admission = Instant::min();
   }
 }
 

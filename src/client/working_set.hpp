@@ -1,30 +1,81 @@
 #pragma once
 
+#include "client/candidates.hpp"
 #include "client/decoy.hpp"
 
 namespace refract::client {
 
-// The decoys that the client plays visits to.
+// Chooses the few decoys that the client plays visits to: of each kind, the nearest that works from
+// this network. Only these members have their profiles in memory.
+//
+// The only way to learn whether a decoy works, and how near it is, is to visit it. A kind with no
+// working member has a few on trial. One that has a member has a challenger, which now and then
+// takes a visit in its place.
 class WorkingSet {
  public:
-  explicit WorkingSet(crypto::Random& random) : random_(random) {}
+  explicit WorkingSet(crypto::Random& random) : random_(random), candidates_(random) {}
 
-  // Throws Error, and changes nothing, if none of them is of use.
-  void adopt(const std::vector<config::Bundle::Decoy>& listed);
-  // Null if it is bad or for no listed decoy.
+  // As in Candidates.
+  void adopt(const std::vector<config::Bundle::Decoy>& bundled);
+  void adopt(const std::vector<config::Listing>& listed);
+  void restore(ByteView stored);
+  // What is to be stored, if that has changed.
+  std::optional<Bytes> poll_learned();
+  uint64_t place() { return candidates_.place(); }
+
+  // A starter or a whole profile. Returns the member, if it was a whole one and is in use now.
   const Decoy* use_profile(ByteView stored);
+  // The name of a decoy whose starter is to be fetched.
+  std::optional<std::string> poll_wanted_starter();
+  // Members that are worth their whole profile.
+  [[nodiscard]] Decoys settled() const;
 
-  [[nodiscard]] const Decoys& decoys() const { return decoys_; }
+  // Admits and drops members by how their flows have fared.
+  void review(Instant now);
+  // Those that visits are chosen from. Never empty after a review.
+  [[nodiscard]] const Decoys& decoys() const { return offered_; }
+  // The decoy that gets a visit which was meant for `chosen`.
+  std::shared_ptr<Decoy> stand_in(const std::shared_ptr<Decoy>& chosen);
+  // Of the nearest that works.
+  [[nodiscard]] Duration round_trip() const;
+  // Some that could be tried at once have not been.
+  [[nodiscard]] bool is_searching() const;
 
+  // Others are tried by that address family first.
+  void met_station(const IpAddress& address);
   // Decoys that used to work have more likely failed for want of a relay than by their own fault.
   void pardon();
   // As in Decoy.
-  void forget_failures() { std::ranges::for_each(decoys_, &Decoy::forget_failures); }
-  void forget_network() { std::ranges::for_each(decoys_, &Decoy::forget_network); }
+  void forget_failures();
+  void forget_network();
 
  private:
+  struct Group {
+    // The first is the best, if any has worked.
+    Decoys members;
+    // Members that have been dropped for failing since one worked, and when the next may come.
+    unsigned failures = 0;
+    Instant next_admission = Instant::min();
+    size_t visits_since_challenge = 0;
+  };
+
+  Group& group_of(Kind kind) { return groups_[static_cast<size_t>(kind)]; }
+  Candidate& candidate_of(const Decoy& member) { return candidates_.by_name().at(member.name()); }
+  [[nodiscard]] bool is_proven(const Decoy& member) const;
+  void drop_unlisted();
+  void drop_failing(Kind kind, Instant now);
+  void keep_nearest(Group& group);
+  void fill(Kind kind, Instant now);
+  bool admit(Candidate& candidate, Instant now);
+  void drop(Group& group, const std::shared_ptr<Decoy>& member);
+
   crypto::Random& random_;
-  Decoys decoys_;
+  Candidates candidates_;
+  std::array<Group, kKinds> groups_;
+  Decoys offered_;
+  std::vector<std::string> wanted_;
+  std::optional<IpAddress> station_met_at_;
+  bool learned_ = false;
 };
 
 }  // namespace refract::client

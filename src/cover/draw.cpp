@@ -314,6 +314,10 @@ const Recording& opening_of(const Profile& profile, Seed seed) {
   return Composer(profile, seed).pick_sources().second;
 }
 
+const Recording& outline_of(const Profile& profile, Seed seed) {
+  return Composer(profile, seed).pick_sources().first;
+}
+
 Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random) {
   return 1us * profile.flight_gaps[static_cast<size_t>(flight)].at(any_rank(random));
 }

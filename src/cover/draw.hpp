@@ -41,6 +41,9 @@ Visit draw(const Profile& profile, Seed seed);
 // The recording whose first scene opens that visit.
 const Recording& opening_of(const Profile& profile, Seed seed);
 
+// The one that gives its number of scenes.
+const Recording& outline_of(const Profile& profile, Seed seed);
+
 // From the arrival of what a flight answers to its sending: the real client program's computing
 // time, which ours waits out.
 Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random);

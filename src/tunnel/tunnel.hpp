@@ -82,6 +82,12 @@ class Tunnel {
   [[nodiscard]] bool broken() const { return broken_; }
   // Streams that hold any state, also closed ones whose last bytes are still on their way.
   [[nodiscard]] size_t stream_count() const { return streams_.size() - 1; }
+  // Whether the peer too has room for another: it counts a stream until it has heard of its end.
+  [[nodiscard]] bool has_room() const {
+    const size_t ending =
+        std::ranges::count_if(ends_under_way_, [&](StreamId id) { return !streams_.contains(id); });
+    return stream_count() + ending < limits_.streams;
+  }
   // No stream is left, and the peer knows how each one ended.
   [[nodiscard]] bool settled() const { return stream_count() == 0 && ends_under_way_.empty(); }
   [[nodiscard]] size_t flow_count() const { return ledger_.live_flows(); }
@@ -93,6 +99,8 @@ class Tunnel {
     uint64_t sent = 0;
     uint64_t resent = 0;
     uint64_t received = 0;
+    // Of those received, all but control messages.
+    uint64_t user_bytes = 0;
   };
   [[nodiscard]] const Counters& counters() const { return counters_; }
 

@@ -80,6 +80,7 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
     const uint64_t before = incoming.received();
     broken_ |= !incoming.receive(frame.offset, data);
     counters_.received += incoming.received() - before;
+    counters_.user_bytes += frame.id == kControlStream ? 0 : incoming.received() - before;
   } else if (frame.type == Frame::Type::kExtent) {
     broken_ |= !incoming.announce(frame.offset);
   } else if (frame.type == Frame::Type::kEnd) {

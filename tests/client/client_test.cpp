@@ -464,15 +464,75 @@ TEST_F(ClientTest, AStreamThatIsNeverAnsweredFails) {
   EXPECT_EQ(programs_[old].ending, std::nullopt);
 }
 
-TEST_F(ClientTest, AStreamThatADeadRelayNeverSawMovesOn) {
+TEST_F(ClientTest, ANewStreamsFirstBytesRideBeforeTheRelaysProof) {
+  ASSERT_TRUE(echoes(open(), std::string(100'000, 'x'), 60s));
+  client_.close(1, Ending::kReset, world_.now());
+  world_.run(60s);
+  ASSERT_EQ(client_.flow_count(), 0);
+  delivered_.clear();
+  const StreamId id = client_.open({"other.example", 443}, world_.now());
+  client_.write(id, as_bytes("early"), world_.now());
+  EXPECT_TRUE(
+      world_.run(world_.sites[kCalls].round_trip * 3, [&] { return delivered_ == "early"; }));
+}
+
+TEST_F(ClientTest, BytesSentEarlyToADeadRelayAreNeverSentAgain) {
+  ASSERT_TRUE(echoes(open(), std::string(100'000, 'x'), 60s));
+  client_.close(1, Ending::kReset, world_.now());
+  world_.run(60s);
+  world_.kill_relay();
+  world_.run(10s);
+  delivered_.clear();
+  const StreamId id = client_.open({"other.example", 443}, world_.now());
+  client_.write(id, as_bytes("once"), world_.now());
+  EXPECT_TRUE(world_.run(1s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  EXPECT_TRUE(echoes(open(), "again"));
+  EXPECT_EQ(delivered_, "again");
+}
+
+TEST_F(ClientTest, AfterASleepAStreamThatADeadRelayNeverSawMovesOn) {
   world_.run(30s);
-  const StreamId idle = open();
+  open();
   world_.run(30s);
   world_.kill_relay();
+  client_.handle_network_change(world_.now());
   const StreamId id = client_.open({"blocked.example", 443}, world_.now());
   EXPECT_TRUE(echoes(id, "once", 4s));
   EXPECT_EQ(delivered_, "once");
-  EXPECT_NE(id, idle);
+}
+
+TEST_F(ClientTest, SmallTalkBuysNoPageOfCover) {
+  const StreamId id = open();
+  const auto chat = [&](int lines) {
+    const uint64_t before = world_.up.bytes + world_.down.bytes;
+    for (int line = 0; line < lines; ++line) {
+      EXPECT_TRUE(echoes(id, std::string(50, 'x'), 3s));
+      world_.run(5s);
+    }
+    return world_.up.bytes + world_.down.bytes - before;
+  };
+  chat(5);
+  const size_t downloads = world_.sites[kFiles].flows;
+  const size_t calls = world_.sites[kCalls].flows;
+  chat(20);
+  EXPECT_EQ(world_.sites[kFiles].flows, downloads);
+  EXPECT_LE(world_.sites[kCalls].flows - calls, 20);
+}
+
+TEST_F(ClientTest, CountsWhatItSpendsAndStopsAtItsAllowance) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(1'000'000, 'x'), 200s));
+  EXPECT_NEAR(static_cast<double>(client_.spent()) / (world_.up.bytes + world_.down.bytes), 1, 0.1);
+  client_.set_allowance(client_.spent() + 100'000, world_.now());
+  EXPECT_FALSE(echoes(id, std::string(1'000'000, 'y'), 60s));
+  EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
+  const size_t before = flows();
+  EXPECT_EQ(programs_[open()].ending, Ending::kOverLimit);
+  world_.run(1h);
+  EXPECT_EQ(flows(), before);
+  client_.set_allowance(UINT64_MAX, world_.now());
+  world_.run(1s);
+  EXPECT_TRUE(echoes(open(), "tomorrow"));
 }
 
 TEST_F(ClientTest, ADrainingRelayKeepsItsStreamsAndGetsNoNewOnes) {

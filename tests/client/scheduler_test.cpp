@@ -21,7 +21,7 @@ std::shared_ptr<Decoy> decoy(const cover::SampleOptions& options) {
 class SchedulerTest : public testing::TestWithParam<Scheduler::Kind> {
  protected:
   std::string choice(Demand demand, const Forecast& supply = {}) {
-    demand.link_up = demand.link_down = 250e3;
+    demand.link_up = demand.link_down = 6e6;
     const auto pick = Scheduler{GetParam()}.choose(demand, supply, decoys_);
     return pick ? pick->decoy->name() : "";
   }
@@ -45,20 +45,41 @@ TEST_P(SchedulerTest, StartsNothingThatIsNotNeeded) {
 INSTANTIATE_TEST_SUITE_P(Both, SchedulerTest,
                          testing::Values(Scheduler::Kind::kForecast, Scheduler::Kind::kLevel));
 
-TEST(Hand, ChoosingDoesNotShiftWhatIsPlayed) {
-  const auto mean_played = [](auto choose) {
-    const auto files = decoy({});
-    double total = 0;
-    constexpr int kVisits = 200;
-    for (int visit = 0; visit < kVisits; ++visit) {
-      const auto hand = files->hand();
-      const auto size = [](const Card& card) { return card.timeline.wire_bytes(); };
-      total += size(files->play(choose(hand, std::less{}, size) - hand.begin()));
+// The two-sample Kolmogorov-Smirnov distance.
+double distance(std::vector<float> one, std::vector<float> other) {
+  std::ranges::sort(one);
+  std::ranges::sort(other);
+  double most = 0;
+  for (const float value : one) {
+    const auto share = [&](const std::vector<float>& all) {
+      return static_cast<double>(std::ranges::upper_bound(all, value) - all.begin()) / all.size();
+    };
+    most = std::max(most, std::abs(share(one) - share(other)));
+  }
+  return most;
+}
+
+TEST(Deck, EvenTheGreediestChoiceHardlyShiftsWhatIsPlayed) {
+  const auto profile = std::make_shared<const cover::Profile>(cover::sample_profile());
+  const auto played = [&](float preference) {
+    std::vector<float> sizes;
+    for (uint64_t user = 0; user < 200; ++user) {
+      Deck deck(profile, {80ms}, crypto::Random(user));
+      for (int visit = 0; visit < 60; ++visit) {
+        const auto best =
+            std::ranges::max_element(deck.strata(), {}, [&](const Deck::Stratum& each) {
+              return deck.may_play(each) ? preference * each.card.timeline.wire_bytes() : -INFINITY;
+            });
+        const size_t stratum = preference == 0 ? deck.most_owed() : best - deck.strata().begin();
+        sizes.push_back(deck.play(stratum).timeline.wire_bytes());
+      }
     }
-    return total / kVisits;
+    return sizes;
   };
-  EXPECT_NEAR(mean_played(std::ranges::max_element) / mean_played(std::ranges::min_element), 1,
-              0.04);
+  for (const float preference : {-1.0F, 1.0F}) {
+    EXPECT_GT(distance(played(preference), played(0)), 0) << "there is a choice";
+    EXPECT_LT(distance(played(preference), played(0)), 0.07);
+  }
 }
 
 TEST(DecoyMemory, RestsLongerAfterEachRoundOfFailures) {

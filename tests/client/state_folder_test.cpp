@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "io/client/spending.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -57,10 +58,24 @@ TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
 TEST_F(StateFolderTest, ProfilesLastAsLongAsTheirListing) {
   const config::Bundle first = admitting(bundle(5))();
   state_.save_profile(first.decoys[0], as_bytes("visits"));
-  ASSERT_EQ(state_.find_profiles(first).size(), 1);
-  EXPECT_EQ(read_file(state_.find_profiles(first)[0]), "visits");
-  EXPECT_THAT(state_.find_profiles(admitting(bundle(6, 1, {2}))()), IsEmpty());
-  EXPECT_THAT(state_.find_profiles(first), IsEmpty());
+  ASSERT_EQ(state_.find_profiles(first.decoys).size(), 1);
+  EXPECT_EQ(read_file(state_.find_profiles(first.decoys)[0]), "visits");
+  EXPECT_THAT(state_.find_profiles(admitting(bundle(6, 1, {2}))().decoys), IsEmpty());
+  EXPECT_THAT(state_.find_profiles(first.decoys), IsEmpty());
+}
+
+TEST_F(StateFolderTest, TheDaysBytesCountAcrossRunsAndEndAtMidnight) {
+  const auto resumed = [&] { return Spending(state_.read(StateFolder::Note::kSpent), 1000); };
+  Spending first = resumed();
+  first.update("2027-01-05", 700);
+  state_.save(StateFolder::Note::kSpent, first.store());
+  Spending second = resumed();
+  second.update("2027-01-05", 0);
+  EXPECT_EQ(second.allowance(), 300);
+  second.update("2027-01-05", 350);
+  EXPECT_LE(second.allowance(), 350);
+  second.update("2027-01-06", 350);
+  EXPECT_EQ(second.allowance(), 1350);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "client/world.hpp"
 
+#include "cover/summary.hpp"
 #include "crypto/elligator.hpp"
 #include "crypto/offer.hpp"
 #include "sim/tls_server/persona.hpp"
@@ -280,7 +281,11 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
 };
 
 World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
-    : sites(std::move(listed)), random_(seed), checker_({kTagKey}), mint_(kRelayKey) {
+    : sites(std::move(listed)),
+      options_{scheduler},
+      random_(seed),
+      checker_({kTagKey}),
+      mint_(kRelayKey) {
   bundle = {.publisher = crypto::verifying_key(publisher),
             .serial = 5,
             .issued = kToday - 24h,
@@ -294,13 +299,58 @@ World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
     bundle.roots += hosted.credentials.root;
     IpAddress ipv6 = *IpAddress::parse("2001:db8::");
     ipv6.bytes.back() = address.back();
-    bundle.decoys.push_back(
-        {hosted.full.host, {ipv6, IpAddress::from_bytes(address)}, 443, hosted.stored_starter});
+    const std::vector addresses{ipv6, IpAddress::from_bytes(address)};
+    if (bundle.decoys.size() < config::kMaxStarters) {
+      bundle.decoys.push_back({hosted.full.host, addresses, 443, hosted.stored_starter});
+    } else {
+      const cover::Summary mean = summarise(hosted.full, 24);
+      listings_.push_back({hosted.full.host, 443, addresses, hosted.full.id,
+                           static_cast<uint32_t>(mean.bytes.client),
+                           static_cast<uint32_t>(mean.bytes.server),
+                           static_cast<uint32_t>(mean.duration / 1ms), mean.requests});
+    }
   }
-  client_.emplace(bundle, Options{scheduler}, static_cast<Host&>(*this), random_, now());
+  restart_client();
+}
+
+void World::restart_client() {
+  if (client_) {
+    options_.learned = client_->poll_learned().value_or(options_.learned);
+  }
+  client_.emplace(bundle, options_, static_cast<Host&>(*this), random_, now());
+  for (const auto& [name, stored] : stored_profiles_) {
+    client_->use_profile(stored);
+  }
+}
+
+void World::profile_received(const config::Bundle::Decoy& decoy, ByteView stored) {
+  ++profiles_received;
+  stored_profiles_[decoy.name] = to_bytes(stored);
 }
 
 World::~World() = default;
+
+std::map<std::string, std::vector<std::array<double, 3>>> measure_visits(const Site& site) {
+  const cover::Profile profile = cover::Profile::parse(site.profile);
+  const auto measure = [&](cover::Seed seed) {
+    const cover::Visit visit = draw(profile, seed.with_round_trip(80ms));
+    const cover::Recording& outline = outline_of(profile, seed);
+    return std::array<double, 3>{static_cast<double>(visit.offset(cover::Side::kClient) +
+                                                     visit.offset(cover::Side::kServer)),
+                                 std::chrono::duration<double>(visit.duration()).count(),
+                                 static_cast<double>(outline.length(cover::Side::kClient) +
+                                                     outline.length(cover::Side::kServer))};
+  };
+  std::map<std::string, std::vector<std::array<double, 3>>> visits{{"played", {}}, {"blind", {}}};
+  for (const cover::Seed seed : site.seeds) {
+    visits["played"].push_back(measure(seed));
+    crypto::Random random(seed.bits);
+    for (int count = 0; count < 4; ++count) {
+      visits["blind"].push_back(measure(cover::Seed::fresh(profile, true, random)));
+    }
+  }
+  return visits;
+}
 
 bool World::run(Duration limit, const std::function<bool()>& done) {
   const Instant end = now() + limit;
@@ -353,15 +403,7 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
     destination(tunnel, *event);
   }
   while (const auto message = tunnel->poll_message()) {
-    Reader in(message->body);
-    const uint32_t held = in.u32();
-    const std::string_view name = as_text(in.rest());
-    for (size_t site = 0; site < sites.size(); ++site) {
-      if (message->type == MessageType::kWantProfile && hosted_[site]->full.host == name &&
-          hosted_[site]->full.id != held && relay_has_profiles) {
-        tunnel->send_message(MessageType::kProfile, sites[site].profile);
-      }
-    }
+    answer(*tunnel, *message);
     if (message->type == MessageType::kWantTokens) {
       Writer tokens;
       for (int count = 0; count < 32; ++count) {
@@ -369,6 +411,28 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
         tokens.bytes(token.block).bytes(token.secret);
       }
       tunnel->send_message(MessageType::kTokens, tokens.view());
+    }
+  }
+}
+
+void World::answer(tunnel::Tunnel& tunnel, const tunnel::Message& message) {
+  using tunnel::MessageType;
+  const auto send = [&](MessageType type, ByteView body) {
+    fetched_bytes += body.size();
+    tunnel.send_message(type, body);
+  };
+  if (message.type == MessageType::kWantCatalogue && !listings_.empty()) {
+    send(MessageType::kCatalogue, config::write_listings(listings_));
+  }
+  Reader in(message.body);
+  const uint32_t held = message.type == MessageType::kWantProfile ? in.u32() : 0;
+  const std::string_view name = as_text(in.rest());
+  for (size_t site = 0; site < sites.size(); ++site) {
+    const Hosted& hosted = *hosted_[site];
+    if (hosted.full.host == name && message.type == MessageType::kWantStarter) {
+      send(MessageType::kProfile, hosted.stored_starter);
+    } else if (hosted.full.host == name && hosted.full.id != held && relay_has_profiles) {
+      send(MessageType::kProfile, sites[site].profile);
     }
   }
 }

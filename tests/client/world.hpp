@@ -37,6 +37,9 @@ struct Site {
   std::vector<cover::Seed> seeds;
 };
 
+// The bytes, seconds and scenes of each visit that was played to a site, and of blind draws.
+std::map<std::string, std::vector<std::array<double, 3>>> measure_visits(const Site& site);
+
 class World : private Host {
  public:
   World(std::vector<Site> sites, uint64_t seed = 1, Scheduler scheduler = {});
@@ -46,6 +49,8 @@ class World : private Host {
   bool run(Duration limit, const std::function<bool()>& done = [] { return false; });
   [[nodiscard]] Instant now() const { return agenda.now(); }
   Client& client() { return *client_; }
+  // A new run of the client, with what the last one has stored.
+  void restart_client();
 
   // Successors finish its flows, further ones stay plain for `span`, and another relay gets the
   // new tunnels. After kRelayGone, taps give that one its flows too.
@@ -76,6 +81,8 @@ class World : private Host {
   std::vector<Outcome> outcomes;
   std::vector<std::string> refreshed;
   size_t profiles_received = 0;
+  // Of profiles, starters and listings.
+  size_t fetched_bytes = 0;
   size_t tokens_seen = 0;
   // Over IPv4, whether or not they connected.
   size_t dialled = 0;
@@ -89,11 +96,16 @@ class World : private Host {
   void close(SocketId socket, bool reset, const FlowReport& report) override;
   WallTime wall_time() override;
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
-  void profile_received(const config::Bundle::Decoy&, ByteView) override { ++profiles_received; }
+  void profile_received(const config::Bundle::Decoy& decoy, ByteView stored) override;
 
   void serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay);
+  void answer(tunnel::Tunnel& tunnel, const tunnel::Message& message);
   [[nodiscard]] uint16_t chosen_relay() const;
 
+  Options options_;
+  std::map<std::string, Bytes> stored_profiles_;
+  // The sites that the bundle has no room for.
+  std::vector<config::Listing> listings_;
   crypto::Random random_;
   crypto::TagChecker checker_;
   crypto::TokenMint mint_;

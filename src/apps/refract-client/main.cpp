@@ -123,6 +123,11 @@ int main(int argc, char** argv) {
   app.add_option("--thrift", scheduler.thrift, "Higher uses less data, lower loads pages sooner")
       ->check(CLI::Range(0.01, 100.0))
       ->capture_default_str();
+  app.add_option_function<double>(
+         "--daily-cap", [&](double megabytes) { arguments.settings.daily_cap = megabytes * 1e6; },
+         "Refuse connections once the day's traffic, cover included, has come to this")
+      ->check(CLI::Range(0.001, 1e9))
+      ->type_name("MEGABYTES");
   app.add_option("--scheduler", kind, "How visits are chosen")
       ->transform(CLI::IsMember({"forecast", "level"}, CLI::ignore_case))
       ->capture_default_str();

@@ -13,6 +13,7 @@
 
 #include "io/client/decoy_socket.hpp"
 #include "io/client/proxy_connection.hpp"
+#include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
 #include "io/system/roots.hpp"
@@ -22,9 +23,11 @@ namespace refract::io {
 namespace {
 
 using client::Status;
+using Note = StateFolder::Note;
 
 // The calendar and the monotonic clock drift apart by this much only if the machine slept.
 constexpr Duration kSleep = 10s;
+constexpr Duration kNoteInterval = 5s;
 constexpr Duration kAcceptRetry = 100ms;
 
 std::string_view describe(Status status) {
@@ -82,9 +85,16 @@ class Service : private client::Host {
   Service(const config::Bundle& bundle, const StateFolder& state, const ClientSettings& settings)
       : state_(state),
         password_(settings.password),
-        core_(bundle, {settings.scheduler, bundle.roots.empty() ? system_roots() : ""}, *this,
-              random_, now()) {
-    for (const Path& profile : state.find_profiles(bundle)) {
+        spending_(state.read(Note::kSpent), settings.daily_cap),
+        core_(bundle,
+              {settings.scheduler, bundle.roots.empty() ? system_roots() : "",
+               to_bytes(as_bytes(state.read(Note::kDecoys)))},
+              *this, random_, now()) {
+    std::vector<config::Bundle::Decoy> in_use;
+    for (const auto& decoy : core_.decoys()) {
+      in_use.push_back(decoy->listing());
+    }
+    for (const Path& profile : state.find_profiles(in_use)) {
       core_.use_profile(as_bytes(read_file(profile)));
     }
     if (!settings.flow_log.empty()) {
@@ -111,11 +121,31 @@ class Service : private client::Host {
     asio::signal_set signals(io_, SIGINT, SIGTERM);
     signals.async_wait([this](std::error_code, int) { io_.stop(); });
     status_changed(core_.status());
-    loop_.settle();
+    keep_notes();
     io_.run();
+    take_notes();
+    spdlog::info("{}", spending_.describe());
   }
 
  private:
+  void keep_notes() {
+    take_notes();
+    core_.set_allowance(spending_.allowance(), now());
+    loop_.settle();
+    notes_due_.expires_after(kNoteInterval);
+    notes_due_.async_wait([this](std::error_code) { keep_notes(); });
+  }
+
+  void take_notes() {
+    if (auto learned = core_.poll_learned()) {
+      save([this, learned = std::move(*learned)] { state_.save(Note::kDecoys, as_text(learned)); });
+    }
+    spending_.update(local_date(), core_.spent());
+    if (std::exchange(saved_spending_, spending_.store()) != spending_.store()) {
+      save([this, text = saved_spending_] { state_.save(Note::kSpent, text); });
+    }
+  }
+
   // Beyond the limit, connections wait in the kernel's queue.
   void accept() {
     if (connections_ == most_connections_) {
@@ -195,6 +225,8 @@ class Service : private client::Host {
 
   const StateFolder& state_;
   std::string password_;
+  Spending spending_;
+  std::string saved_spending_;
   size_t most_connections_ = most_connections();
   size_t connections_ = 0;
   asio::io_context io_{1};
@@ -204,6 +236,7 @@ class Service : private client::Host {
   Loop loop_{io_, core_};
   asio::ip::tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_retry_{io_};
+  asio::steady_timer notes_due_{io_};
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
   std::ofstream flow_log_;
   Duration clock_offset_ = clock_offset();

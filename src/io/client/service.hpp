@@ -13,6 +13,8 @@ struct ClientSettings {
   // Empty for none.
   std::string password;
   client::Scheduler scheduler;
+  // In bytes on the wire.
+  std::optional<uint64_t> daily_cap;
   // One JSON line for each flow that ends. Empty for none.
   Path flow_log;
   bool exit_with_stdin = false;

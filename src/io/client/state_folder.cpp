@@ -14,6 +14,10 @@ constexpr const char* kGiven = "given.bundle";
 constexpr const char* kRefreshed = "refreshed.bundle";
 constexpr const char* kProfiles = "profiles";
 
+const char* name_of(StateFolder::Note note) {
+  return note == StateFolder::Note::kDecoys ? "decoys" : "spent";
+}
+
 std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
     return std::nullopt;
@@ -68,9 +72,9 @@ void StateFolder::save_refreshed(std::string_view text) const {
   write_file(path_ / kRefreshed, text, Access::kPrivate);
 }
 
-std::vector<Path> StateFolder::find_profiles(const config::Bundle& bundle) const {
+std::vector<Path> StateFolder::find_profiles(std::span<const config::Bundle::Decoy> decoys) const {
   std::set<Path> listed;
-  for (const config::Bundle::Decoy& decoy : bundle.decoys) {
+  for (const config::Bundle::Decoy& decoy : decoys) {
     listed.insert(profile_path(decoy));
   }
   std::vector<Path> profiles;
@@ -88,6 +92,14 @@ std::vector<Path> StateFolder::find_profiles(const config::Bundle& bundle) const
 
 void StateFolder::save_profile(const config::Bundle::Decoy& decoy, ByteView stored) const {
   write_file(profile_path(decoy), as_text(stored), Access::kPrivate);
+}
+
+std::string StateFolder::read(Note note) const {
+  return exists(path_ / name_of(note)) ? read_file(path_ / name_of(note)) : "";
+}
+
+void StateFolder::save(Note note, std::string_view content) const {
+  write_file(path_ / name_of(note), content, Access::kPrivate);
 }
 
 Path StateFolder::profile_path(const config::Bundle::Decoy& decoy) const {

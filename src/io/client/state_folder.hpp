@@ -8,7 +8,8 @@
 namespace refract::io {
 
 // What the client keeps between runs: the bundle that pins its publisher, a newer one from the
-// tunnel, and decoys' profiles. Nothing in it depends on what the user has visited.
+// tunnel, which decoys work, their profiles, and the day's bytes. Nothing in it names what the user
+// has visited.
 class StateFolder {
  public:
   explicit StateFolder(Path path) : path_(std::move(path)) {}
@@ -23,9 +24,15 @@ class StateFolder {
   void save_refreshed(std::string_view text) const;
 
   // Largest first, since unpacking one takes room on top of those before it. Deletes those of
-  // decoys that the bundle no longer lists in the same form.
-  [[nodiscard]] std::vector<Path> find_profiles(const config::Bundle& bundle) const;
+  // all other decoys, and of these in another form.
+  [[nodiscard]] std::vector<Path> find_profiles(
+      std::span<const config::Bundle::Decoy> decoys) const;
   void save_profile(const config::Bundle::Decoy& decoy, ByteView stored) const;
+
+  // What can be lost at little cost. Each is empty until it has been saved.
+  enum class Note : uint8_t { kDecoys, kSpent };
+  [[nodiscard]] std::string read(Note note) const;
+  void save(Note note, std::string_view content) const;
 
  private:
   [[nodiscard]] Path profile_path(const config::Bundle::Decoy& decoy) const;

@@ -1,0 +1,221 @@
+#include "client/candidates.hpp"
+
+#include "cover/summary.hpp"
+#include "wire/error.hpp"
+
+namespace refract::client {
+namespace {
+
+// The nearest of so many is nearly as near as the nearest of all, and each try costs a visit.
+constexpr size_t kAuditions = 4;
+// One that worked and then failed may have met a fault that is over by now.
+constexpr Duration kSecondChance = 10min;
+constexpr size_t kHopelessPlace = 64;
+constexpr uint8_t kStoredVersion = 1;
+
+Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
+  constexpr uint64_t kLight = 50'000;
+  constexpr uint64_t kHeavy = 300'000;
+  constexpr uint64_t kSmallExchange = 12'000;
+  constexpr uint64_t kBody = 1000;
+  constexpr uint64_t kManyRequests = 6;
+  constexpr Duration kQuick = 350ms;
+  if (up + down < kLight && duration > 5s) {
+    return Kind::kTrickle;
+  }
+  const bool many = requests >= kManyRequests;
+  if (many && up + down < requests * kSmallExchange && duration < requests * kQuick) {
+    return up > requests * kBody ? Kind::kCalls : Kind::kFetches;
+  }
+  if (up > down) {
+    return Kind::kUploads;
+  }
+  if (!many && down > kLight) {
+    return Kind::kDownloads;
+  }
+  return down > kHeavy ? Kind::kPages : Kind::kLightPages;
+}
+
+Kind kind_of(ByteView starter) {
+  constexpr uint32_t kDraws = 24;
+  const cover::Summary mean = cover::summarise(cover::Profile::parse(starter), kDraws);
+  return kind_of(mean.bytes.client, mean.bytes.server, mean.duration, mean.requests);
+}
+
+// Null if none is `eligible`.
+Candidate* least(auto& all, auto eligible, auto rank) {
+  Candidate* best = nullptr;
+  for (auto& [name, each] : all) {
+    if (!each.is_member && eligible(each) && (best == nullptr || rank(each) < rank(*best))) {
+      best = &each;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+Kind kind_of(const config::Listing& listing) {
+  return kind_of(listing.up, listing.down, 1ms * listing.milliseconds, listing.turns);
+}
+
+void Candidates::set_bundled(const std::vector<config::Bundle::Decoy>& decoys) {
+  std::vector<Candidate> fresh;
+  for (const config::Bundle::Decoy& decoy : decoys) {
+    if (!decoy.addresses.empty()) {
+      const auto known = all_.find(decoy.name);
+      const bool same = known != all_.end() && known->second.listing == decoy;
+      fresh.push_back({decoy, same ? known->second.kind : kind_of(decoy.profile), true});
+    }
+  }
+  if (fresh.empty()) {
+    throw Error("the bundle lists no decoy");
+  }
+  replace(std::move(fresh), true);
+}
+
+void Candidates::set_listed(const std::vector<config::Listing>& listings) {
+  std::vector<Candidate> fresh;
+  for (const config::Listing& listing : listings) {
+    const auto known = all_.find(listing.name);
+    if (!listing.addresses.empty() && (known == all_.end() || !known->second.in_bundle)) {
+      const bool same = known != all_.end() && known->second.profile == listing.profile;
+      fresh.push_back({{listing.name, listing.addresses, listing.port,
+                        same ? known->second.listing.profile : Bytes()},
+                       kind_of(listing),
+                       false,
+                       listing.profile});
+    }
+  }
+  replace(std::move(fresh), false);
+}
+
+void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
+  auto old = std::exchange(all_, {});
+  for (Candidate& each : fresh) {
+    each.turn = random_.u64();
+    if (const auto known = old.find(each.listing.name);
+        known != old.end() && known->second.listing.addresses == each.listing.addresses) {
+      each.round_trip = known->second.round_trip;
+      each.failures = known->second.failures;
+      each.failed = known->second.failed;
+      each.is_best = known->second.is_best;
+    }
+    all_.try_emplace(each.listing.name, each);
+  }
+  std::erase_if(old, [&](const auto& entry) { return entry.second.in_bundle == in_bundle; });
+  all_.merge(old);
+}
+
+Candidate* Candidates::likeliest(Kind kind, bool with_starter) {
+  return least(
+      all_,
+      [&](const Candidate& each) {
+        return each.kind == kind && each.listing.profile.empty() != with_starter;
+      },
+      [](const Candidate& each) {
+        // One that has worked gets a second try before any that is new.
+        return std::tuple(each.round_trip ? each.failures / 2 : each.failures, !each.is_best,
+                          each.round_trip.value_or(Duration::max()), each.turn);
+      });
+}
+
+// Those that the bundle does not name come first: the censor knows fewer of them, and users spread
+// out.
+Candidate* Candidates::challenger(Kind kind, Duration round_trip, Instant now) {
+  const size_t working = std::ranges::count_if(all_, [&](const auto& entry) {
+    return entry.second.kind == kind && entry.second.round_trip;
+  });
+  return least(
+      all_,
+      [&](const Candidate& each) {
+        return each.kind == kind && (each.round_trip ? is_nearer(*each.round_trip, round_trip) &&
+                                                           each.failed < now - kSecondChance
+                                                     : each.failures == 0 && working < kAuditions);
+      },
+      [](const Candidate& each) {
+        return std::tuple(!each.round_trip, each.in_bundle, each.turn);
+      });
+}
+
+float Candidates::hope() const {
+  // As if four of five had worked already.
+  float worked = 4;
+  float tried = 5;
+  for (const auto& [name, each] : all_) {
+    worked += each.round_trip ? 1 : 0;
+    tried += each.untried() ? 0 : 1;
+  }
+  return worked / tried;
+}
+
+uint64_t Candidates::place() {
+  size_t failed = 0;
+  for (const auto& [name, each] : all_) {
+    if (!each.in_bundle && each.round_trip) {
+      return place_;
+    }
+    failed += !each.in_bundle && each.failures > 0 ? 1 : 0;
+  }
+  if (failed >= kHopelessPlace) {
+    place_ = random_.u64();
+    set_listed({});
+  }
+  return place_;
+}
+
+Bytes Candidates::store() const {
+  Writer out;
+  out.u8(kStoredVersion).u64(place_);
+  for (const auto& [name, each] : all_) {
+    if (each.untried()) {
+      continue;
+    }
+    const config::Listing listing{name, each.listing.port, each.listing.addresses, each.profile};
+    const bool whole = !each.in_bundle;
+    out.prefixed(1, as_bytes(name))
+        .u16(each.round_trip.value_or(0ms) / 1ms)
+        .u8(std::min(each.failures, 255U))
+        .u8(static_cast<uint8_t>(each.kind))
+        .u8(each.is_best ? 1 : 0)
+        .prefixed(2, whole ? config::write_listings({&listing, 1}) : Bytes())
+        .prefixed(3, whole && each.round_trip ? each.listing.profile : Bytes());
+  }
+  return out.take();
+}
+
+void Candidates::restore(ByteView stored) {
+  Reader in(stored);
+  const uint8_t version = in.u8();
+  const uint64_t place = in.u64();
+  if (!in.ok() || version != kStoredVersion) {
+    return;
+  }
+  place_ = place;
+  while (!in.empty()) {
+    const std::string name(as_text(in.prefixed(1)));
+    const Duration round_trip = 1ms * in.u16();
+    const unsigned failures = in.u8();
+    const uint8_t kind = in.u8();
+    const bool is_best = in.u8() != 0;
+    const auto listings = config::read_listings(in.prefixed(2));
+    const ByteView starter = in.prefixed(3);
+    if (!in.ok() || kind >= kKinds) {
+      return;
+    }
+    if (listings && listings->size() == 1 && !listings->front().addresses.empty()) {
+      const config::Listing& listing = listings->front();
+      all_.try_emplace(name, Candidate{{name, listing.addresses, listing.port, to_bytes(starter)},
+                                       static_cast<Kind>(kind),
+                                       false,
+                                       listing.profile});
+    }
+    if (const auto found = all_.find(name); found != all_.end()) {
+      found->second.round_trip = round_trip > 0ms ? std::optional(round_trip) : std::nullopt;
+      found->second.failures = failures;
+      found->second.is_best = is_best;
+    }
+  }
+}
+
+}  // namespace refract::client

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+
+#include "config/bundle.hpp"
+#include "config/catalogue.hpp"
+#include "crypto/random.hpp"
+
+namespace refract::client {
+
+// What a decoy's visits are good for. One decoy of a kind does as well as many.
+enum class Kind : uint8_t {
+  // Long and small: listening, and small talk.
+  kTrickle,
+  // Many quick exchanges, with bodies or without.
+  kCalls,
+  kFetches,
+  kUploads,
+  // Many requests and answers, heavy or light.
+  kPages,
+  kLightPages,
+  kDownloads,
+};
+inline constexpr size_t kKinds = static_cast<size_t>(Kind::kDownloads) + 1;
+
+Kind kind_of(const config::Listing& listing);
+
+// By enough to be worth another profile.
+constexpr bool is_nearer(Duration one, Duration other) { return one * 10 < other * 9; }
+
+// A listed decoy, and how it has fared from this network.
+struct Candidate {
+  // Its starter is empty until that has been fetched.
+  config::Bundle::Decoy listing;
+  Kind kind{};
+  bool in_bundle = false;
+  // The id of its whole profile, if the catalogue lists it.
+  uint32_t profile = 0;
+  // The order in which this client tries decoys that are otherwise alike.
+  uint64_t turn = 0;
+  // Known once it has worked.
+  std::optional<Duration> round_trip;
+  // How often it has been dropped for failing since then, or ever.
+  unsigned failures = 0;
+  Instant failed = Instant::min();
+  Instant asked = Instant::min();
+  bool is_member = false;
+  // It is the one of its kind whose whole profile has been fetched.
+  bool is_best = false;
+
+  [[nodiscard]] bool untried() const { return !round_trip && failures == 0; }
+};
+
+// All the decoys that the client has been told of: the bundle's, and its part of the catalogue.
+// Each takes a few hundred bytes, and a starter if it has one.
+class Candidates {
+ public:
+  explicit Candidates(crypto::Random& random) : random_(random), place_(random.u64()) {}
+
+  // Each replaces the last of its sort, and keeps what is known of decoys that stay.
+  // Throws Error, and changes nothing, if a starter is bad or no decoy has an address.
+  void set_bundled(const std::vector<config::Bundle::Decoy>& decoys);
+  void set_listed(const std::vector<config::Listing>& listings);
+
+  std::map<std::string, Candidate, std::less<>>& by_name() { return all_; }
+  [[nodiscard]] const std::map<std::string, Candidate, std::less<>>& by_name() const {
+    return all_;
+  }
+
+  // Of those of a kind that are no members, the likeliest to work. Null if there is none.
+  Candidate* likeliest(Kind kind, bool with_starter);
+  // One that may be nearer than `round_trip`. Null once enough of the kind are known to work.
+  Candidate* challenger(Kind kind, Duration round_trip, Instant now);
+  // The chance that one that has not been tried works.
+  [[nodiscard]] float hope() const;
+
+  // Which part of the catalogue is this client's. It moves on from one in which nothing works.
+  uint64_t place();
+
+  // docs/client.md has the format. What is damaged is ignored, since it can be learned again.
+  [[nodiscard]] Bytes store() const;
+  void restore(ByteView stored);
+
+ private:
+  void replace(std::vector<Candidate> fresh, bool in_bundle);
+
+  crypto::Random& random_;
+  uint64_t place_;
+  std::map<std::string, Candidate, std::less<>> all_;
+};
+
+}  // namespace refract::client

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/forecast.hpp"
+#include "cover/draw.hpp"
+
+namespace refract::client {
+
+// A visit that has been drawn and not yet played.
+struct Card {
+  // What a flow is expected to meet on its way.
+  struct Path {
+    Duration round_trip{};
+    uint64_t horizon = UINT64_MAX;
+  };
+
+  Card() = default;
+  Card(std::shared_ptr<const cover::Profile> from, cover::Seed drawn, Path path);
+
+  std::shared_ptr<const cover::Profile> profile;
+  cover::Seed seed;
+  Timeline timeline;
+  // Of a flow that starts now.
+  Forecast forecast;
+};
+
+// Offers a choice of visits to one decoy, and keeps those that are played to its distribution.
+//
+// Visits are cut into strata, and each stratum shows one. For every visit that is played, another
+// is drawn blindly, and its stratum is owed one. Debts are bounded by a share of the visits played,
+// so the strata's shares never differ by more than that from those of blind draws.
+class Deck {
+ public:
+  struct Stratum {
+    Card card;
+    // Blind draws less plays.
+    int owed = 0;
+    // Of the card, and of those behind it.
+    std::deque<cover::Seed> seeds;
+  };
+
+  Deck(std::shared_ptr<const cover::Profile> profile, Card::Path path, crypto::Random random);
+
+  void replan(Card::Path path);
+
+  [[nodiscard]] std::span<const Stratum> strata() const { return strata_; }
+  // At least one stratum always may.
+  [[nodiscard]] bool may_play(const Stratum& stratum) const;
+  // The one that may be played when any will do.
+  [[nodiscard]] size_t most_owed() const;
+  Card play(size_t stratum);
+
+  [[nodiscard]] float mean_wire_bytes() const { return mean_wire_bytes_; }
+
+ private:
+  static constexpr size_t kSizes = 4;
+  static constexpr size_t kPaces = 3;
+
+  struct Draw {
+    cover::Seed seed;
+    float bytes = 0;
+    // The share of them that comes early.
+    float pace = 0;
+  };
+
+  Draw draw();
+  Stratum& add(const Draw& drawn);
+  void show(Stratum& stratum) const;
+
+  std::shared_ptr<const cover::Profile> profile_;
+  Card::Path path_;
+  crypto::Random random_;
+  // Where each size but the first begins, and each pace within it.
+  std::array<float, kSizes - 1> sizes_{};
+  std::array<std::array<float, kPaces - 1>, kSizes> paces_{};
+  std::array<Stratum, kSizes * kPaces> strata_;
+  size_t played_ = 0;
+  size_t drawn_ = 0;
+  float mean_wire_bytes_ = 0;
+};
+
+}  // namespace refract::client

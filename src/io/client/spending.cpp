@@ -1,0 +1,52 @@
+#include "io/client/spending.hpp"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+namespace refract::io {
+namespace {
+
+// The next line comes when the day's bytes have grown by this much, or by a quarter.
+constexpr uint64_t kLogStep = 10'000'000;
+
+}  // namespace
+
+Spending::Spending(std::string_view stored, std::optional<uint64_t> daily_cap) : cap_(daily_cap) {
+  std::istringstream{std::string(stored)} >> day_ >> today_;
+}
+
+void Spending::update(const std::string& today, uint64_t spent) {
+  if (std::exchange(day_, today) != today) {
+    today_ = logged_ = 0;
+  }
+  today_ += spent - std::exchange(run_, spent);
+  if (std::exchange(was_capped_, is_capped()) != is_capped()) {
+    spdlog::warn("{}. {}", describe(),
+                 is_capped()
+                     ? "Connections are refused until midnight, or until you raise --daily-cap"
+                     : "Connections are served again");
+  } else if (today_ - logged_ >= std::max(kLogStep, logged_ / 4)) {
+    spdlog::info("{}", describe());
+  } else {
+    return;
+  }
+  logged_ = today_;
+}
+
+uint64_t Spending::allowance() const {
+  return cap_ ? run_ + *cap_ - std::min(*cap_, today_) : UINT64_MAX;
+}
+
+std::string Spending::describe() const {
+  return fmt::format(
+      "spent {:.1f} MB today{}", static_cast<double>(today_) / 1e6,
+      cap_ ? fmt::format(", with a cap of {:g}", static_cast<double>(*cap_) / 1e6) : "");
+}
+
+std::string Spending::store() const { return fmt::format("{} {}\n", day_, today_); }
+
+std::string local_date() { return fmt::format("{:%F}", fmt::localtime(std::time(nullptr))); }
+
+}  // namespace refract::io

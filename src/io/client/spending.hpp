@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace refract::io {
+
+// The bytes that the client has put on the wire today, over all its runs, and the user's cap on
+// them.
+class Spending {
+ public:
+  // `stored` is from store(), or empty.
+  Spending(std::string_view stored, std::optional<uint64_t> daily_cap);
+
+  // `spent` is all that this run has spent. Logs what the user should know.
+  void update(const std::string& today, uint64_t spent);
+  // What this run may have spent in all before it must stop for the day.
+  [[nodiscard]] uint64_t allowance() const;
+
+  [[nodiscard]] std::string describe() const;
+  // One line: the date, and the bytes.
+  [[nodiscard]] std::string store() const;
+
+ private:
+  [[nodiscard]] bool is_capped() const { return cap_ && today_ >= *cap_; }
+
+  std::optional<uint64_t> cap_;
+  std::string day_;
+  uint64_t today_ = 0;
+  uint64_t run_ = 0;
+  uint64_t logged_ = 0;
+  bool was_capped_ = false;
+};
+
+// By the user's own time zone, as 2027-01-31.
+std::string local_date();
+
+}  // namespace refract::io

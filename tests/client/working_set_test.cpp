@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "client/world.hpp"
+#include "cover/samples.hpp"
+
+namespace refract::client {
+namespace {
+
+using Route = Site::Route;
+
+constexpr size_t kSites = 150;
+constexpr size_t kPage = 300'000;
+
+// Downloads, calls and pushes in turn.
+std::vector<Site> catalogue() {
+  static const std::vector<Site> kAll = [] {
+    std::vector<Site> sites;
+    for (size_t index = 0; index < kSites; ++index) {
+      cover::SampleOptions options = std::array<cover::SampleOptions, 3>{
+          {{.download = 400'000},
+           {.upload = 8000, .download = 3000, .calls = 20},
+           {.download = 100, .calls = 1, .pushes = 60}}}[index % 3];
+      options.host = fmt::format("site{}.example", index);
+      sites.push_back({cover::SampleBuilder(std::move(options)).store()});
+    }
+    return sites;
+  }();
+  return kAll;
+}
+
+bool loads_page(World& world, Duration within) {
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      tunnel->write(event.stream, Bytes(kPage));
+    }
+  };
+  Client& client = world.client();
+  const StreamId id = client.open({"blocked.example", 443}, world.now());
+  size_t received = 0;
+  const bool loaded = world.run(within, [&] {
+    while (const size_t size = client.peek(id).size()) {
+      client.consume(id, size);
+      received += size;
+    }
+    return received == kPage;
+  });
+  client.close(id, tunnel::Ending::kReset, world.now());
+  world.run(10s);
+  return loaded;
+}
+
+size_t sites_visited(const World& world) {
+  return std::ranges::count_if(world.sites, [](const Site& site) { return site.flows > 0; });
+}
+
+TEST(WorkingSet, NewClientsFindTheTenthOfDecoysThatWork) {
+  size_t served = 0;
+  for (uint64_t user = 0; user < 20; ++user) {
+    World world(catalogue(), user);
+    crypto::Random random(user);
+    for (Site& site : world.sites) {
+      site.route = random.below(10) == 0 ? Route::kTapped : Route::kUntapped;
+    }
+    served += loads_page(world, 15s) ? 1 : 0;
+    EXPECT_LE(world.profiles_received, 4) << "only of decoys that work";
+  }
+  EXPECT_GE(served, 19);
+}
+
+TEST(WorkingSet, TakesFromTheCatalogueWhatTheBundleLacks) {
+  World world(catalogue());
+  for (size_t index = 0; index < config::kMaxStarters; index += 3) {
+    world.sites[index].route = Route::kBlocked;
+  }
+  for (int page = 0; page < 5; ++page) {
+    loads_page(world, 20s);
+  }
+  EXPECT_TRUE(loads_page(world, 2s));
+}
+
+TEST(WorkingSet, SettlesOnNearDecoysAndRemembersThem) {
+  World world(catalogue());
+  for (size_t index = 0; index < kSites; ++index) {
+    world.sites[index].round_trip = index < config::kMaxStarters ? 150ms : 60ms;
+  }
+  for (int page = 0; page < 30; ++page) {
+    ASSERT_TRUE(loads_page(world, 10s));
+  }
+  EXPECT_LE(sites_visited(world), 12);
+  EXPECT_LE(world.profiles_received, 6);
+  world.run(60s);
+
+  const size_t visited = sites_visited(world);
+  const size_t profiles = world.profiles_received;
+  std::ranges::for_each(world.sites, [](Site& site) { site.seeds.clear(); });
+  world.restart_client();
+  for (int page = 0; page < 3; ++page) {
+    ASSERT_TRUE(loads_page(world, 10s));
+  }
+  EXPECT_EQ(sites_visited(world), visited);
+  EXPECT_EQ(world.profiles_received, profiles);
+  for (size_t index = 0; index < config::kMaxStarters; ++index) {
+    EXPECT_TRUE(index % 3 == 2 || world.sites[index].seeds.empty()) << index;
+  }
+}
+
+TEST(WorkingSet, ReplacesMembersThatStopWorking) {
+  World world(catalogue());
+  ASSERT_TRUE(loads_page(world, 10s));
+  for (Site& site : world.sites) {
+    site.route = site.flows > 0 ? Route::kUntapped : Route::kTapped;
+  }
+  EXPECT_TRUE(loads_page(world, 10s));
+}
+
+TEST(WorkingSet, TheSearchSlowsDownWhereNothingWorks) {
+  World world(catalogue());
+  std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kUntapped; });
+  loads_page(world, 20s);
+  loads_page(world, 20s);
+  EXPECT_EQ(world.client().status(), Status::kNoStation);
+  const size_t before = world.dialled;
+  loads_page(world, 10s);
+  EXPECT_LE(world.dialled - before, 10);
+}
+
+TEST(Candidates, DamagedMemoryIsNoObstacle) {
+  World world(catalogue());
+  for (int page = 0; page < 5; ++page) {
+    loads_page(world, 10s);
+  }
+  const Bytes stored = world.client().poll_learned().value();
+  crypto::Random random(1);
+  for (int round = 0; round < 20; ++round) {
+    Bytes damaged = stored;
+    damaged[random.below(damaged.size())] ^= 1 << random.below(8);
+    damaged.resize(round % 2 == 0 ? damaged.size() : random.below(damaged.size()));
+    WorkingSet decoys(random);
+    decoys.adopt(world.bundle.decoys);
+    decoys.restore(damaged);
+    decoys.review(world.now());
+    decoys.review(world.now());
+    EXPECT_GE(decoys.decoys().size(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace refract::client

@@ -1,0 +1,34 @@
+"""The scheduler chooses among visits, and must not shift what a censor sees of any decoy."""
+
+from scipy.stats import ks_2samp
+
+from bench import model
+from lab import profiles
+from lab.plan import Options
+from lab.runtime import lab_name
+
+USERS, PAGES = 160, 20
+# A few thousand visits tell 0.05 from chance. Users with all five decoys make too few to some, so
+# there are also users whose routes leave them without one.
+WITHOUT = {"": USERS, "app": USERS // 4, "news": USERS // 2}
+
+
+def test_the_visits_of_users_first_pages_keep_each_decoys_distribution() -> None:
+    learned = profiles.learned(lab_name(), Options())
+    tasks = []
+    for lacking, count in WITHOUT.items():
+        for user in model.users(len(tasks) + 1, count, "symmetric", learned):
+            for name, decoy in zip(learned, user["decoys"]):
+                decoy["gated"] = name != lacking
+            tasks.append({**user, "scheduler": "forecast", "activity": "browse", "amount": PAGES,
+                          "measure_visits": True})
+    answers = model.play(tasks)
+    distances = {}
+    for index, name in enumerate(learned):
+        played, blind = ([visit for answer in answers for visit in answer["visits"][index][how]]
+                         for how in ("played", "blind"))
+        assert len(played) > 1500, name
+        for measure, ours, theirs in zip(("size", "duration", "scenes"), zip(*played), zip(*blind)):
+            distances[name, measure] = round(ks_2samp(ours, theirs).statistic, 3)
+    print(distances)
+    assert max(distances.values()) <= 0.05, distances
