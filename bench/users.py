@@ -54,6 +54,11 @@ def peak_megabytes(lab: Lab, client: Host) -> float:
     return int(row.split()[1]) * 1024 / 1e6
 
 
+def flows(lab: Lab, client: Host) -> int:
+    """Connections to decoys that have ended."""
+    return station.flow_log(lab, client).read_bytes().count(b"\n")
+
+
 def wait_for_rest(lab: Lab, client: Host) -> None:
     """Until the client has played its visits out, so that all of their bytes are counted."""
     # /proc/net/tcp walks a table of the whole machine, which many waiting users cannot afford.
@@ -70,21 +75,22 @@ def wait_for_rest(lab: Lab, client: Host) -> None:
 
 @dataclass
 class Run:
-    """What one user did. The last two are the proxy's, or without one the user's own program's."""
+    """What one user did. Time and memory are the proxy's, or without one the user's program's."""
 
     lines: list[Line]
     wire_bytes: int = 0
     cpu_seconds: float = 0
     peak_megabytes: float = 0
+    flows: int = 0
 
     @property
     def useful_bytes(self) -> int:
         return sum(line["bytes_down"] + line["bytes_up"] for line in self.lines if line["ok"])
 
 
-def _run(lab: Lab, client: Host, activity: Argv, proxied: bool) -> Run:
+def _run(lab: Lab, client: Host, activity: Argv, proxied: bool, seed: int | None = None) -> Run:
     """Runs lab-web. A client's user makes the same requests whenever it is run."""
-    argv = [traffic.LAB_WEB, *activity, "--seed", lab.plan.seed,
+    argv = [traffic.LAB_WEB, *activity, "--seed", lab.plan.seed if seed is None else seed,
             "--user", lab.plan.clients.index(client), *(["--proxy", station.PROXY] * proxied)]
     done = lab.run(client, ["time", "--format", "%U %S %M", *argv], capture_output=True, text=True)
     if not done.stdout:
@@ -94,8 +100,8 @@ def _run(lab: Lab, client: Host, activity: Argv, proxied: bool) -> Run:
                kibibytes * 1024 / 1e6)
 
 
-def act(lab: Lab, client: Host, activity: Argv) -> list[Line]:
-    return _run(lab, client, activity, proxied=True).lines
+def act(lab: Lab, client: Host, activity: Argv, seed: int | None = None) -> list[Line]:
+    return _run(lab, client, activity, proxied=True, seed=seed).lines
 
 
 def through_proxy(lab: Lab, clients: Sequence[Host], activity: Argv,
@@ -103,13 +109,13 @@ def through_proxy(lab: Lab, clients: Sequence[Host], activity: Argv,
     """The users start evenly over `spread` seconds."""
     def one(client: Host) -> Run:
         time.sleep(spread * clients.index(client) / len(clients))
-        wire, cpu = wire_bytes(lab, client), cpu_seconds(lab, client)
+        wire, cpu, before = wire_bytes(lab, client), cpu_seconds(lab, client), flows(lab, client)
         lines = act(lab, client, activity)
         # What is left of an upload that timed out may trickle on for many minutes.
         with nullcontext() if all(line["ok"] for line in lines) else suppress(LabError):
             wait_for_rest(lab, client)
         return Run(lines, wire_bytes(lab, client) - wire, cpu_seconds(lab, client) - cpu,
-                   peak_megabytes(lab, client))
+                   peak_megabytes(lab, client), flows(lab, client) - before)
 
     return in_parallel(one, clients, threads=len(clients))
 

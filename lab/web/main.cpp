@@ -87,6 +87,7 @@ void add_user_commands(CLI::App& app) {
   command->add_option("--seconds", options.seconds, "Start no page after this long");
   command->add_option("--pages", options.pages, "Stop after this many");
   command->add_option("--reading", options.reading, "Least and most seconds between pages");
+  command->add_option("--reloads", options.reloads, "Of a page that fails, within its time");
 
   add("download", "Download one file", download)->add_option("--bytes", options.bytes);
   add("upload", "Upload one file", upload)->add_option("--bytes", options.bytes);
@@ -94,6 +95,10 @@ void add_user_commands(CLI::App& app) {
   command = add("chat", "Send messages and wait for pushed ones", chat);
   command->add_option("--seconds", options.seconds);
   command->add_option("--silence", options.silence, "Least and most seconds before a push");
+
+  command = add("talk", "Send a short line at each interval", talk);
+  command->add_option("--seconds", options.seconds);
+  command->add_option("--interval", options.interval)->check(CLI::PositiveNumber);
 
   command = add("video", "Play a video", watch_video);
   command->add_option("--seconds", options.seconds, "Its length");

@@ -39,14 +39,19 @@ void browse(const UserOptions& options) {
   for (size_t index = 0; index < options.pages; ++index) {
     const Plan page = draw_page(options.seed, dice);
     const Instant began = now();
-    {
+    for (size_t reloads = 0;; ++reloads) {
       Browser browser(options.browser);
       const Outcome outcome = browser.play(page);
+      if (!outcome.error.empty() && reloads < options.reloads) {
+        continue;
+      }
       report(outcome, began,
              {{"kind", "page"},
               {"user", options.user},
               {"index", index},
+              {"reloads", reloads},
               {"connections", browser.connections().size()}});
+      break;
     }
     const Instant next = now() + dice.seconds(options.reading.first, options.reading.second);
     if (next >= end || index + 1 == options.pages) {
@@ -80,6 +85,17 @@ void chat(const UserOptions& options) {
     }
     const std::string path = fmt::format("/push/{}", due.time_since_epoch().count());
     report(browser.play(only({kOrigin, path})), due, {{"kind", "push"}, {"user", options.user}});
+  }
+}
+
+void talk(const UserOptions& options) {
+  constexpr size_t kLineBytes = 50;
+  Browser browser(options.browser);
+  const Instant end = now() + from_seconds(options.seconds);
+  for (Instant due = now(); due < end; due += from_seconds(options.interval)) {
+    std::this_thread::sleep_until(due);
+    report(browser.play(only(origin_upload(options, kLineBytes))), due,
+           {{"kind", "line"}, {"user", options.user}});
   }
 }
 

@@ -15,6 +15,8 @@ struct UserOptions {
   double seconds = 60;
   size_t pages = SIZE_MAX;
   std::pair<double, double> reading = {5, 60};
+  size_t reloads = 0;  // Of a page that has failed.
+  double interval = 5;
   size_t bytes = 10'000'000;
   double bits_per_second = 1.5e6;
   std::pair<double, double> silence = {2, 30};
@@ -31,6 +33,9 @@ void upload(const UserOptions& options);
 // Waits on one connection for messages that the origin pushes after long silences, and answers
 // each. Reports how late each arrived.
 void chat(const UserOptions& options);
+
+// Sends a line of 50 bytes at each interval, on one connection. Reports when each was answered.
+void talk(const UserOptions& options);
 
 // Fetches a video in segments a little ahead of playing it, and reports its stalls.
 void watch_video(const UserOptions& options);

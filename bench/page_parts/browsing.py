@@ -1,0 +1,79 @@
+"""Pages: as people read, all at one instant, and while relays die."""
+
+import statistics
+import threading
+
+from bench import users
+from bench.page_parts.beds import Trial
+from bench.report import Figure
+from bench.users import Run, lines, overhead, quantile, seconds
+from lab import faults
+from lab.runtime import Argv
+
+
+def _pages(count: int, *reading: float) -> Argv:
+    return ["browse", "--pages", count, "--reading", *reading, "--seconds", 86400]
+
+
+def _proxied_pages(trial: Trial, *more: object) -> list[Run]:
+    """The users start over one reading time, or their first pages would be a flash crowd."""
+    reading = trial.args.reading
+    return users.through_proxy(trial.lab, trial.clients,
+                               [*_pages(trial.args.pages, *reading), *more],
+                               spread=statistics.mean(reading))
+
+
+def _direct_pages(trial: Trial) -> list[Run]:
+    return users.direct(trial.lab, trial.clients, _pages(trial.args.pages, 0, 0), at_once=24)
+
+
+def _load_time(name: str, ours: list[Run], direct: list[Run], share: float,
+               most: float | None = None) -> Figure:
+    mine, theirs = (quantile([seconds(line) for line in lines(runs)], share)
+                    for runs in (ours, direct))
+    return Figure(name, mine, "s", theirs, ratio_at_most=most)
+
+
+def _failed(name: str, ours: list[Run], direct: list[Run], most: float | None = 0) -> Figure:
+    mine, theirs = (sum(not line["ok"] for line in lines(runs)) for runs in (ours, direct))
+    return Figure(name, mine, f"of {len(lines(ours))}", theirs, at_most=most)
+
+
+def _loads(name: str, trial: Trial, ours: list[Run], direct: list[Run]) -> list[Figure]:
+    return [
+        _load_time(f"{name}, median", ours, direct, 0.5, trial.bed.median_ratio),
+        _load_time(f"{name}, p90", ours, direct, 0.9),
+        _load_time(f"{name}, p99", ours, direct, 0.99, 3),
+        _failed(f"{name}, failed", ours, direct),
+        Figure(f"{name}, wire per useful byte", overhead(ours), "", overhead(direct),
+               at_most=trial.bed.wire),
+        Figure(f"{name}, flows a page", sum(run.flows for run in ours) / len(lines(ours)),
+               at_most=trial.bed.flows)]
+
+
+def browsing(trial: Trial) -> list[Figure]:
+    direct = _direct_pages(trial)
+    everyone = len(trial.lab.plan.clients)
+    return [*_loads("page load", trial, _proxied_pages(trial), direct),
+            Figure("users with no decoy that could carry a page", everyone - len(trial.clients),
+                   f"of {everyone}")]
+
+
+def crowd(trial: Trial) -> list[Figure]:
+    """Every user loads a page at the same instant."""
+    page: Argv = ["browse", "--pages", 1]
+    direct = users.direct(trial.lab, trial.clients, page, at_once=len(trial.clients))
+    return _loads("flash crowd", trial, users.through_proxy(trial.lab, trial.clients, page), direct)
+
+
+def kill(trial: Trial) -> list[Figure]:
+    """One relay in eight dies while users browse, and stays dead. A failed page is loaded again."""
+    direct = _direct_pages(trial)
+    halfway = statistics.mean(trial.args.reading) * trial.args.pages / 2
+    for relay in trial.lab.plan.relays[::8]:
+        threading.Timer(halfway, faults.kill, (trial.lab, relay)).start()
+    ours = _proxied_pages(trial, "--reloads", 1)
+    return [_load_time("with a relay killed, p99", ours, direct, 0.99, 5),
+            _failed("with a relay killed, failed", ours, direct, None),
+            Figure("with a relay killed, reloaded", sum(line["reloads"] for line in lines(ours)),
+                   f"of {len(lines(ours))}")]
