@@ -1,5 +1,7 @@
 #include "client/planner.hpp"
 
+#include "wire/absence.hpp"
+
 namespace refract::client {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Duration kStagger = 3ms;
 constexpr Duration kBrokenStagger = 160ms;
 constexpr Duration kBusyTick = 20ms;
 constexpr Duration kIdleTick = 250ms;
-// A doubted relay is tried this often at first.
+// A doubted relay is tried this often, until taps would have said by now that it is gone.
 constexpr Duration kProbeInterval = 400ms;
 // When no station answers, every so many tries use the bundle's own visits.
 constexpr unsigned kStarterEvery = 4;
@@ -41,7 +43,9 @@ Duration stagger(const Session& session, Instant now) {
   constexpr int kMostDoublings = 9;
   const int refusals = std::min(static_cast<int>(session.refusals.at(now)), kMostDoublings);
   const Duration usual =
-      session.doubted == kNever ? session.stagger : kProbeInterval + (now - session.doubted) / 8;
+      session.doubted == kNever
+          ? session.stagger
+          : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 4;
   return std::max(usual, kStagger * (1 << refusals));
 }
 
