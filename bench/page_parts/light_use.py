@@ -93,7 +93,7 @@ def small_pages(trial: Trial) -> list[Figure]:
     direct = users.direct(lab, trial.clients, page)
     ours = in_parallel(user, trial.clients, threads=len(trial.clients))
     mine, theirs = (quantile([seconds(line) for line in lines(runs)], 0.5)
-                    for runs in (sum(ours, []), direct))
+                    for runs in ([run for each in ours for run in each], direct))
     rates = [statistics.mean(run.wire_bytes for run in runs) / 60 for runs in ours]
     return [*_hourly("a small page a minute", rates, [run.wire_bytes / 60 for run in direct], 30),
             Figure("a small page, median", mine, "s", theirs)]
