@@ -33,7 +33,7 @@ def main() -> int:
     arguments.add_argument("--part", nargs="+", choices=PARTS,
                            help="each runs with the next seed; by default all, and five dips")
     arguments.add_argument("--seconds", type=float, help="of each part, in place of its own")
-    arguments.add_argument("--clients", type=int, default=17)
+    arguments.add_argument("--clients", type=int, default=12)
     arguments.add_argument("--labs", type=int, default=1, metavar="N",
                            choices=range(1, 1 + len(os.sched_getaffinity(0))),
                            help="parts at a time, each with a share of the cores")

@@ -117,11 +117,11 @@ class Part(NamedTuple):
 
 # Traffic analysis is not judged here, so a small sample of visits will do. With three relays, each
 # fault of one strikes many of the users.
-_LAB = Options(taps=4, relays=3, clients=17, routes="mixed", visits=crowd.VISITS)
+_LAB = Options(taps=4, relays=3, routes="mixed", visits=crowd.VISITS)
 OVERLAPPING = "overlapping"
 PARTS = {
     OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
-    "crashes": Part(_crashes, 170, _LAB),
+    "crashes": Part(_crashes, 260, _LAB),
     "absences": Part(_absences, 150, _LAB),
     "stalls": Part(_stalls, 120, _LAB),
     "taps": Part(_taps, 200, _LAB),

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from functools import cache
+from operator import attrgetter
 
 from lab.backplane import Handoff, Step
 from lab.pcap import FlowKey
@@ -88,12 +89,18 @@ class History:
         return {tap for taps in self.routes(flow, start, end) for tap in taps.up}
 
     def had_fatal_cut(self, flow: Row, handoff: Handoff, start: int, end: int) -> bool:
-        """Its gate, its last owner or a tap that its client's packets crossed had a long cut."""
+        """Its gate, its last owner or a tap that its client's packets crossed were long cut off."""
         won = max(handoff.owners.values())
         nodes = {won.sender, won.receiver, *self._up_taps(flow, start, end)}
-        return any(fault.kind == "cut" and fault.host in nodes and fault.start_ns < end
-                   and start < fault.end_ns and fault.end_ns - fault.start_ns >= _FATAL_CUT
-                   for fault in self._record.faults)
+        began = ended = 0
+        for cut in sorted((fault for fault in self._record.faults
+                           if fault.kind == "cut" and fault.host in nodes),
+                          key=attrgetter("start_ns")):
+            began = cut.start_ns if cut.start_ns > ended + _IN_FLIGHT else began
+            ended = max(ended, cut.end_ns)
+            if ended - began >= _FATAL_CUT and began < end and start < ended:
+                return True
+        return False
 
     def reached_connected_tap(self, flow: Row, time_ns: int) -> bool:
         """A client's packet that left the censor then did."""

@@ -14,9 +14,6 @@ using backplane::Kind;
 constexpr std::array kSteps{Kind::kTagged,     Kind::kWatch, Kind::kWatchReply, Kind::kClaim,
                             Kind::kClaimReply, Kind::kOwn,   Kind::kEmit,       Kind::kRelease};
 constexpr std::array<Duration, 4> kLongest{20ms, 200ms, 1s, 3s};
-// A flow may die once its owner or one of its taps has been cut off for this long, less a ping's
-// interval.
-constexpr Duration kFatalCut = 1900ms;
 // After a lone fault has ended.
 constexpr Duration kRest = 3s;
 
@@ -120,28 +117,20 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
   note_cut(tap);
 }
 
-// Cuts that follow each other closely count as one.
+// A claim in flight, or a route that moves, brings further flows to the node while it lasts.
 void Faults::note_cut(const Node& node) {
-  auto& [from, until] = cuts_[&node];
-  from = until + 100ms < world_.now() ? world_.now() : from;
-  until = std::max(node.mute_until, node.deaf_until);
-  if (until - from >= kFatalCut) {
-    doom_flows_of(node, until);
+  const Instant until = std::max(node.mute_until, node.deaf_until);
+  if (until <= world_.now()) {
+    return;
   }
-}
-
-// A claim in flight, or a route that moves, brings further flows to the node.
-void Faults::doom_flows_of(const Node& node, Instant until) {
-  if (world_.now() + kFatalCut < until + 200ms) {
-    world_.timeline.after(100ms, [this, &node, until] { doom_flows_of(node, until); });
-  }
+  const auto is_it = [&](const Node* each) { return each == &node; };
   for (Connection& connection : world_.judge.connections()) {
-    const auto is_it = [&](const Node* each) { return each == &node; };
     if (is_it(connection.gate) || is_it(connection.up_tap) ||
         std::ranges::any_of(connection.keepers, is_it)) {
-      world_.judge.may_die(connection, "cut-off", until);
+      world_.judge.cut_off(connection, until);
     }
   }
+  world_.timeline.after(50ms, [this, &node] { note_cut(node); });
 }
 
 // One relay always stays healthy, because a successor is owed to every flow.

@@ -28,14 +28,11 @@ class Faults {
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
   void note_cut(const Node& node);
-  void doom_flows_of(const Node& node, Instant until);
 
   World& world_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;
-  // When each node's last cut began and ends.
-  absl::flat_hash_map<const Node*, std::pair<Instant, Instant>> cuts_;
   unsigned flows_to_alter_ = 0;
 };
 

@@ -111,6 +111,7 @@ const Connection* Judge::predecessor(const Connection& connection) {
 void Judge::claim_won(Connection& connection, uint16_t epoch) {
   count(epoch == 1 ? "handoffs" : "successions");
   connection.handed_off = std::min(connection.handed_off, timeline_.now());
+  connection.granted = std::min(connection.granted, timeline_.now());
   connection.epoch = epoch;
   connection.released = false;
   if (!connection.tagged) {
@@ -141,6 +142,18 @@ void Judge::gate_lost_memory(Connection& connection) {
     --report_.counts["handoffs"];
     connection.handed_off = kNever;
     connection.epoch = 0;
+  }
+}
+
+// A node counts a silence from the last ping before it, and until the first after it.
+void Judge::cut_off(Connection& connection, Instant until) {
+  constexpr Duration kSlack = 100ms;
+  if (connection.cut_until + kSlack < timeline_.now()) {
+    connection.cut_from = timeline_.now();
+  }
+  connection.cut_until = std::max(connection.cut_until, until);
+  if (connection.cut_until - connection.cut_from >= 2s - kSlack) {
+    may_die(connection, "cut-off", connection.cut_until);
   }
 }
 

@@ -39,6 +39,7 @@ struct Connection {
   const TapNode* up_tap = nullptr;
   // A tap has heard the winner act on its grant. Until then the grant dies with the gate's memory.
   bool grant_used = false;
+  Instant granted = kNever;
   bool decoy_heard_since_grant = false;
   // The taps that the decoy was heard through.
   std::set<const TapNode*> crossed;
@@ -96,6 +97,9 @@ struct Connection {
   // The clause that lets it fall silent, and when that ended. It lapses if the flow speaks again.
   std::string_view cause_of_death;
   Instant cause_ended;
+  // The latest run of cuts between its owner and its taps.
+  Instant cut_from;
+  Instant cut_until;
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
@@ -121,8 +125,8 @@ class Judge {
   // A tap has got the winner's notice or packet.
   void grant_used(Connection& connection);
   void gate_lost_memory(Connection& connection);
-  // A clause of the fault model lets the flow die of a fault that lasts until then.
-  void may_die(Connection& connection, std::string_view cause, Instant until);
+  // Its owner or one of its taps is cut off until then.
+  void cut_off(Connection& connection, Instant until);
   // A ready tap has got a packet. It is connected if it has been on the backplane for a while.
   void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
                      bool connected);
@@ -149,6 +153,8 @@ class Judge {
   // The last connection before it on its ports that was handed off, or null.
   const Connection* predecessor(const Connection& connection);
   void list(std::vector<std::string>& lines, const std::string& kind, std::string_view subject);
+  // A clause of the fault model lets the flow die of a fault that lasts until then.
+  void may_die(Connection& connection, std::string_view cause, Instant until);
   void count_marks_of_loss(const Connection& connection);
 
   Timeline& timeline_;

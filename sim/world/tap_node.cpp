@@ -234,10 +234,10 @@ void TapNode::conclude() {
 }
 
 bool TapNode::was_left_out_of(const Connection& connection) const {
-  return connection.handed_off != kNever &&
+  return connection.granted != kNever &&
          std::ranges::count(connection.watchers, 1 + number_) == 0 &&
          std::ranges::any_of(cuts_, [&](const auto& cut) {
-           return cut.first <= connection.handed_off && cut.second >= connection.started;
+           return cut.first <= connection.granted && cut.second >= connection.started;
          });
 }
 

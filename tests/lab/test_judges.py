@@ -233,6 +233,13 @@ def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str,
     assert list(verdict.violations) == ([] if excused else [DIED])
 
 
+@pytest.mark.parametrize("second, expected", [(13, []), (14, [DIED])])
+def test_cuts_of_gate_and_owner_add_up_if_they_join(second: int, expected: list[str]) -> None:
+    cuts = [Fault(0, "cut", host, start_ns=start * S, end_ns=(start + 1) * S)
+            for host, start in (("tap0", 12), ("relay0", second))]
+    assert flow_violations("owned", {"taken_over": [11 * S]}, faults=cuts) == expected
+
+
 @pytest.mark.parametrize("cut_until, expected", [(0, ["unanswered"]), (14, [])])
 def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
                                                                 expected: list[str]) -> None:
