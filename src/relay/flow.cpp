@@ -21,6 +21,12 @@ bool answers(const backplane::ClaimReply& reply, const backplane::Claim& claim) 
          !(reply.status == Status::kTaken && reply.epoch != 0 && reply.epoch + 1 == claim.epoch);
 }
 
+bool all_taps_have_caught_up(Context& context, Instant now) {
+  return std::ranges::all_of(context.port.taps(), [&](const auto& each) {
+    return each.second.is_live(now) && each.second.pings.ready();
+  });
+}
+
 }  // namespace
 
 Flow::Flow(Context& context, Table& table, const FlowId& id)
@@ -55,10 +61,9 @@ void Flow::adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, I
 void Flow::keep_copy(const backplane::Restore& copy, size_t& gauge, Instant at, Instant now) {
   live_.reset();
   on_decoy_.reset();
-  // Taps send it for as long as there is need.
   state_ = KeepingCopy{.counted = std::make_unique<Counted>(gauge),
-                       .remember_until = now + 2 * backplane::kCustodyInterval,
-                       .deadline = at + copy.lease};
+                       .deadline = now + 2 * backplane::kCustodyInterval,
+                       .lease_ends = at + copy.lease};
   notices_.pass_on(copy, at, now);
   schedule(now);
 }
@@ -285,7 +290,10 @@ void Flow::decide(Instant now) {
     return;
   }
   const Handoff::Decision decision = following->handoff->decide(notices_, now);
-  if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
+  if (std::holds_alternative<backplane::Claim>(decision) && notices_.lately_left_out(now) > 1) {
+    // Rule 1. When several taps fall silent together, the fault may lie in our own way to them.
+    give_up(Outcome::kWatchLate, now);
+  } else if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
     state_ = Claiming{std::move(*following), now + backplane::kOwnLease};
     notices_.claim(*claim, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {
@@ -359,6 +367,9 @@ void Flow::expire(Instant now) {
   } else if (const auto* time_wait = std::get_if<TimeWait>(&state_)) {
     state_ = Released{.remember_until = time_wait->is_unsure ? kNever : now,
                       .deadline = now + backplane::kOwnLease - backplane::kTimeWait};
+  } else if (auto* copy = std::get_if<KeepingCopy>(&state_);
+             copy != nullptr && now < copy->lease_ends && !all_taps_have_caught_up(context_, now)) {
+    copy->deadline = now + backplane::kCustodyInterval;
   } else {
     // An open claim is never released, so the decoy stays silenced if it has won.
     if (is<Claiming, Adopting>()) {
@@ -398,8 +409,6 @@ Instant Flow::deadline(Instant now) const {
         } else if constexpr (std::is_same_v<State, Released>) {
           const bool all_know = notices_.settled(now) && !notices_.owed();
           return std::min(state.deadline, all_know ? state.remember_until : kNever);
-        } else if constexpr (std::is_same_v<State, KeepingCopy>) {
-          return std::min(state.deadline, notices_.acknowledged() ? state.remember_until : kNever);
         } else {
           return state.deadline;
         }

@@ -84,8 +84,9 @@ class Flow final : private Timed {
   // Another relay's flow, in custody for taps that are wiped (rule E).
   struct KeepingCopy {
     std::unique_ptr<Counted> counted;
-    Instant remember_until;
+    // It is put off while a tap is away.
     Instant deadline;
+    Instant lease_ends;
   };
   struct Forgotten {};
 

@@ -51,7 +51,12 @@ void Notices::pass_on(const backplane::Restore& copy, Instant at, Instant now) {
   copy_ = std::make_unique<std::pair<backplane::Restore, Instant>>(copy, at + copy.lease);
   born_ = copy.age.born(at);
   epoch_ = copy.epoch;
-  announce(Kind::kRestore, now);
+  notice_ = Kind::kRestore;
+  for (const auto& [id, tap] : context_.port.taps()) {
+    if (tap.is_live(now) && !tap.pings.ready()) {
+      remind(tap, now);
+    }
+  }
 }
 
 bool Notices::concerns(const config::Tap& tap) const {
@@ -134,6 +139,13 @@ bool Notices::awaits(uint16_t tap) const {
 bool Notices::settled(Instant now) const {
   return std::ranges::all_of(
       waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
+}
+
+size_t Notices::lately_left_out(Instant now) const {
+  return std::ranges::count_if(waiting_, [&](uint16_t id) {
+    const Tap* tap = context_.port.find(id);
+    return tap != nullptr && tap->pings.live_until() > now - backplane::kGateSilence;
+  });
 }
 
 bool Notices::owed() const {

@@ -24,7 +24,7 @@ class Notices {
   void own(const backplane::ClaimReply& won, Instant now);
   void note_silenced_data() { decoy_retries_ = true; }
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
-  // Passes on a tap's copy of its entry, which was made at `at`, unless it has a later one.
+  // Keeps a tap's copy of its entry, which was made at `at`, for the taps that start empty.
   void pass_on(const backplane::Restore& copy, Instant at, Instant now);
 
   // Takes a tap's reply to the notice of that kind. True if it was awaited.
@@ -48,10 +48,10 @@ class Notices {
   [[nodiscard]] uint16_t epoch() const { return epoch_; }
   [[nodiscard]] uint32_t emit_number() const { return backplane::emit_number(flow_, epoch_); }
   [[nodiscard]] bool awaits(uint16_t tap) const;
-  // Every tap has acknowledged the notice.
-  [[nodiscard]] bool acknowledged() const { return waiting_.empty(); }
-  // Every tap that is not silent has.
+  // Every tap that is not silent has acknowledged the notice.
   [[nodiscard]] bool settled(Instant now) const;
+  // How many of those that have not were still heard within kGateSilence.
+  [[nodiscard]] size_t lately_left_out(Instant now) const;
   // A tap that may have an entry for the flow has not, silent or not.
   [[nodiscard]] bool owed() const;
 

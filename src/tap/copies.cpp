@@ -6,7 +6,7 @@ namespace {
 // All the other taps send at once, and share the first of these.
 constexpr size_t kWindowOfAll = 512;
 constexpr size_t kLeastWindow = 32;
-constexpr Duration kPatience = 2 * backplane::kPingInterval;
+constexpr Duration kMostPatience = 500ms;
 
 void send_copy(Courier& courier, Shared& shared, Peer& peer, const Entry& entry, Instant now) {
   backplane::Restore copy;
@@ -90,7 +90,8 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
   }
   for (Sent& sent : unanswered) {
     if (sent.repeat_at <= now) {
-      sent.repeat_at = now + kPatience;
+      sent.repeat_at = now + sent.patience;
+      sent.patience = std::min(2 * sent.patience, kMostPatience);
       send_copy(courier_, *tables_.shared, tap, *sent.entry, now);
     }
   }
@@ -119,27 +120,39 @@ void Custody::note(const Entry& entry, Instant now) {
 }
 
 void Custody::send(Instant now) {
-  constexpr size_t kCustodians = 3;
-  constexpr size_t kMostAtATick = 256;
+  constexpr size_t kMostAtATick = 32;
+  // In case both custodians have died.
+  constexpr Duration kRepeat = 5s;
   const bool needed = is_needed(now);
-  std::erase_if(due_, [&](const auto& each) { return !needed || !is_at_risk(*each.first, now); });
-  const auto shards = shared_.relays.view();
+  std::erase_if(due_, [&](const auto& each) {
+    return (!needed && each.second <= now) || !is_at_risk(*each.first, now);
+  });
   size_t sent = 0;
-  for (auto& [entry, due] : due_) {
-    if (now < due || sent >= kMostAtATick) {
-      continue;
-    }
-    const size_t enough = sent + kCustodians;
-    uint16_t last_node = 0;
-    for (size_t i = 0; i < shards.size() && sent < enough; ++i) {
-      Peer& shard = shared_.peer(shards[(entry->flow.client_isn + i) % shards.size()]);
-      if (shard.is_live(now) && std::exchange(last_node, shard.id.node) != shard.id.node) {
-        send_copy(courier_, shared_, shard, *entry, now);
-        due = now + backplane::kCustodyInterval;
-        ++sent;
+  // The decoy of a closed flow has mostly been reset.
+  for (const Phase phase : {Phase::kOwned, Phase::kClosed}) {
+    for (auto& [entry, due] : due_) {
+      if (sent < kMostAtATick && due <= now && entry->voice().phase == phase) {
+        const size_t copies = entrust(*entry, now);
+        due = copies > 0 ? now + kRepeat : due;
+        sent += std::max<size_t>(copies, 1);
       }
     }
   }
+}
+
+size_t Custody::entrust(const Entry& entry, Instant now) {
+  constexpr size_t kCustodians = 2;
+  const auto shards = shared_.relays.view();
+  size_t sent = 0;
+  uint16_t last_node = 0;
+  for (size_t i = 0; i < shards.size() && sent < kCustodians; ++i) {
+    Peer& shard = shared_.peer(shards[(entry.flow.client_isn + i) % shards.size()]);
+    if (shard.is_prompt(now) && std::exchange(last_node, shard.id.node) != shard.id.node) {
+      send_copy(courier_, shared_, shard, entry, now);
+      ++sent;
+    }
+  }
+  return sent;
 }
 
 }  // namespace refract::tap

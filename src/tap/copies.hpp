@@ -26,6 +26,7 @@ class Copies {
   struct Sent {
     const Entry* entry = nullptr;
     Instant repeat_at;
+    Duration patience = 2 * backplane::kPingInterval;
   };
   struct Receiver {
     uint64_t boot = 0;
@@ -50,7 +51,8 @@ class Copies {
 };
 
 // While so few taps are sound that all might lose their memory at once, has relays keep copies of
-// the flows that have lost their own relay (rule E).
+// the flows that have lost their own relay (rule E). Congestion also makes taps look away, so its
+// rate is fixed and low.
 class Custody {
  public:
   Custody(Shared& shared, Courier& courier) : shared_(shared), courier_(courier) {}
@@ -61,6 +63,8 @@ class Custody {
  private:
   [[nodiscard]] bool is_needed(Instant now) const;
   [[nodiscard]] bool is_at_risk(const Entry& entry, Instant now) const;
+  // Returns how many datagrams that took.
+  size_t entrust(const Entry& entry, Instant now);
 
   Shared& shared_;
   Courier& courier_;

@@ -18,10 +18,10 @@ void Keeper::handle_timer(Instant now) {
     roll_call_.ping(copies_, now);
     take_census(now);
     choose_spare(now);
+    custody_.send(now);
     inquiries_.send(roll_call_.alone_at(), now);
   }
   if (is_tick || shard_was_lost) {
-    custody_.send(now);
     orphans_.offer(counts_.relays_up, now);
     counts_.orphans = orphans_.size();
   }

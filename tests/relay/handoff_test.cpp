@@ -66,6 +66,24 @@ TEST_F(HandoffTest, Rule1ASilentTapIsLeftOut) {
   EXPECT_EQ(rig.take<Claim>().size(), 1);
 }
 
+TEST_F(HandoffTest, Rule1TwoTapsThatFallSilentTogetherAreNotLeftOutAtOnce) {
+  config::Fleet fleet = small_fleet();
+  fleet.taps.push_back(fleet.taps.back());
+  fleet.taps.back().id = 4;
+  Rig wide(fleet);
+  wide.silent = {3, 4};
+  for (const uint32_t number : {0, 1}) {
+    wide.wait(number == 0 ? 200ms : backplane::kGateSilence);
+    Conversation flow(wide, number);
+    flow.hello();
+    flow.answer_watch(1, false);
+    flow.answer_watch(Conversation::kGate, true);
+    flow.handshake();
+    flow.from_client(flow.request());
+    EXPECT_EQ(wide.take<Claim>().size(), number);
+  }
+}
+
 TEST_F(HandoffTest, ASilentTapIsSentTheReleaseSeveralTimes) {
   rig.silent = {3};
   rig.wait(1s);
@@ -226,7 +244,7 @@ TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   EXPECT_TRUE(rig.take<Release>().empty()) << "a successor may have spoken";
 }
 
-TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenToWipedTapsUntilAllHaveIt) {
+TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenOnlyToWipedTapsAndKeptWhileOneIsAway) {
   const auto told = [&] {
     rig.wait(200ms);
     std::set<uint16_t> taps;
@@ -242,25 +260,16 @@ TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenToWipedTapsUntilAllHaveIt) {
   rig.wait(1s);
   rig.send(1, backplane::Restore{
                   .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate});
-  EXPECT_EQ(told(), (std::set<uint16_t>{1, 2, 3}));
-  rig.wait(10s);
+  EXPECT_TRUE(told().empty());
+  rig.wait(30s);
   rig.wipe(1);
   EXPECT_EQ(told(), std::set<uint16_t>{1});
   rig.silent = {};
+  rig.wipe(Conversation::kGate);
   EXPECT_EQ(told(), std::set<uint16_t>{Conversation::kGate});
-  rig.wait(200ms);
+  rig.wait(backplane::kCustodyInterval);
   rig.wipe(1);
   EXPECT_TRUE(told().empty());
-}
-
-TEST_F(HandoffTest, RepeatsOfACopyInCustodyThinOut) {
-  const backplane::Restore copy{.flow = talk.flow, .lease = 100s, .epoch = 1};
-  for (int second = 0; second < 10; ++second) {
-    rig.take(Kind::kRestore);
-    rig.send(1, copy);
-    rig.wait(1s);
-  }
-  EXPECT_LE(rig.take(Kind::kRestore).size(), 3);
 }
 
 TEST_F(HandoffTest, ASuccessorKeepsClaimingThroughItsGatesOutage) {
@@ -349,6 +358,7 @@ TEST_F(HandoffTest, AWipedTapHasNotCaughtUpUntilItHasWhatIsInCustody) {
 TEST_F(HandoffTest, AStaleCopyDoesNotReopenAFlowInCustody) {
   rig.send(1, backplane::Restore{.flow = talk.flow, .lease = 10s, .epoch = 1, .closed = 1});
   rig.send(2, backplane::Restore{.flow = talk.flow, .lease = 100s, .epoch = 1});
+  rig.wipe(3);
   rig.wait(50ms);
   EXPECT_EQ(rig.take<backplane::Restore>().at(0).closed, 1);
 }

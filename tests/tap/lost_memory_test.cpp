@@ -43,6 +43,8 @@ TEST_F(Fleet, AWipedGateOffersNoFlowAndGrantsNoClaim) {
   tell(kFirstRelay + 1, {2}, Claim{.flow = flow.id, .epoch = 2});
   EXPECT_EQ(received(Kind::kClaimReply).at(0).as<ClaimReply>().status, Status::kUnknown);
   EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  pass(1, Side::kClient, flow.up(600, Bytes(10)));
+  EXPECT_EQ(received(Kind::kStraggler).size(), 1) << "the other taps have heard that it is dead";
 }
 
 TEST_F(Fleet, AStaleCopyOnlySilences) {
@@ -77,6 +79,21 @@ TEST_F(Fleet, RelaysAreEntrustedWithAnOrphanOnlyWhileFewTapsAreSound) {
     custodians.insert(entrusted.header.to.node);
   }
   EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
+}
+
+TEST_F(Fleet, CustodyAddsLittleLoadHoweverManyFlowsAreAtRisk) {
+  for (int i = 0; i < 100; ++i) {
+    ++flow.id.key.client.port;
+    tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
+  }
+  silent = {kFirstRelay, 2};
+  size_t copies = 0;
+  for (const Instant end = now + 5s; now < end; run(kPingInterval)) {
+    const size_t at_a_tick = received(Kind::kRestore).size();
+    ASSERT_LE(at_a_tick, 32);
+    copies += at_a_tick;
+  }
+  EXPECT_EQ(copies, 200) << "each once, to two relays";
 }
 
 TEST_F(Fleet, AWatchWhoseRelayDiedEndsAsItsGateSays) {

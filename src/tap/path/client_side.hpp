@@ -75,22 +75,28 @@ inline bool is_abandoned(Host& host, const Entry& entry, uint16_t owner, Instant
   // A live owner gets more of the client's tries, since the first may just have been lost.
   const bool is_live =
       peer.is_live(now) && static_cast<uint32_t>(peer.channel.boot) == entry.owner_boot;
-  // A tap that hears no relay is itself the one that is away.
+  // A tap that hears no relay is itself the one that is away, and when it is back the owners need a
+  // moment to tell it of their flows.
   return now - host.shared.shards_heard < backplane::kSilence &&
-         std::min(doubted, now - host.shared.steady_since) >
-             (is_live ? 2 : 1) * backplane::kDoubt &&
-         (!is_live || entry.doubted_packets > 1);
+         now - host.shared.steady_since > backplane::kRollCall &&
+         doubted > (is_live ? 2 : 1) * backplane::kDoubt && (!is_live || entry.doubted_packets > 1);
+}
+
+inline void close_owned(Entry& entry, uint64_t word) {
+  Voice voice = Voice::of(word);
+  voice.phase = Phase::kClosed;
+  if (Voice::of(word).phase == Phase::kOwned &&
+      raw::swap_if(entry.voice_word, word, voice.word())) {
+    entry.emits = false;
+  }
 }
 
 inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   const uint64_t word = raw::peek(entry.voice_word);
-  Voice voice = Voice::of(word);
+  const Voice voice = Voice::of(word);
   if (voice.phase == Phase::kOwned && host.shared.ready &&
       is_abandoned(host, entry, voice.owner, now)) {
-    voice.phase = Phase::kClosed;
-    if (raw::swap_if(entry.voice_word, word, voice.word())) {
-      entry.emits = false;
-    }
+    close_owned(entry, word);
   }
 }
 

@@ -77,10 +77,6 @@ inline void reply_to_own(Exchange& exchange, Outcome outcome) {
   if (outcome.entry != nullptr) {
     raw::assign(body.client, outcome.entry->client);
   }
-  // This is the gate that it names, and has lost the flow.
-  if (outcome.status == Status::kOk && exchange.scratch.notice.voice.phase == Phase::kClosed) {
-    body.status = Status::kUnknown;
-  }
 }
 
 inline bool answer_notice(Exchange& exchange, Hash hash) {
@@ -107,9 +103,14 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
   // A copy of a watch may be older than the watch's end.
   const bool ignores = notice.is_copy && shared.ready && !notice.voice.silences();
-  const Outcome outcome = declines  ? Outcome{Status::kFull}
-                          : ignores ? Outcome{}
-                                    : apply(exchange.host, notice, hash, exchange.now);
+  const Phase asked = notice.voice.phase;
+  Outcome outcome = declines  ? Outcome{Status::kFull}
+                    : ignores ? Outcome{}
+                              : apply(exchange.host, notice, hash, exchange.now);
+  // This is the gate that it names, and has lost the flow.
+  if (outcome.status == Status::kOk && notice.voice.phase != asked) {
+    outcome.status = Status::kUnknown;
+  }
   if (kind == Kind::kWatch) {
     reply_to_watch(exchange, outcome, syn_ack);
   } else if (kind == Kind::kOwn) {
@@ -173,6 +174,16 @@ inline bool answer_claim(Exchange& exchange, Entry* entry) {
   return true;
 }
 
+inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
+  const Status status = exchange.request<backplane::Reply>().status;
+  if (status != Status::kFull) {
+    entry.restored_to = exchange.peer().channel.boot;
+  }
+  if (status == Status::kUnknown && entry.gate == exchange.peer().id.node) {
+    close_owned(entry, raw::peek(entry.voice_word));
+  }
+}
+
 inline bool handle_request(Exchange& exchange) {
   const Kind kind = exchange.scratch.header.kind;
   const FlowId& flow = exchange.request<FlowId>();
@@ -190,8 +201,8 @@ inline bool handle_request(Exchange& exchange) {
   }
   if (entry != nullptr && kind == Kind::kInquiryReply) {
     hear_inquiry(exchange.host, *entry, exchange.request<backplane::Inquiry>(), exchange.now);
-  } else if (entry != nullptr && exchange.request<backplane::Reply>().status != Status::kFull) {
-    entry->restored_to = exchange.peer().channel.boot;
+  } else if (entry != nullptr) {
+    hear_restore_reply(exchange, *entry);
   }
   return false;
 }
