@@ -5,8 +5,6 @@
 namespace refract::client {
 namespace {
 
-// Flows start this far apart, so that one handshake's work never delays another's.
-constexpr Duration kStagger = 3ms;
 // Where flows are being broken each brings little, and the scheduler would start dozens a second.
 constexpr Duration kBrokenStagger = 160ms;
 constexpr Duration kBusyTick = 20ms;
@@ -40,13 +38,14 @@ constexpr Duration kChatStagger = 700ms;
 
 // A relay that refuses flows is short of something, so each refusal doubles the time between them.
 Duration stagger(const Session& session, Instant now) {
+  constexpr Duration kRefusalPause = 3ms;
   constexpr int kMostDoublings = 9;
   const int refusals = std::min(static_cast<int>(session.refusals.at(now)), kMostDoublings);
   const Duration usual =
       session.doubted == kNever
           ? session.stagger
           : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 4;
-  return std::max(usual, kStagger * (1 << refusals));
+  return std::max<Duration>(usual, kRefusalPause * (1 << refusals));
 }
 
 std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
@@ -121,8 +120,9 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   }
   if (const auto pick = choose(*session, needs, now)) {
     parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
-    session->stagger = pick->decoy->horizon() == UINT64_MAX ? kStagger : kBrokenStagger;
-    replan_by(now + kStagger);
+    session->stagger = std::max(scheduler_.spacing,
+                                pick->decoy->horizon() == UINT64_MAX ? Duration{} : kBrokenStagger);
+    replan_by(now + scheduler_.spacing);
   }
 }
 

@@ -26,6 +26,9 @@ struct Scheduler {
   Kind kind = Kind::kForecast;
   // The seconds of waiting that a megabyte of cover must save. Higher is slower and leaner.
   float thrift = 0.7F;
+  // A tunnel's flows start at least this far apart, so that one handshake's work never delays
+  // another's.
+  Duration spacing = 3ms;
 
   // `supply` is the room in the flows that are under way.
   [[nodiscard]] std::optional<Pick> choose(const Demand& demand, const Forecast& supply,

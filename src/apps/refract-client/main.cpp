@@ -128,6 +128,12 @@ int main(int argc, char** argv) {
          "Refuse connections once the day's traffic, cover included, has come to this")
       ->check(CLI::Range(0.001, 1e9))
       ->type_name("MEGABYTES");
+  app.add_option_function<int>(
+         "--spacing",
+         [&](int milliseconds) { scheduler.spacing = std::chrono::milliseconds(milliseconds); },
+         "The least time between two visits' starts. Higher hides bursts, and slows pages [3]")
+      ->check(CLI::Range(3, 2000))
+      ->type_name("MILLISECONDS");
   app.add_option("--scheduler", kind, "How visits are chosen")
       ->transform(CLI::IsMember({"forecast", "level"}, CLI::ignore_case))
       ->capture_default_str();
