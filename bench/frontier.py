@@ -1,38 +1,61 @@
-"""Wait against cover for each scheduler, in virtual time."""
+"""Wait against cover in virtual time: for each bed and thrift, and for real browsers' pages."""
 
+from dataclasses import replace
 from pathlib import Path
 
-from bench import model
+from bench import browser_traces, model
 from bench.report import Figure
-from bench.users import lines, overhead, quantile, seconds
+from bench.users import Line, lines, overhead, quantile, seconds
+from lab import profiles
 from lab.plan import Options
+from lab.runtime import lab_name
 
-THRIFTS = {"forecast": (0.2, 0.35, 0.55, 0.9, 1.4, 2), "level": (0.3, 0.8, 2, 4)}
-USERS, PAGES = 160, 8
+THRIFTS = {"forecast": (0.25, 0.45, 0.7, 1.1, 1.7), "level": (0.3, 0.8, 2)}
+USERS, PAGES = 120, 8
 
 
-def draw(options: Options, profiles: dict[str, Path], plot: Path) -> list[Figure]:
+def _point(tasks: list[Line], **how: object) -> tuple[float, float]:
+    """Wire bytes per useful byte, and the median load."""
+    runs = model.runs(model.play([{**task, **how} for task in tasks]))
+    return overhead(runs), quantile([seconds(line) for line in lines(runs)], 0.5)
+
+
+def _figures(name: str, ours: tuple[float, float], direct: tuple[float, float]) -> list[Figure]:
+    return [Figure(f"{name}: page load, median", ours[1], "s", direct[1]),
+            Figure(f"{name}: wire per useful byte", ours[0], "", direct[0])]
+
+
+def _other_browsers(bed: str, users: list[Line]) -> list[Figure]:
+    sessions = browser_traces.sessions("test")
+    return [figure for name, tasks in (
+        ("connections kept open", [{**user, "activity": "linger"} for user in users]),
+        ("real browsers", [{**user, "activity": "replay", "pages": sessions[index % len(sessions)]}
+                           for index, user in enumerate(users)]))
+            for figure in _figures(f"{bed}, {name}", _point(tasks, scheduler="forecast"),
+                                   _point(tasks, scheduler="direct"))]
+
+
+def draw(beds: dict[str, Options], plot: Path) -> list[Figure]:
     import matplotlib.pyplot as pyplot
 
-    users = model.users(options.seed, USERS, options.routes, profiles)
-
-    def browse(**how: object) -> tuple[float, float]:
-        runs = model.runs(model.play([{**user, "activity": "browse", "amount": PAGES, **how}
-                                      for user in users]))
-        return overhead(runs), quantile([seconds(line) for line in lines(runs)], 0.5)
-
-    direct = browse(scheduler="direct")
     figures, (picture, axes) = [], pyplot.subplots(figsize=(6.4, 4))
-    for scheduler, thrifts in THRIFTS.items():
-        points = [browse(scheduler=scheduler, thrift=thrift) for thrift in thrifts]
-        axes.plot(*zip(*points), marker="o", label=scheduler)
-        for thrift, (wire, wait) in zip(thrifts, points):
-            axes.annotate(f" {thrift}", (wire, wait), fontsize=8)
-            figures += [Figure(f"{scheduler} {thrift}: page load, median", wait, "s", direct[1]),
-                        Figure(f"{scheduler} {thrift}: wire per useful byte", wire, "", direct[0])]
-    axes.plot(*direct, marker="s", linestyle="", color="black", label="direct")
-    axes.axvline(2, color="green", linestyle=":", label="target")
-    axes.set(xlabel="wire bytes per useful byte", ylabel="median page load, seconds")
+    for bed, options in beds.items():
+        learned = profiles.learned(lab_name(), replace(options, catalogue=0))
+        users = [{**user, "activity": "browse", "amount": PAGES}
+                 for user in model.users(options, USERS, learned)]
+        direct = _point(users, scheduler="direct")
+        for scheduler in THRIFTS if bed == "mixed" else ["forecast"]:
+            thrifts = THRIFTS[scheduler]
+            points = [_point(users, scheduler=scheduler, thrift=thrift) for thrift in thrifts]
+            axes.plot(*zip(*((wire, wait / direct[1]) for wire, wait in points)), marker="o",
+                      label=bed if scheduler == "forecast" else f"{bed}, {scheduler}")
+            for thrift, point in zip(thrifts, points):
+                axes.annotate(f" {thrift}", (point[0], point[1] / direct[1]), fontsize=8)
+                figures += _figures(f"{bed}, {scheduler} {thrift}", point, direct)
+        figures += _other_browsers(bed, users)
+    axes.axvline(2, color="gray", linestyle=":")
+    axes.axhline(2, color="gray", linestyle=":")
+    axes.set(xlabel="wire bytes per useful byte", ylabel="median page load against direct")
     axes.legend()
     picture.savefig(plot, bbox_inches="tight")
     return figures

@@ -109,11 +109,11 @@ def main() -> int:
     arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
     arguments.add_argument("--client-flags", default="", help="as in --client-flags='--thrift 1'")
     arguments.add_argument("--frontier", type=Path, metavar="PLOT",
-                           help="instead, plot wait against cover for each scheduler, in a model")
+                           help="instead, plot wait against cover for each bed, in a model")
     args = arguments.parse_args()
     if args.frontier:
-        options = _options(args, args.beds[0])
-        figures = frontier.draw(options, profiles.learned(lab_name(), options), args.frontier)
+        figures = frontier.draw({bed: _options(args, bed) for bed in args.beds if bed != "large"},
+                                args.frontier)
     else:
         figures = _measure_all(args)
     return 0 if report("pages", args.seed, figures) else 1

@@ -17,7 +17,7 @@ def test_the_visits_of_users_first_pages_keep_each_decoys_distribution() -> None
     learned = profiles.learned(lab_name(), Options())
     tasks = []
     for lacking, count in WITHOUT.items():
-        for user in model.users(len(tasks) + 1, count, "symmetric", learned):
+        for user in model.users(Options(seed=len(tasks) + 1), count, learned):
             for name, decoy in zip(learned, user["decoys"]):
                 decoy["gated"] = name != lacking
             tasks.append({**user, "scheduler": "forecast", "activity": "browse", "amount": PAGES,
