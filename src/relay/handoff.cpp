@@ -11,6 +11,14 @@ namespace {
 // Room for two tickets and HTTP/2's SETTINGS.
 constexpr uint16_t kSilencedBytes = 1024;
 
+// The tricks of tools that confuse a censor. The decoy may not get the bytes that we get.
+bool has_odd_segments(const tcp::Trace& trace) {
+  return std::ranges::any_of(trace.from_client, [&](const tcp::Sighting& seen) {
+    return seen.header.has(tcp::kUrg) ||
+           (seen.length > 0 && seen.header.ttl < trace.from_client.front().header.ttl);
+  });
+}
+
 }  // namespace
 
 Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
@@ -102,6 +110,12 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
       context_.is_silent(gate, now) || gate->channel.boot != gate_boot_) {
     return Outcome::kNoGate;
   }
+  if (!follower_->knows_terms()) {
+    return Outcome::kTcpTerms;
+  }
+  if (has_odd_segments(follower_->trace())) {
+    return Outcome::kOddSegments;
+  }
   if (!found_) {
     found_ = finder_.search(follower_->client_bytes(), follower_->decoy_bytes());
     if (!found_) {
@@ -117,7 +131,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     }
   }
   if (decoy_has_answered()) {
-    return Outcome::kDecoyAnswered;
+    return follower_->is_orderly() ? Outcome::kDecoyAnswered : Outcome::kOddSegments;
   }
   // Rule 1. A reply that is still on its way may yet show that its tap was in time.
   if (watched_at_ >= finished_at()) {
@@ -202,7 +216,9 @@ std::optional<Outcome> Handoff::admit(Instant now) {
 // That would have been one round trip after the hello.
 Instant Handoff::finished_at() const {
   constexpr Duration kLeastRoundTrip = 20ms;
-  const Instant hello = arrival(follower_->trace(), 1);
+  // A tool may send a hello's first bytes well ahead. No whole one is this short.
+  constexpr size_t kLeastHello = 76;
+  const Instant hello = arrival(follower_->trace(), kLeastHello);
   return std::min(arrival(follower_->trace(), found_->finished_at + 1),
                   hello + std::max(hello - syn_.time, kLeastRoundTrip));
 }

@@ -84,14 +84,40 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
       const crypto::Key key = crypto::offer_key(tag_secret_, *server_random_, earlier_);
       if (const auto offer = crypto::find_offer(record->subspan(tls::kHeaderSize), key)) {
         records_left_ = 0;
-        return verify(*offer, client_bytes.first(searched_ + record->size()), searched_);
+        auto found = verify(*offer, client_bytes.first(searched_ + record->size()), searched_);
+        if (found) {
+          found->client_random = client_random_;
+          found->inserted = inserted_;
+        }
+        return found;
       }
     }
-    earlier_.add(*record);
+    remember(*record);
     searched_ += record->size();
-    --records_left_;
   }
   return std::nullopt;
+}
+
+// RFC 8446 section 5.1 lets a hello be cut into records, which the decoy joins again. So do we.
+void OfferFinder::remember(ByteView record) {
+  if (has_type(record, tls::ContentType::kHandshake)) {
+    const size_t header = hello_.empty() ? 0 : tls::kHeaderSize;
+    append(hello_, record.subspan(header));
+    inserted_ += header;
+    Reader message(ByteView(hello_).subspan(tls::kHeaderSize));
+    message.u8();
+    Reader body(message.prefixed(3));
+    if (!message.ok()) {
+      return;
+    }
+    body.u16();
+    client_random_ = body.array<32>();
+    store_number(MutableBytes(hello_).subspan(3, 2), hello_.size() - tls::kHeaderSize);
+    earlier_.add(std::exchange(hello_, {}));
+  } else {
+    earlier_.add(record);
+  }
+  --records_left_;
 }
 
 std::optional<Preamble> read_preamble(ByteView decoy_bytes, const crypto::Offer& offer) {

@@ -11,12 +11,15 @@ namespace refract::relay {
 // An offer whose record has been verified. Offsets count the client's bytes from its hello on.
 struct FoundOffer {
   crypto::Offer offer;
+  crypto::Key client_random{};
   // Of the client's first protected record, which begins its Finished flight.
   size_t finished_at = 0;
   // Of its first record under the application keys.
   size_t script_at = 0;
   size_t record_at = 0;
   size_t record_end = 0;
+  // Record headers that a tool on the way has put into the hellos. The client does not count them.
+  size_t inserted = 0;
   // Counts from script_at.
   tls::RecordCipher client_cipher;
 };
@@ -32,10 +35,15 @@ class OfferFinder {
   [[nodiscard]] bool exhausted() const { return records_left_ == 0; }
 
  private:
+  void remember(ByteView record);
+
   crypto::Key tag_secret_;
+  crypto::Key client_random_{};
   std::optional<crypto::Key> server_random_;
-  // Has hashed the first `searched_` bytes.
+  // Has hashed the first `searched_` bytes as the client wrote them, but for those in `hello_`.
   crypto::Hasher earlier_;
+  Bytes hello_;
+  size_t inserted_ = 0;
   size_t searched_ = 0;
   // Enough for two hellos, a long Finished flight and HTTP/2's preface.
   unsigned records_left_ = 12;

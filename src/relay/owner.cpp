@@ -9,7 +9,6 @@ namespace refract::relay {
 namespace {
 
 // Where ClientHello.random lies in the client's bytes.
-constexpr size_t kHelloRandomAt = tls::kHeaderSize + 6;
 
 // Collects the records that the gate silenced, for the sake of the tickets among them: only the
 // decoy's own can be resumed.
@@ -58,7 +57,7 @@ class TunnelRecords final : public Records {
       : profile_(takeover.profile),
         lane_(tunnel::Role::kRelay, takeover.tag_secret),
         session_(takeover.session ? takeover.session : greet(context, takeover, now)),
-        offset_(takeover.found.script_at),
+        offset_(takeover.found.script_at - takeover.found.inserted),
         plain_(std::move(takeover.found.client_cipher)),
         tickets_(std::make_unique<Tickets>(takeover)) {
     if (session_ && (session_->ended() || !lane_.attach(session_->tunnel()))) {
@@ -114,7 +113,7 @@ class TunnelRecords final : public Records {
     const tunnel::Greeting greeting{.tunnel = context.random.u64() | 1,
                                     .relay = context.home.relay,
                                     .shard = context.home.shard};
-    const auto tag = Reader(takeover.follower.client_bytes().subspan(kHelloRandomAt)).array<32>();
+    const auto tag = takeover.found.client_random;
     const auto welcome = tunnel::welcome(greeting, takeover.tag_secret, crypto::reveal(tag),
                                          takeover.station_key, context.random);
     if (!welcome) {

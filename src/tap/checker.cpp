@@ -1,5 +1,6 @@
 #include "tap/checker.hpp"
 
+#include "tap/hello_pieces.hpp"
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
@@ -58,10 +59,14 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
     }
     return;
   }
-  if (copy.part != HelloCopy::Part::kFirst) {
-    handle_segment(copy);
-    return;
+  if (copy.part == HelloCopy::Part::kFirst) {
+    handle_hello(copy, now, wall);
+  } else {
+    handle_segment(copy, now, wall);
   }
+}
+
+void Checker::handle_hello(const HelloCopy& copy, Instant now, WallTime wall) {
   const crypto::Verdict verdict = tokens_.check(candidate_of(copy), wall);
   if (verdict.kind != crypto::Verdict::Kind::kUntagged) {
     hand_over(copy, verdict, now);
@@ -71,12 +76,15 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
   waiting_.push(copy);
 }
 
-void Checker::handle_segment(const HelloCopy& copy) {
+void Checker::handle_segment(const HelloCopy& copy, Instant now, WallTime wall) {
   const auto handed = std::ranges::find(handed_, copy.flow, &Handed::flow);
   if (handed != handed_.end()) {
     tell(*handed->relay, backplane::Kind::kFromClient, copy);
   } else if (copy.part == HelloCopy::Part::kEarly) {
     early_.push(copy);
+    if (const auto joined = join_hello(early_)) {
+      handle_hello(*joined, now, wall);
+    }
   } else if (has_backlog()) {
     later_.push(copy);
   }
@@ -160,8 +168,11 @@ Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
 }
 
 void Checker::tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface) {
+  // A joined hello is no packet. Its pieces follow.
+  const ByteView packet =
+      copy.payload == 0 && kind == backplane::Kind::kTagged ? ByteView() : copy.view();
   for (int left = relay.lossy ? 2 : 1; left > 0; --left) {
-    courier_.send(relay, kind, copy.time, preface, copy.view());
+    courier_.send(relay, kind, copy.time, preface, packet);
   }
 }
 

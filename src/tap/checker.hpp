@@ -55,7 +55,8 @@ class Checker {
     Peer* relay = nullptr;
   };
 
-  void handle_segment(const HelloCopy& copy);
+  void handle_hello(const HelloCopy& copy, Instant now, WallTime wall);
+  void handle_segment(const HelloCopy& copy, Instant now, WallTime wall);
   void hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, Instant now);
   Peer* relay_for(const crypto::Verdict& verdict, Instant now);
   void tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface = {});
@@ -72,7 +73,7 @@ class Checker {
 
   HelloQueue waiting_{1024};  // first segments
   HelloQueue later_{1024};    // segments whose first may be waiting
-  HelloQueue early_{128};     // segments whose first is yet to come
+  HelloQueue early_{128};     // segments whose first is yet to come, and pieces
   std::deque<Handed> handed_;
 };
 

@@ -37,6 +37,27 @@ TEST_F(Fleet, ARelayGetsATagsSecretAndAllOfItsHello) {
   EXPECT_THAT(others, testing::ElementsAre(segment(750), segment(1500), segment(2250)));
 }
 
+TEST_F(Fleet, FindsATagInAHelloThatAToolHasCutUp) {
+  for (const size_t cut : {1, 2, 40, 75, 140}) {
+    for (const bool reversed : {false, true}) {
+      ++flow.id.key.client.port;
+      const Bytes hello = hello_with(tag());
+      std::array pieces{flow.up(0, ByteView(hello).first(cut)),
+                        flow.up(static_cast<int64_t>(cut), ByteView(hello).subspan(cut))};
+      Bytes fake = flow.up(0, hello_with({crypto::Key{1}, crypto::Key{2}}));
+      fake.back() ^= 1;
+      pass(1, Side::kClient, flow.syn());
+      pass(1, Side::kClient, fake);
+      pass(1, Side::kClient, pieces.at(reversed ? 1 : 0));
+      run(1ms);
+      pass(1, Side::kClient, pieces.at(reversed ? 0 : 1));
+      run(1ms);
+      ASSERT_EQ(received(Kind::kTagged).size(), 1) << cut;
+      EXPECT_EQ(received(Kind::kFromClient).size(), cut < kHelloTagEnd ? 2 : 1) << cut;
+    }
+  }
+}
+
 TEST_F(Fleet, AnOwnerGetsWhatItsClientSentInFragments) {
   for (const Connection& each : {Connection(), Connection::ipv6()}) {
     flow = each;

@@ -140,7 +140,7 @@ TEST_P(Path, CopiesOnlyCandidates) {
   EXPECT_THAT(from_client(flow.up(0, kHello)).hellos, IsEmpty()) << "no SYN";
   from_client(flow.syn());
   for (const Bytes& payload : {with(kHello, 0, "17"), with(kHello, 5, "02"), with(kHello, 43, "00"),
-                               Bytes(kHello.begin(), kHello.begin() + 75)}) {
+                               with(Bytes(20), 0, "17")}) {
     EXPECT_THAT(from_client(flow.up(0, payload)).hellos, IsEmpty());
   }
   for (const char* unlisted : {"198.18.9.10:443", "198.18.9.9:8443"}) {

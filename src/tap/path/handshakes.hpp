@@ -3,6 +3,7 @@
 // What a tap does for a connection that may yet turn out to be tagged: it remembers the SYN and the
 // SYN-ACK, and copies the hello. None of it can change where the packet goes.
 
+#include "tap/path/hello_start.hpp"
 #include "tap/path/tables.hpp"
 
 namespace refract::tap {
@@ -43,16 +44,17 @@ inline void note_syn(Host& host, Hash hash, Side side) {
   handshake->link.size = layout.ip;
 }
 
-// The size of the hello that starts in this segment, if it could bear a tag, or else 1. Only what
-// ordinary hellos share is asked: a filter on anything more would serve the censor too.
+// The size of the hello that starts in this segment, if it could bear a tag, or else 1. It is 0 if
+// the hello has been cut before the tag's end, so that the checker has to join its pieces.
 inline uint32_t candidate_size(const Head& head, const Layout& layout) {
-  constexpr uint8_t kHandshake = 22, kClientHello = 1;
   const uint8_t* record = frame::at(head, layout.payload);
-  const bool is_candidate = layout.payload_size() >= kHelloTagEnd &&
-                            layout.payload + kHelloSessionId <= Head::kSize &&
-                            record[0] == kHandshake && record[1] == 3 &&
-                            record[5] == kClientHello && record[kHelloSessionId - 1] == 32;
-  return is_candidate ? 5 + raw::load_be16(record + 3) : 1;
+  if (layout.payload + kHelloSessionId > Head::kSize || record[0] != kHandshakeRecord) {
+    return 1;
+  }
+  if (layout.payload_size() < kHelloTagEnd || 5U + raw::load_be16(record + 3) < kHelloTagEnd) {
+    return 0;
+  }
+  return could_bear_tag(record) ? 9 + raw::load_be16(record + 7) : 1;
 }
 
 inline void copy_to_checker(Host& host, Hash hash, HelloCopy::Part part) {
@@ -70,6 +72,8 @@ inline void copy_to_checker(Host& host, Hash hash, HelloCopy::Part part) {
 
 inline void copy_if_hello(Host& host, Hash hash) {
   constexpr uint32_t kLongestHello = 4096;
+  // No TCP cuts a hello this early, so a tool has. It may have sent a fake one before.
+  constexpr uint32_t kLeastSegment = 500;
   const Layout& layout = host.scratch.layout;
   Handshake* syn = find_handshake(host, layout.flow, hash, Side::kClient);
   if (syn == nullptr) {
@@ -79,7 +83,8 @@ inline void copy_if_hello(Host& host, Hash hash) {
   if (offset == 0) {
     syn->hello_size = candidate_size(host.scratch.head, layout);
   }
-  const uint32_t hello_size = syn->hello_size;
+  const bool is_cut = offset != 0 && offset < kLeastSegment && syn->hello_size > offset;
+  const uint32_t hello_size = is_cut ? 0 : syn->hello_size;
   if (hello_size == 1 || offset >= (hello_size == 0 ? kLongestHello : hello_size)) {
     return;
   }
@@ -91,7 +96,7 @@ inline void copy_if_hello(Host& host, Hash hash) {
     host.scratch.counters.add(Count::kHellos);
   }
   using enum HelloCopy::Part;
-  copy_to_checker(host, hash, offset == 0 ? kFirst : hello_size == 0 ? kEarly : kLater);
+  copy_to_checker(host, hash, hello_size == 0 ? kEarly : offset == 0 ? kFirst : kLater);
 }
 
 }  // namespace refract::tap
