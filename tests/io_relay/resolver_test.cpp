@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {
@@ -17,7 +19,8 @@ struct Asker final : relay::Lookup::Listener {
   std::optional<std::vector<IpAddress>> answer;
 };
 
-// Its name server gives one IPv4 address for names that start with "known", and nothing else.
+// Its name server gives one IPv4 address for names that start with "known", and nothing else. It
+// may answer AAAA with an error, or not at all.
 struct ResolverTest : testing::Test {
   ResolverTest() { resolver.set_servers({local_endpoint(server.get())}); }
 
@@ -33,8 +36,18 @@ struct ResolverTest : testing::Test {
     const ByteView question = ByteView(room).first(count).subspan(12);
     const bool known = as_text(question).substr(1).starts_with("known");
     const bool answers = known && Reader(question.last(4)).u16() == 1;
+    ports.insert(from.endpoint().port);
+    if (known && !answers && !aaaa_code) {
+      return;
+    }
     Writer reply;
-    reply.bytes(ByteView(room).first(2)).u16(known ? 0x8180 : 0x8183).u16(1).u16(answers).u32(0);
+    reply.bytes(ByteView(room).first(2))
+        .u16(0x8180 | (answers ? 0
+                       : known ? *aaaa_code
+                               : 3))
+        .u16(1)
+        .u16(answers)
+        .u32(0);
     reply.bytes(question);
     if (answers) {
       reply.u16(0xc00c).u16(1).u16(1).u32(60).prefixed(2, address.raw());
@@ -54,6 +67,8 @@ struct ResolverTest : testing::Test {
   const IpAddress address = IpAddress::parse("198.18.0.7").value();
   Descriptor server = bound_socket(SOCK_DGRAM | SOCK_NONBLOCK);
   int questions = 0;
+  std::set<uint16_t> ports;
+  std::optional<int> aaaa_code = 0;
   Poller poller;
   Resolver resolver{poller};
 };
@@ -67,6 +82,33 @@ TEST_F(ResolverTest, LookupsOfOneNameShareAQueryThatOutlivesACancelledOne) {
   EXPECT_EQ(wait_for(patient), std::vector{address});
   EXPECT_FALSE(cancelled.answer);
   EXPECT_EQ(questions, 2);  // A and AAAA
+}
+
+TEST_F(ResolverTest, AServerThatMishandlesAaaaIsNotAskedTwice) {
+  for (const std::optional<int> code : {std::optional<int>(), {3}}) {
+    aaaa_code = code;
+    Asker asker;
+    asker.lookup = resolver.resolve(code ? "known.example" : "known.test", asker);
+    EXPECT_EQ(wait_for(asker), std::vector{address});
+    EXPECT_EQ(std::exchange(questions, 0), 2);
+  }
+  for (const int code : {2, 4, 5}) {
+    aaaa_code = code;
+    Asker asker;
+    asker.lookup = resolver.resolve("known" + std::to_string(code), asker);
+    EXPECT_EQ(wait_for(asker), std::vector{address});
+  }
+}
+
+TEST_F(ResolverTest, OverlappingLookupsHavePortsOfTheirOwn) {
+  std::array<Asker, 5> askers;
+  for (int number = 0; Asker & asker : askers) {
+    asker.lookup = resolver.resolve("known" + std::to_string(++number), asker);
+  }
+  for (const Asker& asker : askers) {
+    EXPECT_EQ(wait_for(asker), std::vector{address});
+  }
+  EXPECT_EQ(ports.size(), askers.size());
 }
 
 TEST_F(ResolverTest, AnUnknownNameGetsAnEmptyAnswer) {

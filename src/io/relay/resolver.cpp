@@ -12,6 +12,10 @@ constexpr size_t kMaxNames = 1 << 14;
 // Long enough for one page's connections, and too short to tell a user much about the others.
 constexpr Duration kAnswerLife = 5s;
 constexpr Duration kTick = 250ms;
+// How long one family's addresses wait for the other's. IPv4 is dialled first, so it gets a retry.
+constexpr Duration kWaitForIpv6 = 50ms;
+constexpr Duration kWaitForIpv4 = 1500ms;
+constexpr size_t kMostChannels = 64;
 
 void check(int status) {
   if (status != ARES_SUCCESS) {
@@ -19,8 +23,7 @@ void check(int status) {
   }
 }
 
-std::vector<IpAddress> addresses_in(const ares_addrinfo& answer) {
-  std::vector<IpAddress> addresses;
+void add_addresses(const ares_addrinfo& answer, std::vector<IpAddress>& addresses) {
   for (const ares_addrinfo_node* node = answer.nodes; node != nullptr; node = node->ai_next) {
     SocketAddress address;
     std::memcpy(&address.any, node->ai_addr, std::min<size_t>(node->ai_addrlen, sizeof address));
@@ -30,7 +33,6 @@ std::vector<IpAddress> addresses_in(const ares_addrinfo& answer) {
         next.is_v4() ? std::ranges::find_if_not(addresses, &IpAddress::is_v4) : addresses.end(),
         next);
   }
-  return addresses;
 }
 
 }  // namespace
@@ -66,96 +68,162 @@ class Resolver::Waiter final : public relay::Lookup {
   std::vector<IpAddress> addresses_;
 };
 
-Resolver::Resolver(Poller& poller) : poller_(poller) { open_channel(); }
+// c-ares sends all of a channel's open queries from one port, and closes it when they are over. So
+// each query has a channel to itself, and a forger has to guess its port as well as its id.
+class Resolver::Channel final : private Poller::Watcher {
+ public:
+  Channel(Poller& poller, const std::vector<Endpoint>& servers) : poller_(poller) {
+    // No search domains: a user's "intranet" must not become the carrier's.
+    ares_options options{.timeout = 1000,
+                         .tries = 3,
+                         .sock_state_cb = handle_socket_state,
+                         .sock_state_cb_data = this};
+    ares_channel channel = nullptr;
+    check(ares_init_options(
+        &channel, &options,
+        ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_DOMAINS | ARES_OPT_SOCK_STATE_CB));
+    channel_.reset(channel);
+    if (!servers.empty()) {
+      const auto text = [](std::string* out, const Endpoint& server) {
+        *out += server.to_string();
+      };
+      check(ares_set_servers_ports_csv(channel, absl::StrJoin(servers, ",", text).c_str()));
+    }
+  }
 
-// The channel answers its open queries as it goes, so it goes before their names.
-Resolver::~Resolver() { channel_.reset(); }
+  [[nodiscard]] ares_channel get() const { return channel_.get(); }
+
+  size_t queries = 0;
+
+ private:
+  static void handle_socket_state(void* channel, int fd, int readable, int writable) {
+    Channel& self = *static_cast<Channel*>(channel);
+    const uint32_t events = (readable != 0 ? EPOLLIN : 0U) | (writable != 0 ? EPOLLOUT : 0U);
+    if (events == 0) {
+      self.poller_.forget(fd);
+    } else {
+      self.poller_.watch(fd, events, self);
+    }
+  }
+
+  void handle_events(int fd, uint32_t events, Instant /*now*/) override {
+    ares_process_fd(get(), (events & ~EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD,
+                    (events & EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD);
+  }
+
+  Poller& poller_;
+  std::unique_ptr<ares_channeldata, decltype(&ares_destroy)> channel_{nullptr, ares_destroy};
+};
+
+Resolver::Resolver(Poller& poller) : poller_(poller) {}
+
+// A channel answers its open queries as it goes, so it goes before them.
+Resolver::~Resolver() { channels_.clear(); }
 
 void Resolver::set_servers(std::vector<Endpoint> servers) {
   servers_changed_ |= servers != servers_;
   servers_ = std::move(servers);
 }
 
-void Resolver::open_channel() {
-  // No search domains: a user's "intranet" must not become the carrier's.
-  ares_options options{.timeout = 1000,
-                       .tries = 3,
-                       .sock_state_cb = handle_socket_state,
-                       .sock_state_cb_data = this};
-  ares_channel channel = nullptr;
-  check(ares_init_options(
-      &channel, &options,
-      ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_DOMAINS | ARES_OPT_SOCK_STATE_CB));
-  channel_.reset(channel);
-  if (!servers_.empty()) {
-    const auto text = [](std::string* out, const Endpoint& server) { *out += server.to_string(); };
-    check(ares_set_servers_ports_csv(channel, absl::StrJoin(servers_, ",", text).c_str()));
+Resolver::Channel& Resolver::free_channel() {
+  if (queries_.empty() && std::exchange(servers_changed_, false)) {
+    channels_.clear();
   }
+  const auto least = std::ranges::min_element(channels_, {}, &Channel::queries);
+  if (least != channels_.end() && ((*least)->queries == 0 || channels_.size() == kMostChannels)) {
+    return **least;
+  }
+  return *channels_.emplace_back(std::make_unique<Channel>(poller_, servers_));
 }
 
 std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
                                                  relay::Lookup::Listener& listener) {
-  if (open_queries_ == 0 && std::exchange(servers_changed_, false)) {
-    open_channel();
-  }
   const std::string key(name);
   if (names_.size() >= kMaxNames && !names_.contains(key)) {
     return std::make_unique<Waiter>(listener, answered_);
   }
   Name& entry = names_[key];
-  auto waiter = std::make_unique<Waiter>(listener, entry.waiters);
   if (entry.expires <= now()) {
-    entry.resolver = this;
+    try {
+      queries_.push_back({*this, free_channel(), &entry});
+    } catch (const Error&) {
+      // Out of descriptors, most likely.
+      return std::make_unique<Waiter>(listener, answered_);
+    }
+    Query& query = queries_.back();
+    ++query.channel.queries;
     entry.expires = kNever;
-    ++open_queries_;
-    const ares_addrinfo_hints hints{.ai_flags = ARES_AI_NOSORT, .ai_socktype = SOCK_STREAM};
-    ares_getaddrinfo(channel_.get(), key.c_str(), nullptr, &hints, handle_answer, &entry);
-  } else if (entry.expires != kNever) {
+    for (const int family : {AF_INET, AF_INET6}) {
+      const ares_addrinfo_hints hints{
+          .ai_flags = ARES_AI_NOSORT, .ai_family = family, .ai_socktype = SOCK_STREAM};
+      ares_getaddrinfo(query.channel.get(), key.c_str(), nullptr, &hints, handle_answer, &query);
+    }
+  }
+  auto waiter = std::make_unique<Waiter>(listener, entry.waiters);
+  if (entry.expires != kNever) {
     waiter->answer(entry.addresses, answered_);
   }
   return waiter;
 }
 
-void Resolver::handle_answer(void* name, int status, int /*timeouts*/, ares_addrinfo* answer) {
-  Name& entry = *static_cast<Name*>(name);
-  entry.addresses.clear();
+void Resolver::handle_answer(void* query, int status, int /*timeouts*/, ares_addrinfo* answer) {
+  Query& self = *static_cast<Query*>(query);
   if (status == ARES_SUCCESS) {
-    entry.addresses = addresses_in(*answer);
+    add_addresses(*answer, self.addresses);
     ares_freeaddrinfo(answer);
   }
-  entry.expires = now() + (entry.addresses.empty() ? 0s : kAnswerLife);
-  --entry.resolver->open_queries_;
-  while (!entry.waiters.empty()) {
-    entry.waiters.front()->answer(entry.addresses, entry.resolver->answered_);
+  if (--self.open == 0) {
+    self.due = Instant();
+  } else if (!self.addresses.empty()) {
+    self.due = now() + (self.addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
   }
+  self.resolver.next_due_ = std::min(self.resolver.next_due_, self.due);
 }
 
-void Resolver::handle_socket_state(void* resolver, int fd, int readable, int writable) {
-  Resolver& self = *static_cast<Resolver*>(resolver);
-  const uint32_t events = (readable != 0 ? EPOLLIN : 0U) | (writable != 0 ? EPOLLOUT : 0U);
-  if (events == 0) {
-    self.poller_.forget(fd);
-  } else {
-    self.poller_.watch(fd, events, self);
+void Resolver::finish_queries(Instant now) {
+  for (Query& query : queries_) {
+    if (query.due > now || query.name == nullptr) {
+      continue;
+    }
+    Name& name = *std::exchange(query.name, nullptr);
+    name.addresses = query.addresses;
+    name.expires = now + (name.addresses.empty() ? 0s : kAnswerLife);
+    while (!name.waiters.empty()) {
+      name.waiters.front()->answer(name.addresses, answered_);
+    }
+    query.due = kNever;
+    if (query.open > 0 && query.channel.queries == 1) {
+      ares_cancel(query.channel.get());
+    }
   }
-}
-
-void Resolver::handle_events(int fd, uint32_t events, Instant /*now*/) {
-  ares_process_fd(channel_.get(), (events & ~EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD,
-                  (events & EPOLLOUT) != 0 ? fd : ARES_SOCKET_BAD);
+  next_due_ = kNever;
+  std::erase_if(queries_, [this](const Query& query) {
+    query.channel.queries -= query.open == 0 ? 1 : 0;
+    next_due_ = std::min(next_due_, query.open == 0 ? kNever : query.due);
+    return query.open == 0;
+  });
 }
 
 void Resolver::handle_timer(Instant now) {
   if (now >= next_tick_) {
     next_tick_ = now + kTick;
-    ares_process_fd(channel_.get(), ARES_SOCKET_BAD, ARES_SOCKET_BAD);
+    for (const auto& channel : channels_) {
+      if (channel->queries > 0) {
+        ares_process_fd(channel->get(), ARES_SOCKET_BAD, ARES_SOCKET_BAD);
+      }
+    }
     absl::erase_if(names_, [&](const auto& name) { return name.second.expires <= now; });
+  }
+  if (now >= next_due_) {
+    finish_queries(now);
   }
   while (!answered_.empty()) {
     answered_.front()->deliver(now);
   }
 }
 
-Instant Resolver::next_timer() const { return answered_.empty() ? next_tick_ : Instant(); }
+Instant Resolver::next_timer() const {
+  return answered_.empty() ? std::min(next_tick_, next_due_) : Instant();
+}
 
 }  // namespace refract::io

@@ -12,10 +12,10 @@ namespace refract::io {
 
 // One shard's name resolution, through c-ares. Lookups of one name share one query, and its answer
 // for a few seconds. Names are held in memory only.
-class Resolver final : private Poller::Watcher {
+class Resolver final {
  public:
   explicit Resolver(Poller& poller);
-  ~Resolver() override;
+  ~Resolver();
 
   // Empty for the system's. Takes effect once no query is open.
   void set_servers(std::vector<Endpoint> servers);
@@ -27,29 +27,41 @@ class Resolver final : private Poller::Watcher {
   [[nodiscard]] Instant next_timer() const;
 
  private:
+  class Channel;
   class Waiter;
   using Waiters = std::list<Waiter*>;
 
   struct Name {
-    Resolver* resolver = nullptr;
     std::vector<IpAddress> addresses;
     // kNever while the query is open.
     Instant expires;
     Waiters waiters;
   };
 
-  static void handle_answer(void* name, int status, int timeouts, ares_addrinfo* answer);
-  static void handle_socket_state(void* resolver, int fd, int readable, int writable);
-  void handle_events(int fd, uint32_t events, Instant now) override;
-  void open_channel();
+  // Asks for A and AAAA apart, since some servers never answer one of them.
+  struct Query {
+    Resolver& resolver;
+    Channel& channel;
+    // Null once it has been answered.
+    Name* name;
+    std::vector<IpAddress> addresses;
+    int open = 2;
+    // When to answer with what there is.
+    Instant due = kNever;
+  };
+
+  static void handle_answer(void* query, int status, int timeouts, ares_addrinfo* answer);
+  Channel& free_channel();
+  void finish_queries(Instant now);
 
   Poller& poller_;
-  std::unique_ptr<ares_channeldata, decltype(&ares_destroy)> channel_{nullptr, ares_destroy};
+  std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<Endpoint> servers_;
   bool servers_changed_ = false;
   absl::node_hash_map<std::string, Name> names_;
-  size_t open_queries_ = 0;
+  std::list<Query> queries_;
   Waiters answered_;
+  Instant next_due_ = kNever;
   Instant next_tick_;
 };
 
