@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "tcp/proxy.hpp"
 #include "tcp/replica.hpp"
 
 namespace refract::tcp {
@@ -134,6 +135,9 @@ std::string find_obstacle(std::span<const Trace* const> traces, const HabitsLear
   }
   if (most([](const Trace& trace) { return trace.from_decoy.front().header.has(kCwr); })) {
     return "its connections use accurate ECN";
+  }
+  if (most(is_proxied)) {
+    return "a SYN proxy answers for it, so no relay would take its connections over";
   }
   if (!most(ids_count_up)) {
     return "its IP IDs do not count up as Linux's do";

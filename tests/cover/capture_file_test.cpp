@@ -36,9 +36,9 @@ Bytes pcapng(uint16_t link, const Bytes& frame) {
   return out.bytes(frame).u32(32 + frame.size()).take();
 }
 
-class CaptureFile : public testing::Test {
+class Captures : public testing::Test {
  protected:
-  ~CaptureFile() override { std::filesystem::remove(path_); }
+  ~Captures() override { std::filesystem::remove(path_); }
 
   std::vector<std::pair<Bytes, Instant>> read(const Bytes& content) {
     std::ofstream(path_, std::ios::binary) << as_text(content);
@@ -48,27 +48,55 @@ class CaptureFile : public testing::Test {
     return packets;
   }
 
- private:
   std::string path_ = fmt::format("{}capture-{}", testing::TempDir(), getpid());
 };
 
-TEST_F(CaptureFile, FindsThePacketBehindEachLinkLayer) {
+TEST_F(Captures, FindsThePacketBehindEachLinkLayer) {
   const std::string addresses(24, '0');
-  for (const Bytes& file : {pcap(kRaw, hex("45000014")), pcapng(kRaw, hex("45000014")),
-                            pcap(kEthernet, hex(addresses + "0800 45000014")),
-                            pcap(kEthernet, hex(addresses + "8100 0001 0800 45000014")),
-                            pcap(kCooked, hex(addresses + "0000 0800 45000014"))}) {
+  const auto outer = [](const std::string& protocol) {
+    return "4500000000000000 40" + protocol + std::string(20, '0');
+  };
+  for (const Bytes& file :
+       {pcap(kRaw, hex("45000014")), pcapng(kRaw, hex("45000014")),
+        pcap(kEthernet, hex(addresses + "0800 45000014")),
+        pcap(kEthernet, hex(addresses + "8100 0001 0800 45000014")),
+        pcap(kEthernet, hex(addresses + "8847 00001040 00002140 45000014")),
+        pcap(kEthernet, hex(addresses + "8847 00002140 00000000" + addresses + "0800 45000014")),
+        pcap(kEthernet, hex(addresses + "8100 0001 8864 1100 0001 0006 0021 45000014")),
+        pcap(kRaw, hex(outer("2f") + "1000 88be 00000001 0000000000000000" + addresses +
+                       "0800 45000014")),
+        pcap(kRaw, hex(outer("11") + "0001 12b5 00000000 0800000000000100" + addresses +
+                       "0800 45000014")),
+        pcap(kCooked, hex(addresses + "0000 0800 45000014"))}) {
     EXPECT_THAT(read(file), ElementsAre(Pair(hex("45000014"), Instant(2s + 5us))));
   }
   EXPECT_THAT(read(pcap(kEthernet, hex(addresses + "0806 0001"))), ElementsAre());
 }
 
-TEST_F(CaptureFile, SaysWhatIsWrong) {
-  Bytes cut = pcap(kRaw, hex("45000014"));
-  cut.pop_back();
+TEST_F(Captures, ReadsAMergedFileUpToWhereItIsCutOff) {
+  Writer out;
+  out.bytes(pcapng(kRaw, hex("45000014")));
+  // A second interface, with another link type, snap length and clock.
+  out.u32(1).u32(28).u16(kCooked).u16(0).u32(9000).u16(9).u16(1).u32(9 << 24).u32(28);
+  for (int i = 0; i < 2; ++i) {
+    out.u32(6).u32(52).u32(1).u64(7).u32(20).u32(20).u64(0).u64(0x0800).u32(0x45000015).u32(52);
+  }
+  Bytes file = out.take();
+  file.pop_back();
+  EXPECT_THAT(read(file), ElementsAre(Pair(hex("45000014"), Instant(2s + 5us)),
+                                      Pair(hex("45000015"), Instant(7ns))));
+  CaptureFile again(path_);
+  while (again.next()) {
+  }
+  EXPECT_TRUE(again.is_cut_off());
+}
+
+TEST_F(Captures, SaysWhatIsWrong) {
+  Bytes damaged = pcapng(kRaw, hex("45000014"));
+  damaged[52] = 0xff;
   const std::pair<Bytes, std::string> cases[] = {{hex("00112233"), "as a capture"},
-                                                 {cut, "cannot read all"},
-                                                 {pcap(105, {}), "link type 802.11"},
+                                                 {damaged, "damaged"},
+                                                 {pcap(105, {}), "link type 105"},
                                                  {pcap(kRaw, hex("45"), 9), "whole packets"}};
   for (const auto& [file, words] : cases) {
     EXPECT_THAT([&] { read(file); }, ThrowsMessage<Error>(HasSubstr(words)));

@@ -1,10 +1,76 @@
 #include "apps/refractctl/captures.hpp"
 
+#include <list>
+
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
+#include "io/system/program.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
+namespace {
+
+struct Opened {
+  explicit Opened(const std::string& name) : path(name), file(name), frame(file.next()) {}
+  [[nodiscard]] Instant start() const { return frame ? frame->at : kNever; }
+
+  std::string path;
+  io::CaptureFile file;
+  std::optional<io::CaptureFile::Frame> frame;
+};
+
+// One capture, which rotation may have cut into several files. Its interfaces may each have seen
+// whole connections, as when the captures of both ends were merged, or each only one direction.
+class Series {
+ public:
+  Series(const std::string& host, const cover::KeyLog& keys)
+      : host_(host), keys_(keys), together_(host, keys) {}
+
+  // How long after its end a file starts. Nothing if that cannot be its next.
+  [[nodiscard]] std::optional<Duration> pause_before(Instant start) const {
+    // A card's queues deliver a little out of order.
+    constexpr Duration kDisorder = 1ms, kLongestPause = 30s;
+    const Duration pause = start - end_;
+    return pause > -kDisorder && pause < kLongestPause ? std::optional(pause) : std::nullopt;
+  }
+
+  void add(Opened& opened, cover::Skipped& skipped) {
+    for (auto& frame = opened.frame; frame; frame = opened.file.next()) {
+      end_ = frame->at;
+      if (const std::string_view why = together_.add(frame->packet, frame->at); !why.empty()) {
+        ++skipped[std::string(why)];
+      } else if (opened.file.interfaces() > 1) {
+        apart_.try_emplace(frame->interface, host_, keys_)
+            .first->second.add(frame->packet, frame->at);
+      }
+    }
+    if (opened.file.is_cut_off()) {
+      ++skipped[fmt::format("packet is cut off at the end of {}", opened.path)];
+    }
+  }
+
+  void teach(cover::Learner& learner) {
+    bool taught = false;
+    for (auto& [interface, dissector] : apart_) {
+      if (cover::Dissector::Result result = dissector.finish(); !result.transcripts.empty()) {
+        learner.add(std::move(result));
+        taught = true;
+      }
+    }
+    if (!taught) {
+      learner.add(together_.finish());
+    }
+  }
+
+ private:
+  const std::string& host_;
+  const cover::KeyLog& keys_;
+  cover::Dissector together_;
+  std::map<uint32_t, cover::Dissector> apart_;
+  Instant end_;
+};
+
+}  // namespace
 
 cover::Learner::Result learn_from(const std::string& host, const std::vector<std::string>& captures,
                                   const std::vector<std::string>& key_logs) {
@@ -17,13 +83,35 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
     throw Error("{} has no TLS 1.3 secrets; run the client with SSLKEYLOGFILE set",
                 key_logs.front());
   }
-  cover::Learner learner(host);
-  for (const std::string& path : captures) {
-    cover::Dissector dissector(host, keys);
-    io::read_capture(path, [&](ByteView packet, Instant at) { dissector.add(packet, at); });
-    learner.add(dissector.finish());
+  io::raise_descriptor_limit();
+  std::list<Opened> files(captures.begin(), captures.end());
+  files.sort([](const Opened& a, const Opened& b) { return a.start() < b.start(); });
+
+  cover::Skipped skipped;
+  std::list<Series> all;
+  for (Opened& file : files) {
+    const auto pause = [&](const Series& series) {
+      return series.pause_before(file.start()).value_or(Duration::max());
+    };
+    const auto nearest = std::ranges::min_element(all, {}, pause);
+    const bool continues = nearest != all.end() && pause(*nearest) != Duration::max();
+    (continues ? *nearest : all.emplace_back(host, keys)).add(file, skipped);
   }
-  return std::move(learner).finish();
+  cover::Learner learner(host);
+  for (; !all.empty(); all.pop_front()) {
+    all.front().teach(learner);
+  }
+  try {
+    cover::Learner::Result result = std::move(learner).finish();
+    result.skipped.merge(skipped);
+    return result;
+  } catch (const Error& error) {
+    std::string cause = error.what();
+    for (const auto& [reason, count] : skipped) {
+      cause += fmt::format("; {} {}", count, reason);
+    }
+    throw Error("{}", cause);
+  }
 }
 
 }  // namespace refract::ctl

@@ -6,6 +6,7 @@
 #include "config/section.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/system/roots.hpp"
+#include "tcp/follower.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -52,14 +53,23 @@ void check_address(const Options& options, const Endpoint& address, const tls::P
       fmt::format("{}its round trip of {:.1f} ms leaves a claim {:.1f} ms, and it needs {}",
                   slack >= kLeastSlack ? "" : "too near: ", Milliseconds(probe.round_trip).count(),
                   slack.count(), kLeastSlack.count()));
-  if (!probe.sack) {
-    findings.note(false, subject, "a relay cannot pass for a TCP without SACK");
+  if (probe.syn_proxy) {
+    findings.note(false, subject,
+                  "a SYN proxy answers for it, and a relay takes over no such connection");
+  }
+  if (std::cmp_greater(probe.handshake_bytes, tcp::Follower::kMaxBytes)) {
+    findings.note(false, subject,
+                  fmt::format("its handshake takes {} bytes, and a relay follows only {}",
+                              probe.handshake_bytes, tcp::Follower::kMaxBytes));
   }
 }
 
 void check_visits(const Options& options, const tls::Persona& persona, Findings& findings) {
   const cover::Learner::Result learned =
       learn_from(options.host, options.captures, options.key_logs);
+  for (const auto& [reason, count] : learned.skipped) {
+    findings.note(true, "captures", fmt::format("left out: {} {}", count, reason));
+  }
   for (const std::string& warning : learned.warnings) {
     findings.note(false, "captures", warning);
   }

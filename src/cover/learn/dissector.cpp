@@ -219,10 +219,10 @@ Dissector::Dissector(std::string host, const KeyLog& keys) : host_(std::move(hos
 
 Dissector::~Dissector() = default;
 
-void Dissector::add(ByteView packet, Instant captured) {
+std::string_view Dissector::add(ByteView packet, Instant captured) {
   const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
   if (!segment) {
-    return;
+    return "frames held no TCP segment";
   }
   if (segment->has(tcp::kSyn) && !segment->has(tcp::kAck)) {
     std::unique_ptr<Flow>& slot = flows_[{segment->source, segment->destination}];
@@ -238,13 +238,13 @@ void Dissector::add(ByteView packet, Instant captured) {
   const Side side = found == flows_.end() ? Side::kServer : Side::kClient;
   found = side == Side::kClient ? found : flows_.find({segment->destination, segment->source});
   if (found == flows_.end()) {
-    return;
+    return "packets were of connections that began before the capture";
   }
   Flow& flow = *found->second;
   flow.add(side, *segment, captured);
 
   if (flow.teaches_habits == false) {
-    return;
+    return {};
   }
   flow.held.emplace_back(to_bytes(packet), captured);
   if (!flow.teaches_habits && (flow.is_for_host() || flow.held.size() == kMaxHeld)) {
@@ -257,6 +257,7 @@ void Dissector::add(ByteView packet, Instant captured) {
       }
     }
   }
+  return {};
 }
 
 void Dissector::retire(Flow& flow) {

@@ -27,8 +27,8 @@ class Dissector {
   Dissector(std::string host, const KeyLog& keys);
   ~Dissector();
 
-  // `packet` starts at the IP header.
-  void add(ByteView packet, Instant captured);
+  // `packet` starts at the IP header. Returns why it was left out, if it was.
+  std::string_view add(ByteView packet, Instant captured);
   Result finish();
 
  private:

@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_library(io_capture refract_wire PkgConfig::pcap)
+  refract_library(io_capture refract_wire ZLIB::ZLIB)
 endif()

@@ -4,8 +4,25 @@
 
 #include "io/station/socket_address.hpp"
 #include "io/survey/tls_link.hpp"
+#include "io/system/clock.hpp"
 
 namespace refract::io {
+namespace {
+
+// A server that wants a client's certificate refuses only once the handshake is over.
+std::optional<std::string> early_end(TlsLink& link, Duration round_trip) {
+  const Instant deadline = now() + 2 * round_trip + 50ms;
+  while (const auto record = link.next_record(deadline)) {
+    link.tls().handle_record(*record, now());
+  }
+  if (link.end() == TlsLink::End::kNone && link.tls().state() == tls::Client::State::kEstablished) {
+    return std::nullopt;
+  }
+  return "it ends the connection before any request. Does it want a client's certificate?";
+}
+
+}  // namespace
+
 std::vector<IpAddress> addresses_of(const std::string& host) {
   const addrinfo hints{.ai_flags = AI_ADDRCONFIG, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -30,8 +47,12 @@ Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::P
     TlsLink link({host, address, persona, roots});
     // The kernel's own sample leaves out how long this process took to wake.
     probe.round_trip = std::min<Duration>(probe.round_trip, link.info().tcpi_rtt * 1us);
-    probe.sack = (link.info().tcpi_options & TCPI_OPT_SACK) != 0;
+    probe.syn_proxy |= link.info().tcpi_snd_wnd == 0;
     probe.failure = link.shake_hands();
+    if (!probe.failure && i == 0) {
+      probe.failure = early_end(link, probe.round_trip);
+    }
+    probe.handshake_bytes = std::max(probe.handshake_bytes, link.received());
     link.tls().close();
     link.flush();
     probe.session = link.tls().session();

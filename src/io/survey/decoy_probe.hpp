@@ -13,9 +13,12 @@ namespace refract::io {
 struct Probe {
   // The least time that a TCP handshake took.
   Duration round_trip = Duration::max();
-  bool sack = false;
+  // The SYN-ACK offered no window, as a SYN proxy's does.
+  bool syn_proxy = false;
+  // The most that the server sent before a request.
+  size_t handshake_bytes = 0;
   tls::Session session;
-  // Why the TLS handshake did not finish.
+  // Why the TLS handshake did not finish, or the server then ended the connection.
   std::optional<std::string> failure;
 };
 

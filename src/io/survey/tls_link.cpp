@@ -62,6 +62,7 @@ std::optional<ByteView> TlsLink::next_record(Instant deadline) {
     const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
     end_ = size > 0 ? End::kNone : size == 0 ? End::kFin : End::kReset;
     input_ = ByteView(buffer_).first(std::max<ssize_t>(size, 0));
+    received_ += input_.size();
   }
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 
 #include "crypto/random.hpp"
 #include "io/station/descriptor.hpp"
@@ -35,6 +35,7 @@ class TlsLink {
 
   tls::Client& tls() { return tls_; }
   [[nodiscard]] End end() const { return end_; }
+  [[nodiscard]] size_t received() const { return received_; }
   // As it was after the TCP handshake.
   [[nodiscard]] const tcp_info& info() const { return info_; }
 
@@ -46,6 +47,7 @@ class TlsLink {
   tls::RecordSplitter splitter_;
   ByteArray<4096> buffer_{};
   ByteView input_;
+  size_t received_ = 0;
   End end_ = End::kNone;
 };
 
