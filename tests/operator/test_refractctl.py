@@ -1,6 +1,7 @@
 """refractctl on files alone. tests/lab/test_operations.py has it with running nodes."""
 
 import json
+import shutil
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -133,6 +134,21 @@ def test_a_relay_names_what_its_host_lacks(ctl, listed, tmp_path):
                            "--fleet", tmp_path / "fleet.toml", "--name", "relay0", "--check"],
                           capture_output=True, text=True).stderr
     assert "no interface has the address 192.0.2.9" in said and "no route to tap0" in said
+
+
+def test_a_check_as_root_names_what_the_unit_could_not_use(ctl, listed, tmp_path):
+    def check():
+        return subprocess.run([BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml", "--name",
+                               "relay0", "--check"], capture_output=True, text=True)
+
+    assert check().returncode == 0
+    key = tmp_path / "keys" / "backplane.key"
+    shutil.chown(key, "nobody")
+    assert f"the unit could not use {key}" in check().stderr
+    subprocess.run(["chown", "-R", "nobody", tmp_path], check=True)
+    assert check().returncode == 0, "a relay's unit has a user of its own"
+    ctl("set", "relay0", "metrics", "127.0.0.1:80")
+    assert "could not listen on port 80" in check().stderr
 
 
 def test_a_profile_of_another_site_is_refused(ctl, learned):

@@ -1,4 +1,5 @@
 #include "io/relay/relay_daemon.hpp"
+#include "io/station/unit_check.hpp"
 #include "io/system/program.hpp"
 
 int main(int argc, char** argv) {
@@ -13,6 +14,8 @@ int main(int argc, char** argv) {
     const refract::io::FleetFiles files(fleet);
     if (check) {
       refract::io::check_relay(files, name);
+      const refract::config::Fleet settings = files.fleet();
+      refract::io::check_as_unit(files, settings, settings.relay(name));
       fmt::print("this host can be {}\n", name);
     } else {
       refract::io::run_relay(files, name);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "io/station/daemon.hpp"
+#include "io/station/unit_check.hpp"
 #include "io/system/program.hpp"
 #include "io/tap/attachment.hpp"
 #include "io/tap/preflight.hpp"
@@ -37,6 +38,7 @@ int main(int argc, char** argv) {
     }
     io::check_host(self, pin_folder);
     if (only_check) {
+      io::check_as_unit(files, fleet, self);
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
                  files.tap_keys(fleet).station.size());
       return;
