@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "apps/refractctl/survey.hpp"
+#include "config/bundle.hpp"
 #include "io/station/http_server.hpp"
 #include "io/system/clock.hpp"
 
@@ -39,8 +40,20 @@ class History {
       for (const auto& [outcome, count] : node.handoffs) {
         point[outcome] += rate(count, before.handoffs[outcome]);
       }
-      point["cover"] += rate(node.cover_bytes, before.cover_bytes);
-      point["useful"] += rate(node.useful_bytes, before.useful_bytes);
+      for (const auto& [reason, count] : node.reasons) {
+        if (count != before.reasons[reason]) {
+          point["reason " + reason] += rate(count, before.reasons[reason]) * seconds;
+        }
+      }
+      // A relay counts a destination's bytes when it reads them, and the records that carry them
+      // may leave seconds later. They are plotted with those records.
+      const double cover = rate(node.cover_bytes, before.cover_bytes);
+      double& unsent = unsent_[node.name];
+      unsent += rate(node.useful_bytes, before.useful_bytes) * seconds;
+      const double useful = std::min(unsent / seconds, cover);
+      unsent = node.streams == 0 ? 0 : std::max(unsent - useful * seconds, 0.0);
+      point["cover"] += cover;
+      point["useful"] += useful;
       point["tunnels"] += static_cast<double>(node.tunnels);
       point["mean_load"] += node.load;
       point["peak_load"] = std::max(point["peak_load"], node.load);
@@ -61,6 +74,11 @@ class History {
     }
   }
 
+  void set_bundle(Json bundle) {
+    const std::scoped_lock lock(mutex_);
+    bundle_ = std::move(bundle);
+  }
+
   void fail(std::string cause) {
     const std::scoped_lock lock(mutex_);
     error_ = std::move(cause);
@@ -68,27 +86,40 @@ class History {
 
   std::string json() {
     const std::scoped_lock lock(mutex_);
-    return Json{{"nodes", nodes_}, {"history", points_}, {"error", error_}}.dump(
-        -1, ' ', false, Json::error_handler_t::replace);
+    return Json{{"nodes", nodes_}, {"history", points_}, {"error", error_}, {"bundle", bundle_}}
+        .dump(-1, ' ', false, Json::error_handler_t::replace);
   }
 
  private:
   static constexpr size_t kPoints = 600;
 
   std::map<std::string, NodeStatus> before_;
+  std::map<std::string, double> unsent_;
   Instant last_;
   // Guards what follows, which the server's threads read.
   std::mutex mutex_;
   std::vector<NodeStatus> nodes_;
   std::deque<std::map<std::string, double>> points_;
   std::string error_;
+  Json bundle_;
 };
+
+Json bundle_state(const io::FleetFiles& files) {
+  try {
+    const config::Bundle bundle = io::parse_file(files.bundle_path(), config::open_bundle);
+    return {{"expires",
+             std::chrono::floor<std::chrono::seconds>(bundle.expires.time_since_epoch()).count()}};
+  } catch (const Error& error) {
+    return {{"error", error.what()}};
+  }
+}
 
 }  // namespace
 
 void serve_status_page(const io::FleetFiles& files, const Endpoint& listen) {
   History history;
   history.add(survey(files), io::now());
+  history.set_bundle(bundle_state(files));
   using Response = io::HttpServer::Response;
   const auto page = [](const std::string& /*body*/) {
     return Response{.type = "text/html; charset=utf-8", .body = std::string(kPage)};
@@ -99,8 +130,12 @@ void serve_status_page(const io::FleetFiles& files, const Endpoint& listen) {
   const io::HttpServer server(listen, {{"/", {page}}, {"/status.json", {figures}}});
   fmt::print("http://{}/\n", server.endpoint().to_string());
   std::fflush(stdout);
-  while (true) {
+  constexpr unsigned kSurveysPerBundle = 10;
+  for (unsigned surveys = 1;; ++surveys) {
     std::this_thread::sleep_for(1s);
+    if (surveys % kSurveysPerBundle == 0) {
+      history.set_bundle(bundle_state(files));
+    }
     try {
       const std::vector<NodeStatus> nodes = survey(files);
       history.add(nodes, io::now());

@@ -10,6 +10,12 @@
 namespace refract::ctl {
 namespace {
 
+std::string label(const std::string& sample, const std::string& name) {
+  const size_t found = sample.find(name + "=\"");
+  const size_t start = found == std::string::npos ? sample.size() : found + name.size() + 2;
+  return sample.substr(start, sample.find('"', start) - start);
+}
+
 // Adds up the samples of a Prometheus page, whatever their labels.
 void read_metrics(const std::string& page, NodeStatus& status) {
   const std::string prefix = "refract_" + status.role + "_";
@@ -33,10 +39,10 @@ void read_metrics(const std::string& page, NodeStatus& status) {
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {
-      constexpr std::string_view kLabel = "outcome=\"";
-      const size_t start = line.find(kLabel) + kLabel.size();
-      status.handoffs[line.substr(start, line.find('"', start) - start)] +=
-          static_cast<uint64_t>(value);
+      status.handoffs[label(line, "outcome")] += static_cast<uint64_t>(value);
+      if (const std::string reason = label(line, "reason"); !reason.empty() && value > 0) {
+        status.reasons[reason] += static_cast<uint64_t>(value);
+      }
     }
   }
 }

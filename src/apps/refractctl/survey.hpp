@@ -28,10 +28,12 @@ struct NodeStatus {
   uint64_t useful_bytes = 0;
   // Totals by outcome.
   std::map<std::string, uint64_t> handoffs;
+  // Of those that were refused or lost.
+  std::map<std::string, uint64_t> reasons;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,
-                                 handoffs)
+                                 handoffs, reasons)
 };
 
 NodeStatus ask_status(const io::FleetFiles& files, const config::Fleet& fleet,
