@@ -8,6 +8,7 @@ endfunction()
 
 install_documents(client ../docs/client.md)
 install(FILES systemd/refract-client.service DESTINATION lib/systemd/user COMPONENT client)
+install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions COMPONENT client)
 
 if(REFRACT_STATION)
   install_documents(station ../docs/station.md ../docs/decoys.md ../docs/formats.md)

@@ -8,8 +8,6 @@
 namespace refract::relay {
 namespace {
 
-// Where ClientHello.random lies in the client's bytes.
-
 // Collects the records that the gate silenced, for the sake of the tickets among them: only the
 // decoy's own can be resumed.
 class Tickets {

@@ -56,18 +56,20 @@ TEST_F(Captures, FindsThePacketBehindEachLinkLayer) {
   const auto outer = [](const std::string& protocol) {
     return "4500000000000000 40" + protocol + std::string(20, '0');
   };
-  for (const Bytes& file :
-       {pcap(kRaw, hex("45000014")), pcapng(kRaw, hex("45000014")),
-        pcap(kEthernet, hex(addresses + "0800 45000014")),
-        pcap(kEthernet, hex(addresses + "8100 0001 0800 45000014")),
-        pcap(kEthernet, hex(addresses + "8847 00001040 00002140 45000014")),
-        pcap(kEthernet, hex(addresses + "8847 00002140 00000000" + addresses + "0800 45000014")),
-        pcap(kEthernet, hex(addresses + "8100 0001 8864 1100 0001 0006 0021 45000014")),
-        pcap(kRaw, hex(outer("2f") + "1000 88be 00000001 0000000000000000" + addresses +
-                       "0800 45000014")),
-        pcap(kRaw, hex(outer("11") + "0001 12b5 00000000 0800000000000100" + addresses +
-                       "0800 45000014")),
-        pcap(kCooked, hex(addresses + "0000 0800 45000014"))}) {
+  const std::vector<Bytes> files{
+      pcap(kRaw, hex("45000014")),
+      pcapng(kRaw, hex("45000014")),
+      pcap(kEthernet, hex(addresses + "0800 45000014")),
+      pcap(kEthernet, hex(addresses + "8100 0001 0800 45000014")),
+      pcap(kEthernet, hex(addresses + "8847 00001040 00002140 45000014")),
+      pcap(kEthernet, hex(addresses + "8847 00002140 00000000" + addresses + "0800 45000014")),
+      pcap(kEthernet, hex(addresses + "8100 0001 8864 1100 0001 0006 0021 45000014")),
+      pcap(kRaw,
+           hex(outer("2f") + "1000 88be 00000001 0000000000000000" + addresses + "0800 45000014")),
+      pcap(kRaw,
+           hex(outer("11") + "0001 12b5 00000000 0800000000000100" + addresses + "0800 45000014")),
+      pcap(kCooked, hex(addresses + "0000 0800 45000014"))};
+  for (const Bytes& file : files) {
     EXPECT_THAT(read(file), ElementsAre(Pair(hex("45000014"), Instant(2s + 5us))));
   }
   EXPECT_THAT(read(pcap(kEthernet, hex(addresses + "0806 0001"))), ElementsAre());

@@ -1,16 +1,21 @@
 """refract-client as its user meets it: the proxy's manners, its errors, and a browser's leaks."""
 
+import os
+import pty
 import re
 import socket
 import struct
 import subprocess
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Iterator
 
 import pytest
 
-from lab import censor, faults, fleet, session, station
+from lab import censor, faults, fleet, network, session, station
 from lab.plan import Options
 from lab.runtime import BIN, ROOT, Lab
 
@@ -51,6 +56,86 @@ def read_all(connection: socket.socket) -> bytes:
 def test_http_connect(lab: Lab) -> None:
     assert lab.output("client0", ["curl", "-fsS", "-x", f"http://127.0.0.1:{station.PROXY_PORT}",
                                   "https://blocked.example/"])
+
+
+@pytest.mark.parametrize("program", [
+    ["curl", "-fsS", "-x", "http://127.0.0.1:1080"],
+    ["curl", "-fsS", "-x", "socks4a://127.0.0.1:1080"],
+    ["wget", "-qO-", "-e", "http_proxy=127.0.0.1:1080"],
+    ["/usr/lib/apt/apt-helper", "-qq", "-o", "Acquire::http::Proxy=http://127.0.0.1:1080",
+     "-o", "APT::Sandbox::User=root", "download-file"],
+], ids=["curl", "socks4a", "wget", "apt"])
+def test_plain_http(lab: Lab, tmp_path: Path, program: list[str]) -> None:
+    """The server keeps connections open, and a program must not reuse one for another address."""
+    words = {name: name * 30_000 for name in "ab"}
+    for name, text in words.items():
+        (tmp_path / name).write_text(text)
+    lab.spawn("origin", "plain", [sys.executable, "-m", "http.server", "-p", "HTTP/1.1",
+                                  "-d", tmp_path, PORT + 2])
+    lab.wait_for("origin", "plain", lambda: lab.listening("origin", PORT + 2))
+    urls = [f"http://blocked.example:{PORT + 2}/{name}" for name in words]
+    if "download-file" in program:
+        lab.output("client0", [*program, urls[0], tmp_path / "c", "", urls[1], tmp_path / "d", ""])
+        got = (tmp_path / "c").read_text() + (tmp_path / "d").read_text()
+    else:
+        got = lab.output("client0", [*program, *urls])
+    lab.stop("origin", "plain")
+    assert got == "".join(words.values())
+
+
+def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:
+    (tmp_path / "password").write_text("\ufeffopen sesame\r\n")
+    lab.spawn("client0", "shared", [
+        BIN / "refract-client", fleet.bundle_file(lab), "--state", tmp_path / "state",
+        "--listen", "0.0.0.0:1082", "--password-file", tmp_path / "password"])
+    lab.wait_for("client0", "shared", lambda: lab.listening("client0", 1082))
+    for scheme in ("socks5h", "http"):
+        for user, works in (("me:open%20sesame@", True), ("me:wrong@", False), ("", False)):
+            proxy = f"{scheme}://{user}{lab.plan.clients[0].ipv4}:1082"
+            done = lab.run("client0", ["curl", "-fsS", "-x", proxy, "https://blocked.example/"],
+                           capture_output=True, timeout=60)
+            assert (done.returncode == 0) == works, (proxy, done.stderr)
+    lab.stop("client0", "shared")
+
+
+def test_programs_beyond_the_descriptors_wait(lab: Lab, server: socket.socket,
+                                              tmp_path: Path) -> None:
+    lab.spawn("client0", "tight", ["prlimit", "--nofile=128", BIN / "refract-client",
+                                   fleet.bundle_file(lab), "--state", tmp_path,
+                                   "--listen", "127.0.0.1:1083"])
+    lab.wait_for("client0", "tight", lambda: lab.listening("client0", 1083))
+    with lab.inside("client0"):
+        apps = [socket.create_connection(("127.0.0.1", 1083), timeout=60) for _ in range(150)]
+    for app in apps:
+        app.sendall(f"CONNECT blocked.example:{PORT} HTTP/1.1\r\n\r\n".encode())
+        app.shutdown(socket.SHUT_WR)
+    for _ in apps:
+        with server.accept()[0] as far:
+            far.sendall(b"served")
+    for app in apps:
+        with app:
+            assert read_all(app).endswith(b"served")
+    lab.stop("client0", "tight")
+    assert "no network" not in lab.log("client0", "tight").read_text()
+
+
+def test_a_terminal_is_asked_about_the_first_publisher(lab: Lab, tmp_path: Path) -> None:
+    def run(answer: bytes) -> str:
+        ours, theirs = pty.openpty()
+        os.write(ours, answer)
+        lab.run("client0", ["setsid", "-wc", BIN / "refract-client", fleet.bundle_file(lab),
+                            "--state", tmp_path], stdin=theirs, stderr=theirs, timeout=30)
+        os.close(theirs)
+        said = b""
+        with suppress(OSError), open(ours, "rb", 0) as terminal:
+            while part := terminal.read(4096):
+                said += part
+        return said.decode()
+
+    assert "not confirmed" in run(b"\n") and not list(tmp_path.iterdir())
+    # The lab's own client has the port, so these get as far as listening.
+    assert re.search("Is it the same.*already in use", run(b"Yes\n"), re.S)
+    assert "Is it the same" not in run(b"")
 
 
 def test_a_reset_during_the_handshake_opens_no_stream(lab: Lab, server: socket.socket) -> None:
@@ -108,13 +193,18 @@ def test_bad_arguments_name_their_cause(lab: Lab, tmp_path: Path) -> None:
     text = good.read_text().strip()
     (tmp_path / "cut").write_text(text[:len(text) // 2])
     (tmp_path / "untidy").write_text(f"\ufeff {text} \r\n")
+    publisher = re.findall(r"publisher (\S+)", lab.log("client0", station.JOB).read_text())[0]
     cases: dict[tuple[object, ...], str] = {
         (tmp_path / "none",): "No such file",
         (tmp_path / "cut",): "cut off",
         (text[20:],): "a bundle starts with",
         (good, "--listen", "0.0.0.0:1081"): "give the proxy a password",
         (good, "--listen", "1081"): "an address and a port",
-        # The lab's own client has the port, so these two get as far as listening.
+        (good, "--password-file", os.devnull): "8 to 255 characters",
+        (good, "--publisher", "0" * 32): "another publisher",
+        (good, "--publisher", publisher[:9]): "32 hexadecimal digits",
+        # The lab's own client has the port, so these get as far as listening.
+        (good, "--publisher", publisher.upper().replace("-", " ")): "Address already in use",
         (tmp_path / "untidy",): "Address already in use",
         (text,): "Address already in use",
     }
@@ -152,3 +242,33 @@ def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
 
     assert leaked(documented[:1]) > 0, "with the proxy setting alone the page does leak"
     assert leaked(documented) == 0
+
+
+def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
+    documented = re.findall(r"^user_pref\(.*", (ROOT / "docs" / "client.md").read_text(), re.M)
+    page = tmp_path / "page.html"
+    page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4).replace(
+        "https://blocked.example/bytes/200000/slow", f"http://blocked.example:{PORT + 3}/page.js"))
+    (tmp_path / "page.js").touch()
+    # It looks up the computer's own name, which a stock system has in this file.
+    with (network.ETC / lab.namespace("client0") / "hosts").open("a") as hosts:
+        hosts.write(f"127.0.1.1 {socket.gethostname()}\n")
+    lab.spawn("origin", "site", [sys.executable, "-m", "http.server", "-d", tmp_path, PORT + 3])
+
+    def leaked(settings: list[str]) -> int:
+        profile = tmp_path / str(len(settings))
+        profile.mkdir()
+        (profile / "user.js").write_text("\n".join(settings))
+        before, log = censor.blocked_packets(lab), lab.log("origin", "site")
+        log.write_text("")
+        lab.spawn("client0", "firefox", ["firefox-esr", "--headless", "--no-remote", "--profile",
+                                         profile, page.as_uri()], {"HOME": str(profile)})
+        lab.wait_for("client0", "firefox", lambda: "GET /page.js" in log.read_text(), 120)
+        # Its own requests fail meanwhile, and it is then that it goes around the proxy.
+        time.sleep(8)
+        lab.stop("client0", "firefox")
+        return censor.blocked_packets(lab) - before
+
+    dialog = [line for line in documented if re.search("proxy.(type|socks)|peerconn", line)]
+    assert leaked(documented) == 0
+    assert leaked(dialog) > 0, "with the settings of its dialog alone it does leak"

@@ -1,10 +1,11 @@
 """Debian's tor runs the client as its transport, and reaches a bridge of a private Tor network."""
 
+import subprocess
 from pathlib import Path
 
-from lab import censor, fleet, session
+from lab import censor, fleet, session, station
 from lab.plan import Options
-from lab.runtime import BIN, Argv, Lab, in_parallel, run
+from lab.runtime import BIN, ROOT, Argv, Lab, in_parallel, run
 
 AUTHORITIES = 3
 OR_PORT, DIR_PORT, BRIDGE_PORT, SOCKS_PORT = 8100, 8200, 8300, 9050
@@ -62,6 +63,23 @@ def _start(lab: Lab, host: str, folder: Path, settings: str) -> None:
     lab.spawn(host, folder.name, _tor(folder, settings))
 
 
+def test_transports_that_it_does_not_know_are_ignored(tmp_path: Path) -> None:
+    said = subprocess.run([BIN / "refract-client", tmp_path / "none"], text=True,
+                          capture_output=True, env={
+                               "TOR_PT_MANAGED_TRANSPORT_VER": "1",
+                               "TOR_PT_CLIENT_TRANSPORTS": "obfs4,refract",
+                               "TOR_PT_STATE_LOCATION": str(tmp_path)}).stdout
+    assert "obfs4" not in said and "CMETHOD-ERROR refract" in said
+
+
+def test_the_apparmor_rule_fits_debians_profile() -> None:
+    profile = Path("/etc/apparmor.d/system_tor").read_text().replace(
+        "#include <local/system_tor>", f'include "{ROOT}/packaging/apparmor/refract-client"')
+    parser = ["apparmor_parser", "--skip-kernel-load", "--skip-cache"]
+    run(parser, profile)
+    assert "/usr/bin/refract-client" in run([*parser, "--preprocess"], profile)
+
+
 def test_tor_builds_circuits_through_the_transport(tmp_path: Path) -> None:
     with session.running("tor", Options(taps=1, relays=1, clients=1)) as lab:
         address = lab.plan.origin.ipv4
@@ -85,7 +103,13 @@ def test_tor_builds_circuits_through_the_transport(tmp_path: Path) -> None:
             UseBridges 1
             ClientTransportPlugin refract exec {BIN / "refract-client"} {fleet.bundle_file(lab)}
             Bridge refract {address}:{BRIDGE_PORT}""")
+        _start(lab, "client0", tmp_path / "confined", f"""{network}
+            SocksPort {SOCKS_PORT + 1}
+            UseBridges 1
+            ClientTransportPlugin refract socks5 127.0.0.1:{station.PROXY_PORT}
+            Bridge refract {address}:{BRIDGE_PORT}""")
         wait_for_circuits("client0", "user")
+        wait_for_circuits("client0", "confined")
         page = lab.output("client0", [
             "curl", "-fsS", "--max-time", 120, "--proxy", f"socks5://127.0.0.1:{SOCKS_PORT}",
             "--resolve", f"blocked.example:443:{address}", "https://blocked.example/"])

@@ -1,0 +1,245 @@
+"""A cold client on the networks that people have. Plain curl on the same one is the control."""
+
+import json
+import socket
+import ssl
+import struct
+import threading
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, Callable, Iterator
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+from lab import faults, fleet, links, page, session, station, traffic, wiring
+from lab.capture import Recorder
+from lab.plan import Options
+from lab.runtime import BIN, Lab, run, wait_until
+
+IPV6 = "2001:db8:1:77::10"
+BOX_PORT, BOX_MARK, SO_ORIGINAL_DST = 4443, 7, 80
+Tool = Callable[[socket.socket, bytes], object]
+
+
+@pytest.fixture(scope="module")
+def lab() -> Iterator[Lab]:
+    with session.running("networks", Options(taps=1, relays=1, clients=1)) as running:
+        yield running
+
+
+def start_cold(lab: Lab, *control: str) -> None:
+    client = lab.plan.clients[0]
+    faults.kill(lab, client)
+    assert lab.output(client, ["curl", "-sSI", "--max-time", 20, *control, "https://files.example"])
+    lab.log(client, station.JOB).write_text("")
+    faults.wipe(lab, client)
+
+
+def load_the_page(lab: Lab, *control: str) -> None:
+    start_cold(lab, *control)
+    # The proxy refuses a program that no relay has answered within 10 s.
+    took = lab.output("client0", ["curl", "-fsS", "-o", "/dev/null", "-w", "%{time_total}",
+                                  "-x", station.PROXY, "https://blocked.example/"])
+    print(f"the page took {took} s")
+    large = ["curl", "-fsS", "https://blocked.example/bytes/300000/a", "-o", "/dev/null"]
+    lab.output("client0", [*large, "-x", station.PROXY])
+
+
+def be_told(lab: Lab, words: str, *control: str) -> None:
+    start_cold(lab, *control)
+    wait_until(lambda: words in lab.log("client0", station.JOB).read_text(), words)
+
+
+@pytest.mark.parametrize("settings", [
+    "tcp_ecn=1", "tcp_ecn=3", "tcp_sack=0 tcp_dsack=0 tcp_timestamps=0 tcp_rfc1337=1",
+    "tcp_window_scaling=0 ip_default_ttl=128 ip_no_pmtu_disc=1",
+])
+def test_tcp_settings(lab: Lab, settings: str) -> None:
+    wanted = [f"net.ipv4.{setting}" for setting in settings.split()]
+    before = lab.output("client0", ["sysctl", *(each.partition("=")[0] for each in wanted)])
+    try:
+        if lab.run("client0", ["sysctl", "-qw", *wanted]).returncode != 0:
+            pytest.skip("this kernel has no such setting")
+        load_the_page(lab)
+    finally:
+        lab.output("client0", ["sysctl", "-qp-"], before)
+
+
+@pytest.mark.parametrize("route", ["untapped", "nowhere"])
+def test_an_ipv6_route_that_meets_no_station(lab: Lab, route: str) -> None:
+    plan, conditions = lab.plan, links.conditions(lab)
+    tables = wiring.internet(plan, conditions), wiring.backplane(plan, conditions)
+    if route == "untapped":
+        tables[0]["routes"] += [
+            {**way, "destination": IPV6} for way in tables[0]["routes"]
+            if way["destination"] == plan.clients[0].ipv4 and not way["source"]]
+    links.load(lab, conditions, tables)
+    lab.output("censor", ["ip", "route", "replace", IPV6, "dev", "client0"])
+    lab.output("client0", ["ip", "-batch", "-"], f"address add {IPV6} dev eth0 nodad\n"
+                                                 "route add ::/0 dev eth0\n")
+    decoy = plan.host("files")
+    both = f"[{decoy.ipv6}]" + (f",{decoy.ipv4}" if route == "nowhere" else "")
+    try:
+        load_the_page(lab, "--resolve", f"files.example:443:{both}")
+    finally:
+        lab.output("client0", ["ip", "-batch", "-"], f"route del ::/0\naddress del {IPV6} dev eth0")
+
+
+def carry(source: socket.socket, sink: socket.socket) -> None:
+    with suppress(OSError):
+        while data := source.recv(65536):
+            sink.sendall(data)
+        sink.shutdown(socket.SHUT_WR)
+
+
+@contextmanager
+def box(lab: Lab, serve: Callable[[socket.socket], object]) -> Iterator[None]:
+    """Gets every connection to port 443, as ByeDPI, an antivirus or a transparent proxy does."""
+    def handle(near: socket.socket) -> None:
+        with suppress(OSError), near:
+            near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            serve(near)
+
+    def accept() -> None:
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=handle, args=listener.accept()[:1], daemon=True).start()
+
+    with lab.inside("client0"):
+        listener = socket.create_server(("127.0.0.1", BOX_PORT))
+    threading.Thread(target=accept, daemon=True).start()
+    lab.output("client0", ["nft", "-f", "-"], f"""table ip box {{ chain out {{
+        type nat hook output priority -100
+        meta mark != {BOX_MARK} tcp dport 443 redirect to :{BOX_PORT}
+    }}; }}""")
+    try:
+        yield
+    finally:
+        lab.output("client0", "nft delete table ip box".split())
+        listener.shutdown(socket.SHUT_RD)
+        listener.close()
+
+
+def forwarding(lab: Lab, tool: Tool) -> Callable[[socket.socket], None]:
+    def serve(near: socket.socket) -> None:
+        port, address = struct.unpack("!2xH4s8x", near.getsockopt(0, SO_ORIGINAL_DST, 16))
+        with lab.inside("client0"):
+            far = socket.socket()
+        with far:
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, BOX_MARK)
+            far.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            far.connect((socket.inet_ntoa(address), port))
+            tool(far, near.recv(65536))
+            back = threading.Thread(target=carry, args=(far, near), daemon=True)
+            back.start()
+            carry(near, far)
+            back.join()
+    return serve
+
+
+def segments(*cuts: int) -> Tool:
+    def send(far: socket.socket, hello: bytes) -> None:
+        for start, end in zip((0, *cuts), (*cuts, len(hello))):
+            far.sendall(hello[start:end])
+            time.sleep(0.002)
+    return send
+
+
+def records(cut: int) -> Tool:
+    return lambda far, hello: far.sendall(b"".join(
+        hello[:3] + len(part).to_bytes(2) + part for part in (hello[5:cut], hello[cut:])))
+
+
+def disorder(far: socket.socket, hello: bytes) -> None:
+    """The first piece dies at the first router, and so arrives last, when it is sent again."""
+    for ttl, piece in ((1, hello[:3]), (-1, hello[3:])):
+        far.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, ttl)
+        far.sendall(piece)
+
+
+def urgent_byte(far: socket.socket, hello: bytes) -> None:
+    far.send(hello[:150] + b"a", socket.MSG_OOB)
+    far.sendall(hello[150:])
+
+
+@pytest.mark.parametrize("tool", [segments(2), segments(40, 150), records(6), records(150),
+                                  disorder], ids=["2", "40", "records6", "records150", "disorder"])
+def test_a_tool_that_cuts_up_the_hello(lab: Lab, tool: Tool) -> None:
+    with box(lab, forwarding(lab, tool)):
+        load_the_page(lab)
+
+
+def test_a_box_that_answers_for_every_site_is_named(lab: Lab, tmp_path: Path) -> None:
+    pem = tmp_path / "box.pem"
+    run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=box",
+         "-keyout", pem, "-out", pem])
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(pem)
+
+    def serve(near: socket.socket) -> None:
+        with context.wrap_socket(near, server_side=True) as inner:
+            inner.recv(65536)
+            inner.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    with box(lab, serve):
+        be_told(lab, "intercepted", "--insecure")
+
+
+def test_decoy_check_refuses_a_site_that_would_never_hand_off(lab: Lab) -> None:
+    def check(name: str, *more: object) -> str:
+        return str(lab.run("client0", [
+            BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "decoy", "check",
+            f"{name}.example", *more], capture_output=True, text=True).stdout)
+
+    assert "is fine so far" in check("photos")
+    lab.output("photos", "sysctl -q net.netfilter.nf_conntrack_tcp_loose=0".split())
+    lab.output("photos", ["nft", "-f", "-"], """table inet guard {
+        chain early { type filter hook prerouting priority raw; tcp dport 443 tcp flags syn notrack
+        }
+        chain in { type filter hook input priority filter
+            tcp dport 443 ct state invalid,untracked synproxy mss 1460 wscale 7 timestamp sack-perm
+        }
+    }""")
+    try:
+        assert lab.output("client0", ["curl", "-sSI", "https://photos.example"])
+        assert "a SYN proxy answers" in check("photos")
+    finally:
+        lab.output("photos", "nft delete table inet guard".split())
+
+
+def test_rotated_and_cut_captures_lose_no_visit(lab: Lab, tmp_path: Path) -> None:
+    recorder, keys = Recorder(lab, "news", tmp_path / "whole.pcap"), tmp_path / "keys"
+    traffic.record_visits(lab, "client0", ["news"], 30, 1, keys, 6)
+    recorder.stop()
+    run(["tcpdump", "-r", recorder.path, "--nano", "-Z", "root", "-C", 1, "-w", tmp_path / "part"])
+    parts = sorted(tmp_path.glob("part*"), reverse=True)
+    with parts[0].open("ab") as last:
+        last.write(b"\0" * 7)
+    run(["gzip", parts[-1]])
+    parts[-1] = parts[-1].with_suffix(".gz")
+
+    def learn(*captures: Path) -> str:
+        return fleet.refractctl(lab, "profile", "learn", "--host", "news.example", "--keylog", keys,
+                                "--out", tmp_path / "profile", "--capture", *captures)
+
+    said = learn(*parts)
+    assert len(parts) > 1 and "1 packet is cut off" in said
+    assert said.splitlines()[0] == learn(recorder.path).splitlines()[0]
+
+
+def test_a_tool_whose_flows_cannot_be_followed_is_named_at_both_ends(lab: Lab) -> None:
+    """The operator sees it on the status page, which plots no more useful bytes than bytes."""
+    with page.serving(lab) as url:
+        def figures() -> Any:
+            with build_opener(ProxyHandler({})).open(url + "status.json") as answer:
+                return json.load(answer)
+
+        with box(lab, forwarding(lab, urgent_byte)):
+            be_told(lab, "a tool such as")
+        load_the_page(lab)
+        wait_until(lambda: any(each.get("useful") for each in figures()["history"]), "traffic")
+        history = figures()["history"]
+    assert any("reason odd_segments" in point for point in history)
+    assert all(point["useful"] <= point["cover"] for point in history)
