@@ -15,7 +15,7 @@ from lab import fleet, network
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Host, Link, Plan, client_host
 from lab.routes import Conditions, route
 from lab.runtime import BIN, Lab, run
-from lab.wiring import INTERNET, east_port, west_port
+from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 
 CABLE = "crowd"
 PORT = "abroad-crowd"
@@ -25,6 +25,8 @@ PATIENCE_SECONDS = 60
 _FIRST, _PREFIXES = 3072, 1024
 LEAST_LAST_BYTE = 22
 _ETHERNET_HEADER = 14
+# A wake-up for each frame would cost more than all else that the links do.
+LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 50]}
 Table = dict[str, Any]
 
 

@@ -97,7 +97,7 @@ class PagesRig:
                  decoy_cores: list[int]) -> None:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
-        self._crowd = Crowd(lab, math.ceil(len(cores.others) * 2 / 3))
+        self._crowd = Crowd(lab, min(math.ceil(len(cores.others) * 2 / 3), 10))
         self._users = 0
         self._table = wiring.internet(lab.plan, Conditions())
 
@@ -209,7 +209,7 @@ def _receive_apart(lab: Lab, cores: Cores, tap_cores: list[int]) -> None:
         for interface, fabric, port in ((BACKPLANE_INTERFACE, BACKPLANE, tap.name),
                                         (TAP_WEST, INTERNET, wiring.west_port(tap.name)),
                                         (TAP_EAST, INTERNET, wiring.east_port(tap.name))):
-            poll_in_threads(lab, tap, interface, PROMPT // 2, tap_cores, idle_polls=1)
+            poll_in_threads(lab, tap, interface, PROMPT, tap_cores, idle_polls=1)
             steer(lab, fabric, port, cores.others)
             deepen(lab, fabric, port)
 
@@ -227,10 +227,11 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
     learned = profiles.learned(name, options)
     with lifecycle.cleaned_up(name), confined_to(cores.others):
         lab = lifecycle.make_folder(name, options)
-        share = math.ceil(len(cores.others) / 2)
+        share = min(math.ceil(len(cores.others) / 2), 8)
         network.create(lab)
         crowds.plug_in(lab)
-        links.launch(lab, threads={INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
+        links.launch(lab, crowds.LINK_FLAGS,
+                     {INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
         links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
                                        wiring.backplane(lab.plan, Conditions())))
         with confined_to(decoy_cores):

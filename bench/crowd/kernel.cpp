@@ -12,7 +12,7 @@
 namespace refract::crowd {
 namespace {
 
-constexpr Duration kTick = 500us;
+constexpr Duration kTick = 1ms;
 
 void switch_on(const io::Descriptor& socket, int level, int option) {
   const int on = 1;

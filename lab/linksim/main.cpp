@@ -96,7 +96,7 @@ struct Carrying {
   unsigned hold_us = 0;
 };
 
-[[noreturn]] void serve(const std::string& control, unsigned threads, bool by_pair,
+[[noreturn]] void serve(const std::string& control, unsigned threads, bool by_pair, Duration tick,
                         const Carrying& carrying) {
   // A wire does not wait for a core. Real-time threads also get no timer slack.
   const sched_param lowest_real_time{.sched_priority = 1};
@@ -110,7 +110,7 @@ struct Carrying {
   }
   std::list<Worker> workers;
   for (unsigned share = 0; share < threads; ++share) {
-    workers.emplace_back(Share{share, threads, by_pair}, carrier.get());
+    workers.emplace_back(Share{share, threads, by_pair}, carrier.get(), tick);
   }
   const int listener = listen_at(control);
   for (;;) {
@@ -129,13 +129,17 @@ int main(int argc, char** argv) {
   app.add_option("--control", control, "Path of the control socket")->required();
   app.add_option("--threads", threads, "Forwarding threads")->check(CLI::Range(1, 64));
   app.add_flag("--by-pair", by_pair, "Share frames among threads by source and destination");
+  unsigned tick_us = 0;
+  app.add_option("--tick-us", tick_us,
+                 "Work in batches this far apart: far cheaper, but less exact");
   refract::linksim::Carrying carrying;
   app.add_option("--carry", carrying.listen, "ADDRESS:PORT for frames from other machines")
       ->needs(app.add_option("--outside", carrying.outside, "The namespace that has that address"));
   app.add_option("--hold-us", carrying.hold_us, "How long a frame may wait to share a datagram");
   CLI11_PARSE(app, argc, argv);
   try {
-    refract::linksim::serve(control, threads, by_pair, carrying);
+    refract::linksim::serve(control, threads, by_pair, std::chrono::microseconds(tick_us),
+                            carrying);
   } catch (const std::exception& error) {
     fmt::print(stderr, "lab-linksim: {}\n", error.what());
     return 1;

@@ -14,8 +14,9 @@ Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Worker::Worker(const Share& share, Carrier* carrier)
-    : socket_(share),
+Worker::Worker(const Share& share, Carrier* carrier, Duration tick)
+    : tick_(tick),
+      socket_(share),
       fabric_(share.index),
       outbox_(carrier != nullptr ? std::make_optional<Carrier::Outbox>(*carrier) : std::nullopt),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -72,8 +73,10 @@ void Worker::run(const std::stop_token& stop) {
     if (more || idle <= 0ns) {
       continue;
     }
-    // Nothing that arrives during so short a sleep can be due before it ends.
-    if (idle <= deaf) {
+    if (tick_ > 0ns) {
+      std::this_thread::sleep_for(tick_);
+    } else if (idle <= deaf) {
+      // Nothing that arrives during so short a sleep can be due before it ends.
       std::this_thread::sleep_for(idle);
     } else {
       socket_.wait(idle);

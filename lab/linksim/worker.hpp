@@ -26,7 +26,8 @@ struct WorkerCounters {
 // A thread that carries its share of the frames. Workers share nothing.
 class Worker {
  public:
-  Worker(const Share& share, Carrier* carrier);
+  // With a tick, it sleeps that long whenever it has caught up.
+  Worker(const Share& share, Carrier* carrier, Duration tick);
 
   // Both may be called from any thread.
   void configure(const Config& config);
@@ -37,6 +38,7 @@ class Worker {
   void deliver_due_frames();
   std::unique_lock<std::mutex> take_turn();
 
+  Duration tick_;
   std::mutex queue_;  // held while waiting for mutex_, so that a busy worker cannot starve a caller
   std::mutex mutex_;
   PacketSocket socket_;
