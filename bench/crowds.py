@@ -21,9 +21,8 @@ CABLE = "crowd"
 PORT = "abroad-crowd"
 ORIGIN_PORT = 8443
 PATIENCE_SECONDS = 60
-# Users are numbered as clients, from so far up that the last byte of an address tells them apart.
+# Users are numbered as clients, from so far up that addresses end in CROWDS_LAST_BYTE or more.
 _FIRST, _PREFIXES = 3072, 1024
-LEAST_LAST_BYTE = 22
 _ETHERNET_HEADER = 14
 # A wake-up for each frame would cost more than all else that the links do.
 LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 50]}

@@ -21,6 +21,9 @@ from lab.wiring import BACKPLANE
 KIND_OFFSET = 43  # in the frame
 _BODY = 90
 OVERHEAD = _BODY - 14  # of a carried packet
+_CLIENTS_LAST_BYTE = _BODY - 34 + 15  # of its address, in a datagram that names a flow
+# Addresses that end in this or more are a crowd's, whose flows are too many to record.
+CROWDS_LAST_BYTE = 22
 _PEERS = struct.Struct("<HxxHxx")
 _FLOW_ID = struct.Struct("<16sH16sHI")
 _CLAIM_REPLY = struct.Struct("<BxHxxxxI")
@@ -95,6 +98,8 @@ def recording(lab: Lab, folder: Path, kinds: Iterable[Kind],
     """No kinds means all. `timing` records the relays' ports too, and slows no sender."""
     only = " or ".join(f"udp[9] = {kind}" for kind in kinds) or "udp"
     here = lab.plan.options.here
+    if here:
+        only = f"({only}) and udp[{_CLIENTS_LAST_BYTE}] < {CROWDS_LAST_BYTE}"
     # A machine that loses power loses the end of its record, so then both ends keep one.
     nodes = ([node for node in lab.plan.nodes if node.name in here] if here else
              lab.plan.nodes if timing else lab.plan.taps)

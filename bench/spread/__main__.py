@@ -13,7 +13,7 @@ from lab.errors import LabError
 from lab.plan import Options
 from lab.promises.record import rows
 from lab.runtime import lab_name
-from bench.spread import inventory, judge, machine
+from bench.spread import inventory, judge, machine, phases
 
 # Pages that began this long before the first fault count as undisturbed.
 _CALM_MARGIN_NS = 15 * 10**9
@@ -21,14 +21,16 @@ _CALM_MARGIN_NS = 15 * 10**9
 
 def _inventory(folder: Path) -> inventory.Inventory:
     chosen = json.loads((folder / "options.json").read_text())
-    return inventory.read(folder / "inventory", Options(**chosen))
+    users = chosen.pop("users")
+    return inventory.read(folder / "inventory", Options(**chosen), users)
 
 
 def _prepare(args: argparse.Namespace) -> bool:
     args.folder.mkdir(parents=True)
     shutil.copy(args.inventory, args.folder / "inventory")
     chosen = {name: getattr(args, name)
-              for name in ("clients", "groups", "routes", "seed", "visits")}
+              for name in ("clients", "groups", "routes", "seed", "visits", "users")}
+    chosen["tap_flows"] = 400_000
     (args.folder / "options.json").write_text(json.dumps(chosen))
     options = _inventory(args.folder).each_edge
     learned = profiles.learned(lab_name(), options)
@@ -40,13 +42,16 @@ def _prepare(args: argparse.Namespace) -> bool:
 
 
 def _run(args: argparse.Namespace) -> bool:
-    load = machine.Load(args.start, args.seconds, (args.reading[0], args.reading[1]))
+    load = machine.Load(args.start, args.seconds, (args.reading[0], args.reading[1]),
+                        args.rates)
     machine.run(_inventory(args.folder), args.address, args.folder / "fleet", load, args.out)
     return True
 
 
 def _judge(args: argparse.Namespace) -> bool:
     machines = _inventory(args.folder)
+    if machines.crowds:
+        phases.print_table(machines, args.results, args.phases)
     faults = judge.read_faults(args.faults) if args.faults else []
     verdict = judge.judge(machines, args.results, faults)
     pages, direct = ([row for path in args.results.rglob(f"{hosts}.{crowd.JOB}.log")
@@ -80,6 +85,7 @@ def main() -> int:
     prepare.add_argument("folder", type=Path)
     prepare.add_argument("inventory", type=Path, help="lines of ADDRESS PART...")
     prepare.add_argument("--clients", type=int, default=48, help="on each edge")
+    prepare.add_argument("--users", type=int, default=600, help="in each crowd")
     prepare.add_argument("--groups", type=int, default=1, help="route groups")
     prepare.add_argument("--routes", choices=("symmetric", "split", "mixed"), default="mixed")
     prepare.add_argument("--seed", type=int, default=1)
@@ -93,11 +99,14 @@ def main() -> int:
     run.add_argument("--start", type=float, required=True, help="Unix time at which load begins")
     run.add_argument("--seconds", type=float, default=120)
     run.add_argument("--reading", type=float, nargs=2, default=(2, 6), help="between pages")
+    run.add_argument("--rates", type=float, nargs="+", default=[20],
+                     help="each crowd's pages a second, in phases of equal length")
 
     verdict = commands.add_parser("judge", help="check the promises and print the figures")
     verdict.set_defaults(act=_judge)
     verdict.add_argument("folder", type=Path)
     verdict.add_argument("results", type=Path, help="holds every machine's record")
+    verdict.add_argument("--phases", type=int, default=6, help="rows of the crowds' table")
     verdict.add_argument("--faults", type=Path, help="lines of wipe|cut|skew HOST START END")
 
     args = parser.parse_args()

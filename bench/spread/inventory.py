@@ -1,7 +1,8 @@
 """Which machine has which part of the lab.
 
-Each line of an inventory is a machine's address and its parts: taps, relays, and at most one edge.
-An edge is a share of the clients, with a censor, the decoys and the origin of its own.
+Each line of an inventory is a machine's address and its parts: taps, relays, and at most one edge
+or crowd. An edge is a share of the clients, with a censor, the decoys and the origin of its own,
+and its wire is judged. A crowd has decoys and an origin too, and makes load: see bench/crowds.py.
 """
 
 import re
@@ -20,18 +21,28 @@ UDP_PORTS = {INTERNET: 7201, BACKPLANE: 7202}
 class Inventory:
     addresses: dict[str, str]  # by part
     each_edge: Options  # but for which clients it has
+    users: int = 0  # of each crowd
 
     @property
     def edges(self) -> list[str]:
         return [f"edge{i}" for i in range(_count(self.addresses, "edge"))]
 
+    @property
+    def crowds(self) -> list[str]:
+        return [f"crowd{i}" for i in range(_count(self.addresses, "crowd"))]
+
+    def users_of(self, crowd: str) -> range:
+        first = self.crowds.index(crowd) * self.users
+        return range(first, first + self.users)
+
     def edge_plan(self, edge: str) -> Plan:
         first = self.edges.index(edge) * self.each_edge.clients
         return Plan(replace(self.each_edge, first_client=first))
 
-    def edge_of_relay(self, relay: str) -> str:
-        """The one whose origin the relay reaches."""
-        return self.edges[int(relay.removeprefix("relay")) % len(self.edges)]
+    def origin_of(self, relay: str) -> str:
+        """The part whose origin the relay reaches."""
+        parts = self.crowds or self.edges
+        return parts[int(relay.removeprefix("relay")) % len(parts)]
 
     def parts(self, address: str) -> list[str]:
         parts = [part for part, there in self.addresses.items() if there == address]
@@ -45,6 +56,9 @@ class Inventory:
             plan = self.edge_plan(edge)
             options = plan.options
             here += [name for name, host in plan.hosts.items() if not host.backplane]
+        if set(here) & set(self.crowds):
+            plan = Plan(options)
+            here += [host.name for host in (*plan.decoys, plan.origin, plan.abroad)]
         return replace(options, here=tuple(here))
 
 
@@ -52,7 +66,7 @@ def _count(addresses: dict[str, str], kind: str) -> int:
     return sum(part.startswith(kind) for part in addresses)
 
 
-def read(path: Path, options: Options) -> Inventory:
+def read(path: Path, options: Options, users: int) -> Inventory:
     addresses: dict[str, str] = {}
     for number, line in enumerate(path.read_text("utf-8-sig").lower().splitlines(), 1):
         if not (words := line.partition("#")[0].split()):
@@ -62,15 +76,17 @@ def read(path: Path, options: Options) -> Inventory:
         except ValueError as error:
             raise LabError(f"{path}:{number}: {error}") from None
         for part in words[1:]:
-            if not re.fullmatch(r"(tap|relay|edge)(0|[1-9]\d*)", part) or part in addresses:
-                raise LabError(f"{path}:{number}: '{part}' is not a new tapN, relayN or edgeN")
+            if not re.fullmatch(r"(tap|relay|edge|crowd)(0|[1-9]\d*)", part) or part in addresses:
+                raise LabError(f"{path}:{number}: '{part}' is not a new tapN, relayN, edgeN or "
+                               "crowdN")
             addresses[part] = address
-    for kind in ("tap", "relay", "edge"):
-        for index in range(max(1, _count(addresses, kind))):
+    for kind in ("tap", "relay", "edge", "crowd"):
+        for index in range(max(kind != "crowd", _count(addresses, kind))):
             if f"{kind}{index}" not in addresses:
                 raise LabError(f"{path} has no {kind}{index}")
     inventory = Inventory(addresses, replace(options, taps=_count(addresses, "tap"),
-                                             relays=_count(addresses, "relay")))
-    if len({addresses[edge] for edge in inventory.edges}) < len(inventory.edges):
-        raise LabError(f"{path} puts two edges on one machine")
+                                             relays=_count(addresses, "relay")), users)
+    ends = inventory.edges + inventory.crowds
+    if len({addresses[part] for part in ends}) < len(ends):
+        raise LabError(f"{path} puts two edges or crowds on one machine")
     return inventory

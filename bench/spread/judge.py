@@ -68,7 +68,6 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
     verdict, losses = Verdict(), Losses(inventory.addresses, results)
     verdict.counts["datagrams_lost"] = losses.datagrams
     apps: dict[str, list[Row]] = {}
-    origin: list[Row] = []
     for edge in inventory.edges:
         plan, folder = inventory.edge_plan(edge), edge_folder(inventory, results, edge)
         *flows, totals = rows(folder / "flows.jsonl")
@@ -91,7 +90,7 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
                 verdict.move(flow, "gap", "lost_between_machines")
         verdict.counts["wire_bytes"] += totals["bytes"]
         apps |= {host.name: rows(folder / f"{host.name}.streams.log") for host in plan.clients}
-        origin += rows(folder / "origin.streams.log")
+    origin = [row for path in results.rglob("origin.streams.log") for row in rows(path)]
     judge_streams(replace(record, apps=apps, origin=origin), verdict)
     for what, cases in verdict.cases.items():
         (results / f"{what}.jsonl").write_text("".join(json.dumps(case) + "\n" for case in cases))

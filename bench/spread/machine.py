@@ -4,19 +4,23 @@ import json
 import os
 import shutil
 import signal
+import sys
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 from threading import Event, Thread
 
+from bench import crowds
 from bench.fleet_runs import crowd
-from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
+from bench.relay_cores import PROMPT, busy_seconds, cpu_seconds, deepen, poll_in_threads
+from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic, wiring
 from lab.backplane import Kind
 from lab.plan import Host
-from lab.promises import record
+from lab.promises import record, streams
 from lab.routes import Conditions
-from lab.runtime import Lab, in_parallel, lab_name, wait_until
+from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
 from bench.spread import clocks, routing
 from bench.spread.inventory import UDP_PORTS, Inventory
 from bench.spread.tables import Tables
@@ -26,6 +30,8 @@ from lab.wiring import BACKPLANE, INTERNET
 SETTLE_SECONDS = 40
 # Taps and relays must outlast every edge. They stop on SIGTERM, or this long after the load.
 _LONGEST_WAIT_SECONDS = 300
+# Before the load begins, in which the crowds' users get their tunnels.
+JOIN_SECONDS = 40
 _HOLD_US = {INTERNET: 1500, BACKPLANE: 100}
 
 
@@ -34,6 +40,7 @@ class Load:
     start: float  # calendar time
     seconds: float
     reading: tuple[float, float]  # between a user's pages
+    rates: list[float]  # each crowd's pages a second, in phases of equal length
 
 
 def _sleep_until(deadline: float) -> None:
@@ -49,12 +56,50 @@ def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path)
     (lab.dir / "conditions.jsonl").symlink_to(out.absolute() / "conditions.jsonl")
     shutil.copytree(fleet_folder, fleet.fleet_file(lab).parent)
     network.create(lab)
+    if set(inventory.parts(address)) & set(inventory.crowds):
+        crowds.plug_in(lab)
+    crowded = bool(inventory.crowds) and lab.plan.censor.name not in lab.plan.hosts
     links.launch(lab, {
         fabric: ["--carry", f"{address}:{port}", "--outside", f"/proc/{os.getpid()}/ns/net",
-                 "--hold-us", _HOLD_US[fabric]]
+                 "--hold-us", _HOLD_US[fabric], *(crowds.LINK_FLAGS[fabric] if crowded else [])]
         for fabric, port in UDP_PORTS.items()
-    })
+    }, _link_threads(lab) if crowded else None)
     return lab
+
+
+def _link_threads(lab: Lab) -> dict[str, int]:
+    taps = any(tap.name in lab.plan.hosts for tap in lab.plan.taps)
+    return {INTERNET: max(1, CORES * 3 // 8), BACKPLANE: max(1, CORES // 4 * taps)}
+
+
+def _receive_in_threads(lab: Lab, tap: Host) -> None:
+    """Or the one thread that takes frames from other machines would run the tap as well."""
+    for interface, fabric, port in ((network.BACKPLANE_INTERFACE, BACKPLANE, tap.name),
+                                    (network.TAP_WEST, INTERNET, wiring.west_port(tap.name)),
+                                    (network.TAP_EAST, INTERNET, wiring.east_port(tap.name))):
+        poll_in_threads(lab, tap, interface, PROMPT, sorted(os.sched_getaffinity(0)), idle_polls=1)
+        deepen(lab, fabric, port)
+
+
+def _be_a_crowd(lab: Lab, users: range, load: Load, start: float) -> None:
+    """Its users take turns, and each loads its own page every time."""
+    origin, draw = lab.plan.origin, lab.plan.random("arrivals", users.start)
+    lifecycle.start_sites(lab)
+    crowds.serve(lab, 2)
+    lab.spawn(origin, "streams", [sys.executable, "-m", streams.__name__, "origin"],
+              {"PYTHONPATH": str(ROOT)})
+    people = crowds.Crowd(lab, max(1, CORES * 3 // 4))
+    joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(users)))
+             for index, user in enumerate(users)]
+    people.order("join", joins)
+    people.order("direct", joins)
+    phase, times = load.seconds / len(load.rates), []
+    for index, rate in enumerate(load.rates):
+        times += [load.start + phase * (index + draw.random()) for _ in range(round(rate * phase))]
+    people.order("page", zip(cycle(users), sorted(times)))
+    _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
+    people.loads("page")
+    lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)
 
 
 def _be_an_edge(lab: Lab, load: Load, start: float) -> None:
@@ -82,16 +127,20 @@ def _be_an_edge(lab: Lab, load: Load, start: float) -> None:
 
 
 def _sample(lab: Lab, stop: Event) -> None:
-    """Every ten seconds: its nodes' metrics, its links' counters, and how far its clock was set."""
+    """Its nodes' metrics and CPU, its links' counters, and how far its clock was set."""
     def series(node: Host) -> dict[str, float]:
-        return {name: value for name, value in station.metrics(lab, node).items() if value}
+        found = station.metrics(lab, node)
+        found["daemon_seconds"] = cpu_seconds([lab.pid(node, station.JOB) or 0])
+        return {name: value for name, value in found.items() if value}
 
     nodes = [node for node in lab.plan.nodes if node.name in lab.plan.hosts]
     with (lab.dir / "log" / "samples.jsonl").open("w", buffering=1) as file:
-        while not stop.wait(10):
+        while not stop.wait(5):
             print(json.dumps({
                 "time_ns": clocks.steady_ns(),
                 "skew_ns": time.time_ns() - clocks.steady_ns(),
+                "cores": CORES,
+                "busy_seconds": busy_seconds(sorted(os.sched_getaffinity(0))),
                 "nodes": {node.name: series(node) for node in nodes},
                 "links": {fabric: links.counters(lab, fabric) for fabric in UDP_PORTS},
             }), file=file)
@@ -108,20 +157,26 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
         links.load(lab, conditions, tables.both(conditions))
         is_edge = plan.censor.name in plan.hosts
         nodes = [node for node in plan.nodes if node.name in plan.hosts]
-        if not is_edge:
+        crowd_here = set(inventory.parts(address)) & set(inventory.crowds)
+        for tap in set(nodes) & set(plan.taps):
+            _receive_in_threads(lab, tap)
+        if nodes and not is_edge:
             stack.enter_context(backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY], 160))
         in_parallel(lambda node: station.launch(lab, node), nodes)
 
         threads = [Thread(target=_sample, args=(lab, stop))]
         threads += [Thread(target=routing.announce, args=(lab, inventory, node, stop))
                     for node in nodes if node in plan.taps]
-        threads += [Thread(target=routing.follow, args=(lab, address, tables, stop))] * is_edge
+        threads += [Thread(target=routing.follow, args=(lab, address, tables, stop))
+                    ] * (is_edge or bool(crowd_here))
         for thread in threads:
             thread.start()
             stack.callback(thread.join)
         stack.callback(stop.set)
         if is_edge:
             _be_an_edge(lab, load, start)
+        elif crowd_here:
+            _be_a_crowd(lab, inventory.users_of(crowd_here.pop()), load, start)
         else:
             signal.signal(signal.SIGTERM, lambda *_: stop.set())
             stop.wait(start + load.seconds + _LONGEST_WAIT_SECONDS - time.monotonic())

@@ -28,7 +28,7 @@ def announce(lab: Lab, inventory: Inventory, tap: Host, stop: Event) -> None:
         pass
     with socket.socket(type=socket.SOCK_DGRAM) as wire:
         while not stop.wait(_EVERY_SECONDS):
-            for edge in inventory.edges:
+            for edge in inventory.edges + inventory.crowds:
                 with suppress(OSError):
                     wire.sendto(f"{tap.name} {clocks.steady_ns()}".encode(),
                                 (inventory.addresses[edge], _PORT))

@@ -1,14 +1,14 @@
 """One machine's share of the link simulators' tables. A link is simulated where it starts."""
 
-from typing import Any
+from functools import partial
 
+from bench import crowds
+from bench.crowds import Table
 from lab import wiring
 from lab.plan import CENSOR_TO_TAP, TO_ORIGIN, Plan
 from lab.routes import Conditions
 from bench.spread.inventory import UDP_PORTS, Inventory
 from lab.wiring import BACKPLANE, INTERNET, Wiring, east_port, west_port
-
-Table = dict[str, Any]
 
 
 class Tables:
@@ -19,13 +19,17 @@ class Tables:
         self._backplane = self._keep(wiring.backplane(plan, Conditions()), BACKPLANE, self._nodes)
 
     def both(self, conditions: Conditions) -> tuple[Table, Table]:
-        table = self._from_nodes
-        if self._plan.censor.name in self._plan.hosts:
-            edge = set(self._plan.hosts) - self._nodes
-            own = self._keep(wiring.internet(self._plan, conditions), INTERNET, edge)
-            table = {**own, "links": own["links"] | table["links"],
-                     "routes": own["routes"] + table["routes"]}
-        return table, self._backplane
+        plan, tables = self._plan, [self._from_nodes]
+        hosts = set(plan.hosts) - self._nodes
+        if plan.censor.name in hosts:
+            tables.append(self._keep(wiring.internet(plan, conditions), INTERNET, hosts))
+        for crowd in set(self._inventory.parts(self._address)) & set(self._inventory.crowds):
+            from_origin = Wiring(plan)
+            for relay in plan.relays:
+                from_origin.reach(plan.origin.name, relay, [TO_ORIGIN])
+            users = crowds.table(plan, conditions, self._inventory.users_of(crowd))
+            tables.append(self._keep(crowds.joined(users, from_origin.config()), INTERNET, hosts))
+        return crowds.joined(*tables), self._backplane
 
     def _port(self, port: str, part: str, fabric: str = INTERNET) -> str:
         there = self._inventory.addresses.get(part, self._address)
@@ -58,6 +62,9 @@ class Tables:
                         table.add(east_port(tap), self._port(decoy.name, edge), [link], near,
                                   decoy.ipv4 if client.ipv4 else decoy.ipv6)
         for relay in (relay.name for relay in plan.relays if relay.name in plan.hosts):
-            origin = self._port(plan.origin.name, self._inventory.edge_of_relay(relay))
+            origin = self._port(plan.origin.name, self._inventory.origin_of(relay))
             table.add(relay, origin, [TO_ORIGIN])
-        return table.config()
+        return crowds.joined(table.config(), *(
+            self._keep(crowds.table(plan, Conditions(), self._inventory.users_of(crowd),
+                                    partial(self._port, part=crowd)), INTERNET, set(taps))
+            for crowd in self._inventory.crowds if taps))
