@@ -3,21 +3,20 @@
 import argparse
 import json
 import math
-import shutil
 import subprocess
 import sys
 import time
 from collections import Counter
 from pathlib import Path
-from statistics import NormalDist
+from statistics import NormalDist, median
 from typing import Any
 
 from bench.report import Figure, parser, report
-from lab import profiles, session
+from lab import session
 from lab.classifier import budget, scenarios, trial
 from lab.classifier.capture import tabulate
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
-from lab.runtime import RELAY_CORES, ROOT, Lab, lab_name
+from lab.runtime import RELAY_CORES, ROOT, Lab
 
 PROMISE = 52
 CAUGHT = 75
@@ -33,7 +32,8 @@ SOURCE_TARGETS = {"the product": PROMISE, "plain flows": 52, "schedule alone": 5
 ARM_SHIFT = 20
 
 WARM_UP_SECONDS = 15
-PROFILE_VISITS = 3000
+# A share of the 48 clients has that share of the recorded visits, so each is played as often.
+PROFILE_VISITS_PER_CLIENT = 62.5
 CHROMIUM_PROFILE_VISITS = 240  # A visit costs a browser a quarter of a second of CPU.
 
 
@@ -57,13 +57,12 @@ def arguments() -> argparse.Namespace:
                          help="for a share of the clients, if other machines record the rest")
     options.add_argument("--with", dest="shares", type=Path, nargs="*", default=[],
                          help="the folders that those recorded, to be scored together")
-    options.add_argument("--profiles", type=Path, help="a folder that `--only learn` has filled")
     options.add_argument("--client-flags", default="", help="for each refract-client")
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
-    options.add_argument("--only", choices=("learn", "record", "score"),
-                         help="one part of the work; scoring needs no quiet machine")
+    options.add_argument("--only", choices=("record", "score"),
+                         help="one half of the work; scoring needs no quiet machine")
     options.add_argument("--keep-capture", action="store_true", help="it takes about 25 GB")
     return options.parse_args()
 
@@ -75,17 +74,13 @@ def enough(pairs: Counter[str]) -> bool:
 def lab_options(args: argparse.Namespace) -> Options:
     # A shard has a core to itself, as in service. The scenario of dying relays counts on four.
     relays = 4 if args.flows == "orphaned" else min(RELAY_CORES, 4)
-    return Options(taps=4, relays=relays, clients=args.clients or (24 if args.quick else 48),
+    clients = args.clients or (24 if args.quick else 48)
+    visits = round(PROFILE_VISITS_PER_CLIENT * clients)
+    return Options(taps=4, relays=relays, clients=clients,
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
                    persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()),
-                   visits=CHROMIUM_PROFILE_VISITS if args.persona == "chromium" else PROFILE_VISITS)
-
-
-def learn(args: argparse.Namespace) -> None:
-    args.out.mkdir(parents=True, exist_ok=True)
-    for name, path in profiles.learned(lab_name(), lab_options(args)).items():
-        shutil.copy(path, args.out / f"{name}.profile")
+                   visits=CHROMIUM_PROFILE_VISITS if args.persona == "chromium" else visits)
 
 
 def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
@@ -105,8 +100,7 @@ def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
 def record(args: argparse.Namespace) -> None:
     seconds = args.seconds or (60 if args.quick else 300 if args.budget else 1200)
     options = lab_options(args)
-    given = args.profiles and {name: args.profiles / f"{name}.profile" for name in options.decoys}
-    with session.running("classifier", options, given) as lab:
+    with session.running("classifier", options) as lab:
         trial.start_load(lab, seconds + 2 * WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
         time.sleep(WARM_UP_SECONDS)
         if args.budget:
@@ -127,11 +121,15 @@ def record(args: argparse.Namespace) -> None:
         (args.out / "wire.pcap").unlink()
 
 
-def lateness_figures(folders: list[Path]) -> list[Figure]:
+def lab_figures(folders: list[Path]) -> list[Figure]:
     shares = [json.loads((folder / trial.LATENESS_FILE).read_text()) for folder in folders]
-    return [Figure(f"{fabric}: frames over 0.5 ms late",
-                   max(100 * each[fabric]["overdue"] / each[fabric]["frames"] for each in shares),
-                   "%", at_most=MOST_OVERDUE) for fabric in shares[0]]
+    pages = [seconds for folder in folders
+             for seconds in json.loads((folder / trial.PAGES_FILE).read_text())]
+    return [*(Figure(f"{fabric}: frames over 0.5 ms late",
+                     100 * sum(each[fabric]["overdue"] for each in shares)
+                     / sum(each[fabric]["frames"] for each in shares), "%", at_most=MOST_OVERDUE)
+              for fabric in shares[0]),
+            Figure("median page", median(pages or [math.nan]), "s")]
 
 
 def budget_figures(folders: list[Path]) -> list[Figure]:
@@ -183,13 +181,10 @@ def classify(args: argparse.Namespace) -> dict[str, Any]:
 
 def main() -> bool:
     args = arguments()
-    if args.only == "learn":
-        learn(args)
-        return True
     if args.only != "score":
         record(args)
     folders = [args.out, *args.shares]
-    figures = lateness_figures(folders)
+    figures = lab_figures(folders)
     if args.only == "record":
         return report("classifier", args.seed, figures)
     if args.budget or args.arms > 1:

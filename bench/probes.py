@@ -1,18 +1,23 @@
 """Whether each of the censor's active probes draws the same reaction from both classes of flow."""
 
 import sys
+import time
 from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from scipy.stats import fisher_exact
 
 from bench.report import Figure, parser, report
-from lab import session
+from lab import links, session
 from lab.plan import Options
 from lab.probes import trial
-from lab.probes.catalogue import PROBES
+from lab.probes.catalogue import PATH_PROBES, PROBES
 
 # About a hundred reactions are compared, so one run in a hundred raises a false alarm.
 SIGNIFICANCE = 1e-4
+# A relay needs a few thousand handshakes to know a path's loss.
+LEARNING_SECONDS = 120
 
 
 def differs(reactions: trial.Reactions) -> bool:
@@ -34,8 +39,20 @@ def main() -> bool:
     options.add_argument("--probe", action="append", choices=PROBES, help="all by default")
     args = options.parse_args()
     probes = args.probe or list(PROBES)
-    with session.running("probes", Options(clients=12, routes="split", seed=args.seed)) as lab:
-        found = trial.run(lab, probes, args.seconds)
+    lab_options = Options(clients=12, routes="split", seed=args.seed)
+    found: dict[str, trial.Reactions] = {}
+    with TemporaryDirectory() as folder:
+        given = trial.probed_profiles(lab_options, Path(folder))
+        if smooth := [name for name in probes if name not in PATH_PROBES]:
+            with session.running("probes", lab_options, given) as lab:
+                found |= trial.run(lab, smooth, args.seconds)
+        if rough := [name for name in probes if name in PATH_PROBES]:
+            with session.running("rough", lab_options, given) as lab:
+                with links.changing(lab) as conditions:
+                    conditions.rough = True
+                trial.browse(lab, LEARNING_SECONDS)
+                time.sleep(LEARNING_SECONDS)
+                found |= trial.run(lab, rough, args.seconds)
     for name, reactions in found.items():
         print(name + ("   DIFFERS" if differs(reactions) else ""))
         print(f"  ordinary   {describe(reactions.ordinary)}")

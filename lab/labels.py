@@ -26,7 +26,7 @@ _SETTLE_SECONDS = 2
 def whole_flows(wire: Path) -> Iterator[tuple[FlowKey, int]]:
     """The flows that the capture shows opening, and the client closing or either side resetting."""
     opened: dict[FlowKey, tuple[int, int]] = {}
-    command = ["tcpdump", "--nano", "-r", str(wire), "-w", "-", _OPENS_AND_CLOSES]
+    command = ["tcpdump", "-Z", "root", "--nano", "-r", str(wire), "-w", "-", _OPENS_AND_CLOSES]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as reader:
         assert reader.stdout
         for segment in segments(reader.stdout):

@@ -76,6 +76,8 @@ class Link:
     loss: float = 0
     mbit_s: float = 0
     buffer_ms: float = ACCESS_BUFFER_MS
+    reordering: float = 0
+    hold_ms: float = 0
 
 
 @dataclass(frozen=True)

@@ -24,6 +24,8 @@ SEED = -1
 _VISITS_PER_SECOND = 0.7
 # To each decoy in all: as much as the visitors of a measured lab make.
 _MOST_VISITS_PER_SECOND = 14
+# A profile holds its machine's load, so a share of that lab records at its share of that rate.
+_LARGE_SAMPLE, _LARGE_SAMPLE_SECONDS, _LARGE_SAMPLE_PER_CLIENT = 500, 210, 60
 _CATALOGUE_VISITS = 64
 _HEAD_SIZE = 21  # of a stored profile
 _CLIENTS_PER_CORE = 5
@@ -53,6 +55,7 @@ def _record_decoy(lab: Lab, decoy: Host, sites: list[Host], visits: int, folder:
         gentle=True), [decoy, *clients])
     each = math.ceil(visits * len(sites) / len(clients))
     rate = min(_VISITS_PER_SECOND, _MOST_VISITS_PER_SECOND / len(clients))
+    rate = min(rate, each / _LARGE_SAMPLE_SECONDS) if visits >= _LARGE_SAMPLE else rate
     in_parallel(lambda host: traffic.record_visits(
         lab, host.name, [site.name for site in sites], each, SEED, draft / f"{host.name}.keys", rate
     ), clients, threads=len(clients))
@@ -67,11 +70,12 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
           " This happens once.", file=sys.stderr)
     most = _MOST_BROWSING_CLIENTS if wanted.persona == "chromium" else _MOST_CLIENTS
     in_all = visits * max(1, wanted.catalogue // len(wanted.decoys) - 1)
+    each = _LARGE_SAMPLE_PER_CLIENT if visits >= _LARGE_SAMPLE else _VISITS_PER_CLIENT
     # An overloaded machine would put its own delays into the visits.
-    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / _VISITS_PER_CLIENT))
+    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / each))
     options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
                       catalogue=wanted.catalogue, get_only=wanted.get_only,
-                      persona=wanted.persona, apart=clients >= 16)
+                      persona=wanted.persona, apart=clients >= 16 or visits >= _LARGE_SAMPLE)
     with lifecycle.cleaned_up(f"{name[:32]}-learn"):
         lab = lifecycle.start_network(f"{name[:32]}-learn", options)
         for index in range(_SPINNERS_PER_CORE * CORES * wanted.busy_profiles):

@@ -18,6 +18,7 @@ class Conditions:
     unplugged: list[str] = field(default_factory=list)  # relays without power: they reach nobody
     routes: str = ""  # replaces the lab's own kind of routes
     decoy_delay_ms: dict[str, float] = field(default_factory=dict)  # replaces the drawn distance
+    rough: bool = False  # between taps and decoys 0.3% are lost, and 1% are overtaken
     backplane_loss: float = 0  # the share of datagrams, each way
 
 

@@ -55,6 +55,7 @@ class Wiring:
 
 def _distance(plan: Plan, conditions: Conditions, decoy: Host) -> Link:
     link = plan.tap_to_decoy(decoy)
+    link = replace(link, loss=0.003, reordering=0.01, hold_ms=1) if conditions.rough else link
     return replace(link, delay_ms=conditions.decoy_delay_ms.get(decoy.name, link.delay_ms))
 
 

@@ -7,6 +7,7 @@ than most designs do. It cross-validates by client, so it uses every flow and ju
 import argparse
 import json
 import re
+import warnings
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from statistics import NormalDist
@@ -73,7 +74,7 @@ def _outline(values: Array) -> str:
 def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, list[str]]:
     """Also describes the `listed` features that each decoy's trees lean on most."""
     columns = np.flatnonzero([bool(re.match(pattern, name)) for name in data.names])
-    values, suspect = data.values[:, columns], data.suspect
+    values, suspect = models.levelled(data)[:, columns], data.suspect
     names, decoy = np.unique(data.column("decoy"), return_inverse=True)
     fold = np.unique(data.column("client"), return_inverse=True)[1] % _FOLDS
     odds, gain = np.zeros(len(suspect)), np.zeros((len(names), len(columns)))
@@ -90,7 +91,7 @@ def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, li
         linear = models.linear(task)[held].clip(1e-3, 1 - 1e-3)
         odds[own[held]] = (margin + np.log(linear / (1 - linear))) / 2
 
-    with threadpool_limits(1):
+    with threadpool_limits(1), warnings.catch_warnings(action="ignore"):
         in_parallel(judge, [(d, k) for d in range(len(names)) for k in range(_FOLDS)], CORES)
     right = (odds > 0) == suspect
     auc = min(max(roc_auc_score(suspect, odds), 0.5), 0.9999)

@@ -64,6 +64,7 @@ class Label:
     kind: str
     route: str
     start_ns: int
+    machine: int = 0
 
     @property
     def family(self) -> str:
@@ -76,9 +77,9 @@ class Capture:
     def __init__(self, *folders: Path) -> None:
         self._places: list[tuple[_Folder, int]] = []
         self.labels: list[Label] = []
-        for folder in map(_Folder, folders):
+        for machine, folder in enumerate(map(_Folder, folders)):
             for label in folder.labels:
-                self.labels.append(replace(label, flow=len(self._places)))
+                self.labels.append(replace(label, flow=len(self._places), machine=machine))
                 self._places.append((folder, label.flow))
 
     def wire(self, flow: int) -> Wire:

@@ -41,8 +41,8 @@ class Verdict:
 
 def judge(data: Dataset, seed: int) -> Verdict:
     decoy = np.unique(data.column("decoy"), return_inverse=True)[1]
-    task = Task(scaled(data.values, decoy, data.split == TRAIN), data.suspect, data.split, decoy,
-                seed)
+    values = scaled(levelled(data), decoy, data.split == TRAIN)
+    task = Task(values, data.suspect, data.split, decoy, seed)
     # Side by side with a thread each: OpenMP's barriers make a busy machine ten times slower.
     with threadpool_limits(1):
         scores = dict(zip(_MODELS, in_parallel(lambda model: model(task), _MODELS.values())))
@@ -52,6 +52,24 @@ def judge(data: Dataset, seed: int) -> Verdict:
                 for name, score in scores.items()}
     best = max(accuracy, key=lambda name: accuracy[name])
     return Verdict(best, accuracy, scores[best][data.split == TEST])
+
+
+def levelled(data: Dataset) -> Array:
+    """Machines differ in speed, which would blur what a censor sees of one server.
+
+    So each machine's times are moved to a common median. No label is used.
+    """
+    machine, decoy = data.column("machine"), data.column("decoy")
+    if not machine.any():
+        return data.values
+    values = data.values.copy()
+    timed = np.flatnonzero([name.startswith(("timing.server", "order.gap")) for name in data.names])
+    with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
+        for each in set(zip(machine, decoy)):
+            cells = np.ix_((machine == each[0]) & (decoy == each[1]), timed)
+            common = np.nanmedian(data.values[np.ix_(decoy == each[1], timed)], axis=0)
+            values[cells] += np.nan_to_num(common - np.nanmedian(values[cells], axis=0))
+    return values
 
 
 def scaled(values: Array, decoy: Array, training: Array) -> Array:

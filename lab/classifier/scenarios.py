@@ -81,23 +81,24 @@ class Echoes:
         since, self._until_ns = self._until_ns, time.time_ns() - _LONGEST_FLOW_NS
         for client, pipe in self._pipes.items():
             starts = sorted((row["start_ns"], row["decoy"].partition(".")[0])
-                            for row in _rows(station.flow_log(self._lab, client)))
+                            for row in rows(station.flow_log(self._lab, client)))
             pipe.write("".join(f"{start + ECHO_SECONDS * 10**9} {decoy}\n"
                                for start, decoy in starts
                                if since < start <= self._until_ns).encode())
 
     def relabel(self, folder: Path) -> None:
         relabel(folder, "ordinary", ((row, "echoed") for client in self._pipes
-                                     for row in _rows(self._lab.log(client, "echo"))
+                                     for row in rows(self._lab.log(client, "echo"))
                                      if "client_port" in row))
 
 
-def _rows(log: Path) -> list[Row]:
+def rows(log: Path) -> list[Row]:
+    """The whole lines of JSON in a log."""
     return [json.loads(line) for line in log.read_text().split("\n")[:-1] if line.startswith("{")]
 
 
 def proxied(lab: Lab) -> list[Row]:
-    return [row for client in lab.plan.clients for row in _rows(station.flow_log(lab, client))]
+    return [row for client in lab.plan.clients for row in rows(station.flow_log(lab, client))]
 
 
 def relabel(folder: Path, old: str, flows: Iterable[tuple[Row, str]]) -> None:

@@ -1,6 +1,7 @@
 """Puts ordinary visitors and the proxy's users on a lab, and captures them at the censor."""
 
 import json
+import math
 import sys
 import time
 from collections import Counter
@@ -8,10 +9,11 @@ from pathlib import Path
 from typing import Callable
 
 from lab import capture, labels, links, station, traffic
+from lab.classifier.scenarios import rows
 from lab.runtime import Lab
 from lab.wiring import BACKPLANE, INTERNET
 
-LATENESS_FILE = "lateness.json"
+LATENESS_FILE, PAGES_FILE = "lateness.json", "pages.json"
 
 # With 48 clients this keeps about ten cores busy. More would overload the lab itself.
 _USERS_PER_CLIENT = 2
@@ -66,3 +68,6 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
             fabric: {name: links.ask(lab, fabric)[name] - counted[name]
                      for name in ("frames", "overdue", "missed")}
             for fabric, counted in before.items()}))
+        (folder / PAGES_FILE).write_text(json.dumps([
+            page["seconds"] if page["ok"] else math.inf for client in lab.plan.clients
+            for page in rows(lab.log(client, "browse")) if page["start_ns"] > since]))

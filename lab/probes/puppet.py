@@ -43,7 +43,7 @@ class Puppet:
                  open_twin: Callable[[bytes], "Puppet"]) -> None:
         self._syn, self._send, self._open_twin = frame, send, open_twin
         self._client_origin, self._server_origin = syn.seq, 0
-        self._hello_end = self._echo = 0
+        self._hello_end, self._echo = 1, 0
         self._model = b""
         self._acknowledging = False
         self._cut_when: Callable[[Segment], bool] = lambda _: False
@@ -76,10 +76,11 @@ class Puppet:
             self.client_acked = max(self.client_acked, (segment.ack - self._server_origin) % 2**32)
             start = self.client_offset(segment)
             self.client_end = max(self.client_end, start + segment.length + (segment.flags & FIN))
-            if start == 1 and segment.length:
-                self._hello_end = 6 + int.from_bytes(segment.payload[3:5], "big")
             if start - 1 <= len(self.stream) < _LONGEST_STREAM:
                 self.stream += segment.payload[len(self.stream) - (start - 1):]
+            # Past every record in the clear, since a retry brings a second hello.
+            while len(header := self.stream[self._hello_end - 1:][:5]) == 5 and header[0] != 23:
+                self._hello_end += 5 + int.from_bytes(header[3:], "big")
         return self.meddle(segment, frame)
 
     def from_server(self, segment: Segment, frame: bytes) -> None:

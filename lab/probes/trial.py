@@ -56,14 +56,18 @@ def probed_profiles(options: Options, folder: Path,
     return paths
 
 
+def browse(lab: Lab, seconds: float) -> None:
+    for user, client in enumerate(lab.plan.clients if lab.plan.options.product else []):
+        lab.spawn(client, "browse", [traffic.LAB_WEB, "browse", "--proxy", station.PROXY, "--user",
+                                     user, "--seconds", seconds, "--reading", 0, 1])
+
+
 def run(lab: Lab, probes: list[str], seconds: float) -> dict[str, Reactions]:
     """Keyed by the probe's name, and by the decoy's too where the server's program reacts."""
     censor, clients = lab.plan.censor, lab.plan.clients
     _start_middleboxes(lab, probes, seconds)
     traffic.start_ordinary(lab, _VISITS_PER_CLIENT * len(clients), lab.plan.seed)
-    for user, client in enumerate(clients if lab.plan.options.product else []):
-        lab.spawn(client, "browse", [traffic.LAB_WEB, "browse", "--proxy", station.PROXY, "--user",
-                                     user, "--seconds", seconds, "--reading", 0, 1])
+    browse(lab, seconds)
     wait_until(lambda: not any(lab.pid(censor, _job(client.name)) for client in clients),
                "the probes to end", seconds + SILENCE_SECONDS + 60)
     lab.output(censor, "nft delete table inet probes".split())
