@@ -16,7 +16,7 @@ from lab.wiring import BACKPLANE, INTERNET
 ETC = Path("/etc/netns")
 # With ARP off Linux sends to its own MAC address, so one address for all needs no neighbours.
 INTERNET_MAC = "02:00:00:00:00:01"
-BACKPLANE_MTU = 3000
+BACKPLANE_MTU = 3400
 UPLINK = "eth0"
 TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE = "west", "east", "backplane"
 BLOCKED_NAME = "blocked.example"

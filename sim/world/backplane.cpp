@@ -5,6 +5,7 @@
 #include "sim/world/faults.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
+#include "wire/backplane/unpack.hpp"
 
 namespace refract::sim {
 namespace {
@@ -41,7 +42,11 @@ std::string name_of(Kind kind) {
                                                   {Kind::kInquiryReply, "InquiryReply"},
                                                   {Kind::kTagged, "Tagged"},
                                                   {Kind::kOrphan, "Orphan"},
-                                                  {Kind::kHail, "Hail"}};
+                                                  {Kind::kHail, "Hail"},
+                                                  {Kind::kCollect, "Collect"},
+                                                  {Kind::kCollected, "Collected"},
+                                                  {Kind::kMeasure, "Measure"},
+                                                  {Kind::kMeasured, "Measured"}};
   const auto found = kNames.find(kind);
   return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
 }
@@ -85,7 +90,7 @@ void note_release(Judge& judge, const backplane::Message& message) {
 }
 
 void trace(World& world, const backplane::Message& message) {
-  const Connection* connection = world.scenario.trace ? subject_of(world.judge, message) : nullptr;
+  const Connection* connection = subject_of(world.judge, message);
   if (connection == nullptr || !world.traces(connection->id.key)) {
     return;
   }
@@ -98,57 +103,71 @@ void trace(World& world, const backplane::Message& message) {
                           name_of(header.kind), fields));
 }
 
+void trace(World& world, ByteView datagram) {
+  if (world.scenario.trace) {
+    for (const backplane::Message& message : messages_in(datagram)) {
+      trace(world, message);
+    }
+  }
+}
+
 }  // namespace
 
 Node::Node(World& world)
     : distance(world.dice.between(50us, 250us)),
       loss(world.dice.chance(0.5) ? world.dice.unit() * world.scenario.loss : 0),
+      room(world.dice.chance(0.5) ? backplane::kMaxDatagram : backplane::kMaxJoined),
       world_(world) {
   reset_clock();
 }
 
-MutableBytes Node::room(const Endpoint& to, size_t size) {
-  return std::get<Bytes>(written_.emplace_back(due_, to, Bytes(size)));
+void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
+  for (const backplane::Datagram& datagram : datagrams) {
+    node_.world_.backplane->send(node_, datagram.to, datagram.bytes());
+  }
 }
 
 void Node::flush() {
-  for (auto& [due, to, datagram] : std::exchange(written_, {})) {
-    auto send = [this, to, held = std::move(datagram)]() mutable {
-      world_.backplane->send(*this, to, std::move(held));
-    };
-    if (due <= local_now()) {
-      send();
-    } else {
-      world_.timeline.at(to_global(due), std::move(send));
-    }
-  }
+  outlet_.flush(world_.now());
+  departure_.set(outlet_.next_timer());
 }
 
-void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
-  const backplane::Message message = message_in(datagram);
-  if (world_.busy() && world_.now() + 1s >= Timeline::kStart + world_.scenario.busy) {
-    Volume& volume = volumes_[message.header.kind];
-    ++volume.datagrams;
-    volume.bytes += kIpAndUdpHeaders + datagram.size();
-  }
+void Backplane::note_sent(const backplane::Message& message) {
   world_.faults->notice(message);
   check_will(world_.judge, message);
   note_reset(world_.judge, message, world_.now());
   note_owner(world_.judge, message);
   note_release(world_.judge, message);
+}
+
+void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
+  if (world_.busy() && world_.now() + 1s >= Timeline::kStart + world_.scenario.busy) {
+    Volume& volume = volumes_[message_in(datagram).header.kind];
+    ++volume.datagrams;
+    volume.bytes += kIpAndUdpHeaders + datagram.size();
+  }
+  std::vector<Connection*> connections;
+  for (const backplane::Message& message : messages_in(datagram)) {
+    note_sent(message);
+    const Kind kind = message.header.kind;
+    const bool is_of_connection = kind == Kind::kEmit || kind == Kind::kDiverted ||
+                                  kind == Kind::kStraggler || kind == Kind::kReset;
+    if (Connection* connection = is_of_connection ? subject_of(world_.judge, message) : nullptr) {
+      connections.push_back(connection);
+    }
+  }
 
   const size_t number = number_of(to.address) - 1;
   const size_t taps = world_.taps.size();
   Node& receiver =
       number < taps ? static_cast<Node&>(*world_.taps[number]) : *world_.relays.at(number - taps);
-  const bool is_of_connection =
-      message.header.kind == Kind::kEmit || message.header.kind == Kind::kDiverted ||
-      message.header.kind == Kind::kStraggler || message.header.kind == Kind::kReset;
-  Connection* connection = is_of_connection ? subject_of(world_.judge, message) : nullptr;
   if (world_.now() < std::max(from.mute_until, receiver.deaf_until)) {
-    if (connection != nullptr) {
+    for (Connection* connection : connections) {
       world_.judge.met_outage(*connection);
     }
+    return;
+  }
+  if (datagram.size() > std::min(from.room, receiver.room)) {
     return;
   }
   const auto [found, is_new] = links_.try_emplace({&from, &receiver});
@@ -158,11 +177,11 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   }
   const bool arrives =
       link.carry(world_.timeline, world_.dice, [this, &receiver, datagram = std::move(datagram)] {
-        trace(world_, message_in(datagram));
+        trace(world_, datagram);
         receiver.handle_datagram(datagram);
       });
-  if (!arrives && connection != nullptr) {
-    ++connection->losses;
+  for (Connection* connection : connections) {
+    connection->losses += arrives ? 0 : 1;
   }
 }
 
@@ -176,7 +195,17 @@ void Backplane::conclude() {
 backplane::Message message_in(ByteView datagram) {
   backplane::Message message{.body = datagram.subspan(backplane::kHeaderSize)};
   std::memcpy(&message.header, datagram.data(), sizeof message.header);
+  message.body = message.body.first(message.header.size);
   return message;
+}
+
+std::vector<backplane::Message> messages_in(ByteView datagram) {
+  std::vector<backplane::Message> messages;
+  const auto keep = [&](const backplane::Message& message) { messages.push_back(message); };
+  backplane::for_each_message(datagram, [&](const backplane::Message& message) {
+    message.header.kind == Kind::kCollected ? for_each_collected(message, keep) : keep(message);
+  });
+  return messages;
 }
 
 uint32_t epoch_of_emit(Judge& judge, const backplane::Message& message) {
@@ -190,8 +219,9 @@ Connection* subject_of(Judge& judge, const backplane::Message& message) {
     const auto segment = tcp::parse_segment(message.body, tcp::Checksums::kIgnore);
     return segment ? judge.find(*segment, backplane::is_from_client(kind)) : nullptr;
   }
-  const auto flow =
-      kind == Kind::kPing || kind == Kind::kPong ? std::nullopt : message.as<FlowId>();
+  const auto flow = kind == Kind::kPing || kind == Kind::kPong || kind >= Kind::kCollect
+                        ? std::nullopt
+                        : message.as<FlowId>();
   return flow ? judge.find(*flow) : nullptr;
 }
 

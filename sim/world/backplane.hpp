@@ -2,7 +2,7 @@
 
 #include "sim/world/link.hpp"
 #include "sim/world/world.hpp"
-#include "wire/backplane/sink.hpp"
+#include "wire/backplane/packer.hpp"
 
 namespace refract::sim {
 
@@ -21,6 +21,8 @@ class Node {
   const Duration distance;
   // Of what it sends.
   const double loss;
+  // The longest datagram that its port carries.
+  const size_t room;
 
  protected:
   [[nodiscard]] Instant local_now() const { return world_.now() + clock_ahead_; }
@@ -28,16 +30,25 @@ class Node {
     return local == kNever ? kNever : std::max(local, local_now()) - clock_ahead_;
   }
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
-  // Room for a datagram, and the sending of all that were written.
-  MutableBytes room(const Endpoint& to, size_t size);
+  // Sends what is due, and the rest in its time.
   void flush();
 
+  // It counts in the world's time.
+  class Outlet final : public backplane::Packer {
+   public:
+    explicit Outlet(Node& node) : node_(node) {}
+
+   private:
+    void send(std::span<const backplane::Datagram> datagrams) override;
+
+    Node& node_;
+  };
+
   World& world_;
-  // When the datagrams that are written next leave, on the node's own clock.
-  Instant due_ = backplane::kAtOnce;
+  Outlet outlet_{*this};
 
  private:
-  std::vector<std::tuple<Instant, Endpoint, Bytes>> written_;
+  Alarm departure_{world_.timeline, [this] { flush(); }};
   Duration clock_ahead_{};
 };
 
@@ -50,6 +61,8 @@ class Backplane {
   void conclude();
 
  private:
+  void note_sent(const backplane::Message& message);
+
   struct Volume {
     uint64_t datagrams = 0;
     uint64_t bytes = 0;
@@ -60,7 +73,9 @@ class Backplane {
   std::map<backplane::Kind, Volume> volumes_;
 };
 
+// The first, and all of them, with a page's packets in place of the page.
 backplane::Message message_in(ByteView datagram);
+std::vector<backplane::Message> messages_in(ByteView datagram);
 // At which the sender of an Emit speaks.
 uint32_t epoch_of_emit(Judge& judge, const backplane::Message& message);
 // The connection that a message is about, or null.

@@ -30,6 +30,10 @@ void RelayNode::boot() {
   backplane::Sink& sink = *this;
   relay::Egress& egress = *this;
   core_.emplace(settings_, 0, sink, egress, random_, world_.wall_time(), local_now());
+  // Or a few users would seldom be enough for taps to hold their ACKs.
+  if (world_.dice.chance(0.3)) {
+    core_->collector().start_at(0.1);
+  }
   alarm_.set(world_.now());
 }
 

@@ -26,8 +26,11 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void conclude();
 
  private:
-  MutableBytes datagram(const Endpoint& to, size_t size) override { return room(to, size); }
-  void hold_until(Instant due) override { due_ = due; }
+  MutableBytes datagram(const Endpoint& to, size_t size) override {
+    return outlet_.datagram(to, size);
+  }
+  void hold_until(Instant due) override { outlet_.hold_until(to_global(due)); }
+  void join_up_to(size_t most) override { outlet_.join_up_to(most); }
   std::unique_ptr<relay::Lookup> resolve(std::string_view, relay::Lookup::Listener&) override {
     throw std::logic_error("simulated users name no hosts");
   }

@@ -89,8 +89,7 @@ bool TapNode::lets_through(Side from, ByteView packet) {
   return passed;
 }
 
-void TapNode::handle_datagram(ByteView datagram) {
-  const backplane::Message message = message_in(datagram);
+void TapNode::note_arrival(const backplane::Message& message) {
   if (message.header.kind == Kind::kEmit && (!core_ || !core_->ready())) {
     if (Connection* connection = subject_of(world_.judge, message)) {
       world_.judge.met_dead_link(*connection);
@@ -100,13 +99,23 @@ void TapNode::handle_datagram(ByteView datagram) {
     return;
   }
   if (message.header.kind == Kind::kEmit) {
-    emitting_ = epoch_of_emit(world_.judge, message);
+    emitting_[to_bytes(message.body)] = epoch_of_emit(world_.judge, message);
   } else if (message.header.kind == Kind::kReset) {
-    emitting_ = kTapItself;
+    emitting_[to_bytes(message.body)] = kTapItself;
   }
   if (Connection* used = user_of_grant(world_.judge, message)) {
     world_.judge.grant_used(*used);
   }
+}
+
+void TapNode::handle_datagram(ByteView datagram) {
+  for (const backplane::Message& message : messages_in(datagram)) {
+    note_arrival(message);
+  }
+  if (!core_) {
+    return;
+  }
+  const backplane::Message message = message_in(datagram);
   const uint64_t wins = core_->counters()[tap::Count::kClaimsWon];
   core_->handle_datagram(datagram, local_now());
   if (core_->counters()[tap::Count::kClaimsWon] != wins) {
@@ -153,9 +162,11 @@ void TapNode::settle() {
   if (!core_) {
     return alarm_.set(kNever);
   }
-  const auto epoch = std::exchange(emitting_, std::nullopt);
+  const auto epochs = std::exchange(emitting_, {});
   for (const auto& [toward, packet] : std::exchange(forwarded_, {})) {
-    world_.network->from_tap(number_, toward, packet, epoch);
+    const auto asked = epochs.find(packet);
+    world_.network->from_tap(number_, toward, packet,
+                             asked == epochs.end() ? std::nullopt : std::optional(asked->second));
   }
   flush();
   alarm_.set(std::max(to_global(core_->next_timer()), paused_until_));

@@ -32,10 +32,13 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   [[nodiscard]] bool missed(const Connection& connection) const;
 
  private:
-  MutableBytes datagram(const Endpoint& to, size_t size) override { return room(to, size); }
+  MutableBytes datagram(const Endpoint& to, size_t size) override {
+    return outlet_.datagram(to, size);
+  }
   void frame(Side toward, ByteView frame) override;
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
+  void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void forget_claims();
   void boot();
@@ -50,7 +53,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.
   std::vector<std::pair<Side, Bytes>> forwarded_;
-  std::optional<uint32_t> emitting_;
+  // The packets that relays have just asked for, and at which epochs.
+  std::map<Bytes, uint32_t> emitting_;
 };
 
 }  // namespace refract::sim

@@ -11,6 +11,7 @@ namespace {
 // Two clocks drift apart by microseconds in this time.
 constexpr Duration kMeasurementLife = 500ms;
 constexpr unsigned kLeastSamples = 4;
+constexpr Duration kMeasureInterval = 2s;
 // Two pings in the last thousand.
 constexpr double kLeastLoss = 0.0015;
 
@@ -64,6 +65,9 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   Tap* neglected = nullptr;
   for (auto& [id, tap] : taps_) {
     const bool is_gate = claims_[id] > 0;
+    if (is_gate && tap.tried + kMeasureInterval <= now) {
+      measure_room(tap, now);
+    }
     if (tap.pings.is_due(is_gate, turn_, self_.boot * id, now)) {
       // Or four lost pings would make a gate give our flows away.
       if (is_gate && tap.pings.has_just_missed(now)) {
@@ -102,6 +106,23 @@ void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now
   seal(tap, kind, number, room, now);
 }
 
+void Port::send_padded(Tap& tap, Kind kind, ByteView body, size_t size, Instant now) {
+  const MutableBytes room = prepare(tap, size - kHeaderSize);
+  std::fill(std::ranges::copy(body, room.begin()).out, room.end(), 0);
+  seal_datagram(self_, tap.channel, {.kind = kind, .to = {tap.id}, .time = now},
+                {room.data() - kHeaderSize, kHeaderSize + body.size()});
+}
+
+void Port::measure_room(Tap& tap, Instant now) {
+  constexpr size_t kTwoFullPackets = 2 * (kHeaderSize + kMaxPacket);
+  constexpr size_t kInMtu3000 = 2972;
+  tap.room_before = std::exchange(tap.room, 0);
+  tap.tried = now;
+  for (const size_t size : {kMaxJoined, kTwoFullPackets, kInMtu3000, kMaxDatagram}) {
+    send_padded(tap, Measure{now}, size, now);
+  }
+}
+
 void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
   tap.pings.note_sent(kind, now);
   const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
@@ -135,7 +156,11 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
   if (!fresh) {
     return std::nullopt;
   }
-  tap->pings.note_heard(header.kind, now);
+  tap->pings.note_heard(header.kind == Kind::kCollected ? Kind::kDiverted : header.kind, now);
+  if (header.kind == Kind::kMeasured &&
+      message.as<Measure>().value_or(Measure{}).round == tap->tried) {
+    tap->room = std::max<size_t>(tap->room, header.number);
+  }
   return message;
 }
 
@@ -155,6 +180,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   const bool restarted = pong->boot != old_boot;
   if (restarted) {
     tap.quickest = tap.quickest_before = {};
+    tap.room = tap.room_before = 0;
   }
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
   tap.losses.note_pong(pong->echo);

@@ -36,6 +36,11 @@ class Port {
     uint64_t caught_up = 0;
     // No ping may overtake one that is held, whose pong would then look stale.
     Instant ping_leaves = backplane::kAtOnce;
+    // The longest datagram that reached the tap in the round of Measures that began at `tried`, and
+    // in the round before.
+    size_t room = 0;
+    size_t room_before = 0;
+    Instant tried = Instant::min();
 
     [[nodiscard]] bool is_live(Instant now) const { return now < pings.live_until(); }
     // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
@@ -69,20 +74,29 @@ class Port {
     send(tap, Body::kKind, 0, backplane::bytes_of(body), now);
   }
   void send(Tap& tap, backplane::Kind kind, uint32_t number, ByteView body, Instant now);
+  // In a datagram of `size` bytes. It is sent once, and the tap owes no answer.
+  template <typename Body>
+  void send_padded(Tap& tap, const Body& body, size_t size, Instant now) {
+    send_padded(tap, Body::kKind, backplane::bytes_of(body), size, now);
+  }
 
   // For a body written in place: fill the room, and seal it before anything else is sent.
   MutableBytes prepare(const Tap& tap, size_t body_size, Instant due = backplane::kAtOnce) {
     sink_.hold_until(due);
+    // The two copies of a message must not be lost together.
+    sink_.join_up_to(tap.is_lossy() ? 0 : std::max(tap.room, tap.room_before));
     return sink_.datagram(tap.endpoint, backplane::kHeaderSize + body_size)
         .subspan(backplane::kHeaderSize);
   }
   void seal(Tap& tap, backplane::Kind kind, uint32_t number, MutableBytes body, Instant now);
 
-  // Nothing, unless the datagram is authentic, fresh and from a listed tap. A pong or a hail has
-  // already had its effect when it is returned.
+  // Nothing, unless the datagram is authentic, fresh and from a listed tap. A Pong, a Hail or a
+  // Measured has already had its effect when it is returned.
   std::optional<backplane::Message> open(ByteView datagram, Instant now);
 
  private:
+  void send_padded(Tap& tap, backplane::Kind kind, ByteView body, size_t size, Instant now);
+  void measure_room(Tap& tap, Instant now);
   bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
   void answer_hail(const backplane::Message& message, Instant now);
 

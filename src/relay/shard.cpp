@@ -61,7 +61,7 @@ bool Shard::can_wait(ByteView datagram) {
   Reader header(datagram);
   header.bytes(offsetof(backplane::Header, kind));
   const auto kind = static_cast<backplane::Kind>(header.u8());
-  return kind == kDiverted || kind == kSilenced || kind == kClaimReply;
+  return kind == kDiverted || kind == kCollected || kind == kSilenced || kind == kClaimReply;
 }
 
 void Shard::handle_datagram(ByteView datagram, Instant now) {
@@ -80,7 +80,9 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     socket_lag_ = now - tap.to_local(message->header.time) - tap.round_trip / 2;
   }
   if (message->header.kind != backplane::Kind::kPong) {
-    flows_.handle_message(*message, tap, now);
+    collector_.unpack(*message, tap, now, [&](const backplane::Message& each) {
+      flows_.handle_message(each, tap, now);
+    });
     return;
   }
   context_.departures.handle_pong(tap, *message);

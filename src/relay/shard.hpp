@@ -3,6 +3,7 @@
 #include <map>
 
 #include "relay/catch_up.hpp"
+#include "relay/collector.hpp"
 #include "relay/context.hpp"
 #include "relay/flow_table.hpp"
 
@@ -34,6 +35,7 @@ class Shard {
   void set_wall_time(WallTime wall_time) { context_.wall_time = wall_time; }
   void set_busy(double share) { context_.admission.set_busy(share); }
 
+  [[nodiscard]] Collector& collector() { return collector_; }
   [[nodiscard]] const Stats& stats() const { return context_.stats; }
 
  private:
@@ -45,6 +47,7 @@ class Shard {
 
   Context context_;
   FlowTable flows_{context_};
+  Collector collector_{context_.port, context_.timers};
   std::map<uint16_t, CatchUp> catch_ups_;
   Instant ping_at_;
   // How long the last datagram waited to be read.

@@ -21,12 +21,18 @@ Bytes without_extensions(ByteView packet) {
   return bare;
 }
 
+// A daemon that is paused must hold no lock of the data path's.
+Tables without_queues(Tables tables) {
+  tables.queues = {};
+  return tables;
+}
+
 }  // namespace
 
 // Only what is for the backplane goes out: the link has had the fragments.
 FragmentPath::FragmentPath(const Tables& tables, backplane::Sink& sink)
     : path_(
-          tables, [](uint32_t, const HelloCopy&) { return false; },
+          without_queues(tables), [](uint32_t, const HelloCopy&) { return false; },
           [&sink](Interface to, ByteView frame) {
             if (to == Interface::kBackplane) {
               send_datagram_in(frame, sink);

@@ -73,7 +73,7 @@ Geometry Geometry::for_flows(unsigned max_flows) {
   // With the default size, six seconds of a link's SYNs and SYN-ACKs, and three quarters of a
   // second of its 5 Gbit/s from relays.
   return {flow_buckets, std::max(flow_buckets / 8, std::min(flow_buckets, 1024U)),
-          std::max(max_flows / 4, 2048U)};
+          std::max(max_flows / 4, 2048U), std::clamp(max_flows / 4096, 4U, 256U)};
 }
 
 void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, crypto::Random& random,
@@ -82,6 +82,7 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
   shared.flow_buckets = geometry.flow_buckets;
   shared.handshake_buckets = geometry.handshake_buckets;
   shared.archive_size = geometry.archive_size;
+  shared.queues = geometry.queues;
   shared.hash_seed = random.u64();
   shared.self.boot = random.u64() | 1;
   shared.self.id = {self.id};
@@ -106,6 +107,8 @@ HeapTables::HeapTables(Geometry geometry)
       handshake_buckets_(geometry.handshake_buckets),
       handshakes_(handshake_buckets_.size() * Bucket::kWays),
       archive_(geometry.archive_size),
-      tables_{shared_.get(), flow_buckets_, flows_, handshake_buckets_, handshakes_, archive_} {}
+      queues_(geometry.queues),
+      tables_{shared_.get(), flow_buckets_, flows_, handshake_buckets_,
+              handshakes_,   archive_,      queues_} {}
 
 }  // namespace refract::tap

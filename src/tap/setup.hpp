@@ -10,11 +10,12 @@
 
 namespace refract::tap {
 
-// The number of buckets in each table, and of packets in the archive.
+// The number of buckets in each table, of packets in the archive, and of shards' queues.
 struct Geometry {
   uint32_t flow_buckets = 0;
   uint32_t handshake_buckets = 0;
   uint32_t archive_size = 0;
+  uint32_t queues = 0;
 
   static Geometry for_flows(unsigned max_flows);
 };
@@ -41,6 +42,7 @@ class HeapTables {
   std::vector<Bucket> handshake_buckets_;
   std::vector<Handshake> handshakes_;
   std::vector<Archived> archive_;
+  std::vector<Queue> queues_;
   Tables tables_;
 };
 

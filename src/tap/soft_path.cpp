@@ -26,9 +26,14 @@ void SoftPath::handle_frame(Interface from, ByteView frame, Instant now) {
   Host host(tables_, scratch_, ring_, copy_with_headroom(frame, buffer_), now);
   const Verdict verdict =
       from == Interface::kBackplane
-          ? answer(host)
+          ? answer(host, [&] { return emit_next(host); })
           : forward(host, from == Interface::kClient ? Side::kClient : Side::kDecoy);
-  if (verdict == kToClient || verdict == kToClientAndBackplane) {
+  if (from == Interface::kClient && verdict == kToBackplane && hold(host)) {
+    return;
+  }
+  if (verdict == kSplit) {
+    split(host.frame(), now);
+  } else if (verdict == kToClient || verdict == kToClientAndBackplane) {
     output_(Interface::kClient, host.frame());
   } else if (verdict == kToDecoy || verdict == kToDecoyAndBackplane) {
     output_(Interface::kDecoy, host.frame());
@@ -38,6 +43,15 @@ void SoftPath::handle_frame(Interface from, ByteView frame, Instant now) {
   if (verdict == kToBackplane || verdict == kToClientAndBackplane ||
       verdict == kToDecoyAndBackplane) {
     send_to_backplane(host.frame(), now);
+  }
+}
+
+void SoftPath::split(ByteView frame, Instant now) {
+  for (size_t left = scratch_.emits.cuts.count; left > 0; --left) {
+    Host host(tables_, scratch_, ring_, copy_with_headroom(frame, fork_), now);
+    if (take_own_part(host)) {
+      output_(Interface::kClient, host.frame());
+    }
   }
 }
 

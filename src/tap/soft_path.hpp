@@ -23,6 +23,7 @@ class SoftPath {
   [[nodiscard]] const Counters& counters() const { return scratch_.counters; }
 
  private:
+  void split(ByteView frame, Instant now);
   void send_to_backplane(ByteView frame, Instant now);
 
   Tables tables_;

@@ -107,7 +107,7 @@ out.bind((sys.argv[1], 0))
 back.bind((sys.argv[2], 0x8847))
 back.settimeout(10)
 frame = bytes.fromhex("020000000002 020000000001 8847" + "00001040" * 3 + "00001140") + bytes(1500)
-for each in (frame + bytes(100), frame):
+for each in (frame + bytes(1600), frame):
     try:
         out.send(each)
     except OSError:
@@ -125,11 +125,11 @@ assert back.recv(2000) == frame
         return rig.metric('refract_tap_link_drops_total{reason="card"}')
 
     restart_with(1500)
+    rig.lab.output(rig.outside, ["ip", "link", "set", rig.port("tap", "west", "o"), "mtu", 3400])
     before = dropped()
     rig.lab.output(rig.outside, ["python3", "-c", script, rig.port("tap", "west", "o"),
                                  rig.port("tap", "east", "o")])
     assert dropped() == before + 1, "a frame that is longer still is counted"
-    restart_with(3000)
 
 
 def test_either_link_port_follows_the_other(rig: Rig) -> None:

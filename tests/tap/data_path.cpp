@@ -48,7 +48,7 @@ io::Devices make_sealed_devices() {
   const char* script = R"(set -e
     echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6
     for name in west east back; do
-      ip link add $name mtu 3000 up type veth peer name $name-far mtu 3000
+      ip link add $name mtu 3400 up type veth peer name $name-far mtu 3400
       ip link set $name-far up
       ethtool -K $name-far gro on
     done)";
@@ -63,7 +63,7 @@ class FarEnd {
  public:
   explicit FarEnd(const std::string& name) : handle_(pcap_create(name.c_str(), error_.data())) {
     pcap_set_immediate_mode(handle_, 1);
-    pcap_set_snaplen(handle_, 3100);
+    pcap_set_snaplen(handle_, 3500);
     if (pcap_activate(handle_) < 0 || pcap_setnonblock(handle_, 1, error_.data()) != 0) {
       throw Error("cannot capture on {}: {}", name, pcap_geterr(handle_));
     }
@@ -114,6 +114,7 @@ class KernelPath : public DataPath {
     zero(memory.flow_buckets);
     zero(memory.flows);
     zero(memory.handshake_buckets);
+    zero(memory.queues);
     // With one processor, all that a frame causes is ahead of the next frame in every queue.
     cpu_set_t one;
     CPU_ZERO(&one);

@@ -2,14 +2,16 @@
 
 #include <netinet/udp.h>
 
+#include "io/system/clock.hpp"
+
 namespace refract::io {
 namespace {
 
-// Small enough to stay in the second-level cache between being written and being sent.
-constexpr size_t kOutgoingBytes = 256 << 10;
-constexpr size_t kHalf = kOutgoingBytes / 2;
-// A datagram that is due this soon leaves with the others, since a sleep would take longer.
-constexpr Duration kSlack = 30us;
+std::string_view way_to_try() {
+  const char* name = secure_getenv("REFRACT_TRY_SENDER");
+  return name != nullptr ? name : "packet";
+}
+
 // Room for a coalesced run. The odd part keeps the slots out of each other's cache sets.
 constexpr size_t kIncomingSlot = (1 << 16) + 320;
 constexpr int kSocketBuffer = 8 << 20;
@@ -30,35 +32,10 @@ size_t stride_of(const mmsghdr& message) {
 
 }  // namespace
 
-bool BackplaneSocket::Run::takes(const Run& next) const {
-  return (next.stride == stride || (next.stride < stride && next.size == next.stride)) &&
-         size % stride == 0 && next.to == to &&
-         size + next.size <= std::min(kMaxRunBytes, stride * kMaxRunLength);
-}
-
-msghdr BackplaneSocket::Envelope::address(const Run& run, std::span<iovec> pieces) {
-  to = SocketAddress::of(run.to);
-  msghdr header{.msg_name = &to,
-                .msg_namelen = sizeof to.v4,
-                .msg_iov = pieces.data(),
-                .msg_iovlen = pieces.size()};
-  if (run.size > run.stride) {
-    const auto stride = static_cast<uint16_t>(run.stride);
-    header.msg_control = &control;
-    header.msg_controllen = sizeof control;
-    cmsghdr* option = CMSG_FIRSTHDR(&header);
-    option->cmsg_len = CMSG_LEN(sizeof stride);
-    option->cmsg_level = SOL_UDP;
-    option->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(option), &stride, sizeof stride);
-  }
-  return header;
-}
-
 BackplaneSocket::BackplaneSocket(const Endpoint& local)
     : socket_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "open the backplane socket")),
-      outgoing_(kOutgoingBytes),
+      udp_(fd(), way_to_try() == "segments"),
       incoming_(kBatch * kIncomingSlot) {
   const auto address = SocketAddress::of(local);
   checked(bind(fd(), &address.any, address.size()), "listen on " + local.to_string());
@@ -67,6 +44,11 @@ BackplaneSocket::BackplaneSocket(const Endpoint& local)
   set_option(fd(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, kSocketBuffer);
   set_option(fd(), SOL_SOCKET, SO_SNDBUFFORCE, kSocketBuffer);
+  if (way_to_try() == "packet") {
+    frames_ = std::make_unique<PacketSender>(local);
+  } else if (way_to_try() == "xdp") {
+    frames_ = std::make_unique<XdpSender>(local, "backplane", 0);
+  }
   for (size_t i = 0; i < kBatch; ++i) {
     slots_[i].data = {&incoming_[i * kIncomingSlot], kIncomingSlot};
     received_[i].msg_hdr = {.msg_iov = &slots_[i].data,
@@ -76,81 +58,26 @@ BackplaneSocket::BackplaneSocket(const Endpoint& local)
   }
 }
 
-MutableBytes BackplaneSocket::datagram(const Endpoint& to, size_t size) {
-  make_room(size);
-  const Run next{.to = to, .due = due_, .start = used_, .size = size, .stride = size};
-  if (!runs_.empty() && runs_.back().due == due_ &&
-      runs_.back().start + runs_.back().size == used_ && runs_.back().takes(next)) {
-    runs_.back().size += size;
-  } else {
-    runs_.push_back(next);
-    next_due_ = std::min(next_due_, due_);
+// A ping a second goes through the kernel's stack, which so keeps its neighbour up to date.
+void BackplaneSocket::send(std::span<const backplane::Datagram> datagrams) {
+  if (!frames_) {
+    return udp_.send(datagrams);
   }
-  used_ += size;
-  return {&outgoing_[used_ - size], size};
-}
-
-// When the buffer is full, its oldest datagrams leave early, and with them all that are due sooner.
-void BackplaneSocket::make_room(size_t size) {
-  const bool second = used_ >= kHalf;
-  if (runs_.size() == kMaxRuns) {
-    send_until(kNever);
-  } else if (used_ % kHalf + size >= kHalf) {
-    used_ = second ? 0 : kHalf;
-    std::optional<Instant> latest;
-    for (const Run& run : runs_) {
-      latest =
-          (run.start >= kHalf) == second ? latest : std::max<decltype(latest)>(latest, run.due);
+  for (const backplane::Datagram& datagram : datagrams) {
+    Way& way = ways_[datagram.to.address];
+    const bool asks = datagram.parts[0][1] == static_cast<uint8_t>(backplane::Kind::kPing) &&
+                      way.asked + 1s < now();
+    if (asks) {
+      way = {NextHop::to(datagram.to.address), now()};
     }
-    if (latest) {
-      send_until(*latest);
-    }
-  }
-}
-
-void BackplaneSocket::flush(Instant now) {
-  if (next_due_ <= now + kSlack) {
-    send_until(now + kSlack);
-  }
-}
-
-void BackplaneSocket::send_until(Instant until) {
-  next_due_ = kNever;
-  std::erase_if(runs_, [&](const Run& run) {
-    if (run.due <= until) {
-      leaving_.push_back(run);
+    if (way.hop && !asks) {
+      frames_->add(datagram, *way.hop);
     } else {
-      next_due_ = std::min(next_due_, run.due);
+      frames_->flush();
+      udp_.send({&datagram, 1});
     }
-    return run.due <= until;
-  });
-  for (size_t first = 0; first < leaving_.size(); first += kBatch) {
-    send(std::span(leaving_).subspan(first, std::min(kBatch, leaving_.size() - first)));
   }
-  leaving_.clear();
-  used_ = runs_.empty() ? 0 : used_;
-}
-
-// Runs that leave together are joined where they can be, whichever flows they are of.
-void BackplaneSocket::send(std::span<const Run> runs) {
-  std::array<iovec, kBatch> pieces;
-  std::array<Envelope, kBatch> envelopes;
-  std::array<mmsghdr, kBatch> messages;
-  size_t count = 0;
-  for (size_t i = 0; i < runs.size(); ++count) {
-    Run joined = runs[i];
-    joined.size = 0;
-    const size_t first = i;
-    for (; i < runs.size() && joined.takes(runs[i]); ++i) {
-      joined.size += runs[i].size;
-      pieces[i] = {&outgoing_[runs[i].start], runs[i].size};
-    }
-    messages[count].msg_hdr =
-        envelopes[count].address(joined, std::span(pieces).subspan(first, i - first));
-  }
-  for (size_t next = 0; next < count;) {
-    next += std::max(sendmmsg(fd(), &messages[next], count - next, 0), 1);
-  }
+  frames_->flush();
 }
 
 void BackplaneSocket::receive(const std::function<void(ByteView)>& handle) {

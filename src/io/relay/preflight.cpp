@@ -56,6 +56,7 @@ void check_card(const Card& backplane, std::string_view kernel, HostCheck& host)
 void check_host(const config::Fleet& fleet, const config::Relay& relay) {
   HostCheck host;
   host.need_capability(CAP_NET_ADMIN, "CAP_NET_ADMIN");
+  host.need_capability(CAP_NET_RAW, "CAP_NET_RAW");
   host.need_address(relay.address);
   if (const auto backplane = interface_with(relay.address)) {
     utsname system{};

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "io/station/descriptor.hpp"
+#include "io/station/netlink.hpp"
 #include "wire/raw.hpp"
 
 namespace refract::io {
@@ -41,25 +42,14 @@ std::vector<std::string> offload_names(const std::string& interface) {
 
 // Only netlink tells the largest.
 void read_mtus(Card& card) {
-  const struct {
-    nlmsghdr header;
-    ifinfomsg link;
-  } request{{.nlmsg_len = sizeof request, .nlmsg_type = RTM_GETLINK, .nlmsg_flags = NLM_F_REQUEST},
-            {.ifi_index = static_cast<int>(if_nametoindex(card.name.c_str()))}};
-  const Descriptor route(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  Words answer(8192);
-  checked(static_cast<int>(send(route.get(), &request, sizeof request, 0)), "ask about a link");
-  int left = checked(static_cast<int>(recv(route.get(), answer.data(), 4 * answer.size(), 0)),
-                     "read about " + card.name) -
-             static_cast<int>(sizeof request);
-  for (auto* field = reinterpret_cast<rtattr*>(&answer[sizeof request / 4]); RTA_OK(field, left);
-       field = RTA_NEXT(field, left)) {
-    if (field->rta_type == IFLA_MTU || field->rta_type == IFLA_MAX_MTU) {
-      (field->rta_type == IFLA_MTU ? card.mtu : card.largest_mtu) =
-          raw::load<uint32_t>(RTA_DATA(field));
-    }
-  }
-  card.largest_mtu = card.largest_mtu == 0 ? UINT16_MAX : card.largest_mtu;
+  const ifinfomsg link{.ifi_index = static_cast<int>(if_nametoindex(card.name.c_str()))};
+  const auto fields = ask_rtnetlink(
+      RTM_GETLINK, {reinterpret_cast<const uint8_t*>(&link), sizeof link}, sizeof link);
+  const auto number = [&](uint16_t type) {
+    return fields.contains(type) ? raw::load<uint32_t>(fields.at(type).data()) : 0;
+  };
+  card.mtu = number(IFLA_MTU);
+  card.largest_mtu = number(IFLA_MAX_MTU) == 0 ? UINT16_MAX : number(IFLA_MAX_MTU);
 }
 
 }  // namespace

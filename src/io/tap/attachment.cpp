@@ -22,21 +22,32 @@ Descriptor open_link(const Path& folder, uint32_t interface) {
   return Descriptor(bpf_obj_get(link_path(folder, interface).c_str()));
 }
 
-// Frames for one device leave in batches that share the first one's egress program, so every map
-// must give a device the same.
+// Frames for one device leave in batches that share the first one's egress program, so all the maps
+// that one ingress program uses must give a device the same.
 void fill_device_maps(const Devices& devices, const Maps& maps, const Programs& programs) {
+  using enum Interface;
+  const auto put = [&](const std::string& map, uint32_t key, Interface interface, int program) {
+    const Device& device = devices[static_cast<size_t>(interface)];
+    const bpf_devmap_val value{device.index(), {.fd = program}};
+    checked(bpf_map_update_elem(maps.fd(map), &key, &value, BPF_ANY),
+            "redirect to " + device.name());
+  };
   const auto add = [&](const char* map, std::initializer_list<Interface> interfaces) {
     for (const Interface interface : interfaces) {
-      const auto key = static_cast<uint32_t>(interface);
-      const bpf_devmap_val value{
-          devices[key].index(), {.fd = interface == Interface::kBackplane ? programs.egress() : 0}};
-      checked(bpf_map_update_elem(maps.fd(map), &key, &value, BPF_ANY),
-              "redirect to " + devices[key].name());
+      put(map, static_cast<uint32_t>(interface), interface,
+          interface == kBackplane ? programs.egress() : 0);
     }
   };
-  add("ports", {Interface::kClient, Interface::kDecoy, Interface::kBackplane});
-  add("client_fork", {Interface::kClient, Interface::kBackplane});
-  add("decoy_fork", {Interface::kDecoy, Interface::kBackplane});
+  add("ports", {kClient, kDecoy, kBackplane});
+  add("client_fork", {kClient, kBackplane});
+  add("decoy_fork", {kDecoy, kBackplane});
+  add("stray_fork", {kBackplane});
+  put("stray_fork", 0, kClient, programs.split());
+  for (uint32_t parts = 1; parts <= backplane::kMostJoined; ++parts) {
+    for (uint32_t key = 0; key < parts; ++key) {
+      put(fmt::format("split{}", parts), key, kClient, programs.split());
+    }
+  }
 }
 
 }  // namespace

@@ -51,18 +51,28 @@ void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck&
   }
 }
 
+size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards) {
+  const auto& [client, decoy, backplane] = cards;
+  const bool are_alike = client.driver == backplane.driver && decoy.driver == backplane.driver;
+  const size_t of_use = (are_alike ? backplane::kMaxJoined : backplane::kMaxDatagram) + 28;
+  return std::max(client.mtu,
+                  std::min({of_use, backplane.mtu, client.largest_mtu, decoy.largest_mtu}));
+}
+
 void set_up_cards(const Devices& devices) {
+  const std::array cards{Card::of(devices[0].name()), Card::of(devices[1].name()),
+                         Card::of(devices[2].name())};
   for (size_t i = 0; i < devices.size(); ++i) {
     const Device& device = devices[i];
-    const Card card = Card::of(device.name());
+    const Card& card = cards[i];
     for (const char* name : harmful_on(i)) {
       if (card.offload(name).on) {
         turn_off(card.name, name);
       }
     }
     if (static_cast<tap::Interface>(i) != tap::Interface::kBackplane) {
-      if (card.mtu < kLeastLinkMtu) {
-        device.set_mtu(kLeastLinkMtu);
+      if (card.mtu < link_mtu(cards)) {
+        device.set_mtu(link_mtu(cards));
       }
       device.take_every_frame();
     }

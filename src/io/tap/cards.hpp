@@ -12,6 +12,10 @@ namespace refract::io {
 // exceeds it. Routers do not count them, so a link port needs room above the link's 1,500.
 inline constexpr size_t kLeastLinkMtu = 1600;
 
+// What the link ports' MTU is raised to. The kernel checks a datagram of Emits against it before
+// that is split. Only the backplane's own driver is known to run XDP with frames of its length.
+size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards);
+
 // Names what set_up_cards() cannot put right. The cards are in the order of tap::Interface.
 void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck& host);
 

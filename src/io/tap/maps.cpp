@@ -26,10 +26,16 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"syn_buckets", kArray, sizeof(Bucket), geometry.handshake_buckets},
       {"handshakes", kArray, sizeof(tap::Handshake), geometry.handshake_buckets * Bucket::kWays},
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
+      {"queues", kArray, sizeof(tap::Queue), geometry.queues},
       {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kRings},
       {"ports", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
       {"client_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
       {"decoy_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
+      {"stray_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
+      {"split1", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), 1},
+      {"split2", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), 2},
+      {"split3", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), 3},
+      {"split4", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), 4},
   };
 }
 
@@ -87,7 +93,8 @@ Maps::Maps(const Path& folder) {
   if (shared().layout_version != tap::kLayoutVersion) {
     refuse_layout(folder);
   }
-  map_tables({shared().flow_buckets, shared().handshake_buckets, shared().archive_size});
+  map_tables(
+      {shared().flow_buckets, shared().handshake_buckets, shared().archive_size, shared().queues});
 }
 
 template <typename T>
@@ -100,12 +107,13 @@ std::span<T> Maps::map_array(const std::string& name, size_t count) {
 }
 
 void Maps::map_tables(tap::Geometry geometry) {
-  const auto [flows, handshakes, archive] = geometry;
+  const auto [flows, handshakes, archive, queues] = geometry;
   tables_.flow_buckets = map_array<Bucket>("flow_buckets", flows);
   tables_.flows = map_array<tap::Entry>("flows", flows * Bucket::kWays);
   tables_.handshake_buckets = map_array<Bucket>("syn_buckets", handshakes);
   tables_.handshakes = map_array<tap::Handshake>("handshakes", handshakes * Bucket::kWays);
   tables_.archive = map_array<tap::Archived>("archive_ring", archive);
+  tables_.queues = map_array<tap::Queue>("queues", queues);
 }
 
 void Maps::pin(const Path& folder) const {

@@ -49,6 +49,7 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kNotReady, kUnready},
     {Count::kMirrored, kActions, "mirrored"},
     {Count::kDiverted, kActions, "diverted"},
+    {Count::kHeld, kActions, "held"},
     {Count::kSilenced, kActions, "silenced"},
     {Count::kResets, kActions, "reset"},
     {Count::kStrays, kActions, "sent_to_gate"},

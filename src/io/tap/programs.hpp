@@ -13,6 +13,7 @@ class Programs {
 
   [[nodiscard]] int ingress(tap::Interface interface) const;
   [[nodiscard]] int egress() const { return find("tap_egress"); }
+  [[nodiscard]] int split() const { return find("tap_split"); }
 
  private:
   [[nodiscard]] int find(const char* name) const;

@@ -3,10 +3,21 @@
 // The decision for a frame from the backplane. Everything is answered here, without the daemon.
 
 #include "tap/path/carried.hpp"
+#include "tap/path/emits.hpp"
+#include "tap/path/holding.hpp"
 #include "tap/path/pings.hpp"
 #include "tap/path/requests.hpp"
 
 namespace refract::tap {
+
+// The kernel checks a frame against the client port's MTU before it is split.
+inline void answer_measure(Exchange& exchange) {
+  const uint32_t size = exchange.host.size();
+  const uint32_t limit = exchange.host.shared.longest_frame;
+  raw::assign(exchange.reply<backplane::Measure>(Kind::kMeasured),
+              exchange.request<backplane::Measure>());
+  exchange.scratch.header.number = (limit != 0 && limit < size ? limit : size) - kOuterSize;
+}
 
 inline Verdict dispatch(Exchange exchange) {
   const backplane::Header& header = exchange.scratch.header;
@@ -27,6 +38,12 @@ inline Verdict dispatch(Exchange exchange) {
     if (verdict != Verdict::kReply) {
       return verdict;
     }
+  } else if (header.kind == Kind::kCollect) {
+    if (!answer_collect(exchange)) {
+      return Verdict::kDrop;
+    }
+  } else if (header.kind == Kind::kMeasure) {
+    answer_measure(exchange);
   } else if (!handle_request(exchange)) {
     return Verdict::kDrop;
   }
@@ -43,57 +60,20 @@ inline bool is_for_tap(const Host& host) {
          raw::load_be16(ip + frame::kIpv4Size + 2) == host.shared.port;
 }
 
-// The size of the body of a request that a tap takes, or else 0.
-inline uint32_t size_of_request(backplane::Kind kind) {
-  using namespace backplane;
-  switch (kind) {
-    case Kind::kPing:
-      return sizeof(Ping);
-    case Kind::kPong:
-      return sizeof(Pong);
-    case Kind::kWatch:
-      return sizeof(Watch);
-    case Kind::kClaim:
-      return sizeof(Claim);
-    case Kind::kOwn:
-      return sizeof(Own);
-    case Kind::kRelease:
-      return sizeof(Release);
-    case Kind::kRestore:
-      return sizeof(Restore);
-    case Kind::kRestoreReply:
-      return sizeof(Reply);
-    case Kind::kInquiry:
-    case Kind::kInquiryReply:
-      return sizeof(Inquiry);
-    default:
-      return 0;
-  }
-}
-
-// Loads the datagram's header and body, and checks them.
-inline bool load_authentic(Host& host) {
-  using namespace backplane;
-  Scratch& scratch = host.scratch;
-  const Header& header = scratch.header;
-  if (!host.load<kHeaderSize>(kOuterSize, &scratch.header, kHeaderSize) ||
-      kBodyOffset + header.size != host.size()) {
-    return false;
-  }
-  scratch.request.pad(header.size);
-  return (carries_packet(header.kind) || header.size == size_of_request(header.kind)) &&
-         host.load<kMaxPacket>(kBodyOffset, &scratch.request, header.size) &&
-         is_authentic(host.shared.self, header, scratch.request.data());
-}
-
-inline Verdict answer(Host& host) {
-  if (!host.load<kOuterSize>(0, &host.scratch.outer, kOuterSize) || !is_for_tap(host)) {
+// `emit_next` is for emit_all().
+template <typename EmitNext>
+Verdict answer(Host& host, EmitNext emit_next) {
+  // The outer headers, and the first message's version and kind.
+  constexpr uint32_t kStart = kOuterSize + offsetof(backplane::Header, size);
+  if (!host.load<kStart>(0, &host.scratch.outer, std::min(+kStart, host.size())) ||
+      host.size() < kOuterSize || !is_for_tap(host)) {
     return Verdict::kToKernel;
   }
-  const uint32_t sender =
-      load_authentic(host) ? host.shared.find_peer(host.scratch.header.from) : Shared::kNoPeer;
+  if (static_cast<Kind>(host.scratch.outer[kStart - 1]) == Kind::kEmit) {
+    return emit_all(host, emit_next);
+  }
+  const uint32_t sender = authenticate(host, kOuterSize);
   if (sender == Shared::kNoPeer) {
-    host.scratch.counters.add(Count::kForged);
     return Verdict::kDrop;
   }
   const Verdict verdict = dispatch({host, host.scratch, static_cast<uint16_t>(sender), host.now()});

@@ -11,8 +11,8 @@ inline Archived* place_in_archive(Host& host, uint32_t serial) {
   return host.archived(serial % host.shared.archive_size);
 }
 
-// Keeps the carried packet in scratch, in place of the oldest of any flow.
-inline void archive(Host& host, Entry& entry) {
+// Keeps the packet in scratch, which lies at `at` in the frame, in place of the oldest of any flow.
+inline void archive(Host& host, Entry& entry, uint32_t at) {
   const Layout& layout = host.scratch.layout;
   if (layout.payload_size() == 0) {
     return;
@@ -29,7 +29,7 @@ inline void archive(Host& host, Entry& entry) {
   copy->seq = layout.seq;
   copy->payload_size = layout.payload_size();
   copy->size = layout.end;
-  if (host.load<backplane::kMaxPacket>(kBodyOffset, &copy->packet, layout.end)) {
+  if (host.load<backplane::kMaxPacket>(at, &copy->packet, layout.end)) {
     entry.archived = serial;
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The datagrams that carry a packet in the decoy's name.
+// The messages that carry a packet in the decoy's name, other than Emits.
 
 #include "tap/path/archive.hpp"
 #include "tap/path/exchange.hpp"
@@ -58,43 +58,16 @@ inline Verdict answer_recall(Host& host, const Entry& entry) {
              : Verdict::kDrop;
 }
 
-// `entry` is null unless this is a live flow's gate.
-inline Verdict emit(Exchange& exchange, Entry* entry) {
-  Scratch& scratch = exchange.scratch;
-  const uint32_t number = scratch.header.number;
-  if (entry != nullptr && entry->emits && leaves_gap(exchange.host, *entry)) {
-    return Verdict::kDrop;
-  }
-  if (entry != nullptr && admit(exchange.host, *entry, exchange.sender, number, exchange.now)) {
-    scratch.counters.add(Count::kEmitted);
-    exchange.peer().heard = exchange.now;
-    archive(exchange.host, *entry);
-    return unwrap(exchange.host, *entry) ? Verdict::kToClient : Verdict::kDrop;
-  }
-  scratch.counters.add(Count::kDeposed);
-  const bool known =
-      entry != nullptr && number - backplane::emit_number(entry->flow, 0) <= UINT16_MAX;
-  const bool taken = known && entry->voice().phase == Phase::kOwned;
-  scratch.layout.flow.client_isn = 0;
-  exchange.reply_about(scratch.layout.flow, Kind::kDeposed,
-                       {taken ? Status::kTaken : Status::kUnknown, known ? entry : nullptr});
-  scratch.header.number = number;
-  return Verdict::kReply;
-}
-
 inline Verdict handle_carried(Exchange& exchange) {
   Host& host = exchange.host;
   Layout& layout = exchange.scratch.layout;
-  if (!host.shared.ready || !load_head(host, kBodyOffset, exchange.scratch.header.size) ||
-      !locate_packet(exchange.scratch.head, 0, Side::kDecoy, layout)) {
+  if (!locate_carried(host, kBodyOffset)) {
     return Verdict::kDrop;
   }
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
   const bool is_gate = entry != nullptr && exchange.is_gate_of(*entry);
   const bool is_live_gate = is_gate && entry->is_live(exchange.now);
   switch (exchange.scratch.header.kind) {
-    case Kind::kEmit:
-      return emit(exchange, is_live_gate ? entry : nullptr);
     case Kind::kStray:
       return is_gate && takes_stray(*entry, layout, exchange.now) && unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy

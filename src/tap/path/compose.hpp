@@ -94,7 +94,7 @@ inline void store_udp_checksum(Host& host, uint8_t* udp, const BodyRoom& body) {
   uint64_t sum = (frame::kUdp << 8) + raw::load<uint16_t>(udp + 4) + sum_of<16>(udp - 8) +
                  sum_of<kHeaderSize>(reinterpret_cast<const uint8_t*>(&header));
 #pragma GCC unroll 1
-  for (size_t done = 0; done < kMaxPacket && done < raw::peek(header.size); done += kBlockSize) {
+  for (size_t done = 0; done < kMaxBody && done < raw::peek(header.size); done += kBlockSize) {
     sum += sum_of<kBlockSize>(&body[done]);
   }
   store_checksum(udp + 6, sum);

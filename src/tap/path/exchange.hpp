@@ -56,9 +56,69 @@ struct Exchange {
     const uint32_t size = kBodyOffset + header.size;
     return (size <= host.size() ? host.cut_to(size)
                                 : host.move_front(static_cast<int32_t>(host.size() - size))) &&
-           host.store<backplane::kMaxPacket>(kBodyOffset, &scratch.reply, header.size) &&
+           host.store<backplane::kMaxBody>(kBodyOffset, &scratch.reply, header.size) &&
            address_to(host, peer(), scratch.reply);
   }
 };
+
+// The size of the body of a request that a tap takes, or else 0.
+inline uint32_t size_of_request(backplane::Kind kind) {
+  using namespace backplane;
+  switch (kind) {
+    case Kind::kPing:
+      return sizeof(Ping);
+    case Kind::kPong:
+      return sizeof(Pong);
+    case Kind::kWatch:
+      return sizeof(Watch);
+    case Kind::kClaim:
+      return sizeof(Claim);
+    case Kind::kOwn:
+      return sizeof(Own);
+    case Kind::kRelease:
+      return sizeof(Release);
+    case Kind::kRestore:
+      return sizeof(Restore);
+    case Kind::kRestoreReply:
+      return sizeof(Reply);
+    case Kind::kInquiry:
+    case Kind::kInquiryReply:
+      return sizeof(Inquiry);
+    case Kind::kCollect:
+      return sizeof(Collect);
+    case Kind::kMeasure:
+      return sizeof(Measure);
+    default:
+      return 0;
+  }
+}
+
+// Loads the message at `at` in the frame, and returns its sender. If it is forged, it counts that
+// and returns kNoPeer.
+inline uint32_t authenticate(Host& host, uint32_t at) {
+  using namespace backplane;
+  Scratch& scratch = host.scratch;
+  const Header& header = scratch.header;
+  bool sound = host.load<kHeaderSize>(at, &scratch.header, kHeaderSize);
+  const bool may_be_followed = header.kind == Kind::kEmit || header.kind >= Kind::kCollect;
+  scratch.request.pad(header.size);
+  sound = sound && (may_be_followed || at + kHeaderSize + header.size == host.size()) &&
+          (carries_packet(header.kind) || header.size == size_of_request(header.kind)) &&
+          host.load<kMaxPacket>(at + kHeaderSize, &scratch.request, header.size) &&
+          is_authentic(host.shared.self, header, scratch.request.data());
+  const uint32_t sender = sound ? host.shared.find_peer(header.from) : Shared::kNoPeer;
+  if (sender == Shared::kNoPeer) {
+    scratch.counters.add(Count::kForged);
+  }
+  return sender;
+}
+
+// Fills scratch.layout from the decoy's packet at `at` in the frame. Before it is ready, a tap
+// takes none.
+inline bool locate_carried(Host& host, uint32_t at) {
+  Scratch& scratch = host.scratch;
+  return host.shared.ready && load_head(host, at, scratch.header.size) &&
+         locate_packet(scratch.head, 0, Side::kDecoy, scratch.layout);
+}
 
 }  // namespace refract::tap

@@ -15,6 +15,7 @@ struct Tables {
   std::span<Bucket> handshake_buckets;
   std::span<Handshake> handshakes;
   std::span<Archived> archive;
+  std::span<Queue> queues;
 };
 
 // Takes a copy for a checker, or says that there is no room.
@@ -48,6 +49,9 @@ class Host {
   Bucket* handshake_bucket(uint32_t index) { return &tables_.handshake_buckets[index]; }
   Handshake* handshake(uint32_t index) { return &tables_.handshakes[index]; }
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
+  Queue* queue(uint32_t index) {
+    return index < tables_.queues.size() ? &tables_.queues[index] : nullptr;
+  }
 
   [[nodiscard]] MutableBytes frame() const { return frame_; }
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(frame_.size()); }

@@ -8,7 +8,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 12;
+inline constexpr uint32_t kLayoutVersion = 13;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -39,6 +39,8 @@ struct alignas(64) Peer {
   bool accepting = false;
   bool lossy = false;
   bool ready = false;
+  // One more than the index of its Queue, or 0.
+  uint32_t queue = 0;
   // The next hop's Ethernet address and then ours.
   alignas(8) ByteArray<16> ethernet{};
   Instant heard;
@@ -115,6 +117,7 @@ struct Shared {
   uint32_t flow_buckets = 0;
   uint32_t handshake_buckets = 0;
   uint32_t archive_size = 0;
+  uint32_t queues = 0;
   // Secret, so that nobody can aim flows at one bucket.
   uint64_t hash_seed = 0;
   backplane::Identity self;
@@ -141,6 +144,8 @@ struct Shared {
 
   // How many packets have been archived. Every emitting processor writes it, so it lies apart.
   alignas(64) uint32_t archived = 0;
+
+  uint32_t queues_given = 0;
 
   // A live shard, to look for the gate of a flow whose watcher has died.
   uint16_t spare_relay = 0;
@@ -184,6 +189,7 @@ enum class Count : uint8_t {
   kNotReady,
   kMirrored,
   kDiverted,
+  kHeld,
   kSilenced,
   kResets,
   kStrays,
@@ -211,10 +217,10 @@ struct Counters {
 
 // A datagram's body, with room for zeros up to the end of its last block.
 struct alignas(8) BodyRoom
-    : ByteArray<backplane::padded(backplane::kMaxPacket) + backplane::kBlockSize> {
+    : ByteArray<backplane::padded(backplane::kMaxBody) + backplane::kBlockSize> {
   void pad(uint64_t used) {
     used = raw::opaque(used);
-    if (used <= backplane::kMaxPacket) {
+    if (used <= backplane::kMaxBody) {
       raw::clear(*reinterpret_cast<ByteArray<backplane::kBlockSize>*>(data() + used));
     }
   }
@@ -236,6 +242,58 @@ struct Notice {
   bool time_wait = false;
 };
 
+// Stands at the start of a frame that holds several for the client, and says where they lie. Like
+// an Ethernet header it has a type, which no frame from the backplane to the client has.
+struct alignas(8) Cuts {
+  static constexpr uint16_t kType = 0xb588;  // for local experiments, in network order
+
+  struct Part {
+    uint16_t start = 0;
+    uint16_t end = 0;
+  };
+
+  uint64_t nobody = 0;
+  uint32_t serial = 0;
+  uint16_t type = 0;
+  uint16_t count = 0;
+  std::array<Part, backplane::kMostJoined> parts{};
+};
+
+// How far a processor has come with a datagram of Emits.
+struct Emits {
+  Instant now;
+  uint32_t next = 0;  // an offset into the frame
+  // The sender of an Emit that was refused, or kNoPeer.
+  uint32_t deposed = 0;
+  uint32_t deposed_number = 0;
+  // The serial of the frame whose copies are leaving, and which of them left last.
+  uint32_t leaving = 0;
+  uint32_t turn = 0;
+  Cuts cuts;
+};
+
+// The packets that wait for one shard to collect them.
+struct alignas(64) Queue {
+  static constexpr uint32_t kPages = 64;
+  static constexpr uint32_t kMarks = 1024;
+
+  struct Page {
+    uint64_t size = 0;
+    ByteArray<backplane::kMaxBody> bytes{};
+  };
+
+  uint64_t lock = 0;
+  Instant holds_until;
+  // Counts of pages. The last to be begun is still being filled.
+  uint32_t begun = 0;
+  uint32_t taken = 0;
+  // By a flow's hash: `begun`, as it was when the flow last had a packet held.
+  std::array<uint32_t, kMarks> last_page_of{};
+  std::array<Page, kPages> pages{};
+  // The verifier bounds a copy's start and its length apart.
+  Page slack;
+};
+
 // One processor's working memory: XDP's stack is too small, and its verifier has an easier time
 // with memory whose contents it does not track.
 struct Scratch {
@@ -248,6 +306,7 @@ struct Scratch {
   BodyRoom reply{};
   HelloCopy hello;
   Notice notice;
+  Emits emits;
 };
 
 enum class Interface : uint8_t { kClient, kDecoy, kBackplane };
@@ -262,6 +321,7 @@ enum class Verdict : uint8_t {
   kToClientAndBackplane,
   kToDecoyAndBackplane,
   kToBackplane,
+  kSplit,        // to the client, once for each of its Cuts
   kReply,        // back where it came from, complete
   kAsFromDecoy,  // a stray, unwrapped; only inside answer()
 };

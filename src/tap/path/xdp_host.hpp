@@ -11,7 +11,8 @@ struct MapName {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 };
 [[gnu::section(".maps"), gnu::used]] MapName shared, scratch, flow_buckets, flows, syn_buckets,
-    handshakes, archive_ring, rings, ports, client_fork, decoy_fork;
+    handshakes, archive_ring, queues, rings, ports, client_fork, decoy_fork, stray_fork, split1,
+    split2, split3, split4;
 }
 
 namespace refract::tap {
@@ -42,6 +43,7 @@ class Host {
   static Bucket* handshake_bucket(uint32_t index) { return look_up<Bucket>(syn_buckets, index); }
   static Handshake* handshake(uint32_t index) { return look_up<Handshake>(handshakes, index); }
   static Archived* archived(uint32_t index) { return look_up<Archived>(archive_ring, index); }
+  static Queue* queue(uint32_t index) { return look_up<Queue>(queues, index); }
 
   [[nodiscard]] uint32_t size() const {
     return pointer(context_->data_end) - pointer(context_->data);

@@ -49,6 +49,11 @@ inline constexpr Duration kDoubtForSyn = 500ms;
 // A relay that wakes from a pause drops the strays and stragglers that have waited for longer.
 inline constexpr Duration kLongestQueue = 200ms;
 
+// A shard collects the ACKs that a tap holds for it this often. The tap holds none once it has not
+// been asked for the lease.
+inline constexpr Duration kCollectInterval = 1ms;
+inline constexpr Duration kHoldLease = 20ms;
+
 // Closed flows. For so long after its Release, an owner's TCP still answers the client.
 inline constexpr Duration kTimeWait = 10s;
 // How long an entry outlives the decoy's last packet, once the decoy has been sent a RST.

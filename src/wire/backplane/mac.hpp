@@ -72,9 +72,9 @@ struct Digest {
 };
 
 #ifdef __bpf__
-// XDP's bodies are no longer than a packet, and already have their zeros.
+// XDP's bodies are no longer than kMaxBody, and already have their zeros.
 struct PacketBlocks {
-  uint32_t words[padded(kMaxPacket) / 4 + 2];
+  uint32_t words[padded(kMaxBody) / 4 + 2];
 };
 
 // The kernel verifies a global function once, and not on every path that leads to it.
@@ -86,7 +86,7 @@ extern "C" [[gnu::noinline]] int digest_blocks(const PacketBlocks* key, const Pa
   uint64_t first = 0;
   uint64_t second = 0;
 #pragma GCC unroll 1
-  for (size_t done = 0; done < kMaxPacket && done < raw::opaque(size); done += kBlockSize) {
+  for (size_t done = 0; done < kMaxBody && done < raw::opaque(size); done += kBlockSize) {
     const uint32_t* keys = &key->words[done / 4];
     const uint32_t* words = &body->words[done / 4];
 #pragma GCC unroll 8

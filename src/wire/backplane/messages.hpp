@@ -1,6 +1,6 @@
 #pragma once
 
-// Every datagram on the backplane is a Header and then one body. The structs are the format:
+// Every message on the backplane is a Header and then one body. The structs are the format:
 // little-endian, without hidden padding, so that XDP can use them where they lie.
 // docs/backplane.md tells the protocol.
 
@@ -19,6 +19,11 @@ inline constexpr uint8_t kVersion = 4;
 inline constexpr size_t kMaxPacket = 1500;
 inline constexpr size_t kMaxDatagram = 1972;
 inline constexpr size_t kLeastMtu = kMaxDatagram + 28;
+// The longest body that XDP reads or writes.
+inline constexpr size_t kMaxBody = 1536;
+// Where the way to a tap allows it, a datagram holds so many Emits and so many bytes.
+inline constexpr size_t kMostJoined = 4;
+inline constexpr size_t kMaxJoined = 3372;
 
 // A relay's shard, or a tap, which is its own shard 0. Node 0 is nobody.
 struct PeerId {
@@ -71,6 +76,12 @@ enum class Kind : uint8_t {
   kTagged = 32,
   kOrphan,
   kHail,
+
+  // From a shard, in a datagram that is padded with zeros. Nothing waits for the answer.
+  kCollect = 48,
+  kCollected,  // PageEntries, each followed by its packet. `number` counts the pages that are left.
+  kMeasure,
+  kMeasured,  // The Measure, and in `number` the longest datagram that the tap has shown to take.
 };
 
 // Whether a tap doubts that an owned flow lives. Own reassures it.
@@ -359,6 +370,35 @@ struct Hail {
   ByteArray<6> unused{};
 };
 
+// Asks for the oldest page of the packets that the tap holds for this shard, if there is one. The
+// datagram must be as long as the reply may be.
+struct Collect {
+  static constexpr Kind kKind = Kind::kCollect;
+
+  uint8_t goes_on = 0;  // The tap may hold more, for kHoldLease.
+  uint8_t is_last = 0;  // of those that were sent together, so its reply tells what is left
+  ByteArray<6> unused{};
+};
+
+struct PageEntry {
+  uint32_t time = 0;  // the low bits, in nanoseconds
+  uint16_t size = 0;
+  uint16_t doubt = 0;
+
+  [[nodiscard]] Instant passed(Instant before) const {
+    return before - Duration(static_cast<uint32_t>(before.time_since_epoch().count()) - time);
+  }
+};
+
+// Tries whether a datagram of this length reaches the tap. A switch on the way may carry less than
+// both ends' ports.
+struct Measure {
+  static constexpr Kind kKind = Kind::kMeasure;
+
+  Instant round;
+};
+
+static_assert(sizeof(PageEntry) + kMaxPacket <= kMaxBody);
 static_assert(kHeaderSize + sizeof(Tagged) + kMaxPacket <= kMaxDatagram);
 
 // These replies mostly end early, and the rest then counts as zeros.

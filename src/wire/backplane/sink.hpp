@@ -12,6 +12,8 @@ class Sink {
   virtual MutableBytes datagram(const Endpoint& to, size_t size) = 0;
   // Datagrams asked for from now on should leave at `due`. Only a relay holds any back.
   virtual void hold_until(Instant /*due*/) {}
+  // Emits asked for from now on may share datagrams of up to `room` bytes.
+  virtual void join_up_to(size_t /*room*/) {}
 };
 
 inline constexpr Instant kAtOnce = Instant::min();

@@ -32,6 +32,23 @@ int carry_out(Verdict verdict) {
   }
 }
 
+// Frames for one port leave in batches that share the first one's egress program. So whatever goes
+// from the backplane to the client takes a map that has the program which splits.
+int carry_out_answer(Verdict verdict, uint32_t parts) {
+  const auto broadcast = [](MapName& map) { return redirect(map, {}, BPF_F_BROADCAST); };
+  static_assert(backplane::kMostJoined == 4);
+  switch (verdict) {
+    case Verdict::kToClient:
+      return redirect(split1, {});
+    case Verdict::kToClientAndBackplane:
+      return broadcast(stray_fork);
+    case Verdict::kSplit:
+      return parts == 2 ? broadcast(split2) : parts == 3 ? broadcast(split3) : broadcast(split4);
+    default:
+      return carry_out(verdict);
+  }
+}
+
 template <typename Step>
 int run(xdp_md* context, Step step) {
   auto* memory = look_up<Shared>(shared, 0);
@@ -51,8 +68,16 @@ using namespace refract::tap;
 
 extern "C" {
 
+// The kernel verifies a global function once, and not on every path that leads to it.
+[[gnu::noinline]] int hold_packet(xdp_md* context) { return run(context, hold); }
+[[gnu::noinline]] int emit_next_packet(xdp_md* context) { return run(context, emit_next); }
+
 [[gnu::section("xdp")]] int tap_client(xdp_md* context) {
-  return run(context, [](Host& host) { return carry_out(forward(host, Side::kClient)); });
+  return run(context, [&](Host& host) {
+    const Verdict verdict = forward(host, Side::kClient);
+    const bool is_held = verdict == Verdict::kToBackplane && hold_packet(context) != 0;
+    return carry_out(is_held ? Verdict::kDrop : verdict);
+  });
 }
 
 [[gnu::section("xdp")]] int tap_decoy(xdp_md* context) {
@@ -60,7 +85,14 @@ extern "C" {
 }
 
 [[gnu::section("xdp")]] int tap_backplane(xdp_md* context) {
-  return run(context, [](Host& host) { return carry_out(answer(host)); });
+  return run(context, [&](Host& host) {
+    const Verdict verdict = answer(host, [&] { return emit_next_packet(context) != 0; });
+    return carry_out_answer(verdict, host.scratch.emits.cuts.count);
+  });
+}
+
+[[gnu::section("xdp/devmap")]] int tap_split(xdp_md* context) {
+  return run(context, [](Host& host) { return take_own_part(host) ? XDP_PASS : XDP_DROP; });
 }
 
 [[gnu::section("xdp/devmap")]] int tap_egress(xdp_md* context) {
