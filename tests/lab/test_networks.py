@@ -13,7 +13,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
-from lab import faults, fleet, links, page, session, station, traffic, wiring
+from lab import faults, fleet, links, page, pcap, session, station, traffic, wiring
 from lab.capture import Recorder
 from lab.plan import Options
 from lab.runtime import BIN, Lab, run, wait_until
@@ -209,10 +209,29 @@ def test_decoy_check_refuses_a_site_that_would_never_hand_off(lab: Lab) -> None:
         lab.output("photos", "nft delete table inet guard".split())
 
 
-def test_rotated_and_cut_captures_lose_no_visit(lab: Lab, tmp_path: Path) -> None:
+def merge(captures: list[Path], into: Path) -> None:
+    """Into one pcapng file, with an interface for each."""
+    def block(kind: int, body: bytes) -> bytes:
+        body += bytes(-len(body) % 4)
+        return struct.pack("<II", kind, len(body) + 12) + body + struct.pack("<I", len(body) + 12)
+
+    blocks, frames = [block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))], []
+    for index, capture in enumerate(captures):
+        blocks.append(block(1, struct.pack("<HHIHHB", 1, 0, 2000 + index, 9, 1, 9)))
+        with capture.open("rb") as stream:
+            frames += [(at, index, frame) for at, frame in pcap.frames(stream)]
+    blocks += [block(6, struct.pack("<5I", index, *divmod(at, 2**32), *[len(frame)] * 2) + frame)
+               for at, index, frame in sorted(frames, key=lambda each: each[0])]
+    into.write_bytes(b"".join(blocks))
+
+
+def test_rotated_cut_and_merged_captures_lose_no_visit(lab: Lab, tmp_path: Path) -> None:
+    near = Recorder(lab, "client0", tmp_path / "near.pcap")
     recorder, keys = Recorder(lab, "news", tmp_path / "whole.pcap"), tmp_path / "keys"
     traffic.record_visits(lab, "client0", ["news"], 30, 1, keys, 6)
     recorder.stop()
+    near.stop()
+    merge([near.path, recorder.path], tmp_path / "merged")
     run(["tcpdump", "-r", recorder.path, "--nano", "-Z", "root", "-C", 1, "-w", tmp_path / "part"])
     parts = sorted(tmp_path.glob("part*"), reverse=True)
     with parts[0].open("ab") as last:
@@ -227,6 +246,8 @@ def test_rotated_and_cut_captures_lose_no_visit(lab: Lab, tmp_path: Path) -> Non
     said = learn(*parts)
     assert len(parts) > 1 and "1 packet is cut off" in said
     assert said.splitlines()[0] == learn(recorder.path).splitlines()[0]
+    assert learn(tmp_path / "merged").splitlines()[0] == learn(
+        near.path, recorder.path).splitlines()[0]
 
 
 def test_a_tool_whose_flows_cannot_be_followed_is_named_at_both_ends(lab: Lab) -> None:
