@@ -15,9 +15,7 @@ void Random::fill(MutableBytes out) {
       used_ = key_.size();
     }
     const size_t count = std::min(out.size(), block_.size() - used_);
-    std::copy_n(block_.begin() + used_, count, out.begin());
-    std::fill_n(block_.begin() + used_, count, 0);
-    used_ += count;
+    take(out.first(count));
     out = out.subspan(count);
   }
 }

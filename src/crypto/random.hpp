@@ -22,7 +22,11 @@ class Random {
   template <size_t N>
   ByteArray<N> bytes() {
     ByteArray<N> value;
-    fill(value);
+    if (N <= block_.size() - used_) {
+      take(value);
+    } else {
+      fill(value);
+    }
     return value;
   }
 
@@ -42,6 +46,12 @@ class Random {
   uint64_t operator()() { return u64(); }
 
  private:
+  void take(MutableBytes out) {
+    std::copy_n(block_.begin() + used_, out.size(), out.begin());
+    std::fill_n(block_.begin() + used_, out.size(), 0);
+    used_ += out.size();
+  }
+
   Key key_{};
   ByteArray<256> block_{};
   size_t used_ = block_.size();

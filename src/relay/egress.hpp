@@ -33,8 +33,20 @@ class Socket {
   // The destination has closed its side, and everything it sent has been read.
   [[nodiscard]] virtual bool ended() const = 0;
 
-  // Neither blocks; both return the number of bytes moved.
+  // None blocks; each returns the number of bytes moved.
   virtual size_t read(MutableBytes room) = 0;
+  // Fills one room after the other.
+  virtual size_t scatter(std::span<const MutableBytes> rooms) {
+    size_t total = 0;
+    for (const MutableBytes room : rooms) {
+      const size_t count = readable() ? read(room) : 0;
+      total += count;
+      if (count < room.size()) {
+        break;
+      }
+    }
+    return total;
+  }
   virtual size_t write(ByteView data) = 0;
   // Sends FIN after all that was written.
   virtual void finish() = 0;

@@ -35,7 +35,12 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
 }
 
 void Session::poke(Instant now) {
-  if (!ended() && !std::exchange(queued_, true)) {
+  if (ended() || queued_) {
+    return;
+  }
+  buffered_.set(tunnel_->buffered() + tunnel_->granted());
+  if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
+    queued_ = true;
     context_.sessions.enqueue(shared_from_this(), now);
   }
 }

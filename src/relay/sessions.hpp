@@ -35,7 +35,7 @@ class Sessions {
 
   SpentTags& spent_tags() { return spent_tags_; }
 
-  // Where streams read their sockets into.
+  // Room for packets that go nowhere.
   MutableBytes scratch() { return scratch_; }
 
  private:

@@ -8,6 +8,7 @@ namespace {
 using tunnel::Ending;
 
 constexpr size_t kMaxUpload = 64 << 10;
+constexpr size_t kMaxDownload = 64 << 10;
 
 Ending ending_of(Dialer::State failure) {
   switch (failure) {
@@ -91,15 +92,12 @@ size_t Stream::upload() {
 }
 
 size_t Stream::download(Instant now) {
-  const MutableBytes scratch = context_.sessions.scratch();
-  const size_t room = socket_->readable() ? std::min(tunnel_.writable(id_), scratch.size()) : 0;
+  const size_t room = socket_->readable() ? std::min(tunnel_.writable(id_), kMaxDownload) : 0;
   if (room == 0) {
     return 0;
   }
-  const size_t count = socket_->read(scratch.first(room));
-  if (count > 0) {
-    tunnel_.write(id_, scratch.first(count));
-  }
+  const size_t count =
+      tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });
   if (socket_->ended() && !std::exchange(downloaded_, true)) {
     tunnel_.finish(id_);
   }

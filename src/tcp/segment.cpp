@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "wire/raw.hpp"
+
 namespace refract::tcp {
 namespace {
 
@@ -27,6 +29,9 @@ enum Option : uint8_t {
   kSignature = 19,
 };
 
+// How Linux starts the options of every segment but a SYN.
+constexpr uint32_t kTimestampsFirst = kNop << 24 | kNop << 16 | kTimestamps << 8 | 10;
+
 // Adds up blocks of 64 bytes as 16-bit words in the machine's byte order. The lanes may overflow,
 // because what they lose is kept in the sums of their upper halves.
 #ifdef __x86_64__
@@ -50,31 +55,44 @@ uint64_t sum_blocks(ByteView blocks) {
   return sum;
 }
 
-// RFC 1071, for up to 64 KB.
-uint16_t ones_sum(ByteView bytes, uint64_t more = 0) {
-  size_t at = bytes.size() / kBlock * kBlock;
-  uint64_t sum = at == 0 ? 0 : sum_blocks(bytes.first(at));
-  for (; at + 4 <= bytes.size(); at += 4) {
-    uint32_t word = 0;
-    std::memcpy(&word, &bytes[at], 4);
-    sum += word;
+// Adds up to 64 KB as words in the machine's byte order, which RFC 1071 allows. Nothing is folded.
+[[gnu::always_inline]] inline uint64_t sum_words(ByteView bytes) {
+  uint64_t sum = 0;
+  if (bytes.size() >= 2 * kBlock) {
+    sum = sum_blocks(bytes.first(bytes.size() / kBlock * kBlock));
+    bytes = bytes.last(bytes.size() % kBlock);
   }
-  if constexpr (std::endian::native == std::endian::little) {
-    sum <<= 8;  // Modulo 0xffff, this swaps the two bytes.
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (; bytes.size() >= 8; bytes = bytes.subspan(8)) {
+    const auto word = raw::load<uint64_t>(bytes.data());
+    sum += (word & UINT32_MAX) + (word >> 32);
   }
-  for (; at < bytes.size(); ++at) {
-    sum += uint32_t{bytes[at]} << (at % 2 == 0 ? 8 : 0);
+  if (bytes.size() >= 4) {
+    sum += raw::load<uint32_t>(bytes.data());
+    bytes = bytes.subspan(4);
   }
-  sum += more;
-  while (sum > UINT16_MAX) {
-    sum = (sum & UINT16_MAX) + (sum >> 16);
+  if (bytes.size() >= 2) {
+    sum += raw::load<uint16_t>(bytes.data());
   }
-  return static_cast<uint16_t>(sum);
+  return sum + (bytes.size() % 2 == 0 ? 0 : std::bit_cast<uint16_t>(ByteArray<2>{bytes.back()}));
 }
 
+uint16_t fold(uint64_t sum) {
+  sum = (sum & UINT32_MAX) + (sum >> 32);
+  for (int i = 0; i < 3; ++i) {
+    sum = (sum & UINT16_MAX) + (sum >> 16);
+  }
+  return Reader(std::bit_cast<ByteArray<2>>(static_cast<uint16_t>(sum))).u16();
+}
+
+uint16_t ones_sum(ByteView bytes) { return fold(sum_words(bytes)); }
+
+// The 0xffff in a mapped IPv4 address adds nothing to such a sum.
 uint16_t transport_sum(const Segment& ends, uint8_t protocol, ByteView body) {
-  return ones_sum(body, uint64_t{ones_sum(ends.source.address.raw())} +
-                            ones_sum(ends.destination.address.raw()) + protocol + body.size());
+  const ByteArray<4> rest{0, protocol, static_cast<uint8_t>(body.size() >> 8),
+                          static_cast<uint8_t>(body.size())};
+  return fold(sum_words(body) + sum_words(ends.source.address.bytes) +
+              sum_words(ends.destination.address.bytes) + sum_words(rest));
 }
 
 struct IpBody {
@@ -161,6 +179,10 @@ void read_option(uint8_t kind, Reader value, Header& into) {
 
 // Like Linux, stops at a malformed option and keeps the segment, but refuses an MD5 signature.
 bool read_options(Reader options, Header& into) {
+  if (Reader rest = options; rest.u32() == kTimestampsFirst && rest.remaining() >= 8) {
+    into.timestamps = {rest.u32(), rest.u32()};
+    options = rest;
+  }
   for (uint8_t kind = options.u8(); kind != kEnd; kind = options.u8()) {
     if (kind != kNop) {
       const size_t size = options.u8();
@@ -176,13 +198,23 @@ bool read_options(Reader options, Header& into) {
   return true;
 }
 
+// Writes fields where the caller has made room for them.
+class Cursor : public FieldWriter<Cursor> {
+ public:
+  explicit Cursor(uint8_t* at) : at_(at) {}
+  MutableBytes reserve(size_t count) { return {std::exchange(at_, at_ + count), count}; }
+
+ private:
+  uint8_t* at_;
+};
+
 size_t options_size(const Header& header) {
   return (header.mss ? 4 : 0) + (header.window_scale ? 4 : 0) +
          (header.timestamps ? 12 : 4 * header.sack_permitted) +
          (header.sack.count > 0 ? 4 + 8 * header.sack.count : 0);
 }
 
-void write_options(const Header& header, SpanWriter& out) {
+void write_options(const Header& header, Cursor out) {
   if (header.mss) {
     out.u8(kMss).u8(4).u16(*header.mss);
   }
@@ -209,18 +241,18 @@ void write_options(const Header& header, SpanWriter& out) {
 size_t ip_header_size(const Segment& segment) { return segment.source.address.is_v4() ? 20 : 40; }
 
 void write_ip(const Segment& segment, MutableBytes packet) {
-  SpanWriter out(packet);
+  Cursor out(packet.data());
   const bool v4 = segment.source.address.is_v4();
   if (v4) {
     out.u8(0x45).u8(segment.traffic_class).u16(packet.size()).u16(segment.ip_id);
     out.u16(segment.dont_fragment ? kDontFragment : 0).u8(segment.ttl).u8(kTcp).u16(0);
+    out.bytes(ByteView(segment.source.address.bytes).last(4));
+    out.bytes(ByteView(segment.destination.address.bytes).last(4));
+    store_number(packet.subspan(10, 2), ~uint32_t{ones_sum(packet.first(20))});
   } else {
     out.u32(6U << 28 | uint32_t{segment.traffic_class} << 20 | segment.flow_label);
     out.u16(packet.size() - 40).u8(kTcp).u8(segment.ttl);
-  }
-  out.bytes(segment.source.address.raw()).bytes(segment.destination.address.raw());
-  if (v4) {
-    store_number(packet.subspan(10, 2), ~uint32_t{ones_sum(out.written())});
+    out.bytes(segment.source.address.bytes).bytes(segment.destination.address.bytes);
   }
 }
 
@@ -260,7 +292,7 @@ size_t packet_size(const Segment& segment) {
 void write_headers(const Segment& segment, MutableBytes packet) {
   write_ip(segment, packet);
   const MutableBytes body = packet.subspan(ip_header_size(segment));
-  SpanWriter out(body);
+  Cursor out(body.data());
   out.u16(segment.source.port).u16(segment.destination.port);
   out.u32(segment.seq.value).u32(segment.ack.value);
   out.u8((kTcpHeader + options_size(segment)) / 4 << 4).u8(segment.flags).u16(segment.window);

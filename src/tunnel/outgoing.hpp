@@ -14,6 +14,11 @@ class Outgoing {
     buffer_.store(written_, bytes);
     written_ += bytes.size();
   }
+  size_t write(size_t most, StreamBuffer::Source source) {
+    const size_t count = buffer_.extend(written_, most, source);
+    written_ += count;
+    return count;
+  }
   void allow(uint64_t credit) { credit_ = std::max(credit_, credit); }
   void mark_sent(size_t count) { sent_ += count; }
   void copy(uint64_t offset, MutableBytes out) const { buffer_.copy(offset, out); }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 namespace refract::tunnel {
 
@@ -23,7 +24,7 @@ class RangeSet {
     uint64_t end;
   };
 
-  std::vector<Range> ranges_;
+  absl::InlinedVector<Range, 2> ranges_;
 };
 
 }  // namespace refract::tunnel

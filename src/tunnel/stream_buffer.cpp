@@ -2,21 +2,37 @@
 
 namespace refract::tunnel {
 
+MutableBytes StreamBuffer::room_at(uint64_t offset, size_t most) {
+  const size_t index = offset / kBlockSize - first_block_;
+  if (index >= blocks_.size()) {
+    blocks_.resize(index + 1);
+  }
+  if (!blocks_[index]) {
+    blocks_[index] = std::make_unique_for_overwrite<Block>();
+  }
+  const size_t within = offset % kBlockSize;
+  return MutableBytes(*blocks_[index]).subspan(within, std::min(most, kBlockSize - within));
+}
+
 void StreamBuffer::store(uint64_t offset, ByteView bytes) {
   while (!bytes.empty()) {
-    const size_t index = offset / kBlockSize - first_block_;
-    if (index >= blocks_.size()) {
-      blocks_.resize(index + 1);
-    }
-    if (!blocks_[index]) {
-      blocks_[index] = std::make_unique_for_overwrite<Block>();
-    }
-    const size_t within = offset % kBlockSize;
-    const size_t count = std::min(bytes.size(), kBlockSize - within);
-    std::copy_n(bytes.data(), count, blocks_[index]->data() + within);
-    bytes = bytes.subspan(count);
-    offset += count;
+    const MutableBytes room = room_at(offset, bytes.size());
+    std::copy_n(bytes.data(), room.size(), room.data());
+    bytes = bytes.subspan(room.size());
+    offset += room.size();
   }
+}
+
+size_t StreamBuffer::extend(uint64_t end, size_t most, Source source) {
+  const size_t blocks = blocks_.size();
+  std::array<MutableBytes, kMostRooms> rooms;
+  size_t used = 0;
+  for (size_t offered = 0; offered < most && used < rooms.size(); offered += rooms[used++].size()) {
+    rooms[used] = room_at(end + offered, most - offered);
+  }
+  const size_t count = source(std::span(rooms).first(used));
+  blocks_.resize(count == 0 ? blocks : (end + count - 1) / kBlockSize - first_block_ + 1);
+  return count;
 }
 
 ByteView StreamBuffer::view(uint64_t begin, uint64_t end) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -11,9 +13,14 @@ namespace refract::tunnel {
 class StreamBuffer {
  public:
   static constexpr size_t kBlockSize = 16 << 10;
+  static constexpr size_t kMostRooms = 5;
+  // Fills the rooms in turn as far as it can, and returns the number of bytes.
+  using Source = absl::FunctionRef<size_t(std::span<const MutableBytes> rooms)>;
 
   // `offset` is not before what was discarded.
   void store(uint64_t offset, ByteView bytes);
+  // Has `source` store up to `most` bytes from `end` on, where nothing is stored yet.
+  size_t extend(uint64_t end, size_t most, Source source);
   // Stored bytes from `begin`, up to `end` or the end of their block.
   [[nodiscard]] ByteView view(uint64_t begin, uint64_t end) const;
   void copy(uint64_t offset, MutableBytes out) const;
@@ -23,6 +30,9 @@ class StreamBuffer {
 
  private:
   using Block = ByteArray<kBlockSize>;
+
+  // From `offset` to the end of its block, or `most` bytes.
+  MutableBytes room_at(uint64_t offset, size_t most);
 
   std::vector<std::unique_ptr<Block>> blocks_;
   uint64_t first_block_ = 0;

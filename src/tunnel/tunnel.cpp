@@ -59,7 +59,20 @@ void Tunnel::write(StreamId id, ByteView bytes) {
     return;
   }
   stream.outgoing.write(bytes);
-  buffered_ += bytes.size();
+  note_written(id, stream, bytes.size());
+}
+
+size_t Tunnel::write(StreamId id, size_t most, StreamBuffer::Source source) {
+  Stream& stream = at(id);
+  const size_t count = stream.outgoing.abandoned() ? 0 : stream.outgoing.write(most, source);
+  if (count > 0) {
+    note_written(id, stream, count);
+  }
+  return count;
+}
+
+void Tunnel::note_written(StreamId id, Stream& stream, size_t count) {
+  buffered_ += count;
   unannounced_.insert(id);
   schedule(id, stream);
 }
@@ -126,8 +139,7 @@ bool Tunnel::can_withdraw() const {
 
 std::optional<Event> Tunnel::poll_event() {
   while (!events_.empty()) {
-    const Event event = events_.front();
-    events_.pop_front();
+    const Event event = events_.pop_front();
     Stream* stream = find(event.stream);
     if (stream != nullptr && !stream->closed) {
       stream->signalled &= event.kind != Event::Kind::kReadable;
@@ -150,7 +162,7 @@ bool Tunnel::send_message(MessageType type, ByteView body) {
 }
 
 std::optional<Message> Tunnel::poll_message() {
-  while (!broken_) {
+  while (has_control_bytes_ && !broken_) {
     Reader header(message_);
     const auto type = static_cast<MessageType>(header.u8());
     const size_t size = kMessageHeaderSize + header.u24();
@@ -162,6 +174,7 @@ std::optional<Message> Tunnel::poll_message() {
     broken_ = size > kMessageHeaderSize + max_message(role_);
     const ByteView more = peek(kControlStream);
     if (more.empty()) {
+      has_control_bytes_ = false;
       break;
     }
     const size_t count = std::min(more.size(), size - message_.size());

@@ -51,6 +51,8 @@ class Tunnel {
   // How much write() takes now. It stays 0 once the peer has aborted.
   size_t writable(StreamId id);
   void write(StreamId id, ByteView bytes);
+  // Writes what `source` puts into the room for up to `most` bytes, and returns that count.
+  size_t write(StreamId id, size_t most, StreamBuffer::Source source);
   // Ends the outgoing direction cleanly, after all that was written.
   void finish(StreamId id);
 
@@ -73,6 +75,8 @@ class Tunnel {
   [[nodiscard]] Instant trusted_until() const { return trusted_until_; }
 
   std::optional<Event> poll_event();
+  // False if neither poll_event() nor poll_message() has anything, and the tunnel is not broken.
+  [[nodiscard]] bool has_news() const { return !events_.empty() || has_control_bytes_ || broken_; }
 
   // False if too much is queued already.
   bool send_message(MessageType type, ByteView body);
@@ -173,6 +177,7 @@ class Tunnel {
   void schedule(StreamId id, Stream& stream);
   void grant(StreamId id, Stream& stream);
   void owe(const Frame& frame);
+  void note_written(StreamId id, Stream& stream, size_t count);
   void retire(StreamId id, Stream& stream);
 
   // packing.cpp
@@ -212,7 +217,7 @@ class Tunnel {
   absl::btree_set<StreamId> unannounced_;
   absl::btree_set<StreamId> blocked_;
   absl::btree_set<StreamId> ends_under_way_;
-  std::deque<Event> events_;
+  Queue<Event> events_;
   Bytes message_;
 
   // What is spent of the two budgets.
@@ -221,6 +226,7 @@ class Tunnel {
   Counters counters_;
   Instant last_heard_{};
   Instant trusted_until_{};
+  bool has_control_bytes_ = false;
   bool broken_ = false;
 };
 

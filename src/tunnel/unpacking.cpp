@@ -91,6 +91,7 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
   }
   grant(frame.id, *stream);
   if (frame.id == kControlStream) {
+    has_control_bytes_ = true;
     return;
   }
   // Bytes from the destination confirm it too, and may overtake the frame that says so.

@@ -21,13 +21,6 @@ std::optional<unsigned> parse_number(std::string_view text, unsigned most) {
 
 }  // namespace
 
-IpAddress IpAddress::from_bytes(ByteView raw) {
-  IpAddress address;
-  address.bytes[10] = address.bytes[11] = 0xff;
-  std::ranges::copy_backward(raw, address.bytes.end());
-  return address;
-}
-
 std::optional<IpAddress> IpAddress::parse(std::string_view text) {
   const bool v6 = text.find(':') != std::string_view::npos;
   ByteArray<16> raw{};

@@ -15,7 +15,15 @@ struct IpAddress {
   ByteArray<16> bytes{};
 
   // From 4 or 16 bytes in network order.
-  static IpAddress from_bytes(ByteView raw);
+  static IpAddress from_bytes(ByteView raw) {
+    IpAddress address{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff}};
+    if (raw.size() == 4) {
+      std::copy_n(raw.begin(), 4, address.bytes.end() - 4);
+    } else if (raw.size() == 16) {
+      std::copy_n(raw.begin(), 16, address.bytes.begin());
+    }
+    return address;
+  }
   static std::optional<IpAddress> parse(std::string_view text);
 
   [[nodiscard]] bool is_v4() const {

@@ -54,14 +54,19 @@ class Reader {
   template <size_t N>
   ByteArray<N> array() {
     ByteArray<N> value{};
-    std::ranges::copy(bytes(N), value.begin());
+    if (const ByteView field = bytes(N); field.size() == N) {
+      std::copy_n(field.begin(), N, value.begin());
+    }
     return value;
   }
 
-  uint64_t number(size_t width) {
+  // With a constant width this becomes one load.
+  [[gnu::always_inline]] uint64_t number(size_t width) {
     uint64_t value = 0;
-    for (const uint8_t byte : bytes(width)) {
-      value = value << 8 | byte;
+    if (const ByteView field = bytes(width); field.size() == width) {
+      for (size_t i = 0; i < width; ++i) {
+        value = value << 8 | field[i];
+      }
     }
     return value;
   }
@@ -121,8 +126,11 @@ class FieldWriter {
     return self();
   }
 
-  Self& number(size_t width, uint64_t value) {
-    store_number(self().reserve(width), value);
+  // With a constant width this becomes one store.
+  [[gnu::always_inline]] Self& number(size_t width, uint64_t value) {
+    if (const MutableBytes room = self().reserve(width); room.size() == width) {
+      store_number({room.data(), width}, value);
+    }
     return self();
   }
 

@@ -13,7 +13,8 @@ struct FlowKey {
 
   template <typename H>
   friend H AbslHashValue(H hash, const FlowKey& key) {
-    return H::combine(std::move(hash), key.client, key.decoy);
+    static_assert(std::has_unique_object_representations_v<FlowKey>);
+    return H::combine_contiguous(std::move(hash), reinterpret_cast<const char*>(&key), sizeof key);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "io/relay/tcp_socket.hpp"
 
+#include <absl/container/inlined_vector.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
@@ -34,10 +35,19 @@ class TcpSocket final : public relay::Socket, private Poller::Watcher {
   [[nodiscard]] bool readable() const override { return readable_ && state_ == State::kOpen; }
   [[nodiscard]] bool ended() const override { return ended_; }
 
-  size_t read(MutableBytes room) override {
-    const ssize_t count = recv(fd(), room.data(), room.size(), 0);
+  size_t read(MutableBytes room) override { return scatter({&room, 1}); }
+
+  size_t scatter(std::span<const MutableBytes> rooms) override {
+    absl::InlinedVector<iovec, 8> pieces;
+    ssize_t size = 0;
+    for (const MutableBytes room : rooms) {
+      pieces.push_back({room.data(), room.size()});
+      size += std::ssize(room);
+    }
+    msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    const ssize_t count = recvmsg(fd(), &message, 0);
     if (count > 0) {
-      readable_ = hung_up_ || count == std::ssize(room);
+      readable_ = hung_up_ || count == size;
       return count;
     }
     readable_ = false;
