@@ -40,8 +40,9 @@ def _was_reset_in_life(flow: Row, handoff: Handoff) -> bool:
 def _lost_its_reset(flow: Row) -> bool:
     """The client reset a flow that was in order, and its link lost that. A decoy would wait too."""
     stalled = first(flow, "stalled")
+    resent = max(flow["events"].get("client_timeout", [0])) > min(stalled, flow["last_spoken_ns"])
     return bool(first(flow, "rst_left_client") < min(stalled, flow["end_ns"]) + _HUNG
-                and first(flow, "client_fin", "client_alert", "client_timeout") == NEVER
+                and first(flow, "client_fin", "client_alert") == NEVER and not resent
                 and (flow["server_acknowledged"] == flow["server_sent"] or stalled != NEVER))
 
 

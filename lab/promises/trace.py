@@ -24,7 +24,7 @@ _REPLY = "<BxH", "status epoch"
 # For each kind of message, its name, and the layout and names of some fields behind its flow.
 _MESSAGES = {
     20: ("Claim", "<4xH", "epoch"), 21: ("ClaimReply", *_REPLY),
-    22: ("Own", "<4H", "epoch gate unconfirmed gate_is_away"), 23: ("OwnReply", *_REPLY),
+    22: ("Own", "<2H", "epoch gate"), 23: ("OwnReply", *_REPLY),
     24: ("Release", "<HB", "epoch remains"), 25: ("ReleaseReply", *_REPLY),
     26: ("Restore", "<16xH2xHHB", "owner epoch gate closed"), 28: ("Deposed", *_REPLY),
     30: ("InquiryReply", "<6xH", "answer"), 32: ("Tagged", "", ""),

@@ -94,6 +94,7 @@ def test_a_successor_may_abort_but_must_be_heard(events: Row, expected: list[str
     ({"rst_left_client": [45 * S]}, 200, True),  # it had hung before
     ({"rst_left_client": [15 * S], "client_fin": [14 * S]}, 200, True),
     ({"rst_left_client": [15 * S], "client_timeout": [14 * S]}, 200, True),
+    ({"rst_left_client": [15 * S], "client_timeout": [11 * S]}, 200, False),
     ({"rst_left_client": [15 * S]}, 199, True),
     ({"rst_left_client": [13 * S], "stalled": [12 * S], "server_fin": [72 * S]}, 199, False),
     ({"rst_left_client": [42 * S], "stalled": [12 * S], "server_fin": [72 * S]}, 199, True),
