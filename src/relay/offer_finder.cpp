@@ -74,6 +74,11 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
     if (!record) {
       break;
     }
+    if (!hello_.empty() && !has_type(*record, tls::ContentType::kHandshake)) {
+      // The decoy answers an unfinished message with an alert, so we must not answer with a page.
+      records_left_ = 0;
+      break;
+    }
     if (is_protected(*record) && record->size() > crypto::kOfferChars) {
       server_random_ = server_random_ ? server_random_ : find_server_random(decoy_bytes);
       if (!server_random_) {
@@ -81,8 +86,7 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
         records_left_ = 0;
         break;
       }
-      const crypto::Key key = crypto::offer_key(tag_secret_, *server_random_, earlier_);
-      if (const auto offer = crypto::find_offer(record->subspan(tls::kHeaderSize), key)) {
+      if (const auto offer = offer_in(*record)) {
         records_left_ = 0;
         auto found = verify(*offer, client_bytes.first(searched_ + record->size()), searched_);
         if (found) {
@@ -92,32 +96,51 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
         return found;
       }
     }
-    remember(*record);
+    if (has_type(*record, tls::ContentType::kHandshake)) {
+      join(*record);
+    } else {
+      remember(*record);
+    }
     searched_ += record->size();
   }
   return std::nullopt;
 }
 
+std::optional<crypto::Offer> OfferFinder::offer_in(ByteView record) const {
+  const auto under = [&](const crypto::Hasher& earlier) {
+    return crypto::find_offer(record.subspan(tls::kHeaderSize),
+                              crypto::offer_key(tag_secret_, *server_random_, earlier));
+  };
+  const auto offer = under(earlier_);
+  return offer || !restored_ ? offer : under(*restored_);
+}
+
 // RFC 8446 section 5.1 lets a hello be cut into records, which the decoy joins again. So do we.
-void OfferFinder::remember(ByteView record) {
-  if (has_type(record, tls::ContentType::kHandshake)) {
-    const size_t header = hello_.empty() ? 0 : tls::kHeaderSize;
-    append(hello_, record.subspan(header));
-    inserted_ += header;
-    Reader message(ByteView(hello_).subspan(tls::kHeaderSize));
-    message.u8();
-    Reader body(message.prefixed(3));
-    if (!message.ok()) {
-      return;
-    }
+void OfferFinder::join(ByteView record) {
+  const size_t header = hello_.empty() ? 0 : tls::kHeaderSize;
+  append(hello_, record.subspan(header));
+  inserted_ += header;
+  Reader message(ByteView(hello_).subspan(tls::kHeaderSize));
+  message.u8();
+  Reader body(message.prefixed(3));
+  if (message.ok()) {
     body.u16();
     client_random_ = body.array<32>();
     store_number(MutableBytes(hello_).subspan(3, 2), hello_.size() - tls::kHeaderSize);
-    earlier_.add(std::exchange(hello_, {}));
-  } else {
-    earlier_.add(record);
+    remember(std::exchange(hello_, {}));
   }
-  --records_left_;
+}
+
+void OfferFinder::remember(ByteView record) {
+  constexpr ByteArray<3> kUsualStart{22, 3, 1};
+  earlier_.add(record);
+  if (records_left_-- == kMostRecords && !std::ranges::equal(record.first(3), kUsualStart)) {
+    restored_.emplace().add(kUsualStart);
+    record = record.subspan(kUsualStart.size());
+  }
+  if (restored_) {
+    restored_->add(record);
+  }
 }
 
 std::optional<Preamble> read_preamble(ByteView decoy_bytes, const crypto::Offer& offer) {

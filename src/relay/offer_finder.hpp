@@ -35,6 +35,11 @@ class OfferFinder {
   [[nodiscard]] bool exhausted() const { return records_left_ == 0; }
 
  private:
+  // Enough for two hellos, a long Finished flight and HTTP/2's preface.
+  static constexpr unsigned kMostRecords = 12;
+
+  [[nodiscard]] std::optional<crypto::Offer> offer_in(ByteView record) const;
+  void join(ByteView record);
   void remember(ByteView record);
 
   crypto::Key tag_secret_;
@@ -42,11 +47,13 @@ class OfferFinder {
   std::optional<crypto::Key> server_random_;
   // Has hashed the first `searched_` bytes as the client wrote them, but for those in `hello_`.
   crypto::Hasher earlier_;
+  // The same with the usual version on the first record, if it came with another. TLS ignores that
+  // field, and some tools change it.
+  std::optional<crypto::Hasher> restored_;
   Bytes hello_;
   size_t inserted_ = 0;
   size_t searched_ = 0;
-  // Enough for two hellos, a long Finished flight and HTTP/2's preface.
-  unsigned records_left_ = 12;
+  unsigned records_left_ = kMostRecords;
 };
 
 // The decoy's records under its application keys, as far as they have passed the gate.

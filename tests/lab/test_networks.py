@@ -152,6 +152,10 @@ def records(cut: int) -> Tool:
         hello[:3] + len(part).to_bytes(2) + part for part in (hello[5:cut], hello[cut:])))
 
 
+def other_version(far: socket.socket, hello: bytes) -> None:
+    far.sendall(hello[:2] + b"\3" + hello[3:])
+
+
 def disorder(far: socket.socket, hello: bytes) -> None:
     """The first piece dies at the first router, and so arrives last, when it is sent again."""
     for ttl, piece in ((1, hello[:3]), (-1, hello[3:])):
@@ -164,8 +168,9 @@ def urgent_byte(far: socket.socket, hello: bytes) -> None:
     far.sendall(hello[150:])
 
 
-@pytest.mark.parametrize("tool", [segments(2), segments(40, 150), records(6), records(150),
-                                  disorder], ids=["2", "40", "records6", "records150", "disorder"])
+@pytest.mark.parametrize(
+    "tool", [segments(2), segments(40, 150), records(6), records(150), disorder, other_version],
+    ids=["2", "40", "records6", "records150", "disorder", "version"])
 def test_a_tool_that_cuts_up_the_hello(lab: Lab, tool: Tool) -> None:
     with box(lab, forwarding(lab, tool)):
         load_the_page(lab)
