@@ -108,6 +108,12 @@ class History:
         return bool(taps) and not any(taps & {*each.cut, *each.avoided}
                                       for each in self._conditions(time_ns - _CATCHING_UP, time_ns))
 
+    def relay_had_just_failed(self, time_ns: int) -> bool:
+        """So lately that a tap still took it for alive."""
+        return any(fault.host.startswith("relay")
+                   and time_ns - 2 * _IN_FLIGHT < fault.start_ns < time_ns + _IN_FLIGHT
+                   for fault in self._record.faults)
+
     def least_round_trip(self, flow: Row) -> float:
         """From the censor to the decoy, in nanoseconds."""
         decoy = self.hosts[flow["decoy_ip"]]

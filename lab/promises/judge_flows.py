@@ -111,7 +111,8 @@ class FlowJudge:
         """When a segment first drew nothing that clause no-answer does not cover."""
         times = [each for each in flow["events"].get("unanswered", [])
                  if self._history.reached_connected_tap(flow, each)]
-        return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED), NEVER)
+        return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED
+                     and not self._history.relay_had_just_failed(each)), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:
         apart = self._history.is_not_hidden(flow, min(handoff.owners.values()), when)

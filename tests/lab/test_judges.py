@@ -249,6 +249,14 @@ def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
     assert flow_violations("owned", events, conditions=history) == expected
 
 
+@pytest.mark.parametrize("killed, expected", [(22 * S - 10**7, []), (21 * S, ["unanswered"])])
+def test_a_segment_may_be_lost_with_a_relay_that_has_just_died(killed: int,
+                                                               expected: list[str]) -> None:
+    faults = [Fault(0, "kill", "relay1", start_ns=killed, end_ns=23 * S)]
+    events = {**CLOSED, "unanswered": [13 * S, 22 * S]}
+    assert flow_violations("owned", events, faults=faults) == expected
+
+
 @pytest.mark.parametrize("event, fields, tell", [
     ("unprompted_rst", {}, "bare_resets"), ("odd_rst", {}, "odd_resets"),
     ("spoke_after_reset", {}, "spoke_after_reset"), ("header_break", {}, "header_break"),
