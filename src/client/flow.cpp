@@ -1,5 +1,6 @@
 #include "client/flow.hpp"
 
+#include "cover/pace.hpp"
 #include "crypto/offer.hpp"
 #include "tls/messages.hpp"
 
@@ -31,6 +32,14 @@ Flow::Setback setback_of(const tls::Failure& failure) {
          : failure.reason == tls::kOtherHost || failure.reason == tls::kUnknownIssuer
              ? kUntrustedCertificate
              : kBadHandshake;
+}
+
+cover::Pace pace_of(const Card& card, const Flow::Context& context) {
+  return {*card.profile, (card.seed.bits >> 24 & 1) != 0 ? context.host.yardstick() : 0s};
+}
+
+Duration work_on(cover::Flight flight, const Card& card, const Flow::Context& context) {
+  return pace_of(card, context).of(draw_gap(*card.profile, flight, context.random));
 }
 
 }  // namespace
@@ -99,7 +108,7 @@ void Flow::handle_connected(Instant now) {
   origin_ = now - decoy_->round_trip();
   connected_ = true;
   collect_tls_output();
-  held_until_ = now + draw_gap(*card_.profile, cover::Flight::kHello, context_.random);
+  held_until_ = now + work_on(cover::Flight::kHello, card_, context_);
 }
 
 // How a program reads shows in the window that its kernel advertises. It fills a buffer, or takes
@@ -234,19 +243,20 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
   } else if (tls_->state() == tls::Client::State::kEstablished) {
     begin_visit(now);
   } else if (!output_.empty() && held_until_ == kNever) {
-    held_until_ = now + draw_gap(*card_.profile, cover::Flight::kSecondHello, context_.random);
+    held_until_ = now + work_on(cover::Flight::kSecondHello, card_, context_);
   }
 }
 
 void Flow::begin_visit(Instant now) {
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
-  held_until_ = now + draw_gap(*card_.profile, flight, context_.random);
+  held_until_ = now + work_on(flight, card_, context_);
   card_.seed =
       card_.seed.with_resumed(tls_->session().resumed).with_round_trip(decoy_->round_trip());
   cover::Visit visit = draw(*card_.profile, card_.seed);
   card_.timeline = Timeline(visit, decoy_->round_trip(), decoy_->horizon());
   origin_ = now - 2 * decoy_->round_trip();
+  pace_of(card_, context_).apply(visit);
   visitor_.emplace(*card_.profile, std::move(visit), context_.random, held_until_);
 }
 

@@ -59,6 +59,8 @@ class Host {
   virtual WallTime wall_time() = 0;
   // How late the machine's timers typically fire.
   virtual Duration reaction_time() { return 0s; }
+  // As a profile's yardstick, for this machine.
+  virtual Duration yardstick() { return 0s; }
 
   virtual void status_changed(Status /*status*/) {}
   // Worth keeping for the next run. Both have been checked.

@@ -23,6 +23,11 @@ bool streams(const Recording& recording) {
   return recording.abandoned || !recording.pauses.server.empty();
 }
 
+// It opens with a frame that the client had kept back from the call before.
+bool finishes_last_call(const Scene& scene) {
+  return !scene.parts.empty() && scene.parts.front().kind != Part::Kind::kHead;
+}
+
 // Lays scenes down one after another, then puts each side's steps in the order of their times.
 // Only integers go into a draw, so that every machine gets the same one.
 class Composer {
@@ -31,6 +36,7 @@ class Composer {
       : profile_(profile),
         random_(
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
+        design_(seed.bits >> 20 & 3),
         one_way_(std::max<Duration>(seed.round_trip() / 2, 1us)),
         cookie_(profile.cookies.at(any_rank(random_))),
         resumed_(profile.pools[opening_pool(seed.resumed())].empty() != seed.resumed()) {}
@@ -40,7 +46,7 @@ class Composer {
     const Recording& outline = pick_opening();
     const Recording& stranger = pick_opening();
     // A stream of pushed events belongs with the request that asked for it.
-    return {outline, streams(outline) || streams(stranger) ? outline : stranger};
+    return {outline, design_ == 3 || streams(outline) || streams(stranger) ? outline : stranger};
   }
 
   Visit compose() && {
@@ -48,7 +54,7 @@ class Composer {
     add(opening.scenes.client.front(), {}, std::nullopt);
     const Anchor opened = end();
 
-    const Recording* last = add_calls(outline);
+    const Recording* last = add_calls(outline, opening);
     add_pushes(outline, opened);
     add_dates();
     sort_by_time();
@@ -110,14 +116,28 @@ class Composer {
   }
 
   // Returns the recording that the last call came from, if it was that one's last too.
-  const Recording* add_calls(const Recording& outline) {
+  const Recording* add_calls(const Recording& outline, const Recording& opening) {
     const Recording* ended = nullptr;
-    const std::vector<Pause> list = shuffled(outline.pauses.client);
+    std::vector<Pause> list = shuffled(outline.pauses.client);
     uint32_t last_start = visit_.parts.empty() ? 0 : visit_.first_request() + 1;
+    Profile::SceneRef found{static_cast<uint32_t>(&opening - profile_.recordings.data()), 0};
     for (size_t i = 0; i < list.size() && !full(); ++i) {
       const Anchor anchor = profile_.overlaps(i + 1) ? Anchor{last_start, 0} : end();
       last_start = end().client + 1;
-      const Profile::SceneRef found = pick(pool_of(outline, Side::kClient, i + 1));
+      const Recording& before = profile_.recordings[found.recording];
+      const bool has_next = design_ > 0 && found.scene + 1 < before.scenes.client.size();
+      const bool runs_on =
+          design_ == 3 || (design_ == 2 && random_.below(4) > 0 && i + 1 < list.size() &&
+                           found.scene + 2 < before.length(Side::kClient) && i > 1);
+      if (has_next && (runs_on || finishes_last_call(before.scenes.client[found.scene + 1]))) {
+        list[i] = design_ > 1 ? nudged(before.pauses.client[found.scene]) : list[i];
+        ++found.scene;
+      } else {
+        int tries = design_ > 0 ? 8 : 1;
+        do {
+          found = pick(pool_of(outline, Side::kClient, i + 1));
+        } while (--tries > 0 && finishes_last_call(scene_at(Side::kClient, found)));
+      }
       add(scene_at(Side::kClient, found), anchor, list[i]);
       const Recording& donor = profile_.recordings[found.recording];
       ended = found.scene + 1 == donor.length(Side::kClient) ? &donor : nullptr;
@@ -175,7 +195,7 @@ class Composer {
 
   // Beats with no cause in the scene wait for `anchor`. None comes before the steps in `behind`.
   void add(const Scene& scene, Anchor anchor, std::optional<Pause> pause, Anchor behind = {}) {
-    if (!scene.exchanges.empty()) {
+    if (!scene.exchanges.empty() && design_ != 3) {
       add(remix(profile_, scene, random_), anchor, pause, behind);
       return;
     }
@@ -282,6 +302,7 @@ class Composer {
 
   const Profile& profile_;
   crypto::Random random_;
+  unsigned design_;
   Duration one_way_;
   uint32_t cookie_;
   bool resumed_;

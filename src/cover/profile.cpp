@@ -83,6 +83,7 @@ Bytes starter_profile(const Profile& profile) {
                   .picks_ml_kem = profile.picks_ml_kem,
                   .habits = profile.habits,
                   .limits = profile.limits,
+                  .yardstick_ns = profile.yardstick_ns,
                   .first_overlaps = profile.first_overlaps,
                   .later_overlap = profile.later_overlap,
                   .cookies = Quantiles::of(profile.cookies.points, kStarterQuantiles),

@@ -175,6 +175,8 @@ struct Profile {
   bool picks_ml_kem = false;
   tcp::Habits habits;
   Limits limits;
+  // How long the recorded client's machine takes over a fixed piece of work. Zero if unknown.
+  uint32_t yardstick_ns = 0;
   // Whether a client's first pause, and its later ones, count from the start of its last scene and
   // not from the end: it does not wait for answers.
   bool first_overlaps = false;

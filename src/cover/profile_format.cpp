@@ -94,7 +94,7 @@ void walk(Codec& codec, T& value) {
     }
     codec(value.paces, value.dates, value.receptions);
     if (codec.version >= 5) {
-      codec(value.limits);
+      codec(value.limits, value.yardstick_ns);
     }
   }
 }

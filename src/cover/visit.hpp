@@ -30,6 +30,9 @@ inline constexpr size_t kRecordFrame = tls::kHeaderSize + tls::kRecordOverhead;
 inline constexpr size_t kAlertSize = kRecordFrame + 2;
 inline constexpr size_t kMaxRecordSize = kRecordFrame + tls::kMaxPlaintext;
 
+// A gap this long is no reaction: someone was waiting, or working elsewhere.
+inline constexpr Duration kLongGap = 4ms;
+
 enum class Action : uint8_t {
   kRecord,
   kCloseNotify,

@@ -27,6 +27,16 @@ void Median::add(Duration sample) {
   sorted_.insert(std::ranges::upper_bound(sorted_, sample), sample);
 }
 
+Duration Median::shortfall() const {
+  const size_t half = size() / 2;
+  Duration sum{};
+  // The very lowest may be from a path that has just become shorter.
+  for (size_t i = 0; i < half; ++i) {
+    sum += value() - sorted_[std::max(i, half / 25)];
+  }
+  return sum / std::max<int64_t>(half, 1);
+}
+
 std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
   const tcp::Sighting& syn = trace.from_client.front();
   const auto hello = std::ranges::find_if(
@@ -54,6 +64,8 @@ void Distances::add(const Route& route, Duration round_trip) {
   RoundTrips& known = routes_[route];
   if (known.median.size() > 0) {
     steps_.try_emplace(route.decoy, kSamples).first->second.add(abs(round_trip - known.last));
+    errors_.try_emplace(route.decoy, 4 * kSamples)
+        .first->second.add(round_trip - this->round_trip(route.decoy, known.median));
     const Duration error = abs(round_trip - known.median.value());
     known.strays = error > jitter(route.decoy) + kStrayMargin ? known.strays + 1 : 0;
   }
@@ -65,15 +77,20 @@ void Distances::add(const Route& route, Duration round_trip) {
   pooled_.try_emplace(route.decoy, kSamples).first->second.add(round_trip);
 }
 
-std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
-                                           Duration step) const {
+std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate, Duration step,
+                                           bool lower, Duration crowding) const {
   const auto known = routes_.find(route);
   if (known == routes_.end()) {
     return std::nullopt;
   }
   const Duration typical = std::max(round_trip(route.decoy, known->second.median) - to_gate, 0ns);
   // Each direction adds half the jitter on average.
-  Duration spread = std::min(jitter(route.decoy), typical / 2);
+  Duration spread = jitter(route.decoy);
+  if (const auto errors = errors_.find(route.decoy);
+      lower && errors != errors_.end() && errors->second.size() >= 32) {
+    spread = 3 * errors->second.shortfall();
+  }
+  spread = std::clamp<Duration>(spread - crowding, 0ns, typical / 2);
   if (const Median& all = pooled_.at(route.decoy); all.size() < kFewSamples) {
     // One slow sample makes it look huge, and answers would come far sooner than any has.
     spread = std::clamp<Duration>(typical + to_gate - all.least() + kStrayMargin, 0ns, spread);

@@ -20,6 +20,8 @@ class Median {
   // Zero before the first sample.
   [[nodiscard]] Duration value() const { return sorted_.empty() ? 0s : sorted_[size() / 2]; }
   [[nodiscard]] Duration least() const { return sorted_.empty() ? 0s : sorted_.front(); }
+  // How far the lower half lies below it on average. No stall reaches that half.
+  [[nodiscard]] Duration shortfall() const;
   [[nodiscard]] size_t size() const { return sorted_.size(); }
 
  private:
@@ -64,7 +66,8 @@ class Distances {
   // Nothing for a route without a sample. `to_gate` is our own delay to the gate, and `step` how
   // much that typically changes from one packet to the next.
   [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration to_gate,
-                                                Duration step = {}) const;
+                                                Duration step = {}, bool lower = false,
+                                                Duration crowding = {}) const;
 
  private:
   static constexpr size_t kSamples = 255;
@@ -81,6 +84,8 @@ class Distances {
 
   absl::flat_hash_map<Route, RoundTrips> routes_;
   absl::flat_hash_map<IpAddress, Median> pooled_;
+  // How far each sample lay from its route's median.
+  absl::flat_hash_map<IpAddress, Median> errors_;
   // How far each sample lay from the one before it on its route.
   absl::flat_hash_map<IpAddress, Median> steps_;
 };

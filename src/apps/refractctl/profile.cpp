@@ -7,6 +7,7 @@
 #include "cover/draw.hpp"
 #include "cover/summary.hpp"
 #include "io/system/files.hpp"
+#include "io/system/yardstick.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -17,11 +18,17 @@ struct LearnOptions {
   std::vector<std::string> key_logs;
   std::string host;
   std::string out;
+  bool elsewhere = false;
 };
 
 void learn(const LearnOptions& options) {
   const std::string host = absl::AsciiStrToLower(absl::StripAsciiWhitespace(options.host));
-  const cover::Learner::Result result = learn_from(host, options.captures, options.key_logs);
+  // Measured first, before the work of learning has heated the machine.
+  const Duration yardstick = options.elsewhere ? 0ns : io::Yardstick().read();
+  cover::Learner::Result result = learn_from(host, options.captures, options.key_logs);
+  cover::Profile profile = cover::Profile::parse(result.profile);
+  profile.yardstick_ns = yardstick / 1ns;
+  result.profile = profile.store();
   io::write_file(options.out, as_text(result.profile));
   fmt::print("Learned {} visits to {} into {} ({} bytes).\n", result.visits, host, options.out,
              result.profile.size());
@@ -80,6 +87,8 @@ void add_learn(CLI::App& profile) {
       ->required();
   command.add_option("--host", options->host, "The decoy's name, as hellos give it")->required();
   command.add_option("--out", options->out, "The profile to write")->type_name("FILE")->required();
+  command.add_flag("--captured-elsewhere", options->elsewhere,
+                   "The client ran on a machine of another speed than this one");
   command.callback([options] { learn(*options); });
 }
 

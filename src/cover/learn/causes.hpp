@@ -4,9 +4,6 @@
 
 namespace refract::cover {
 
-// A gap this long is no reaction: someone was waiting, or working elsewhere.
-inline constexpr Duration kLongGap = 4ms;
-
 struct Place {
   enum class Lane : uint8_t { kCalls, kPushes, kEnding };
 

@@ -17,6 +17,7 @@
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
 #include "io/system/roots.hpp"
+#include "io/system/yardstick.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -199,6 +200,7 @@ class Service : private client::Host {
   }
 
   WallTime wall_time() override { return wall_now(); }
+  Duration yardstick() override { return yardstick_.read(); }
   Duration reaction_time() override { return loop_.lateness(); }
 
   void status_changed(Status status) override { spdlog::info("{}", describe(status)); }
@@ -239,6 +241,7 @@ class Service : private client::Host {
   asio::steady_timer notes_due_{io_};
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
   std::ofstream flow_log_;
+  Yardstick yardstick_;
   Duration clock_offset_ = clock_offset();
   std::array<std::optional<IpAddress>, 2> local_addresses_;
 };
