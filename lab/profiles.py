@@ -75,6 +75,7 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
     clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / each))
     options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
                       catalogue=wanted.catalogue, get_only=wanted.get_only,
+                      first_client=wanted.first_client * (visits >= _LARGE_SAMPLE),
                       persona=wanted.persona, apart=clients >= 16 or visits >= _LARGE_SAMPLE)
     with lifecycle.cleaned_up(f"{name[:32]}-learn"):
         lab = lifecycle.start_network(f"{name[:32]}-learn", options)
@@ -130,6 +131,7 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
     kind = f"busy-{kind}" if options.busy_profiles else kind
     kind = f"get-only-{kind}" if options.get_only else kind
+    kind += f"-from-{options.first_client}" * (options.first_client > 0 and visits >= _LARGE_SAMPLE)
     folder = CACHE / kind / f"{visits}-{traffic_version}"
     plan = Plan(options)
     with locked(folder.with_name(f"{visits}.lock")):

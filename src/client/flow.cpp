@@ -35,7 +35,7 @@ Flow::Setback setback_of(const tls::Failure& failure) {
 }
 
 cover::Pace pace_of(const Card& card, const Flow::Context& context) {
-  return {*card.profile, (card.seed.bits >> 24 & 1) != 0 ? context.host.yardstick() : 0s};
+  return {*card.profile, context.host.yardstick()};
 }
 
 Duration work_on(cover::Flight flight, const Card& card, const Flow::Context& context) {

@@ -11,6 +11,8 @@ namespace {
 
 // A pause keeps its place in its distribution to within this much, so a visit keeps its length.
 constexpr int kPauseNudge = 1500;
+// A pool may hold nothing else than bound calls.
+constexpr int kTriesForAFreeCall = 8;
 // No further scene is added to a visit this long.
 constexpr size_t kMaxSteps = 1 << 16;
 
@@ -23,7 +25,8 @@ bool streams(const Recording& recording) {
   return recording.abandoned || !recording.pauses.server.empty();
 }
 
-// It opens with a frame that the client had kept back from the call before.
+// It opens with a frame that the client had kept back, such as the RST_STREAM that libcurl owes an
+// answer whose formal end it did not wait for.
 bool finishes_last_call(const Scene& scene) {
   return !scene.parts.empty() && scene.parts.front().kind != Part::Kind::kHead;
 }
@@ -36,7 +39,6 @@ class Composer {
       : profile_(profile),
         random_(
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
-        design_(seed.bits >> 20 & 3),
         one_way_(std::max<Duration>(seed.round_trip() / 2, 1us)),
         cookie_(profile.cookies.at(any_rank(random_))),
         resumed_(profile.pools[opening_pool(seed.resumed())].empty() != seed.resumed()) {}
@@ -46,7 +48,7 @@ class Composer {
     const Recording& outline = pick_opening();
     const Recording& stranger = pick_opening();
     // A stream of pushed events belongs with the request that asked for it.
-    return {outline, design_ == 3 || streams(outline) || streams(stranger) ? outline : stranger};
+    return {outline, streams(outline) || streams(stranger) ? outline : stranger};
   }
 
   Visit compose() && {
@@ -115,29 +117,34 @@ class Composer {
     return {pause.gap, static_cast<uint16_t>(std::min(rank, 2 * UINT16_MAX - rank))};
   }
 
+  // A call that finishes the one before it follows that one, and no other.
+  Profile::SceneRef call_after(Profile::SceneRef last, size_t pool) {
+    const auto is_bound = [&](Profile::SceneRef call) {
+      const std::vector<Scene>& calls = profile_.recordings[call.recording].scenes.client;
+      return profile_.version >= 5 && call.scene < calls.size() &&
+             finishes_last_call(calls[call.scene]);
+    };
+    Profile::SceneRef call{last.recording, last.scene + 1};
+    if (is_bound(call)) {
+      return call;
+    }
+    call = pick(pool);
+    for (int tries = 1; tries < kTriesForAFreeCall && is_bound(call); ++tries) {
+      call = pick(pool);
+    }
+    return call;
+  }
+
   // Returns the recording that the last call came from, if it was that one's last too.
   const Recording* add_calls(const Recording& outline, const Recording& opening) {
     const Recording* ended = nullptr;
-    std::vector<Pause> list = shuffled(outline.pauses.client);
+    const std::vector<Pause> list = shuffled(outline.pauses.client);
     uint32_t last_start = visit_.parts.empty() ? 0 : visit_.first_request() + 1;
     Profile::SceneRef found{static_cast<uint32_t>(&opening - profile_.recordings.data()), 0};
     for (size_t i = 0; i < list.size() && !full(); ++i) {
       const Anchor anchor = profile_.overlaps(i + 1) ? Anchor{last_start, 0} : end();
       last_start = end().client + 1;
-      const Recording& before = profile_.recordings[found.recording];
-      const bool has_next = design_ > 0 && found.scene + 1 < before.scenes.client.size();
-      const bool runs_on =
-          design_ == 3 || (design_ == 2 && random_.below(4) > 0 && i + 1 < list.size() &&
-                           found.scene + 2 < before.length(Side::kClient) && i > 1);
-      if (has_next && (runs_on || finishes_last_call(before.scenes.client[found.scene + 1]))) {
-        list[i] = design_ > 1 ? nudged(before.pauses.client[found.scene]) : list[i];
-        ++found.scene;
-      } else {
-        int tries = design_ > 0 ? 8 : 1;
-        do {
-          found = pick(pool_of(outline, Side::kClient, i + 1));
-        } while (--tries > 0 && finishes_last_call(scene_at(Side::kClient, found)));
-      }
+      found = call_after(found, pool_of(outline, Side::kClient, i + 1));
       add(scene_at(Side::kClient, found), anchor, list[i]);
       const Recording& donor = profile_.recordings[found.recording];
       ended = found.scene + 1 == donor.length(Side::kClient) ? &donor : nullptr;
@@ -195,7 +202,7 @@ class Composer {
 
   // Beats with no cause in the scene wait for `anchor`. None comes before the steps in `behind`.
   void add(const Scene& scene, Anchor anchor, std::optional<Pause> pause, Anchor behind = {}) {
-    if (!scene.exchanges.empty() && design_ != 3) {
+    if (!scene.exchanges.empty()) {
       add(remix(profile_, scene, random_), anchor, pause, behind);
       return;
     }
@@ -302,7 +309,6 @@ class Composer {
 
   const Profile& profile_;
   crypto::Random random_;
-  unsigned design_;
   Duration one_way_;
   uint32_t cookie_;
   bool resumed_;

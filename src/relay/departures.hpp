@@ -24,28 +24,11 @@ class Departures {
   void handle_pong(const Port::Tap& gate, const backplane::Message& pong);
 
   [[nodiscard]] Duration to_gate(const Port::Tap& gate) const;
-  [[nodiscard]] Duration old_to_gate(const Port::Tap& gate) const;
-  // How much longer it takes for a packet that closely follows others.
-  [[nodiscard]] Duration crowding(const Port::Tap& gate) const;
   // The median difference between one such delay and the next.
   [[nodiscard]] Duration step(const Port::Tap& gate) const;
 
  private:
-  // A packet's delay is ours plus a far wider, even jitter. The median of that sum lies at the mean
-  // of our part, which is skewed, and not at its median.
-  struct Mean {
-    std::chrono::duration<double, std::nano> value{};
-    size_t samples = 0;
-    Instant sampled = Instant::min();
-
-    void add(Duration sample);
-  };
-
   struct Gate {
-    Mean alone;
-    Mean crowded;
-    bool is_crowded = false;
-    Instant last_due = Instant::min();
     Median delay{63};
     Median step{63};
     Duration last{};

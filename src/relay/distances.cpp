@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxRoutes = 1 << 14;
 constexpr size_t kFewSamples = 16;
+constexpr size_t kEnoughErrors = 32;
 constexpr unsigned kStraysOfANewPath = 8;
 constexpr Duration kStrayMargin = 200us;
 // Two round trips differ by four even draws from [0, jitter]. This is the median of that difference
@@ -77,20 +78,15 @@ void Distances::add(const Route& route, Duration round_trip) {
   pooled_.try_emplace(route.decoy, kSamples).first->second.add(round_trip);
 }
 
-std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate, Duration step,
-                                           bool lower, Duration crowding) const {
+std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
+                                           Duration step) const {
   const auto known = routes_.find(route);
   if (known == routes_.end()) {
     return std::nullopt;
   }
   const Duration typical = std::max(round_trip(route.decoy, known->second.median) - to_gate, 0ns);
   // Each direction adds half the jitter on average.
-  Duration spread = jitter(route.decoy);
-  if (const auto errors = errors_.find(route.decoy);
-      lower && errors != errors_.end() && errors->second.size() >= 32) {
-    spread = 3 * errors->second.shortfall();
-  }
-  spread = std::clamp<Duration>(spread - crowding, 0ns, typical / 2);
+  Duration spread = std::min(jitter(route.decoy), typical / 2);
   if (const Median& all = pooled_.at(route.decoy); all.size() < kFewSamples) {
     // One slow sample makes it look huge, and answers would come far sooner than any has.
     spread = std::clamp<Duration>(typical + to_gate - all.least() + kStrayMargin, 0ns, spread);
@@ -112,7 +108,14 @@ Duration Distances::round_trip(const IpAddress& decoy, const Median& own) const 
   return abs(own.value() - pooled) <= doubt ? pooled : own.value();
 }
 
+// Too wide a jitter makes every burst late, because each packet waits for the slowest before it.
+// Stalls widen the steps between samples, which therefore serve only until there are enough.
 Duration Distances::jitter(const IpAddress& decoy) const {
+  if (const auto errors = errors_.find(decoy);
+      errors != errors_.end() && errors->second.size() >= kEnoughErrors) {
+    // The sum of two even draws lies a third of their width below its median, where it is below.
+    return 3 * errors->second.shortfall();
+  }
   const auto found = steps_.find(decoy);
   return found == steps_.end() ? 0s : duration_cast<Duration>(found->second.value() / kMedianStep);
 }

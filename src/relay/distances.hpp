@@ -66,8 +66,7 @@ class Distances {
   // Nothing for a route without a sample. `to_gate` is our own delay to the gate, and `step` how
   // much that typically changes from one packet to the next.
   [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration to_gate,
-                                                Duration step = {}, bool lower = false,
-                                                Duration crowding = {}) const;
+                                                Duration step = {}) const;
 
  private:
   static constexpr size_t kSamples = 255;

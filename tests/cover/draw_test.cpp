@@ -75,6 +75,30 @@ TEST(Draw, EndsAsTheVisitOfItsLastCallDid) {
   EXPECT_EQ(count, 0);
 }
 
+// After a call whose answer had 9,000 bytes, the recorded client opened the next with a late frame.
+TEST(Draw, KeepsALateFrameWithTheCallThatCausedIt) {
+  Profile profile = sample_profile({.protocol = Protocol::kHttp2, .download = 100, .calls = 9});
+  for (size_t first = 0; Recording & recording : profile.recordings) {
+    std::vector<Scene>& calls = recording.scenes.client;
+    for (size_t i = 1 + first++ % 4; i + 1 < calls.size(); i += 4) {
+      calls[i].beats.back().size = 9000;
+      calls[i + 1].parts.insert(calls[i + 1].parts.begin(), {.kind = Part::Kind::kStreamControl});
+    }
+  }
+  profile = Profile::parse(profile.store());
+  size_t late_frames = 0;
+  for (uint64_t i = 0; i < 300; ++i) {
+    const Visit visit = draw(profile, {i << 9});
+    for (const Part& part : visit.parts) {
+      if (part.kind == Part::Kind::kStreamControl) {
+        ++late_frames;
+        ASSERT_EQ(visit.steps.server[visit.steps.client[part.step].after_peer - 1].size, 9000) << i;
+      }
+    }
+  }
+  EXPECT_GT(late_frames, 100);
+}
+
 TEST(Draw, RarelyRepeatsThoughItHasFewRecordings) {
   std::set<std::pair<std::multiset<uint16_t>, std::multiset<uint16_t>>> seen;
   for (uint64_t i = 0; i < 1000; ++i) {

@@ -34,6 +34,14 @@ TEST_F(DistancesTest, OneSlowSampleAmongFewMakesNoAnswerEarly) {
   EXPECT_GE(distance().delay, 9500us);
 }
 
+TEST_F(DistancesTest, FrequentStallsDoNotWidenTheJitter) {
+  for (int i = 0; i < 200; ++i) {
+    feed(9, 10ms, 300us);
+    feed(1, 11ms, 1ms);
+  }
+  EXPECT_NEAR(distance().jitter / 1.0us, 300, 30);
+}
+
 TEST_F(DistancesTest, RecoversDelayAndJitterDespiteStragglers) {
   for (int i = 0; i < 10; ++i) {
     feed(49, 10ms, 300us);
