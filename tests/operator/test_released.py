@@ -1,0 +1,70 @@
+"""What version 0.1.0 stored, in released/, opens whole. Its keys were made for a lab."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab.runtime import BIN
+
+
+def sealed(*command):
+    """The fleet file names a lab's addresses, to which nothing may be sent from here."""
+    return ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *command]
+
+
+@pytest.fixture
+def stored(tmp_path):
+    folder = Path(shutil.copytree(Path(__file__).with_name("released"), tmp_path / "released"))
+    for key in folder.glob("station/keys/*"):
+        key.chmod(0o600)
+    return folder
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def ctl(folder, *words):
+    return subprocess.check_output(sealed(BIN / "refractctl", *words), cwd=folder / "station",
+                                   text=True)
+
+
+def start_client(bundle, state):
+    command = sealed("timeout", "30", BIN / "refract-client", bundle, "--state", state)
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE,
+                          text=True) as client:
+        said = ""
+        while "proxy at" not in said and (line := client.stderr.readline()):
+            said += line
+        client.terminate()
+        said += client.stderr.read()
+    assert "proxy at" in said and "first use" not in said and "damaged" not in said
+
+
+def test_the_station_opens_unchanged(stored):
+    before = contents(stored / "station")
+    assert "2 taps, 1 relays, 2 decoys" in ctl(stored, "check")
+    assert "a825-5564-c0ef-688a-9cda-ea93-a56c-d160" in ctl(stored, "bundle", "show", "bundle.txt")
+    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == 3
+    ctl(stored, "export", "relay0", stored / "relay0")
+    assert contents(stored / "station") == before
+
+
+def test_the_client_starts_from_its_folder_and_keeps_what_is_in_it(stored):
+    state = stored / "client"
+    before = contents(state)
+    start_client(state / "given.bundle", state)
+    assert contents(state).items() >= before.items()
+
+
+def test_a_bundle_signed_today_has_the_same_publisher_and_starters(stored):
+    """A client files each profile under its starter's hash, and deletes those of no starter."""
+    for key in stored.glob("station/keys/node-*"):
+        key.unlink()
+    ctl(stored, "bundle")
+    before = contents(stored / "client/profiles")
+    start_client(stored / "station/bundle.txt", stored / "client")
+    assert len(before) == 2 and contents(stored / "client/profiles") == before
