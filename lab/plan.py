@@ -137,7 +137,7 @@ class Plan:
         self.clients = [client_host(options.first_client + i) for i in range(options.clients)]
         self.relays = [_server(f"relay{i}", 1, i + 1, f"198.19.128.{i + 1}") for i in range(relays)]
         self.taps = [Host(f"tap{i}", backplane=f"198.19.129.{i + 1}") for i in range(taps)]
-        self.operator = Host("operator", backplane="198.19.130.1")
+        self.operator = _server("operator", 6, 10, "198.19.130.1")
         self.abroad = _server("abroad", 2, 10)
         self.censor = _server("censor", 3, 1)
         self.decoys = [_server(name, 4, 10 + names.index(name)) for name in options.decoys]

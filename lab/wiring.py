@@ -97,6 +97,10 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
             wiring.add(server.name, censor, [far, CENSOR_TO_TAP], source, client.addresses[0])
         if server.machine == server.name:
             _add_abroad(wiring, plan, server, far)
+        # The operator stands next to the taps.
+        wiring.reach(plan.operator.name, server, [far])
+        for own, theirs in zip(plan.operator.addresses, server.addresses):
+            wiring.add(server.name, plan.operator.name, [far], theirs, own)
     for tap in plan.taps:
         wiring.add(west_port(tap.name), censor, [CENSOR_TO_TAP])
         for decoy, far in servers.items():

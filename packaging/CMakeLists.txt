@@ -13,6 +13,7 @@ install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions C
 if(REFRACT_STATION)
   install_documents(station ../docs/station.md ../docs/decoys.md ../docs/formats.md)
   install(FILES systemd/refract-tap@.service systemd/refract-relay@.service
+                systemd/refract-survey.service systemd/refract-survey.timer
           DESTINATION lib/systemd/system COMPONENT station)
   install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/refract COMPONENT station)
 endif()
@@ -30,5 +31,6 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS ca-certificates)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME refract-client)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "A local proxy that reaches blocked sites through connections to allowed ones.")
 set(CPACK_DEBIAN_STATION_PACKAGE_NAME refract-station)
+set(CPACK_DEBIAN_STATION_PACKAGE_SUGGESTS "chromium, curl")
 set(CPACK_DEBIAN_STATION_DESCRIPTION "The tap, the relay and refractctl, for a carrier.")
 include(CPack)

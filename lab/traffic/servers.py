@@ -8,6 +8,12 @@ from lab.traffic.assets import LAB_WEB, document_root, key_and_chain
 from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, Site
 
 _TEMPLATES = Path(__file__).with_name("templates")
+# Ordinary visitors bring a cookie of their own. One who comes by the front page is given one.
+_DOCS = f"""gzip on;
+        location = / {{
+            add_header Set-Cookie "session={'$request_id' * 9}; Max-Age=86400";
+            try_files /index.html =404;
+        }}"""
 
 
 def start_decoy(lab: Lab, name: str) -> None:
@@ -53,7 +59,7 @@ def _server_command(site: Site, folder: Path) -> list[str]:
 
 def _nginx_locations(site: Site) -> str:
     if site.static:
-        return "gzip on;" if site.name == "docs" else ""
+        return _DOCS if site.name == "docs" else ""
     if site is not ORIGIN:
         return "location / { proxy_pass http://backend; }"
     return """

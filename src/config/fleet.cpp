@@ -82,6 +82,7 @@ Decoy read_decoy(Section& section) {
   }
   section.number("port", decoy.port, 1, UINT16_MAX);
   section.required("profile", decoy.profile);
+  section.number("learned", decoy.learned, 0, UINT32_MAX);
   section.optional("earlier_profiles", decoy.earlier_profiles);
   section.number("max_flows", decoy.max_flows, 1, kMost);
   section.optional("opted_out", decoy.opted_out);

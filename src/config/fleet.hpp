@@ -67,6 +67,8 @@ struct Decoy {
   uint16_t port = 443;
   // Relative to the fleet file.
   std::string profile;
+  // When that was listed, in seconds since 1970; 0 if nobody knows.
+  unsigned learned = 0;
   // Those that it replaced, newest first. Relays still play them for clients that were away.
   std::vector<std::string> earlier_profiles;
   // Concurrent refracted flows on one relay.

@@ -65,7 +65,9 @@ std::shared_ptr<const Catalogue::Script> Catalogue::add_profile(Bytes stored,
 void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
                           const Catalogue* earlier) {
   const size_t index = decoys_.size();
-  decoys_.push_back({decoy, add_profile(std::move(stored_profile), earlier)});
+  const Decoy* old = earlier != nullptr ? earlier->named(decoy.name) : nullptr;
+  decoys_.push_back({decoy, add_profile(std::move(stored_profile), earlier),
+                     old != nullptr ? old->use : std::make_shared<Use>()});
   by_name_[decoy.name] = index;
   for (const IpAddress& address : decoy.addresses) {
     by_address_[{address, decoy.port}] = index;

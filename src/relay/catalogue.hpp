@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 
 #include "config/catalogue.hpp"
@@ -24,9 +25,15 @@ class Catalogue {
     cover::Profile starter;
     cover::Summary summary;
   };
+  // Counted by all shards, and kept over reloads.
+  struct Use {
+    std::atomic<uint64_t> followed = 0;
+    std::atomic<uint64_t> won = 0;
+  };
   struct Decoy {
     config::Decoy listed;
     std::shared_ptr<const Script> script;
+    std::shared_ptr<Use> use;
   };
 
   // Plays a profile and its starter. One that `earlier` has too is shared with that, so a reload
@@ -36,6 +43,7 @@ class Catalogue {
   void add_decoy(const config::Decoy& decoy, Bytes stored_profile,
                  const Catalogue* earlier = nullptr);
 
+  [[nodiscard]] std::span<const Decoy> decoys() const { return decoys_; }
   // Each is null if there is none.
   [[nodiscard]] const Decoy* at(const Endpoint& endpoint) const;
   [[nodiscard]] const Decoy* named(std::string_view name) const;

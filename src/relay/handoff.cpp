@@ -30,6 +30,10 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
       route_{.decoy = tagged.flow.key.decoy.address, .up_tap = up_tap.id},
       finder_(tag_secret) {
   syn_.time = up_tap.to_local(syn_.time);
+  if (const Settings::Decoy* decoy = context.settings->decoy_at(tagged.flow.key.decoy)) {
+    use_ = decoy->use;
+    ++use_->followed;
+  }
 }
 
 void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at) {
@@ -255,6 +259,9 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) const {
 Instant Handoff::offered_at() const { return arrival(follower_->trace(), found_->record_end); }
 
 Takeover Handoff::take() && {
+  if (use_) {
+    ++use_->won;
+  }
   return {std::move(*follower_), tag_secret_,  std::move(*found_),
           std::move(*preamble_), distance_,    std::move(profile_),
           std::move(session_),   station_key_, jitter_seed_};

@@ -82,6 +82,7 @@ class Handoff {
   std::optional<FoundOffer> found_;
   std::optional<Preamble> preamble_;
   std::shared_ptr<const cover::Profile> profile_;
+  std::shared_ptr<Catalogue::Use> use_;
   std::shared_ptr<Session> session_;
   crypto::Key station_key_{};
   std::optional<Counted> promised_tunnel_;

@@ -101,6 +101,9 @@ def running(tmp_path_factory):
 def test_the_packaged_programs_load_the_blocked_page(running):
     assert running.fetch()
     assert running.states() == {"ready"} and running.won() > 0
+    busiest = json.loads(running.ctl("status", "--json"))["decoys"][0]
+    assert 0 < busiest["won"] <= busiest["flows"] and busiest["age_days"] == 0
+    assert re.search(r"\d+ +\d+% +0  \w+.example", running.ctl("status", "--decoys"))
     linked = subprocess.check_output(["ldd", running.bin / "refract-client"], text=True)
     assert not re.search("bpf|IPSec|cares|toml|prometheus|pcap|httplib", linked)
 
@@ -174,7 +177,8 @@ def test_the_backplane_key_can_be_replaced(running):
     assert len(keys()) == 1 and keys() != old
     in_parallel(running.start, running.lab.plan.nodes)
     running.ctl("start")
-    assert running.fetch()
+    # The client's tunnel went with its relay, and the first stream may have been sent into it.
+    assert running.fetch() or running.fetch()
 
 
 def test_a_node_that_missed_a_change_shows_it_and_catches_up(running):

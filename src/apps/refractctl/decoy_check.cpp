@@ -3,19 +3,12 @@
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/site_check.hpp"
 #include "config/section.hpp"
-#include "io/survey/decoy_probe.hpp"
-#include "io/system/roots.hpp"
-#include "tcp/follower.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
 namespace {
-
-using Milliseconds = std::chrono::duration<double, std::milli>;
-
-// The time that a relay needs for a claim, beyond its round trip to the gate.
-constexpr Milliseconds kLeastSlack = 2ms;
 
 struct Options {
   std::string host;
@@ -37,32 +30,6 @@ class Findings {
  private:
   unsigned obstacles_ = 0;
 };
-
-void check_address(const Options& options, const Endpoint& address, const tls::Persona& persona,
-                   const tls::TrustStore& roots, Findings& findings) {
-  const io::Probe probe = io::probe_decoy(options.host, address, persona, roots);
-  const std::string subject = address.to_string();
-  const std::string& protocol = probe.session.protocol;
-  findings.note(!probe.failure, subject,
-                probe.failure.value_or(fmt::format("TLS 1.3 as {}, {}{}", persona.name,
-                                                   protocol.empty() ? "http/1.1" : protocol,
-                                                   probe.session.retried ? ", on a retry" : "")));
-  const Milliseconds slack = probe.round_trip - Milliseconds(options.relay_ms);
-  findings.note(
-      slack >= kLeastSlack, subject,
-      fmt::format("{}its round trip of {:.1f} ms leaves a claim {:.1f} ms, and it needs {}",
-                  slack >= kLeastSlack ? "" : "too near: ", Milliseconds(probe.round_trip).count(),
-                  slack.count(), kLeastSlack.count()));
-  if (probe.syn_proxy) {
-    findings.note(false, subject,
-                  "a SYN proxy answers for it, and a relay takes over no such connection");
-  }
-  if (std::cmp_greater(probe.handshake_bytes, tcp::Follower::kMaxBytes)) {
-    findings.note(false, subject,
-                  fmt::format("its handshake takes {} bytes, and a relay follows only {}",
-                              probe.handshake_bytes, tcp::Follower::kMaxBytes));
-  }
-}
 
 void check_visits(const Options& options, const tls::Persona& persona, Findings& findings) {
   const cover::Learner::Result learned =
@@ -96,23 +63,20 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
   return addresses.empty() ? io::addresses_of(options.host) : addresses;
 }
 
-// With no fleet file yet, a decoy is judged by the defaults.
 void check(const io::FleetFiles& files, Options options) {
   options.host = config::tidy(options.host);
-  const config::Fleet fleet = exists(files.fleet_path()) ? files.fleet() : config::Fleet();
-  if (std::ranges::count(fleet.opted_out, options.host, &config::Decoy::name) > 0) {
-    throw Error("{} cannot be listed: it has opted out", options.host);
-  }
-  const tls::Persona persona = tls::load_persona(persona_of(files, fleet));
-  const tls::TrustStore roots(fleet.roots.empty() ? io::system_roots()
-                                                  : io::read_file(files.resolve(fleet.roots)));
-
+  const Examiner examiner(files);
+  examiner.require_consent(options.host);
   Findings findings;
   for (const IpAddress& address : addresses_to_check(options)) {
-    check_address(options, {address, options.port}, persona, roots, findings);
+    const Endpoint server{address, options.port};
+    for (const Finding& finding :
+         examiner.judge(examiner.probe(options.host, server), options.relay_ms)) {
+      findings.note(finding.fine, server.to_string(), finding.text);
+    }
   }
   if (!options.captures.empty()) {
-    check_visits(options, persona, findings);
+    check_visits(options, examiner.persona, findings);
   }
   if (!findings.clear()) {
     throw Error("{} cannot be listed", options.host);

@@ -1,12 +1,11 @@
 // refractctl profile probe
 
 #include "apps/refractctl/commands.hpp"
-#include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/site_check.hpp"
 #include "config/section.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/survey/limits_probe.hpp"
 #include "io/system/files.hpp"
-#include "io/system/roots.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -41,23 +40,17 @@ void print(const cover::Limits& limits) {
   }
 }
 
-// With no fleet file yet, a decoy is visited with the defaults.
 void probe(const io::FleetFiles& files, const Options& options) {
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
-  const config::Fleet fleet = exists(files.fleet_path()) ? files.fleet() : config::Fleet();
-  if (std::ranges::count(fleet.opted_out, profile.host, &config::Decoy::name) > 0) {
-    throw Error("{} cannot be probed: it has opted out", profile.host);
-  }
-  const tls::Persona persona = tls::load_persona(persona_of(files, fleet));
-  const tls::TrustStore roots(fleet.roots.empty() ? io::system_roots()
-                                                  : io::read_file(files.resolve(fleet.roots)));
+  const Examiner examiner(files);
+  examiner.require_consent(profile.host);
   const auto address = options.address.empty() ? io::addresses_of(profile.host).front()
                                                : IpAddress::parse(config::tidy(options.address));
   if (!address) {
     throw Error("\"{}\" is not an address", options.address);
   }
-  profile.limits = io::probe_limits({profile.host, {*address, options.port}, persona, roots},
-                                    profile, 1s * options.seconds);
+  profile.limits = io::probe_limits(examiner.site(profile.host, {*address, options.port}), profile,
+                                    1s * options.seconds);
   profile.version = cover::Profile::kNewestVersion;
   io::write_file(options.file, as_text(profile.store()));
   print(profile.limits);

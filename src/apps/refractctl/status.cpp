@@ -3,6 +3,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/status_page.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -38,14 +39,51 @@ void print_table(const std::vector<NodeStatus>& nodes) {
   }
 }
 
+// The busiest come first.
+io::Json use_of_decoys(const io::FleetFiles& files, const std::vector<NodeStatus>& nodes) {
+  std::vector<io::Json> rows;
+  for (const config::Decoy& decoy : files.fleet().decoys) {
+    uint64_t followed = 0;
+    uint64_t won = 0;
+    for (const NodeStatus& node : nodes) {
+      if (const auto use = node.decoys.find(decoy.name); use != node.decoys.end()) {
+        followed += use->second.first;
+        won += use->second.second;
+      }
+    }
+    const auto age = io::wall_now().time_since_epoch() - 1s * decoy.learned;
+    rows.push_back({{"name", decoy.name},
+                    {"flows", followed},
+                    {"won", won},
+                    {"age_days", decoy.learned == 0 ? io::Json() : io::Json(age / 24h)}});
+  }
+  std::ranges::sort(rows, {}, [](const io::Json& row) {
+    return std::pair(-row["flows"].get<int64_t>(), row["name"].get<std::string>());
+  });
+  return rows;
+}
+
+void print_decoys(const io::Json& rows) {
+  fmt::print("{:>10}  {:>4}  {:>4}  DECOY\n", "FLOWS", "WON", "DAYS");
+  for (const io::Json& row : rows) {
+    const uint64_t flows = row["flows"];
+    fmt::print("{:10}  {:>4}  {:>4}  {}\n", flows,
+               flows == 0 ? "-" : fmt::format("{}%", 100 * row["won"].get<uint64_t>() / flows),
+               row["age_days"].is_null() ? "-" : row["age_days"].dump(),
+               row["name"].get<std::string>());
+  }
+}
+
 }  // namespace
 
 void add_status(CLI::App& app) {
   CLI::App* status = app.add_subcommand("status", "Show every node's state and counters");
   CLI::Option* json = status->add_flag("--json")->description("As JSON");
+  CLI::Option* decoys =
+      status->add_flag("--decoys")->description("Each decoy's use, share of flows won, and age");
   const CLI::Option* serve = status->add_option("--serve", "As a live page on ADDRESS:PORT")
                                  ->expected(0, 1)
-                                 ->excludes(json)
+                                 ->excludes(json, decoys)
                                  ->default_str("127.0.0.1:9400");
   status->callback([=] {
     const io::FleetFiles files = fleet_files(*status);
@@ -57,7 +95,11 @@ void add_status(CLI::App& app) {
       }
       serve_status_page(files, *listen);
     } else if (json->count() > 0) {
-      fmt::print("{}\n", io::Json{{"nodes", survey(files)}}.dump(2));
+      const std::vector<NodeStatus> nodes = survey(files);
+      fmt::print("{}\n",
+                 io::Json{{"nodes", nodes}, {"decoys", use_of_decoys(files, nodes)}}.dump(2));
+    } else if (decoys->count() > 0) {
+      print_decoys(use_of_decoys(files, survey(files)));
     } else {
       print_table(survey(files));
     }

@@ -36,6 +36,10 @@ void read_metrics(const std::string& page, NodeStatus& status) {
     const double value = std::stod(line.substr(line.rfind(' ')));
     if (const auto total = totals.find(name); total != totals.end()) {
       *total->second += static_cast<uint64_t>(value);
+    } else if (name == "decoy_followed_total") {
+      status.decoys[label(line, "decoy")].first = static_cast<uint64_t>(value);
+    } else if (name == "decoy_won_total") {
+      status.decoys[label(line, "decoy")].second = static_cast<uint64_t>(value);
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {

@@ -30,6 +30,8 @@ struct NodeStatus {
   std::map<std::string, uint64_t> handoffs;
   // Of those that were refused or lost.
   std::map<std::string, uint64_t> reasons;
+  // By decoy: the flows that it followed, and won. The status page does without them.
+  std::map<std::string, std::pair<uint64_t, uint64_t>> decoys;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,

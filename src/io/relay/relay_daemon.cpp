@@ -39,13 +39,15 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     keep_identity(*running, fleet, keys);
   }
   auto settings = std::make_shared<relay::Settings>(fleet, name, keys);
+  const relay::Catalogue* known = running != nullptr ? &running->catalogue() : nullptr;
   for (const config::Decoy& decoy : fleet.decoys) {
     parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
-      settings->add_decoy(decoy, to_bytes(as_bytes(stored)));
+      settings->add_decoy(decoy, to_bytes(as_bytes(stored)), known);
     });
     for (const std::string& earlier : decoy.earlier_profiles) {
-      parse_file(files.resolve(earlier),
-                 [&](const std::string& stored) { settings->add_profile(as_bytes(stored)); });
+      parse_file(files.resolve(earlier), [&](const std::string& stored) {
+        settings->add_profile(as_bytes(stored), known);
+      });
     }
   }
   if (exists(files.bundle_path())) {
@@ -111,6 +113,22 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_load", "The load of the busiest shard, from 0 to 1", stats.load);
 }
 
+void report(const relay::Catalogue& catalogue, Metrics& metrics) {
+  for (const relay::Catalogue::Decoy& decoy : catalogue.decoys()) {
+    const Metrics::Labels name{{"decoy", decoy.listed.name}};
+    if (decoy.use->followed > 0) {
+      metrics.counter("refract_relay_decoy_followed_total",
+                      "Tagged flows to a decoy that were followed", decoy.use->followed, name);
+      metrics.counter("refract_relay_decoy_won_total", "Those that were taken over", decoy.use->won,
+                      name);
+    }
+    if (decoy.listed.learned != 0) {
+      metrics.gauge("refract_relay_decoy_learned_seconds",
+                    "When its profile was listed, since 1970", decoy.listed.learned, name);
+    }
+  }
+}
+
 }  // namespace
 
 void check_relay(const FleetFiles& files, const std::string& name) {
@@ -122,6 +140,8 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   use_huge_pages();
   Daemon daemon(files);
   std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
+  // For the monitor's threads.
+  std::atomic<std::shared_ptr<const relay::Settings>> published = settings;
   // Every stream takes a descriptor.
   raise_descriptor_limit();
   check_priority();
@@ -136,7 +156,11 @@ void run_relay(const FleetFiles& files, const std::string& name) {
     shard->start();
   }
   const Monitor monitor(
-      settings->self().metrics, [&](Metrics& metrics) { report(total(shards), metrics); },
+      settings->self().metrics,
+      [&](Metrics& metrics) {
+        report(total(shards), metrics);
+        report(published.load()->catalogue(), metrics);
+      },
       [&]() -> std::optional<std::string> {
         return total(shards).taps_up == 0 ? std::optional("no tap answers") : std::nullopt;
       });
@@ -145,7 +169,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
 
   const config::Node self = settings->self();
   daemon.run(self, [&] {
-    settings = read_settings(files, name, settings.get());
+    published = settings = read_settings(files, name, settings.get());
     for (const auto& shard : shards) {
       shard->reload(settings);
     }

@@ -1,16 +1,13 @@
 #include "io/survey/observer.hpp"
 
 #include <absl/strings/str_replace.h>
-#include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <list>
 
 #include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
+#include "io/survey/child.hpp"
 #include "io/system/clock.hpp"
 #include "tls/record.hpp"
 
@@ -24,43 +21,6 @@ constexpr size_t kMaxRequest = 1 << 16;
 constexpr size_t kRedirects = 15;
 constexpr std::string_view kPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 constexpr uint8_t kHeadersFrame = 1;
-
-// A child in a process group of its own, which ends with this object.
-class Child {
- public:
-  explicit Child(std::vector<std::string>& command) {
-    std::vector<char*> arguments(command.size() + 1);
-    std::ranges::transform(command, arguments.begin(), [](auto& word) { return word.data(); });
-    posix_spawnattr_t attributes;
-    posix_spawnattr_init(&attributes);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-    posix_spawn_file_actions_t files;
-    posix_spawn_file_actions_init(&files);
-    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-      posix_spawn_file_actions_addopen(&files, stream, "/dev/null", O_RDWR, 0);
-    }
-    errno = posix_spawnp(&id_, arguments[0], &files, &attributes, arguments.data(), environ);
-    const int result = errno == 0 ? 0 : -1;
-    posix_spawn_file_actions_destroy(&files);
-    posix_spawnattr_destroy(&attributes);
-    checked(result, "run " + command[0]);
-  }
-  Child(const Child&) = delete;
-  ~Child() {
-    kill(-id_, SIGKILL);
-    waitpid(id_, nullptr, 0);
-  }
-
-  // Leaves it unreaped, so that its id stays ours.
-  [[nodiscard]] bool running() const {
-    siginfo_t info{};
-    waitid(P_PID, id_, &info, WEXITED | WNOHANG | WNOWAIT);
-    return info.si_pid == 0;
-  }
-
- private:
-  pid_t id_ = 0;
-};
 
 // SETTINGS, their acknowledgement, and status 200 with no body on stream 1.
 Bytes http2_answer() {

@@ -1,0 +1,211 @@
+// refractctl decoy survey
+
+#include <absl/strings/escaping.h>
+
+#include <atomic>
+#include <set>
+#include <thread>
+
+#include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/decoys.hpp"
+#include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/site_survey.hpp"
+#include "config/section.hpp"
+#include "io/survey/browsing.hpp"
+
+namespace refract::ctl {
+namespace {
+
+struct Options : SurveyOptions {
+  std::vector<std::string> hosts;
+  std::string file;
+  size_t at_once = 16;
+};
+
+struct Job {
+  std::string host;
+  // Null unless it is listed.
+  const config::Decoy* listed = nullptr;
+  // Nothing if it cannot be a decoy.
+  std::optional<Surveyed> found;
+
+  [[nodiscard]] bool moved() const {
+    return listed != nullptr && found &&
+           (listed->addresses != found->addresses || listed->port != found->record.port);
+  }
+  [[nodiscard]] bool failed() const { return listed != nullptr && !found; }
+};
+
+// People paste addresses from a browser.
+std::string host_in(std::string_view word) {
+  std::string host = config::tidy(word);
+  host.erase(0, host.starts_with("https://") ? 8 : 0);
+  host.erase(host.find_last_not_of("./") + 1);
+  if (host.empty() || host.front() == '.' || host.front() == '-' || host.size() > 240 ||
+      host.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-._") != std::string::npos) {
+    throw Error("\"{}\" is not a host name", absl::CHexEscape(std::string(word)));
+  }
+  return host;
+}
+
+std::set<std::string> hosts_to_survey(const io::FleetFiles& files, const Options& options) {
+  std::set<std::string> hosts;
+  const auto add = [&](const std::vector<std::string>& words) {
+    std::ranges::transform(words, std::inserter(hosts, hosts.end()), host_in);
+  };
+  add(options.hosts);
+  if (!options.file.empty()) {
+    read_lines(options.file, add);
+  } else if (const io::Path folder = record_path(files, "").parent_path();
+             hosts.empty() && exists(folder)) {
+    for (const io::Path& record : std::filesystem::directory_iterator(folder)) {
+      if (record.extension() == ".json") {
+        hosts.insert(record.stem());
+      }
+    }
+  }
+  if (hosts.empty()) {
+    throw Error("there is no site to survey; name some, or a --file of names");
+  }
+  return hosts;
+}
+
+void report(const Job& job, std::string_view verdict, const std::string& detail) {
+  // A site chose some of these words.
+  fmt::print("{:10} {}{}{}\n", verdict, job.host, detail.empty() ? "" : ": ",
+             absl::CHexEscape(detail));
+  std::fflush(stdout);
+}
+
+void run(Job& job, const io::FleetFiles& files, const Examiner& examiner, SurveyOptions options,
+         bool by_name) try {
+  std::optional<SiteRecord> record;
+  if (const io::Path path = record_path(files, job.host); exists(path)) {
+    record = nlohmann::json::parse(io::read_text(path)).get<SiteRecord>();
+  }
+  if (!by_name) {
+    options.port = record.value().port;
+    options.cookie_bytes = record.value().cookie_bytes;
+  }
+  job.found =
+      survey_site(examiner, job.host, options, job.listed != nullptr ? record : std::nullopt);
+  const bool learned = !job.found->profile.empty();
+  const std::string move =
+      job.moved() ? fmt::format("it is at {} now{}", job.found->addresses.front().to_string(),
+                                learned ? "; " : "")
+                  : "";
+  report(job,
+         job.listed == nullptr ? "learned"
+         : learned             ? "relearned"
+         : job.moved()         ? "moved"
+                               : "unchanged",
+         move + job.found->news);
+} catch (const std::exception& error) {
+  report(job, job.listed != nullptr ? "failed" : "refused", error.what());
+}
+
+void save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
+  const bool delivered =
+      try_change(files, [&](config::FleetText& text, const config::Fleet& fleet) {
+        for (const Job& job : jobs) {
+          // A survey takes minutes, in which somebody may have unlisted the site.
+          const bool listed = std::ranges::count(fleet.decoys, job.host, &config::Decoy::name) > 0;
+          if (job.failed() && listed && may_unlist) {
+            text.remove("decoy", job.host);
+            report(job, "unlisted", "");
+          } else if (job.found && listed == (job.listed != nullptr) &&
+                     (job.moved() || !job.found->profile.empty())) {
+            NewDecoy decoy{job.host,
+                           {},
+                           std::string(as_text(job.found->profile)),
+                           std::to_string(job.found->record.port)};
+            std::ranges::transform(job.found->addresses, std::back_inserter(decoy.addresses),
+                                   &IpAddress::to_string);
+            list_decoy(files, text, fleet, decoy);
+          }
+        }
+      });
+  for (const Job& job : jobs) {
+    if (job.found && !job.found->profile.empty()) {
+      io::write_file(record_path(files, job.host),
+                     nlohmann::json(job.found->record)
+                         .dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
+    }
+  }
+  fmt::print("{} decoys are listed.\n", files.fleet().decoys.size());
+  require_delivered(delivered);
+}
+
+void survey(const io::FleetFiles& files, const Options& options) {
+  const config::Fleet fleet = files.fleet();
+  const Examiner examiner(files);
+  const bool by_name = !options.hosts.empty() || !options.file.empty();
+  std::vector<Job> jobs;
+  for (const std::string& host : hosts_to_survey(files, options)) {
+    const auto listed = std::ranges::find(fleet.decoys, host, &config::Decoy::name);
+    jobs.push_back({host, listed == fleet.decoys.end() ? nullptr : &*listed});
+  }
+  io::Browsing::check_host(examiner.persona);
+  fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} minutes.\n", jobs.size(),
+             std::ceil((options.timeout_seconds +
+                        (options.pause + 1) * static_cast<double>(options.visits + 20)) /
+                       60));
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers(std::min(options.at_once, jobs.size()));
+  std::ranges::generate(workers, [&] {
+    return std::jthread([&] {
+      for (size_t i = next++; i < jobs.size(); i = next++) {
+        run(jobs[i], files, examiner, options, by_name);
+      }
+    });
+  });
+  workers.clear();
+
+  const size_t failed = std::ranges::count_if(jobs, &Job::failed);
+  const size_t working =
+      std::ranges::count_if(jobs, [](const Job& job) { return job.found.has_value(); });
+  const bool our_fault = failed > working;
+  save(files, jobs, !our_fault);
+  if (our_fault) {
+    throw Error(
+        "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
+        "one, run `refractctl decoy remove`");
+  }
+  if (by_name && working < jobs.size()) {
+    throw Error("{} of {} sites cannot be decoys", jobs.size() - working, jobs.size());
+  }
+}
+
+}  // namespace
+
+void add_decoy_survey(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.get_subcommand("decoy")->add_subcommand(
+      "survey",
+      "Check, visit, learn and list sites. With no name, look again at all earlier ones, and "
+      "relearn, move or unlist them. Run it beside a tap");
+  command->option_defaults()->always_capture_default();
+  command->add_option("HOST", options->hosts)->default_str("");
+  command->add_option("--file", options->file, "Host names, one or more on a line")
+      ->type_name("FILE");
+  command->add_option("--port", options->port);
+  command->add_option("--relay-ms", options->relay_ms, "The round trip from the taps to the relays")
+      ->check(CLI::NonNegativeNumber);
+  command->add_option("--visits", options->visits, "To learn a site from")
+      ->check(CLI::Range(20, 10'000));
+  command->add_option("--pause", options->pause, "Seconds between two visits to a site")
+      ->check(CLI::Range(0.0, 600.0));
+  command
+      ->add_option(
+          "--cookie-bytes", options->cookie_bytes,
+          "What a visitor's cookies come to, with those that scripts set; for the persona libcurl")
+      ->check(CLI::Range(0, 4000));
+  command
+      ->add_option("--seconds", options->timeout_seconds,
+                   "The longest of a server's timeouts to wait for")
+      ->check(CLI::Range(1, 3600));
+  command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
+  command->callback([=] { survey(fleet_files(*command), *options); });
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "apps/refractctl/change.hpp"
+
+namespace refract::ctl {
+
+struct NewDecoy {
+  std::string host;
+  std::vector<std::string> addresses;
+  // In its stored form. Empty, like the port, leaves a listed decoy's as it is.
+  std::string profile;
+  std::string port;
+};
+
+// Lists a decoy, or changes a listed one. Throws Error if it has opted out.
+void list_decoy(const io::FleetFiles& files, config::FleetText& text, const config::Fleet& fleet,
+                const NewDecoy& decoy);
+
+// Calls `handle` with the words of each line that has any. An Error gets the line's number.
+void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle);
+
+}  // namespace refract::ctl

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "io/station/fleet_files.hpp"
+#include "io/survey/decoy_probe.hpp"
+#include "io/survey/tls_link.hpp"
+
+namespace refract::ctl {
+
+struct Finding {
+  bool fine = false;
+  std::string text;
+};
+
+// Meets sites as the station's clients would. With no fleet file yet, it goes by the defaults.
+struct Examiner {
+  explicit Examiner(const io::FleetFiles& files);
+
+  // Throws Error if the site has opted out.
+  void require_consent(const std::string& host) const;
+  [[nodiscard]] io::Site site(const std::string& host, const Endpoint& address) const {
+    return {host, address, persona, roots};
+  }
+  [[nodiscard]] io::Probe probe(const std::string& host, const Endpoint& address) const {
+    return io::probe_decoy(host, address, persona, roots);
+  }
+  // Whether relays so far from the taps could take over connections to it.
+  [[nodiscard]] std::vector<Finding> judge(const io::Probe& probe, double relay_ms) const;
+
+  config::Fleet fleet;
+  tls::Persona persona;
+  std::string pem;
+  tls::TrustStore roots;
+};
+
+}  // namespace refract::ctl

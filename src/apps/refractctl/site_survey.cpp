@@ -1,0 +1,145 @@
+#include "apps/refractctl/site_survey.hpp"
+
+#include "apps/refractctl/captures.hpp"
+#include "apps/refractctl/publish.hpp"
+#include "cover/request_writer.hpp"
+#include "cover/summary.hpp"
+#include "io/survey/browsing.hpp"
+#include "io/survey/limits_probe.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::ctl {
+namespace {
+
+constexpr size_t kPages = 40;
+constexpr size_t kSamples = 9;
+// A server's kernel and timers change unseen.
+constexpr std::chrono::days kLongestLife{30};
+
+Duration pause_of(const SurveyOptions& options) {
+  return std::chrono::duration_cast<Duration>(options.pause * 1s);
+}
+
+std::optional<std::string> change_in(io::Crawler& crawler, const SiteRecord& was,
+                                     const SiteRecord& is) {
+  if (was.traits != is.traits) {
+    return fmt::format("its server was {}, and is {}", was.traits, is.traits);
+  }
+  if (1s * (is.learned - was.learned) > kLongestLife) {
+    return fmt::format("its profile was over {} days old", kLongestLife.count());
+  }
+  // Pages that are made on demand are never quite the same.
+  const size_t changed = std::ranges::count_if(was.sizes, [&](const auto& page) {
+    const io::Crawler::Answer answer = crawler.get(page.first);
+    const auto [least, most] = std::minmax({answer.body.size(), page.second});
+    return answer.status != 200 || most - least > most / 5;
+  });
+  if (3 * changed >= was.sizes.size()) {
+    return fmt::format("{} of {} pages had changed", changed, was.sizes.size());
+  }
+  return std::nullopt;
+}
+
+std::string describe(const cover::Profile& profile) {
+  const cover::Summary mean = cover::summarise(profile, 200);
+  const uint64_t kilobytes = mean.bytes.server / 1000;
+  const char* use = kilobytes >= 500     ? "downloads and video"
+                    : kilobytes >= 100   ? "pages"
+                    : mean.requests >= 5 ? "opening connections and short requests"
+                                         : "chat and idle tunnels";
+  return fmt::format("good for {}: {} visits, of {} requests, {} KB up and {} KB down on average",
+                     use, profile.recordings.size(), mean.requests, mean.bytes.client / 1000,
+                     kilobytes);
+}
+
+std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options) {
+  std::string cookies = crawler.cookies();
+  if (const size_t size = cookies.size(); size < options.cookie_bytes) {
+    Bytes noise(options.cookie_bytes);
+    io::system_random().fill(noise);
+    cookies +=
+        ((size > 0 ? "; id=" : "id=") + to_hex(noise)).substr(0, options.cookie_bytes - size);
+  }
+  return cookies;
+}
+
+cover::Profile learn(const Examiner& examiner, const io::Site& site, const SurveyOptions& options,
+                     io::Browsing::Habits habits) {
+  habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
+  habits.visits = options.visits;
+  habits.pause = pause_of(options);
+  // Spares the site the visits that would show it.
+  if (site.persona.name == "libcurl" && habits.cookies.size() < cover::kOfferRoom) {
+    throw Error(
+        "it sets {} bytes of cookies, and an offer hides in {}; if its scripts set more, say how "
+        "many with --cookie-bytes",
+        habits.cookies.size(), cover::kOfferRoom);
+  }
+  const io::Browsing browsing(site, habits);
+  if (!exists(browsing.key_log())) {
+    throw Error("the program of the persona {} made no connection to it", site.persona.name);
+  }
+  const cover::Learner::Result learned =
+      learn_from(site.host, {browsing.capture()}, {browsing.key_log()});
+  if (!learned.warnings.empty()) {
+    throw Error("{}", learned.warnings.front());
+  }
+  cover::Profile profile = cover::Profile::parse(learned.profile);
+  if (const auto flaw = flaw_of(profile, site.persona)) {
+    throw Error("{}", *flaw);
+  }
+  profile.limits = io::probe_limits(site, profile, 1s * options.timeout_seconds);
+  return profile;
+}
+
+}  // namespace
+
+io::Path record_path(const io::FleetFiles& files, std::string_view host) {
+  return files.resolve("surveys") / fmt::format("{}.json", host);
+}
+
+Surveyed survey_site(const Examiner& examiner, const std::string& host,
+                     const SurveyOptions& options, const std::optional<SiteRecord>& listed) {
+  examiner.require_consent(host);
+  Surveyed found{
+      .addresses = io::addresses_of(host),
+      .record = {options.port, options.cookie_bytes, io::wall_now().time_since_epoch() / 1s}};
+  // Resolvers shuffle their answers.
+  std::ranges::sort(found.addresses);
+  tls::Session session;
+  for (const IpAddress& address : found.addresses) {
+    const io::Probe probe = examiner.probe(host, {address, options.port});
+    for (const Finding& finding : examiner.judge(probe, options.relay_ms)) {
+      if (!finding.fine) {
+        throw Error("at {}, {}", address.to_string(), finding.text);
+      }
+    }
+    session = probe.session;
+  }
+
+  const io::Site site = examiner.site(host, {found.addresses.back(), options.port});
+  io::Crawler crawler(host, site.address, examiner.pem, pause_of(options) / 2);
+  found.record.traits = fmt::format(
+      "\"{}\" with {}, suite {:x} and group {:x}", crawler.get(crawler.front_page()).server,
+      session.protocol.empty() ? "http/1.1" : session.protocol,
+      static_cast<unsigned>(session.suite), static_cast<unsigned>(session.group));
+  if (listed) {
+    const auto change = change_in(crawler, *listed, found.record);
+    if (!change) {
+      return {found.addresses, *listed};
+    }
+    found.news = *change + "; ";
+  }
+
+  const std::vector<io::Crawler::Page> pages = crawler.find_pages(kPages);
+  for (const io::Crawler::Page& page : std::span(pages).first(std::min(pages.size(), kSamples))) {
+    found.record.sizes[page.url] = page.size;
+  }
+  const cover::Profile profile =
+      learn(examiner, site, options, {pages, cookies_for(crawler, options)});
+  found.profile = profile.store();
+  found.news += describe(profile);
+  return found;
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "apps/refractctl/site_check.hpp"
+
+namespace refract::ctl {
+
+// What a site was like when it was last learned.
+struct SiteRecord {
+  uint16_t port = 443;
+  size_t cookie_bytes = 0;
+  // In seconds since 1970.
+  int64_t learned = 0;
+  // Its server's software and choices.
+  std::string traits;
+  // Of a few pages, by URL.
+  std::map<std::string, size_t> sizes;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(SiteRecord, port, cookie_bytes, learned, traits, sizes)
+};
+
+// A site has a record for as long as surveys look after it, listed or not.
+io::Path record_path(const io::FleetFiles& files, std::string_view host);
+
+struct SurveyOptions {
+  uint16_t port = 443;
+  double relay_ms = 1;
+  size_t visits = 64;
+  double pause = 2;
+  size_t cookie_bytes = 0;
+  unsigned timeout_seconds = 330;
+};
+
+struct Surveyed {
+  std::vector<IpAddress> addresses;
+  SiteRecord record;
+  // Stored; empty if the site is as its record has it.
+  Bytes profile;
+  // For the operator.
+  std::string news;
+};
+
+// Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
+// if it cannot be a decoy.
+Surveyed survey_site(const Examiner& examiner, const std::string& host,
+                     const SurveyOptions& options, const std::optional<SiteRecord>& listed);
+
+}  // namespace refract::ctl

@@ -1,0 +1,139 @@
+#include "io/survey/browsing.hpp"
+
+#include <absl/strings/str_cat.h>
+
+#include <set>
+
+#include "io/survey/child.hpp"
+#include "io/survey/recorder.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::io {
+namespace {
+
+using Command = std::vector<std::string>;
+
+constexpr Duration kLongestVisit = 60s;
+constexpr uid_t kNobody = 65534;
+
+// What a person on Linux sends, where the headless browser would name itself.
+constexpr std::string_view kUserAgent =
+    "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 "
+    "Safari/537.36";
+
+std::string program_of(const tls::Persona& persona) {
+  if (persona.name != "chromium" && persona.name != "libcurl") {
+    throw Error(
+        "only the personas chromium and libcurl can visit sites by themselves, and this station's "
+        "is {}; capture its visits and use `profile learn`",
+        persona.name);
+  }
+  return persona.name == "libcurl" ? "curl" : "chromium";
+}
+
+// Pages that the crawler found early lie near the front page, and are the popular ones.
+const Crawler::Page& draw_page(const Browsing::Habits& habits, crypto::Random& random) {
+  const double rank = std::pow(static_cast<double>(habits.pages.size() + 1), random.unit());
+  return habits.pages[std::min(static_cast<size_t>(rank), habits.pages.size()) - 1];
+}
+
+Command curl_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
+                   crypto::Random& random) {
+  Command command{"curl",         "--disable",
+                  "--globoff",    "--compressed",
+                  "--noproxy",    "*",
+                  "--connect-to", connect_to_option(site.host, site.address),
+                  "--user-agent", std::string(kUserAgent),
+                  "--header",     "Cookie: " + habits.cookies};
+  if (!habits.roots.empty()) {
+    command.insert(command.end(), {"--cacert", folder / "roots.pem"});
+  }
+  std::set<std::string> cached;
+  for (uint64_t left = 1 + random.below(3); left > 0; --left) {
+    const Crawler::Page& page = draw_page(habits, random);
+    command.push_back(page.url);
+    std::ranges::copy_if(page.objects, std::back_inserter(command),
+                         [&](const std::string& object) { return cached.insert(object).second; });
+  }
+  return command;
+}
+
+// One profile for all visits keeps the site's cookies, and no cache keeps its objects.
+Command chromium_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
+                       const std::string& url) {
+  Command command{
+      "chromium",
+      "--headless",
+      "--disable-gpu",
+      "--disable-quic",
+      "--no-first-run",
+      "--no-proxy-server",
+      "--disable-background-networking",
+      "--disable-component-update",
+      "--disable-sync",
+      "--password-store=basic",
+      "--disk-cache-dir=/dev/null",
+      "--user-data-dir=" + (folder / "browser").string(),
+      fmt::format("--user-agent={}", kUserAgent),
+      fmt::format("--host-resolver-rules=MAP {} {}", site.host, site.address.to_string())};
+  if (!habits.roots.empty()) {
+    // It takes roots only from a database. The site was checked against them at this address.
+    command.emplace_back("--ignore-certificate-errors");
+  }
+  command.insert(command.end(), {"--dump-dom", url});
+  return command;
+}
+
+}  // namespace
+
+Browsing::Folder::Folder() {
+  std::string name = std::filesystem::temp_directory_path() / "refract-survey-XXXXXX";
+  checked(mkdtemp(name.data()) == nullptr ? -1 : 0, "make a temporary folder");
+  path = name;
+}
+
+Browsing::Folder::~Folder() {
+  std::error_code ignored;
+  remove_all(path, ignored);
+}
+
+void Browsing::check_host(const tls::Persona& persona) {
+  const Child program({program_of(persona), "--version"});
+  const Recorder recorder(*Endpoint::parse("127.0.0.1:1"), "/dev/null");
+}
+
+Browsing::Browsing(const Site& site, const Habits& habits) {
+  const bool browser = program_of(site.persona) == "chromium";
+  write_file(folder_.path / "roots.pem", habits.roots);
+  const Recorder recorder(site.address, capture());
+  if (geteuid() == 0) {
+    checked(chown(folder_.path.c_str(), kNobody, kNobody), "hand over a temporary folder");
+  }
+  crypto::Random random = system_random();
+  if (browser) {
+    run(chromium_visit(site, habits, folder_.path, habits.pages.front().url));
+    // That visit only fetched the cookies.
+    remove(key_log());
+  }
+  for (size_t i = 0; i < habits.visits; ++i) {
+    run(browser ? chromium_visit(site, habits, folder_.path, draw_page(habits, random).url)
+                : curl_visit(site, habits, folder_.path, random));
+    std::this_thread::sleep_for(std::max<Duration>(habits.pause, 100ms));
+  }
+}
+
+// What a site sends must not run with the rights to read the station's keys.
+void Browsing::run(std::vector<std::string> command) const {
+  command.insert(command.begin(),
+                 {"env", "HOME=" + folder_.path.string(), "SSLKEYLOGFILE=" + key_log().string()});
+  if (geteuid() == 0) {
+    command.insert(command.begin(), {"setpriv", "--clear-groups", absl::StrCat("--reuid=", kNobody),
+                                     absl::StrCat("--regid=", kNobody)});
+  }
+  const Child child(std::move(command));
+  for (const Instant deadline = now() + kLongestVisit; child.running() && now() < deadline;) {
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+}  // namespace refract::io

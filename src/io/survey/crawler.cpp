@@ -1,0 +1,208 @@
+#include "io/survey/crawler.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fnmatch.h>
+#include <libxml/HTMLparser.h>
+#include <libxml/xpath.h>
+
+#include <deque>
+#include <set>
+#include <thread>
+
+#include "wire/error.hpp"
+
+namespace refract::io {
+namespace {
+
+constexpr size_t kMaxBody = 20 << 20;
+constexpr size_t kMaxObjects = 60;
+
+template <typename T, typename Free>
+auto owned(T* object, Free free) {
+  return std::unique_ptr<T, Free>(object, free);
+}
+
+// Empty if the link is malformed.
+std::string resolve(const std::string& base, const char* link) {
+  const auto url = owned(curl_url(), curl_url_cleanup);
+  char* text = nullptr;
+  const bool sound =
+      curl_url_set(url.get(), CURLUPART_URL, base.c_str(), 0) == CURLUE_OK &&
+      curl_url_set(url.get(), CURLUPART_URL, link, 0) == CURLUE_OK &&
+      curl_url_set(url.get(), CURLUPART_FRAGMENT, nullptr, 0) == CURLUE_OK &&
+      curl_url_get(url.get(), CURLUPART_URL, &text, CURLU_NO_DEFAULT_PORT) == CURLUE_OK;
+  return sound ? owned(text, curl_free).get() : "";
+}
+
+// The URLs in the attributes that an XPath selects.
+std::vector<std::string> links_in(const std::string& url, const std::string& html,
+                                  const char* path) {
+  const auto page =
+      owned(htmlReadMemory(html.data(), static_cast<int>(html.size()), nullptr, nullptr,
+                           HTML_PARSE_NOERROR | HTML_PARSE_NOWARNING | HTML_PARSE_NONET),
+            xmlFreeDoc);
+  if (!page) {
+    return {};
+  }
+  const auto context = owned(xmlXPathNewContext(page.get()), xmlXPathFreeContext);
+  const auto found = owned(xmlXPathEval(reinterpret_cast<const xmlChar*>(path), context.get()),
+                           xmlXPathFreeObject);
+  std::vector<std::string> links;
+  for (int i = 0; found && i < xmlXPathNodeSetGetLength(found->nodesetval); ++i) {
+    const auto link = owned(xmlNodeGetContent(found->nodesetval->nodeTab[i]), xmlFree);
+    if (link && *link != '#' && *link != '\0') {
+      links.push_back(resolve(url, reinterpret_cast<const char*>(link.get())));
+    }
+  }
+  return links;
+}
+
+size_t keep(char* data, size_t /*one*/, size_t size, std::string* body) {
+  body->append(data, size);
+  return body->size() > kMaxBody ? 0 : size;
+}
+
+}  // namespace
+
+std::string connect_to_option(const std::string& host, const Endpoint& address) {
+  return fmt::format("{}::{}", host, address.to_string());
+}
+
+std::vector<std::string> closed_paths(std::string_view robots) {
+  std::vector<std::string> closed;
+  bool ours = false;
+  bool in_rules = true;
+  for (const std::string& line :
+       std::vector<std::string>(absl::StrSplit(std::string(robots), absl::ByAnyChar("\r\n")))) {
+    std::pair<std::string, std::string> field =
+        absl::StrSplit(line.substr(0, line.find('#')), absl::MaxSplits(':', 1));
+    auto& [name, value] = field;
+    absl::AsciiStrToLower(&name);
+    absl::StripAsciiWhitespace(&value);
+    if (absl::StrContains(name, "user-agent")) {
+      ours = (ours && !in_rules) || value == "*";
+      in_rules = false;
+    } else if (absl::StrContains(name, "allow")) {
+      in_rules = true;
+      if (ours && absl::StrContains(name, "disallow") && !value.empty()) {
+        closed.push_back(value);
+      }
+    }
+  }
+  return closed;
+}
+
+Crawler::Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
+                 Duration pause)
+    : front_page_(resolve(fmt::format("https://{}:{}/", host, address.port), "/")),
+      pause_(pause),
+      route_(curl_slist_append(nullptr, connect_to_option(host, address).c_str()),
+             curl_slist_free_all),
+      curl_(curl_easy_init(), curl_easy_cleanup) {
+  const auto set = [&](CURLoption option, auto value) {
+    curl_easy_setopt(curl_.get(), option, value);
+  };
+  std::string pem = roots;
+  curl_blob blob{pem.data(), pem.size(), CURL_BLOB_COPY};
+  set(CURLOPT_CAINFO_BLOB, &blob);
+  set(CURLOPT_CONNECT_TO, route_.get());
+  set(CURLOPT_PROXY, "");
+  set(CURLOPT_COOKIEFILE, "");
+  set(CURLOPT_ACCEPT_ENCODING, "");
+  set(CURLOPT_USERAGENT, "libcurl/" LIBCURL_VERSION);
+  set(CURLOPT_NOSIGNAL, 1L);
+  set(CURLOPT_TIMEOUT, 30L);
+  set(CURLOPT_WRITEFUNCTION, keep);
+}
+
+Crawler::Answer Crawler::get(const std::string& url) {
+  std::this_thread::sleep_for(pause_);
+  Answer answer;
+  curl_easy_setopt(curl_.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &answer.body);
+  // A write error is our own limit on the size.
+  if (const CURLcode code = curl_easy_perform(curl_.get());
+      code != CURLE_OK && code != CURLE_WRITE_ERROR) {
+    throw Error("cannot fetch {}: {}", url, curl_easy_strerror(code));
+  }
+  const auto field = [&](const char* name) -> std::string {
+    curl_header* found = nullptr;
+    return curl_easy_header(curl_.get(), name, 0, CURLH_HEADER, -1, &found) == CURLHE_OK
+               ? found->value
+               : "";
+  };
+  curl_easy_getinfo(curl_.get(), CURLINFO_RESPONSE_CODE, &answer.status);
+  answer.type = field("content-type");
+  answer.server = field("server");
+  answer.redirect = answer.status / 100 == 3 ? resolve(url, field("location").c_str()) : "";
+  return answer;
+}
+
+std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
+  const Answer robots = get(front_page_ + "robots.txt");
+  const std::vector<std::string> closed = closed_paths(robots.status == 200 ? robots.body : "");
+  const auto is_open = [&](const std::string& url) {
+    return url.starts_with(front_page_) &&
+           std::ranges::none_of(closed, [&](const std::string& rule) {
+             const std::string pattern = absl::StrReplaceAll(
+                 rule.ends_with('$') ? rule.substr(0, rule.size() - 1) : rule + "*",
+                 {{"?", "\\?"}, {"[", "\\["}});
+             return fnmatch(pattern.c_str(), url.c_str() + front_page_.size() - 1, 0) == 0;
+           });
+  };
+  if (!is_open(front_page_)) {
+    throw Error("its robots.txt asks robots to stay away");
+  }
+  std::deque<std::string> queue{front_page_};
+  std::set<std::string> seen{front_page_};
+  const auto enqueue = [&](const std::string& url) {
+    // A query may be an order to the site, and is no page that many would visit.
+    if (is_open(url) && !absl::StrContains(url, '?') && seen.insert(url).second) {
+      queue.push_back(url);
+    }
+  };
+  std::vector<Page> pages;
+  Answer answer;
+  for (size_t next = 0; next < std::min(queue.size(), 2 * most) && pages.size() < most; ++next) {
+    const std::string& url = queue[next];
+    answer = get(url);
+    enqueue(answer.redirect);
+    if (answer.status != 200) {
+      continue;
+    }
+    Page& page = pages.emplace_back(Page{url, answer.body.size()});
+    if (absl::StrContains(answer.type, "html")) {
+      std::ranges::for_each(links_in(url, answer.body, "//a/@href"), enqueue);
+      for (const std::string& object : links_in(
+               url, answer.body, "//img/@src | //script/@src | //link[@rel='stylesheet']/@href")) {
+        if (is_open(object) && page.objects.size() < kMaxObjects) {
+          page.objects.push_back(object);
+        }
+      }
+    }
+  }
+  if (pages.empty()) {
+    throw answer.redirect.empty() ? Error("its front page answers with status {}", answer.status)
+                                  : Error("its front page redirects to {}", answer.redirect);
+  }
+  return pages;
+}
+
+std::string Crawler::cookies() const {
+  curl_slist* lines = nullptr;
+  curl_easy_getinfo(curl_.get(), CURLINFO_COOKIELIST, &lines);
+  const List all(lines, curl_slist_free_all);
+  std::vector<std::string> pairs;
+  for (; lines != nullptr; lines = lines->next) {
+    // Netscape's format, whose last two of seven fields are the name and the value.
+    const std::vector<std::string> fields = absl::StrSplit(lines->data, '\t');
+    pairs.push_back(fields.at(5) + "=" + fields.at(6));
+  }
+  return absl::StrJoin(pairs, "; ");
+}
+
+}  // namespace refract::io

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wire/address.hpp"
+#include "wire/time.hpp"
+
+namespace refract::io {
+
+// Reads one site at one address, a request at a time. It stays on the site, and obeys robots.txt.
+class Crawler {
+ public:
+  struct Answer {
+    long status = 0;
+    std::string body;
+    std::string type;
+    std::string server;
+    std::string redirect;
+  };
+  struct Page {
+    std::string url;
+    size_t size = 0;
+    // Its scripts, styles and images on the same site.
+    std::vector<std::string> objects;
+  };
+
+  // `roots` is PEM.
+  Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
+          Duration pause);
+
+  // These throw Error, naming the cause. The front page comes first.
+  std::vector<Page> find_pages(size_t most);
+  Answer get(const std::string& url);
+
+  [[nodiscard]] const std::string& front_page() const { return front_page_; }
+  // Those that the site has set, as a Cookie field's value.
+  [[nodiscard]] std::string cookies() const;
+
+ private:
+  using List = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+  std::string front_page_;
+  Duration pause_;
+  List route_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
+};
+
+// curl's words for visiting `host` at `address`, whatever DNS says.
+std::string connect_to_option(const std::string& host, const Endpoint& address);
+
+// The start of each path that robots.txt closes to all robots, with its wildcards.
+std::vector<std::string> closed_paths(std::string_view robots);
+
+}  // namespace refract::io

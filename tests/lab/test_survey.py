@@ -1,0 +1,85 @@
+"""From host names to listed decoys, and what a later survey notices."""
+
+import os
+import re
+import signal
+import tomllib
+
+import pytest
+
+from lab import network, session
+from lab.plan import Options
+from lab.runtime import BIN
+
+OPTIONS = Options(relays=1, clients=1, decoys=("docs",), catalogue=4, product=False)
+QUICK = ["--visits", 20, "--pause", 0, "--seconds", 1]
+
+
+class Operator:
+    def __init__(self, lab, folder):
+        self.lab, self.folder = lab, folder
+        self.names = [network.server_name(site) for site in lab.plan.sites]
+        self.hosts = network.ETC / lab.namespace(lab.plan.operator) / "hosts"
+
+    def ctl(self, *words, ok=True):
+        done = self.lab.run("operator", [BIN / "refractctl", *words], cwd=self.folder,
+                            capture_output=True, text=True)
+        assert (done.returncode == 0) == ok, done.stdout + done.stderr
+        return done.stdout + done.stderr
+
+    def listed(self):
+        decoys = tomllib.loads((self.folder / "fleet.toml").read_text()).get("decoy", [])
+        return {decoy["name"]: decoy for decoy in decoys}
+
+    def resolve(self, name, address):
+        lines = [line for line in self.hosts.read_text().splitlines() if line.split()[1] != name]
+        self.hosts.write_text("\n".join([*lines, f"{address} {name}", ""]))
+
+    def serve(self, name, root):
+        config = self.lab.dir / "sites/docs/nginx.conf"
+        choice = rf"set $own \1; if ($host = {name}) {{ set $own {root}; }} root $own;"
+        config.write_text(re.sub(r"root (/\S+);", choice, config.read_text()))
+        os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
+
+
+@pytest.fixture(scope="module")
+def operator(tmp_path_factory):
+    with session.running("survey", OPTIONS) as lab:
+        ours = Operator(lab, tmp_path_factory.mktemp("survey"))
+        ours.ctl("init")
+        ours.ctl("set", "station", "persona", "libcurl")
+        ours.ctl("set", "station", "roots", lab.ca_file)
+        yield ours
+
+
+def test_a_file_of_names_is_listed_and_a_bad_one_is_named(operator):
+    first, *others = operator.names
+    lines = ["\ufeff# ours", f"HTTPS://{first.upper()}/", ", ".join(others), "blocked.example"]
+    (operator.folder / "names").write_text("\r\n".join(lines))
+    said = operator.ctl("decoy", "survey", "--file", "names", *QUICK, ok=False)
+    assert said.count("good for") == 4 and "refused    blocked.example" in said
+    assert set(operator.listed()) == set(operator.names)
+    operator.ctl("bundle")
+
+
+def test_a_later_survey_changes_only_what_has_changed(operator):
+    same, moved, changed, gone = operator.names
+    before = operator.listed()
+    elsewhere = operator.lab.plan.sites[0].ipv4
+    operator.resolve(moved, elsewhere)
+    operator.resolve(gone, operator.lab.plan.origin.ipv4)
+    operator.serve(changed, "/usr/share/doc/python3/html/tutorial")
+    said = operator.ctl("decoy", "survey", *QUICK)
+    after = operator.listed()
+    assert after[same] == before[same] and f"unchanged  {same}" in said
+    assert after[moved] == before[moved] | {"addresses": [elsewhere]}
+    assert after[changed]["earlier_profiles"] == [before[changed]["profile"]]
+    assert gone not in after and gone not in operator.ctl("bundle", "show", "bundle.txt")
+
+
+def test_nothing_is_unlisted_when_the_fault_may_be_ours(operator):
+    before = operator.listed()
+    for name in operator.names:
+        operator.resolve(name, operator.lab.plan.origin.ipv4)
+    assert "none was unlisted" in operator.ctl("decoy", "survey", *QUICK, ok=False)
+    assert operator.listed() == before
