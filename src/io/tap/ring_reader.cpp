@@ -5,11 +5,16 @@
 #include <atomic>
 #include <thread>
 
+#include "io/system/clock.hpp"
+
 namespace refract::io {
 namespace {
 
-// The link's own processor would pay for waking the checker. So the checker looks for itself until
-// the link has been quiet for a millisecond, which bounds the wake-ups at 1,000 a second.
+// The link's own processor pays for waking the checker. So where hellos are many, the checker looks
+// for itself until the link has been quiet for a millisecond, which bounds the wake-ups at about
+// 1,000 a second. Where they are few, those naps would cost ten times what the hellos do.
+constexpr Duration kPeriod = 50ms;
+constexpr uint64_t kManyInAPeriod = kPeriod / 1ms;
 constexpr Duration kNap = 50us;
 constexpr int kNaps = 1ms / kNap;
 
@@ -30,7 +35,13 @@ RingReader::RingReader(std::vector<Descriptor> rings, bool& sleeps, Take take)
 int RingReader::read() { return ring_buffer__consume(reader_.get()); }
 
 int RingReader::await(std::chrono::milliseconds patience) {
-  for (int naps = 0; naps < kNaps; ++naps) {
+  if (const Instant time = now(); time >= period_end_) {
+    taken_before_ = time < period_end_ + kPeriod ? taken_ : 0;
+    taken_ = 0;
+    period_end_ = time + kPeriod;
+  }
+  const bool is_busy = std::max(taken_, taken_before_) > kManyInAPeriod;
+  for (int naps = 0; is_busy && naps < kNaps; ++naps) {
     if (const int count = read(); count > 0) {
       return count;
     }
@@ -48,6 +59,7 @@ int RingReader::await(std::chrono::milliseconds patience) {
 int RingReader::handle_record(void* self, void* data, size_t size) {
   auto& reader = *static_cast<RingReader*>(self);
   std::memcpy(&reader.copy_, data, std::min(size, sizeof reader.copy_));
+  ++reader.taken_;
   reader.take_(reader.copy_);
   return 0;
 }

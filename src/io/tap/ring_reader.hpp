@@ -31,6 +31,10 @@ class RingReader {
   bool& sleeps_;
   Take take_;
   tap::HelloCopy copy_;
+  // Copies in this period and in the last.
+  uint64_t taken_ = 0;
+  uint64_t taken_before_ = 0;
+  Instant period_end_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> reader_;
 };
 
