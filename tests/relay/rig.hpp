@@ -83,6 +83,8 @@ class Rig : private backplane::Sink {
   FakeEgress egress;
   std::set<uint16_t> silent;
   std::map<uint16_t, backplane::Ping> last_ping;
+  // Up to which length the last Emits for each tap could have been joined.
+  std::map<uint16_t, size_t> room;
   size_t unanswered_pings = 0;
 
  private:
@@ -92,10 +94,12 @@ class Rig : private backplane::Sink {
     return settings;
   }
 
-  MutableBytes datagram(const Endpoint& /*to*/, size_t size) override {
+  MutableBytes datagram(const Endpoint& to, size_t size) override {
+    room[to.address.bytes.back()] = room_;
     return outgoing_.emplace(std::max(due_, now), size)->second;
   }
   void hold_until(Instant due) override { due_ = due; }
+  void join_up_to(size_t most) override { room_ = most; }
 
   [[nodiscard]] Instant next_timer() const {
     return std::min(shard_.next_timer(), outgoing_.empty() ? kNever : outgoing_.begin()->first);
@@ -119,6 +123,7 @@ class Rig : private backplane::Sink {
   }
 
   std::multimap<Instant, Bytes> outgoing_;
+  size_t room_ = 0;
   Instant due_ = backplane::kAtOnce;
   std::map<backplane::Kind, std::vector<Sent>> sent_;
   std::map<uint16_t, backplane::Channel> channels_;

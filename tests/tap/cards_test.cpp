@@ -47,6 +47,16 @@ TEST_F(Cards, MtusThatDoNotFitTogetherAreNamed) {
   EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("must be equal"), HasSubstr("back has")));
 }
 
+TEST_F(Cards, LinkPortsGetTheBackplanesMtuAsFarAsTheirDriverIsKnownToTakeIt) {
+  EXPECT_EQ(link_mtu(cards), 2000);
+  cards[2].mtu = 3500;
+  EXPECT_EQ(link_mtu(cards), 2000);
+  cards[0].driver = cards[1].driver = cards[2].driver;
+  EXPECT_EQ(link_mtu(cards), 3400);
+  cards[1].largest_mtu = 1700;
+  EXPECT_EQ(link_mtu(cards), 1700);
+}
+
 TEST_F(Cards, ADriverThatClosesItsPortAtEachSwapIsNamed) {
   cards[0].driver = "bnxt_en";
   EXPECT_THAT(checked().faults(), IsEmpty());

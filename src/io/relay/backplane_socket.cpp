@@ -7,11 +7,6 @@
 namespace refract::io {
 namespace {
 
-std::string_view way_to_try() {
-  const char* name = secure_getenv("REFRACT_TRY_SENDER");
-  return name != nullptr ? name : "packet";
-}
-
 // Room for a coalesced run. The odd part keeps the slots out of each other's cache sets.
 constexpr size_t kIncomingSlot = (1 << 16) + 320;
 constexpr int kSocketBuffer = 8 << 20;
@@ -35,7 +30,7 @@ size_t stride_of(const mmsghdr& message) {
 BackplaneSocket::BackplaneSocket(const Endpoint& local)
     : socket_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "open the backplane socket")),
-      udp_(fd(), way_to_try() == "segments"),
+      frames_(local),
       incoming_(kBatch * kIncomingSlot) {
   const auto address = SocketAddress::of(local);
   checked(bind(fd(), &address.any, address.size()), "listen on " + local.to_string());
@@ -44,11 +39,7 @@ BackplaneSocket::BackplaneSocket(const Endpoint& local)
   set_option(fd(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, kSocketBuffer);
   set_option(fd(), SOL_SOCKET, SO_SNDBUFFORCE, kSocketBuffer);
-  if (way_to_try() == "packet") {
-    frames_ = std::make_unique<PacketSender>(local);
-  } else if (way_to_try() == "xdp") {
-    frames_ = std::make_unique<XdpSender>(local, "backplane", 0);
-  }
+  set_option(frames_.fd(), SOL_SOCKET, SO_SNDBUFFORCE, kSocketBuffer);
   for (size_t i = 0; i < kBatch; ++i) {
     slots_[i].data = {&incoming_[i * kIncomingSlot], kIncomingSlot};
     received_[i].msg_hdr = {.msg_iov = &slots_[i].data,
@@ -58,26 +49,25 @@ BackplaneSocket::BackplaneSocket(const Endpoint& local)
   }
 }
 
-// A ping a second goes through the kernel's stack, which so keeps its neighbour up to date.
+// The kernel's own stack takes one ping a second, and so keeps the neighbour up to date. It also
+// takes whatever has no next hop on Ethernet.
 void BackplaneSocket::send(std::span<const backplane::Datagram> datagrams) {
-  if (!frames_) {
-    return udp_.send(datagrams);
-  }
   for (const backplane::Datagram& datagram : datagrams) {
     Way& way = ways_[datagram.to.address];
-    const bool asks = datagram.parts[0][1] == static_cast<uint8_t>(backplane::Kind::kPing) &&
-                      way.asked + 1s < now();
+    const bool asks = datagram.kind() == backplane::Kind::kPing && way.asked + 1s < now();
     if (asks) {
       way = {NextHop::to(datagram.to.address), now()};
     }
     if (way.hop && !asks) {
-      frames_->add(datagram, *way.hop);
+      frames_.add(datagram, *way.hop);
     } else {
-      frames_->flush();
-      udp_.send({&datagram, 1});
+      frames_.flush();
+      const SocketAddress to = SocketAddress::of(datagram.to);
+      const Bytes bytes = datagram.bytes();
+      sendto(fd(), bytes.data(), bytes.size(), 0, &to.any, to.size());
     }
   }
-  frames_->flush();
+  frames_.flush();
 }
 
 void BackplaneSocket::receive(const std::function<void(ByteView)>& handle) {

@@ -1,17 +1,18 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <functional>
 
-#include "io/relay/senders.hpp"
+#include "io/relay/frame_sender.hpp"
 #include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
 
 namespace refract::io {
 
-// A shard's UDP socket. What the kernel does not take is lost, as it would be on a wire.
+// A shard's UDP port. What the kernel does not take is lost, as it would be on a wire.
 class BackplaneSocket final : public backplane::Packer {
  public:
   explicit BackplaneSocket(const Endpoint& local);
@@ -42,8 +43,7 @@ class BackplaneSocket final : public backplane::Packer {
   void send(std::span<const backplane::Datagram> datagrams) override;
 
   Descriptor socket_;
-  UdpSender udp_;
-  std::unique_ptr<FrameSender> frames_;
+  FrameSender frames_;
   absl::flat_hash_map<IpAddress, Way> ways_;
   Bytes incoming_;
   // Set up once, since a batch is mostly far from full.

@@ -16,6 +16,7 @@ struct Datagram {
   std::array<ByteView, kMostJoined> parts;
 
   [[nodiscard]] std::span<const ByteView> messages() const { return {parts.data(), count}; }
+  [[nodiscard]] Kind kind() const { return static_cast<Kind>(parts[0][offsetof(Header, kind)]); }
   [[nodiscard]] Bytes bytes() const;
 };
 
