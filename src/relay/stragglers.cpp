@@ -56,7 +56,8 @@ void Stragglers::handle_timer(Instant now) {
   if (Tap* tap = context_.port.find(reset.tap)) {
     const MutableBytes room = context_.port.prepare(*tap, reset.packet.size(), due.key());
     std::ranges::copy(reset.packet, room.begin());
-    context_.port.seal(*tap, backplane::Kind::kReset, 0, room, now);
+    context_.port.seal(*tap, backplane::Kind::kReset,
+                       backplane::reset_number(due.key() + tap->clock_ahead), room, now);
   }
   schedule();
 }

@@ -121,8 +121,6 @@ void Custody::note(const Entry& entry, Instant now) {
 
 void Custody::send(Instant now) {
   constexpr size_t kMostAtATick = 32;
-  // In case both custodians have died.
-  constexpr Duration kRepeat = 5s;
   const bool needed = is_needed(now);
   std::erase_if(due_, [&](const auto& each) {
     return (!needed && each.second <= now) || !is_at_risk(*each.first, now);
@@ -133,7 +131,7 @@ void Custody::send(Instant now) {
     for (auto& [entry, due] : due_) {
       if (sent < kMostAtATick && due <= now && entry->voice().phase == phase) {
         const size_t copies = entrust(*entry, now);
-        due = copies > 0 ? now + kRepeat : due;
+        due = copies > 0 ? now + backplane::kCustodyInterval : due;
         sent += std::max<size_t>(copies, 1);
       }
     }

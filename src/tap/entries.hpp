@@ -27,7 +27,9 @@ void visit_live(const Tables& tables, Instant now, Visit visit) {
 }
 
 inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
-  return static_cast<uint32_t>(shared.peer(entry.voice().owner).channel.boot) != entry.owner_boot;
+  // A tap that has started empty may never have heard it.
+  const uint64_t boot = shared.peer(entry.voice().owner).channel.boot;
+  return boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
 }
 
 inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {

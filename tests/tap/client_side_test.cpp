@@ -92,8 +92,11 @@ TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, 1);
   age(7s);
-  from_client(data);
-  expect_carried(relay, Kind::kDiverted, data, 1);
+  for (int tries = 0; tries < 2; ++tries) {
+    from_client(data);
+    expect_carried(relay, Kind::kDiverted, data, 1);
+  }
+  age(4s);
   expect_client_reset(data);
   EXPECT_EQ(ask(relay, own).status, Status::kUnknown);
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
@@ -104,8 +107,9 @@ TEST_P(Path, TheFirstBytesThatATapSeesOfAnOwnedFlowRaiseADoubt) {
   const Bytes data = flow.up(600, Bytes(10));
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, kInDoubt);
+  age(4s);
   from_client(data);
-  age(7s);
+  age(4s);
   expect_client_reset(data);
 }
 
@@ -117,11 +121,10 @@ TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
 
 TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
   own_at_gate();
-  for (int tries = 0; tries < 3; ++tries) {
+  for (int tries = 0; tries < 4; ++tries) {
+    age(4s);
     from_client(flow.up(600, Bytes(10)));
   }
-  age(7s);
-  from_client(flow.up(600, Bytes(10)));
   ASSERT_EQ(relay.inbox.back().header.kind, Kind::kStraggler);
   EXPECT_THAT(emit(relay, 1, flow.down(1000, 100)).to_client, IsEmpty());
 }
@@ -129,11 +132,11 @@ TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
 TEST_P(Path, OnlyAClosedFlowTakesAResetFromAnyRelayAndThenNothingElse) {
   const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 1000, 0);
   own_at_gate();
-  EXPECT_THAT(tell(other, Kind::kReset, 0, reset).to_client, IsEmpty());
+  EXPECT_THAT(send_reset(reset).to_client, IsEmpty());
   ask(relay, Release{.flow = flow.id, .epoch = 1, .time_wait = 1});
-  EXPECT_THAT(tell(other, Kind::kReset, 0, flow.down(1000, 10)).to_client, IsEmpty());
+  EXPECT_THAT(send_reset(flow.down(1000, 10)).to_client, IsEmpty());
   EXPECT_EQ(emit(relay, 1, flow.down(1000, 0)).to_client.size(), 1);
-  EXPECT_EQ(tell(other, Kind::kReset, 0, reset).to_client.size(), 1);
+  EXPECT_EQ(send_reset(reset).to_client.size(), 1);
   EXPECT_THAT(emit(relay, 1, flow.down(1000, 0)).to_client, IsEmpty());
 }
 

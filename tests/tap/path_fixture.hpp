@@ -93,6 +93,10 @@ class Path : public testing::TestWithParam<std::string> {
     return tell(from, Kind::kEmit, emit_number(flow.id, epoch), packet);
   }
 
+  Effects send_reset(ByteView packet, Duration late = -1min) {
+    return tell(other, Kind::kReset, reset_number(path->now() - late), packet);
+  }
+
   static MockRelay::Received take(MockRelay& at) {
     EXPECT_EQ(at.inbox.size(), 1);
     return std::exchange(at.inbox, {}).at(0);
@@ -146,8 +150,8 @@ class Path : public testing::TestWithParam<std::string> {
     EXPECT_TRUE(effects.to_decoy.empty() && effects.to_client.empty());
     expect_carried(relay, Kind::kStraggler, segment, std::bit_cast<uint32_t>(DecoyPath{.ttl = 57}));
     const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 0, 0);
-    EXPECT_THAT(tell(other, Kind::kReset, 0, reset).to_client,
-                ElementsAre(flow.frame(Side::kDecoy, reset)));
+    EXPECT_THAT(send_reset(reset, 300ms).to_client, IsEmpty()) << "it is late";
+    EXPECT_THAT(send_reset(reset).to_client, ElementsAre(flow.frame(Side::kDecoy, reset)));
   }
 
   std::unique_ptr<DataPath> path = GetParam() == "kernel" ? kernel_path() : native_path();

@@ -37,6 +37,11 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
       entry.link.size == 0 || !exchange.scratch.layout.has(Layout::kRst)) {
     return Verdict::kDrop;
   }
+  // A kernel answers at once or never.
+  if (static_cast<int32_t>(backplane::reset_number(exchange.now - backplane::kLongestQueue) -
+                           exchange.scratch.header.number) > 0) {
+    return Verdict::kDrop;
+  }
   entry.emits = false;
   exchange.scratch.counters.add(Count::kResets);
   return unwrap(exchange.host, entry) ? Verdict::kToClient : Verdict::kDrop;

@@ -64,7 +64,7 @@ inline bool raises_doubt(const Entry& entry, const Layout& layout) {
 
 // The censor can forge a SYN, so only the owner's silence shows that a flow is over. A new
 // connection waits for far longer than a succession takes, and the old one for longer still.
-inline bool is_abandoned(Host& host, const Entry& entry, uint16_t owner, Instant now) {
+inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) {
   const Peer& peer = host.shared.peer(owner);
   const Layout& layout = host.scratch.layout;
   const Duration doubted = entry.doubt == Instant{} ? 0s : now - entry.doubt;
@@ -72,14 +72,20 @@ inline bool is_abandoned(Host& host, const Entry& entry, uint16_t owner, Instant
     return layout.seq != entry.flow.client_isn &&
            std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
-  // A live owner gets more of the client's tries, since the first may just have been lost.
-  const bool is_live =
-      peer.is_live(now) && static_cast<uint32_t>(peer.channel.boot) == entry.owner_boot;
   // A tap that hears no relay is itself the one that is away, and when it is back the owners need a
   // moment to tell it of their flows.
-  return now - host.shared.shards_heard < backplane::kSilence &&
-         now - host.shared.steady_since > backplane::kRollCall &&
-         doubted > (is_live ? 2 : 1) * backplane::kDoubt && (!is_live || entry.doubted_packets > 1);
+  if (doubted <= backplane::kDoubt || now - host.shared.shards_heard >= backplane::kSilence ||
+      now - host.shared.steady_since <= backplane::kRollCall) {
+    return false;
+  }
+  // A live owner is asked again, since the first time may just have been lost.
+  if (!entry.asked_twice && peer.is_live(now) &&
+      static_cast<uint32_t>(peer.channel.boot) == entry.owner_boot) {
+    entry.asked_twice = true;
+    entry.doubt = now;
+    return false;
+  }
+  return true;
 }
 
 inline void close_owned(Entry& entry, uint64_t word) {
@@ -106,10 +112,9 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const bool is_ours = belongs(entry, layout);
   if (entry.doubt == Instant{} && (!is_ours || raises_doubt(entry, layout))) {
     entry.doubt = now;
-    entry.doubted_packets = 0;
+    entry.asked_twice = false;
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
-  entry.doubted_packets += entry.doubted_packets < UINT8_MAX ? 1 : 0;
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {
     // A probe, or a later connection's. All that it can draw for the old one is a silenced RST.
     return Verdict::kToDecoyAndBackplane;

@@ -94,8 +94,8 @@ struct alignas(64) Entry {
   backplane::DecoyPath path;
   // The owner has acted on its grant, or some node has heard that it has.
   bool used = false;
-  // The client's packets since `doubt` was set, up to 255.
-  uint8_t doubted_packets = 0;
+  // `doubt` has run out once, and the owner has been asked again.
+  bool asked_twice = false;
   // An owner's bytes have followed the decoy's.
   bool continued = false;
   LinkHeader link;

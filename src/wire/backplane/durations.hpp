@@ -41,12 +41,12 @@ inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.
 inline constexpr Duration kDoubtAnswer = 100ms;
-// With no answer the tap closes the entry: after twice as long, and one more try, if the owner
-// still pings, and much sooner for a new connection's SYN.
+// With no answer the tap closes the entry. It asks twice if the owner still pings, and waits much
+// less for a new connection's SYN.
 inline constexpr Duration kDoubt = 3s;
 inline constexpr Duration kDoubtForSyn = 500ms;
 
-// A relay that wakes from a pause drops the strays and stragglers that have waited for longer.
+// Strays, stragglers and resets that have waited for longer are dropped.
 inline constexpr Duration kLongestQueue = 200ms;
 
 // A shard collects the ACKs that a tap holds for it this often. The tap holds none once it has not
@@ -72,7 +72,7 @@ inline constexpr Duration kLongRollCall = 5s;
 // And so long if every tap that it hears has just started too.
 inline constexpr Duration kLongestRollCall = 30s;
 // While few taps are sound, they send relays copies of their entries this often.
-inline constexpr Duration kCustodyInterval = 500ms;
+inline constexpr Duration kCustodyInterval = 5s;
 
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");

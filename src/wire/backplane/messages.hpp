@@ -53,7 +53,8 @@ enum class Kind : uint8_t {
   kRecalled,   // That packet. Or the blank, and in `number` where to go on, unless it is gone.
   kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
                // DecoyPath.
-  kReset,      // The answer of a relay that has no TCP for the flow, through the same tap.
+  kReset,  // The answer of a relay that has no TCP for the flow, through the same tap. `number` is
+           // reset_number().
 
   // The body is the struct of the same name. A tap answers in XDP, and the asker repeats.
   kPing = 16,
@@ -96,6 +97,9 @@ constexpr bool is_from_client(Kind kind) {
 constexpr uint32_t emit_number(const FlowId& flow, uint16_t epoch) {
   return flow.client_isn + epoch;
 }
+
+// When a Reset is due, on the tap's clock, in about milliseconds.
+constexpr uint32_t reset_number(Instant due) { return due.time_since_epoch().count() >> 20; }
 
 struct Header {
   uint8_t version = kVersion;
