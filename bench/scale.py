@@ -11,7 +11,7 @@ from lab.runtime import in_parallel
 TAPS, RELAYS, FLOWS_PER_SECOND, REFRACTED_GBPS, HANDSHAKES = 24, 150, 72_000, 115, 600_000
 NOTICES = ("Watch", "WatchReply", "Own", "OwnReply", "Release", "ReleaseReply")
 HANDOFF = ("Tagged", "Claim", "ClaimReply", "FromClient", "FromDecoy", "Silenced", "Stray")
-PINGS = ("Ping", "Pong", "Hail")
+PINGS = ("Ping", "Pong", "PingRequest")
 
 
 @dataclass(frozen=True)

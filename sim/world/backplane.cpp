@@ -42,7 +42,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kInquiryReply, "InquiryReply"},
                                                   {Kind::kTagged, "Tagged"},
                                                   {Kind::kOrphan, "Orphan"},
-                                                  {Kind::kHail, "Hail"},
+                                                  {Kind::kPingRequest, "PingRequest"},
                                                   {Kind::kCollect, "Collect"},
                                                   {Kind::kCollected, "Collected"},
                                                   {Kind::kMeasure, "Measure"},

@@ -230,7 +230,7 @@ void TapNode::forget_claims() {
 
 void TapNode::list_silenced(absl::flat_hash_set<const Connection*>& connections) const {
   for (const tap::Entry& entry : core_ ? core_->tables().flows : std::span<tap::Entry>()) {
-    if (entry.is_live(local_now()) && entry.voice().silences()) {
+    if (entry.is_live(local_now()) && entry.state().silences()) {
       connections.insert(world_.judge.find(entry.flow));
     }
   }
@@ -238,9 +238,9 @@ void TapNode::list_silenced(absl::flat_hash_set<const Connection*>& connections)
 
 void TapNode::conclude() {
   if (core_ && !core_->ready() && world_.now() > booted_ + 2 * backplane::kLongestRollCall) {
-    world_.judge.violation(
-        "P3 a tap never became ready",
-        fmt::format("node {} waits for node {}", 1 + number_, core_->keeper_counts().awaited));
+    world_.judge.violation("P3 a tap never became ready",
+                           fmt::format("node {} waits for node {}", 1 + number_,
+                                       core_->housekeeping_counts().awaited));
   }
 }
 

@@ -147,8 +147,8 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
       !is_authentic(self_, header, message.body.data())) {
     return std::nullopt;
   }
-  if (header.kind == Kind::kHail) {
-    answer_hail(message, now);
+  if (header.kind == Kind::kPingRequest) {
+    answer_ping_request(message, now);
     return message;
   }
   const bool fresh = header.kind == Kind::kPong ? accept_pong(*tap, message, now)
@@ -164,8 +164,8 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
   return message;
 }
 
-void Port::answer_hail(const Message& message, Instant now) {
-  Tap* tap = find(message.as<Hail>().value_or(Hail{}).tap);
+void Port::answer_ping_request(const Message& message, Instant now) {
+  Tap* tap = find(message.as<PingRequest>().value_or(PingRequest{}).tap);
   if (tap != nullptr && tap->pings.last_ping() + kPingInterval <= now) {
     ping(*tap, now);
   }

@@ -90,15 +90,15 @@ class Port {
   }
   void seal(Tap& tap, backplane::Kind kind, uint32_t number, MutableBytes body, Instant now);
 
-  // Nothing, unless the datagram is authentic, fresh and from a listed tap. A Pong, a Hail or a
-  // Measured has already had its effect when it is returned.
+  // Nothing, unless the datagram is authentic, fresh and from a listed tap. A Pong, a PingRequest
+  // or a Measured has already had its effect when it is returned.
   std::optional<backplane::Message> open(ByteView datagram, Instant now);
 
  private:
   void send_padded(Tap& tap, backplane::Kind kind, ByteView body, size_t size, Instant now);
   void measure_room(Tap& tap, Instant now);
   bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
-  void answer_hail(const backplane::Message& message, Instant now);
+  void answer_ping_request(const backplane::Message& message, Instant now);
 
   backplane::Identity self_;
   backplane::Sink& sink_;

@@ -71,7 +71,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     ++context_.stats.bad_datagrams;
     return;
   }
-  if (message->header.kind == backplane::Kind::kHail) {
+  if (message->header.kind == backplane::Kind::kPingRequest) {
     return;
   }
   Tap& tap = *context_.port.find(message->header.from.node);

@@ -67,7 +67,7 @@ void Copies::list_entries(Receiver& receiver, bool is_empty, Instant now) {
   receiver.is_listed = true;
   visit_live(tables_, now, [&](const Entry& entry) {
     if (is_empty ||
-        (entry.voice().silences() && entry.born + backplane::kOldestSyn > receiver.away_since &&
+        (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since &&
          has_lost_its_relay(*tables_.shared, entry, now))) {
       receiver.untold.push_back(&entry);
     }
@@ -79,7 +79,7 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
   auto& unanswered = receiver.unanswered;
   const auto is_needless = [&](const Entry* entry) {
     return !entry->is_live(now) || entry->restored_to == static_cast<uint32_t>(receiver.boot) ||
-           entry->voice().phase == Phase::kReleased;
+           entry->state().phase == Phase::kReleased;
   };
   std::erase_if(unanswered, [&](const Sent& sent) { return is_needless(sent.entry); });
   const size_t window = std::max(kLeastWindow, kWindowOfAll / tables_.shared->taps.view().size());
@@ -109,7 +109,7 @@ bool Custody::is_needed(Instant now) const {
 
 bool Custody::is_at_risk(const Entry& entry, Instant now) const {
   // A closed entry lasts this long only if one end may still be trying.
-  const bool is_in_use = entry.voice().phase == Phase::kOwned || now + 1min < entry.expires;
+  const bool is_in_use = entry.state().phase == Phase::kOwned || now + 1min < entry.expires;
   return entry.is_live(now) && entry.used && is_in_use && has_lost_its_relay(shared_, entry, now);
 }
 
@@ -129,7 +129,7 @@ void Custody::send(Instant now) {
   // The decoy of a closed flow has mostly been reset.
   for (const Phase phase : {Phase::kOwned, Phase::kClosed}) {
     for (auto& [entry, due] : due_) {
-      if (sent < kMostAtATick && due <= now && entry->voice().phase == phase) {
+      if (sent < kMostAtATick && due <= now && entry->state().phase == phase) {
         const size_t copies = entrust(*entry, now);
         due = copies > 0 ? now + backplane::kCustodyInterval : due;
         sent += std::max<size_t>(copies, 1);

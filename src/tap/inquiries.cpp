@@ -5,7 +5,7 @@
 namespace refract::tap {
 
 bool Inquiries::is_open(const Entry& entry, Instant now) const {
-  return entry.voice().phase == Phase::kWatched && entry.is_live(now) &&
+  return entry.state().phase == Phase::kWatched && entry.is_live(now) &&
          entry.gate != shared_.self.id.node;
 }
 

@@ -5,7 +5,7 @@
 namespace refract::tap {
 
 bool Orphans::is_orphan(const Entry& entry, Instant now) const {
-  return entry.voice().phase == Phase::kOwned && entry.is_live(now) && entry.emits &&
+  return entry.state().phase == Phase::kOwned && entry.is_live(now) && entry.emits &&
          has_lost_its_relay(shared_, entry, now);
 }
 
@@ -51,7 +51,7 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     backplane::Orphan orphan;
     describe_entry(shared_, *entry, orphan, now);
     // A tentative grant too is succeeded at its epoch.
-    orphan.epoch = entry->voice().epoch;
+    orphan.epoch = entry->state().epoch;
     courier_.send(*successor, orphan, now);
     ++sent;
   }

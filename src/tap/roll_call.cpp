@@ -60,28 +60,28 @@ void RollCall::ping(Copies& copies, Instant now) {
     }
   }
   if (!shared_.ready) {
-    hail_shards(shared_.self.id.node, now);
+    ask_for_pings(shared_.self.id.node, now);
   }
 }
 
 // A shard that waited for the tap's turn would lose the first flows that it asks it to watch.
 void RollCall::watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now) {
   constexpr unsigned kMisses = 2;
-  constexpr Duration kBetweenHails = 1s;
+  constexpr Duration kBetweenRequests = 1s;
   neighbour.misses = tap.channel.last_echo >= neighbour.pinged ? 0 : neighbour.misses + 1;
   neighbour.pinged = now;
-  if (neighbour.misses == kMisses && tap.channel.boot != 0 && neighbour.next_hail <= now) {
-    neighbour.next_hail = now + kBetweenHails;
-    hail_shards(tap.id.node, now);
+  if (neighbour.misses == kMisses && tap.channel.boot != 0 && neighbour.next_request <= now) {
+    neighbour.next_request = now + kBetweenRequests;
+    ask_for_pings(tap.id.node, now);
   }
 }
 
 // Of our own start, only those that have yet to notice it.
-void RollCall::hail_shards(uint16_t tap, Instant now) {
+void RollCall::ask_for_pings(uint16_t tap, Instant now) {
   for (const uint16_t place : shared_.relays.view()) {
     Peer& shard = shared_.peer(place);
     if (tap != shared_.self.id.node || !shard.is_live(now)) {
-      courier_.send(shard, backplane::Hail{tap}, now);
+      courier_.send(shard, backplane::PingRequest{tap}, now);
     }
   }
 }

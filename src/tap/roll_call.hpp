@@ -30,12 +30,12 @@ class RollCall {
   struct Neighbour {
     Instant pinged;
     unsigned misses = 0;
-    Instant next_hail = Instant::min();
+    Instant next_request = Instant::min();
   };
 
   [[nodiscard]] Duration length(uint64_t taps_up, Instant now) const;
   void watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now);
-  void hail_shards(uint16_t tap, Instant now);
+  void ask_for_pings(uint16_t tap, Instant now);
 
   Shared& shared_;
   Courier& courier_;

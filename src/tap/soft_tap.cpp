@@ -61,7 +61,7 @@ Instant SoftTap::next_timer() const {
   if (!daemon_) {
     return kNever;
   }
-  return std::min({daemon_->keeper.next_timer(), daemon_->liveness.next_timer(),
+  return std::min({daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer(),
                    daemon_->ring.empty() ? kNever : daemon_->ring.front().time});
 }
 
@@ -77,16 +77,16 @@ void SoftTap::handle_timer(Instant now) {
   while (daemon_->checker.has_backlog()) {
     daemon_->checker.check_batch(now, wall);
   }
-  if (now >= std::min(daemon_->keeper.next_timer(), daemon_->liveness.next_timer())) {
+  if (now >= std::min(daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer())) {
     daemon_->liveness.handle_timer(now);
-    daemon_->keeper.handle_timer(now);
+    daemon_->housekeeping.handle_timer(now);
   }
 }
 
 void SoftTap::handle_probe_answer(uint16_t relay, bool is_listening, Instant now) {
   if (daemon_) {
     daemon_->liveness.handle_answer(relay, is_listening, now);
-    daemon_->keeper.handle_timer(now);
+    daemon_->housekeeping.handle_timer(now);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tap/checker.hpp"
-#include "tap/keeper.hpp"
+#include "tap/housekeeping.hpp"
 #include "tap/liveness.hpp"
 #include "tap/setup.hpp"
 #include "tap/soft_path.hpp"
@@ -48,12 +48,14 @@ class SoftTap {
   [[nodiscard]] const Counters& counters() const { return path_.counters(); }
   // These need a daemon.
   [[nodiscard]] const CheckerCounts& checker_counts() const { return daemon_->checker.counts(); }
-  [[nodiscard]] const KeeperCounts& keeper_counts() const { return daemon_->keeper.counts(); }
+  [[nodiscard]] const HousekeepingCounts& housekeeping_counts() const {
+    return daemon_->housekeeping.counts();
+  }
 
  private:
   struct Daemon {
     Checker checker;
-    Keeper keeper;
+    Housekeeping housekeeping;
     Liveness liveness;
     std::vector<HelloCopy> ring;
   };

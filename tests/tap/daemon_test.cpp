@@ -200,7 +200,7 @@ TEST_F(Fleet, TheGateOffersADeadRelaysFlowUntilItIsClaimed) {
   hand_off();
   run(3 * kSilence);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
-  EXPECT_EQ(taps[3]->keeper_counts().owned, 1);
+  EXPECT_EQ(taps[3]->housekeeping_counts().owned, 1);
   relays.erase(kFirstRelay);
   run(kSilence + 2 * kPingInterval);
   const Received offers = received(Kind::kOrphan);
@@ -270,7 +270,7 @@ TEST_F(Fleet, AWipedTapWaitsForLiveRelaysOnly) {
   wipe(1);
   run(3 * kRollCall);
   EXPECT_FALSE(taps[1]->ready());
-  EXPECT_EQ(taps[1]->keeper_counts().awaited, 12);
+  EXPECT_EQ(taps[1]->housekeeping_counts().awaited, 12);
   silent = {12};
   run(kSilence + kPingInterval);
   EXPECT_TRUE(taps[1]->ready());
@@ -282,12 +282,12 @@ TEST_F(Fleet, AnIdleShardPingsATapOnlyInItsTurnAndBothStayAlive) {
   const uint64_t before = port.find(1)->channel.sent;
   for (const Instant end = now + 2 * port.turn(); now < end; run(1ms)) {
     ASSERT_TRUE(port.find(1)->is_live(now));
-    ASSERT_EQ(taps[1]->keeper_counts().relays_up, 3);
+    ASSERT_EQ(taps[1]->housekeeping_counts().relays_up, 3);
   }
   EXPECT_EQ(port.find(1)->channel.sent - before, 2);
   silent = {kFirstRelay};
   run(port.turn() + kSilence + kPingInterval);
-  EXPECT_EQ(taps[1]->keeper_counts().relays_up, 2);
+  EXPECT_EQ(taps[1]->housekeeping_counts().relays_up, 2);
 }
 
 TEST_F(Fleet, AGateMissesAnOwnerAtOnceThoughItWasResting) {
@@ -295,7 +295,7 @@ TEST_F(Fleet, AGateMissesAnOwnerAtOnceThoughItWasResting) {
   hand_off();
   silent = {kFirstRelay};
   run(kOwnerSilence + 1ms);
-  EXPECT_EQ(taps[2]->keeper_counts().orphans, 1);
+  EXPECT_EQ(taps[2]->housekeeping_counts().orphans, 1);
 }
 
 TEST_F(Fleet, NeighboursHaveADeadTapLeftOutBeforeItsTurn) {

@@ -52,7 +52,7 @@ TEST_F(Fleet, AStaleCopyOnlySilences) {
        Restore{.flow = flow.id, .lease = 100s, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});
   run(1s);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
-  EXPECT_EQ(taps[2]->keeper_counts().lingering, 1);
+  EXPECT_EQ(taps[2]->housekeeping_counts().lingering, 1);
   EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
 }
 

@@ -42,7 +42,7 @@ class MockRelay : public backplane::Sink {
   void receive(ByteView datagram, Instant now) {
     const auto message = port.open(datagram, now);
     if (message && message->header.kind != backplane::Kind::kPong &&
-        message->header.kind != backplane::Kind::kHail) {
+        message->header.kind != backplane::Kind::kPingRequest) {
       inbox.push_back({message->header, to_bytes(message->body)});
     }
   }

@@ -37,7 +37,7 @@ class Path : public testing::TestWithParam<std::string> {
       entry.expires -= time;
       entry.born -= time;
       entry.doubt -= entry.doubt == Instant{} ? 0s : time;
-      entry.silenced_at -= time.count() >> kBeatBits;
+      entry.silenced_at -= time.count() >> kPauseUnitBits;
     }
   }
 

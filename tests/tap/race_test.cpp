@@ -35,7 +35,7 @@ TEST(Race, AClaimWinsOnlyWithTheExactCountOfPacketsThatPassed) {
       Scratch scratch;
       Host host(memory.get(), scratch, ring, no_frame, now);
       do {
-        claim.passed = std::max(entry.voice().packets, 100U);
+        claim.passed = std::max(entry.state().packets, 100U);
       } while (take_claim(host, entry, claim, 0, now) != Status::kOk);
     }
     ASSERT_EQ(passed, claim.passed);

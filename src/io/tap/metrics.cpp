@@ -92,7 +92,8 @@ void report_checkers(std::span<const CheckerCounts> checkers, Metrics& metrics) 
 }  // namespace
 
 void report_tap(const tap::Counters& path, std::span<const CheckerCounts> checkers,
-                const tap::KeeperCounts& keeper, uint64_t card_drops, Metrics& metrics) {
+                const tap::HousekeepingCounts& housekeeping, uint64_t card_drops,
+                Metrics& metrics) {
   for (const Row& row : kRows) {
     row.family.add(metrics, path[row.count], row.label);
   }
@@ -101,12 +102,12 @@ void report_tap(const tap::Counters& path, std::span<const CheckerCounts> checke
   const auto gauge = [&](const char* name, const char* help, uint64_t value) {
     metrics.gauge(name, help, static_cast<double>(value));
   };
-  gauge("refract_tap_flows", "Watched and owned flows.", keeper.watched + keeper.owned);
-  gauge("refract_tap_owned_flows", "Flows whose decoy is silenced.", keeper.owned);
-  gauge("refract_tap_lingering_flows", "Entries of flows that have ended.", keeper.lingering);
-  gauge("refract_tap_orphans", "Flows that wait for a successor.", keeper.orphans);
-  gauge("refract_tap_relays_up", "Relay shards that are heard.", keeper.relays_up);
-  gauge("refract_tap_taps_up", "Other taps whose daemons are heard.", keeper.taps_up);
+  gauge("refract_tap_flows", "Watched and owned flows.", housekeeping.watched + housekeeping.owned);
+  gauge("refract_tap_owned_flows", "Flows whose decoy is silenced.", housekeeping.owned);
+  gauge("refract_tap_lingering_flows", "Entries of flows that have ended.", housekeeping.lingering);
+  gauge("refract_tap_orphans", "Flows that wait for a successor.", housekeeping.orphans);
+  gauge("refract_tap_relays_up", "Relay shards that are heard.", housekeeping.relays_up);
+  gauge("refract_tap_taps_up", "Other taps whose daemons are heard.", housekeeping.taps_up);
 }
 
 }  // namespace refract::io

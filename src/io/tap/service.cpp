@@ -60,7 +60,8 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
 
   drop_privileges({CAP_BPF, CAP_NET_ADMIN});
   std::ranges::for_each(checkers_, &CheckerThread::start);
-  keeper_.emplace(maps_.tables(), devices_, socket_).set_pass_link_state(self_.pass_link_state);
+  housekeeping_.emplace(maps_.tables(), devices_, socket_)
+      .set_pass_link_state(self_.pass_link_state);
   monitor_.emplace(
       self_.metrics, [this](Metrics& metrics) { collect(metrics); }, [this] { return trouble(); });
 }
@@ -99,7 +100,7 @@ void TapService::reload() {
     self.id = self_.id;
   }
   apply_fleet(maps_.shared(), fleet, self, keys.backplane);
-  keeper_->set_pass_link_state(self.pass_link_state);
+  housekeeping_->set_pass_link_state(self.pass_link_state);
   for (CheckerThread& checker : checkers_) {
     checker.set_keys(keys);
   }
@@ -108,7 +109,7 @@ void TapService::reload() {
 void TapService::collect(Metrics& metrics) const {
   std::vector<tap::CheckerCounts> checkers(checkers_.size());
   std::ranges::transform(checkers_, checkers.begin(), &CheckerThread::counts);
-  report_tap(maps_.counters(), checkers, keeper_->counts(),
+  report_tap(maps_.counters(), checkers, housekeeping_->counts(),
              devices_[0].drops() + devices_[1].drops(), metrics);
 }
 
@@ -116,7 +117,7 @@ std::optional<std::string> TapService::trouble() const {
   if (raw::peek(maps_.shared().ready)) {
     return std::nullopt;
   }
-  const uint16_t awaited = keeper_->counts().awaited;
+  const uint16_t awaited = housekeeping_->counts().awaited;
   return awaited == 0 ? "listening for the other nodes"
                       : fmt::format("catching up with the node whose id is {}", awaited);
 }

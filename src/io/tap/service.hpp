@@ -29,7 +29,7 @@ class TapService {
   Descriptor socket_;
   Maps maps_;
   std::list<CheckerThread> checkers_;
-  std::optional<KeeperThread> keeper_;
+  std::optional<HousekeepingThread> housekeeping_;
   std::optional<Monitor> monitor_;
 };
 

@@ -51,32 +51,32 @@ void CheckerThread::run(const std::stop_token& stop) {
   }
 }
 
-KeeperThread::KeeperThread(const tap::Tables& tables, const Devices& devices,
-                           const Descriptor& socket)
+HousekeepingThread::HousekeepingThread(const tap::Tables& tables, const Devices& devices,
+                                       const Descriptor& socket)
     : shared_(*tables.shared),
       devices_(devices),
       sink_(socket),
-      keeper_(tables, sink_, now()),
+      housekeeping_(tables, sink_, now()),
       liveness_(*tables.shared, prober_, now()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void KeeperThread::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "keeper");
+void HousekeepingThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "housekeeping");
   while (!stop.stop_requested()) {
     liveness_.handle_timer(now());
-    keeper_.handle_timer(now());
+    housekeeping_.handle_timer(now());
     sink_.flush();
-    counts_.set(keeper_.counts());
+    counts_.set(housekeeping_.counts());
     tend_link(now());
     for (const auto [relay, is_listening] :
-         prober_.await(std::min(keeper_.next_timer(), liveness_.next_timer()))) {
+         prober_.await(std::min(housekeeping_.next_timer(), liveness_.next_timer()))) {
       liveness_.handle_answer(relay, is_listening, now());
     }
   }
 }
 
 // Ports that were down stay down until the tap has caught up, so that no route uses it before.
-void KeeperThread::tend_link(Instant now) {
+void HousekeepingThread::tend_link(Instant now) {
   try {
     if (link_) {
       link_->update(pass_link_state_, now);

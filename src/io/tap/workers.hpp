@@ -10,7 +10,7 @@
 #include "io/tap/ring_reader.hpp"
 #include "io/tap/tcp_prober.hpp"
 #include "tap/checker.hpp"
-#include "tap/keeper.hpp"
+#include "tap/housekeeping.hpp"
 
 namespace refract::io {
 
@@ -71,12 +71,12 @@ class CheckerThread {
   std::jthread thread_;
 };
 
-class KeeperThread {
+class HousekeepingThread {
  public:
-  KeeperThread(const tap::Tables& tables, const Devices& devices, const Descriptor& socket);
+  HousekeepingThread(const tap::Tables& tables, const Devices& devices, const Descriptor& socket);
 
   void set_pass_link_state(bool pass) { pass_link_state_ = pass; }
-  [[nodiscard]] tap::KeeperCounts counts() const { return counts_.get(); }
+  [[nodiscard]] tap::HousekeepingCounts counts() const { return counts_.get(); }
 
  private:
   void run(const std::stop_token& stop);
@@ -85,13 +85,13 @@ class KeeperThread {
   const tap::Shared& shared_;
   const Devices& devices_;
   DatagramSink sink_;
-  tap::Keeper keeper_;
+  tap::Housekeeping housekeeping_;
   TcpProber prober_;
   tap::Liveness liveness_;
   std::optional<LinkState> link_;
   bool link_failed_ = false;
   std::atomic<bool> pass_link_state_ = false;
-  Posted<tap::KeeperCounts> counts_;
+  Posted<tap::HousekeepingCounts> counts_;
   std::jthread thread_;
 };
 

@@ -23,17 +23,18 @@ inline bool takes_stray(Entry& entry, const Layout& layout, Instant now) {
   if (!could_be_of(entry, layout)) {
     return false;
   }
-  const Voice voice = entry.voice();
+  const FlowState state = entry.state();
   if (entry.is_live(now)) {
-    return voice.phase != Phase::kWatched || voice.packets < kMostWatched;
+    return state.phase != Phase::kWatched || state.packets < kMostWatched;
   }
-  return !voice.silences() && layout.has(Layout::kAck) &&
-         Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket)).packets < kMostWatched;
+  return !state.silences() && layout.has(Layout::kAck) &&
+         FlowState::of(raw::fetch_add(entry.state_word, FlowState::kOnePacket)).packets <
+             kMostWatched;
 }
 
 // A host that has answered as one with no socket has nothing else to say.
 inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
-  if (!entry.is_live(exchange.now) || entry.voice().phase != Phase::kClosed || entry.superseded ||
+  if (!entry.is_live(exchange.now) || entry.state().phase != Phase::kClosed || entry.superseded ||
       entry.link.size == 0 || !exchange.scratch.layout.has(Layout::kRst)) {
     return Verdict::kDrop;
   }
@@ -78,7 +79,7 @@ inline Verdict handle_carried(Exchange& exchange) {
                  ? Verdict::kAsFromDecoy
                  : Verdict::kDrop;
     case Kind::kRecall:
-      return is_live_gate && entry->voice().owner == exchange.sender ? answer_recall(host, *entry)
+      return is_live_gate && entry->state().owner == exchange.sender ? answer_recall(host, *entry)
                                                                      : Verdict::kDrop;
     case Kind::kReset:
       return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;

@@ -19,7 +19,7 @@ inline bool follows(const backplane::ClientProgress& client, const Layout& layou
 // point, and so it may a later connection whose SYN took another link.
 inline bool belongs(const Entry& entry, const Layout& layout) {
   constexpr uint32_t kMostUnseen = 4 << 20;
-  const bool may_guess = entry.client.known == 0 || entry.voice().phase != Phase::kClosed;
+  const bool may_guess = entry.client.known == 0 || entry.state().phase != Phase::kClosed;
   return !layout.has(Layout::kSyn) && !entry.superseded &&
          (follows(entry.client, layout) ||
           (may_guess && layout.seq - entry.flow.client_isn < kMostUnseen));
@@ -89,19 +89,19 @@ inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) 
 }
 
 inline void close_owned(Entry& entry, uint64_t word) {
-  Voice voice = Voice::of(word);
-  voice.phase = Phase::kClosed;
-  if (Voice::of(word).phase == Phase::kOwned &&
-      raw::swap_if(entry.voice_word, word, voice.word())) {
+  FlowState state = FlowState::of(word);
+  state.phase = Phase::kClosed;
+  if (FlowState::of(word).phase == Phase::kOwned &&
+      raw::swap_if(entry.state_word, word, state.word())) {
     entry.emits = false;
   }
 }
 
 inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
-  const uint64_t word = raw::peek(entry.voice_word);
-  const Voice voice = Voice::of(word);
-  if (voice.phase == Phase::kOwned && host.shared.ready &&
-      is_abandoned(host, entry, voice.owner, now)) {
+  const uint64_t word = raw::peek(entry.state_word);
+  const FlowState state = FlowState::of(word);
+  if (state.phase == Phase::kOwned && host.shared.ready &&
+      is_abandoned(host, entry, state.owner, now)) {
     close_owned(entry, word);
   }
 }
@@ -156,7 +156,7 @@ inline Verdict from_client(Host& host, Entry& entry, Instant now) {
     return Verdict::kToDecoy;
   }
   close_if_abandoned(host, entry, now);
-  switch (entry.voice().phase) {
+  switch (entry.state().phase) {
     case Phase::kOwned:
       return divert(host, entry, now);
     case Phase::kClosed:

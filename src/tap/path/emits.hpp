@@ -16,7 +16,7 @@ inline void note_deposed(Exchange& exchange, Entry* entry) {
   scratch.counters.add(Count::kDeposed);
   const bool known =
       entry != nullptr && number - backplane::emit_number(entry->flow, 0) <= UINT16_MAX;
-  const bool taken = known && entry->voice().phase == Phase::kOwned;
+  const bool taken = known && entry->state().phase == Phase::kOwned;
   scratch.layout.flow.client_isn = 0;
   exchange.reply_about(scratch.layout.flow, Kind::kDeposed,
                        {taken ? Status::kTaken : Status::kUnknown, known ? entry : nullptr});

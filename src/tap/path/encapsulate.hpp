@@ -17,26 +17,26 @@ inline Entry* entry_from(Host& host, Side side, Instant now) {
   return entry != nullptr && entry->is_live(now) ? entry : nullptr;
 }
 
-inline uint32_t owner_or_spare(Host& host, Voice voice, Instant now) {
-  return host.shared.peer(voice.owner).is_live(now) ? voice.owner : host.shared.spare_relay;
+inline uint32_t owner_or_spare(Host& host, FlowState state, Instant now) {
+  return host.shared.peer(state.owner).is_live(now) ? state.owner : host.shared.spare_relay;
 }
 
-// Sets the header's kind and number, and returns the receiver. The voice may have changed since the
+// Sets the header's kind and number, and returns the receiver. The state may have changed since the
 // frame was decided on, but not so that a decoy packet that passed counts as silenced: no claim can
 // win before the relay has had its copy.
 inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
   using backplane::Kind;
   backplane::Header& header = host.scratch.header;
-  const Voice voice = entry.voice();
+  const FlowState state = entry.state();
   header.number = 0;
-  if (side == Side::kClient && voice.phase == Phase::kClosed) {
+  if (side == Side::kClient && state.phase == Phase::kClosed) {
     header.kind = Kind::kStraggler;
     header.number = raw::load<uint32_t>(&entry.path);
-    return owner_or_spare(host, voice, now);
+    return owner_or_spare(host, state, now);
   }
   if (side == Side::kClient) {
-    header.kind = voice.silences() ? Kind::kDiverted : Kind::kFromClient;
-    if (voice.phase == Phase::kOwned && entry.doubt != Instant{}) {
+    header.kind = state.silences() ? Kind::kDiverted : Kind::kFromClient;
+    if (state.phase == Phase::kOwned && entry.doubt != Instant{}) {
       const Layout& layout = host.scratch.layout;
       header.number = layout.is_icmp || belongs(entry, layout) ? backplane::kInDoubt
                                                                : backplane::kOfAnotherConnection;
@@ -48,14 +48,14 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
     if (gate != Shared::kNoPeer && host.shared.peer(gate).heard != Instant{}) {
       return gate;
     }
-    return owner_or_spare(host, voice, now);
-  } else if (voice.silences()) {
+    return owner_or_spare(host, state, now);
+  } else if (state.silences()) {
     header.kind = Kind::kSilenced;
   } else {
     header.kind = Kind::kFromDecoy;
     header.number = raw::fetch_add(entry.copies, 1) + 1;
   }
-  return voice.owner;
+  return state.owner;
 }
 
 inline bool wrap_for(Host& host, Peer& peer, Instant now) {

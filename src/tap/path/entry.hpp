@@ -16,7 +16,7 @@ enum class Phase : uint8_t {
 
 // Who is heard on a flow, in one word. Every packet in the decoy's name adds to the count and every
 // claim swaps the word, so the processor puts them all in one order.
-struct Voice {
+struct FlowState {
   static constexpr uint64_t kOnePacket = uint64_t{1} << 32;
 
   Phase phase = Phase::kWatched;
@@ -24,7 +24,7 @@ struct Voice {
   uint16_t epoch = 0;
   uint32_t packets = 0;
 
-  static Voice of(uint64_t word) {
+  static FlowState of(uint64_t word) {
     return {static_cast<Phase>(word & 3), static_cast<uint16_t>(word >> 2 & 0x3fff),
             static_cast<uint16_t>(word >> 16), static_cast<uint32_t>(word >> 32)};
   }
@@ -49,8 +49,8 @@ struct alignas(8) LinkHeader {
   uint8_t size = 0;
 };
 
-// A beat is 2^28 nanoseconds, about a quarter of a second.
-inline constexpr int kBeatBits = 28;
+// Pauses are counted in units of 2^28 nanoseconds, about a quarter of a second.
+inline constexpr int kPauseUnitBits = 28;
 
 // Only the data path writes entries. The daemon runs it for joined fragments, but takes no lock
 // there, so a paused daemon can hold nothing up.
@@ -58,7 +58,7 @@ struct alignas(64) Entry {
   FlowId flow;
   // An expired entry is as good as none, and its place is free.
   Instant expires;
-  uint64_t voice_word = 0;
+  uint64_t state_word = 0;
   uint16_t gate = 0;  // a node, or 0 while unknown
   bool fin_sent = false;
   bool decoy_was_reset = false;
@@ -68,12 +68,13 @@ struct alignas(64) Entry {
   uint32_t kept_to = 0;
   uint32_t keep_to = 0;
   backplane::ClientProgress client;
-  // Copies of the decoy's packets that have left for the relay. Never more than the voice's count.
+  // Copies of the decoy's packets that have left for the relay. Never more than the state's count.
   uint32_t copies = 0;
   // The low halves of the owner's boot, and of the boot of the last tap that took a Restore.
   uint32_t owner_boot = 0;
   uint32_t restored_to = 0;
-  // When the decoy was last silenced, and the longest it has paused: both in beats, which wrap.
+  // When the decoy was last silenced, and the longest it has paused: both in those units, which
+  // wrap.
   uint16_t silenced_at = 0;
   uint16_t longest_pause = 0;
   // The serial of the owners' last packet in the archive, or 0.
@@ -102,10 +103,10 @@ struct alignas(64) Entry {
   backplane::Passed last;
   backplane::Will will;
 
-  [[nodiscard]] Voice voice() const { return Voice::of(raw::peek(voice_word)); }
+  [[nodiscard]] FlowState state() const { return FlowState::of(raw::peek(state_word)); }
   [[nodiscard]] bool is_live(Instant now) const { return now < expires; }
   // A grant that has done nothing yet but drop packets, and so may still vanish with its gate.
-  [[nodiscard]] bool is_tentative() const { return voice().phase == Phase::kOwned && !used; }
+  [[nodiscard]] bool is_tentative() const { return state().phase == Phase::kOwned && !used; }
 };
 
 // A SYN or a SYN-ACK of a listed decoy's connection.

@@ -39,7 +39,7 @@ struct Exchange {
     auto& body = reply<Body>(kind);
     raw::assign(body.flow, flow);
     body.status = outcome.status;
-    body.epoch = outcome.entry != nullptr ? outcome.entry->voice().epoch : 0;
+    body.epoch = outcome.entry != nullptr ? outcome.entry->state().epoch : 0;
     return body;
   }
 

@@ -11,16 +11,16 @@ namespace refract::tap {
 // A decoy that missed its RSTs retransmits at ever longer intervals, each twice the last.
 inline Duration linger_of(const Entry& entry) {
   constexpr uint64_t kLongest = backplane::kLongestBackoff.count();
-  const uint64_t pause = uint64_t{entry.longest_pause} << kBeatBits;
+  const uint64_t pause = uint64_t{entry.longest_pause} << kPauseUnitBits;
   return Duration(std::clamp<uint64_t>(3 * pause, backplane::kLinger.count(), kLongest));
 }
 
 inline void note_silenced(Entry& entry, Instant now) {
-  const auto beat = static_cast<uint16_t>(now.time_since_epoch().count() >> kBeatBits);
+  const auto unit = static_cast<uint16_t>(now.time_since_epoch().count() >> kPauseUnitBits);
   if (entry.decoy_was_reset) {
-    entry.longest_pause = std::max<uint16_t>(entry.longest_pause, beat - entry.silenced_at);
+    entry.longest_pause = std::max<uint16_t>(entry.longest_pause, unit - entry.silenced_at);
   }
-  entry.silenced_at = beat;
+  entry.silenced_at = unit;
 }
 
 inline Verdict onward_from(Side side) {
@@ -68,7 +68,7 @@ inline bool could_be_of(const Entry& entry, const Layout& layout) {
 
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
 // RST, since any earlier one may have been lost or inexact.
-inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
+inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
   const Layout& layout = host.scratch.layout;
   host.scratch.counters.add(Count::kSilenced);
   if (layout.has(Layout::kRst) || !layout.has(Layout::kAck)) {
@@ -77,7 +77,7 @@ inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
     return Verdict::kDrop;
   }
   note_silenced(entry, now);
-  if (voice.phase == Phase::kClosed) {
+  if (state.phase == Phase::kClosed) {
     entry.expires = std::max(entry.expires, now + linger_of(entry));
   } else if (entry.keep_to != entry.kept_to && layout.payload_size() > 0 &&
              seq_before(entry.kept_to, layout.seq_end()) && seq_before(layout.seq, entry.keep_to)) {
@@ -94,32 +94,32 @@ inline Verdict silence(Host& host, Entry& entry, Voice voice, Instant now) {
 }
 
 // XDP can fork only one copy for the backplane, so the daemon sends the second.
-inline void mirror_again(Host& host, Hash hash, Voice voice, Side side) {
-  if (voice.phase == Phase::kWatched && host.shared.peer(voice.owner).lossy) {
-    host.scratch.hello.watcher = voice.owner;
-    host.scratch.hello.number = side == Side::kDecoy ? voice.packets : 0;
+inline void mirror_again(Host& host, Hash hash, FlowState state, Side side) {
+  if (state.phase == Phase::kWatched && host.shared.peer(state.owner).lossy) {
+    host.scratch.hello.watcher = state.owner;
+    host.scratch.hello.number = side == Side::kDecoy ? state.packets : 0;
     copy_to_checker(host, hash, HelloCopy::Part::kMirrored);
   }
 }
 
 inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
-  Voice voice = entry.voice();
+  FlowState state = entry.state();
   const bool is_gate = entry.gate == host.shared.self.id.node;
-  if (voice.phase == Phase::kWatched && is_gate) {
+  if (state.phase == Phase::kWatched && is_gate) {
     // The step that races the claim: whichever comes first decides about this packet.
-    voice = Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket));
-    if (voice.phase == Phase::kWatched) {
+    state = FlowState::of(raw::fetch_add(entry.state_word, FlowState::kOnePacket));
+    if (state.phase == Phase::kWatched) {
       record_sent(host.scratch, entry, now);
       host.scratch.counters.add(Count::kMirrored);
       return Verdict::kToClientAndBackplane;
     }
   }
-  if (voice.phase == Phase::kReleased || !could_be_of(entry, layout)) {
+  if (state.phase == Phase::kReleased || !could_be_of(entry, layout)) {
     return Verdict::kToClient;
   }
-  if (voice.silences()) {
-    return silence(host, entry, voice, now);
+  if (state.silences()) {
+    return silence(host, entry, state, now);
   }
   // Only the gate may let a watched flow's decoy be heard.
   host.scratch.counters.add(Count::kStrays);
@@ -138,7 +138,7 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
   if (is_another) {
     close_if_abandoned(host, entry, now);
   }
-  const bool is_closed = entry.voice().phase == Phase::kClosed;
+  const bool is_closed = entry.state().phase == Phase::kClosed;
   entry.superseded |= is_closed;
   return is_another || is_closed;
 }
@@ -169,7 +169,7 @@ inline Verdict forward(Host& host, Side side) {
       const Verdict verdict =
           side == Side::kClient ? from_client(host, *entry, now) : from_decoy(host, *entry, now);
       if (verdict == Verdict::kToClientAndBackplane || verdict == Verdict::kToDecoyAndBackplane) {
-        mirror_again(host, hash, entry->voice(), side);
+        mirror_again(host, hash, entry->state(), side);
       }
       // A client's packet that merely passes may start a new connection on the same ports.
       if (side == Side::kDecoy || verdict != Verdict::kToDecoy) {

@@ -14,8 +14,8 @@ inline Duration long_linger(Instant born, Instant now) {
   return Duration(std::max((born + backplane::kLongLinger - now).count(), +kLeast));
 }
 
-// Whether a flow may go from one voice to the other, and if not, why. Phase and epoch only rise.
-inline Status judge(Voice old, Voice wanted) {
+// Whether a flow may go from one state to the other, and if not, why. Phase and epoch only rise.
+inline Status judge(FlowState old, FlowState wanted) {
   const bool same_owner = old.owner == wanted.owner;
   if (!wanted.silences()) {
     if (old.silences()) {
@@ -29,15 +29,15 @@ inline Status judge(Voice old, Voice wanted) {
   return old.phase > wanted.phase ? Status::kUnknown : Status::kOk;
 }
 
-// Swaps the voice if `allowed` says so. The count may move meanwhile, so it tries a few times.
+// Swaps the state if `allowed` says so. The count may move meanwhile, so it tries a few times.
 template <typename Allowed>
-Status change_voice(Entry& entry, Voice wanted, Allowed allowed) {
+Status change_state(Entry& entry, FlowState wanted, Allowed allowed) {
 #pragma GCC unroll 1
   for (int attempt = 0; attempt < 3; ++attempt) {
-    const uint64_t word = raw::peek(entry.voice_word);
-    const Status status = allowed(Voice::of(word));
-    wanted.packets = Voice::of(word).packets;
-    if (status != Status::kOk || raw::swap_if(entry.voice_word, word, wanted.word())) {
+    const uint64_t word = raw::peek(entry.state_word);
+    const Status status = allowed(FlowState::of(word));
+    wanted.packets = FlowState::of(word).packets;
+    if (status != Status::kOk || raw::swap_if(entry.state_word, word, wanted.word())) {
       return status;
     }
   }
@@ -50,7 +50,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   raw::assign(entry.flow, notice.flow);
   entry.doubt = Instant{};
   entry.born = notice.age.born(now);
-  entry.voice_word = notice.voice.word();
+  entry.state_word = notice.state.word();
   entry.gate = 0;
   entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
       entry.continued = false;
@@ -69,7 +69,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
 inline void learn_gate(Host& host, Entry& entry, const Notice& notice) {
   const uint16_t self = host.shared.self.id.node;
   // A tap that was cut off may have seen the SYN-ACK too, and only now hears of the real gate.
-  if (entry.gate == self && (entry.emits || !notice.voice.silences())) {
+  if (entry.gate == self && (entry.emits || !notice.state.silences())) {
     return;
   }
   if (notice.link.size != 0) {
@@ -81,14 +81,14 @@ inline void learn_gate(Host& host, Entry& entry, const Notice& notice) {
 }
 
 inline Duration lease_of(const Host& host, const Entry& entry, const Notice& notice, Instant now) {
-  if (!notice.voice.silences() && entry.gate == host.shared.self.id.node) {
+  if (!notice.state.silences() && entry.gate == host.shared.self.id.node) {
     return backplane::kWatchLease;
   }
-  if (notice.voice.phase == Phase::kWatched) {
+  if (notice.state.phase == Phase::kWatched) {
     // Time alone does not show that no claim won, unless there is no other tap to have granted one.
     return host.shared.taps.count == 0 ? backplane::kWatchLease : backplane::kOwnLease;
   }
-  if (notice.voice.phase != Phase::kClosed) {
+  if (notice.state.phase != Phase::kClosed) {
     return notice.lease;
   }
   const Duration longest = long_linger(entry.born, now);
@@ -104,8 +104,8 @@ inline Duration lease_of(const Host& host, const Entry& entry, const Notice& not
 // Whether a live entry stays, against a notice of another connection on the same ports. A watch
 // proves too little to end an owned flow, since the censor can make a SYN and a tag.
 inline bool outranks(const Entry& entry, const Notice& notice, Instant now) {
-  return notice.age.born(now) < entry.born || notice.voice.phase == Phase::kReleased ||
-         (entry.voice().phase == Phase::kOwned && !notice.voice.silences());
+  return notice.age.born(now) < entry.born || notice.state.phase == Phase::kReleased ||
+         (entry.state().phase == Phase::kOwned && !notice.state.silences());
 }
 
 // Whether this tap has seen the end of a flow for which it has no live entry. Whoever still speaks
@@ -114,10 +114,10 @@ inline bool has_seen_end(Host& host, const Entry* entry, const Notice& notice, H
                          Instant now) {
   if (entry != nullptr && entry->flow.client_isn == notice.flow.client_isn) {
     return entry->superseded ||
-           (entry->voice().phase == Phase::kClosed && notice.voice.phase != Phase::kClosed);
+           (entry->state().phase == Phase::kClosed && notice.state.phase != Phase::kClosed);
   }
   const Instant born = notice.age.born(now);
-  return notice.voice.silences() && ((entry != nullptr && born < entry->born) ||
+  return notice.state.silences() && ((entry != nullptr && born < entry->born) ||
                                      has_accepted_other(host, notice.flow, hash, born));
 }
 
@@ -135,19 +135,19 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
   Entry* entry = find_entry(host, notice.flow, hash);
   const bool is_held = holds(entry, notice.flow, now);
   // A flow dies with its gate's memory.
-  if (notice.gate == host.shared.self.id.node && notice.voice.silences() &&
+  if (notice.gate == host.shared.self.id.node && notice.state.silences() &&
       !(is_held && entry->emits)) {
-    notice.voice.phase = Phase::kClosed;
+    notice.state.phase = Phase::kClosed;
   }
   bool was_closed = false;
   if (is_held) {
-    was_closed = entry->voice().phase == Phase::kClosed;
+    was_closed = entry->state().phase == Phase::kClosed;
     const Status status =
-        change_voice(*entry, notice.voice, [&](Voice old) { return judge(old, notice.voice); });
+        change_state(*entry, notice.state, [&](FlowState old) { return judge(old, notice.state); });
     if (status != Status::kOk) {
       return {status, entry};
     }
-    if (notice.voice.phase == Phase::kWatched) {
+    if (notice.state.phase == Phase::kWatched) {
       // A repeat adds no time for claims.
       learn_gate(host, *entry, notice);
       entry->expires = std::min(entry->expires, now + lease_of(host, *entry, notice, now));
@@ -155,7 +155,7 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     }
   } else {
     const bool ends =
-        notice.voice.phase == Phase::kReleased || notice.voice.phase == Phase::kClosed;
+        notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
     if (host.shared.observe_only) {
       return {};
     }
@@ -168,24 +168,24 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry = entry != nullptr ? entry : lock.take_free_entry(now);
     if (entry == nullptr) {
       host.scratch.counters.add(Count::kTableFull);
-      return {notice.voice.phase == Phase::kReleased ? Status::kOk : Status::kFull};
+      return {notice.state.phase == Phase::kReleased ? Status::kOk : Status::kFull};
     }
     host.shared.decoys_used.add(notice.flow.key.decoy);
     start_entry(*entry, notice, now);
     if (!host.shared.ready) {
       // The decoy may have been backing off behind this link while it was down.
-      entry->longest_pause = backplane::kLongestBackoff.count() >> kBeatBits;
+      entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
     }
   }
   learn_gate(host, *entry, notice);
   entry->owner_boot = notice.owner_boot;
-  if (notice.voice.silences()) {
+  if (notice.state.silences()) {
     entry->used = true;
     entry->path = notice.path;
     entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
     // A copy of a closed entry may be of this very TIME-WAIT.
     entry->emits &=
-        notice.voice.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
+        notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
   }
   if (!notice.is_copy) {
     entry->doubt = Instant{};
@@ -204,11 +204,11 @@ inline bool takes_first_claim(const Entry& entry, Instant now) {
 
 // At the gate it races the claim, as a packet does.
 inline bool end_watch(Entry& entry) {
-  const uint64_t word = raw::peek(entry.voice_word);
-  Voice voice = Voice::of(word);
-  const bool is_watched = voice.phase == Phase::kWatched;
-  voice.phase = Phase::kReleased;
-  return is_watched && raw::swap_if(entry.voice_word, word, voice.word());
+  const uint64_t word = raw::peek(entry.state_word);
+  FlowState state = FlowState::of(word);
+  const bool is_watched = state.phase == Phase::kWatched;
+  state.phase = Phase::kReleased;
+  return is_watched && raw::swap_if(entry.state_word, word, state.word());
 }
 
 // Ends a watch that its relay has not. If all the taps have answered and none knows, the gate has
@@ -229,21 +229,21 @@ inline void hear_inquiry(Host& host, Entry& entry, const backplane::Inquiry& rep
 // For a node that may lack the entry. A tentative grant is copied as a watch.
 inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restore& to,
                            Instant now) {
-  const Voice voice = entry.voice();
+  const FlowState state = entry.state();
   raw::assign(to.flow, entry.flow);
   to.owner_boot = entry.owner_boot;
   // One that has expired lingers once more at the asker.
   to.lease = entry.is_live(now) ? entry.expires - now : Duration{};
-  to.owner = shared.peer(voice.owner).id;
-  to.epoch = entry.is_tentative() ? 0 : voice.epoch;
+  to.owner = shared.peer(state.owner).id;
+  to.epoch = entry.is_tentative() ? 0 : state.epoch;
   to.gate = entry.gate;
-  to.closed = static_cast<uint8_t>(voice.phase == Phase::kClosed || !entry.is_live(now));
+  to.closed = static_cast<uint8_t>(state.phase == Phase::kClosed || !entry.is_live(now));
   to.age = backplane::Age::of(entry.born, now);
   to.path = entry.path;
   to.next_seq = entry.next_seq;
 }
 
-inline Status judge_claim(Voice old, const backplane::Claim& claim, uint16_t claimant,
+inline Status judge_claim(FlowState old, const backplane::Claim& claim, uint16_t claimant,
                           bool in_time) {
   if (old.phase == Phase::kOwned) {
     const bool succeeds = claim.epoch == old.epoch + 1;
@@ -262,7 +262,7 @@ inline Status judge_claim(Voice old, const backplane::Claim& claim, uint16_t cla
 inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim, uint16_t claimant,
                          Instant now) {
   const bool in_time = takes_first_claim(entry, now);
-  const Voice before = entry.voice();
+  const FlowState before = entry.state();
   if (before.phase == Phase::kWatched) {
     if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {
       return Status::kMoved;
@@ -270,9 +270,9 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
     entry.kept_to = entry.next_seq;
     entry.keep_to = entry.next_seq + claim.keep_bytes;
   }
-  const Status status = change_voice(entry, {Phase::kOwned, claimant, claim.epoch}, [&](Voice old) {
-    return judge_claim(old, claim, claimant, in_time);
-  });
+  const Status status =
+      change_state(entry, {Phase::kOwned, claimant, claim.epoch},
+                   [&](FlowState old) { return judge_claim(old, claim, claimant, in_time); });
   if (status != Status::kOk) {
     host.scratch.counters.add(Count::kClaimsRefused);
     return status;
@@ -303,13 +303,13 @@ inline bool leaves_gap(const Host& host, const Entry& entry) {
 // step, so a successor may learn of a packet that never left, but never misses one that did.
 inline bool admit(Host& host, Entry& entry, uint16_t sender, uint32_t number, Instant now) {
   const uint32_t epoch = number - backplane::emit_number(entry.flow, 0);
-  if (!entry.emits || !entry.voice().is(sender, epoch)) {
+  if (!entry.emits || !entry.state().is(sender, epoch)) {
     return false;
   }
   entry.used = true;
   entry.continued |= host.scratch.layout.seq_end() != host.scratch.layout.seq;
   record_sent(host.scratch, entry, now);
-  return Voice::of(raw::fetch_add(entry.voice_word, Voice::kOnePacket)).is(sender, epoch);
+  return FlowState::of(raw::fetch_add(entry.state_word, FlowState::kOnePacket)).is(sender, epoch);
 }
 
 }  // namespace refract::tap

@@ -26,8 +26,8 @@ inline const Handshake* read_watch(Exchange& exchange, Notice& notice, Hash hash
 }
 
 inline void read_own(const backplane::Own& own, Notice& notice) {
-  notice.voice.phase = Phase::kOwned;
-  notice.voice.epoch = own.epoch;
+  notice.state.phase = Phase::kOwned;
+  notice.state.epoch = own.epoch;
   notice.lease = backplane::kOwnLease;
   notice.gate = own.gate;
   notice.age = own.age;
@@ -37,8 +37,8 @@ inline void read_own(const backplane::Own& own, Notice& notice) {
 
 inline void read_release(const backplane::Release& release, Notice& notice) {
   const bool is_plain = release.epoch == 0;
-  notice.voice.phase = is_plain ? Phase::kReleased : Phase::kClosed;
-  notice.voice.epoch = release.epoch;
+  notice.state.phase = is_plain ? Phase::kReleased : Phase::kClosed;
+  notice.state.epoch = release.epoch;
   notice.lease = is_plain ? +backplane::kTombstone : static_cast<int>(release.remains) * 10s;
   notice.age = release.age;
   notice.path = release.path;
@@ -48,7 +48,7 @@ inline void read_release(const backplane::Release& release, Notice& notice) {
 inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& notice) {
   const Phase phase = copy.closed != 0 ? Phase::kClosed : Phase::kOwned;
   // An owner that is no longer listed still silences its decoy.
-  notice.voice = {copy.epoch == 0 ? Phase::kWatched : phase,
+  notice.state = {copy.epoch == 0 ? Phase::kWatched : phase,
                   static_cast<uint16_t>(shared.place_of(copy.owner)), copy.epoch};
   notice.owner_boot = copy.owner_boot;
   notice.lease = copy.lease;
@@ -85,7 +85,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   Notice& notice = exchange.scratch.notice;
   raw::clear(notice);
   raw::assign(notice.flow, exchange.request<FlowId>());
-  notice.voice = {.owner = exchange.sender};
+  notice.state = {.owner = exchange.sender};
   notice.owner_boot = exchange.peer().channel.boot;
   notice.path = {};
   const Handshake* syn_ack = nullptr;
@@ -102,13 +102,13 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   // A tap that starts no handoffs still takes the watches that keep other gates' promises.
   const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
   // A copy of a watch may be older than the watch's end.
-  const bool ignores = notice.is_copy && shared.ready && !notice.voice.silences();
-  const Phase asked = notice.voice.phase;
+  const bool ignores = notice.is_copy && shared.ready && !notice.state.silences();
+  const Phase asked = notice.state.phase;
   Outcome outcome = declines  ? Outcome{Status::kFull}
                     : ignores ? Outcome{}
                               : apply(exchange.host, notice, hash, exchange.now);
   // This is the gate that it names, and has lost the flow.
-  if (outcome.status == Status::kOk && notice.voice.phase != asked) {
+  if (outcome.status == Status::kOk && notice.state.phase != asked) {
     outcome.status = Status::kUnknown;
   }
   if (kind == Kind::kWatch) {
@@ -131,14 +131,14 @@ inline bool answer_inquiry(Exchange& exchange, Entry* entry) {
   if (is_gate) {
     end_watch(*entry);
   }
-  if (knows && entry->voice().silences()) {
+  if (knows && entry->state().silences()) {
     describe_entry(exchange.host.shared, *entry, exchange.reply<backplane::Restore>(),
                    exchange.now);
     return !entry->is_tentative();
   }
   auto& body = exchange.reply<backplane::Inquiry>(Kind::kInquiryReply);
   raw::assign(body, inquiry);
-  if (knows && entry->voice().phase == Phase::kReleased) {
+  if (knows && entry->state().phase == Phase::kReleased) {
     body.answer = backplane::Inquiry::Answer::kPlain;
     return true;
   }
@@ -158,9 +158,9 @@ inline bool answer_claim(Exchange& exchange, Entry* entry) {
     return exchange.host.shared.ready;
   }
   body.status = take_claim(exchange.host, *entry, claim, exchange.sender, exchange.now);
-  const Voice voice = entry->voice();
-  body.epoch = voice.epoch;
-  body.passed = voice.packets;
+  const FlowState state = entry->state();
+  body.epoch = state.epoch;
+  body.passed = state.packets;
   if (body.status == Status::kOk) {
     exchange.peer().heard = exchange.now;
     raw::fence();
@@ -180,7 +180,7 @@ inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
     entry.restored_to = exchange.peer().channel.boot;
   }
   if (status == Status::kUnknown && entry.gate == exchange.peer().id.node) {
-    close_owned(entry, raw::peek(entry.voice_word));
+    close_owned(entry, raw::peek(entry.state_word));
   }
 }
 

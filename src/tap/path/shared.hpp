@@ -229,7 +229,7 @@ struct alignas(8) BodyRoom
 // Watch, Own, Release and Restore all say the same thing: the flow has come at least this far.
 struct Notice {
   FlowId flow;
-  Voice voice;
+  FlowState state;
   uint64_t owner_boot = 0;
   Duration lease{};
   // Of the SYN-ACK, if that passed here.

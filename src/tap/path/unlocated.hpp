@@ -51,7 +51,7 @@ inline bool would_wake_decoy(Host& host) {
   }
   frame::read_ports(tcp.data(), layout.flow.key.client, layout.flow.key.decoy);
   const Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
-  return entry != nullptr && entry->is_live(host.now()) && entry->voice().phase == Phase::kOwned;
+  return entry != nullptr && entry->is_live(host.now()) && entry->state().phase == Phase::kOwned;
 }
 
 // A checker makes the packet whole and bare, so that the flow's relay gets it too.

@@ -76,7 +76,7 @@ enum class Kind : uint8_t {
   // From a tap's daemon to a relay, with no answer.
   kTagged = 32,
   kOrphan,
-  kHail,
+  kPingRequest,
 
   // From a shard, in a datagram that is padded with zeros. Nothing waits for the answer.
   kCollect = 48,
@@ -366,9 +366,9 @@ struct Orphan : Restore {
 };
 
 // Asks for a ping to a tap before its turn: the sender has started empty, or misses a neighbour.
-// The receiver believes only the pong or its absence, so a hail need not be fresh.
-struct Hail {
-  static constexpr Kind kKind = Kind::kHail;
+// The receiver believes only the pong or its absence, so a PingRequest need not be fresh.
+struct PingRequest {
+  static constexpr Kind kKind = Kind::kPingRequest;
 
   uint16_t tap = 0;
   ByteArray<6> unused{};

@@ -6,7 +6,7 @@
 
 namespace refract::tap {
 
-struct KeeperCounts : RollCall::Counts {
+struct HousekeepingCounts : RollCall::Counts {
   // Live entries, as of the last walk through the table.
   uint64_t watched = 0;
   uint64_t owned = 0;
@@ -16,20 +16,20 @@ struct KeeperCounts : RollCall::Counts {
 
 // Runs the daemon's duties that follow the clock, and shows them the entries that may concern them:
 // a few at every tick, and all when a peer has come or gone.
-class Keeper {
+class Housekeeping {
  public:
-  Keeper(const Tables& tables, backplane::Sink& sink, Instant now)
+  Housekeeping(const Tables& tables, backplane::Sink& sink, Instant now)
       : tables_(tables),
         shared_(*tables.shared),
         courier_(shared_, sink),
         roll_call_(shared_, courier_, now),
         next_tick_(now) {}
-  Keeper(const Keeper&) = delete;
+  Housekeeping(const Housekeeping&) = delete;
 
   [[nodiscard]] Instant next_timer() const { return std::min(next_tick_, copies_.next_timer()); }
   void handle_timer(Instant now);
 
-  [[nodiscard]] const KeeperCounts& counts() const { return counts_; }
+  [[nodiscard]] const HousekeepingCounts& counts() const { return counts_; }
 
  private:
   bool review_shards(Instant now);
@@ -46,7 +46,7 @@ class Keeper {
   Inquiries inquiries_{shared_, courier_};
   Orphans orphans_{shared_, courier_};
 
-  KeeperCounts counts_;
+  HousekeepingCounts counts_;
   Instant next_tick_;
   // By place in Shared::peers: the boot of each live shard.
   std::map<uint32_t, uint64_t> live_boots_;

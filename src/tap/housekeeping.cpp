@@ -1,10 +1,10 @@
-#include "tap/keeper.hpp"
+#include "tap/housekeeping.hpp"
 
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
 
-void Keeper::handle_timer(Instant now) {
+void Housekeeping::handle_timer(Instant now) {
   const bool was_ready = shared_.ready;
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
   const bool shard_was_lost = review_shards(now);
@@ -28,7 +28,7 @@ void Keeper::handle_timer(Instant now) {
 }
 
 // Says whether a shard may have left flows behind since the last call.
-bool Keeper::review_shards(Instant now) {
+bool Housekeeping::review_shards(Instant now) {
   bool lost = live_boots_.empty();
   for (const uint16_t index : shared_.relays.view()) {
     live_boots_.try_emplace(index);
@@ -42,18 +42,18 @@ bool Keeper::review_shards(Instant now) {
   return lost && !live_boots_.empty();
 }
 
-void Keeper::note(const Entry& entry, Instant now) {
+void Housekeeping::note(const Entry& entry, Instant now) {
   custody_.note(entry, now);
   inquiries_.note(entry, now);
   orphans_.note(entry, now);
 }
 
-void Keeper::take_census(Instant now) {
+void Housekeeping::take_census(Instant now) {
   // That covers the default table in ten seconds.
   constexpr size_t kCensusBuckets = 128;
   const size_t end = std::min(census_bucket_ + kCensusBuckets, tables_.flow_buckets.size());
   visit_live(tables_, census_bucket_, end, now, [&](const Entry& entry) {
-    ++census_[static_cast<size_t>(entry.voice().phase)];
+    ++census_[static_cast<size_t>(entry.state().phase)];
     note(entry, now);
   });
   census_bucket_ = end % tables_.flow_buckets.size();
@@ -65,7 +65,7 @@ void Keeper::take_census(Instant now) {
   }
 }
 
-void Keeper::choose_spare(Instant now) {
+void Housekeeping::choose_spare(Instant now) {
   if (const Peer* relay = choose_successor(shared_, now.time_since_epoch().count(), now)) {
     raw::poke(shared_.spare_relay, relay - shared_.peers.data());
   }
