@@ -11,7 +11,9 @@ using Block = ByteArray<16>;
 
 // The first 16 bytes of a tag's session id, or of a token, before encryption.
 struct Note {
-  static constexpr uint16_t kVersion = 1;
+  // It rises whenever a client could no longer read a relay's records. A flow that was taken over
+  // would then end in an alert, which a censor could see, whereas an unknown tag leaves it plain.
+  static constexpr uint16_t kVersion = 2;
 
   Home home;
   WallTime time;
