@@ -7,6 +7,7 @@
 #include "io/survey/browsing.hpp"
 #include "io/survey/limits_probe.hpp"
 #include "io/system/clock.hpp"
+#include "io/system/yardstick.hpp"
 
 namespace refract::ctl {
 namespace {
@@ -76,6 +77,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
         habits.cookies.size(), cover::kOfferRoom);
   }
   const io::Browsing browsing(site, habits);
+  const Duration yardstick = io::Yardstick().read();
   if (!exists(browsing.key_log())) {
     throw Error("the program of the persona {} made no connection to it", site.persona.name);
   }
@@ -88,6 +90,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
   }
+  profile.yardstick_ns = yardstick / 1ns;
   profile.limits = io::probe_limits(site, profile, 1s * options.timeout_seconds);
   return profile;
 }
