@@ -8,7 +8,7 @@ import json
 import math
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
-from typing import Any, Callable, Iterable
+from typing import Any, Iterable
 
 from bench.relay_cores import shell
 from lab import fleet, network
@@ -41,9 +41,8 @@ def _in_series(first: Link, *rest: Link) -> dict[str, float]:
                           jitter_ms=sum(link.jitter_ms for link in (first, *rest))))
 
 
-def table(plan: Plan, conditions: Conditions, users: Iterable[int],
-          at_edge: Callable[[str], str] = str) -> Table:
-    """For the internet's link simulator. `at_edge` names the users' ports, as taps see them."""
+def table(plan: Plan, conditions: Conditions, users: Iterable[int]) -> Table:
+    """For the internet's link simulator."""
     links: dict[str, dict[str, float]] = {}
     routes = []
 
@@ -70,9 +69,9 @@ def table(plan: Plan, conditions: Conditions, users: Iterable[int],
             for tap_name in taps.down:
                 add(decoy.name, east_port(tap_name), f"{decoy.name}>{tap_name}", far, near)
             for tap in plan.route_group(host):
-                add(east_port(tap.name), at_edge(decoy.name), f"{tap.name}>{decoy.name}", near, far)
+                add(east_port(tap.name), decoy.name, f"{tap.name}>{decoy.name}", near, far)
         for tap in plan.route_group(host):
-            add(west_port(tap.name), at_edge(PORT), f"{near} down", "", near)
+            add(west_port(tap.name), PORT, f"{near} down", "", near)
     return {"links": links, "routes": routes}
 
 

@@ -221,7 +221,7 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
     options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
                       seed=seed, visits=120, tap_flows=600_000 // taps)
     name, split = f"{lab_name()}-relay", Cores.split(1)
-    each = max(1, round(len(split.others) / 7))
+    each = max(1, round(len(split.others) / 6.5))
     decoy_cores, tap_cores = split.others[:each], split.others[each:2 * each] or split.others
     cores = Cores(split.measured, split.others[2 * each:] or split.others)
     learned = profiles.learned(name, options)

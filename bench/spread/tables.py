@@ -1,7 +1,5 @@
 """One machine's share of the link simulators' tables. A link is simulated where it starts."""
 
-from functools import partial
-
 from bench import crowds
 from bench.crowds import Table
 from lab import wiring
@@ -49,22 +47,28 @@ class Tables:
 
     def _routes_from_nodes(self) -> Table:
         """A packet that leaves a tap goes to its client's edge, whichever way it is bound."""
-        plan, table = self._plan, Wiring(self._plan)
+        plan, tables = self._plan, []
         taps = [tap.name for tap in plan.taps if tap.name in plan.hosts]
         distances = {decoy: plan.tap_to_decoy(decoy) for decoy in plan.decoys}
         for edge in self._inventory.edges:
+            table = Wiring(plan)
             for client in self._inventory.edge_plan(edge).clients:
                 near = client.addresses[0]
                 for tap in taps:
-                    table.add(west_port(tap), self._port(plan.censor.name, edge), [CENSOR_TO_TAP],
-                              destination=near)
+                    table.add(west_port(tap), plan.censor.name, [CENSOR_TO_TAP], destination=near)
                     for decoy, link in distances.items():
-                        table.add(east_port(tap), self._port(decoy.name, edge), [link], near,
+                        table.add(east_port(tap), decoy.name, [link], near,
                                   decoy.ipv4 if client.ipv4 else decoy.ipv6)
+            tables.append(self._leading_to(edge, table.config()))
+        for crowd in self._inventory.crowds if taps else ():
+            users = crowds.table(plan, Conditions(), self._inventory.users_of(crowd))
+            tables.append(self._leading_to(crowd, self._keep(users, INTERNET, set(taps))))
         for relay in (relay.name for relay in plan.relays if relay.name in plan.hosts):
-            origin = self._port(plan.origin.name, self._inventory.origin_of(relay))
-            table.add(relay, origin, [TO_ORIGIN])
-        return crowds.joined(table.config(), *(
-            self._keep(crowds.table(plan, Conditions(), self._inventory.users_of(crowd),
-                                    partial(self._port, part=crowd)), INTERNET, set(taps))
-            for crowd in self._inventory.crowds if taps))
+            table = Wiring(plan)
+            table.add(relay, plan.origin.name, [TO_ORIGIN])
+            tables.append(self._leading_to(self._inventory.origin_of(relay), table.config()))
+        return crowds.joined(*tables)
+
+    def _leading_to(self, part: str, table: Table) -> Table:
+        return {**table, "routes": [{**route, "to": self._port(route["to"], part)}
+                                    for route in table["routes"]]}
