@@ -25,7 +25,7 @@ PATIENCE_SECONDS = 60
 _FIRST, _PREFIXES = 3072, 1024
 _ETHERNET_HEADER = 14
 # A wake-up for each frame would cost more than all else that the links do.
-LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 50]}
+LINK_FLAGS: dict[str, list[object]] = {INTERNET: ["--tick-us", 300], BACKPLANE: ["--tick-us", 100]}
 Table = dict[str, Any]
 
 

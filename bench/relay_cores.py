@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import Iterable, Sequence
 
 from bench.affinity import confined_to
+from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host
 from lab.runtime import Lab, run
+from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 
 # Microseconds between polls, for a port that carries claims and for any other.
 PROMPT, LAZY = 200, 1000
@@ -65,7 +67,7 @@ def _mask(cores: Sequence[int]) -> str:
     return ",".join(digits[max(end - 8, 0):end] for end in reversed(range(len(digits), 0, -8)))
 
 
-def steer(lab: Lab, host: Host | str, interface: str, cores: Sequence[int]) -> None:
+def steer(lab: Lab, host: Host, interface: str, cores: Sequence[int]) -> None:
     """Spreads the host's own TCP over these cores, so that its port is soon polled again."""
     shell(lab, host, f"for q in /sys/class/net/{interface}/queues/rx-*; do",
           f"echo {_mask(cores)} > $q/rps_cpus; done")
@@ -119,6 +121,25 @@ def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
     return started
 
 
-def deepen(lab: Lab, host: Host | str, interface: str) -> None:
+def _deepen(lab: Lab, host: Host | str, interface: str) -> None:
     """A veth's ring holds 256 frames. With a queue before it, a full ring drops none."""
     shell(lab, host, f"tc qdisc add dev {interface} root pfifo limit 4096")
+
+
+def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
+    """Its ports are received on its own cores, and the link simulators' ends on the others."""
+    for interface, fabric in ((UPLINK, INTERNET), (BACKPLANE_INTERFACE, BACKPLANE)):
+        poll_on_cores(lab, relay, interface, PROMPT, cores.measured, fabric, relay.name)
+        poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
+        _deepen(lab, relay, interface)
+        _deepen(lab, fabric, relay.name)
+
+
+def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
+    """Likewise, but a port is polled only while frames keep coming, as there may be many taps."""
+    for interface, fabric, port in ((BACKPLANE_INTERFACE, BACKPLANE, tap.name),
+                                    (TAP_WEST, INTERNET, west_port(tap.name)),
+                                    (TAP_EAST, INTERNET, east_port(tap.name))):
+        poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
+        poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
+        _deepen(lab, fabric, port)

@@ -13,12 +13,9 @@ from typing import Iterator
 from bench import crowds
 from bench.affinity import confined_to
 from bench.crowds import Crowd
-from bench.relay_cores import (
-    PROMPT, Cores, busy_seconds, deepen, pin, poll_in_threads, poll_on_cores, steer,
-)
+from bench.relay_cores import Cores, busy_seconds, pin, set_relay_apart, set_tap_apart
 from bench.users import quantile
 from lab import fleet, lifecycle, links, network, profiles, station, wiring
-from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Options
 from lab.routes import Conditions
 from lab.runtime import Lab, in_parallel, lab_name
@@ -30,6 +27,7 @@ _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
 # Getting a tunnel costs a shard about a sixth of what a page does.
 _JOINS_PER_PAGE = 2
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
+_SEND_DROPS = 12
 _LATE = 'link_lateness_seconds_bucket{le="'
 
 
@@ -114,7 +112,10 @@ class PagesRig:
 
     def _missed(self) -> int:
         counters = [links.counters(self.lab, fabric) for fabric in (INTERNET, BACKPLANE)]
-        return sum(each["missed"] + each["refused"] for each in counters)
+        ports = [row.split() for tap in self.lab.plan.taps
+                 for row in self.lab.output(tap, ["cat", "/proc/net/dev"]).splitlines()[2:]]
+        return (sum(each["missed"] + each["refused"] for each in counters)
+                + sum(int(port[_SEND_DROPS]) for port in ports))
 
     def _wire_up(self, users: range) -> None:
         self._table = crowds.joined(self._table, crowds.table(self.lab.plan, Conditions(), users))
@@ -197,23 +198,6 @@ class PagesRig:
             done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
 
 
-def _receive_apart(lab: Lab, cores: Cores, tap_cores: list[int]) -> None:
-    """Each host's packets are received on its own cores, from a ring as deep as a card's."""
-    relay = lab.plan.relays[0]
-    for interface, fabric in ((UPLINK, INTERNET), (BACKPLANE_INTERFACE, BACKPLANE)):
-        poll_on_cores(lab, relay, interface, PROMPT, cores.measured, fabric, relay.name)
-        poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
-        deepen(lab, relay, interface)
-        deepen(lab, fabric, relay.name)
-    for tap in lab.plan.taps:
-        for interface, fabric, port in ((BACKPLANE_INTERFACE, BACKPLANE, tap.name),
-                                        (TAP_WEST, INTERNET, wiring.west_port(tap.name)),
-                                        (TAP_EAST, INTERNET, wiring.east_port(tap.name))):
-            poll_in_threads(lab, tap, interface, PROMPT, tap_cores, idle_polls=1)
-            steer(lab, fabric, port, cores.others)
-            deepen(lab, fabric, port)
-
-
 @contextmanager
 def running(seed: int, taps: int) -> Iterator[PagesRig]:
     """On split routes with offloads off. The shard, taps and decoys have cores of their own."""
@@ -237,7 +221,9 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
         with confined_to(decoy_cores):
             lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(share / 4))
-        _receive_apart(lab, cores, tap_cores)
+        set_relay_apart(lab, lab.plan.relays[0], cores)
+        for tap in lab.plan.taps:
+            set_tap_apart(lab, tap, Cores(tap_cores, cores.others))
         fleet.create(lab, learned)
         with confined_to(tap_cores):
             in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)

@@ -20,7 +20,6 @@ from lab.wiring import BACKPLANE
 
 KIND_OFFSET = 43  # in the frame
 _BODY = 90
-OVERHEAD = _BODY - 14  # of a carried packet
 _CLIENTS_LAST_BYTE = _BODY - 34 + 15  # of its address, in a datagram that names a flow
 # Addresses that end in this or more are a crowd's, whose flows are too many to record.
 CROWDS_LAST_BYTE = 22
@@ -45,6 +44,10 @@ class Kind(IntEnum):
     RELEASE = 24
     TAGGED = 32
     ORPHAN = 33
+    COLLECT = 48
+    COLLECTED = 49
+    MEASURE = 50
+    MEASURED = 51
 
 
 # All that the judges of the promises read.

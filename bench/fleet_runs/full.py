@@ -19,6 +19,7 @@ HANDSHAKES_PER_LINK = 25_000
 READING = (5, 15)
 STEADY_SECONDS, PHASE_SECONDS = 45, 10
 _FLOWS = "refract_relay_flows"
+_RECORD_BYTES = "refract_relay_cover_bytes_total"
 Span = tuple[int, int]
 
 
@@ -48,11 +49,13 @@ def _control_traffic(lab: Lab) -> list[Figure]:
     folder = lab.dir / "volumes"
     folder.mkdir()
     with backplane.recording(lab, folder, (), 64):
+        before = crowd.total(lab, lab.plan.relays, _RECORD_BYTES)
         time.sleep(PHASE_SECONDS)
+        refracted = crowd.total(lab, lab.plan.relays, _RECORD_BYTES) - before
     packets, sizes = backplane.volumes(folder)
-    refracted = sum(sizes.pop(kind) - backplane.OVERHEAD * packets[kind]
-                    for kind in (Kind.EMIT, Kind.DIVERTED))
-    pings = sizes.pop(Kind.PING) + sizes.pop(Kind.PONG)
+    for kind in (Kind.EMIT, Kind.DIVERTED, Kind.COLLECT, Kind.COLLECTED):
+        del sizes[kind]
+    pings = sum(sizes.pop(kind, 0) for kind in (Kind.PING, Kind.PONG, Kind.MEASURE, Kind.MEASURED))
     flows = packets[Kind.TAGGED]
     return [
         Figure("control traffic but pings", sizes.total() / flows, "B/flow", refracted / flows,

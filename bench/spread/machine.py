@@ -10,12 +10,14 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
+from string import digits
 from threading import Event, Thread
 
 from bench import crowds
+from bench.affinity import confined_to
 from bench.fleet_runs import crowd
-from bench.relay_cores import PROMPT, busy_seconds, cpu_seconds, deepen, poll_in_threads
-from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic, wiring
+from bench.relay_cores import Cores, busy_seconds, set_relay_apart, set_tap_apart
+from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
 from lab.backplane import Kind
 from lab.plan import Host
 from lab.promises import record, streams
@@ -63,22 +65,8 @@ def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path)
         fabric: ["--carry", f"{address}:{port}", "--outside", f"/proc/{os.getpid()}/ns/net",
                  "--hold-us", _HOLD_US[fabric], *(crowds.LINK_FLAGS[fabric] if crowded else [])]
         for fabric, port in UDP_PORTS.items()
-    }, _link_threads(lab) if crowded else None)
+    }, {INTERNET: max(1, CORES // 4), BACKPLANE: 1} if crowded else None)
     return lab
-
-
-def _link_threads(lab: Lab) -> dict[str, int]:
-    taps = any(tap.name in lab.plan.hosts for tap in lab.plan.taps)
-    return {INTERNET: max(1, CORES * 3 // 8), BACKPLANE: max(1, CORES // 4 * taps)}
-
-
-def _receive_in_threads(lab: Lab, tap: Host) -> None:
-    """Or the one thread that takes frames from other machines would run the tap as well."""
-    for interface, fabric, port in ((network.BACKPLANE_INTERFACE, BACKPLANE, tap.name),
-                                    (network.TAP_WEST, INTERNET, wiring.west_port(tap.name)),
-                                    (network.TAP_EAST, INTERNET, wiring.east_port(tap.name))):
-        poll_in_threads(lab, tap, interface, PROMPT, sorted(os.sched_getaffinity(0)), idle_polls=1)
-        deepen(lab, fabric, port)
 
 
 def _be_a_crowd(lab: Lab, users: range, load: Load, start: float) -> None:
@@ -126,12 +114,10 @@ def _be_an_edge(lab: Lab, load: Load, start: float) -> None:
     lab.log("direct", crowd.JOB).write_text("".join(json.dumps(each) + "\n" for each in direct))
 
 
-def _sample(lab: Lab, stop: Event) -> None:
+def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
     """Its nodes' metrics and CPU, its links' counters, and how far its clock was set."""
     def series(node: Host) -> dict[str, float]:
-        found = station.metrics(lab, node)
-        found["daemon_seconds"] = cpu_seconds([lab.pid(node, station.JOB) or 0])
-        return {name: value for name, value in found.items() if value}
+        return {name: value for name, value in station.metrics(lab, node).items() if value}
 
     nodes = [node for node in lab.plan.nodes if node.name in lab.plan.hosts]
     with (lab.dir / "log" / "samples.jsonl").open("w", buffering=1) as file:
@@ -140,16 +126,26 @@ def _sample(lab: Lab, stop: Event) -> None:
                 "time_ns": clocks.steady_ns(),
                 "skew_ns": time.time_ns() - clocks.steady_ns(),
                 "cores": CORES,
-                "busy_seconds": busy_seconds(sorted(os.sched_getaffinity(0))),
+                "busy_seconds": busy_seconds(cores.measured + cores.others),
+                "node_seconds": busy_seconds(cores.measured),
                 "nodes": {node.name: series(node) for node in nodes},
                 "links": {fabric: links.counters(lab, fabric) for fabric in UDP_PORTS},
             }), file=file)
 
 
+def _share_cores(parts: list[str]) -> Cores:
+    """A tap or a relay that has a machine to itself gets cores that the links keep off."""
+    cores = sorted(os.sched_getaffinity(0))
+    wanted = {"relay": 1, "tap": CORES // 4}.get(parts[0].rstrip(digits), 0)
+    others = len(cores) - wanted if len(parts) == 1 and CORES > 1 else len(cores)
+    return Cores(cores[others:], cores[:others])
+
+
 def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out: Path) -> None:
     """Starting it again, after a power cut, brings the machine's nodes back empty."""
     start = time.monotonic() + load.start - time.time()
-    with lifecycle.cleaned_up(lab_name()), ExitStack() as stack:
+    cores = _share_cores(inventory.parts(address))
+    with lifecycle.cleaned_up(lab_name()), confined_to(cores.others), ExitStack() as stack:
         lab = _bring_up(inventory, address, fleet_folder, out / f"{address}-{time.time_ns()}")
         plan, stop = lab.plan, Event()
         tables = Tables(inventory, address, plan)
@@ -158,13 +154,14 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
         is_edge = plan.censor.name in plan.hosts
         nodes = [node for node in plan.nodes if node.name in plan.hosts]
         crowd_here = set(inventory.parts(address)) & set(inventory.crowds)
-        for tap in set(nodes) & set(plan.taps):
-            _receive_in_threads(lab, tap)
+        for node in nodes if cores.measured else ():
+            (set_tap_apart if node in plan.taps else set_relay_apart)(lab, node, cores)
         if nodes and not is_edge:
             stack.enter_context(backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY], 160))
-        in_parallel(lambda node: station.launch(lab, node), nodes)
+        with confined_to(cores.measured or cores.others):
+            in_parallel(lambda node: station.launch(lab, node), nodes)
 
-        threads = [Thread(target=_sample, args=(lab, stop))]
+        threads = [Thread(target=_sample, args=(lab, cores, stop))]
         threads += [Thread(target=routing.announce, args=(lab, inventory, node, stop))
                     for node in nodes if node in plan.taps]
         threads += [Thread(target=routing.follow, args=(lab, address, tables, stop))

@@ -10,8 +10,8 @@ from bench.users import quantile
 from lab.promises.record import Row, rows
 
 _COLUMNS = ("from s", "offered", "pages/s", "Gbit/s", "failed", "median", "x direct", "p99",
-            "x direct", "flows/s", "plain %", "balance", "shard", "busiest", "tap", "crowd",
-            "missed")
+            "x direct", "flows/s", "plain %", "balance", "shard", "busiest", "tap", "its host",
+            "crowd", "missed")
 
 
 def _rates(samples: list[Row], since: float, until: float) -> Counter[str]:
@@ -22,6 +22,7 @@ def _rates(samples: list[Row], since: float, until: float) -> Counter[str]:
 
     def totals(sample: Row) -> Counter[str]:
         found = Counter({"busy": sample["busy_seconds"] / sample["cores"],
+                         "node": sample["node_seconds"],
                          "missed": sum(each["missed"] for each in sample["links"].values())})
         for series in sample["nodes"].values():
             found.update(series)
@@ -42,15 +43,15 @@ def _costs(machines: dict[str, list[list[Row]]], since: float, until: float) -> 
     tagged = sum(rate for _, rate in flows)
     won = sum(rate for name, rate in flows if '"won"' in name)
     carried = [relay["refract_relay_cover_bytes_total"] for relay in relays]
-    shards = [relay["daemon_seconds"] for relay in relays]
+    shards = [relay["node"] for relay in relays]
     return [tagged, 100 - 100 * won / (tagged or 1), max(carried) / (mean(carried) or 1),
-            mean(shards), max(shards),
+            mean(shards), max(shards), max(tap["node"] for tap in taps),
             *(max(each["busy"] for each in kind) for kind in (taps, users)),
             sum(each["missed"] for each in (*relays, *taps, *users))]
 
 
 def print_table(inventory: Inventory, results: Path, phases: int) -> None:
-    """`shard` is in cores, and `tap` and `crowd` are the busiest such machine's share."""
+    """Shards and the busiest tap are in cores. The next two are the busiest machines' shares."""
     machines = {kind: [rows(path) for part, address in inventory.addresses.items()
                        if part.startswith(kind)
                        for path in results.rglob(f"{address}-*/samples.jsonl")]
