@@ -78,7 +78,10 @@ void note_owner(Judge& judge, const backplane::Message& message) {
   const auto reply = message.as<backplane::Reply>();
   if ((kind == Kind::kOwnReply || kind == Kind::kReleaseReply || kind == Kind::kRestoreReply) &&
       reply->epoch != 0) {
-    subject_of(judge, message)->told.push_back(message.header.from.node);
+    Connection& connection = *subject_of(judge, message);
+    connection.told.push_back(message.header.from.node);
+    // A relay may have had it in custody.
+    connection.forgotten = false;
   }
 }
 

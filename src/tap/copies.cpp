@@ -115,30 +115,26 @@ bool Custody::is_at_risk(const Entry& entry, Instant now) const {
 
 void Custody::note(const Entry& entry, Instant now) {
   if (is_at_risk(entry, now) && is_needed(now)) {
-    due_.try_emplace(&entry, now);
+    // The decoy of a closed flow has mostly been reset, so owned flows go first.
+    due_.try_emplace(&entry, entry.state().phase == Phase::kOwned ? Instant::min() : now);
   }
 }
 
 void Custody::send(Instant now) {
-  constexpr size_t kMostAtATick = 32;
+  constexpr ptrdiff_t kMostAtATick = 16;
   const bool needed = is_needed(now);
-  std::erase_if(due_, [&](const auto& each) {
-    return (!needed && each.second <= now) || !is_at_risk(*each.first, now);
-  });
-  size_t sent = 0;
-  // The decoy of a closed flow has mostly been reset.
-  for (const Phase phase : {Phase::kOwned, Phase::kClosed}) {
-    for (auto& [entry, due] : due_) {
-      if (sent < kMostAtATick && due <= now && entry->state().phase == phase) {
-        const size_t copies = entrust(*entry, now);
-        due = copies > 0 ? now + backplane::kCustodyInterval : due;
-        sent += std::max<size_t>(copies, 1);
-      }
+  std::erase_if(due_, [&](const auto& each) { return !needed || !is_at_risk(*each.first, now); });
+  std::vector<std::pair<const Entry*, Instant>> first(std::min(kMostAtATick, std::ssize(due_)));
+  const auto time = [](const auto& each) { return each.second; };
+  std::ranges::partial_sort_copy(due_, first, {}, time, time);
+  for (const auto& [entry, due] : first) {
+    if (due <= now && entrust(*entry, now)) {
+      due_[entry] = now + backplane::kCustodyInterval;
     }
   }
 }
 
-size_t Custody::entrust(const Entry& entry, Instant now) {
+bool Custody::entrust(const Entry& entry, Instant now) {
   constexpr size_t kCustodians = 2;
   const auto shards = shared_.relays.view();
   size_t sent = 0;
@@ -150,7 +146,7 @@ size_t Custody::entrust(const Entry& entry, Instant now) {
       ++sent;
     }
   }
-  return sent;
+  return sent > 0;
 }
 
 }  // namespace refract::tap

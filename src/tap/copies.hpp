@@ -63,8 +63,8 @@ class Custody {
  private:
   [[nodiscard]] bool is_needed(Instant now) const;
   [[nodiscard]] bool is_at_risk(const Entry& entry, Instant now) const;
-  // Returns how many datagrams that took.
-  size_t entrust(const Entry& entry, Instant now);
+  // False if no relay is there to take it.
+  bool entrust(const Entry& entry, Instant now);
 
   Shared& shared_;
   Courier& courier_;

@@ -87,13 +87,15 @@ TEST_F(Fleet, CustodyAddsLittleLoadHoweverManyFlowsAreAtRisk) {
     tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
   }
   silent = {kFirstRelay, 2};
-  size_t copies = 0;
-  for (const Instant end = now + 5s; now < end; run(kPingInterval)) {
-    const size_t at_a_tick = received(Kind::kRestore).size();
-    ASSERT_LE(at_a_tick, 32);
-    copies += at_a_tick;
+  std::set<uint16_t> ports;
+  for (const Instant end = now + 2s; now < end; run(kPingInterval)) {
+    const Received at_a_tick = received(Kind::kRestore);
+    ASSERT_LE(at_a_tick.size(), 32);
+    for (const MockRelay::Received& copy : at_a_tick) {
+      ports.insert(copy.as<Restore>().flow.key.client.port);
+    }
   }
-  EXPECT_EQ(copies, 200) << "each once, to two relays";
+  EXPECT_EQ(ports.size(), 100);
 }
 
 TEST_F(Fleet, AWatchWhoseRelayDiedEndsAsItsGateSays) {

@@ -71,8 +71,9 @@ inline constexpr Duration kRollCall = 3 * kSilence;
 inline constexpr Duration kLongRollCall = 5s;
 // And so long if every tap that it hears has just started too.
 inline constexpr Duration kLongestRollCall = 30s;
-// While few taps are sound, they send relays copies of their entries this often.
-inline constexpr Duration kCustodyInterval = 5s;
+// While few taps are sound, they send relays copies of their entries this often, since
+// relays die too.
+inline constexpr Duration kCustodyInterval = 500ms;
 
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");
