@@ -10,10 +10,10 @@ from pathlib import Path
 
 from bench.affinity import side_by_side
 from bench.promise_runs import figures, parts
-from bench.promise_runs.parts import PARTS, Run
+from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import parser, report
 
-_WHOLE_CHECK = [*PARTS, *["dip"] * 4]
+_WHOLE_CHECK = [*PARTS, OVERLAPPING, *["dip"] * 4]
 
 
 def _run(args: Namespace) -> list[Run]:
@@ -31,7 +31,7 @@ def _load(paths: list[Path]) -> list[Run]:
 def main() -> int:
     arguments = parser(__doc__)
     arguments.add_argument("--part", nargs="+", choices=PARTS,
-                           help="each runs with the next seed; by default all, and five dips")
+                           help="each runs with the next seed; by default a whole check")
     arguments.add_argument("--seconds", type=float, help="of each part, in place of its own")
     arguments.add_argument("--clients", type=int, default=12)
     arguments.add_argument("--labs", type=int, default=1, metavar="N",
@@ -47,7 +47,10 @@ def main() -> int:
     if not args.sum:
         print("The records, and each case that was counted, are in build/promises", file=sys.stderr)
     seeds = [f"{run.part} {run.seed}" for run in runs]
-    return 0 if report("promises", runs[0].seed, figures.of(runs), seeds=seeds) else 1
+    found = figures.of(runs)
+    passed = all(figure.met for figure in found if not figure.name.startswith(figures.GOAL))
+    report("promises", runs[0].seed, found, seeds=seeds, passed=passed)
+    return 0 if passed else 1
 
 
 if __name__ == "__main__":

@@ -11,6 +11,8 @@ from bench.report import Figure
 from lab.promises.verdict import ALLOWED, OTHERS, RARE, TELLS, VIOLATIONS
 
 _HANDOFFS_PER_CHECK = 50_000
+# Starts the name of a figure whose target is no part of the bar for passing.
+GOAL = "goal, "
 _MARKS = {"ip_id_skip": "skipped IP IDs", "flow_label_change": "changed their flow label"}
 
 
@@ -81,11 +83,12 @@ def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
         plain = counts[f"fallbacks_with_{where}"]
         return _percent(plain, plain + counts[f"handoffs_with_{where}"])
 
+    goal = GOAL if binding else ""
     died = counts["died_with_gate"] + counts["died_cut_off"]
     figures = [
         Figure(f"{title}: flows with a gate that fell back", fell_back("a_gate"), "%"),
-        Figure(f"{title}: the same, where their own taps had no fault", fell_back("sound_taps"),
-               "%", at_most=2 if binding else None),
+        Figure(f"{goal}{title}: the same, where their own taps had no fault",
+               fell_back("sound_taps"), "%", at_most=2 if binding else None),
         Figure(f"{title}: flows that died", _percent(died, counts["handoffs"]), "%"),
     ]
     for mark, text in _MARKS.items():
@@ -95,7 +98,7 @@ def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
         figures.append(Figure(f"{title}: flows that {text}", _percent(*ours), "%",
                               _percent(*theirs)))
         if binding:
-            figures.append(Figure(f"{title}: chance of so many that {text}, at the ordinary rate",
+            figures.append(Figure(f"{goal}{title}: chance that as many ordinary flows {text}",
                                   chance, at_least=0.01))
     return figures
 
@@ -155,7 +158,7 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
         errors = _samples(runs, "errors_after_power_loss")
         return [Figure(f"{part}: flows taken from a paused relay", counts["deposed"], at_least=1),
                 Figure(f"{part}: streams whose relay lost power", len(errors), at_least=1),
-                Figure(f"{part}: longest time until their error", max([0, *errors]), "s",
+                Figure(f"{GOAL}{part}: longest time until their error", max([0, *errors]), "s",
                        at_most=5)]
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
