@@ -4,6 +4,7 @@
 #include <span>
 
 #include "cover/visit.hpp"
+#include "wire/footprint.hpp"
 
 namespace refract::cover {
 
@@ -63,6 +64,14 @@ class Player {
 
   // The client's next record holds more of a request's body.
   [[nodiscard]] bool awaits_body() const;
+
+  void note(Footprint& footprint) const {
+    footprint.add(this);
+    for (const Side side : kSides) {
+      footprint.add(&times_[side].back() - 1, 3 * sizeof(Instant));
+      footprint.add(visit_.steps[side].data() + position(side), 3 * sizeof(Step));
+    }
+  }
 
   [[nodiscard]] const Visit& visit() const { return visit_; }
   // How many of a side's steps have been done, or have arrived.

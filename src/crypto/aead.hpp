@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "crypto/key.hpp"
+#include "wire/footprint.hpp"
 
 namespace refract::crypto {
 
@@ -24,6 +25,8 @@ class Aead {
   // `out` is kTagSize shorter than `sealed`, and may start where it starts. It holds garbage after
   // a failure.
   [[nodiscard]] bool open(uint64_t nonce, ByteView header, ByteView sealed, MutableBytes out) const;
+
+  void note(Footprint& footprint) const;
 
  private:
   struct Engine;

@@ -420,7 +420,10 @@ void Flow::schedule(Instant now) {
   invariant(is<Claiming, Adopting>() == (notices_.claim() != nullptr),
             "a claim is open in just these states");
   invariant(voice() == nullptr || notices_.epoch() != 0, "only an owner speaks");
-  const Voice* voice = this->voice();
+  Voice* voice = this->voice();
+  if (voice != nullptr) {
+    voice->note(for_packets_, for_records_);
+  }
   wake_at(std::min({std::max(deadline(now), now), notices_.next_timer(),
                     voice != nullptr ? voice->next_timer() : kNever}));
 }

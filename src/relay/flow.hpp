@@ -40,6 +40,13 @@ class Flow final : private Timed {
   // The tap has started empty, or been silent for kGateSilence.
   void handle_lost_tap(const Tap& tap, bool restarted, Instant now);
 
+  void prefetch(bool with_records) const {
+    for_packets_.fetch();
+    if (with_records) {
+      for_records_.fetch();
+    }
+  }
+
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own, have owned or have a copy of.
   [[nodiscard]] uint16_t epoch() const {
@@ -99,6 +106,7 @@ class Flow final : private Timed {
   [[nodiscard]] Voice* voice() const;
 
   void handle_timer(Instant now) override;
+  void prefetch() const override { prefetch(true); }
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
@@ -124,6 +132,8 @@ class Flow final : private Timed {
   [[nodiscard]] Instant deadline(Instant now) const;
   void schedule(Instant now);
 
+  Footprint for_packets_;
+  Footprint for_records_;
   Context& context_;
   Table& table_;
   Counted entry_;

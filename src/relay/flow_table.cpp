@@ -87,6 +87,10 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   }
   const auto key = flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
+  if (flow != nullptr) {
+    Footprint::fetch(flow, sizeof *flow);
+    flow->prefetch(message.body.size() > 84);
+  }
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
   } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {

@@ -106,6 +106,12 @@ class TunnelRecords final : public Records {
   void handle_delivered(uint64_t offset) override { lane_.delivered(offset); }
   void handle_stall() override { leave(); }
 
+  void note(Footprint& footprint) const override {
+    footprint.add(this);
+    footprint.add(session_.get());
+    lane_.note(footprint);
+  }
+
  private:
   std::shared_ptr<Session> greet(Context& context, const Takeover& takeover, Instant now) {
     const tunnel::Greeting greeting{.tunnel = context.random.u64() | 1,

@@ -16,8 +16,10 @@ constexpr size_t kMaxOwed = 64;
 
 tunnel::Limits limits_of(const config::Limits& limits) {
   const size_t bytes = size_t{limits.kilobytes_per_tunnel} << 10;
-  return {
-      .streams = limits.streams_per_tunnel, .send_budget = bytes / 2, .receive_budget = bytes / 4};
+  // Streams that have ended stay in the tunnel until the client acknowledges that.
+  return {.streams = size_t{2} * limits.streams_per_tunnel,
+          .send_budget = bytes / 2,
+          .receive_budget = bytes / 4};
 }
 
 }  // namespace
@@ -96,7 +98,8 @@ void Session::handle_timer(Instant now) {
 
 void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
-    if (!context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
+    if (streams_.size() >= context_.settings->fleet().limits.streams_per_tunnel ||
+        !context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
       tunnel_->close(event.stream, tunnel::Ending::kOverLimit);
       return;
     }

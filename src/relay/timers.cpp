@@ -1,19 +1,39 @@
 #include "relay/timers.hpp"
 
 #include <algorithm>
+#include <span>
+
+#include "wire/footprint.hpp"
 
 namespace refract::relay {
 namespace {
 
 constexpr size_t kWays = 4;
+// About a flow.
+constexpr size_t kOwnerSize = 768;
 
 }  // namespace
 
 void Timers::run(Instant now, size_t most) {
   for (; most > 0 && next() <= now; --most) {
     Timed& owner = *heap_.front().owner;
-    set(owner, kNever);
+    if (&owner != prefetched_) {
+      Footprint::fetch(&owner, kOwnerSize);
+      owner.prefetch();
+    }
+    owner.wake_at(kNever);
+    look_ahead();
     owner.handle_timer(now);
+  }
+}
+
+// While one timer runs, the memory of the next is on its way, and the owner of the one after.
+void Timers::look_ahead() {
+  if (heap_.size() > kWays) {
+    const auto children = std::span(heap_).subspan(1, kWays);
+    Footprint::fetch(std::ranges::min_element(children, {}, &Entry::deadline)->owner, kOwnerSize);
+    prefetched_ = heap_.front().owner;
+    prefetched_->prefetch();
   }
 }
 
@@ -23,7 +43,7 @@ void Timers::set(Timed& owner, Instant deadline) {
     if (index == Timed::kStopped) {
       heap_.emplace_back();
       settle(heap_.size() - 1, {deadline, &owner});
-    } else if (heap_[index].deadline != deadline) {
+    } else {
       settle(index, {deadline, &owner});
     }
   } else if (index != Timed::kStopped) {

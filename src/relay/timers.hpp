@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "wire/time.hpp"
@@ -30,10 +31,12 @@ class Timers {
   };
 
   void set(Timed& owner, Instant deadline);
+  void look_ahead();
   void settle(size_t hole, Entry entry);
   void place(size_t index, Entry entry);
 
   std::vector<Entry> heap_;
+  const Timed* prefetched_ = nullptr;
 };
 
 // Something with one deadline. It must not outlive its Timers.
@@ -46,16 +49,23 @@ class Timed {
 
  protected:
   // Replaces the deadline; kNever stops the timer.
-  void wake_at(Instant deadline) { timers_.set(*this, deadline); }
+  void wake_at(Instant deadline) {
+    if (std::exchange(deadline_, deadline) != deadline) {
+      timers_.set(*this, deadline);
+    }
+  }
 
  private:
   friend Timers;
   static constexpr size_t kStopped = SIZE_MAX;
 
   virtual void handle_timer(Instant now) = 0;
+  // It is the next to be called.
+  virtual void prefetch() const {}
 
   Timers& timers_;
   size_t index_ = kStopped;
+  Instant deadline_ = kNever;
 };
 
 }  // namespace refract::relay

@@ -201,6 +201,18 @@ Instant Voice::next_timer() const {
                    due == kNever ? kNever : due - Departures::kLongestLead});
 }
 
+void Voice::note(Footprint& for_packets, Footprint& for_records) {
+  for_packets.clear();
+  for_packets.add(this);
+  connection_.note(for_packets);
+  if (std::exchange(moved_records_, false) && records_) {
+    for_records.clear();
+    for_records.add(slots_.data() + next_slot_);
+    player_->note(for_records);
+    records_->note(for_records);
+  }
+}
+
 const cover::Timeout& Voice::timeout() const {
   return player_->awaits_body() ? profile_->limits.unfinished : profile_->limits.idle;
 }
@@ -236,6 +248,7 @@ backplane::Release::Remains Voice::remains_of_client() const {
 
 void Voice::count(size_t bytes, Instant at) {
   context_.stats.cover_bytes += bytes;
+  moved_records_ = true;
   active_at_ = at;
   const cover::Limits& limits = profile_->limits;
   const Duration least =

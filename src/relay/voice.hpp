@@ -34,6 +34,7 @@ class Records {
   virtual void handle_delivered(uint64_t /*offset*/) {}
   // The flow has made no progress for several timeouts.
   virtual void handle_stall() {}
+  virtual void note(Footprint& /*footprint*/) const {}
 };
 
 // Speaks as the decoy on an owned flow: plays the server's side of a visit into a TCP connection.
@@ -66,6 +67,8 @@ class Voice final : private tcp::Host {
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
+  // What any packet will need, and what a record will. The second stays if none has passed since.
+  void note(Footprint& for_packets, Footprint& for_records);
 
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   // When the last packet of the connection's close has left; kNever while it is open.
@@ -109,6 +112,7 @@ class Voice final : private tcp::Host {
   std::unique_ptr<Records> records_;
   std::optional<tcp::Ending> ending_;
   bool playing_ = true;
+  bool moved_records_ = true;
   Instant write_at_ = player_->next_timer();
   // For a successor: how far the dead relay and then the taps have accounted for the client's
   // bytes, and how far taps say that the client has acknowledged.

@@ -103,6 +103,12 @@ class Connection::Impl {
   [[nodiscard]] size_t unacknowledged() const {
     return uncalled_ + std::max<int64_t>(outbox_.announced() - socket().sender().acked(), 0);
   }
+  void note(Footprint& footprint) const {
+    footprint.add(this);
+    socket().sender().note(footprint);
+    outbox_.note(footprint);
+    calls_.note(footprint);
+  }
   [[nodiscard]] const Socket& socket() const { return replica_.socket; }
 
  private:
@@ -294,6 +300,8 @@ Instant Connection::next_timer() const { return impl_->next_timer(); }
 bool Connection::is_gone() const { return impl_->is_gone(); }
 size_t Connection::unfilled() const { return impl_->unfilled(); }
 size_t Connection::unacknowledged() const { return impl_->unacknowledged(); }
+
+void Connection::note(Footprint& footprint) const { impl_->note(footprint); }
 
 Duration Connection::round_trip() const {
   return std::as_const(*impl_).socket().sender().round_trip().smoothed() * 1us;

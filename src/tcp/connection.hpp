@@ -7,6 +7,7 @@
 #include "tcp/follower.hpp"
 #include "tcp/habits.hpp"
 #include "tcp/legacy.hpp"
+#include "wire/footprint.hpp"
 
 namespace refract::tcp {
 
@@ -88,6 +89,7 @@ class Connection {
   // The bytes of write() calls that are not yet filled, and not yet acknowledged.
   [[nodiscard]] size_t unfilled() const;
   [[nodiscard]] size_t unacknowledged() const;
+  void note(Footprint& footprint) const;
   [[nodiscard]] Duration round_trip() const;
   // Timeouts in a row without progress. Above zero, the flow is stalled.
   [[nodiscard]] unsigned timeouts() const;

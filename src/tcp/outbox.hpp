@@ -25,6 +25,11 @@ class Outbox final : public Socket::Output {
 
   [[nodiscard]] int64_t filled() const { return filled_; }
   [[nodiscard]] int64_t announced() const { return announced_; }
+  void note(Footprint& footprint) const {
+    waiting_.note(footprint);
+    writes_.note(footprint);
+    unfilled_.note(footprint);
+  }
   // Frees all memory, once nothing waits and nothing will be sent again.
   void trim();
 

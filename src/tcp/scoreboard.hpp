@@ -48,6 +48,8 @@ class Scoreboard {
 
   [[nodiscard]] bool has_sack() const { return sack_; }
 
+  void note(Footprint& footprint) const { bursts_.note(footprint); }
+
   [[nodiscard]] bool empty() const { return bursts_.empty(); }
   [[nodiscard]] size_t size() const { return bursts_.size(); }
   const Burst& operator[](size_t index) const { return bursts_[index]; }

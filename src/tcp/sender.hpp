@@ -57,6 +57,11 @@ class Sender {
   void handle_timer();
   void stop();
 
+  void note(Footprint& footprint) const {
+    board_.note(footprint);
+    unsent_.note(footprint);
+  }
+
   [[nodiscard]] int64_t acked() const { return acked_; }
   [[nodiscard]] int64_t sent() const { return sent_; }
   [[nodiscard]] int64_t window_end() const { return acked_ + window_; }

@@ -64,6 +64,13 @@ class Lane {
   // The peer's TCP has every byte before `offset`. Only a hint: it saves needless resending.
   void delivered(uint64_t offset);
 
+  void note(Footprint& footprint) const {
+    if (tunnel_) {
+      tunnel_cipher_->note(footprint);
+      tunnel_->note(id_, footprint);
+    }
+  }
+
   [[nodiscard]] FlowId id() const { return id_; }
   [[nodiscard]] const std::optional<Greeting>& greeting() const { return greeting_; }
 

@@ -190,6 +190,14 @@ void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
   }
 }
 
+void Ledger::note(FlowId id, Footprint& footprint) {
+  const Flow& flow = *find(id);
+  footprint.add(&flow);
+  flow.sent.note(footprint);
+  footprint.add(owed_acks_.data());
+  footprint.add(uncopied_.data(), (uncopied_.size() + 1) * sizeof(Uncopied));
+}
+
 void Ledger::received(FlowId id, uint64_t end) {
   Flow& flow = *find(id);
   flow.read = end;

@@ -62,6 +62,8 @@ class Ledger {
   // not itself acknowledged; instead it is repeated where there is room to spare.
   void write_acks(SpanWriter& out, size_t most, Acks which);
 
+  void note(FlowId id, Footprint& footprint);
+
  private:
   struct Sent {
     Frame frame;

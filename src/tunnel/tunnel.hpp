@@ -139,6 +139,10 @@ class Tunnel {
   bool add_flow(FlowId flow);
   void remove_flow(FlowId flow);
   void delivered(FlowId flow, uint64_t end) { ledger_.delivered(flow, end); }
+  void note(FlowId flow, Footprint& footprint) {
+    footprint.add(this);
+    ledger_.note(flow, footprint);
+  }
   void pack(FlowId flow, uint64_t end, MutableBytes room, Instant now);
   void unpack(FlowId flow, uint64_t end, ByteView frames, Instant now);
 

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "wire/footprint.hpp"
+
 namespace refract {
 
 // A contiguous first-in, first-out list. Unlike std::deque it costs nothing while unused, which
@@ -40,6 +42,16 @@ class Queue {
       first_ = 0;
     }
     return item;
+  }
+
+  // The next to be popped, and the place of the next to be pushed.
+  void note(Footprint& footprint) const {
+    if (size() * sizeof(T) <= 192) {
+      footprint.add(items_.data() + first_, (size() + 1) * sizeof(T));
+    } else {
+      footprint.add(&front(), 2 * sizeof(T));
+      footprint.add(&back(), 2 * sizeof(T));
+    }
   }
 
   // Also gives the memory back.
