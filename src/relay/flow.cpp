@@ -82,7 +82,34 @@ Voice* Flow::voice() const {
   return time_wait ? time_wait->voice.get() : nullptr;
 }
 
+bool Flow::put_off(const backplane::Message& message, const Tap& tap, Instant now) {
+  const backplane::Header& header = message.header;
+  const Instant at = std::min(tap.to_local(header.time), now);
+  if (header.kind != Kind::kDiverted || header.number != backplane::kNoDoubt ||
+      at + ack_leeway_ <= now || !acks_.add(message.body, at)) {
+    return false;
+  }
+  wake_by(at + ack_leeway_);
+  return true;
+}
+
+// Before anything else is done with the voice.
+void Flow::take_acks() {
+  acks_.drain([voice = voice()](ByteView packet, Instant at) {
+    if (voice != nullptr) {
+      voice->handle_packet(packet, at);
+    }
+  });
+}
+
+void Flow::prefetch() const {
+  acks_.prefetch();
+  for_packets_.fetch();
+  for_records_.fetch();
+}
+
 void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant now) {
+  take_acks();
   if (is<Forgotten>()) {
     return;
   }
@@ -380,6 +407,7 @@ void Flow::expire(Instant now) {
 }
 
 void Flow::handle_timer(Instant now) {
+  take_acks();
   if (!is<Forgotten>()) {
     notices_.handle_timer(now);
   }
@@ -420,7 +448,9 @@ void Flow::schedule(Instant now) {
   invariant(is<Claiming, Adopting>() == (notices_.claim() != nullptr),
             "a claim is open in just these states");
   invariant(voice() == nullptr || notices_.epoch() != 0, "only an owner speaks");
+  take_acks();
   Voice* voice = this->voice();
+  ack_leeway_ = is<Speaking>() ? voice->ack_leeway() : 0ns;
   if (voice != nullptr) {
     voice->note(for_packets_, for_records_);
   }

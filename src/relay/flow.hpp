@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "relay/ack_inbox.hpp"
 #include "relay/handoff.hpp"
 #include "relay/voice.hpp"
 
@@ -31,6 +32,8 @@ class Flow final : private Timed {
   void adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
   void keep_copy(const backplane::Restore& copy, size_t& gauge, Instant at, Instant now);
 
+  // Takes a packet that can wait for the flow's next turn.
+  bool put_off(const backplane::Message& message, const Tap& tap, Instant now);
   // Any carried packet or reply about this flow.
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
   // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
@@ -40,12 +43,7 @@ class Flow final : private Timed {
   // The tap has started empty, or been silent for kGateSilence.
   void handle_lost_tap(const Tap& tap, bool restarted, Instant now);
 
-  void prefetch(bool with_records) const {
-    for_packets_.fetch();
-    if (with_records) {
-      for_records_.fetch();
-    }
-  }
+  void prefetch() const override;
 
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own, have owned or have a copy of.
@@ -106,7 +104,6 @@ class Flow final : private Timed {
   [[nodiscard]] Voice* voice() const;
 
   void handle_timer(Instant now) override;
-  void prefetch() const override { prefetch(true); }
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
@@ -117,6 +114,7 @@ class Flow final : private Timed {
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
+  void take_acks();
   void replay_held(Instant now);
 
   // The changes of state.
@@ -132,6 +130,9 @@ class Flow final : private Timed {
   [[nodiscard]] Instant deadline(Instant now) const;
   void schedule(Instant now);
 
+  // All that a bare acknowledgement touches comes first. The leeway is zero unless we speak.
+  AckInbox acks_;
+  Duration ack_leeway_{};
   Footprint for_packets_;
   Footprint for_records_;
   Context& context_;

@@ -88,8 +88,11 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   const auto key = flow_of(message);
   Flow* flow = key ? find(*key) : nullptr;
   if (flow != nullptr) {
+    if (flow->put_off(message, tap, now)) {
+      return;
+    }
     Footprint::fetch(flow, sizeof *flow);
-    flow->prefetch(message.body.size() > 84);
+    flow->prefetch();
   }
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);

@@ -6,6 +6,7 @@ namespace {
 // So few that no claim waits long behind them.
 constexpr size_t kTimersPerTurn = 4;
 constexpr Duration kCatchUpInterval = 1ms;
+static_assert(backplane::kPingInterval < Timers::kReach);
 // Streams give way only to packets that fell due within this time of their asking. Otherwise a full
 // shard would send nothing but padding, for which its clients would open still more flows.
 constexpr Duration kStreamsPatience = 1ms;
@@ -103,8 +104,8 @@ void Shard::handle_timer(Instant now) {
   }
   if (packets_at <= now) {
     context_.stats.lateness.add(std::max(now - packets_at - Departures::kLongestLead, 0ns));
-    context_.timers.run(now, kTimersPerTurn);
   }
+  context_.timers.run(now, kTimersPerTurn);
   if (ping_at_ <= now) {
     ping(now);
   }

@@ -15,7 +15,8 @@ constexpr size_t kOwnerSize = 768;
 }  // namespace
 
 void Timers::run(Instant now, size_t most) {
-  for (; most > 0 && next() <= now; --most) {
+  turn_wheel(now);
+  for (; most > 0 && !heap_.empty() && heap_.front().deadline <= now; --most) {
     Timed& owner = *heap_.front().owner;
     if (&owner != prefetched_) {
       Footprint::fetch(&owner, kOwnerSize);
@@ -25,6 +26,7 @@ void Timers::run(Instant now, size_t most) {
     look_ahead();
     owner.handle_timer(now);
   }
+  turn_wheel(now);
 }
 
 // While one timer runs, the memory of the next is on its way, and the owner of the one after.
@@ -37,23 +39,73 @@ void Timers::look_ahead() {
   }
 }
 
-void Timers::set(Timed& owner, Instant deadline) {
-  const size_t index = owner.index_;
-  if (deadline != kNever) {
-    if (index == Timed::kStopped) {
-      heap_.emplace_back();
-      settle(heap_.size() - 1, {deadline, &owner});
-    } else {
-      settle(index, {deadline, &owner});
-    }
-  } else if (index != Timed::kStopped) {
-    owner.index_ = Timed::kStopped;
-    const Entry last = heap_.back();
-    heap_.pop_back();
-    if (index < heap_.size()) {
-      settle(index, last);
+// Far enough for look_ahead() to see the next few, and for next() to be exact.
+void Timers::turn_wheel(Instant now) {
+  const int64_t present = now.time_since_epoch() / kSlot;
+  if (wheel_.empty()) {
+    wheel_.resize(kSlots);
+  }
+  next_slot_ = std::max(next_slot_, in_wheel_ == 0 ? present : present - kSlots);
+  while (next_slot_ <= present + 1 ||
+         horizon() <= std::min(now + kReach, heap_.empty() ? kNever : heap_.front().deadline)) {
+    open_slot();
+  }
+}
+
+void Timers::open_slot() {
+  std::vector<Entry>& slot = wheel_[next_slot_++ % kSlots];
+  size_t kept = 0;
+  for (const Entry& entry : slot) {
+    if (entry.owner != nullptr && entry.deadline < horizon()) {
+      --in_wheel_;
+      add_to_heap(entry);
+    } else if (entry.owner != nullptr) {
+      if (&slot[kept] != &entry) {
+        entry.owner->index_ = kept;
+        slot[kept] = entry;
+      }
+      ++kept;
     }
   }
+  slot.resize(kept);
+}
+
+void Timers::set(Timed& owner, Instant deadline) {
+  if (owner.deadline_ != kNever) {
+    remove(owner);
+  }
+  owner.deadline_ = deadline;
+  if (deadline == kNever) {
+    return;
+  }
+  if (wheel_.empty() || deadline < horizon()) {
+    add_to_heap({deadline, &owner});
+    return;
+  }
+  std::vector<Entry>& slot = slot_of(deadline);
+  owner.is_in_wheel_ = true;
+  owner.index_ = slot.size();
+  slot.push_back({deadline, &owner});
+  ++in_wheel_;
+}
+
+void Timers::remove(Timed& owner) {
+  if (owner.is_in_wheel_) {
+    slot_of(owner.deadline_)[owner.index_].owner = nullptr;
+    --in_wheel_;
+    return;
+  }
+  const Entry last = heap_.back();
+  heap_.pop_back();
+  if (owner.index_ < heap_.size()) {
+    settle(owner.index_, last);
+  }
+}
+
+void Timers::add_to_heap(Entry entry) {
+  entry.owner->is_in_wheel_ = false;
+  heap_.emplace_back();
+  settle(heap_.size() - 1, entry);
 }
 
 void Timers::settle(size_t hole, Entry entry) {

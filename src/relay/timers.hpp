@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <utility>
 #include <vector>
@@ -10,17 +11,24 @@ namespace refract::relay {
 
 class Timed;
 
-// The deadlines of one shard, in a four-way heap. A wheel would be cheaper by a few nanoseconds,
-// but would round deadlines to a tick that a censor could see.
+// The deadlines of one shard. The next few are in a small heap, which keeps their exact order and
+// times: a tick would show on the wire. The rest wait in a wheel, where moving one touches no
+// other.
 class Timers {
  public:
   Timers() = default;
   Timers(const Timers&) = delete;
   Timers& operator=(const Timers&) = delete;
 
-  [[nodiscard]] Instant next() const { return heap_.empty() ? kNever : heap_.front().deadline; }
+  // No later than the first deadline, and exactly that unless it is far off.
+  [[nodiscard]] Instant next() const {
+    return std::min(heap_.empty() ? kNever : heap_.front().deadline,
+                    in_wheel_ == 0 ? kNever : horizon());
+  }
 
-  // Fires every timer that is due, earliest first. A timer may destroy itself or any other.
+  // Fires every timer that is due, earliest first. A timer may destroy itself or any other. Call it
+  // every kReach at least, or next() may lie in the past.
+  static constexpr Duration kReach = 20ms;
   void run(Instant now, size_t most = SIZE_MAX);
 
  private:
@@ -30,12 +38,27 @@ class Timers {
     Timed* owner;
   };
 
+  static constexpr Duration kSlot{1 << 18};
+  static constexpr int64_t kSlots = 4096;
+
+  [[nodiscard]] Instant horizon() const { return Instant(next_slot_ * kSlot); }
+  std::vector<Entry>& slot_of(Instant deadline) {
+    return wheel_[deadline.time_since_epoch() / kSlot % kSlots];
+  }
   void set(Timed& owner, Instant deadline);
+  void remove(Timed& owner);
+  void add_to_heap(Entry entry);
+  void turn_wheel(Instant now);
+  void open_slot();
   void look_ahead();
   void settle(size_t hole, Entry entry);
   void place(size_t index, Entry entry);
 
   std::vector<Entry> heap_;
+  // A slot holds deadlines of any lap, none before the horizon, and nulls where others were.
+  std::vector<std::vector<Entry>> wheel_;
+  int64_t next_slot_ = 0;
+  size_t in_wheel_ = 0;
   const Timed* prefetched_ = nullptr;
 };
 
@@ -50,21 +73,23 @@ class Timed {
  protected:
   // Replaces the deadline; kNever stops the timer.
   void wake_at(Instant deadline) {
-    if (std::exchange(deadline_, deadline) != deadline) {
+    if (deadline_ != deadline) {
       timers_.set(*this, deadline);
     }
   }
+  void wake_by(Instant deadline) { wake_at(std::min(deadline, deadline_)); }
 
  private:
   friend Timers;
-  static constexpr size_t kStopped = SIZE_MAX;
 
   virtual void handle_timer(Instant now) = 0;
   // It is the next to be called.
   virtual void prefetch() const {}
 
   Timers& timers_;
-  size_t index_ = kStopped;
+  // In the heap, or in its slot of the wheel.
+  uint32_t index_ = 0;
+  bool is_in_wheel_ = false;
   Instant deadline_ = kNever;
 };
 

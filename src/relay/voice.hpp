@@ -67,6 +67,8 @@ class Voice final : private tcp::Host {
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
+  // How long after it passed its tap a bare acknowledgement may be handed over, at no cost.
+  [[nodiscard]] Duration ack_leeway() const { return distance_.delay - Departures::kLongestLead; }
   // What any packet will need, and what a record will. The second stays if none has passed since.
   void note(Footprint& for_packets, Footprint& for_records);
 

@@ -21,8 +21,7 @@ void Outbox::start(int64_t offset, ByteView sent_by_decoy) {
   inherited_ = offset;
   filled_ = announced_ = offset + std::ssize(sent_by_decoy);
   if (!sent_by_decoy.empty()) {
-    writes_.push_back(
-        {{offset, filled_}, std::make_unique_for_overwrite<uint8_t[]>(sent_by_decoy.size())});
+    writes_.push_back({{offset, filled_}, make_block(sent_by_decoy.size())});
     std::ranges::copy(sent_by_decoy, writes_.back().bytes.get());
   }
 }
@@ -117,8 +116,7 @@ bool Outbox::emit_segment(Outgoing& outgoing) {
 void Outbox::fill_up_to(int64_t offset) {
   while (filled_ < offset) {
     const uint32_t length = unfilled_.pop_front();
-    writes_.push_back(
-        {{filled_, filled_ + length}, std::make_unique_for_overwrite<uint8_t[]>(length)});
+    writes_.push_back({{filled_, filled_ + length}, make_block(length)});
     filled_ += length;
     host_.fill({writes_.back().bytes.get(), length});
   }

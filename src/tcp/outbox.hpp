@@ -2,6 +2,7 @@
 
 #include "tcp/connection.hpp"
 #include "tcp/socket.hpp"
+#include "wire/block.hpp"
 
 namespace refract::tcp {
 
@@ -41,7 +42,7 @@ class Outbox final : public Socket::Output {
     int64_t acked;
   };
   struct Write : Range {
-    std::unique_ptr<uint8_t[]> bytes;
+    Block bytes;
   };
 
   void draw_due();

@@ -285,6 +285,16 @@ std::optional<Segment> parse_segment(ByteView packet, Checksums checksums) {
   return segment;
 }
 
+bool is_bare_ack(ByteView packet) {
+  if (packet.size() < 20 + kTcpHeader) {
+    return false;
+  }
+  const bool v4 = packet[0] == 0x45;
+  const ByteView body = packet.subspan(v4 ? 20 : 40);
+  return (v4 || packet[0] >> 4 == 6) && packet[v4 ? 9 : 6] == kTcp && body.size() >= kTcpHeader &&
+         body.size() == size_t{4} * (body[12] >> 4) && body[13] == kAck;
+}
+
 size_t packet_size(const Segment& segment) {
   return ip_header_size(segment) + kTcpHeader + options_size(segment) + segment.payload.size();
 }

@@ -79,6 +79,9 @@ enum class Checksums : uint8_t { kVerify, kIgnore };
 // `packet` starts at the IP header. Fails on whatever Linux would drop before it finds the socket.
 std::optional<Segment> parse_segment(ByteView packet, Checksums checksums = Checksums::kVerify);
 
+// By a glance, which checks neither options nor checksums.
+bool is_bare_ack(ByteView packet);
+
 size_t packet_size(const Segment& segment);
 
 // Completes an IP packet of packet_size(segment) bytes whose payload is already in place at its

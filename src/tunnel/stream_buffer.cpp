@@ -8,10 +8,10 @@ MutableBytes StreamBuffer::room_at(uint64_t offset, size_t most) {
     blocks_.resize(index + 1);
   }
   if (!blocks_[index]) {
-    blocks_[index] = std::make_unique_for_overwrite<Block>();
+    blocks_[index] = make_block(kBlockSize);
   }
   const size_t within = offset % kBlockSize;
-  return MutableBytes(*blocks_[index]).subspan(within, std::min(most, kBlockSize - within));
+  return {&blocks_[index][within], std::min(most, kBlockSize - within)};
 }
 
 void StreamBuffer::store(uint64_t offset, ByteView bytes) {
@@ -40,8 +40,8 @@ ByteView StreamBuffer::view(uint64_t begin, uint64_t end) const {
     return {};
   }
   const size_t within = begin % kBlockSize;
-  return ByteView(*blocks_[begin / kBlockSize - first_block_])
-      .subspan(within, std::min<uint64_t>(end - begin, kBlockSize - within));
+  return {&blocks_[begin / kBlockSize - first_block_][within],
+          std::min<uint64_t>(end - begin, kBlockSize - within)};
 }
 
 void StreamBuffer::copy(uint64_t offset, MutableBytes out) const {
@@ -56,7 +56,7 @@ void StreamBuffer::copy(uint64_t offset, MutableBytes out) const {
 void StreamBuffer::discard(uint64_t offset, uint64_t end) {
   const uint64_t block = offset / kBlockSize;
   if (offset >= end) {
-    blocks_ = std::vector<std::unique_ptr<Block>>();
+    blocks_ = std::vector<Block>();
   } else {
     blocks_.erase(blocks_.begin(), blocks_.begin() + static_cast<ptrdiff_t>(block - first_block_));
   }

@@ -2,9 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <memory>
 #include <vector>
 
+#include "wire/block.hpp"
 #include "wire/bytes.hpp"
 
 namespace refract::tunnel {
@@ -29,12 +29,10 @@ class StreamBuffer {
   void discard(uint64_t offset, uint64_t end);
 
  private:
-  using Block = ByteArray<kBlockSize>;
-
   // From `offset` to the end of its block, or `most` bytes.
   MutableBytes room_at(uint64_t offset, size_t most);
 
-  std::vector<std::unique_ptr<Block>> blocks_;
+  std::vector<Block> blocks_;
   uint64_t first_block_ = 0;
 };
 

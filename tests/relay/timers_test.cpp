@@ -43,6 +43,31 @@ RC_GTEST_PROP(Timers, FireTheLastDeadlineOfEachInOrder,
   RC_ASSERT(timers.next() == kNever);
 }
 
+RC_GTEST_PROP(Timers, KeepExactTimesThroughLapsOfTheWheelAndLongPauses,
+              (const std::vector<std::tuple<uint8_t, uint32_t, uint8_t>>& steps)) {
+  Timers timers;
+  std::vector<Instant> fired;
+  std::map<int, Alarm> alarms;
+  Instant now{1000h};
+  for (const auto& [which, span, scale] : steps) {
+    alarms.try_emplace(which % 16, timers, fired)
+        .first->second.set(now + 1us * (span >> scale % 32));
+    now += 1us * (span >> (which / 8));
+    std::vector<Instant> expected;
+    for (auto& [key, alarm] : alarms) {
+      RC_ASSERT(timers.next() <= alarm.deadline);
+      if (alarm.deadline <= now) {
+        expected.push_back(alarm.deadline);
+      }
+    }
+    std::ranges::sort(expected);
+    timers.run(now);
+    RC_ASSERT(std::exchange(fired, {}) == expected);
+    RC_ASSERT(timers.next() > now);
+    std::erase_if(alarms, [&](const auto& each) { return each.second.deadline <= now; });
+  }
+}
+
 TEST(Timers, OneThatIsDestroyedByAnotherDoesNotFire) {
   Timers timers;
   std::vector<Instant> fired;
