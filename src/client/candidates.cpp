@@ -17,18 +17,19 @@ Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   constexpr uint64_t kLight = 50'000;
   constexpr uint64_t kHeavy = 300'000;
   constexpr uint64_t kSmallExchange = 12'000;
-  constexpr uint64_t kBody = 1000;
+  constexpr uint64_t kBody = 1100;
   constexpr uint64_t kManyRequests = 6;
   constexpr Duration kQuick = 350ms;
   if (up + down < kLight && duration > 5s) {
     return Kind::kTrickle;
   }
+  const bool has_bodies = up > requests * kBody;
   const bool many = requests >= kManyRequests;
   if (many && up + down < requests * kSmallExchange && duration < requests * kQuick) {
-    return up > requests * kBody ? Kind::kCalls : Kind::kFetches;
+    return has_bodies ? Kind::kCalls : Kind::kFetches;
   }
-  if (up > down) {
-    return Kind::kUploads;
+  if (has_bodies) {
+    return up > down ? Kind::kUploads : Kind::kPosts;
   }
   if (!many && down > kLight) {
     return Kind::kDownloads;

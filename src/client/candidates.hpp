@@ -16,6 +16,8 @@ enum class Kind : uint8_t {
   kCalls,
   kFetches,
   kUploads,
+  // Fewer or slower, with bodies. Never of one kind with decoys that have no room upward.
+  kPosts,
   // Many requests and answers, heavy or light.
   kPages,
   kLightPages,

@@ -161,6 +161,7 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
   flow.decoy().addresses().met_station(flow.address());
   decoys_.met_station(flow.address());
   errands_.expect_tickets(std::move(reader));
+  sessions_.handle_proof(now);
   diagnosis_.handle_proof();
   planner_.replan_by(now);
 }

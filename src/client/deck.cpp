@@ -9,7 +9,6 @@ constexpr size_t kSamples = 4;
 // many.
 constexpr size_t kPlayedPerDebt = 24;
 constexpr size_t kMostDebts = 24;
-constexpr size_t kFreeDebts = 0;
 // Strata are cut on one path, whatever the real one turns out to be.
 constexpr Duration kUsualRoundTrip = 80ms;
 constexpr Duration kEarly = 1s;
@@ -60,8 +59,7 @@ bool Deck::may_play(const Stratum& stratum) const {
     overplayed += std::max(-each.owed, 0);
   }
   return !stratum.seeds.empty() &&
-         (stratum.owed > 0 ||
-          overplayed < std::min(kFreeDebts + played_ / kPlayedPerDebt, kMostDebts));
+         (stratum.owed > 0 || overplayed < std::min(played_ / kPlayedPerDebt, kMostDebts));
 }
 
 size_t Deck::most_owed() const {

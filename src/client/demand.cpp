@@ -14,42 +14,43 @@ struct Guess {
 };
 
 // A new stream is most often a TLS connection: a request follows its handshake, and then answers.
-constexpr Guess kRequest{400, 2.1F, 1};
-constexpr Guess kAnswers{72e3, 4.9F, 4.5F};
+constexpr Guess kRequest{380, 2.5F, 1.2F};
+constexpr Guess kAnswers{53e3, 3.6F, 5.9F};
 constexpr size_t kMostOpened = 16;
 // A burst begins with a few exchanges, which fetch a document. That names further objects.
-constexpr Guess kOpening{3.2F, 1.7F, 7.7F};
-constexpr Guess kObjects{230e3, 13, 10};
-constexpr Guess kObjectRequests{1500, 8.0F, 6.0F};
+constexpr Guess kOpening{4.2F, 2.2F, 6.4F};
+constexpr Guess kObjects{270e3, 12, 13};
+constexpr Guess kObjectRequests{1900, 8.8F, 6.8F};
 // The more of a page has come, the less of that is still to come.
-constexpr float kFirstWave = 1e6;
+constexpr float kFirstWave = 910e3;
 // For each byte of a request.
-constexpr Guess kReplies{47, 2.7F, 5.2F};
-constexpr float kLongestRequests = 610;
-constexpr float kMostRequests = 3100;
+constexpr Guess kReplies{46, 1.9F, 4.1F};
+constexpr float kLongestRequests = 770;
+constexpr float kMostRequests = 3500;
 // An answer follows what a program wrote, and often the program's next word follows that.
-constexpr Guess kRejoinder{1.8F, 0.72F, 6.6F};
-constexpr float kLastRejoinder = 4e6;
+constexpr Guess kRejoinder{1.6F, 0.77F, 4};
+constexpr float kLastRejoinder = 5e6;
 // Once a wave of objects is through, the browser asks for the next. For each byte of the last.
-constexpr Guess kNextRequests{1.1F, 0.26F, 7.8F};
-constexpr Guess kNextBytes{500, 0.5F, 3.0F};
-constexpr Guess kNextWave{0.1F, 1.5F, 6.9F};
+constexpr Guess kNextRequests{0.92F, 0.33F, 6.1F};
+constexpr Guess kNextBytes{430, 0.59F, 3.2F};
+constexpr Guess kNextWave{0.08F, 1.6F, 7.8F};
 // The larger a page has grown, the less likely is another wave.
-constexpr float kLastWave = 1.7e6;
+constexpr float kLastWave = 1.3e6;
 // A backlog gets this share of the link in the end, whatever room there is for it yet.
-constexpr float kLeastShare = 0.27F;
+constexpr float kLeastShare = 0.26F;
 // Exchanges a second while there is a backlog, which needs acknowledgements and credit.
-constexpr float kBacklogExchanges = 0.12F;
+constexpr float kBacklogExchanges = 0.095F;
 // Times are in round trips of this length, and only in part in the real ones.
 constexpr float kUsualRoundTrip = 0.08F;
-constexpr float kRealShare = 0.54F;
+constexpr float kRealShare = 0.61F;
 
 // A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
-constexpr float kWholePage = 320e3;
+constexpr float kWholePage = 360e3;
 // A second matters less in a large page than in a small one.
 constexpr float kPagePatience = 1.8F;
-constexpr float kSmallPage = 1.5e6;
-constexpr float kPatienceGrowth = 0.24F;
+constexpr float kSmallPage = 1.7e6;
+constexpr float kPatienceGrowth = 0.25F;
+constexpr float kPageWire = 1.5F;
 // Cover for a page that is far smaller than a visit would be many times its size.
 constexpr float kTinyPage = 100e3;
 constexpr float kTinyPatience = 2.5F;
@@ -74,23 +75,25 @@ constexpr float kChatting = 1.6F;
 
 // A burst of few streams that has grown this large is a transfer. It wastes little at any speed, so
 // it is not held back. Its sender may wait for a window, so more follows what is in sight.
-constexpr float kBulkDown = 3e6;
-constexpr float kBulkUp = 200e3;
+constexpr float kBulkDown = 2.4e6;
+constexpr float kBulkUp = 140e3;
 constexpr size_t kBulkStreams = 2;
 constexpr Duration kPageSpan = 6s;
-constexpr float kDownloadPatience = 0.4F;
-constexpr float kUploadPatience = 1.0F;
-constexpr Guess kMoreDown{1.0F, 2.0F, 16.0F};
-constexpr Guess kMoreUp{1.0F, 2.0F, 12.0F};
-constexpr float kDownloadExchanges = 0.5F;
-constexpr float kUploadExchanges = 0.1F;
+constexpr float kDownloadPatience = 0.65F;
+constexpr float kUploadPatience = 3.6F;
+constexpr float kBulkWire = 2;
+constexpr float kDownloadExcess = 1.5F;
+constexpr Guess kMoreDown{0.53F, 2.6F, 8.7F};
+constexpr Guess kMoreUp{0.74F, 0.74F, 6.5F};
+constexpr float kDownloadExchanges = 0.4F;
+constexpr float kUploadExchanges = 0.12F;
 // The upward meter is slow, and has seen only light traffic when an upload begins.
-constexpr float kUploadExcess = 2.0F;
+constexpr float kUploadExcess = 1.1F;
 
 // A video shows as one large answer after another. It stalls unless it gets its rate.
 constexpr uint64_t kLeastRound = 100'000;
 constexpr float kVideoRounds = 1.2F;
-constexpr float kVideoThrift = 0.3F;
+constexpr float kVideoThrift = 0.45F;
 
 // Adds `times` the guess, whose sign comes in `sign` seconds. What is past is dropped.
 void spread(Series& series, const Guess& guess, float times, float sign, float round_trip) {
@@ -258,6 +261,7 @@ void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant no
     spread(demand.expected.up, kNextBytes, chance, end, round_trip);
     spread(demand.expected.down, kNextWave, chance * burst_.down, end, round_trip);
   }
+  demand.wire_per_useful = kPageWire;
   demand.patience = size < kTinyPage
                         ? kTinyPatience
                         : kPagePatience * std::pow(1 + burst_.down / kSmallPage, kPatienceGrowth);
@@ -266,10 +270,12 @@ void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant no
 void DemandModel::expect_bulk(Demand& demand, Instant now) const {
   const bool upward = burst_.up > burst_.down;
   demand.patience = upward ? kUploadPatience : kDownloadPatience;
+  demand.wire_per_useful = kBulkWire;
   if (upward) {
     demand.link_up *= kUploadExcess;
     spread(demand.expected.up, kMoreUp, writes_.at(now), 0, kUsualRoundTrip);
   } else {
+    demand.link_down *= kDownloadExcess;
     spread(demand.expected.down, kMoreDown, wave_.at(now), 0, kUsualRoundTrip);
   }
   const float fading = std::exp(-ratio(now - last_active_, kWaveLife));

@@ -21,6 +21,8 @@ struct Demand {
   Series exchanges{};
   // How much less than usual a second of waiting matters.
   float patience = 1;
+  // What a byte that is still waiting after the last bin will cost on the wire.
+  float wire_per_useful = 1.8F;
   // Demand that cannot wait, such as a video's, is served as if the thrift were no higher.
   float most_thrift = INFINITY;
   // What the user's link can carry in a second.

@@ -33,29 +33,31 @@ constexpr Duration kLongestDebt = 3s;
 constexpr uint64_t kCalmBacklog = 300'000;
 // While most decoys turn out not to work, the next is tried this soon.
 constexpr Duration kSearchPause = 120ms;
+// What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
+// that has been unable to send for this long tries them all in turn.
+constexpr Duration kStuck = 3500ms;
+constexpr Duration kTurnInterval = 1s;
 // Light visits for a chat start at least this far apart.
 constexpr Duration kChatStagger = 700ms;
 
-// A relay that refuses flows is short of something, so each refusal doubles the time between them.
 Duration stagger(const Session& session, Instant now) {
-  constexpr Duration kRefusalPause = 3ms;
-  constexpr int kMostDoublings = 9;
-  const int refusals = std::min(static_cast<int>(session.refusals.at(now)), kMostDoublings);
-  const Duration usual =
-      session.doubted == kNever
-          ? session.stagger
-          : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 4;
-  return std::max<Duration>(usual, kRefusalPause * (1 << refusals));
+  return session.doubted == kNever
+             ? session.stagger
+             : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 4;
 }
 
-std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
-  if (doubt > kLongDoubt && !decoys.empty()) {
-    // Each decoy is reached by its own route, and any one of them may still lead to the relay.
-    const auto decoy = std::ranges::min(decoys, {}, &Decoy::last_flow);
-    return Pick{decoy, decoy->deck().most_owed()};
+std::optional<Pick> next_in_turn(const Decoys& decoys) {
+  if (decoys.empty()) {
+    return std::nullopt;
   }
-  // The probe must not crowd the tunnel that takes over.
-  return choose_listener(decoys);
+  const auto decoy = std::ranges::min(decoys, {}, &Decoy::last_flow);
+  return Pick{decoy, decoy->deck().most_owed()};
+}
+
+// Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
+// first the probe must not crowd the tunnel that takes over.
+std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
+  return doubt > kLongDoubt ? next_in_turn(decoys) : choose_listener(decoys);
 }
 
 }  // namespace
@@ -97,7 +99,8 @@ void Planner::seek(Instant now) {
       !decoy->is_counted_on() && parts_.decoys.is_searching()
           ? kSearchPause
           : decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
-  next_seek_ = now + pause + Duration(parts_.random.below(pause.count() / 4));
+  next_seek_ = now + std::max(pause, parts_.sessions.pause(now)) +
+               Duration(parts_.random.below(pause.count() / 4));
 }
 
 // A tunnel is kept up until its relay knows that every stream has ended, and while it is in doubt
@@ -115,7 +118,8 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   session->owing = session->tunnel->owes_frames() ? std::min(session->owing, now) : kNever;
   const Needs needs = needs_of(*session, now);
   replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
-  if ((!needs.room && !needs.contact) || now - session->last_started < stagger(*session, now)) {
+  if ((!needs.room && !needs.contact) ||
+      now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now))) {
     return;
   }
   if (const auto pick = choose(*session, needs, now)) {
@@ -136,6 +140,9 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   } else if (now - kLongestDebt > session.owing) {
     session.owing = now;
     pick = choose_opener(decoys);
+  } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
+    session.last_turn = now;
+    pick = next_in_turn(decoys);
   } else if (needs.room) {
     pick = scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
   }
@@ -155,7 +162,9 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const bool pauses = session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause);
   const bool saves =
       !needs.room && (pauses || (now < session.next_listener && silence < kLongestDeafness));
-  if (!needs.contact || supply.steady >= kOverlap || saves) {
+  // Where all visits are short, none is ever steady for long enough.
+  const bool just_began = supply.steady > 0ms && now - session.last_started < kOverlap / 2;
+  if (!needs.contact || supply.steady >= kOverlap || saves || just_began) {
     return std::nullopt;
   }
   pick = choose_listener(decoys);

@@ -7,12 +7,10 @@ namespace {
 
 constexpr float kMegabyte = 1e6;
 // A flow costs the station as much as this many bytes more.
-constexpr float kFlowBytes = 26e3;
-// What a useful byte that is still waiting after the last bin will cost on the wire.
-constexpr float kWirePerUseful = 1.9F;
+constexpr float kFlowBytes = 36e3;
 
 // The share of the expected bytes that really come is spread wide.
-constexpr std::array<float, 3> kScenarios{0.24F, 1.0F, 0.87F};
+constexpr std::array<float, 3> kScenarios{0.18F, 1.0F, 0.46F};
 
 // What a second with a queue is worth. The user waits for its last byte, so a short queue counts
 // for more than its share: for half of `most` at `half` bytes.
@@ -21,24 +19,21 @@ struct Queueing {
   float half;
   float per_megabyte;
 };
-constexpr Queueing kDownward{2, 250e3, 1.1F};
-constexpr Queueing kUpward{1.6F, 500, 0.6F};
+constexpr Queueing kDownward{2.5F, 240e3, 2.2F};
+constexpr Queueing kUpward{1.1F, 830, 0.6F};
 // The share of the link's peak rate that flows can be expected to fill.
-constexpr float kLinkShare = 1.1F;
+constexpr float kLinkShare = 1.2F;
 
 // A short exchange: a request one way, a handshake flight or a small answer the other.
-constexpr float kRequestBytes = 540;
-constexpr float kAnswerBytes = 6000;
-constexpr float kAnswerWeight = 1.3F;
-constexpr float kLongestWait = 0.91F;
+constexpr float kRequestBytes = 520;
+constexpr float kAnswerBytes = 9900;
+constexpr float kAnswerWeight = 1.1F;
+constexpr float kLongestWait = 0.71F;
 
-// How far a decoy is judged by its best card, and not by all strata. A large card then waits for a
-// large page, but a poor one does not block its decoy.
-constexpr float kSway = 0.5F;
 // Every stratum is played in the end, so a card's own size counts only in part toward its price.
 // Each visit that its stratum is owed takes this share of a mean visit off.
-constexpr float kOwnSize = 0.6F;
-constexpr float kDebtCredit = 0.2F;
+constexpr float kOwnSize = 0.4F;
+constexpr float kDebtCredit = 0.5F;
 // The chance that a decoy works, if its last flow did not.
 constexpr float kHope = 0.7F;
 
@@ -89,7 +84,7 @@ float slot_wait(const Series& exchanges, const Series& room, float bytes) {
 }
 
 float expected_wait(const Demand& demand, const Forecast& supply, float thrift) {
-  const float later = kWirePerUseful * thrift / kMegabyte;
+  const float later = demand.wire_per_useful * thrift / kMegabyte;
   // Room that waits in the kernel is filled already, and of no use to bytes that come later.
   const float link_up = demand.up > 0 ? demand.link_up : INFINITY;
   float wait = slot_wait(demand.exchanges, supply.up, kRequestBytes) +
@@ -140,32 +135,21 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
     return before - expected_wait(demand, with, thrift);
   };
   const auto price = [&](float bytes) { return thrift * (bytes + kFlowBytes) / kMegabyte; };
-  std::optional<Pick> pick;
-  float best_yield = 1;
-  for (const auto& decoy : decoys) {
-    const Deck& deck = decoy->deck();
-    const float mean = deck.mean_wire_bytes();
-    if (before <= best_yield * price(mean)) {
-      continue;
-    }
-    size_t best = 0;
-    float best_profit = -INFINITY;
-    for (size_t index = 0; index < deck.strata().size(); ++index) {
-      if (const Deck::Stratum& stratum = deck.strata()[index]; deck.may_play(stratum)) {
-        const float bytes = std::lerp(mean, stratum.card.timeline.wire_bytes(), kOwnSize) -
-                            kDebtCredit * mean * static_cast<float>(stratum.owed - 1);
-        if (const float profit = saving(stratum.card) - price(bytes); profit > best_profit) {
-          best = index;
-          best_profit = profit;
-        }
-      }
-    }
-    const float yield =
-        std::lerp(typically(*decoy, saving) / price(mean), 1 + best_profit / price(mean), kSway);
-    if (yield > best_yield) {
-      best_yield = yield;
-      pick = {decoy, best};
-    }
+  // A decoy is judged by all its strata. Were it judged by the visit that is due, poor ones would
+  // wait for ever, and a decoy that is seldom used would show only its best.
+  auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
+    const float cost = price(decoy.deck().mean_wire_bytes());
+    return before <= cost ? 0 : typically(decoy, saving) / cost - 1;
+  });
+  if (pick) {
+    const Deck& deck = pick->decoy->deck();
+    const auto profit = [&](const Deck::Stratum& stratum) {
+      const float mean = deck.mean_wire_bytes();
+      const float bytes = std::lerp(mean, stratum.card.timeline.wire_bytes(), kOwnSize) -
+                          kDebtCredit * mean * static_cast<float>(stratum.owed);
+      return deck.may_play(stratum) ? saving(stratum.card) - price(bytes) : -INFINITY;
+    };
+    pick->stratum = std::ranges::max_element(deck.strata(), {}, profit) - deck.strata().begin();
   }
   return pick;
 }
@@ -201,9 +185,8 @@ std::optional<Pick> relieve(Series Forecast::* way, float backlog, Series Foreca
   }
   const bool full = coming_second(supply.*back) > link_back / 2;
   return best_decoy(decoys, [&](const Decoy& decoy) {
-    // One is added because the few typical visits may all have their room later.
-    const float room = typically(
-        decoy, [&](const Card& card) { return 1 + total(card.forecast.*way, kReliefSpan); });
+    const float room =
+        typically(decoy, [&](const Card& card) { return total(card.forecast.*way); });
     const float load =
         typically(decoy, [&](const Card& card) { return total(card.forecast.*back, kReliefSpan); });
     return full && load > kFlowBytes ? 0 : room / (decoy.deck().mean_wire_bytes() + kFlowBytes);

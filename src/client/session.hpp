@@ -51,8 +51,6 @@ struct Session {
   // The last flow that was started for it, and how long the next must wait.
   Instant last_started{};
   Duration stagger{};
-  // Its flows that were lately left plain, although their decoys have worked.
-  Fading refusals{3s};
   Instant next_listener{};
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly = false;
@@ -61,6 +59,8 @@ struct Session {
   // Since then it has had bytes to send, and has sent no more than `sent_before`.
   Instant mute_since = kNever;
   uint64_t sent_before = 0;
+  // When a decoy was last tried for that.
+  Instant last_turn{};
   bool draining = false;
   // Its relay has said that it does not know it.
   bool forgotten = false;

@@ -10,6 +10,8 @@ constexpr Duration kOnItsWay = 100ms;
 constexpr Duration kLastWords = 2s;
 // For this long a new tunnel is in haste, since its first streams have waited already.
 constexpr Duration kHaste = 1400ms;
+// A relay that refused flows until it seemed dead, and is not, has refused at least so many more.
+constexpr float kFalseAlarm = 2;
 constexpr Duration kLongestMute = 8s;
 // Relays keep a tunnel without flows for longer than this.
 constexpr Duration kLongestIdle = 120s;
@@ -62,6 +64,9 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
 
 void Sessions::handle_word(const Flow& flow, Instant now) {
   if (Session& session = *flow.session(); shows_life(flow, session)) {
+    if (session.accuser) {
+      back_off_.refused(kFalseAlarm, now);
+    }
     session.doubted = kNever;
     session.tunnel->trust_until(kNever);
     if (const auto accuser = std::exchange(session.accuser, nullptr);
@@ -82,7 +87,10 @@ void Sessions::handle_filler(const Flow& flow, Instant now) {
 // A relay that is gone shows as decoys that used to work and no longer do.
 void Sessions::handle_refusal(const Flow& flow, Instant now) {
   Session& session = *flow.session();
-  session.refusals.add(1, now);
+  // While the relay may be dead, its flows say nothing of the station's load.
+  if (session.doubted == kNever) {
+    back_off_.refused(1, now);
+  }
   session.flooded |= !flow.used_token();
   if (session.last_heard() < flow.started() + kOnItsWay) {
     if (session.doubted == kNever) {

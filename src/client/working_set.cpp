@@ -87,17 +87,15 @@ std::optional<std::string> WorkingSet::poll_wanted_starter() {
 }
 
 // Starters are public and repeat themselves, so a decoy that is in use needs its whole profile
-// soon. One that has no rival will be used if it works at all.
+// soon.
 Decoys WorkingSet::settled() const {
-  std::array<size_t, kKinds> rivals{};
-  for (const auto& [name, each] : candidates_.by_name()) {
-    ++rivals[static_cast<size_t>(each.kind)];
+  if (keeps_all()) {
+    return offered_;
   }
   Decoys settled;
-  for (size_t kind = 0; kind < kKinds; ++kind) {
-    const Decoys& members = groups_[kind].members;
-    if (!members.empty() && (rivals[kind] == 1 || is_proven(*members.front()))) {
-      settled.push_back(members.front());
+  for (const Group& group : groups_) {
+    if (!group.members.empty() && is_proven(*group.members.front())) {
+      settled.push_back(group.members.front());
     }
   }
   return settled;
@@ -105,6 +103,17 @@ Decoys WorkingSet::settled() const {
 
 void WorkingSet::review(Instant now) {
   offered_.clear();
+  if (keeps_all()) {
+    for (auto& [name, candidate] : candidates_.by_name()) {
+      if (!candidate.is_member) {
+        admit(candidate, now);
+      }
+    }
+    for (const Group& group : groups_) {
+      std::ranges::copy(group.members, std::back_inserter(offered_));
+    }
+    return;
+  }
   for (size_t kind = 0; kind < kKinds; ++kind) {
     Group& group = groups_[kind];
     drop_failing(static_cast<Kind>(kind), now);
@@ -248,7 +257,7 @@ std::shared_ptr<Decoy> WorkingSet::stand_in(const std::shared_ptr<Decoy>& chosen
   const auto challenger = std::ranges::find_if(group.members, [](const auto& member) {
     return !member->has_worked() && !member->only_failed();
   });
-  if (challenger == group.members.end() || !chosen->works() ||
+  if (keeps_all() || challenger == group.members.end() || !chosen->works() ||
       ++group.visits_since_challenge < kChallengeEvery) {
     return chosen;
   }

@@ -59,6 +59,8 @@ class WorkingSet {
     size_t visits_since_challenge = 0;
   };
 
+  // A station that lists no more decoys than there are kinds has none to spare.
+  [[nodiscard]] bool keeps_all() const { return candidates_.by_name().size() <= kKinds; }
   Group& group_of(Kind kind) { return groups_[static_cast<size_t>(kind)]; }
   Candidate& candidate_of(const Decoy& member) { return candidates_.by_name().at(member.name()); }
   [[nodiscard]] bool is_proven(const Decoy& member) const;

@@ -29,6 +29,25 @@ std::vector<Site> sites() {
           site({.host = "pushes.example", .download = 100, .calls = 1, .pushes = 60})};
 }
 
+TEST(Client, TriesItsOnlyDecoyWithRoomUpwardAgainOnceItsFlowsAreNoLongerCut) {
+  World world({site({.host = "files.example", .download = 20'000, .calls = 1}),
+               site({.host = "calls.example", .download = 300'000, .calls = 8})});
+  size_t arrived = 0;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    arrived += tunnel->peek(event.stream).size();
+    tunnel->consume(event.stream, tunnel->peek(event.stream).size());
+  };
+  world.sites[1].freeze_after = 2500;
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  ASSERT_TRUE(world.run(5s, [&] { return world.client().writable(id) > 0; }));
+  world.client().write(id, Bytes(6000), world.now());
+  world.run(15s);
+  ASSERT_LT(arrived, 6000);
+  EXPECT_LT(world.sites[0].flows, 100) << "they have no room for it";
+  world.sites[1].freeze_after = UINT64_MAX;
+  EXPECT_TRUE(world.run(20s, [&] { return arrived == 6000; }));
+}
+
 TEST(Client, DoesNotChokeItsLinkWhenOnlyAnUploadDecoyWorks) {
   World world({site({.upload = 500'000, .download = 300})});
   world.up.bits_per_second = 5e6;
@@ -376,9 +395,11 @@ TEST_F(ClientTest, RefusalsMakeItStartFewerFlowsAndNotMore) {
     return flows() - before;
   };
   const size_t usual = flows_while_busy(0);
-  for (const double refused : {0.3, 0.6, 0.9}) {
-    EXPECT_LE(flows_while_busy(refused), usual) << refused;
-  }
+  EXPECT_LE(flows_while_busy(0.3), usual);
+  EXPECT_LE(flows_while_busy(0.6), usual / 3);
+  EXPECT_LE(flows_while_busy(0.8), 25);
+  flows_while_busy(0);
+  EXPECT_GT(flows_while_busy(0), usual / 2) << "and it recovers";
   EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
 

@@ -114,6 +114,25 @@ TEST(WorkingSet, ReplacesMembersThatStopWorking) {
   EXPECT_TRUE(loads_page(world, 10s));
 }
 
+TEST(WorkingSet, ANearerDecoyWithNoRoomUpwardDoesNotOustOneThatHasSome) {
+  for (const size_t count : {2, 20}) {
+    std::vector<Site> sites;
+    for (size_t index = 0; index < count; ++index) {
+      const size_t upload = index == 0 ? 6000 : 0;
+      sites.push_back({cover::SampleBuilder({.host = fmt::format("site{}.example", index),
+                                             .upload = upload,
+                                             .download = 20'000,
+                                             .calls = 1})
+                           .store(),
+                       index == 0 ? 150ms : 60ms});
+    }
+    World world(sites);
+    for (int page = 0; page < 5; ++page) {
+      EXPECT_TRUE(loads_page(world, 20s)) << count;
+    }
+  }
+}
+
 TEST(WorkingSet, TheSearchSlowsDownWhereNothingWorks) {
   World world(catalogue());
   std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kUntapped; });
