@@ -246,7 +246,7 @@ void Flow::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap
 void Flow::handle_claim_reply(const backplane::ClaimReply& reply, Tap& gate, Instant at,
                               Instant now) {
   if (!is<Claiming, Adopting>() || gate.id != notices_.gate() ||
-      !answers(reply, *notices_.claim())) {
+      !answers(reply, *notices_.claim()) || at + backplane::kStaleGrant < now) {
     return;
   }
   if (reply.status == Status::kOk) {

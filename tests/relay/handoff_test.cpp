@@ -234,6 +234,18 @@ TEST_F(HandoffTest, Rule1AFinishedThatComesLateMayHavePassedBefore) {
   expect_plain(Outcome::kWatchLate);
 }
 
+TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {
+  talk.offer_in_time();
+  rig.take<Claim>();
+  rig.now += 2s;
+  rig.queued_for = 2s;
+  talk.answer_claim(Status::kOk);
+  rig.queued_for = 0s;
+  rig.wait(1ms);
+  EXPECT_TRUE(rig.take(Kind::kOwn).empty());
+  EXPECT_FALSE(rig.take<Claim>().empty());
+}
+
 TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   talk.offer_in_time();
   rig.wipe(Conversation::kGate);

@@ -46,9 +46,9 @@ class Rig : private backplane::Sink {
     Bytes datagram(backplane::kHeaderSize);
     append(datagram, body);
     const backplane::Identity self{crypto::backplane_mac_key(kBackplaneKey), boot(tap), {tap}};
-    backplane::seal_datagram(self, channels_[tap],
-                             {.kind = kind, .number = number, .to = {kRelayId}, .time = now},
-                             datagram);
+    backplane::seal_datagram(
+        self, channels_[tap],
+        {.kind = kind, .number = number, .to = {kRelayId}, .time = now - queued_for}, datagram);
     shard_.handle_datagram(datagram, now);
   }
 
@@ -80,6 +80,8 @@ class Rig : private backplane::Sink {
   Shard& shard() { return shard_; }
 
   Instant now{100s};
+  // How long ago the taps sent what they are told to.
+  Duration queued_for{};
   FakeEgress egress;
   std::set<uint16_t> silent;
   std::map<uint16_t, backplane::Ping> last_ping;

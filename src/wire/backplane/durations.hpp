@@ -27,6 +27,9 @@ inline constexpr Duration kOldestSyn = 5s;
 // A relay waits so long for the offer, and a gate for the first claim.
 inline constexpr Duration kOfferTimeout = 4s;
 inline constexpr Duration kClaimWindow = 5s;
+// A relay that reads the answer later than this asks again: the grant may have died with its gate,
+// and to use it would end a flow that has gone on as plain.
+inline constexpr Duration kStaleGrant = 1s;
 // At the gate. Any other tap keeps a watch until it hears how that ended, for kOwnLease at most.
 inline constexpr Duration kWatchLease = 10s;
 inline constexpr Duration kInquiryInterval = 250ms;
@@ -78,6 +81,8 @@ inline constexpr Duration kCustodyInterval = 500ms;
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");
 static_assert(kOfferTimeout < kClaimWindow, "a gate takes every claim that is made in time");
+static_assert(kOfferTimeout + kStaleGrant <= kOldestSyn,
+              "a grant is used before the taps may find its flow plain");
 static_assert(kClaimWindow + kTombstone < kWatchLease && kWatchLease < kOwnLease,
               "no watch ends by time while a claim can still win");
 static_assert(2 * kOwnRenewal < kOwnLease, "an entry outlasts a lost renewal");
