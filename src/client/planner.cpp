@@ -43,7 +43,7 @@ constexpr Duration kChatStagger = 700ms;
 Duration stagger(const Session& session, Instant now) {
   return session.doubted == kNever
              ? session.stagger
-             : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 4;
+             : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
 }
 
 std::optional<Pick> next_in_turn(const Decoys& decoys) {

@@ -6,7 +6,8 @@ namespace {
 // A client that sleeps or changes networks finds its streams again within this time.
 constexpr Duration kIdleLife = 150s;
 // Each probe for a dead relay makes a tunnel on another, which its client never uses.
-constexpr Duration kUnusedLife = 30s;
+// But a client whose first bytes were lost on the way goes on trying for 45 s.
+constexpr Duration kUnusedLife = 50s;
 constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
