@@ -121,7 +121,7 @@ def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
     return started
 
 
-def _deepen(lab: Lab, host: Host | str, interface: str) -> None:
+def deepen(lab: Lab, host: Host | str, interface: str) -> None:
     """A veth's ring holds 256 frames. With a queue before it, a full ring drops none."""
     shell(lab, host, f"tc qdisc add dev {interface} root pfifo limit 4096")
 
@@ -131,15 +131,19 @@ def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
     for interface, fabric in ((UPLINK, INTERNET), (BACKPLANE_INTERFACE, BACKPLANE)):
         poll_on_cores(lab, relay, interface, PROMPT, cores.measured, fabric, relay.name)
         poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
-        _deepen(lab, relay, interface)
-        _deepen(lab, fabric, relay.name)
+        deepen(lab, relay, interface)
+        deepen(lab, fabric, relay.name)
+
+
+def tap_ports(tap: Host) -> list[tuple[str, str, str]]:
+    """Each interface, with the link simulator and the port at its far end."""
+    return [(BACKPLANE_INTERFACE, BACKPLANE, tap.name), (TAP_WEST, INTERNET, west_port(tap.name)),
+            (TAP_EAST, INTERNET, east_port(tap.name))]
 
 
 def set_tap_apart(lab: Lab, tap: Host, cores: Cores) -> None:
     """Likewise, but a port is polled only while frames keep coming, as there may be many taps."""
-    for interface, fabric, port in ((BACKPLANE_INTERFACE, BACKPLANE, tap.name),
-                                    (TAP_WEST, INTERNET, west_port(tap.name)),
-                                    (TAP_EAST, INTERNET, east_port(tap.name))):
+    for interface, fabric, port in tap_ports(tap):
         poll_in_threads(lab, tap, interface, PROMPT, cores.measured, idle_polls=1)
         poll_in_threads(lab, fabric, port, PROMPT, cores.others, idle_polls=4)
-        _deepen(lab, fabric, port)
+        deepen(lab, fabric, port)

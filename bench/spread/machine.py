@@ -16,7 +16,7 @@ from threading import Event, Thread
 from bench import crowds
 from bench.affinity import confined_to
 from bench.fleet_runs import crowd
-from bench.relay_cores import Cores, busy_seconds, set_relay_apart, set_tap_apart
+from bench.relay_cores import PROMPT, Cores, busy_seconds, deepen, poll_in_threads, tap_ports
 from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
 from lab.backplane import Kind
 from lab.plan import Host
@@ -67,6 +67,13 @@ def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path)
         for fabric, port in UDP_PORTS.items()
     }, {INTERNET: max(1, CORES // 4), BACKPLANE: 1} if crowded else None)
     return lab
+
+
+def _receive_in_threads(lab: Lab, tap: Host, cores: list[int]) -> None:
+    """Or the one thread that takes frames from other machines would run the tap as well."""
+    for interface, fabric, port in tap_ports(tap):
+        poll_in_threads(lab, tap, interface, PROMPT, cores, idle_polls=1)
+        deepen(lab, fabric, port)
 
 
 def _be_a_crowd(lab: Lab, users: range, load: Load, start: float) -> None:
@@ -154,8 +161,8 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
         is_edge = plan.censor.name in plan.hosts
         nodes = [node for node in plan.nodes if node.name in plan.hosts]
         crowd_here = set(inventory.parts(address)) & set(inventory.crowds)
-        for node in nodes if cores.measured else ():
-            (set_tap_apart if node in plan.taps else set_relay_apart)(lab, node, cores)
+        for tap in set(nodes) & set(plan.taps):
+            _receive_in_threads(lab, tap, cores.measured or cores.others)
         if nodes and not is_edge:
             stack.enter_context(backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY], 160))
         with confined_to(cores.measured or cores.others):
