@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Iterator
 
 from bench import crowds
@@ -198,6 +198,15 @@ class PagesRig:
             done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
 
 
+def _share_out(cores: list[int]) -> list[list[int]]:
+    """For the decoys, the taps, the far ends of the nodes' wires, and the rest.
+
+    A far end drops frames if it waits a millisecond for a core.
+    """
+    ends = [0, *accumulate(round(len(cores) / each) for each in (8, 8, 10)), len(cores)]
+    return [cores[start:end] or cores for start, end in pairwise(ends)]
+
+
 @contextmanager
 def running(seed: int, taps: int) -> Iterator[PagesRig]:
     """On split routes with offloads off. The shard, taps and decoys have cores of their own."""
@@ -205,9 +214,8 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
     options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
                       seed=seed, visits=120, tap_flows=600_000 // taps)
     name, split = f"{lab_name()}-relay", Cores.split(1)
-    each = max(1, round(len(split.others) / 6.5))
-    decoy_cores, tap_cores = split.others[:each], split.others[each:2 * each] or split.others
-    cores = Cores(split.measured, split.others[2 * each:] or split.others)
+    decoy_cores, tap_cores, wire_cores, others = _share_out(split.others)
+    cores = Cores(split.measured, others)
     learned = profiles.learned(name, options)
     with lifecycle.cleaned_up(name), confined_to(cores.others):
         lab = lifecycle.make_folder(name, options)
@@ -221,9 +229,9 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
         with confined_to(decoy_cores):
             lifecycle.start_sites(lab)
         crowds.serve(lab, math.ceil(share / 4))
-        set_relay_apart(lab, lab.plan.relays[0], cores)
+        set_relay_apart(lab, lab.plan.relays[0], Cores(cores.measured, wire_cores))
         for tap in lab.plan.taps:
-            set_tap_apart(lab, tap, Cores(tap_cores, cores.others))
+            set_tap_apart(lab, tap, Cores(tap_cores, wire_cores))
         fleet.create(lab, learned)
         with confined_to(tap_cores):
             in_parallel(lambda node: station.launch(lab, node), lab.plan.nodes)
