@@ -104,7 +104,7 @@ bool Custody::is_needed(Instant now) const {
   const size_t sound = std::ranges::count_if(taps, [&](uint16_t place) {
     return shared_.peer(place).ready && is_in_touch(shared_, shared_.peer(place), now);
   });
-  return sound < std::min(taps.size(), kEnoughOthers);
+  return sound < std::clamp<size_t>(taps.size(), 1, kEnoughOthers);
 }
 
 bool Custody::is_at_risk(const Entry& entry, Instant now) const {

@@ -81,6 +81,16 @@ TEST_F(Fleet, RelaysAreEntrustedWithAnOrphanOnlyWhileFewTapsAreSound) {
   EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
 }
 
+TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {
+  fleet.taps.resize(1);
+  taps[1]->set_fleet(fleet);
+  tell(kFirstRelay, {1},
+       Release{.flow = flow.id, .epoch = 1, .remains = Release::Remains::kSocket});
+  silent = {kFirstRelay};
+  run(2s);
+  EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().closed, 1);
+}
+
 TEST_F(Fleet, CustodyAddsLittleLoadHoweverManyFlowsAreAtRisk) {
   for (int i = 0; i < 100; ++i) {
     ++flow.id.key.client.port;
