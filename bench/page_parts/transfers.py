@@ -85,7 +85,8 @@ def ssh(trial: Trial) -> list[Figure]:
     settings = (f"Port {SSH_PORT}\nIdentityFile {folder}/key\nStrictHostKeyChecking no\n"
                 f"UserKnownHostsFile {os.devnull}\nLogLevel ERROR\n")
     (folder / "direct").write_text(settings)
-    (folder / "proxied").write_text(settings + "ProxyCommand nc -X 5 -x 127.0.0.1:1080 %h %p\n")
+    (folder / "proxied").write_text(
+        settings + "ProxyCommand nc.openbsd -X 5 -x 127.0.0.1:1080 %h %p\n")
     source = f"blocked.example:{folder}/repository"
     programs: dict[str, Callable[[Path, Path], Argv]] = {
         "scp": lambda way, into: ["scp", "-F", way, f"{source}/file", into / "file"],

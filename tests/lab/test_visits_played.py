@@ -7,21 +7,21 @@ from lab import profiles
 from lab.plan import Options
 from lab.runtime import lab_name
 
-USERS, PAGES = 160, 20
-# A few thousand visits tell 0.05 from chance. Users with all five decoys make too few to some, so
-# there are also users whose routes leave them without one.
-WITHOUT = {"": USERS, "app": USERS // 4, "news": USERS // 2}
+BROWSE = {"activity": "browse", "amount": 20}
+CHAT = {"activity": "talk", "amount": 20, "interval_ms": 5000}
+# It takes thousands of visits to tell 0.05 from chance. Users with all five decoys make too few to
+# some, so there are also users whose routes leave them without one, and users who chat.
+GROUPS = ((160, "", BROWSE), (40, "app", BROWSE), (80, "news", BROWSE), (100, "", CHAT))
 
 
 def test_the_visits_of_users_first_pages_keep_each_decoys_distribution() -> None:
     learned = profiles.learned(lab_name(), Options())
     tasks = []
-    for lacking, count in WITHOUT.items():
+    for count, lacking, activity in GROUPS:
         for user in model.users(Options(seed=len(tasks) + 1), count, learned):
             for name, decoy in zip(learned, user["decoys"]):
                 decoy["gated"] = name != lacking
-            tasks.append({**user, "scheduler": "forecast", "activity": "browse", "amount": PAGES,
-                          "measure_visits": True})
+            tasks.append({**user, "scheduler": "forecast", **activity, "measure_visits": True})
     answers = model.play(tasks)
     distances = {}
     for index, name in enumerate(learned):
