@@ -98,23 +98,29 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
   return unanswered.empty();
 }
 
-bool Custody::is_needed(Instant now) const {
-  constexpr size_t kEnoughOthers = 2;
-  const auto taps = shared_.taps.view();
-  const size_t sound = std::ranges::count_if(taps, [&](uint16_t place) {
+void Custody::count_sound_taps(Instant now) {
+  sound_ = std::ranges::count_if(shared_.taps.view(), [&](uint16_t place) {
     return shared_.peer(place).ready && is_in_touch(shared_, shared_.peer(place), now);
   });
-  return sound < std::clamp<size_t>(taps.size(), 1, kEnoughOthers);
 }
 
 bool Custody::is_at_risk(const Entry& entry, Instant now) const {
-  // A closed entry lasts this long only if one end may still be trying.
-  const bool is_in_use = entry.state().phase == Phase::kOwned || now + 1min < entry.expires;
-  return entry.is_live(now) && entry.used && is_in_use && has_lost_its_relay(shared_, entry, now);
+  constexpr size_t kEnoughOthers = 2;
+  const size_t others = shared_.taps.view().size();
+  if (sound_ >= std::clamp<size_t>(others, 1, kEnoughOthers) || !entry.is_live(now) ||
+      !entry.used) {
+    return false;
+  }
+  if (entry.state().phase == Phase::kOwned) {
+    // The last tap's daemon may not be there when the owner dies.
+    return has_lost_its_relay(shared_, entry, now) || (sound_ == 0 && others > 0);
+  }
+  // A closed entry lasts longer only if one end may still be trying.
+  return now + backplane::kLinger < entry.expires && has_lost_its_relay(shared_, entry, now);
 }
 
 void Custody::note(const Entry& entry, Instant now) {
-  if (is_at_risk(entry, now) && is_needed(now)) {
+  if (is_at_risk(entry, now)) {
     // The decoy of a closed flow has mostly been reset, so owned flows go first.
     due_.try_emplace(&entry, entry.state().phase == Phase::kOwned ? Instant::min() : now);
   }
@@ -122,8 +128,7 @@ void Custody::note(const Entry& entry, Instant now) {
 
 void Custody::send(Instant now) {
   constexpr ptrdiff_t kMostAtATick = 16;
-  const bool needed = is_needed(now);
-  std::erase_if(due_, [&](const auto& each) { return !needed || !is_at_risk(*each.first, now); });
+  std::erase_if(due_, [&](const auto& each) { return !is_at_risk(*each.first, now); });
   std::vector<std::pair<const Entry*, Instant>> first(std::min(kMostAtATick, std::ssize(due_)));
   const auto time = [](const auto& each) { return each.second; };
   std::ranges::partial_sort_copy(due_, first, {}, time, time);

@@ -51,23 +51,25 @@ class Copies {
 };
 
 // While so few taps are sound that all might lose their memory at once, has relays keep copies of
-// the flows that have lost their own relay (rule E). Congestion also makes taps look away, so its
-// rate is fixed and low.
+// the flows that have lost their own relay, or that only this tap has (rule E). Congestion also
+// makes taps look away, so its rate is fixed and low.
 class Custody {
  public:
   Custody(Shared& shared, Courier& courier) : shared_(shared), courier_(courier) {}
 
+  void count_sound_taps(Instant now);
   void note(const Entry& entry, Instant now);
   void send(Instant now);
 
  private:
-  [[nodiscard]] bool is_needed(Instant now) const;
   [[nodiscard]] bool is_at_risk(const Entry& entry, Instant now) const;
   // False if no relay is there to take it.
   bool entrust(const Entry& entry, Instant now);
 
   Shared& shared_;
   Courier& courier_;
+  // Other taps that are ready and in touch.
+  size_t sound_ = 0;
   // When each is next sent.
   std::map<const Entry*, Instant> due_;
 };

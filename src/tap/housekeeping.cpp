@@ -7,6 +7,7 @@ namespace refract::tap {
 void Housekeeping::handle_timer(Instant now) {
   const bool was_ready = shared_.ready;
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
+  custody_.count_sound_taps(now);
   const bool shard_was_lost = review_shards(now);
   if (copies_.review_taps(now) || shard_was_lost || was_ready != shared_.ready) {
     visit_live(tables_, now, [&](const Entry& entry) { note(entry, now); });

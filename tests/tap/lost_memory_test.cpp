@@ -91,6 +91,14 @@ TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {
   EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().closed, 1);
 }
 
+TEST_F(Fleet, TheLastTapEntrustsEveryOwnedFlow) {
+  hand_off();
+  taps.erase(1);
+  taps.erase(3);
+  run(1s);
+  EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().flow, flow.id);
+}
+
 TEST_F(Fleet, CustodyAddsLittleLoadHoweverManyFlowsAreAtRisk) {
   for (int i = 0; i < 100; ++i) {
     ++flow.id.key.client.port;
