@@ -222,6 +222,12 @@ TEST_P(Path, ATapThatIsNotTheGateLetsNoDecoyPacketPass) {
   EXPECT_THAT(emit(relay, 1, flow.down(0, 10)).to_client, IsEmpty());
 }
 
+TEST_P(Path, ATapThatStartedAfterTheSynWatchesButCannotSayThatItIsNoGate) {
+  shared().started = path->now() - 1s;
+  EXPECT_EQ(ask<WatchReply>(relay, Watch{.flow = flow.id, .age = {4000}}).status, Status::kUnknown);
+  EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+}
+
 TEST_P(Path, AWatchOutlastsItsGatesUntilItsEndIsKnown) {
   ask<WatchReply>(relay, Watch{flow.id});
   age(kOwnLease - 1s);

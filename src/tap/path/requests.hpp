@@ -111,6 +111,11 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   if (outcome.status == Status::kOk && notice.state.phase != asked) {
     outcome.status = Status::kUnknown;
   }
+  // Rule 2. The SYN-ACK may have passed here before this tap was wiped.
+  if (outcome.status == Status::kOk && kind == Kind::kWatch &&
+      notice.age.born(exchange.now) < shared.started) {
+    outcome.status = Status::kUnknown;
+  }
   if (kind == Kind::kWatch) {
     reply_to_watch(exchange, outcome, syn_ack);
   } else if (kind == Kind::kOwn) {
