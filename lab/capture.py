@@ -32,10 +32,12 @@ class Recorder:
         self._log = lab.log(host, self._job)
         self._gentle = gentle
         self.path = path
+        # One machine of several may lose power.
+        unbuffered = ["--packet-buffered"] if lab.plan.options.here else []
         lab.spawn(host, self._job, [
             "tcpdump", "-i", interface, "-w", path.absolute(), "-s", snaplen or WHOLE_FRAME,
             "-B", buffer_mb * 1024, "-n", "-p", "-Z", "root", "--nano",
-            *([] if gentle else ["--immediate-mode"]), only,
+            *([] if gentle else ["--immediate-mode"]), *unbuffered, only,
         ])
         lab.wait_for(host, self._job, lambda: "listening on" in self._log.read_text())
 
