@@ -1,5 +1,7 @@
 #include "relay/flow_table.hpp"
 
+#include "wire/backplane/unpack.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -41,6 +43,21 @@ std::vector<FlowKey> FlowTable::keys() const {
   }
   std::ranges::sort(keys);
   return keys;
+}
+
+void FlowTable::prefetch(const backplane::Message& collected) const {
+  absl::InlinedVector<std::pair<FlowKey, bool>, 32> keys;
+  for_each_collected(collected, [&](const backplane::Message& each) {
+    if (const auto key = flow_of(each)) {
+      flows_.prefetch(*key);
+      keys.emplace_back(*key, tcp::is_bare_ack(each.body));
+    }
+  });
+  for (const auto& [key, is_bare] : keys) {
+    if (const Flow* flow = find(key)) {
+      Footprint::fetch(flow, is_bare ? 2 * Footprint::kLine : sizeof *flow);
+    }
+  }
 }
 
 void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Instant now) {

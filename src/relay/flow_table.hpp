@@ -14,6 +14,9 @@ class FlowTable final : private Flow::Table {
 
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
 
+  // Starts to fetch what a page of packets will need, so that they wait for memory together.
+  void prefetch(const backplane::Message& collected) const;
+
   // Null if there is none.
   [[nodiscard]] Flow* find(const FlowKey& key) const;
   // In order, so that nothing depends on the hash function.

@@ -80,6 +80,9 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   if (message->header.kind < backplane::Kind::kTagged) {
     socket_lag_ = now - tap.to_local(message->header.time) - tap.round_trip / 2;
   }
+  if (message->header.kind == backplane::Kind::kCollected) {
+    flows_.prefetch(*message);
+  }
   if (message->header.kind != backplane::Kind::kPong) {
     collector_.unpack(*message, tap, now, [&](const backplane::Message& each) {
       flows_.handle_message(each, tap, now);

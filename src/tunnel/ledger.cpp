@@ -24,7 +24,7 @@ void Ledger::Flow::pop() {
 Ledger::Flow* Ledger::find(FlowId id) {
   if (last_found_ == nullptr || last_found_id_ != id) {
     const auto found = by_id_.find(id);
-    last_found_ = found == by_id_.end() ? nullptr : found->second;
+    last_found_ = found == by_id_.end() ? nullptr : found->second.flow;
     last_found_id_ = id;
   }
   return last_found_;
@@ -45,7 +45,7 @@ bool Ledger::add_flow(FlowId id, Sink lost) {
     forget(**ended);
     flows_.erase(ended);
   }
-  by_id_[id] = flows_.emplace_back(std::make_unique<Flow>(id)).get();
+  by_id_[id].flow = flows_.emplace_back(std::make_unique<Flow>(id)).get();
   ++live_flows_;
   return true;
 }
@@ -103,8 +103,12 @@ void Ledger::delivered(FlowId id, uint64_t end) {
 
 void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
   horizon_.reached(end);
-  Flow* flow = find(id);
-  while (flow != nullptr && !flow->sent.empty() && flow->sent.front().end <= end) {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end() || std::exchange(found->second.acknowledged, end) == end) {
+    return;
+  }
+  Flow* flow = found->second.flow;
+  while (!flow->sent.empty() && flow->sent.front().end <= end) {
     latest_arrived_ = std::max(latest_arrived_, flow->sent.front().at);
     flow->progressed = now;
     flow->stalled = false;

@@ -101,6 +101,12 @@ class Ledger {
     uint64_t read = 0;
   };
 
+  struct Known {
+    Flow* flow = nullptr;
+    // Most acknowledgements are repeats, and stop here.
+    uint64_t acknowledged = 0;
+  };
+
   struct Uncopied {
     // Its first frame that has no copy was sent no sooner than this.
     Instant since;
@@ -115,7 +121,7 @@ class Ledger {
 
   // Oldest first. Filling a record touches no flow but its own and those that it copies from.
   std::vector<std::unique_ptr<Flow>> flows_;
-  absl::flat_hash_map<FlowId, Flow*> by_id_;
+  absl::flat_hash_map<FlowId, Known> by_id_;
   Flow* last_found_ = nullptr;
   FlowId last_found_id_ = 0;
   size_t live_flows_ = 0;

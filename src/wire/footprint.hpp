@@ -12,6 +12,8 @@ namespace refract {
 // wait for each in turn. An address that has gone stale does no harm.
 class Footprint {
  public:
+  static constexpr size_t kLine = 64;
+
   void clear() { count_ = 0; }
 
   // Beyond its capacity it notes nothing.
@@ -36,8 +38,6 @@ class Footprint {
   }
 
  private:
-  static constexpr size_t kLine = 64;
-
   static void fetch(uintptr_t at, size_t lines) {
     for (; lines > 0; --lines, at += kLine) {
       __builtin_prefetch(reinterpret_cast<const void*>(at));  // NOLINT(performance-no-int-to-ptr)

@@ -16,6 +16,11 @@ constexpr double kTooBusyForPriority = 0.75;
 constexpr double kIdleEnoughForPriority = 0.6;
 // How long streams may keep the thread from reading the backplane, where a claim may be waiting.
 constexpr Duration kSlice = 100us;
+// A busy shard works in rounds of this length. It then sleeps less often, and more packets share
+// each frame. Departures measures the delay that this adds, and takes it out of the decoy's.
+constexpr Duration kRound = 200us;
+constexpr double kBusyEnoughForRounds = 0.7;
+constexpr double kTooIdleForRounds = 0.55;
 
 // Well inside the replay window.
 constexpr size_t kMostPutOff = 256;
@@ -62,6 +67,10 @@ void ShardThread::run(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 1);
   set_punctual(true);
   while (!stop.stop_requested()) {
+    if (const Instant start = now(); start < round_ends_ && start < shard_.next_timer()) {
+      std::this_thread::sleep_until(round_ends_);
+      slept_ += round_ends_ - start;
+    }
     slept_ += poller_.wait(
         std::min({backplane_.next_timer(), shard_.latest_timer(), resolver_.next_timer()}));
     work();
@@ -70,19 +79,26 @@ void ShardThread::run(const std::stop_token& stop) {
 
 void ShardThread::work() {
   const Instant start = now();
-  backplane_.flush(start);
+  send_in_turn(start);
   resolver_.handle_timer(start);
   for (Instant time = start; shard_.next_timer() <= time && time < start + kSlice; time = now()) {
     shard_.handle_timer(time);
-    backplane_.flush(now());
+    send_in_turn(now());
   }
   if (start - exchanged_at_ >= kExchangeInterval) {
     exchange(start);
   }
 }
 
+void ShardThread::send_in_turn(Instant now) {
+  if (now >= round_ends_) {
+    backplane_.flush(now);
+    round_ends_ = in_rounds_ ? now + kRound : Instant::min();
+  }
+}
+
 void ShardThread::handle_events(int /*fd*/, uint32_t /*events*/, Instant woke) {
-  backplane_.flush(woke);
+  send_in_turn(woke);
   // After a stall, timers would repeat what the waiting datagrams acknowledge.
   for (size_t left = kMostBatches; read_batch() >= kBacklog && left > 0; --left) {
   }
@@ -101,12 +117,14 @@ size_t ShardThread::read_batch() {
       shard_.handle_datagram(datagram, time);
     }
   });
-  backplane_.flush(now());
+  if (count > later_.size()) {
+    backplane_.flush(now());
+  }
   for (const ByteView datagram : later_) {
     shard_.handle_datagram(datagram, time);
   }
   later_.clear();
-  backplane_.flush(now());
+  send_in_turn(now());
   return count;
 }
 
@@ -118,6 +136,7 @@ void ShardThread::exchange(Instant now) {
   if (punctual_ ? busy_ > kTooBusyForPriority : busy_ < kIdleEnoughForPriority) {
     set_punctual(!punctual_);
   }
+  in_rounds_ = busy_ > (in_rounds_ ? kTooIdleForRounds : kBusyEnoughForRounds);
   shard_.set_wall_time(wall_now());
 
   // Giving memory back takes milliseconds, so it waits until no packet can be due.

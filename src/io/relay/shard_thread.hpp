@@ -38,6 +38,7 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   void run(const std::stop_token& stop);
   size_t read_batch();
   void work();
+  void send_in_turn(Instant now);
   void exchange(Instant now);
   void set_punctual(bool punctual);
   void apply(const relay::Settings& settings);
@@ -59,6 +60,8 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   // Flows and tunnels, since memory was last given back.
   size_t most_held_ = 0;
   bool punctual_ = false;
+  bool in_rounds_ = false;
+  Instant round_ends_ = Instant::min();
 
   mutable std::mutex mutex_;
   std::shared_ptr<const relay::Settings> new_settings_;
