@@ -31,11 +31,13 @@ class LossMeter {
     closed_ = end;
   }
 
+  void limit_to(double most) { share_ = std::min(share_, most); }
+
   [[nodiscard]] double share() const { return share_; }
 
  private:
   static constexpr size_t kLongestRun = 2;
-  static constexpr double kMemory = 1024;  // pings
+  static constexpr double kMemory = 512;  // pings
 
   std::array<Instant, 4> sent_{};
   // How many pings have been sent, and how many of them are answered or lost.

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kMeasurementLife = 500ms;
 constexpr unsigned kLeastSamples = 4;
 constexpr Duration kMeasureInterval = 2s;
-// Two pings in the last thousand.
-constexpr double kLeastLoss = 0.0015;
+// Four pings in the last few hundred.
+constexpr double kLeastLoss = 0.006;
 
 // A step in the offset would show in the time of every packet, so one slow ping must never set it.
 void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
@@ -56,6 +56,12 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
 Port::Tap* Port::find(uint16_t id) {
   const auto found = taps_.find(id);
   return found == taps_.end() ? nullptr : &found->second;
+}
+
+void Port::overlook_losses() {
+  for (auto& [id, tap] : taps_) {
+    tap.losses.limit_to(kLeastLoss * 2 / 3);
+  }
 }
 
 void Port::ping_due(uint32_t load, bool accepting, Instant now) {

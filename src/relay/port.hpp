@@ -62,6 +62,8 @@ class Port {
   [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
   [[nodiscard]] Tap* find(uint16_t id);
 
+  // No tap is lossy until further pings are lost.
+  void overlook_losses();
   // Call every kPingInterval.
   void ping_due(uint32_t load, bool accepting, Instant now);
   void ping(Tap& tap, Instant now, Instant due = backplane::kAtOnce);

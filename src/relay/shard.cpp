@@ -129,6 +129,15 @@ Instant Shard::latest_timer() const {
   return std::min(others, next + kLeeway);
 }
 
+void Shard::set_busy(double share) {
+  // Sending everything twice would fill the shard, and load is the likeliest cause of its losses.
+  constexpr double kTooBusyToRepeat = 0.5;
+  context_.admission.set_busy(share);
+  if (share > kTooBusyToRepeat) {
+    context_.port.overlook_losses();
+  }
+}
+
 void Shard::notice_stall(Instant now) {
   const Duration stall = now - ping_at_;
   if (stall > backplane::kPingInterval) {

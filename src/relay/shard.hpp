@@ -33,7 +33,7 @@ class Shard {
 
   // Both should be set every second or more often.
   void set_wall_time(WallTime wall_time) { context_.wall_time = wall_time; }
-  void set_busy(double share) { context_.admission.set_busy(share); }
+  void set_busy(double share);
 
   [[nodiscard]] Collector& collector() { return collector_; }
   [[nodiscard]] const Stats& stats() const { return context_.stats; }

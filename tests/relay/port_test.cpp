@@ -108,8 +108,12 @@ TEST_F(Ports, SendTwiceOnlyWhileLossIsLight) {
   };
   EXPECT_EQ(copies_after(0, 1), 1);
   EXPECT_EQ(copies_after(30, 500), 1) << "outages";
+  EXPECT_EQ(copies_after(1, 400), 1) << "too few to be worth it";
   EXPECT_EQ(copies_after(1, 50), 2);
   EXPECT_EQ(sent[0], sent[1]);
+  port.overlook_losses();
+  EXPECT_FALSE(tap.is_lossy());
+  EXPECT_TRUE(tap.may_be_lossy());
   EXPECT_EQ(copies_after(1, 4), 1) << "congestion";
 }
 
