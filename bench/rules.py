@@ -80,13 +80,13 @@ def build(mutant: Mutant, folder: Path) -> Path:
 
 
 def hunt(mutant: Mutant, seed: int) -> tuple[int, list[str]]:
-    """The runs that it took to see a violation, and its kinds."""
+    """The runs that it took to see a violation or a flaw, and its kinds."""
     with tempfile.TemporaryDirectory() as folder:
         program = build(mutant, Path(folder))
         for run in range(1, MOST_RUNS + 1):
             counts = simulate("--seed", seed + run, "--faults", mutant.faults, "--busy", 5,
                               program=program, quiet=True)
-            if violations := section(counts, "violation"):
+            if violations := section(counts, "violation") | section(counts, "flaw"):
                 return run, sorted(violations)
     return MOST_RUNS + 1, []
 

@@ -1,5 +1,7 @@
 # Flows that outlive the nodes that knew them
 
+Most of these mechanisms were later [replaced](dead-flows.md).
+
 ## Problem
 
 The simulator's judge excused several double faults that the threat model does not: a gate that lost power with its claim, every tap wiped at once, a tap cut off after

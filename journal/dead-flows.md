@@ -1,0 +1,101 @@
+# A flow that has lost its state is over
+
+## Problem
+
+[Each round of repair](lost-memory.md) had kept more flows alive through a fault, and each had added a mechanism and a tell: witnesses, resigning, hearsay, wills given back to a
+wiped gate, and a reset at a guessed number. The lab found a reset that no decoy sends on 1.2% of flows. The simulator passed the same code, since it never asked whether a decoy could
+have sent a packet, and its test for hung flows forbade what a crashed server does. That test is what had forced the guessed reset.
+
+Streams survive on other flows, so a flow need not survive at all. It need only end believably, and a rebooted server needs no memory for that.
+
+## The two protocols
+
+The simulator with its new checks, all kinds of fault, 3 taps and 3 relays (`refract-sim --seed 20000 --runs 600`). The old protocol is that of 2087eac, last seen in d1e5bd1.
+
+| Flows | d1e5bd1 | 2b98d29 |
+|---|---|---|
+| Handed off | 212,881 | 215,334 |
+| Leaked | 0 | 0 |
+| Sent a bare reset that answers nothing | 1,805 | 27 |
+| Reset sooner than the decoy could answer | 2,610 | 2 |
+| Spoken for after a reset | 283 | 0 |
+| Reset with no cause | 126 | 1 |
+| Refused, and got no page | 258 | 0 |
+| **Died with their gate, or in a cut** | 3,113 | **10,742** |
+| **Their client waited until it gave up** | 0 | **2,619** |
+| Streams that arrived whole | 28,549 | 28,415 |
+
+The new one was kept. Its price is that 5% of flows die at two faults a second, where 1.5% did, and an ordinary flow outlives a short wipe that ours does not. But each death is one
+that servers have, no stream is lost, and a real reboot outlasts the client's patience anyway.
+
+The recovery code went from 3,818 lines to 3,570 in that commit, and not by the 500 that were hoped for. A rough trial had removed 850, but it had no custody, answered at once from the tap, and split no file.
+
+## Who answers, and when
+
+| Option | Verdict |
+|---|---|
+| The tap turns the segment into a reset | What there was. XDP cannot wait, so the reset came a whole round trip to the decoy too soon. |
+| The real decoy, which has no socket either | Exact, but it is the packet that P1 forbids, and a decoy that missed its reset would send more. Not built. |
+| The tap's daemon | It has no way to put a frame on the link, and may be dead. Not built. |
+| **Any relay, through the same tap** | Kept. Four bytes in the entry give the decoy's TTL and distance, so the relay needs no state. A tap that reaches no relay stays silent, as a server that is still down does. |
+
+## How much custody
+
+The trial had none, and kept an empty tap's link down for 270 s unless a peer remembered. That makes an outage of a double fault, so it was not built. Custody stayed, as one more state of a relay's flow.
+Runs in which every node lost a flow, at two faults a second:
+
+| Custody | 2 taps, all faults | 3 taps, wipes and kills every 0.3 s | In the lab |
+|---|---|---|---|
+| The old protocol (d1e5bd1) | 2 of 900 | 0 of 900 | |
+| Three relays, twice a second, each passing it on to every tap (2b98d29) | | | Up to 109,000 datagrams a second, and 6 leaks in 18,470 handoffs |
+| Two relays, every 5 s, at a fixed rate, passed on only to wiped taps (2132dc1) | Leaks in 6 of the first 800 | Leaks in 2 of at most 1,424 | No leak in 12,809 handoffs |
+| The same, twice a second (198998a) | 5 of 900 | 0 of 900 | |
+| **And the last sound tap entrusts every owned flow (03e6447)** | 3 of 900 | | |
+
+The lab's leaks were overload that fed itself: a slow backplane made taps look away, which started custody, which slowed the backplane, until a relay left two healthy taps out of a handoff.
+The simulator's backplane has no capacity, and so could not show it. A relay now also refuses handoffs while several taps have just fallen silent.
+
+A station with one tap loses flows in a third of such runs under either protocol (57 of 150 failed before, 50 now). It had no leak under lone faults.
+
+## Flows heard past a cut-off tap
+
+The trial saw these rise from 594 to 1,038, with no known cause. The product does not repeat that.
+
+| Seeds | d1e5bd1 | 2b98d29 |
+|---|---|---|
+| 20,000 to 20,599: flows that crossed such a tap; the decoy's packets there | 761; 3,829 | 672; 4,308 |
+| 30,000 to 30,599 | 952 ± 123; 4,907 ± 1,139 | 1,025 ± 143; 8,108 ± 1,881 |
+
+The errors are standard errors over the seeds. One cut and one route change expose every flow of a user at once, so six seeds of 600 give a quarter of the flows and half of the packets, and any
+change of protocol draws other faults from the same seed. The differences are within that noise. The trial's own patch was not traced.
+
+## What the campaigns found
+
+| Faults needed | Bug | Fix |
+|---|---|---|
+| Reordering | The relay went on from the IP ID that passed last, and so used one twice, on 0.6% of flows. | From the highest. |
+| Reordering | Its first acknowledgement was behind the decoy's last. | It takes in whatever the decoy has acknowledged. |
+| One slow sample among three | The jitter looked huge, and answers came early. | Until there are 16, no answer is much sooner than the quickest. |
+| Relay paused | Its resets and strays left a second late. | They are dropped after 200 ms, by the tap too. |
+| Gate deaf | It still sent, so it never looked silent. | Only a pong counts. |
+| Up tap cut, one datagram lost | The tap closed a flow that its owner served. | A live owner is asked twice. |
+| Relay paused, gate wiped | The relay read its grant 2 s late, and ended a flow that had gone on as plain. | It asks again. |
+| Taps in series, one wiped | That tap denied having seen the SYN-ACK. | It refuses flows that are older than its memory. |
+
+## Skipped IP IDs
+
+Lone faults and no loss, 40 runs each. The share of IPv4 flows that skip an ID:
+
+| Fault | Refracted, d1e5bd1 | Refracted, 7af1cc2 | Plain, 7af1cc2 |
+|---|---|---|---|
+| A tap is wiped | 4.8% | 0.04% | 12.5% |
+| A tap is cut off | 2.0% | 1.0% | 0.05% |
+
+Packets that a relay sends to a gate that is cut off are lost, and an ordinary flow loses nothing then. The gate could number the packets itself, but a hole in the bytes with no hole in the IDs is a pattern that no
+server sends. To send the lost packets again, the relay would have to keep a copy of each, and the flow would still stall where an ordinary one does not. Neither was built.
+
+## Wrong guesses
+
+- That custody could ride on the relay's notices, which go to every tap. It multiplied the taps' repeats by the number of taps.
+- That a copy need be sent only once. With three relays, both custodians often die within five seconds.
+- That a tap should count its doubt only while it has heard relays without a gap. Any gap of 45 ms began the count again, and on the lab's jammed backplane dead flows went unanswered for 16 s.
