@@ -76,7 +76,8 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
     options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
                       catalogue=wanted.catalogue, get_only=wanted.get_only,
                       first_client=wanted.first_client * (visits >= _LARGE_SAMPLE),
-                      persona=wanted.persona, apart=clients >= 16 or visits >= _LARGE_SAMPLE)
+                      persona=wanted.persona,
+                      apart=(clients >= 16 or visits >= _LARGE_SAMPLE) and not wanted.busy_profiles)
     with lifecycle.cleaned_up(f"{name[:32]}-learn"):
         lab = lifecycle.start_network(f"{name[:32]}-learn", options)
         for index in range(_SPINNERS_PER_CORE * CORES * wanted.busy_profiles):
