@@ -113,7 +113,8 @@ and it was the worse side in 15 of 22 windows. The cause was not found; the shar
 classifier's lab has no card to poll, and so could not have cleared it. It is the first thing to try again on real hardware.
 
 Nothing that is left is large. A factor of seven would need the kernel out of both sides: zero-copy AF_XDP on a real card, and the
-destinations' TCP in user space. Several link packets in one datagram would cut the sends, but XDP cannot split a frame.
+destinations' TCP in user space. [relay-core.md](relay-core.md) has the later designs, tried on a full shard, where several of the
+attempts above did pay.
 
 ## Before and after
 

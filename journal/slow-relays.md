@@ -40,7 +40,8 @@ trip and 250 µs.
 
 ## Loss on the backplane
 
-Loss has the same rule: the cure must not add to congestion. So datagrams go twice only while loss is light and pongs wait in no queue.
+Loss has the same rule: the cure must not add to congestion. So datagrams go twice only while loss is light, pongs wait in no queue and the
+shard has time to spare.
 XDP cannot fork a second copy that keeps the gate's count, so the tap's daemon sends it. In the simulator, with up to 3% loss and as much
 reordering (`refract-sim --runs 8 --faults none --busy 20 --quiet 40 --loss 0.03`):
 
