@@ -93,7 +93,8 @@ def site(tmp_path: Path) -> Iterator[tuple[ssl.SSLContext, int]]:
     def serve() -> None:
         while listener.fileno() >= 0:
             try:
-                context.wrap_socket(listener.accept()[0], server_side=True).close()
+                with context.wrap_socket(listener.accept()[0], server_side=True) as link:
+                    link.recv(1)
             except OSError:
                 continue
 
