@@ -11,8 +11,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   handshake.handle_input(in.bytes(std::min(cut, in.remaining())));
   handshake.handle_input(in.rest());
   using State = client::ProxyHandshake::State;
+  // Only a request as to a web server goes unanswered.
+  const bool is_silent =
+      handshake.poll_output().empty() && handshake.error() != "this is a proxy, not a web server";
   if ((handshake.state() == State::kDone && !handshake.destination().valid()) ||
-      (handshake.state() == State::kFailed && handshake.error().empty())) {
+      (handshake.state() == State::kFailed && (handshake.error().empty() || is_silent))) {
     std::abort();
   }
   return 0;

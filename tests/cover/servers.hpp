@@ -6,10 +6,13 @@
 #include <fmt/format.h>
 #include <nghttp2/nghttp2.h>
 
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
 #include <map>
+#include <optional>
 #include <utility>
 
-#include "wire/http1.hpp"
+#include "wire/bytes.hpp"
 
 namespace refract::cover {
 
@@ -30,22 +33,34 @@ class TestServer {
 class Http1Server final : public TestServer {
  public:
   Bytes handle(ByteView bytes) override {
-    while (!bytes.empty() && parser_.is_reading()) {
-      parser_.read(bytes);
-      if (parser_.state() == Http1Parser::State::kDone) {
-        if (const auto cookie = parser_.head().find("cookie")) {
-          cookies.emplace_back(*cookie);
+    namespace http = boost::beast::http;
+    unread_ += as_text(bytes);
+    boost::beast::error_code error;
+    while (!unread_.empty() && !error) {
+      unread_.erase(0, parser_->put(boost::asio::buffer(unread_), error));
+      if (!error && parser_->is_done()) {
+        errors += parser_->get().method() == http::verb::unknown ? 1 : 0;
+        if (const auto cookie = parser_->get()[http::field::cookie]; cookie.starts_with("s=")) {
+          cookies.emplace_back(cookie);
         }
         answer();
-        parser_.restart();
+        parser_.emplace();
       }
     }
-    errors += parser_.failed() ? 1 : 0;
+    errors += error && error != http::error::need_more ? 1 : 0;
     return std::exchange(out_, {});
   }
 
  private:
   static constexpr size_t kAnswerSize = 30'000;
+
+  // Beast as it comes: the product's wrapper forgives what a server may refuse.
+  struct Parser : boost::beast::http::request_parser<boost::beast::http::string_body> {
+    Parser() {
+      header_limit(1 << 16);
+      body_limit(UINT64_MAX);
+    }
+  };
 
   void answer() {
     ++requests;
@@ -54,7 +69,8 @@ class Http1Server final : public TestServer {
     out_.resize(out_.size() + kAnswerSize);
   }
 
-  Http1Parser parser_{Http1Parser::Kind::kRequests, 1 << 16};
+  std::optional<Parser> parser_{std::in_place};
+  std::string unread_;
   Bytes out_;
 };
 

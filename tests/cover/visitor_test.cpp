@@ -63,6 +63,19 @@ void check_fallback(const Profile& profile, TestServer& server, uint64_t bits) {
   RC_ASSERT(server.cookies.at(0).starts_with("s=" + std::string(crypto::kOfferChars, '!')));
 }
 
+TEST(Visitor, IsJudgedByAServerThatForgivesNothing) {
+  const auto errors = [](std::string_view request) {
+    Http1Server server;
+    server.handle(as_bytes(request));
+    return server.errors;
+  };
+  EXPECT_EQ(errors("GET / HTTP/1.1\r\nA: b\r\n\r\n"), 0);
+  for (const char* bent : {"GET  / HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nA: b\n\r\n\r\n",
+                           "\r\nGET / HTTP/1.1\r\n\r\n", "xGET / HTTP/1.1\r\n\r\n"}) {
+    EXPECT_EQ(errors(bent), 1) << bent;
+  }
+}
+
 RC_GTEST_PROP(Visitor, MakesAValidHttp1VisitOfTheRightSizes, (uint64_t bits, bool uploads)) {
   static const Profile gets = sample_profile();
   static const Profile posts = sample_profile({.upload = 100'000});
