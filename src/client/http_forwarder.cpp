@@ -41,14 +41,17 @@ ByteView HttpForwarder::own_part(ByteView from_program) {
   return from_program.first(from_program.size() - rest.size());
 }
 
-std::optional<Bytes> HttpForwarder::read_response_head(ByteView& from_destination) {
+Bytes HttpForwarder::read_response_head(ByteView& from_destination) {
   constexpr unsigned kSwitchingProtocols = 101;
+  const ByteView offered = from_destination;
   response_.read(from_destination);
+  append(response_head_, offered.first(offered.size() - from_destination.size()));
   if (response_.failed()) {
-    return std::nullopt;
+    awaits_head_ = false;
+    return std::exchange(response_head_, {});
   }
   if (response_.state() == Http1Parser::State::kHead) {
-    return Bytes();
+    return {};
   }
   const Http1Head& head = response_.head();
   const bool interim = head.status / 100 == 1;
@@ -57,6 +60,7 @@ std::optional<Bytes> HttpForwarder::read_response_head(ByteView& from_destinatio
       with_fields(fmt::format("HTTP/1.{} {} {}\r\n", head.version % 10, head.status, head.reason),
                   head, !interim);
   response_.restart();
+  response_head_.clear();
   return passed;
 }
 

@@ -25,13 +25,15 @@ class HttpForwarder {
   // Once this is false, the destination's bytes go to the program as they are.
   [[nodiscard]] bool awaits_response_head() const { return awaits_head_; }
   // Takes bytes from the front of `from_destination`, and returns what the program gets for them.
-  // Nothing if they are not HTTP.
-  std::optional<Bytes> read_response_head(ByteView& from_destination);
+  // A head that breaks HTTP's rules goes on as it came, for the program to judge.
+  Bytes read_response_head(ByteView& from_destination);
 
  private:
   Http1Parser request_;
   Http1Parser response_{Http1Parser::Kind::kResponses, kLongestHead};
   Bytes request_head_;
+  // As it came, so far.
+  Bytes response_head_;
   bool awaits_head_ = true;
 };
 

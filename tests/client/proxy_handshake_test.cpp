@@ -136,6 +136,22 @@ TEST(ProxyHandshake, ForwardsOnePlainRequestAndNothingOfTheProxys) {
   EXPECT_EQ(as_text(answer), "body");
 }
 
+TEST(ProxyHandshake, LeavesABentResponseForTheProgramToJudge) {
+  for (const std::string response :
+       {"HTTP/1.0 200 OK\nName : value\n\nok", "ICY 200 OK\r\n\r\nok",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok"}) {
+    ProxyHandshake handshake = fed(text("GET http://a/ HTTP/1.1\r\n\r\n"));
+    Bytes passed;
+    ByteView rest = as_bytes(response);
+    for (; handshake.forwarder()->awaits_response_head(); rest = rest.subspan(1)) {
+      ByteView piece = rest.first(1);
+      append(passed, handshake.forwarder()->read_response_head(piece));
+    }
+    append(passed, rest);
+    EXPECT_EQ(as_text(passed), response);
+  }
+}
+
 RC_GTEST_PROP(ProxyHandshake, PiecesChangeNothing, (const Bytes& request)) {
   Bytes input = *rc::gen::element(hex("050100 050100"), hex("050102"), text("CONNECT "));
   append(input, request);

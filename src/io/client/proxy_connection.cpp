@@ -163,11 +163,10 @@ void ProxyConnection::pass_response_head(std::error_code& error) {
       head_.erase(head_.begin(), head_.begin() + static_cast<ptrdiff_t>(write(head_, error)));
     } else if (http == nullptr || !http->awaits_response_head() || bytes.empty()) {
       return;
-    } else if (ByteView rest = bytes; auto passed = http->read_response_head(rest)) {
-      head_ = std::move(*passed);
-      core.consume(*stream_, bytes.size() - rest.size());
     } else {
-      error = std::make_error_code(std::errc::protocol_error);
+      ByteView rest = bytes;
+      head_ = http->read_response_head(rest);
+      core.consume(*stream_, bytes.size() - rest.size());
     }
   }
 }
