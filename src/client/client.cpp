@@ -188,7 +188,11 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
       return;
     }
   }
-  diagnosis_.handle_setback(setback, flows_.relay_speaks(now) || decoys_.is_searching(),
+  using enum Diagnosis::Prospect;
+  diagnosis_.handle_setback(setback,
+                            flows_.relay_speaks(now) ? kRelaySpeaks
+                            : decoys_.is_searching() ? kUntriedDecoys
+                                                     : kNone,
                             errands_.bundle());
 }
 

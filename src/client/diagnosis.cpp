@@ -5,6 +5,8 @@ namespace {
 
 // This many flows in a row are not taken over before the state says so.
 constexpr unsigned kSetbacksToReport = 4;
+// After this many with no handshake among them, decoys that are yet to be tried are little hope.
+constexpr size_t kHopeless = 8;
 constexpr size_t kRemembered = 12;
 
 }  // namespace
@@ -15,15 +17,20 @@ void Diagnosis::handle_proof() {
   set_status(Status::kConnected);
 }
 
-void Diagnosis::handle_setback(Flow::Setback setback, bool hopeful, const config::Bundle& bundle) {
+void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
+                               const config::Bundle& bundle) {
   using enum Flow::Setback;
   recent_.push_front(setback);
   recent_.resize(std::min(recent_.size(), kRemembered));
-  if (hopeful || ++setbacks_ < kSetbacksToReport) {
+  const auto seen = [&](Flow::Setback kind) { return std::ranges::count(recent_, kind) > 0; };
+  const bool reports = prospect == Prospect::kNone
+                           ? ++setbacks_ >= kSetbacksToReport
+                           : prospect == Prospect::kUntriedDecoys && recent_.size() >= kHopeless &&
+                                 !seen(kNotTakenOver);
+  if (!reports) {
     return;
   }
   // The flow that got furthest says the most.
-  const auto seen = [&](Flow::Setback kind) { return std::ranges::count(recent_, kind) > 0; };
   const WallTime wall = host_.wall_time();
   const bool clock = (seen(kOutdatedCertificate) && !seen(kNotTakenOver)) ||
                      wall + crypto::kTagLife < bundle.issued || wall > bundle.expires;

@@ -9,11 +9,13 @@ namespace refract::client {
 // Tells the user what the fates of flows say about the network.
 class Diagnosis {
  public:
+  // What else there is to hope for when a flow has failed.
+  enum class Prospect : uint8_t { kNone, kUntriedDecoys, kRelaySpeaks };
+
   explicit Diagnosis(Host& host) : host_(host) {}
 
   void handle_proof();
-  // It is `hopeful` if a relay speaks on some other flow, or more decoys are yet to be tried.
-  void handle_setback(Flow::Setback setback, bool hopeful, const config::Bundle& bundle);
+  void handle_setback(Flow::Setback setback, Prospect prospect, const config::Bundle& bundle);
   void handle_network_change() {
     setbacks_ = 0;
     recent_.clear();

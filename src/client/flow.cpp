@@ -15,6 +15,8 @@ constexpr size_t kSessionIdSize = 32;
 constexpr size_t kClosingSteps = 2;
 // Chromium's. It outlasts the watch of a relay that died, which may hold the decoy's packets up.
 constexpr Duration kHandshakeTimeout = 30s;
+// A handshake that has been silent for this long most likely gets no answer.
+constexpr Duration kOverdue = 2500ms;
 // A shorter gap is spent computing, and a longer one waiting.
 constexpr Duration kReaction = 2ms;
 // How long past its time the server's next record is waited for.
@@ -171,6 +173,12 @@ void Flow::race(Instant now) {
   if (is_raced() && decoy_->addresses().current_works()) {
     set_back_ = true;
     end(false, now);
+  }
+  // Where a decoy has worked, it may be a dead relay's watch that holds its handshake up.
+  const bool awaited = in_handshake() && undecided() && (!connected_ || !decoy_->has_worked());
+  if (awaited && now - last_progress_ > kOverdue && !std::exchange(overdue_, true)) {
+    context_.listener.handle_setback(
+        *this, connected_ ? Setback::kBadHandshake : Setback::kUnreachable, now);
   }
 }
 
@@ -409,7 +417,9 @@ void Flow::set_back(Setback setback, Instant now) {
   if (undecided()) {
     set_back_ = spent_ = true;
     lane_.detach();
-    context_.listener.handle_setback(*this, setback, now);
+    if (!overdue_ || setback != Setback::kUnreachable) {
+      context_.listener.handle_setback(*this, setback, now);
+    }
   }
 }
 

@@ -46,7 +46,8 @@ class Flow {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Each flow reports exactly one of these two.
+    // Each flow reports one of these two. One whose handshake is overdue reports a setback at once,
+    // and goes on as its persona would, so it may report again.
     virtual void handle_proof(Flow& flow, SilencedReader reader, Instant now) = 0;
     virtual void handle_setback(Flow& flow, Setback setback, Instant now) = 0;
     // The relay made a new tunnel. The flow's session() is still the one that it asked to join.
@@ -76,7 +77,8 @@ class Flow {
   [[nodiscard]] Instant next_timer() const;
   // Tells the decoy, once, that the server's next record has not come.
   void report_break();
-  // Lets another address race its SYN, and ends the flow if that one has won.
+  // Lets another address race its SYN, and ends the flow if that one has won. Reports a
+  // handshake that is overdue.
   void race(Instant now);
 
   [[nodiscard]] bool ended() const { return ended_; }
@@ -159,6 +161,7 @@ class Flow {
   bool connected_ = false;
   bool proved_ = false;
   bool set_back_ = false;
+  bool overdue_ = false;
   bool orphaned_ = false;
   bool break_reported_ = false;
   // The decoy speaks, or the server has closed.

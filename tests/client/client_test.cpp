@@ -279,6 +279,47 @@ TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
   EXPECT_TRUE(echoes(ids.back(), "at last"));
 }
 
+TEST_F(ClientTest, NoneOfThreeTunnelsWorthOfWaitingStreamsIsRefused) {
+  world_.destination = [echo = world_.destination](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      tunnel->confirm(event.stream);
+    }
+    echo(tunnel, event);
+  };
+  std::vector<StreamId> ids(1500);
+  std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
+  for (size_t first = 0; first < ids.size(); first += 500) {
+    // Longer than any stream may wait for a relay.
+    world_.run(60s);
+    for (const StreamId id : std::span(ids).subspan(first, 500)) {
+      ASSERT_TRUE(programs_[id].ready && !programs_[id].ending) << id;
+    }
+    EXPECT_TRUE(echoes(ids[first + 499], "served"));
+    for (const StreamId id : std::span(ids).subspan(first, 500)) {
+      client_.close(id, Ending::kReset, world_.now());
+    }
+  }
+  EXPECT_EQ(client_.status(), Status::kConnected);
+}
+
+TEST_F(ClientTest, NamesANetworkThatDropsEverySynBeforeAProgramIsRefused) {
+  route_all(Route::kSilent);
+  EXPECT_TRUE(world_.run(9s, [&] { return client_.status() == Status::kNoNetwork; }));
+  route_all(Route::kTapped);
+  EXPECT_TRUE(echoes(open(), "hello"));
+}
+
+TEST_F(ClientTest, NamesHandshakesThatAreLeftUnansweredWithinSeconds) {
+  route_all(Route::kStalled);
+  EXPECT_TRUE(world_.run(7s, [&] { return client_.status() == Status::kHandshakesFail; }));
+}
+
+TEST(Client, ConnectsThoughEveryHandshakeIsOverdue) {
+  World world({site({})});
+  world.sites[0].round_trip = 3s;
+  EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kConnected; }));
+}
+
 TEST_F(ClientTest, NamesHandshakesThatAreCut) {
   route_all(Route::kClosing);
   open();

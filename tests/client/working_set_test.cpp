@@ -68,6 +68,25 @@ TEST(WorkingSet, NewClientsFindTheTenthOfDecoysThatWork) {
   EXPECT_GE(served, 19);
 }
 
+TEST(WorkingSet, NewClientsGetPastDecoysThatAreDroppedWithoutAWord) {
+  for (uint64_t user = 0; user < 10; ++user) {
+    World world(catalogue(), user);
+    crypto::Random random(user);
+    for (Site& site : world.sites) {
+      site.route = random.below(2) == 0 ? Route::kTapped : Route::kSilent;
+    }
+    EXPECT_TRUE(loads_page(world, 15s)) << user;
+  }
+}
+
+TEST(WorkingSet, SaysThatThereIsNoNetworkThoughMostDecoysAreUntried) {
+  World world(catalogue());
+  for (Site& site : world.sites) {
+    site.route = Route::kSilent;
+  }
+  EXPECT_TRUE(world.run(9s, [&] { return world.client().status() == Status::kNoNetwork; }));
+}
+
 TEST(WorkingSet, TakesFromTheCatalogueWhatTheBundleLacks) {
   World world(catalogue());
   for (size_t index = 0; index < config::kMaxStarters; index += 3) {

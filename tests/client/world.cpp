@@ -441,7 +441,8 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
   const size_t site = decoy.address.bytes.back();
   dialled += decoy.address.is_v4() ? 1 : 0;
   sites[site].ipv6_dials += decoy.address.is_v4() ? 0 : 1;
-  if (!decoy.address.is_v4() && sites[site].ipv6 == Site::Ipv6::kSilent) {
+  if (decoy.address.is_v4() ? sites[site].route == Site::Route::kSilent
+                            : sites[site].ipv6 == Site::Ipv6::kSilent) {
     return;
   }
   if (decoy.address.is_v4() ? sites[site].route == Site::Route::kBlocked

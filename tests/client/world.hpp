@@ -13,6 +13,8 @@ struct Site {
     kTapped,
     kUntapped,
     kBlocked,
+    // Its SYNs are dropped without a word.
+    kSilent,
     // The decoy's kernel accepts connections, and its server never reads them, or closes them.
     kStalled,
     kClosing,

@@ -48,8 +48,8 @@ std::string_view describe(Status status) {
              "scanning in your antivirus or proxy";
     case Status::kHandshakesFail:
       return "handshakes fail: connections to the decoys open, and are then cut, altered or left "
-             "unanswered. Switch off any tool that rewrites them, or try another network or a "
-             "newer bundle";
+             "unanswered. Log in to this network if it has a sign-in page, switch off any tool "
+             "that rewrites them, or try another network or a newer bundle";
     case Status::kNoNetwork:
       return "no network: none of the decoys can be reached";
     case Status::kClockWrong:
