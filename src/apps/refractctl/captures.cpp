@@ -10,6 +10,9 @@
 namespace refract::ctl {
 namespace {
 
+// Of a card's queues, within one file.
+constexpr Duration kLongestDisorder = 100ms;
+
 struct Opened {
   explicit Opened(const std::string& name) : path(name), file(name), frame(file.next()) {}
   [[nodiscard]] Instant start() const { return frame ? frame->at : kNever; }
@@ -36,9 +39,11 @@ class Series {
 
   void add(Opened& opened, cover::Skipped& skipped) {
     for (auto& frame = opened.frame; frame; frame = opened.file.next()) {
-      end_ = frame->at;
+      const bool is_early = frame->at + kLongestDisorder < end_;
+      end_ = std::max(end_, frame->at);
       if (const std::string_view why = together_.add(frame->packet, frame->at); !why.empty()) {
-        ++skipped[std::string(why)];
+        ++skipped[is_early ? "packets are out of order; sort the file with reordercap"
+                           : std::string(why)];
       } else if (opened.file.interfaces() > 1) {
         apart_.try_emplace(frame->interface, host_, keys_)
             .first->second.add(frame->packet, frame->at);

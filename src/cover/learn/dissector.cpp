@@ -1,5 +1,6 @@
 #include "cover/learn/dissector.hpp"
 
+#include <set>
 #include <utility>
 
 #include "cover/learn/decrypter.hpp"
@@ -13,6 +14,10 @@ constexpr size_t kHabitFlows = 200;
 // The packets of a flow are held until its hello names a host.
 constexpr size_t kMaxHeld = 16;
 constexpr int64_t kMaxReordering = 16 << 20;
+// A SYN that is seen again sooner than any system repeats one was captured twice. Copies from
+// within one machine follow each other closely.
+constexpr Duration kSoonestRepeat = 400ms;
+constexpr Duration kOneMachine = 2ms;
 
 }  // namespace
 
@@ -20,6 +25,21 @@ class Dissector::Flow {
  public:
   Flow(const std::string& host, const KeyLog& keys, tcp::Seq syn) : decrypter_(host, keys) {
     halves_.client.syn = syn;
+  }
+
+  // A capture on all interfaces has each packet once for every bridge, bond or port that it passes.
+  bool is_copy(const tcp::Segment& segment, Instant at) {
+    if (segment.has(tcp::kSyn) && !segment.has(tcp::kAck) && !seen_.empty() && !has_copies_) {
+      const Duration gap = at - halves_.client.syn_at;
+      has_copies_ = gap < kSoonestRepeat;
+      from_two_places_ = has_copies_ && gap > kOneMachine;
+    }
+    return (has_copies_ || seen_.empty()) &&
+           !seen_
+                .insert({segment.seq.value, segment.ack.value, segment.flags, segment.window,
+                         segment.ip_id, segment.payload.size(),
+                         segment.timestamps.value_or(tcp::Timestamps{}).value})
+                .second;
   }
 
   void add(Side side, const tcp::Segment& segment, Instant at) {
@@ -42,6 +62,9 @@ class Dissector::Flow {
   [[nodiscard]] std::string_view trouble() const {
     const bool closed =
         std::ranges::all_of(kSides, [&](Side s) { return ends_with(s, Action::kClose); });
+    if (from_two_places_) {
+      return "were captured at two places and merged into one interface; give the files unmerged";
+    }
     if (!decrypter_.trouble().empty()) {
       return decrypter_.trouble();
     }
@@ -213,6 +236,9 @@ class Dissector::Flow {
   Decrypter decrypter_;
   PerSide<Half> halves_;
   bool reset_ = false;
+  std::set<std::array<size_t, 7>> seen_;
+  bool has_copies_ = false;
+  bool from_two_places_ = false;
 };
 
 Dissector::Dissector(std::string host, const KeyLog& keys) : host_(std::move(host)), keys_(keys) {}
@@ -241,6 +267,9 @@ std::string_view Dissector::add(ByteView packet, Instant captured) {
     return "packets were of connections that began before the capture";
   }
   Flow& flow = *found->second;
+  if (flow.is_copy(*segment, captured)) {
+    return {};
+  }
   flow.add(side, *segment, captured);
 
   if (flow.teaches_habits == false) {

@@ -40,7 +40,10 @@ CaptureFile::CaptureFile(std::filesystem::path path)
   has_blocks_ = magic == kSectionBlock;
   const bool has_records = magic == kMicrosecondMagic || magic == kNanosecondMagic;
   if (has_blocks_ ? !read_section_header() : !has_records || !read(20)) {
-    throw Error("cannot read {} as a capture: it is neither pcap nor pcapng", path_.string());
+    throw Error(
+        "cannot read {} as a capture: it is neither pcap nor pcapng. Only gzip is unpacked, and "
+        "editcap converts other formats",
+        path_.string());
   }
   if (has_records) {
     Reader link(ByteView(buffer_).last(4));
