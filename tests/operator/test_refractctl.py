@@ -134,6 +134,7 @@ def test_a_relay_names_what_its_host_lacks(ctl, listed, tmp_path):
                            "--fleet", tmp_path / "fleet.toml", "--name", "relay0", "--check"],
                           capture_output=True, text=True).stderr
     assert "no interface has the address 192.0.2.9" in said and "no route to tap0" in said
+    assert "no default route" in said
 
 
 def test_a_check_as_root_names_what_the_unit_could_not_use(ctl, listed, tmp_path):

@@ -63,6 +63,18 @@ TEST_F(Cards, ADriverThatClosesItsPortAtEachSwapIsNamed) {
   EXPECT_THAT(checked().cautions(), ElementsAre(HasSubstr("west goes down")));
 }
 
+TEST_F(Cards, AnInterfaceWithoutXdpIsNamed) {
+  cards[0].driver = "bridge";
+  cards[2].driver = "e1000e";
+  EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("west (bridge) has no native XDP")));
+  EXPECT_THAT(checked().cautions(), ElementsAre(HasSubstr("back has the driver e1000e")));
+}
+
+TEST_F(Cards, AnAddressThatWouldGoDeafIsNamed) {
+  cards[1].has_address = cards[2].has_address = true;
+  EXPECT_THAT(checked().cautions(), ElementsAre(HasSubstr("east has an address")));
+}
+
 TEST(Card, IsReadFromTheKernel) {
   const Card loopback = Card::of("lo");
   EXPECT_GE(loopback.largest_mtu, kLeastLinkMtu);

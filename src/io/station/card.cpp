@@ -21,13 +21,17 @@ namespace {
 using Words = std::vector<uint32_t>;
 constexpr uint32_t kMostOffloads = 256;
 
-Words ethtool(const std::string& interface, Words request) {
-  request.resize(3 + kMostOffloads * ETH_GSTRING_LEN / 4);
+int ask(const std::string& interface, unsigned long question, void* data = nullptr) {
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq named{};
   interface.copy(named.ifr_name, IFNAMSIZ - 1);
-  named.ifr_data = reinterpret_cast<char*>(request.data());
-  checked(ioctl(probe.get(), SIOCETHTOOL, &named), "reach the offloads of " + interface);
+  named.ifr_data = static_cast<char*>(data);
+  return ioctl(probe.get(), question, &named);
+}
+
+Words ethtool(const std::string& interface, Words request) {
+  request.resize(3 + kMostOffloads * ETH_GSTRING_LEN / 4);
+  checked(ask(interface, SIOCETHTOOL, request.data()), "reach the offloads of " + interface);
   return request;
 }
 
@@ -55,7 +59,7 @@ void read_mtus(Card& card) {
 }  // namespace
 
 Card Card::of(const std::string& name) {
-  Card card{.name = name};
+  Card card{.name = name, .has_address = ask(name, SIOCGIFADDR) == 0};
   const Words states = ethtool(name, {ETHTOOL_GFEATURES, kMostOffloads / 32});
   const auto* blocks = reinterpret_cast<const ethtool_get_features_block*>(&states[2]);
   for (size_t i = 0; const std::string& offload : offload_names(name)) {

@@ -16,6 +16,8 @@ struct Card {
   std::string driver;
   size_t mtu = 0;
   size_t largest_mtu = 0;
+  // Of IPv4: every port that is up has one of IPv6.
+  bool has_address = false;
   // By the kernel's names, which `ethtool -K` takes too.
   std::map<std::string, Offload, std::less<>> offloads;
 

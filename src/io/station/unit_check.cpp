@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "io/station/descriptor.hpp"
 #include "io/station/host_check.hpp"
+#include "io/station/socket_address.hpp"
 
 namespace refract::io {
 namespace {
@@ -56,6 +58,18 @@ void check_path(const Path& path, const Path& folder, HostCheck& host) {
   }
 }
 
+// It may be the node's own daemon that listens there.
+void check_free(const Endpoint& endpoint, HostCheck& host) {
+  const SocketAddress local = SocketAddress::of(endpoint);
+  const Descriptor probe(socket(local.any.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (bind(probe.get(), &local.any, local.size()) != 0 && errno == EADDRINUSE) {
+    host.caution(fmt::format("{} is in use: unless this node is running already, it cannot start",
+                             endpoint.to_string()));
+  }
+}
+
 }  // namespace
 
 void check_as_unit(const FleetFiles& files, const config::Fleet& fleet, const config::Node& node) {
@@ -71,6 +85,8 @@ void check_as_unit(const FleetFiles& files, const config::Fleet& fleet, const co
     }
   }
   host.need_address(node.metrics.address);
+  check_free(node.metrics, host);
+  check_free({node.address, node.port}, host);
   host.finish(node.name);
   if (files.exported(node)) {
     std::ignore = files.key(FleetFiles::node_key(node));

@@ -8,9 +8,35 @@ namespace {
 constexpr std::array kHarmfulOffloads{"rx-lro", "rx-gro-hw", "rx-vlan-hw-parse",
                                       "rx-vlan-stag-hw-parse"};
 
+// By their names in `ethtool -i`. Linux tells whether a driver has XDP only from 6.3 on.
+constexpr std::array kDriversWithoutXdp{
+    "802.1Q VLAN Support", "bridge", "dummy", "ipvlan", "macvlan", "openvswitch", "team"};
+constexpr std::array kDriversWithXdp{
+    "atlantic",  "bnxt_en", "bonding", "ena",   "gve",     "hv_netvsc", "i40e",
+    "ice",       "igb",     "igc",     "ixgbe", "ixgbevf", "mana",      "mlx4_en",
+    "mlx5_core", "nfp",     "qede",    "sfc",   "tun",     "veth",      "virtio_net"};
+
+void check_driver(const Card& card, HostCheck& host) {
+  if (std::ranges::count(kDriversWithoutXdp, card.driver) > 0) {
+    host.lacks(
+        fmt::format("{} ({}) has no native XDP: name a card's own port", card.name, card.driver));
+  } else if (std::ranges::count(kDriversWithXdp, card.driver) == 0) {
+    host.caution(fmt::format("{} has the driver {}, which is not known to have native XDP",
+                             card.name, card.driver));
+  } else if (card.driver == "bnxt_en") {
+    host.caution(
+        fmt::format("{} goes down briefly whenever the tap's daemon starts, since "
+                    "bnxt_en closes a port to swap its program: route traffic off first",
+                    card.name));
+  }
+}
+
+bool is_link(size_t interface) {
+  return static_cast<tap::Interface>(interface) != tap::Interface::kBackplane;
+}
+
 std::span<const char* const> harmful_on(size_t interface) {
-  const bool is_link = static_cast<tap::Interface>(interface) != tap::Interface::kBackplane;
-  return std::span(kHarmfulOffloads).first(is_link ? kHarmfulOffloads.size() : 2);
+  return std::span(kHarmfulOffloads).first(is_link(interface) ? kHarmfulOffloads.size() : 2);
 }
 
 void check_mtus(const Card& client, const Card& decoy, const Card& backplane, HostCheck& host) {
@@ -42,10 +68,11 @@ void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck&
                                card.name, name));
       }
     }
-    if (card.driver == "bnxt_en") {
+    check_driver(card, host);
+    if (is_link(i) && card.has_address) {
       host.caution(
-          fmt::format("{} goes down briefly whenever the tap's daemon starts, since "
-                      "bnxt_en closes a port to swap its program: route traffic off first",
+          fmt::format("{} has an address, and this host will hear nothing at it: a tap forwards "
+                      "all that comes to a link port",
                       card.name));
     }
   }
@@ -70,7 +97,7 @@ void set_up_cards(const Devices& devices) {
         turn_off(card.name, name);
       }
     }
-    if (static_cast<tap::Interface>(i) != tap::Interface::kBackplane) {
+    if (is_link(i)) {
       if (card.mtu < link_mtu(cards)) {
         device.set_mtu(link_mtu(cards));
       }
