@@ -53,3 +53,31 @@ connection.
 
 c-ares 1.18 sends a channel's overlapping queries from one port. A new channel for each lookup would read the system's files each time,
 so up to 64 are kept and lent out. Beyond that, lookups share ports again.
+
+## Further cases
+
+These were chosen after the fixes above and tried once, each beside plain curl, a clean file or a sound host. Times are the front page's, from a cold start.
+
+| Kind | Case | At first | Now |
+|---|---|---|---|
+| Addresses | IPv6 loses packets over 1,280 bytes | 1.4 s | |
+| | Four of five decoys are dropped without a word | 4.2 s; with 150 decoys and half dropped, 2 of 10 modelled users had no page in 15 s | 2.7 s; all 10 have it |
+| | The network comes 20 s after the client | 1.4 s from then, but no message before | `no network` after 3.8 s |
+| TCP | MTU probing from 512 bytes | 1.3 s | |
+| | 16 KB buffers and `tcp_notsent_lowat` | 1.3 s | |
+| | Reno, Fast Open, one SYN retry, a 1 GB window and 77 ports | 1.5 s | |
+| Boxes | A NAT with random ports that clamps the MSS to 536, strips timestamps and sets the TTL | 1.3 s | |
+| | A tool that rewrites the first windows, to 1 and 40 | 1.2 s | |
+| | A sign-in page that answers port 443 in plain HTTP | It blamed tools | It names the sign-in page |
+| Programs, names | socat, `nc -X`, `openssl -proxy`, `Expect: 100-continue` | Work | |
+| | An `http://` answer with a space before a colon, or with both a length and chunks | A reset | Passed on as it came |
+| | A name server that truncates, changes case or fails AAAA; a dead first one | Work; the last adds 1.2 s to a lookup | |
+| Captures | editcap's split files and embedded keys; a key log with a BOM and CRLF; zstd, xz and modified pcap | Read; the last three are refused | The refusal says what to do |
+| | Each packet twice: `-i any` on a router; both ends merged into one interface | Learned without a word, the last with visits half as long again | Copies count once; left out, with the cause |
+| | Rotated files joined by `mergecap -a` in the wrong order | Refused with a wrong cause | It names the order |
+| `--check` | A link port that is down; that has an address | The tap raises it; not named | A warning for the address |
+| | A bridge as a link port | Passed, and the tap could not start | Fails |
+| | The metrics port is taken; a relay has no default route | Passed | Warnings, since the port may be the node's own |
+
+A handshake that is silent for 2.5 s now counts against its decoy at once. The flow goes on as its persona's would and can still be taken over: ending
+it would shut out a network whose round trip is that long.

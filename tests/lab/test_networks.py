@@ -1,6 +1,7 @@
 """A cold client on the networks that people have. Plain curl on the same one is the control."""
 
 import json
+import re
 import socket
 import ssl
 import struct
@@ -15,6 +16,7 @@ import pytest
 
 from lab import faults, fleet, links, page, pcap, session, station, traffic, wiring
 from lab.capture import Recorder
+from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import BIN, Lab, run, wait_until
 
@@ -192,6 +194,18 @@ def test_a_box_that_answers_for_every_site_is_named(lab: Lab, tmp_path: Path) ->
         be_told(lab, "intercepted", "--insecure")
 
 
+def test_a_sign_in_page_that_speaks_no_tls_is_named(lab: Lab) -> None:
+    def serve(near: socket.socket) -> None:
+        near.recv(65536)
+        near.sendall(b"HTTP/1.1 302 Found\r\nContent-Length: 0\r\n\r\n")
+
+    with box(lab, serve):
+        assert "302" in lab.output("client0", ["curl", "-sSI", "http://files.example:443"])
+        faults.wipe(lab, lab.plan.clients[0])
+        wait_until(lambda: re.search("handshakes fail.*sign-in page",
+                                     lab.log("client0", station.JOB).read_text()), "the advice")
+
+
 def test_decoy_check_refuses_a_site_that_would_never_hand_off(lab: Lab) -> None:
     def check(name: str, *more: object) -> str:
         return str(lab.run("client0", [
@@ -214,8 +228,36 @@ def test_decoy_check_refuses_a_site_that_would_never_hand_off(lab: Lab) -> None:
         lab.output("photos", "nft delete table inet guard".split())
 
 
-def merge(captures: list[Path], into: Path) -> None:
-    """Into one pcapng file, with an interface for each."""
+@pytest.mark.parametrize("options, padding, words", [
+    ("", 0, "is fine so far"), ("-Verify 1", 0, "a client's certificate"),
+    ("", 70_000, "a relay follows only 65536"),
+])
+def test_decoy_check_names_a_handshake_that_no_relay_could_follow(
+        lab: Lab, tmp_path: Path, options: str, padding: int, words: str) -> None:
+    (tmp_path / "fleet.toml").write_text('version = 1\n[station]\nkeys = [1]\nroots = "site.pem"\n')
+    pem = tmp_path / "site.pem"
+    run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=site",
+         "-addext", "subjectAltName=DNS:photos.example", "-addext", f"nsComment=a{'a' * padding}",
+         "-keyout", tmp_path / "key", "-out", pem])
+    lab.spawn("photos", "site", ["openssl", "s_server", "-www", "-accept", 8443, "-cert", pem,
+                                 "-key", tmp_path / "key", *options.split()])
+    lab.wait_for("photos", "site", lambda: lab.listening("photos", 8443))
+    done = lab.run("client0", [BIN / "refractctl", "--fleet", tmp_path / "fleet.toml", "decoy",
+                               "check", "photos.example", "--port", 8443],
+                   capture_output=True, text=True)
+    lab.stop("photos", "site")
+    assert words in done.stdout and done.returncode == bool(options or padding), done
+
+
+def test_a_check_names_a_port_that_is_taken(lab: Lab) -> None:
+    said = lab.run("relay0", [BIN / "refract-relay", "--fleet", fleet.fleet_file(lab), "--name",
+                              "relay0", "--check"], capture_output=True, text=True)
+    assert said.returncode == 0 and f":{fleet.METRICS_PORT} is in use" in said.stderr
+    assert "default route" not in said.stderr
+
+
+def merge(captures: list[Path], into: Path, apart: bool = True, backward: bool = False) -> None:
+    """Into one pcapng file, with an interface for each if they are kept apart."""
     def block(kind: int, body: bytes) -> bytes:
         body += bytes(-len(body) % 4)
         return struct.pack("<II", kind, len(body) + 12) + body + struct.pack("<I", len(body) + 12)
@@ -224,9 +266,9 @@ def merge(captures: list[Path], into: Path) -> None:
     for index, capture in enumerate(captures):
         blocks.append(block(1, struct.pack("<HHIHHB", 1, 0, 2000 + index, 9, 1, 9)))
         with capture.open("rb") as stream:
-            frames += [(at, index, frame) for at, frame in pcap.frames(stream)]
+            frames += [(at, index * apart, frame) for at, frame in pcap.frames(stream)]
     blocks += [block(6, struct.pack("<5I", index, *divmod(at, 2**32), *[len(frame)] * 2) + frame)
-               for at, index, frame in sorted(frames, key=lambda each: each[0])]
+               for at, index, frame in sorted(frames, key=lambda each: each[0], reverse=backward)]
     into.write_bytes(b"".join(blocks))
 
 
@@ -245,14 +287,25 @@ def test_rotated_cut_and_merged_captures_lose_no_visit(lab: Lab, tmp_path: Path)
     parts[-1] = parts[-1].with_suffix(".gz")
 
     def learn(*captures: Path) -> str:
+        # Without this machine's speed, which differs from run to run.
         return fleet.refractctl(lab, "profile", "learn", "--host", "news.example", "--keylog", keys,
-                                "--out", tmp_path / "profile", "--capture", *captures)
+                                "--captured-elsewhere", "--out", tmp_path / "profile",
+                                "--capture", *captures)
 
     said = learn(*parts)
     assert len(parts) > 1 and "1 packet is cut off" in said
     assert said.splitlines()[0] == learn(recorder.path).splitlines()[0]
     assert learn(tmp_path / "merged").splitlines()[0] == learn(
         near.path, recorder.path).splitlines()[0]
+
+    merge([recorder.path] * 2, tmp_path / "doubled", apart=False)
+    assert learn(tmp_path / "doubled") == learn(recorder.path)
+    merge([near.path, recorder.path], tmp_path / "mixed", apart=False)
+    with pytest.raises(LabError, match="captured at two places"):
+        learn(tmp_path / "mixed")
+    merge([recorder.path], tmp_path / "unsorted", backward=True)
+    with pytest.raises(LabError, match="out of order; sort the file"):
+        learn(tmp_path / "unsorted")
 
 
 def test_a_tool_whose_flows_cannot_be_followed_is_named_at_both_ends(lab: Lab) -> None:
