@@ -136,6 +136,14 @@ TEST(ProxyHandshake, ForwardsOnePlainRequestAndNothingOfTheProxys) {
   EXPECT_EQ(as_text(answer), "body");
 }
 
+TEST(ProxyHandshake, GivesAWebPageNoAnswer) {
+  for (const char* password : {"", "pw"}) {
+    ProxyHandshake handshake = fed(text("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), 1, password);
+    EXPECT_EQ(handshake.state(), State::kFailed);
+    EXPECT_EQ(handshake.poll_output(), Bytes());
+  }
+}
+
 TEST(ProxyHandshake, LeavesABentResponseForTheProgramToJudge) {
   for (const std::string response :
        {"HTTP/1.0 200 OK\nName : value\n\nok", "ICY 200 OK\r\n\r\nok",
