@@ -103,7 +103,9 @@ std::string_view ServerView::check_socket(const tcp::Segment& segment, Instant n
   const Passed before = newest_.value_or(Passed{segment, {}, now});
   const auto ticks =
       static_cast<int32_t>(segment.timestamps->value - before.header.timestamps->value);
-  changed_flow_label_ |= segment.flow_label != before.header.flow_label;
+  if (!follows_in_flow_label(segment.flow_label, now)) {
+    return "a flow label that it had left";
+  }
   if (ticks >= 0) {
     newest_ = {segment, segment.end(), now};
   }
@@ -111,6 +113,16 @@ std::string_view ServerView::check_socket(const tcp::Segment& segment, Instant n
     return "a timestamp off the decoy's clock";
   }
   return ticks > 0 && segment.ack < before.header.ack ? "an acknowledgement that goes back" : "";
+}
+
+// A new label is drawn at random, so none comes back.
+bool ServerView::follows_in_flow_label(uint32_t label, Instant now) {
+  const auto known = std::ranges::find(labels_, label, &std::pair<uint32_t, Instant>::first);
+  if (known == labels_.end()) {
+    labels_.emplace_back(label, now);
+    return true;
+  }
+  return known + 1 == labels_.end() || now <= (known + 1)->second + kReordering;
 }
 
 // Linux gives 0 to what it sends without a full socket, and counts up in between.

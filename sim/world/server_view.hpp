@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string_view>
+#include <vector>
 
 #include "tcp/segment.hpp"
 #include "wire/time.hpp"
@@ -19,7 +20,7 @@ class ServerView {
 
   // A loss does both, so they are compared with their rates in plain flows.
   [[nodiscard]] bool skipped_ip_ids() const { return ip_id_span_ > ip_ids_seen_; }
-  [[nodiscard]] bool changed_flow_label() const { return changed_flow_label_; }
+  [[nodiscard]] bool changed_flow_label() const { return labels_.size() > 1; }
 
  private:
   struct Passed {
@@ -32,6 +33,7 @@ class ServerView {
   std::string_view check_answer(const tcp::Segment& reset, Instant latest_cause);
   std::string_view check_socket(const tcp::Segment& segment, Instant now, Instant latest_cause);
   [[nodiscard]] bool is_copy(const tcp::Segment& segment, Instant now) const;
+  bool follows_in_flow_label(uint32_t label, Instant now);
   bool follows_in_ip_id(uint16_t ip_id);
 
   // The last two seconds of each direction.
@@ -47,7 +49,8 @@ class ServerView {
   uint16_t highest_ip_id_ = 0;
   uint64_t ip_id_span_ = 0;
   uint64_t ip_ids_seen_ = 0;
-  bool changed_flow_label_ = false;
+  // Each with when it was first seen.
+  std::vector<std::pair<uint32_t, Instant>> labels_;
 };
 
 }  // namespace refract::sim

@@ -217,6 +217,7 @@ void Socket::send(uint8_t flags, int64_t at, ByteView payload) {
                        payload};
   const auto ticks = static_cast<uint32_t>(timeline_.now().time_since_epoch() / 1ms);
   segment.timestamps = {ticks + local_.port, peer_timestamp_};
+  segment.flow_label = local_.address.is_v4() ? 0 : 1 + (isn_.value + paths_ * 7919) % 0xfffff;
   if (segment.has(kSyn)) {
     segment.window = 64240;
     segment.mss = local_.address.is_v4() ? 1460 : 1440;
@@ -237,6 +238,7 @@ void Socket::handle_timeout() {
     return vanish();
   }
   recovering_to_ = sent_;
+  ++paths_;
   send_from(acknowledged_);
   restart_timer();
 }

@@ -76,6 +76,8 @@ class Socket {
   int64_t recovering_to_ = 0;
   unsigned duplicates_ = 0;
   unsigned timeouts_ = 0;
+  // Linux takes a new flow label at each timeout.
+  unsigned paths_ = 0;
 
   Bytes in_;
   // What has arrived, as start and end.

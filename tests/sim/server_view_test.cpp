@@ -74,6 +74,14 @@ TEST_F(ServerViewTest, AnIpIdMayBeSkippedButNotUsedAgain) {
   EXPECT_THAT(send(from_socket(kAck, 104)), HasSubstr("IP ID"));
 }
 
+TEST_F(ServerViewTest, NoFlowLabelComesBack) {
+  tcp::Segment relabelled = from_socket(kAck, 104);
+  relabelled.flow_label = 5;
+  EXPECT_EQ(send(relabelled), "");
+  EXPECT_TRUE(view_.changed_flow_label());
+  EXPECT_THAT(send(from_socket(kAck, 104)), HasSubstr("flow label"));
+}
+
 TEST_F(ServerViewTest, NoByteIsAcknowledgedBeforeItWasSent) {
   EXPECT_THAT(send(from_socket(kAck, 105)), HasSubstr("never sent"));
 }
