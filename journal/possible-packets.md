@@ -15,6 +15,11 @@ overtook each other by 20 µs. A packet may now be 1 ms late.
 The test for stalls had one too. A client's RST was lost on its link, and the relay closed after its usual 60 s, as nginx would. Seven flows were convicted before
 the evidence for a lost RST was applied to stalls too.
 
+The rule that no flow label comes back convicted 13 flows, nearly all just after their relay had woken from a pause and sent its probe and its retransmission together. The
+full segment always came last, by under 1 ms, and only on IPv6 at a change of label. The first guess was the joining of packets in a datagram, but IPv4 flows showed no reordering,
+and the simulator none either. That fits the lab's own ports, whose GRO holds a full segment back and takes another label for another flow. This was inferred, not
+reproduced. Labels that come within 1 ms now have no order.
+
 ## What the new tests found
 
 | Found | Where | Cause |

@@ -35,6 +35,14 @@ bool ServerHeaders::was_overtaken(const Packet& packet) {
          distance(last_->seq, packet.seq) < 0 && ticks >= -1 && ticks <= 0;
 }
 
+// A new label is drawn at random, so none comes back. But a receiver that holds a full segment for
+// merging lets one with another label overtake it, so labels that come together have no order.
+bool ServerHeaders::keeps_flow_label(const Packet& packet) {
+  const auto [label, is_new] = flow_labels_.try_emplace(packet.flow_label, packet.time);
+  relabelled_ = is_new ? packet.time : relabelled_;
+  return std::min(packet.time - relabelled_, relabelled_ - label->second) < kOvertaking;
+}
+
 bool ServerHeaders::keeps_time(const Packet& packet) {
   const uint32_t timestamp = packet.timestamp.value_or(0);
   const Time early =
@@ -88,12 +96,8 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
     // The window's right edge never retreats, but for the rounding of its scale.
     expect(acknowledged + window(packet) - window(before) > -(1 << window_scale_),
            "break_in_window");
-    // A new label is drawn at random, so none comes back.
-    if (packet.flow_label != before.flow_label && !before.has(kSyn)) {
-      findings.changes_flow_label = true;
-      old_flow_labels_.insert(before.flow_label);
-      expect(!old_flow_labels_.contains(packet.flow_label), "break_in_flow_label");
-    }
+    findings.changes_flow_label = packet.flow_label != before.flow_label && !before.has(kSyn);
+    expect(keeps_flow_label(packet), "break_in_flow_label");
   }
   last_ = packet;
   last_->payload = {};

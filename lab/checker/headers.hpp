@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "checker/packet.hpp"
@@ -30,6 +29,7 @@ class ServerHeaders {
  private:
   [[nodiscard]] int64_t window(const Packet& packet) const;
   bool was_overtaken(const Packet& packet);
+  bool keeps_flow_label(const Packet& packet);
   bool keeps_time(const Packet& packet);
 
   std::optional<Packet> last_;
@@ -37,7 +37,9 @@ class ServerHeaders {
   // The packet whose timestamp was the least behind our clock.
   Time quickest_time_ = 0;
   uint32_t quickest_timestamp_ = 0;
-  std::set<uint32_t> old_flow_labels_;
+  // When each was first seen, and the latest was.
+  std::map<uint32_t, Time> flow_labels_;
+  Time relabelled_ = 0;
   // When each of the latest IP IDs was skipped.
   std::map<uint16_t, Time> skipped_;
 };

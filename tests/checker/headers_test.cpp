@@ -30,8 +30,12 @@ class HeadersTest : public testing::Test {
 };
 
 TEST_F(HeadersTest, AFlowLabelMayChangeButNeverComesBack) {
-  packet_.flow_label = 2;
-  EXPECT_THAT(breaks(), IsEmpty());
+  packet_.time += kSecond / 100;
+  for (const uint32_t label : {2, 1, 2}) {  // a packet was overtaken
+    packet_.flow_label = label;
+    EXPECT_THAT(breaks(), IsEmpty());
+  }
+  packet_.time += kSecond / 100;
   packet_.flow_label = 1;
   EXPECT_THAT(breaks(), ElementsAre(StrEq("break_in_flow_label")));
 }
