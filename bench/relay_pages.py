@@ -198,12 +198,13 @@ class PagesRig:
             done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
 
 
-def _share_out(cores: list[int]) -> list[list[int]]:
+def _share_out(cores: list[int], taps: int) -> list[list[int]]:
     """For the decoys, the taps, the far ends of the nodes' wires, and the rest.
 
     A far end drops frames if it waits a millisecond for a core.
     """
-    ends = [0, *accumulate(round(len(cores) / each) for each in (8, 8, 10)), len(cores)]
+    parts = 6, 7 if taps <= 2 else 4, 10
+    ends = [0, *accumulate(round(len(cores) / each) for each in parts), len(cores)]
     return [cores[start:end] or cores for start, end in pairwise(ends)]
 
 
@@ -214,7 +215,7 @@ def running(seed: int, taps: int) -> Iterator[PagesRig]:
     options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
                       seed=seed, visits=120, tap_flows=600_000 // taps)
     name, split = f"{lab_name()}-relay", Cores.split(1)
-    decoy_cores, tap_cores, wire_cores, others = _share_out(split.others)
+    decoy_cores, tap_cores, wire_cores, others = _share_out(split.others, taps)
     cores = Cores(split.measured, others)
     learned = profiles.learned(name, options)
     with lifecycle.cleaned_up(name), confined_to(cores.others):

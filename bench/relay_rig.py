@@ -13,7 +13,7 @@ from typing import Iterator, Sequence
 
 from bench.affinity import confined_to
 from bench.relay_cores import (
-    LAZY, PROMPT, Cores, pin, poll_in_threads, poll_on_cores, shell, steer,
+    LAZY, PROMPT, Cores, deepen, pin, poll_in_threads, poll_on_cores, shell, steer,
 )
 from lab import fleet, lifecycle, links, network, profiles, station, traffic
 from lab.capture import Recorder
@@ -26,11 +26,6 @@ FILES = {"bulk": 50_000_000, "100k": 100_000}
 FILE_PORT = 8000
 FRONT = "front"  # the cable from the clients straight to HAProxy
 DECOY_DELAY_MS = 5.0
-# A network card's two ends in the relay's namespace: toward the host, and toward the tap.
-CARD, WIRE = "card", "wire"
-# A tap that is slower than the relay keeps the card's queue full, and claims wait in it too. This
-# is about a millisecond, as a driver's byte queue limit makes it.
-CARD_BYTES = 300_000
 
 _NGINX = """daemon off; user root; pid {folder}/nginx.pid; error_log stderr; worker_processes 8;
 events {{ worker_connections 8192; }}
@@ -67,43 +62,20 @@ def _join(lab: Lab, ends: Sequence[tuple[Host, str]], offloads: bool, queues: in
     """A veth pair that takes the place, and the names, of the ends' cables to the simulator."""
     words = []
     for host, name in ends:
-        if name not in (FRONT, CARD, WIRE):
+        if name != FRONT:
             shell(lab, host, f"ip address flush dev {name}", f"ip link set {name} down",
                   f"ip link set {name} name was-{name}")
         mac = network.INTERNET_MAC if mtu == 1500 else network.backplane_mac(host)
         words.append(f"name {name} netns {lab.namespace(host)} mtu {mtu} address {mac}"
-                     f" gro_max_size {65536 if offloads and name not in (CARD, WIRE) else 1}"
+                     f" gro_max_size {65536 if offloads else 1}"
                      f" numtxqueues {queues} numrxqueues {queues}")
     run(["ip", "-batch", "-"], f"link add {words[0]} type veth peer {words[1]}\n")
     for host, name in ends:
         arp = "on" if name == BACKPLANE_INTERFACE else "off"
         shell(lab, host, f"ip link set {name} addrgenmode none", f"ip link set {name} arp {arp} up")
         # What enters XDP must be whole packets with their checksums, as on a wire.
-        if not offloads or name == WIRE or TAP_WEST in dict(ends).values():
+        if not offloads or TAP_WEST in dict(ends).values():
             shell(lab, host, f"ethtool -K {name} tx off tx-udp-segmentation off")
-
-
-def _join_backplane(lab: Lab, cores: Cores, offloads: bool) -> tuple[Host, str]:
-    """Returns the far end of the relay's port.
-
-    A veth hands HAProxy's 64 KB packets on as they are, which is all that segmentation offload
-    costs a host. XDP takes no such packet, so the relay's get cut up on the way, as in a card.
-    """
-    tap, relay = lab.plan.taps[0], lab.plan.relays[0]
-    ours, theirs = (relay, BACKPLANE_INTERFACE), (tap, BACKPLANE_INTERFACE)
-    size = len(cores.measured), network.BACKPLANE_MTU
-    if not offloads:
-        _join(lab, [ours, theirs], offloads, *size)
-        return theirs
-    _join(lab, [ours, (relay, CARD)], offloads, *size)
-    _join(lab, [(relay, WIRE), theirs], offloads, *size)
-    for inlet, outlet in ((CARD, WIRE), (WIRE, CARD)):
-        shell(lab, relay, f"ethtool -K {inlet} gro on", f"tc qdisc add dev {inlet} ingress",
-              f"tc filter add dev {inlet} ingress u32 match u32 0 0"
-              f" action mirred egress redirect dev {outlet}")
-    shell(lab, relay, f"tc qdisc add dev {WIRE} root bfifo limit {CARD_BYTES}")
-    poll_in_threads(lab, relay, CARD, PROMPT, cores.others)
-    return relay, CARD
 
 
 def _rewire(lab: Lab, cores: Cores, offloads: bool) -> None:
@@ -112,12 +84,16 @@ def _rewire(lab: Lab, cores: Cores, offloads: bool) -> None:
     _join(lab, [(client, UPLINK), (tap, TAP_WEST)], offloads, queues)
     _join(lab, [(relay, UPLINK), (origin, UPLINK)], offloads, queues)
     _join(lab, [(client, FRONT), (relay, FRONT)], offloads, queues)
-    far_end = _join_backplane(lab, cores, offloads)
+    # A shard sends whole frames, so offloads help it only toward destinations.
+    _join(lab, [(relay, BACKPLANE_INTERFACE), (tap, BACKPLANE_INTERFACE)], False, queues,
+          network.BACKPLANE_MTU)
+    for host, name in ((relay, BACKPLANE_INTERFACE), (origin, UPLINK), (client, UPLINK)):
+        deepen(lab, host, name)
     for host, name in ((client, UPLINK), (origin, UPLINK)):
         poll_in_threads(lab, host, name, PROMPT, cores.others)
         steer(lab, host, name, cores.others)
     poll_on_cores(lab, relay, UPLINK, LAZY, cores.measured, origin, UPLINK)
-    poll_on_cores(lab, relay, BACKPLANE_INTERFACE, PROMPT, cores.measured, *far_end)
+    poll_on_cores(lab, relay, BACKPLANE_INTERFACE, PROMPT, cores.measured, tap, BACKPLANE_INTERFACE)
     for host in (client, relay, origin):
         shell(lab, host, f"ip address add {host.ipv4} dev {UPLINK}",
               f"ip route add default dev {UPLINK} congctl cubic", "sysctl net.ipv4.tcp_tw_reuse=1",
