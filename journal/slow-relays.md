@@ -34,6 +34,12 @@ the verdict.
 
 ## What went wrong on the way
 
+The lab's test once saw a flow move on a busy machine. That run left no trace; the one way found is a backplane that stands still for 30 ms in the
+middle of a stall, which looked like the loss of the machine. Once the kernel has answered, only a refusal now ends the second early.
+
+The first rule called a shard late at 1 ms of lag if it was 90% busy. Under a crowd it refused 899 of 7,200 flows while the shard was idle for a seventh
+of the time and no claim lost its race, and clients answered with more flows. The limit is now 4 ms, however busy the shard is.
+
 A shard sends each packet early by the median time that packets take to reach the gate. Under a cap that median held the shard's own
 stalls, and 127 of 3,442 flows were answered up to 18 ms sooner than the decoy could have. A sample now counts for at most half a round
 trip and 250 µs.

@@ -18,14 +18,12 @@ constexpr double kFewestToJudgeTimeBy = 64;
 // Clients back off when their flows are refused, and that lull must not pass for room.
 constexpr Duration kShortageMemory = 5s;
 constexpr Duration kLagMemory = 500ms;
-constexpr Duration kTolerableLag = 1ms;
-// From here on most claims would lose their race anyway.
-constexpr Duration kHopelessLag = 4ms;
+// Up to here few claims lose their race, and a refused flow costs more than a late one: its client
+// opens another.
+constexpr Duration kTolerableLag = 4ms;
+constexpr Duration kHopelessLag = 7ms;
 // A stall loses every race while it lasts, however long that is. So it counts as this much lag.
 constexpr Duration kMaxLagSample = 10ms;
-// A shard with time to spare catches up after a stall. Unless stalls take a third of its time, as
-// under a cap on its processor, refusing flows would cure nothing.
-constexpr Duration kLagOfRareStalls = 3ms;
 // Enough to chat and to browse slowly.
 constexpr size_t kFlowsOfALightUser = 4;
 constexpr size_t kStreamsOfALightUser = 12;
@@ -46,10 +44,6 @@ size_t memory_limit(const Settings& settings) {
 void Admission::add_lag(Duration lag, Duration lasting) {
   const double weight = 1 - std::exp(-lasting / (1.0 * kLagMemory));
   lag_ += std::chrono::duration_cast<Duration>(weight * (std::min(lag, kMaxLagSample) - lag_));
-}
-
-bool Admission::lags_by(Duration limit) const {
-  return lag_ > limit + (busy_ > kFullForHeavyUsers ? 0ms : kLagOfRareStalls);
 }
 
 void Admission::review(const Settings& settings, Instant now) {
@@ -79,7 +73,7 @@ double Admission::memory(const Settings& settings) const {
 
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
-                  std::max({lags_by(kTolerableLag) ? 1 : busy_, flows(settings), memory(settings),
+                  std::max({lag_ > kTolerableLag ? 1 : busy_, flows(settings), memory(settings),
                             part(stats_.tunnels, settings.share(settings.self().max_tunnels))}));
 }
 
@@ -98,7 +92,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
   }
-  if (lags_by(kHopelessLag)) {
+  if (lag_ > kHopelessLag) {
     return Outcome::kOverloaded;
   }
   if (stats_.flows >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows) {
@@ -125,7 +119,7 @@ std::optional<Outcome> Admission::check_shortage(const Settings& settings) const
   if (memory(settings) > kFullForHeavyUsers) {
     return Outcome::kMemoryLimit;
   }
-  return lags_by(kTolerableLag) ? std::optional(Outcome::kOverloaded) : std::nullopt;
+  return lag_ > kTolerableLag ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_tunnel(const Settings& settings) const {
@@ -143,7 +137,7 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings) const {
     return Outcome::kMemoryLimit;
   }
   const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
-  return is_full || lags_by(kTolerableLag) ? Outcome::kOverloaded : shortage_;
+  return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
@@ -172,7 +166,7 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
 }
 
 bool Admission::has_room_for_orphan(const Settings& settings) const {
-  return !lags_by(kTolerableLag) &&
+  return lag_ <= kTolerableLag &&
          stats_.entries < (kEntriesPerFlow + 1) * settings.share(settings.self().max_flows);
 }
 

@@ -54,7 +54,6 @@ class Admission {
  private:
   // Why the heaviest users get no further flows.
   [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
-  [[nodiscard]] bool lags_by(Duration limit) const;
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings) const;

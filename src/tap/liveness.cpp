@@ -17,6 +17,7 @@ void Liveness::Relay::hear(Instant time) {
   if (time > heard) {
     heard = time;
     unanswered = 0;
+    is_stalled = false;
   }
 }
 
@@ -35,7 +36,11 @@ void Liveness::handle_timer(Instant now) {
     if (relay.unanswered == kProbes) {
       give_up(id, now);
     } else if (suspect_at <= now) {
-      ++relay.unanswered;
+      if (relay.is_stalled) {
+        relay.heard = now;
+      } else {
+        ++relay.unanswered;
+      }
       prober_.probe(id, relay.control_port);
     }
   }
@@ -45,6 +50,7 @@ void Liveness::handle_timer(Instant now) {
 void Liveness::handle_answer(uint16_t relay, bool is_listening, Instant now) {
   if (is_listening) {
     relays_[relay].hear(now);
+    relays_[relay].is_stalled = true;
     // The backplane itself may have stalled, and held the answers up.
     for (const uint16_t index : shared_.relays.view()) {
       if (Peer& shard = shared_.peer(index); shard.id.node == relay) {

@@ -36,6 +36,9 @@ class Liveness {
     Instant expected = kNever;
     // Since `heard`. Counting probes, not time, keeps a stall of our own from convicting anyone.
     unsigned unanswered = 0;
+    // Its kernel has answered since its shards last spoke. Then only a refusal ends the wait early,
+    // since a brief outage of the backplane is likelier than the loss of a machine in mid-stall.
+    bool is_stalled = false;
 
     void hear(Instant time);
   };

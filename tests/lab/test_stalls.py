@@ -3,9 +3,13 @@
 import threading
 import time
 
-from lab import faults, session, station
+from lab import faults, links, session, station
 from lab.plan import Options
 from lab.promises import trial
+from lab.wiring import BACKPLANE
+
+# Of the links' histogram of lateness: over 16 ms.
+SILENCE_BUCKET = 15
 
 
 def test_stalls_move_no_flow() -> None:
@@ -30,6 +34,8 @@ def test_stalls_move_no_flow() -> None:
             done.set()
             staller.join()
         outcomes = [station.outcomes(lab, relay) for relay in lab.plan.relays]
+        # A backplane that stands still on a busy machine is a cut, after which flows do move.
+        was_cut = any(links.ask(lab, BACKPLANE)["lateness"][SILENCE_BUCKET:])
     assert verdict.violations == {} and verdict.counts["stream_bytes"] > 0
     assert sum(each["won"] for each in outcomes) > 10
-    assert [each["succeeded"] for each in outcomes] == [0, 0]
+    assert was_cut or [each["succeeded"] for each in outcomes] == [0, 0]

@@ -49,7 +49,7 @@ struct AdmissionTest : testing::Test {
 TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   expect_refusals_in_order(Outcome::kOverloaded, [&](double share) {
     admission.set_busy(share);
-    admission.add_lag(share < 1 ? 2ms : 5ms, 5s);
+    admission.add_lag(share < 0.9 ? 2ms : share < 1 ? 5ms : 8ms, 5s);
   });
 }
 

@@ -59,9 +59,20 @@ TEST_F(QuietRelay, LosesThemAtOnceIfItsProcessIsGone) {
   EXPECT_TRUE(lost_its_flow());
 }
 
-TEST_F(QuietRelay, LosesThemSoonIfItsMachineGoesInMidStall) {
-  stay_quiet(200ms, true);
-  stay_quiet(kOwnerSilence + 2ms, std::nullopt);
+TEST_F(QuietRelay, LosesThemSoonIfItsMachineIsGone) {
+  stay_quiet(100ms, true);
+  silent = {};
+  stay_quiet(100ms, true);
+  silent = {kFirstRelay};
+  stay_quiet(kSilence + 2ms, std::nullopt);
+  EXPECT_TRUE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, KeepsThemIfProbesAreLostInMidStallButNotIfItIsKilled) {
+  stay_quiet(50ms, true);
+  stay_quiet(200ms, std::nullopt);
+  EXPECT_FALSE(lost_its_flow());
+  stay_quiet(kOwnerSilence, false);
   EXPECT_TRUE(lost_its_flow());
 }
 
