@@ -160,7 +160,9 @@ uint64_t Candidates::place() {
   }
   if (failed >= kHopelessPlace) {
     place_ = random_.u64();
-    set_listed({});
+    // Members stay until the new part comes, since the working set still looks them up.
+    std::erase_if(
+        all_, [](const auto& entry) { return !entry.second.in_bundle && !entry.second.is_member; });
   }
   return place_;
 }

@@ -163,6 +163,32 @@ TEST(WorkingSet, TheSearchSlowsDownWhereNothingWorks) {
   EXPECT_LE(world.dialled - before, 10);
 }
 
+TEST(WorkingSet, LeavesAHopelessPartOfTheCatalogueWhileOneOfItIsOnTrial) {
+  const World world(catalogue());
+  crypto::Random random(1);
+  Candidates failed(random);
+  std::vector<config::Listing> part;
+  for (size_t index = config::kMaxStarters; index < kSites; ++index) {
+    part.push_back({fmt::format("site{}.example", index), 443, {IpAddress{}}});
+  }
+  failed.set_listed(part);
+  for (auto& [name, candidate] : failed.by_name()) {
+    candidate.failures = 1;
+  }
+  WorkingSet decoys(random);
+  decoys.adopt(world.bundle.decoys);
+  decoys.restore(failed.store());
+  decoys.use_profile(world.sites.back().profile);
+  decoys.review(world.now());
+  ASSERT_EQ(std::ranges::count(decoys.decoys(), part.back().name, &Decoy::name), 1);
+
+  const uint64_t place = decoys.place();
+  EXPECT_NE(place, Reader(ByteView(failed.store()).subspan(1)).u64());
+  EXPECT_NO_THROW(std::ignore = decoys.settled());
+  EXPECT_NO_THROW(decoys.review(world.now()));
+  EXPECT_EQ(decoys.place(), place);
+}
+
 TEST(Candidates, DamagedMemoryIsNoObstacle) {
   World world(catalogue());
   for (int page = 0; page < 5; ++page) {
