@@ -14,6 +14,9 @@ constexpr size_t kBytesPerTurn = 128 << 10;
 constexpr size_t kStreamsPerTurn = 4;
 constexpr size_t kTokensPerRequest = 32;
 constexpr size_t kMaxOwed = 64;
+// A request is a few bytes and its answer is dear, so one record of them could stall the shard.
+constexpr Duration kRequestGap = 20ms;
+constexpr Duration kRequestBurst = 32 * kRequestGap;
 
 tunnel::Limits limits_of(const config::Limits& limits) {
   const size_t bytes = size_t{limits.kilobytes_per_tunnel} << 10;
@@ -60,9 +63,7 @@ void Session::serve(Instant now) {
     end();
     return;
   }
-  while (const auto message = tunnel_->poll_message()) {
-    handle_message(*message);
-  }
+  handle_messages(now);
   send_owed();
   while (const auto event = tunnel_->poll_event()) {
     handle_event(*event, now);
@@ -72,7 +73,7 @@ void Session::serve(Instant now) {
   if (moves) {
     move_streams(now);
   } else if (!ready_.empty()) {
-    wake_at(rate_.paid_until());
+    wake_by(rate_.paid_until());
   }
   account();
   queued_ = false;
@@ -109,6 +110,18 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (const auto found = streams_.find(event.stream); found != streams_.end()) {
     poke(*found->second, now);
   }
+}
+
+void Session::handle_messages(Instant now) {
+  while (requests_.paid_until() <= now) {
+    const auto message = tunnel_->poll_message();
+    if (!message) {
+      return;
+    }
+    requests_.spend(kRequestGap, kRequestBurst, now);
+    handle_message(*message);
+  }
+  wake_by(requests_.paid_until());
 }
 
 void Session::handle_message(const tunnel::Message& message) {

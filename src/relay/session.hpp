@@ -41,6 +41,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
 
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
+  void handle_messages(Instant now);
   void handle_message(const tunnel::Message& message);
   void offer_bundle();
   void owe(Owed message);
@@ -63,6 +64,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   uint64_t bundle_serial_ = UINT64_MAX;
   bool queued_ = false;
   RateLimit rate_;
+  RateLimit requests_;
 };
 
 }  // namespace refract::relay

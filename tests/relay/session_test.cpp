@@ -213,6 +213,27 @@ TEST_F(SessionTest, ABundleThatIsPublishedLaterIsSentUnasked) {
   EXPECT_EQ(as_text(client->poll_message().value().body), newer->bundle());
 }
 
+TEST_F(SessionTest, AFloodOfRequestsIsAnsweredAFewAtATime) {
+  constexpr int kRequests = 200;
+  for (int sent = 0; sent < kRequests; ++sent) {
+    ASSERT_TRUE(client->send_message(tunnel::MessageType::kWantTokens, {}));
+  }
+  int answers = 0;
+  const auto run = [&](int milliseconds) {
+    for (; milliseconds > 0; --milliseconds) {
+      exchange(1);
+      while (client->poll_message()) {
+        ++answers;
+      }
+    }
+  };
+  run(100);
+  EXPECT_GT(answers, 20);
+  EXPECT_LT(answers, 50);
+  run(4000);
+  EXPECT_EQ(answers, kRequests);
+}
+
 TEST_F(SessionTest, TokensLeadBackToThisShard) {
   context.home = {kRelayId, 3};
   client->send_message(tunnel::MessageType::kWantTokens, {});
