@@ -111,6 +111,19 @@ TEST_F(ResolverTest, OverlappingLookupsHavePortsOfTheirOwn) {
   EXPECT_EQ(ports.size(), askers.size());
 }
 
+TEST_F(ResolverTest, NewServersAreAskedThoughTheOldOnesStillOweAnswers) {
+  const Descriptor dead = bound_socket(SOCK_DGRAM | SOCK_NONBLOCK);
+  resolver.set_servers({local_endpoint(dead.get())});
+  std::array<Asker, 100> earlier;
+  for (int number = 0; Asker & asker : earlier) {
+    asker.lookup = resolver.resolve("known" + std::to_string(++number), asker);
+  }
+  resolver.set_servers({local_endpoint(server.get())});
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  EXPECT_EQ(wait_for(asker), std::vector{address});
+}
+
 TEST_F(ResolverTest, AnUnknownNameGetsAnEmptyAnswer) {
   Asker asker;
   asker.lookup = resolver.resolve("missing.example", asker);

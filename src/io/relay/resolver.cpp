@@ -94,6 +94,8 @@ class Resolver::Channel final : private Poller::Watcher {
   [[nodiscard]] ares_channel get() const { return channel_.get(); }
 
   size_t queries = 0;
+  // Its servers have been replaced.
+  bool is_outdated = false;
 
  private:
   static void handle_socket_state(void* channel, int fd, int readable, int writable) {
@@ -121,16 +123,20 @@ Resolver::Resolver(Poller& poller) : poller_(poller) {}
 Resolver::~Resolver() { channels_.clear(); }
 
 void Resolver::set_servers(std::vector<Endpoint> servers) {
-  servers_changed_ |= servers != servers_;
+  for (const auto& channel : channels_) {
+    channel->is_outdated |= servers != servers_;
+  }
   servers_ = std::move(servers);
 }
 
 Resolver::Channel& Resolver::free_channel() {
-  if (queries_.empty() && std::exchange(servers_changed_, false)) {
-    channels_.clear();
-  }
-  const auto least = std::ranges::min_element(channels_, {}, &Channel::queries);
-  if (least != channels_.end() && ((*least)->queries == 0 || channels_.size() == kMostChannels)) {
+  std::erase_if(channels_,
+                [](const auto& channel) { return channel->is_outdated && channel->queries == 0; });
+  // The outdated ones come first.
+  const auto current = std::ranges::subrange(
+      std::ranges::find(channels_, false, &Channel::is_outdated), channels_.end());
+  const auto least = std::ranges::min_element(current, {}, &Channel::queries);
+  if (least != current.end() && ((*least)->queries == 0 || current.size() == kMostChannels)) {
     return **least;
   }
   return *channels_.emplace_back(std::make_unique<Channel>(poller_, servers_));

@@ -17,7 +17,7 @@ class Resolver final {
   explicit Resolver(Poller& poller);
   ~Resolver();
 
-  // Empty for the system's. Takes effect once no query is open.
+  // Empty for the system's. Open queries go on with the old ones.
   void set_servers(std::vector<Endpoint> servers);
 
   std::unique_ptr<relay::Lookup> resolve(std::string_view name, relay::Lookup::Listener& listener);
@@ -57,7 +57,6 @@ class Resolver final {
   Poller& poller_;
   std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<Endpoint> servers_;
-  bool servers_changed_ = false;
   absl::node_hash_map<std::string, Name> names_;
   std::list<Query> queries_;
   Waiters answered_;
