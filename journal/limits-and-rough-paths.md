@@ -1,0 +1,42 @@
+# Tells that need no classifier
+
+## A visit that hung
+
+With one profile, 8 of 1,748 flows stood still for a minute. The guess was a deadlock between the two sides' scripts. Playing 20,000 draws against a relay found none. Against
+a real HTTP/2 server 156 waited, one in 128, which is one of the profile's 121 recordings: libcurl had hung on a busy machine until nginx's timer closed, 75 s later, and every draw with
+that ending did the same. The relay then cut it short at its own fixed 60 s.
+
+A browser ends most connections that way, so such endings cannot simply be refused. They are left out only where under one visitor in 20 has them. Two real deadlocks were found by
+drawing causes at random, and no lab profile had either: a reception that waits for a request which waits for it, and a plain visit that waits for more than its decoy owes.
+
+## Timers and odd records
+
+| Probe | Relay before | Real server |
+|---|---|---|
+| The client's close is withheld | A close at 60 s | nginx 75 s, with GOAWAY on HTTP/2; Apache 5 s; Caddy open at 85 s |
+| One ChangeCipherSpec after the handshake | An alert | The same, but Caddy ignores 16 in a row |
+
+No ordinary visit shows these, so captures cannot teach them. A table by server program would be wrong for any site that has changed a setting. So `profile probe` asks the server.
+Afterwards, in 45 s of probing, all 536 ordinary and 456 refracted flows that were left silent got the same records and the same close, within 5 s of each other, for each decoy.
+
+The probe for odd records first found no refracted flow at `app`. Caddy asks for a second hello, which the censor's middlebox took for the first request, so it cut clients off before their offers.
+
+## Rough paths
+
+A relay's packets never cross the path between the taps and the decoy. With 0.3% loss and 1% reordering there, over half of the ordinary flows showed a hole at the censor, and no refracted one.
+
+| Source of the rates | Why or why not |
+|---|---|
+| The profile's captures | They are of another path, and of another day |
+| Retransmissions in any flow | The censor can cause those, and so mark refracted flows |
+| Holes in the decoy's handshake flight at the gate (kept) | Only the decoy's side can make one |
+
+A handshake offers about one segment that could show a hole, so a relay needs some thousands for a decoy.
+
+| Flows of 100 segments or more that showed | Ordinary | Refracted, from a cold start | Ordinary | Refracted, after two minutes |
+|---|---|---|---|---|
+| Reordering | 55% | 49% | 55% | 45% |
+| Loss | 18% | 22% | 24% | 32% |
+| Flows | 814 | 1,002 | 438 | 463 |
+
+The first run differed by the benchmark's test, and the second did not, but it was also half as large. The rates rest on a few dozen events, so a censor who compares thousands of flows to a quiet decoy on a rough path can still see their error.
