@@ -87,7 +87,7 @@ def launch(lab: Lab, more: dict[str, list[object]] | None = None,
     wanted = {fabric: min(count, most) for fabric, count in wanted.items()}
     if plan.options.apart and LINK_CORES:
         # A thread that has to wait for another's core delivers milliseconds late.
-        wanted = {INTERNET: LINK_CORES - LINK_CORES // 3, BACKPLANE: LINK_CORES // 3}
+        wanted = {INTERNET: max(LINK_CORES - LINK_CORES // 3, 3), BACKPLANE: LINK_CORES // 3}
     for fabric, count in (threads or wanted).items():
         flags = ["--control", _control_path(lab, fabric), "--threads", count]
         flags += ["--by-pair"] if fabric == BACKPLANE else []
