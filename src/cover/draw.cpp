@@ -39,7 +39,6 @@ class Composer {
       : profile_(profile),
         random_(
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
-        stalls_((seed.bits >> 20 & 1) != 0),
         one_way_(std::max<Duration>(seed.round_trip() / 2, 1us)),
         cookie_(profile.cookies.at(any_rank(random_))),
         resumed_(profile.pools[opening_pool(seed.resumed())].empty() != seed.resumed()) {}
@@ -249,9 +248,6 @@ class Composer {
     const Paces paces = races ? profile_.paces[drawn.gap] : Paces{drawn.gap, drawn.gap};
     step.unread = !profile_.paces.empty() && profile_.paces[drawn.gap].unread;
     step.gap = 1us * profile_.gaps[paces.after_peer].at(drawn.rank);
-    // A reaction that is much slower than most of its kind waited for a core.
-    const Duration usual = 2us * profile_.gaps[paces.after_peer].at(UINT16_MAX / 2);
-    step.stall = step.gap < kLongGap && step.gap > usual && stalls_ ? (step.gap - usual) / 1us : 0;
     if (paces.after_own != paces.after_peer) {
       step.busy_gap =
           std::min<uint32_t>(profile_.gaps[paces.after_own].at(drawn.rank), Step::kSameGap);
@@ -313,7 +309,6 @@ class Composer {
 
   const Profile& profile_;
   crypto::Random random_;
-  bool stalls_;
   Duration one_way_;
   uint32_t cookie_;
   bool resumed_;

@@ -158,9 +158,7 @@ std::optional<Write> Player::poll(Instant now) {
   advance(side_, position(side_) + count, at);
   const auto& arrivals = times_[other(side_)];
   const Instant cause = arrivals[std::min<size_t>(rest[0].after_peer, arrivals.size() - 1)];
-  const bool woke = !rest[0].unread && at == cause + rest[0].gap;
-  return Write{rest.first(count), at, rest[0].unread ? arrivals.front() - 1ns : cause,
-               woke ? 1us * rest[0].stall : 0us};
+  return Write{rest.first(count), at, rest[0].unread ? arrivals.front() - 1ns : cause};
 }
 
 void Player::advance(Side side, size_t count, Instant at) {

@@ -15,8 +15,6 @@ struct Write {
   // When it was due, and when the last of the peer's bytes arrived that are read before it.
   Instant at;
   Instant cause;
-  // So much of the time between them went by before the program woke up.
-  Duration stall{};
 
   [[nodiscard]] Action action() const { return steps.front().action; }
   [[nodiscard]] size_t size() const;

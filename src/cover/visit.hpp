@@ -59,8 +59,6 @@ struct Step {
   // Microseconds that stand in for `gap` if the peer's cause came first: a program that is still
   // at work need not wake up.
   uint16_t busy_gap = kSameGap;
-  // Microseconds of `gap` by which the program woke up late.
-  uint16_t stall = 0;
   // The causes: this many of the peer's steps have arrived, and this many of its own are done.
   uint32_t after_peer = 0;
   uint32_t after_own = 0;

@@ -11,7 +11,6 @@
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
-#include "relay/wake_ups.hpp"
 
 namespace refract::relay {
 
@@ -36,7 +35,6 @@ struct Context {
   Distances distances;
   // By decoy.
   absl::flat_hash_map<IpAddress, RoughnessMeter> paths;
-  absl::flat_hash_map<IpAddress, WakeUps> wake_ups;
   Departures departures{port};
   Timers timers;
   Sessions sessions;

@@ -202,13 +202,6 @@ std::vector<std::pair<Bytes, Instant>> early_bytes(const Takeover& takeover) {
 std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeover takeover,
                                  Instant now) {
   context.paths[takeover.follower.trace().decoy.address].add(takeover.follower.trace());
-  WakeUps& wake_ups = context.wake_ups[takeover.follower.trace().decoy.address];
-  if (!cover::Seed{takeover.found.offer.seed}.resumed()) {
-    wake_ups.add(takeover.follower.trace());
-  }
-  if ((takeover.found.offer.seed >> 21 & 1) != 0) {
-    takeover.distance.stalls = wake_ups.stalls(takeover.profile->habits);
-  }
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
   Voice::Part part{.profile = takeover.profile,

@@ -276,7 +276,7 @@ void Voice::play(Instant until) {
              .alert = closes ? std::optional(tls::Alert::kCloseNotify) : std::nullopt});
       }
       written_ += write.size();
-      connection_.write(write.size(), write.at, write.cause, write.stall);
+      connection_.write(write.size(), write.at, write.cause);
     }
   }
 }

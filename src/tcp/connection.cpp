@@ -41,10 +41,6 @@ class Connection::Impl {
 
   void handle_segment(const Segment& segment, Instant at) {
     arrive(at);
-    if (!segment.payload.empty() && socket().next_read() == kNever) {
-      stalled_until_ =
-          std::max(stalled_until_, replica_.clock.now() + distance_.stalls.draw(random_));
-    }
     const int64_t offset = socket().client_offset(segment.seq);
     if (socket().handle_segment({segment, static_cast<uint32_t>(segment.payload.size()), at})) {
       deliver(offset, segment.payload);
@@ -64,9 +60,9 @@ class Connection::Impl {
     report();
   }
 
-  void call(Verb verb, size_t length, Instant at, Instant cause = kNever, Duration stall = {}) {
+  void call(Verb verb, size_t length, Instant at, Instant cause = kNever) {
     if (!socket().ending() && (verb != Verb::kWrite || length > 0)) {
-      calls_.push_back({at, cause, stall, static_cast<uint32_t>(length), verb});
+      calls_.push_back({at, cause, static_cast<uint32_t>(length), verb});
       uncalled_ += length;
     }
   }
@@ -119,7 +115,6 @@ class Connection::Impl {
   struct Call {
     Instant at;
     Instant cause;
-    Duration stall;
     uint32_t length;
     Verb verb;
   };
@@ -134,13 +129,10 @@ class Connection::Impl {
     if (unwritten_ > 0) {
       return socket().sender().is_writable() ? replica_.clock.now() : kNever;
     }
-    return calls_.empty() ? kNever
-                          : std::max({calls_.front().at, replica_.clock.now(), stalled_until_});
+    return calls_.empty() ? kNever : std::max(calls_.front().at, replica_.clock.now());
   }
 
-  [[nodiscard]] Instant next_read() const { return std::max(unhindered_read(), stalled_until_); }
-
-  [[nodiscard]] Instant unhindered_read() const {
+  [[nodiscard]] Instant next_read() const {
     // Any longer, and the server is waiting rather than working.
     constexpr Duration kLongestWork = 2ms;
     const Instant read = socket().next_read();
@@ -150,14 +142,12 @@ class Connection::Impl {
     const Call& call = calls_.front();
     // Reading is only the first part of the work that ends with the write.
     if (call.cause != kNever && call.cause >= socket().receiver().unread_since()) {
-      const Instant awake = call.cause + call.stall;
-      const Instant halfway = std::max(awake + (call.at - awake) / 2, replica_.clock.now());
+      const Instant halfway =
+          std::max(call.cause + (call.at - call.cause) / 2, replica_.clock.now());
       // At a takeover a write may be known before its cause. The server then sleeps until that.
       const bool sleeps = read < call.cause && call.cause - read < kLongestWork;
       const Duration delay = read - socket().receiver().unread_since();
-      return std::min(
-          sleeps || call.stall > 0ns ? std::max(awake + delay, replica_.clock.now()) : read,
-          halfway);
+      return std::min(sleeps ? std::max(call.cause + delay, replica_.clock.now()) : read, halfway);
     }
     const bool busy = call.cause < socket().receiver().unread_since() &&
                       call.at - std::max(call.cause, last_call_) < kLongestWork;
@@ -256,7 +246,6 @@ class Connection::Impl {
   }
 
   Distance distance_;
-  Instant stalled_until_ = Instant::min();
   Host& host_;
   crypto::Random& random_;
   Replica replica_;
@@ -294,8 +283,8 @@ void Connection::handle_segment(const Segment& segment, Instant at) {
   impl_->handle_segment(segment, at);
 }
 
-void Connection::write(size_t length, Instant at, Instant cause, Duration stall) {
-  impl_->call(Impl::Verb::kWrite, length, at, cause, stall);
+void Connection::write(size_t length, Instant at, Instant cause) {
+  impl_->call(Impl::Verb::kWrite, length, at, cause);
 }
 void Connection::shutdown(Instant at) { impl_->call(Impl::Verb::kShutdown, 0, at); }
 void Connection::close(Instant at) { impl_->call(Impl::Verb::kClose, 0, at); }

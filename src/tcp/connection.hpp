@@ -63,8 +63,7 @@ class Connection {
   //
   // `cause` is when the last of the client's bytes that a write answers arrived. The server has
   // read those first, and is too busy to read later ones if the write follows soon.
-  // For the first `stall` after the cause it has not yet woken up.
-  void write(size_t length, Instant at, Instant cause = kNever, Duration stall = {});
+  void write(size_t length, Instant at, Instant cause = kNever);
   // Sends FIN and goes on reading.
   void shutdown(Instant at);
   // Sends FIN. Bytes that arrive afterwards draw a reset.

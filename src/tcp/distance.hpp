@@ -1,26 +1,9 @@
 #pragma once
 
-#include <cmath>
-
 #include "crypto/random.hpp"
 #include "wire/time.hpp"
 
 namespace refract::tcp {
-
-// A busy server's program sometimes waits for a core when bytes arrive. Its kernel goes on.
-struct Stalls {
-  static constexpr Duration kShortest = 500us;
-
-  double share = 0;
-  // Beyond the shortest.
-  Duration mean{};
-
-  [[nodiscard]] Duration draw(crypto::Random& random) const {
-    return share > 0 && random.unit() < share
-               ? kShortest - duration_cast<Duration>(mean * std::log(1 - random.unit()))
-               : 0ns;
-  }
-};
 
 // How much farther from the taps the decoy is than we are.
 struct Distance {
@@ -32,7 +15,6 @@ struct Distance {
   Duration to_gate{};
   // How much narrower the draw for the way back is, because our own delay to the gate varies too.
   Duration supplied{};
-  Stalls stalls;
 
   Duration draw_jitter(crypto::Random& random) const { return up_to(jitter, random); }
   Duration draw_jitter_back(crypto::Random& random) const {
