@@ -48,6 +48,9 @@ struct Route {
 // Two round trips to the decoy, from one connection. Loss and queues only lengthen them, so the
 // second can show that the first, or a route's distance, is too long.
 struct FirstTrips {
+  // A SYN meets cold caches all along its way, and a flow's later packets do not.
+  static constexpr Duration kColdStart = 20us;
+
   Duration syn{};
   // To the decoy's first acknowledgement of the hello, which may wait for the server.
   Duration hello{};

@@ -74,7 +74,7 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   const std::optional<FirstTrips> trips = FirstTrips::of(trace);
   // Karn's rule: with a retransmission, nobody knows which SYN was answered.
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
-    context_.distances.add(route_, trips->syn);
+    context_.distances.add(route_, trips->syn - FirstTrips::kColdStart);
   }
   const auto distance = context_.distances.of(route_, context_.departures.to_gate(gate),
                                               context_.departures.step(gate));

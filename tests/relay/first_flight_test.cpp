@@ -32,7 +32,7 @@ TEST(FirstFlight, ASynAckThatCameLateNeitherIsClaimedNorSetsTheRoutesDistance) {
     const auto claims = rig.take<backplane::Claim>();
     ASSERT_EQ(claims.size(), 1);
     const auto will = Will::open(claims[0].will, crypto::Envelope(kBackplaneKey), second.flow);
-    EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip);
+    EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip - FirstTrips::kColdStart);
   }
 }
 
