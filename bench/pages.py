@@ -35,7 +35,7 @@ class Part:
 
 # The longest first.
 PARTS = {part.measure.__name__: part for part in (
-    Part(browsing.browsing, 4), Part(browsing.kill, 4), Part(light_use.small_pages, 2, 12),
+    Part(browsing.browsing, 8), Part(browsing.kill, 4), Part(light_use.small_pages, 2, 12),
     Part(newcomers.search, 8, newcomers=True), Part(light_use.talk, 2, 24),
     Part(transfers.bulk, 8, 8), Part(transfers.ssh, 4, 8), Part(light_use.chat, 2, 24),
     Part(transfers.video, 4, 12), Part(newcomers.cold, 4, 12, newcomers=True),

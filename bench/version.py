@@ -1,18 +1,21 @@
 """Times the checkout in the working folder, of any age, through its own `./run lab` commands.
 
 To compare two versions, run this one file in each checkout in turn. It prints a line of JSON.
+Its arguments are a seed and a kind of routes, which are 1 and symmetric unless given.
 """
 
 import json
 import math
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-CLIENTS, SEED, DOWNLOAD, UPLOAD = 12, 1, 10_000_000, 3_000_000
+CLIENTS, DOWNLOAD, UPLOAD = 12, 10_000_000, 3_000_000
+SEED, ROUTES = sys.argv[1:] or ("1", "symmetric")
 # Visits go on for about this long after the bytes that they were started for.
 SETTLING = 8
 
@@ -55,7 +58,7 @@ def _measure(hosts: dict[str, Any], *activity: object) -> dict[str, float]:
 
 def main() -> None:
     try:
-        _lab("up", "--clients", CLIENTS, "--seed", SEED)
+        _lab("up", "--clients", CLIENTS, "--seed", SEED, "--routes", ROUTES)
         hosts = json.loads(_lab("status", "--json"))["hosts"]
         time.sleep(SETTLING)
         figures = {

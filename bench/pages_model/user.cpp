@@ -163,7 +163,8 @@ User::Lines User::copy(size_t bytes) {
 }
 
 User::Lines User::talk(size_t messages, Duration interval) {
-  constexpr size_t kMessage = 50 + 22;
+  // With the head of its request, and two records' overhead.
+  constexpr size_t kMessage = 50 + kRequestHead + 44;
   Lines lines(messages, {{"ok", false}, {"bytes_down", kMessage}, {"bytes_up", kMessage}});
   play(only(0, 0));
   for (nlohmann::json& line : lines) {

@@ -47,13 +47,15 @@ constexpr float kRealShare = 0.61F;
 // A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
 constexpr float kWholePage = 360e3;
 // A second matters less in a large page than in a small one.
-constexpr float kPagePatience = 1.8F;
+constexpr float kPagePatience = 1.1F;
 constexpr float kSmallPage = 1.7e6;
 constexpr float kPatienceGrowth = 0.25F;
 constexpr float kPageWire = 1.5F;
+// The guesses overrate light visits, many of which would serve the same few exchanges.
+constexpr float kPageSurcharge = 2.2F;
 // Cover for a page that is far smaller than a visit would be many times its size.
 constexpr float kTinyPage = 100e3;
-constexpr float kTinyPatience = 2.5F;
+constexpr float kTinyPatience = 1.5F;
 
 constexpr Duration kQuietAfter = 3s;
 constexpr Duration kWaveLife = 650ms;
@@ -80,7 +82,7 @@ constexpr float kBulkUp = 140e3;
 constexpr size_t kBulkStreams = 2;
 constexpr Duration kPageSpan = 6s;
 constexpr float kDownloadPatience = 0.65F;
-constexpr float kUploadPatience = 3.6F;
+constexpr float kUploadPatience = 1.6F;
 constexpr float kBulkWire = 2;
 constexpr float kDownloadExcess = 1.5F;
 constexpr Guess kMoreDown{0.53F, 2.6F, 8.7F};
@@ -178,6 +180,10 @@ void DemandModel::observe(const tunnel::Tunnel& tunnel, Instant now) {
   const uint64_t announced = std::max(announced_, tunnel.counters().user_bytes + tunnel.awaited());
   const auto fresh = static_cast<float>(announced - std::exchange(announced_, announced));
   wave_.add(fresh, now);
+  // Pushes that come often, and do not fit one record, are best served as a chat is.
+  if (fresh > 0 && fresh < kPushBytes && now - last_active_ >= kQuietAfter) {
+    lines_.add(1, now);
+  }
   burst_.down += fresh;
   if (std::max({tunnel.unsent(), tunnel.awaited(), static_cast<uint64_t>(fresh)}) > kPushBytes) {
     last_active_ = now;
@@ -262,6 +268,7 @@ void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant no
     spread(demand.expected.down, kNextWave, chance * burst_.down, end, round_trip);
   }
   demand.wire_per_useful = kPageWire;
+  demand.surcharge = kPageSurcharge;
   demand.patience = size < kTinyPage
                         ? kTinyPatience
                         : kPagePatience * std::pow(1 + burst_.down / kSmallPage, kPatienceGrowth);

@@ -23,6 +23,9 @@ struct Demand {
   float patience = 1;
   // What a byte that is still waiting after the last bin will cost on the wire.
   float wire_per_useful = 1.8F;
+  // How many times over a visit's first bytes are paid for. It favours a few large visits over many
+  // small.
+  float surcharge = 0;
   // Demand that cannot wait, such as a video's, is served as if the thrift were no higher.
   float most_thrift = INFINITY;
   // What the user's link can carry in a second.
@@ -90,7 +93,7 @@ class DemandModel {
   // The latest of what programs have written, and of that what may be requests.
   Fading writes_;
   Fading requests_;
-  // Writes of small talk, over a short time and a long one.
+  // Small talk over a short time, and over a long one with pushes too.
   Fading keys_{1500ms};
   Fading lines_{20s};
   // A round is a large answer that was taken whole before the next request, with no new stream.

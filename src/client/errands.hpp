@@ -28,7 +28,8 @@ class Errands {
   WorkingSet& decoys_;
   Flows& flows_;
   config::Bundle bundle_;
-  uint64_t catalogue_digest_ = 0;
+  // At first that of no part, not even an empty one: stored listings may have been withdrawn.
+  uint64_t catalogue_digest_ = 1;
   std::deque<SilencedReader> silenced_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr float kMegabyte = 1e6;
 // A flow costs the station as much as this many bytes more.
 constexpr float kFlowBytes = 36e3;
+// The bytes of a visit that Demand::surcharge is paid on.
+constexpr float kSurcharged = 170e3;
 
 // The share of the expected bytes that really come is spread wide.
 constexpr std::array<float, 3> kScenarios{0.18F, 1.0F, 0.46F};
@@ -44,7 +46,7 @@ constexpr Duration kReliefSpan = 3200ms;
 // In seconds: how long a line may wait for room, and by how much a visit must shorten the time in
 // which it would wait for longer.
 constexpr float kLineWait = 1.8F;
-constexpr float kLeastGain = 0.6F;
+constexpr float kLeastGain = 0.75F;
 
 struct Queue {
   float known;
@@ -134,7 +136,10 @@ std::optional<Pick> choose_by_forecast(const Demand& demand, const Forecast& sup
     with.add(card.forecast);
     return before - expected_wait(demand, with, thrift);
   };
-  const auto price = [&](float bytes) { return thrift * (bytes + kFlowBytes) / kMegabyte; };
+  const auto price = [&](float bytes) {
+    return thrift * (bytes + demand.surcharge * std::clamp(bytes, 0.0F, kSurcharged) + kFlowBytes) /
+           kMegabyte;
+  };
   // A decoy is judged by all its strata. Were it judged by the visit that is due, poor ones would
   // wait for ever, and a decoy that is seldom used would show only its best.
   auto pick = best_decoy(decoys, [&](const Decoy& decoy) {
