@@ -1,10 +1,14 @@
 """refractctl on files alone. tests/lab/test_operations.py has it with running nodes."""
 
+import fcntl
 import json
+import os
 import shutil
 import subprocess
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -212,6 +216,20 @@ def test_commands_at_once_lose_no_change(ctl):
         list(pool.map(lambda i: ctl("relay", "add", f"r{i}", f"--address=127.1.{i}.1"), range(8)))
     nodes = json.loads(ctl("status", "--json"))["nodes"]
     assert [node["state"] for node in nodes] == ["down"] * 10
+
+
+@pytest.mark.parametrize("words", [["apply"], ["bundle"], ["key", "replace-backplane"]])
+def test_whatever_sends_the_fleet_file_waits_its_turn(ctl, tmp_path, words):
+    """Or it could undo a `stop` or an opt-out with the file that it had read before."""
+    folder = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    with subprocess.Popen([BIN / "refractctl", *words], cwd=tmp_path) as command:
+        while command.poll() is None and f"WRITE {command.pid} " not in Path(
+                "/proc/locks").read_text():
+            time.sleep(0.01)
+        waits = command.poll() is None
+        os.close(folder)
+    assert waits
 
 
 def test_alert_rules_pass_promtool():

@@ -36,6 +36,7 @@ void add_bundle(CLI::App& app) {
       return;
     }
     const io::FleetFiles files = fleet_files(*bundle);
+    const FolderLock lock(files);
     const config::Fleet fleet = files.fleet();
     if (fleet.decoys.empty()) {
       throw Error("a bundle needs a decoy; add one with `refractctl decoy add`");

@@ -1,6 +1,5 @@
 #include "apps/refractctl/change.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -12,13 +11,6 @@ namespace refract::ctl {
 
 namespace {
 
-// Two commands at once would each write the file without the other's change.
-auto lock_folder(const io::FleetFiles& files) {
-  const int folder = open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC);
-  flock(folder, LOCK_EX);
-  return absl::Cleanup([folder] { close(folder); });
-}
-
 std::string stopped(std::string_view fleet, const std::string& file) {
   config::FleetText text(fleet, file);
   text.set("station", {"handoffs", "false"});
@@ -26,6 +18,11 @@ std::string stopped(std::string_view fleet, const std::string& file) {
 }
 
 }  // namespace
+
+FolderLock::FolderLock(const io::FleetFiles& files)
+    : folder_(open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC)) {
+  flock(folder_.get(), LOCK_EX);
+}
 
 config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
                            const config::Fleet& checked) {
@@ -35,7 +32,7 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
 }
 
 bool try_change(const io::FleetFiles& files, const Edit& edit) {
-  const auto lock = lock_folder(files);
+  const FolderLock lock(files);
   const std::string name = files.fleet_path().string();
   const config::Fleet before = files.fleet();
   config::FleetText text(io::read_text(files.fleet_path()), name);
@@ -55,7 +52,7 @@ bool try_change(const io::FleetFiles& files, const Edit& edit) {
 }
 
 void stop_handoffs(const io::FleetFiles& files) {
-  const auto lock = lock_folder(files);
+  const FolderLock lock(files);
   const bool all =
       edit_on_nodes(files, [](std::string_view fleet) { return stopped(fleet, "its fleet file"); });
   try {

@@ -4,9 +4,20 @@
 
 #include "config/bundle.hpp"
 #include "config/fleet_text.hpp"
+#include "io/station/descriptor.hpp"
 #include "io/station/fleet_files.hpp"
 
 namespace refract::ctl {
+
+// Held from reading the fleet file until the nodes have it. Two commands at once would each write
+// or send the file without the other's change.
+class FolderLock {
+ public:
+  explicit FolderLock(const io::FleetFiles& files);
+
+ private:
+  io::Descriptor folder_;
+};
 
 // Returns the station as a bundle would describe it. Throws Error if a file that the fleet names is
 // missing or bad. Profiles that `checked` names too are taken to be sound.

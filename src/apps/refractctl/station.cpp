@@ -43,6 +43,7 @@ config::Bundle check(const io::FleetFiles& files) {
 }
 
 void apply(const io::FleetFiles& files) {
+  const FolderLock lock(files);
   save_bundle(files, renewed_bundle(files, check(files)));
   require_delivered(deliver(files, files.fleet()));
 }
@@ -70,6 +71,7 @@ void retire(const io::FleetFiles& files) {
 
 // Nodes with different keys cannot hear each other, so no handoff may be under way.
 void replace_backplane(const io::FleetFiles& files) {
+  const FolderLock lock(files);
   const config::Fleet fleet = files.fleet();
   if (fleet.handoffs) {
     throw Error("handoffs are on; run `refractctl stop` first, and wait until no relay has a flow");
