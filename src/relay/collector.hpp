@@ -48,8 +48,8 @@ class Collector final : private Timed {
   void collect(Port::Tap& tap, const Source& source, size_t pages, Instant now);
 
   Port& port_;
-  // A round costs about as much as two ACKs that come alone.
-  double acks_to_start_ = 4;
+  // With half as many, a round costs shard and tap together what it saves them.
+  double acks_to_start_ = 24;
   absl::btree_map<uint16_t, Source> sources_;
   // Since when the sources have counted, or kNever while no ACK comes.
   Instant counted_since_ = kNever;
