@@ -82,15 +82,15 @@ constexpr float kBulkUp = 140e3;
 constexpr size_t kBulkStreams = 2;
 constexpr Duration kPageSpan = 6s;
 constexpr float kDownloadPatience = 0.65F;
-constexpr float kUploadPatience = 1.6F;
+constexpr float kUploadPatience = 1.4F;
 constexpr float kBulkWire = 2;
 constexpr float kDownloadExcess = 1.5F;
 constexpr Guess kMoreDown{0.53F, 2.6F, 8.7F};
-constexpr Guess kMoreUp{0.74F, 0.74F, 6.5F};
+constexpr Guess kMoreUp{1, 0.74F, 6.5F};
 constexpr float kDownloadExchanges = 0.4F;
 constexpr float kUploadExchanges = 0.12F;
 // The upward meter is slow, and has seen only light traffic when an upload begins.
-constexpr float kUploadExcess = 1.1F;
+constexpr float kUploadExcess = 1.5F;
 
 // A video shows as one large answer after another. It stalls unless it gets its rate.
 constexpr uint64_t kLeastRound = 100'000;
