@@ -298,6 +298,8 @@ void Judge::left(Connection& connection, bool while_reading) {
     count("counted apart: lossy-path, stalls after a reset");
   } else if (connection.forgotten) {
     violation("P2 a flow stalled that every node had lost", connection);
+  } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
+    count("counted apart: successor-aborted, stalls where a second fault lost the answer");
   } else if (died_with_cause(connection)) {
     count("deaths: of those, the client waited until it gave up");
   } else if (connection.met_dead_link + kStall >= timeline_.now()) {

@@ -115,14 +115,15 @@ std::string_view ServerView::check_socket(const tcp::Segment& segment, Instant n
   return ticks > 0 && segment.ack < before.header.ack ? "an acknowledgement that goes back" : "";
 }
 
-// A new label is drawn at random, so none comes back.
+// A new label is drawn at random, so none comes back. Those that come together have no order.
 bool ServerView::follows_in_flow_label(uint32_t label, Instant now) {
   const auto known = std::ranges::find(labels_, label, &std::pair<uint32_t, Instant>::first);
   if (known == labels_.end()) {
     labels_.emplace_back(label, now);
     return true;
   }
-  return known + 1 == labels_.end() || now <= (known + 1)->second + kReordering;
+  const Instant newest = labels_.back().second;
+  return std::min(now - newest, newest - known->second) <= kReordering;
 }
 
 // Linux gives 0 to what it sends without a full socket, and counts up in between.
