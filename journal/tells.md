@@ -1,7 +1,7 @@
 # Tells, and what removing each one did
 
 The method was to run `./run bench classifier --quick`, read its strongest single features, remove their causes, and run it again. The promise,
-at most 52%, is missed. [docs/classifier.md](../docs/classifier.md) has the current figures.
+at most 52%, is missed. [docs/classifier.md](../docs/classifier.md) has the current figures, and [signal-by-source.md](signal-by-source.md) the work that followed this.
 
 Quick runs have 340 to 690 test flows, so each score is good to about 4 points, and the state of the machine moves it by more. "Shared" is a 32-core
 machine that was also building and testing; "idle" is a 32-core AMD EPYC virtual machine that ran nothing else. A run of the promise's size scores higher.
@@ -174,7 +174,7 @@ real server was slower than in the recording, and 81% while it was faster. So th
 A wrong guess: that remixing made the third turn small, by moving the point at which the socket fills. Swapping only objects of like size left the turn as it was. With a profile of 790 visits
 and 3,500 flows, it raised the `repetition` family from 70% to 74% and left `records.server` at 60%, so it was dropped.
 
-The round's [run of full size](../docs/classifier.md#measured) scored 73.7%, on the machine and the number of cores that had given 87.3%.
+The round's run of full size (c95611a, seed 51, 11,494 test flows) scored 73.7%, on the machine and the number of cores that had given 87.3%.
 
 ## Left
 

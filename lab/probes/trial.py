@@ -62,7 +62,8 @@ def browse(lab: Lab, seconds: float) -> None:
                                      user, "--seconds", seconds, "--reading", 0, 1])
 
 
-def run(lab: Lab, probes: list[str], seconds: float) -> dict[str, Reactions]:
+def run(lab: Lab, probes: list[str], seconds: float,
+        wind_down: float = _FLOWS_END_WITHIN_SECONDS) -> dict[str, Reactions]:
     """Keyed by the probe's name, and by the decoy's too where the server's program reacts."""
     censor, clients = lab.plan.censor, lab.plan.clients
     _start_middleboxes(lab, probes, seconds)
@@ -72,7 +73,7 @@ def run(lab: Lab, probes: list[str], seconds: float) -> dict[str, Reactions]:
                "the probes to end", seconds + SILENCE_SECONDS + 60)
     lab.output(censor, "nft delete table inet probes".split())
     traffic.stop_ordinary(lab)
-    time.sleep(_FLOWS_END_WITHIN_SECONDS)
+    time.sleep(wind_down)
     return _sort(lab)
 
 

@@ -75,7 +75,7 @@ void Distances::add(const Route& route, Duration round_trip) {
   }
   known.median.add(round_trip);
   known.last = round_trip;
-  pooled_.try_emplace(route.decoy, kSamples).first->second.add(round_trip);
+  pooled_.try_emplace(route.decoy, 4 * kSamples).first->second.add(round_trip);
 }
 
 std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,

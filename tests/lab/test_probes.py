@@ -1,5 +1,7 @@
 """A probe draws from a relay a reaction that the decoy's own kernel gives too."""
 
+from pathlib import Path
+
 from lab import session, station
 from lab.plan import Options
 from lab.probes import trial
@@ -16,6 +18,15 @@ def test_probes_draw_the_same_reaction_from_both_classes() -> None:
     assert len(compared) > len(probes) / 2
     assert {name: each for name, each in compared.items()
             if not each.ordinary.keys() & each.refracted.keys()} == {}
+
+
+def test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores(tmp_path: Path) -> None:
+    options = Options(relays=1, decoys=("app",), routes="split")
+    with session.running("odd", options, trial.probed_profiles(options, tmp_path, 1)) as lab:
+        found = trial.run(lab, ["late ChangeCipherSpec"], 5, wind_down=35)
+    reactions = found["late ChangeCipherSpec (app)"]
+    for each in (reactions.ordinary, reactions.refracted):
+        assert each and not any("FIN" in reaction for reaction in each), each
 
 
 def test_an_altered_raced_or_replayed_handshake_gets_what_it_gets_without_a_tag() -> None:
