@@ -103,6 +103,16 @@ TEST(Learner, AVisitorWithoutACookieKeepsItsFieldsInTheirOrderAndDrawsAWarning) 
   EXPECT_THAT(first_request(profile), HasSubstr(agent));
 }
 
+TEST(Learner, LeavesOutAVisitWhoseOfferWouldComeTooLate) {
+  StagedCapture capture = two_downloads();
+  capture.connect();
+  exchange(capture.wait(30s), "/late", answer(900));
+  capture.close();
+  const Learner::Result learned = capture.learn();
+  EXPECT_EQ(learned.visits, 1);
+  EXPECT_THAT(learned.skipped, ElementsAre(testing::Pair(HasSubstr("asked for nothing"), 1)));
+}
+
 TEST(Learner, TicketsWaitForTheRequestOnlyIfABareAckOfItWentFirst) {
   for (const bool late : {false, true}) {
     StagedCapture capture;

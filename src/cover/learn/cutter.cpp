@@ -22,6 +22,8 @@ constexpr Duration kNear = 1ms;
 constexpr size_t kSpelled = 16;
 // A cookie this much smaller than an offer costs a first request one minor field at most.
 constexpr size_t kLeastCookie = kOfferRoom - 28;
+// After the handshake. A relay waits a second longer.
+constexpr Duration kLatestOffer = 3s;
 constexpr size_t kPoolSize = 10'000;
 constexpr size_t kCookieQuantiles = 512;
 // A free body may take the size of any within this share of all bodies, up to so many bytes.
@@ -110,6 +112,11 @@ std::string_view obstacle_in(const Transcript& transcript) {
   if (transcript.events.client.back().action == Action::kClose && said.back().arrived == kNever &&
       std::ranges::count(said, Action::kCloseNotify, &Event::action) == 0) {
     return "were reset before the server could close";
+  }
+  const auto request = std::ranges::find(transcript.events.client, Role::kHead, role_of);
+  if (request != transcript.events.client.end() &&
+      request->sent.at - transcript.start.client > kLatestOffer) {
+    return "asked for nothing until no relay would be waiting";
   }
   std::set<uint32_t> asked;
   for (const Event& event : transcript.events.client) {
