@@ -16,16 +16,24 @@ def test_stalls_move_no_flow() -> None:
     options = Options(taps=2, relays=2, clients=4, decoys=("news", "app", "feed"))
     with session.running("stalls", options) as lab:
         done = threading.Event()
+        late: list[int] = []
+        moved: list[int] = []
+
+        def count() -> None:
+            moved.append(sum(station.outcomes(lab, each)["succeeded"] for each in lab.plan.relays))
+            late.append(sum(links.ask(lab, BACKPLANE)["lateness"][SILENCE_BUCKET:]))
 
         def stall() -> None:
             for turn in range(1000):
                 if done.wait(0.5):
                     return
+                count()
                 relay = lab.plan.relays[turn % 2]
                 faults.pause(lab, relay)
                 time.sleep((0.03, 0.1, 0.25)[turn % 3])
                 faults.resume(lab, relay)
 
+        count()
         staller = threading.Thread(target=stall)
         staller.start()
         try:
@@ -33,9 +41,10 @@ def test_stalls_move_no_flow() -> None:
         finally:
             done.set()
             staller.join()
-        outcomes = [station.outcomes(lab, relay) for relay in lab.plan.relays]
-        # A backplane that stands still on a busy machine is a cut, after which flows do move.
-        was_cut = any(links.ask(lab, BACKPLANE)["lateness"][SILENCE_BUCKET:])
+        count()
+        won = sum(station.outcomes(lab, relay)["won"] for relay in lab.plan.relays)
     assert verdict.violations == {} and verdict.counts["stream_bytes"] > 0
-    assert sum(each["won"] for each in outcomes) > 10
-    assert was_cut or [each["succeeded"] for each in outcomes] == [0, 0]
+    assert won > 10
+    # A backplane that stands still on a busy machine is a cut. It excuses that turn and the next.
+    assert [turn for turn in range(1, len(moved))
+            if moved[turn] > moved[turn - 1] and late[turn] == late[max(turn - 2, 0)]] == []

@@ -68,6 +68,12 @@ TEST_F(QuietRelay, LosesThemSoonIfItsMachineIsGone) {
   EXPECT_TRUE(lost_its_flow());
 }
 
+TEST_F(QuietRelay, LosesThemAfterASecondIfItsMachineGoesInMidStall) {
+  stay_quiet(200ms, true);
+  stay_quiet(850ms, std::nullopt);
+  EXPECT_TRUE(lost_its_flow());
+}
+
 TEST_F(QuietRelay, KeepsThemIfProbesAreLostInMidStallButNotIfItIsKilled) {
   stay_quiet(50ms, true);
   stay_quiet(200ms, std::nullopt);
