@@ -53,13 +53,21 @@ def operator(tmp_path_factory):
 
 
 def test_a_file_of_names_is_listed_and_a_bad_one_is_named(operator):
-    first, *others = operator.names
-    lines = ["\ufeff# ours", f"HTTPS://{first.upper()}/", ", ".join(others), "blocked.example"]
+    first, *others = wanted = sorted(operator.names, reverse=True)
+    lines = ["\ufeff# ours", "rank,site", f"1,HTTPS://{first.upper()}/", ", ".join(others), first,
+             "blocked.example"]
     (operator.folder / "names").write_text("\r\n".join(lines))
     said = operator.ctl("decoy", "survey", "--file", "names", *QUICK, ok=False)
     assert said.count("good for") == 4 and "refused    blocked.example" in said
-    assert set(operator.listed()) == set(operator.names)
+    assert 'Left out 3 word(s) with no dot, such as "rank"' in said and "1 of 5 sites" in said
+    assert list(operator.listed()) == wanted
     operator.ctl("bundle")
+
+
+@pytest.mark.parametrize("word", ["localhost", "12", "198.19.4.15"])
+def test_only_a_sites_name_is_surveyed(operator, word):
+    said = operator.ctl("decoy", "survey", word, *QUICK, ok=False)
+    assert f'"{word}" is not a site\'s host name' in said and "Surveying" not in said
 
 
 def test_a_later_survey_changes_only_what_has_changed(operator):
@@ -83,3 +91,11 @@ def test_nothing_is_unlisted_when_the_fault_may_be_ours(operator):
         operator.resolve(name, operator.lab.plan.origin.ipv4)
     assert "none was unlisted" in operator.ctl("decoy", "survey", *QUICK, ok=False)
     assert operator.listed() == before
+
+
+def test_a_browser_that_distrusts_the_site_is_named_as_the_cause(operator, tmp_path):
+    fresh = Operator(operator.lab, tmp_path)
+    fresh.ctl("init")
+    fresh.resolve(fresh.names[0], fresh.lab.plan.sites[0].ipv4)
+    said = fresh.ctl("decoy", "survey", fresh.names[0], *QUICK, ok=False)
+    assert "the visits as chromium failed" in said and "`roots`" in said

@@ -39,7 +39,7 @@ void add_bundle(CLI::App& app) {
     const FolderLock lock(files);
     const config::Fleet fleet = files.fleet();
     if (fleet.decoys.empty()) {
-      throw Error("a bundle needs a decoy; add one with `refractctl decoy add`");
+      throw Error("a bundle needs a decoy; list one with `refractctl decoy survey` or `decoy add`");
     }
     const std::string text =
         sign_station(files, check_fleet(files, fleet), std::chrono::days(days->as<int>()));

@@ -1,6 +1,9 @@
 // refractctl decoy survey
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 
 #include <atomic>
 #include <set>
@@ -33,6 +36,11 @@ struct Job {
     return listed != nullptr && found &&
            (listed->addresses != found->addresses || listed->port != found->record.port);
   }
+  [[nodiscard]] std::vector<std::string> addresses() const {
+    std::vector<std::string> texts(found->addresses.size());
+    std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
+    return texts;
+  }
   [[nodiscard]] bool failed() const { return listed != nullptr && !found; }
 };
 
@@ -41,28 +49,55 @@ std::string host_in(std::string_view word) {
   std::string host = config::tidy(word);
   host.erase(0, host.starts_with("https://") ? 8 : 0);
   host.erase(host.find_last_not_of("./") + 1);
-  if (host.empty() || host.front() == '.' || host.front() == '-' || host.size() > 240 ||
+  // A resolver would take a number for an address, and a lone word for a machine of this network.
+  const size_t dot = host.rfind('.');
+  if (dot == std::string::npos || !absl::ascii_isalpha(host[dot + 1]) || host.front() == '.' ||
+      host.front() == '-' || host.size() > 240 ||
       host.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-._") != std::string::npos) {
-    throw Error("\"{}\" is not a host name", absl::CHexEscape(std::string(word)));
+    throw Error("\"{}\" is not a site's host name, such as news.example",
+                absl::CHexEscape(std::string(word)));
   }
   return host;
 }
 
-std::set<std::string> hosts_to_survey(const io::FleetFiles& files, const Options& options) {
-  std::set<std::string> hosts;
-  const auto add = [&](const std::vector<std::string>& words) {
-    std::ranges::transform(words, std::inserter(hosts, hosts.end()), host_in);
+// Lists of popular sites come with headings and ranks.
+void read_names(const io::Path& file, const std::function<void(std::string_view)>& add) {
+  std::vector<std::string> others;
+  read_lines(file, [&](const std::vector<std::string>& words) {
+    for (const std::string& word : words) {
+      if (absl::StrContains(word, '.')) {
+        add(word);
+      } else {
+        others.push_back(word);
+      }
+    }
+  });
+  if (!others.empty()) {
+    fmt::print("Left out {} word(s) with no dot, such as \"{}\".\n", others.size(),
+               absl::CHexEscape(others.front()));
+  }
+}
+
+// In the order given, since the first that are listed go into the bundle.
+std::vector<std::string> hosts_to_survey(const io::FleetFiles& files, const Options& options) {
+  std::vector<std::string> hosts;
+  std::set<std::string> seen;
+  const auto add = [&](std::string_view word) {
+    if (const auto [host, is_new] = seen.insert(host_in(word)); is_new) {
+      hosts.push_back(*host);
+    }
   };
-  add(options.hosts);
+  std::ranges::for_each(options.hosts, add);
   if (!options.file.empty()) {
-    read_lines(options.file, add);
+    read_names(options.file, add);
   } else if (const io::Path folder = record_path(files, "").parent_path();
              hosts.empty() && exists(folder)) {
     for (const io::Path& record : std::filesystem::directory_iterator(folder)) {
       if (record.extension() == ".json") {
-        hosts.insert(record.stem());
+        hosts.push_back(record.stem());
       }
     }
+    std::ranges::sort(hosts);
   }
   if (hosts.empty()) {
     throw Error("there is no site to survey; name some, or a --file of names");
@@ -91,7 +126,7 @@ void run(Job& job, const io::FleetFiles& files, const Examiner& examiner, Survey
       survey_site(examiner, job.host, options, job.listed != nullptr ? record : std::nullopt);
   const bool learned = !job.found->profile.empty();
   const std::string move =
-      job.moved() ? fmt::format("it is at {} now{}", job.found->addresses.front().to_string(),
+      job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
                                 learned ? "; " : "")
                   : "";
   report(job,
@@ -115,13 +150,9 @@ void save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_un
             report(job, "unlisted", "");
           } else if (job.found && listed == (job.listed != nullptr) &&
                      (job.moved() || !job.found->profile.empty())) {
-            NewDecoy decoy{job.host,
-                           {},
-                           std::string(as_text(job.found->profile)),
-                           std::to_string(job.found->record.port)};
-            std::ranges::transform(job.found->addresses, std::back_inserter(decoy.addresses),
-                                   &IpAddress::to_string);
-            list_decoy(files, text, fleet, decoy);
+            list_decoy(files, text, fleet,
+                       {job.host, job.addresses(), std::string(as_text(job.found->profile)),
+                        std::to_string(job.found->record.port)});
           }
         }
       });
@@ -132,7 +163,8 @@ void save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_un
                          .dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
     }
   }
-  fmt::print("{} decoys are listed.\n", files.fleet().decoys.size());
+  fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
+  std::fflush(stdout);
   require_delivered(delivered);
 }
 
@@ -146,10 +178,11 @@ void survey(const io::FleetFiles& files, const Options& options) {
     jobs.push_back({host, listed == fleet.decoys.end() ? nullptr : &*listed});
   }
   io::Browsing::check_host(examiner.persona);
-  fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} minutes.\n", jobs.size(),
+  fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} min.\n", jobs.size(),
              std::ceil((options.timeout_seconds +
                         (options.pause + 1) * static_cast<double>(options.visits + 20)) /
                        60));
+  std::fflush(stdout);
   std::atomic<size_t> next = 0;
   std::vector<std::jthread> workers(std::min(options.at_once, jobs.size()));
   std::ranges::generate(workers, [&] {

@@ -64,6 +64,18 @@ std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options
   return cookies;
 }
 
+cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing& browsing,
+                                    bool own_roots) try {
+  return learn_from(site.host, {browsing.capture()}, {browsing.key_log()});
+} catch (const Error& error) {
+  throw Error(
+      "the visits as {} failed{}: {}", site.persona.name,
+      own_roots
+          ? ", perhaps since it trusts other roots than this machine (see the setting `roots`)"
+          : "",
+      error.what());
+}
+
 cover::Profile learn(const Examiner& examiner, const io::Site& site, const SurveyOptions& options,
                      io::Browsing::Habits habits) {
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
@@ -82,7 +94,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
     throw Error("the program of the persona {} made no connection to it", site.persona.name);
   }
   const cover::Learner::Result learned =
-      learn_from(site.host, {browsing.capture()}, {browsing.key_log()});
+      learn_visits(site, browsing, site.persona.name == "chromium" && habits.roots.empty());
   if (!learned.warnings.empty()) {
     throw Error("{}", learned.warnings.front());
   }

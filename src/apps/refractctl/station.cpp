@@ -30,7 +30,7 @@ void init(const io::FleetFiles& files) {
   files.make_key("backplane");
   make_station_key(files, 1);
   io::write_file(files.fleet_path(), kNewFleet);
-  fmt::print("Made {} and {}. Next: `refractctl tap add`, `relay add` and `decoy add`.\n",
+  fmt::print("Made {} and {}. Next: `refractctl tap add`, `relay add` and `decoy survey`.\n",
              files.fleet_path().string(), files.resolve("keys").string());
 }
 
