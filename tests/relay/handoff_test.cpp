@@ -284,6 +284,33 @@ TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenOnlyToWipedTapsAndKeptWhileOneIsAw
   EXPECT_TRUE(told().empty());
 }
 
+TEST_F(HandoffTest, CopiesInCustodyAreHandedBackAtThePaceOfTheAnswers) {
+  constexpr uint16_t kFlows = 1000;
+  rig.silent = {Conversation::kGate};
+  rig.wait(1s);
+  backplane::Restore copy{
+      .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate};
+  for (uint16_t port = 0; port < kFlows; ++port) {
+    copy.flow.key.client.port = port;
+    rig.send(1, copy);
+  }
+  rig.wipe(3);
+  const auto flows_told = [&](bool answers) {
+    std::set<uint16_t> ports;
+    for (const Instant end = rig.now + 2s; rig.now < end; rig.wait(1ms)) {
+      for (const backplane::Restore& sent : rig.take<backplane::Restore>()) {
+        ports.insert(sent.flow.key.client.port);
+        if (answers) {
+          rig.send(3, backplane::Reply{.flow = sent.flow}, Kind::kRestoreReply);
+        }
+      }
+    }
+    return ports.size();
+  };
+  EXPECT_LE(flows_told(false), 128);
+  EXPECT_EQ(flows_told(true), kFlows);
+}
+
 TEST_F(HandoffTest, ASuccessorKeepsClaimingThroughItsGatesOutage) {
   rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
   rig.silent = {Conversation::kGate};
