@@ -74,7 +74,8 @@ def _outline(values: Array) -> str:
 def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, list[str]]:
     """Also describes the `listed` features that each decoy's trees lean on most."""
     columns = np.flatnonzero([bool(re.match(pattern, name)) for name in data.names])
-    values, suspect = models.levelled(data)[:, columns], data.suspect
+    values = np.column_stack([models.levelled(data)[:, columns], *models.by_machine(data)])
+    suspect = data.suspect
     names, decoy = np.unique(data.column("decoy"), return_inverse=True)
     fold = np.unique(data.column("client"), return_inverse=True)[1] % _FOLDS
     odds, gain = np.zeros(len(suspect)), np.zeros((len(names), len(columns)))
@@ -85,7 +86,7 @@ def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, li
         if not held.any() or held.all():
             return
         margin, used = _trees(values[own], suspect[own], held)
-        gain[job[0]] += used / _FOLDS
+        gain[job[0]] += used[:len(columns)] / _FOLDS
         task = models.Task(models.scaled(values[own], np.zeros(len(own), int), ~held), suspect[own],
                            np.where(held, dataset.TEST, dataset.TRAIN), decoy[own], 0)
         linear = models.linear(task)[held].clip(1e-3, 1 - 1e-3)

@@ -78,6 +78,10 @@ class Capture:
         self._places: list[tuple[_Folder, int]] = []
         self.labels: list[Label] = []
         for machine, folder in enumerate(map(_Folder, folders)):
+            earlier = {label.client for label in self.labels}
+            if shared := earlier & {label.client for label in folder.labels}:
+                raise LabError(f"{folders[machine]} repeats the client {min(shared)}:"
+                               " record each share with its own --first-client")
             for label in folder.labels:
                 self.labels.append(replace(label, flow=len(self._places), machine=machine))
                 self._places.append((folder, label.flow))

@@ -41,17 +41,27 @@ class Verdict:
 
 def judge(data: Dataset, seed: int) -> Verdict:
     decoy = np.unique(data.column("decoy"), return_inverse=True)[1]
-    values = scaled(levelled(data), decoy, data.split == TRAIN)
+    machines = by_machine(data)
+    values = np.column_stack([scaled(levelled(data), decoy, data.split == TRAIN), *machines])
     task = Task(values, data.suspect, data.split, decoy, seed)
     # Side by side with a thread each: OpenMP's barriers make a busy machine ten times slower.
     with threadpool_limits(1):
         scores = dict(zip(_MODELS, in_parallel(lambda model: model(task), _MODELS.values())))
     scores["average"] = np.mean(list(scores.values()), axis=0)
+    if len(machines) > 1:
+        scores["linear per machine"] = own = _each_alone(linear, task, machines)
+        scores["average with that"] = (scores["average"] + own) / 2
     validating = data.split == VALIDATE
     accuracy = {name: float(np.mean((score[validating] > 0.5) == data.suspect[validating]))
                 for name, score in scores.items()}
     best = max(accuracy, key=lambda name: accuracy[name])
     return Verdict(best, accuracy, scores[best][data.split == TEST])
+
+
+def by_machine(data: Dataset) -> list[Array]:
+    """Each machine's rows. A censor watches one station, so a model may learn one's own tells."""
+    machine = data.column("machine")
+    return [machine == each for each in np.unique(machine)]
 
 
 def levelled(data: Dataset) -> Array:
@@ -103,12 +113,15 @@ def _boosted_trees(task: Task) -> Array:
     return _probability(model, task.values)
 
 
-def _boosted_trees_per_decoy(task: Task) -> Array:
+def _each_alone(model: Callable[[Task], Array], task: Task, groups: list[Array]) -> Array:
     scores = np.empty(len(task.values))
-    groups = [task.decoy == decoy for decoy in np.unique(task.decoy)]
-    for rows, found in zip(groups, in_parallel(_boosted_trees, map(task.only, groups))):
+    for rows, found in zip(groups, in_parallel(model, map(task.only, groups))):
         scores[rows] = found
     return scores
+
+
+def _boosted_trees_per_decoy(task: Task) -> Array:
+    return _each_alone(_boosted_trees, task, [task.decoy == each for each in np.unique(task.decoy)])
 
 
 def _random_forest(task: Task) -> Array:
