@@ -10,6 +10,8 @@ lasts 3.7 s. The targets were a median load within 2x direct and at most 2 wire 
 marked *model* come from there; docs/client.md has the lab's. On the same 96 pages the model gave 2.35 s at 2.08 wire bytes and the lab
 2.61 s at 2.08; direct loads took 1.24 s and 1.65 s. So the model is trusted for bytes and for differences, not for the ratio to direct.
 
+The last section describes the present design. Those before it led to `2087eac`.
+
 ## Two schedulers
 
 | Model, first round | Median load | Wire per useful byte |
@@ -251,3 +253,55 @@ Four labs of 48 clients on 12 cores collapsed, with half of the loads failing. E
 
 Two changes ease the load, so earlier figures do not compare exactly. Browsing users start over one mean reading time, 32 s: they had all started
 within 5 s, which made a fifth of the pages a flash crowd. And the flash crowd has 24 users, as in the only earlier run that finished, not 48.
+
+## Bursts, strata and early data
+
+**Problem.** On pages that it was not tuned to, and mixed routes, `2087eac` took 2.7 times as long as a direct load. Its forecast relied on streams closing at a page's end, which a browser's do not, and
+took any write for a page: a chat cost 270 MB an hour. scp's 2 MB window kept it under the backlog that marked a download.
+
+The model has 960 pages a figure, on seeds that nothing was fitted to, and is good to about 2%. Each cell is the median against direct, and wire bytes per useful byte.
+
+| Design (model) | Mixed routes | Symmetric | Nearest of four of each kind | p90, mixed |
+|---|---|---|---|---|
+| Hands, and the old forecast (`24fc168`) | 2.53x, 2.35 | 2.16x, 1.92 | 2.02x, 1.91 | 7.7 s |
+| 1. Strata, and a forecast by bursts | 2.35x, 2.39 | 2.05x, 2.01 | 1.85x, 2.03 | 6.4 s |
+| 2. That, with early data | 2.18x, 2.36 | 1.89x, 2.02 | 1.73x, 2.04 | 5.8 s |
+| 3. That, with a surcharge on light visits (kept) | 2.13x, 2.35 | | 1.72x, 2.03 | 6.4 s |
+
+The last columns are a fourth design, [choosing decoys](working-set.md). The surcharge took a page from 12.3 flows to 10.5. Twice as much gave 10 flows for 5% more wire, and six times as much 8.9 flows at 1.98x and 2.37.
+As a flat price on each flow it throttled stations whose visits are all small, so it is now a multiple of a visit's first 170 KB, and only for pages.
+
+**Fitting.** The guesses are named constants, about 60 of them. An evolution strategy moved them: each simulated user ran twice, with all constants 25% up or down at random and then the opposite. The loss was the logarithm of
+each page's time, a little of the time itself so that large pages are not given up, and 0.3 for each megabyte. The users loaded the lab's pages with connections closed or kept open, or replayed Chromium's and Firefox's traces
+of three sites that Debian ships. Three other sites are kept for testing. The first round took the hand-set constants from 2.16x at 2.45 to 1.75x at 2.59, mostly along the curve. The third, of 80,000 pages, gained nothing, and was dropped.
+
+| How much choice of visit (model, nearest decoys) | Users' first 5 pages | Their first 20 | Largest Kolmogorov-Smirnov distance at 20 |
+|---|---|---|---|
+| None | 1.72x, 2.03 | | |
+| Debts of 1 in 24, and a decoy judged half by its best card (`3fe67ed`) | 1.75x, 2.01 | 1.70x, 1.97 | `news` 0.044 |
+| That, with 3 or 4 debts free from the start | 1.68x, 1.85 | 1.69x, 1.96 | `files` 0.43 |
+| Debts of 1 in 24, and a decoy judged by all its strata (kept) | | | 0.025 over all five |
+
+**Wrong guess:** that strata would save much. The 8% that free debts seemed to save was a loan, gone by the twentieth page, and it skimmed the decoy that is least used. Within an honest bound the choice is worth about 1%.
+What strata do give is a bound that can be stated, and a fair sample to judge a decoy by.
+
+**Why the targets are still missed.** On mixed routes one user in five has no `app`, and pays 3.5 wire bytes or more, since each round trip then costs a visit of half a megabyte. With every kind at hand, a page still needs about five `app`
+visits at once for its handshakes and requests, which last beyond it, and a third of `news`'s bytes come in a second scene, seconds later. Less thrift only moves along the curve.
+
+Real sites' pages in the traces are small, 35 KB at the median, and mostly on open connections. They take 1.3 s against 0.5 s, at 10 wire bytes for each useful one: the lightest quick visit is several times such a page.
+
+| Chat of a line every 5 s (model) | MB an hour | Answered within 2 s |
+|---|---|---|
+| Start a light visit when the next 4 s have a gap | 37 to 40 | 90 to 93% |
+| Hold the next visit until its first room falls into a gap (kept) | 19 to 22 | 88 to 92% |
+| That, counting only records with room for 200 bytes | 29 to 34 | 96 to 97% |
+
+The first came too late: a `feed` visit first speaks after 2 to 10 s, so three lines in ten bought an `app` visit.
+
+| 20 MB within a window of 2 MB (model) | Of the direct rate | Wire |
+|---|---|---|
+| Expect half of the latest bytes again (kept) | 49% | 1.43 |
+| Expect 1.3 times as many; 2.5 times | 60%; 63% | 1.69; 2.07 |
+| More room for the window's updates; take it for a transfer at half the size | 49% | 1.45 |
+
+Room takes a third of a second to arrive, and only one window is ever in sight, so what is ordered ahead is padding when the transfer ends. No setting meets both targets.
