@@ -15,6 +15,11 @@ constexpr unsigned kMostDoublings = 9;
 // A member's visits between two that its challengers take.
 constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
+// One that has never worked gets its next try no sooner.
+constexpr Duration kTryAgain = 30s;
+// The kinds with room downward for more than short answers.
+constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
+                               Kind::kPages, Kind::kLightPages, Kind::kDownloads};
 
 }  // namespace
 
@@ -93,6 +98,15 @@ Decoys WorkingSet::settled() const {
     return offered_;
   }
   Decoys settled;
+  // With only a trickle downward, a profile would hold up the starters that may bring more.
+  const auto carries = [&](Kind kind) {
+    const Decoys& members = groups_[static_cast<size_t>(kind)].members;
+    return !members.empty() && is_proven(*members.front());
+  };
+  if (std::ranges::none_of(kCarriers, carries) &&
+      std::ranges::any_of(kCarriers, [&](Kind kind) { return has_untried(kind); })) {
+    return settled;
+  }
   for (const Group& group : groups_) {
     if (!group.members.empty() && is_proven(*group.members.front())) {
       settled.push_back(group.members.front());
@@ -137,9 +151,12 @@ bool WorkingSet::is_proven(const Decoy& member) const {
 void WorkingSet::drop_failing(Kind kind, Instant now) {
   Group& group = group_of(kind);
   for (const auto& member : Decoys(group.members)) {
-    if (member->rests_until() < now + kLongRest ||
-        (group.members.size() == 1 &&
-         (now < group.next_admission || candidates_.likeliest(kind, true) == nullptr))) {
+    const auto has_spare = [&] {
+      const Candidate* next = candidates_.likeliest(kind, true);
+      return now >= group.next_admission && next != nullptr &&
+             (next->round_trip || next->failed < now - kTryAgain);
+    };
+    if (member->rests_until() < now + kLongRest || (group.members.size() == 1 && !has_spare())) {
       continue;
     }
     Candidate& candidate = candidate_of(*member);
@@ -270,6 +287,12 @@ Duration WorkingSet::round_trip() const {
              offered_, {},
              [](const auto& decoy) { return std::pair(!decoy->has_worked(), decoy->round_trip()); })
       ->round_trip();
+}
+
+bool WorkingSet::has_untried(Kind kind) const {
+  return std::ranges::any_of(candidates_.by_name(), [&](const auto& entry) {
+    return entry.second.kind == kind && entry.second.untried() && !entry.second.is_member;
+  });
 }
 
 bool WorkingSet::is_searching() const {

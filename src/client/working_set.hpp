@@ -64,6 +64,7 @@ class WorkingSet {
   Group& group_of(Kind kind) { return groups_[static_cast<size_t>(kind)]; }
   Candidate& candidate_of(const Decoy& member) { return candidates_.by_name().at(member.name()); }
   [[nodiscard]] bool is_proven(const Decoy& member) const;
+  [[nodiscard]] bool has_untried(Kind kind) const;
   void drop_unlisted();
   void drop_failing(Kind kind, Instant now);
   void keep_nearest(Group& group);
