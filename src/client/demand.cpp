@@ -47,7 +47,7 @@ constexpr float kRealShare = 0.61F;
 // A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
 constexpr float kWholePage = 360e3;
 // A second matters less in a large page than in a small one.
-constexpr float kPagePatience = 1.1F;
+constexpr float kPagePatience = 1.6F;
 constexpr float kSmallPage = 1.7e6;
 constexpr float kPatienceGrowth = 0.25F;
 constexpr float kPageWire = 1.5F;
