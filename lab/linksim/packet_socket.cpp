@@ -130,6 +130,7 @@ PacketSocket::~PacketSocket() {
 
 bool PacketSocket::receive(const Receiver& receiver) {
   const Duration ahead = calendar_ahead_of_monotonic();
+  const Instant now = std::chrono::steady_clock::now();
   for (int count = 0; count < kBatch; ++count) {
     uint8_t* slot = ring_ + next_slot_ * kSlotBytes;
     auto* header = reinterpret_cast<tpacket2_hdr*>(slot);
@@ -140,7 +141,9 @@ bool PacketSocket::receive(const Receiver& receiver) {
     if (header->tp_snaplen == header->tp_len) {
       const auto* from = reinterpret_cast<sockaddr_ll*>(slot + TPACKET_ALIGN(sizeof *header));
       const Duration stamp = std::chrono::seconds(header->tp_sec) + Duration(header->tp_nsec);
-      receiver(from->sll_ifindex, {slot + header->tp_mac, header->tp_len}, Instant(stamp - ahead));
+      // If the calendar was set since the stamp, the frame must not hold its link for hours.
+      const Instant sent = abs(Instant(stamp - ahead) - now) < 1min ? Instant(stamp - ahead) : now;
+      receiver(from->sll_ifindex, {slot + header->tp_mac, header->tp_len}, sent);
     } else {
       ++dropped_;
     }
