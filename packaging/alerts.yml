@@ -42,3 +42,7 @@ groups:
         for: 10m
         annotations:
           summary: "{{ $labels.instance }} takes over 4 ms for one claim in a hundred."
+      - alert: RefractProfilesOld
+        expr: time() - min by (instance) (refract_relay_decoy_learned_seconds) > 45 * 86400
+        annotations:
+          summary: "{{ $labels.instance }} plays a profile that is over 45 days old. Do surveys still run?"
