@@ -1,9 +1,12 @@
 """A station as docs/station.md has it: from the packages, with a folder for each node."""
 
+import fcntl
 import json
+import os
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -164,6 +167,20 @@ def test_stop_works_whatever_is_wrong_with_the_operators_folder(running):
         path.write_bytes(content)
     running.ctl("apply")
     assert running.states() == {"ready"}
+
+
+def test_stop_does_not_wait_for_another_command(running):
+    on_a_tap = running.folder / "tap0/fleet.toml"
+    folder = os.open(running.folder, os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(running.ctl, "stop")
+        try:
+            wait_until(lambda: "handoffs = false" in on_a_tap.read_text(), "a stop")
+        finally:
+            os.close(folder)
+    assert running.states() == {"stopped"}
+    running.ctl("start")
 
 
 def test_the_backplane_key_can_be_replaced(running):

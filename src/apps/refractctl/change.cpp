@@ -19,9 +19,12 @@ std::string stopped(std::string_view fleet, const std::string& file) {
 
 }  // namespace
 
-FolderLock::FolderLock(const io::FleetFiles& files)
+FolderLock::FolderLock(const io::FleetFiles& files, const std::function<void()>& before_waiting)
     : folder_(open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC)) {
-  flock(folder_.get(), LOCK_EX);
+  if (flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
+    before_waiting();
+    flock(folder_.get(), LOCK_EX);
+  }
 }
 
 config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
@@ -52,9 +55,13 @@ bool try_change(const io::FleetFiles& files, const Edit& edit) {
 }
 
 void stop_handoffs(const io::FleetFiles& files) {
-  const FolderLock lock(files);
-  const bool all =
-      edit_on_nodes(files, [](std::string_view fleet) { return stopped(fleet, "its fleet file"); });
+  const auto stop_nodes = [&] {
+    return edit_on_nodes(files,
+                         [](std::string_view fleet) { return stopped(fleet, "its fleet file"); });
+  };
+  // The command that holds the folder may be slow, and may then start them again.
+  const FolderLock lock(files, stop_nodes);
+  const bool all = stop_nodes();
   try {
     io::write_file(files.fleet_path(),
                    stopped(io::read_text(files.fleet_path()), files.fleet_path().string()));

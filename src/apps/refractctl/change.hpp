@@ -13,7 +13,8 @@ namespace refract::ctl {
 // or send the file without the other's change.
 class FolderLock {
  public:
-  explicit FolderLock(const io::FleetFiles& files);
+  explicit FolderLock(
+      const io::FleetFiles& files, const std::function<void()>& before_waiting = [] {});
 
  private:
   io::Descriptor folder_;
