@@ -45,8 +45,13 @@ void Errands::ask(Session& session, Instant now) {
   if (now >= session.next_refresh) {
     session.next_refresh = now + kRefreshInterval;
     tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
+    // A move drops the listings, and the new part of a small catalogue may be the same again.
+    const uint64_t place = decoys_.place();
+    if (std::exchange(catalogue_place_, place) != place) {
+      catalogue_digest_ = kUnknownPart;
+    }
     tunnel.send_message(MessageType::kWantCatalogue,
-                        Writer().u64(decoys_.place()).u64(catalogue_digest_).view());
+                        Writer().u64(place).u64(catalogue_digest_).view());
     session.profiles_asked.clear();
   }
   for (const auto& decoy : decoys_.settled()) {

@@ -29,7 +29,9 @@ class Errands {
   Flows& flows_;
   config::Bundle bundle_;
   // At first that of no part, not even an empty one: stored listings may have been withdrawn.
-  uint64_t catalogue_digest_ = 1;
+  static constexpr uint64_t kUnknownPart = 1;
+  uint64_t catalogue_digest_ = kUnknownPart;
+  uint64_t catalogue_place_ = 0;
   std::deque<SilencedReader> silenced_;
 };
 

@@ -27,6 +27,8 @@ class HttpForwarder {
   // Takes bytes from the front of `from_destination`, and returns what the program gets for them.
   // A head that breaks HTTP's rules goes on as it came, for the program to judge.
   Bytes read_response_head(ByteView& from_destination);
+  // Once the destination has finished: what it sent of a head that never ended.
+  Bytes take_rest() { return std::exchange(response_head_, {}); }
 
  private:
   Http1Parser request_;

@@ -83,6 +83,22 @@ def test_plain_http(lab: Lab, tmp_path: Path, program: list[str]) -> None:
     assert got == "".join(words.values())
 
 
+def test_a_response_that_ends_inside_its_head_is_passed_on(lab: Lab) -> None:
+    cut = b"HTTP/1.1 200 OK\r\nServer: cut"
+    with lab.inside("origin"):
+        listener = socket.create_server(("", PORT + 3))
+    with lab.inside("client0"):
+        program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), 60)
+    listener.settimeout(60)
+    with listener, program:
+        program.sendall(f"GET http://blocked.example:{PORT + 3}/ HTTP/1.1\r\n\r\n".encode())
+        with listener.accept()[0] as server, server.makefile("rb") as request:
+            while request.readline().strip():
+                pass
+            server.sendall(cut)
+        assert program.makefile("rb").read() == cut
+
+
 def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:
     (tmp_path / "password").write_text("\ufeffopen sesame\r\n")
     lab.spawn("client0", "shared", [

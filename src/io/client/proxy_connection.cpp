@@ -161,8 +161,13 @@ void ProxyConnection::pass_response_head(std::error_code& error) {
     const ByteView bytes = core.peek(*stream_);
     if (!head_.empty()) {
       head_.erase(head_.begin(), head_.begin() + static_cast<ptrdiff_t>(write(head_, error)));
-    } else if (http == nullptr || !http->awaits_response_head() || bytes.empty()) {
+    } else if (http == nullptr || !http->awaits_response_head()) {
       return;
+    } else if (bytes.empty()) {
+      head_ = core.ending(*stream_) == Ending::kFinished ? http->take_rest() : Bytes();
+      if (head_.empty()) {
+        return;
+      }
     } else {
       ByteView rest = bytes;
       head_ = http->read_response_head(rest);
