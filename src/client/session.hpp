@@ -59,6 +59,8 @@ struct Session {
   // Since then it has had bytes to send, and has sent no more than `sent_before`.
   Instant mute_since = kNever;
   uint64_t sent_before = 0;
+  // Since then it has had no streams, and has got no further in telling its relay how they ended.
+  Instant unsettled_since = kNever;
   // When a decoy was last tried for that.
   Instant last_turn{};
   bool draining = false;

@@ -30,7 +30,8 @@ bool shows_life(const Flow& flow, const Session& session) {
 // is gone, a dead relay cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
   return session.streams.empty()
-             ? session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle
+             ? std::min(session.doubted, session.unsettled_since) < now - kLongestStall ||
+                   session.last_heard() < now - kLongestIdle
              : std::max(session.last_heard(), session.in_use_since) < now - kLongestStall;
 }
 
@@ -117,8 +118,11 @@ void Sessions::doubt(Session& session, Instant now) {
 void Sessions::wake_decoys_if_mute(Session& session, Instant now) {
   const tunnel::Tunnel& tunnel = *session.tunnel;
   const uint64_t sent = tunnel.counters().sent + tunnel.counters().resent;
-  if (std::exchange(session.sent_before, sent) != sent || tunnel.unsent() == 0 ||
-      session.seems_dead()) {
+  const bool moved = std::exchange(session.sent_before, sent) != sent;
+  session.unsettled_since = moved || tunnel.settled() || !session.streams.empty()
+                                ? kNever
+                                : std::min(session.unsettled_since, now);
+  if (moved || tunnel.unsent() == 0 || session.seems_dead()) {
     session.mute_since = kNever;
   } else if (session.mute_since == kNever) {
     session.mute_since = now;

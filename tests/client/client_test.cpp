@@ -48,6 +48,17 @@ TEST(Client, TriesItsOnlyDecoyWithRoomUpwardAgainOnceItsFlowsAreNoLongerCut) {
   EXPECT_TRUE(world.run(20s, [&] { return arrived == 6000; }));
 }
 
+TEST(Client, StopsSpendingWhenItsProgramsHaveLeftAndItHasNoRoomToSaySo) {
+  World world({site({.download = 20'000, .calls = 1})});
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(20s);
+  world.client().close(id, Ending::kReset, world.now());
+  world.run(2 * kLongestStall);
+  const size_t flows = world.sites[0].flows;
+  world.run(10min);
+  EXPECT_EQ(world.sites[0].flows, flows);
+}
+
 TEST(Client, DoesNotChokeItsLinkWhenOnlyAnUploadDecoyWorks) {
   World world({site({.upload = 500'000, .download = 300})});
   world.up.bits_per_second = 5e6;
