@@ -337,7 +337,12 @@ void Flow::follow_again() {
 
 void Flow::win(const backplane::ClaimReply& reply, Tap& gate, Instant at, Instant now) {
   notices_.own(reply, now);
-  if (Handoff* handoff = this->handoff()) {
+  Handoff* handoff = this->handoff();
+  if (handoff != nullptr && now - handoff->offered_at() > backplane::kGateSilence) {
+    // Rule B. To speak now would send seconds' worth of packets in one instant.
+    context_.stats.count(Outcome::kGateSilent);
+    release(now);
+  } else if (handoff != nullptr) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};

@@ -246,6 +246,15 @@ TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {
   EXPECT_FALSE(rig.take<Claim>().empty());
 }
 
+TEST_F(HandoffTest, RuleBAGrantThatIsConfirmedSecondsLateIsReleasedUnused) {
+  talk.offer_in_time();
+  rig.wait(backplane::kGateSilence + 1s);
+  talk.answer_claim(Status::kOk);
+  rig.wait(100ms);
+  EXPECT_TRUE(rig.take(Kind::kEmit).empty());
+  EXPECT_EQ(rig.take<Release>().at(0).epoch, 1);
+}
+
 TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   talk.offer_in_time();
   rig.wipe(Conversation::kGate);
