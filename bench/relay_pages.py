@@ -26,6 +26,7 @@ FILLING_SECONDS, COUNTED_SECONDS = 6, 16
 _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
 # Getting a tunnel costs a shard about a sixth of what a page does.
 _JOINS_PER_PAGE = 2
+_DIRECT_PER_CORE = 3
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
 _LATE = 'link_lateness_seconds_bucket{le="'
@@ -96,7 +97,7 @@ class PagesRig:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
         self._crowd = Crowd(lab, min(math.ceil(len(cores.others) * 2 / 3), 10))
-        self._users = 0
+        self._users = self._compared = 0
         self._table = wiring.internet(lab.plan, Conditions())
 
     def _totals(self) -> Counter[str]:
@@ -134,12 +135,19 @@ class PagesRig:
         if not new:
             return
         self._wire_up(new)
-        start = time.time() + 0.2
-        times = [(user, start + index / (_JOINS_PER_PAGE * rate)) for index, user in enumerate(new)]
-        self._crowd.order("join", times)
-        self._crowd.order("direct", times)
-        _sleep_until(times[-1][1] + 1)
+        self._order_evenly("join", new, _JOINS_PER_PAGE * rate)
         self._wait_for_rest(rate)
+
+    def _load_directly(self, users: int) -> None:
+        """Slowly and alone, since a busy lab would make the baseline longer."""
+        new, self._compared = range(self._compared, users), max(self._compared, users)
+        if new:
+            self._order_evenly("direct", new, _DIRECT_PER_CORE * len(self._cores.others))
+
+    def _order_evenly(self, verb: str, users: range, rate: float) -> None:
+        start = time.time() + 0.2
+        self._crowd.order(verb, ((user, start + index / rate) for index, user in enumerate(users)))
+        _sleep_until(start + len(users) / rate + 1)
 
     def prepare(self, most: float, rate: float) -> None:
         """For steps of up to `most` pages a second, on a shard that carries only `rate`."""
@@ -154,6 +162,7 @@ class PagesRig:
         """Newcomers come on top, with no tunnel yet, and their waits are not judged."""
         self.prepare(rate, rate)
         counted, users = round(rate * COUNTED_SECONDS), round(rate * _STEP_SECONDS)
+        self._load_directly(counted)
         strangers = range(self._users, self._users + round(newcomers * _STEP_SECONDS))
         if strangers:
             self._wire_up(strangers)
