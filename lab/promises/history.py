@@ -14,8 +14,8 @@ SECOND = 10**9
 NEVER = 2**63
 # A packet that left before a change of route arrives up to this long after it.
 _IN_FLIGHT = SECOND // 10
-# A flow may die of a cut of 2 s, which its nodes count from the last ping before it.
-_FATAL_CUT = 19 * SECOND // 10
+# A flow may die of a cut of 2 s or 6 s, which its nodes count from the last ping before it.
+_FATAL_CUT, _FATAL_CUT_OF_UP_TAP = 19 * SECOND // 10, 59 * SECOND // 10
 # A tap that is back on the backplane has caught up after this long.
 _CATCHING_UP = SECOND
 
@@ -89,16 +89,19 @@ class History:
         return {tap for taps in self.routes(flow, start, end) for tap in taps.up}
 
     def had_fatal_cut(self, flow: Row, handoff: Handoff, start: int, end: int) -> bool:
-        """Its gate, its last owner or a tap that its client's packets crossed were long cut off."""
+        """Its last owner was long parted from its gate, or from its client's tap."""
         won = max(handoff.owners.values())
-        nodes = {won.sender, won.receiver, *self._up_taps(flow, start, end)}
+        return self._was_cut({won.receiver, won.sender}, _FATAL_CUT, start, end) or self._was_cut(
+            {won.receiver, *self._up_taps(flow, start, end)}, _FATAL_CUT_OF_UP_TAP, start, end)
+
+    def _was_cut(self, nodes: set[str], least: int, start: int, end: int) -> bool:
         began = ended = 0
         for cut in sorted((fault for fault in self._record.faults
                            if fault.kind == "cut" and fault.host in nodes),
                           key=attrgetter("start_ns")):
             began = cut.start_ns if cut.start_ns > ended + _IN_FLIGHT else began
             ended = max(ended, cut.end_ns)
-            if ended - began >= _FATAL_CUT and began < end and start < ended:
+            if ended - began >= least and began < end and start < ended:
                 return True
         return False
 

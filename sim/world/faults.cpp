@@ -125,9 +125,12 @@ void Faults::note_cut(const Node& node) {
   }
   const auto is_it = [&](const Node* each) { return each == &node; };
   for (Connection& connection : world_.judge.connections()) {
-    if (is_it(connection.gate) || is_it(connection.up_tap) ||
-        std::ranges::any_of(connection.keepers, is_it)) {
-      world_.judge.cut_off(connection, until);
+    const bool is_owner = std::ranges::any_of(connection.keepers, is_it);
+    if (is_owner || is_it(connection.gate)) {
+      world_.judge.cut_off(connection, connection.gate_cuts, until);
+    }
+    if (is_owner || is_it(connection.up_tap)) {
+      world_.judge.cut_off(connection, connection.up_tap_cuts, until);
     }
   }
   world_.timeline.after(50ms, [this, &node] { note_cut(node); });

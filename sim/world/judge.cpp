@@ -69,6 +69,12 @@ void Judge::flaw(const std::string& kind, Connection& connection) {
   }
 }
 
+void Judge::violation_once(const std::string& kind, Connection& connection) {
+  if (!connection.struck && !connection.exposed && connection.violations.insert(kind).second) {
+    violation(kind, connection);
+  }
+}
+
 Connection& Judge::opened(const FlowId& id, bool tagged) {
   Connection& connection =
       connections_.emplace_back(Connection{connections_.size(), id, tagged, timeline_.now()});
@@ -146,14 +152,14 @@ void Judge::gate_lost_memory(Connection& connection) {
 }
 
 // A node counts a silence from the last ping before it, and until the first after it.
-void Judge::cut_off(Connection& connection, Instant until) {
+void Judge::cut_off(Connection& connection, Connection::Cuts& cuts, Instant until) {
   constexpr Duration kSlack = 100ms;
-  if (connection.cut_until + kSlack < timeline_.now()) {
-    connection.cut_from = timeline_.now();
+  if (cuts.until + kSlack < timeline_.now()) {
+    cuts.from = timeline_.now();
   }
-  connection.cut_until = std::max(connection.cut_until, until);
-  if (connection.cut_until - connection.cut_from >= 2s - kSlack) {
-    may_die(connection, "cut-off", connection.cut_until);
+  cuts.until = std::max(cuts.until, until);
+  if (cuts.until - cuts.from >= cuts.fatal - kSlack) {
+    may_die(connection, "cut-off", cuts.until);
   }
 }
 
@@ -178,7 +184,7 @@ void Judge::client_passed(Connection& connection, const tcp::Segment& segment, c
     timeline_.after(1s, [this, &connection, now, losses = connection.losses] {
       if (connection.last_answered < now && connection.losses == losses &&
           connection.outage_to < now) {
-        flaw("P2 a dead flow's segment drew no reset", connection);
+        violation_once("P2 a dead flow's segment drew no reset", connection);
       }
     });
   }
@@ -224,7 +230,7 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
   }
   if (segment.flags == tcp::kRst && !connection.aborted && !died_with_cause(connection) &&
       !connection.left_by_client) {
-    flaw("P2 a flow was reset as if its server had rebooted, with no cause", connection);
+    violation_once("P2 a flow was reset as if its server had rebooted, with no cause", connection);
   }
   if (epoch == kTapItself && connection.handed_off != kNever && segment.flags == tcp::kRst) {
     count("resets that taps sent to clients");
@@ -299,7 +305,7 @@ void Judge::left(Connection& connection, bool while_reading) {
   } else if (connection.forgotten) {
     violation("P2 a flow stalled that every node had lost", connection);
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
-    count("counted apart: successor-aborted, stalls where a second fault lost the answer");
+    flaw("P2 a client waited after a successor's abort", connection);
   } else if (died_with_cause(connection)) {
     count("deaths: of those, the client waited until it gave up");
   } else if (connection.met_dead_link + kStall >= timeline_.now()) {

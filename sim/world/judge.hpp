@@ -87,6 +87,7 @@ struct Connection {
 
   ServerView view;
   std::set<std::string> flaws;
+  std::set<std::string> violations;
   // The end of the decoy's bytes that the client was sent, until the relay's first packet.
   std::optional<tcp::Seq> decoy_end;
   // When the client was last sent a packet, and last one of a socket's.
@@ -97,9 +98,14 @@ struct Connection {
   // The clause that lets it fall silent, and when that ended. It lapses if the flow speaks again.
   std::string_view cause_of_death;
   Instant cause_ended;
-  // The latest run of cuts between its owner and its taps.
-  Instant cut_from;
-  Instant cut_until;
+  // The latest run of cuts between its owner and each of its taps.
+  struct Cuts {
+    Duration fatal;
+    Instant from;
+    Instant until;
+  };
+  Cuts gate_cuts{2s};
+  Cuts up_tap_cuts{6s};
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
@@ -126,7 +132,7 @@ class Judge {
   void grant_used(Connection& connection);
   void gate_lost_memory(Connection& connection);
   // Its owner or one of its taps is cut off until then.
-  void cut_off(Connection& connection, Instant until);
+  void cut_off(Connection& connection, Connection::Cuts& cuts, Instant until);
   // A ready tap has got a packet. It is connected if it has been on the backplane for a while.
   void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
                      bool connected);
@@ -155,6 +161,7 @@ class Judge {
   void list(std::vector<std::string>& lines, const std::string& kind, std::string_view subject);
   // A clause of the fault model lets the flow die of a fault that lasts until then.
   void may_die(Connection& connection, std::string_view cause, Instant until);
+  void violation_once(const std::string& kind, Connection& connection);
   void count_marks_of_loss(const Connection& connection);
 
   Timeline& timeline_;
