@@ -99,3 +99,13 @@ server sends. To send the lost packets again, the relay would have to keep a cop
 - That custody could ride on the relay's notices, which go to every tap. It multiplied the taps' repeats by the number of taps.
 - That a copy need be sent only once. With three relays, both custodians often die within five seconds.
 - That a tap should count its doubt only while it has heard relays without a gap. Any gap of 45 ms began the count again, and on the lab's jammed backplane dead flows went unanswered for 16 s.
+
+## A successor that speaks for a dead flow
+
+If a gate is cut off for over 2 s, the owner releases the flow at the other taps. If the owner then dies, the returning gate still has an owned entry, and
+offers it. The successor speaks at once, perhaps after the client has had a reset. The lab showed that twice in 12,347 handoffs under overlapping faults.
+
+Two cures were tried on 900 simulated runs from seed 800000, about 243,000 handoffs, which had 7 violations before. A gate that had heard no shard for 2 s
+offered no flow of that time: 17. It closed them instead: 15. The new ones were nearly all segments that drew no reset, and none of the three campaigns had a
+successor speak after a reset, so they could not show a gain. Neither was kept. Not tried: a successor that waits for the other taps' answers when its flow
+has been silent for seconds.
