@@ -268,8 +268,12 @@ The model has 960 pages a figure, on seeds that nothing was fitted to, and is go
 | 2. That, with early data | 2.18x, 2.36 | 1.89x, 2.02 | 1.73x, 2.04 | 5.8 s |
 | 3. That, with a surcharge on light visits (kept) | 2.13x, 2.35 | | 1.72x, 2.03 | 6.4 s |
 
-The last columns are a fourth design, [choosing decoys](working-set.md). The surcharge took a page from 12.3 flows to 10.5. Twice as much gave 10 flows for 5% more wire, and six times as much 8.9 flows at 1.98x and 2.37.
+The third column is a fourth design, [choosing decoys](working-set.md). The surcharge took a page from 12.3 flows to 10.5. Twice as much gave 10 flows for 5% more wire, and six times as much 8.9 flows at 1.98x and 2.37.
 As a flat price on each flow it throttled stations whose visits are all small, so it is now a multiple of a visit's first 170 KB, and only for pages.
+
+In the lab (seed 9141, 240 pages) that gave 1.63x at 2.02 on symmetric routes, 1.69x at 2.54 on mixed ones, 1.65x at 2.05 with a catalogue of 50 and 1.91x at 2.04 with GET-only decoys.
+The number of pages a core counts only within 2 wire bytes, so pages were then made 40% more patient, which the model puts at 12% more wait for 5% less wire. `--thrift 0.5` gives the earlier point for pages.
+docs/client.md has the lab's figures for the present default. Timed in turn with the release, it is [hardly quicker](first-version.md) at the median.
 
 **Fitting.** The guesses are named constants, about 60 of them. An evolution strategy moved them: each simulated user ran twice, with all constants 25% up or down at random and then the opposite. The loss was the logarithm of
 each page's time, a little of the time itself so that large pages are not given up, and 0.3 for each megabyte. The users loaded the lab's pages with connections closed or kept open, or replayed Chromium's and Firefox's traces
