@@ -20,10 +20,14 @@ Frames wait up to 1.5 ms to share a datagram, because the overlay's cost is per 
 | 82 machines, 8-core taps, after the fixes | One hung flow, and no ordinary flow harmed. 31 streams unfinished, and 8 false leaks between two skewed machines. |
 | 26 machines, with [fewer pings](liveness.md) | 55 "leaks" by their times alone. The relays' clocks were 40 to 75 ms behind, and the judge allowed 25. It now measures each tap's clock against each edge's, and allows 10. |
 | 179 machines, 160 users | No leak. A client with only an upload decoy choked its own link with 250 flows, of which 18 hung. Another's long upload starved for 60 s behind short streams. Both were fixed in the client. Two-core taps ran at 90%. |
-| 189 machines, 480 users, and 13 beside them | No violation in the large fleet, and one gap in the small. [docs/fleet.md](../docs/fleet.md) has the figures. |
+| 189 machines, 480 users, and 13 beside them | No violation in the large fleet, and one gap in the small. It carried 56.6 pages a second, 97% of linear from 10 relays, at 2.3x direct, in 152,308 handoffs. The busiest relay had 3.6 times the mean. |
 | 13 machines with faults, after custody | 36 ordinary flows missed packets, in bursts. A tap's routing announcements, which do not cross the product, stopped for a second at two of them. A storm of inquiries was the first guess, but the backplane's counters were flat. The carrier now numbers its datagrams. |
 | 189 machines again, at cdbc75b | It ran through its faults, but the machines were given up before their records were collected, so it shows nothing. |
 | 7 network namespaces of one machine, at e3b1824 | A rehearsal of the loss log, with power cuts, partitions, loss, and two dropouts of 0.4 s that the judge was not told of. No violation in 3,600 handoffs; the log accounted for all 4 flows that missed a packet. |
+| 9 machines with crowds, at 335fc3d | Shards that shared cores with the links lagged, and refused flows at 60% busy. Clients then started 3.5 times the flows, and now back off across tunnels. |
+| The same with every port polled, as on one machine (4c61fca) | Worse: a shard was full at 8 pages a second. A fault in the doubling of datagrams may have shared the blame. Nodes now only get cores of their own (f8d8426). |
+| Faults at 36 pages a second, at 873695d | 72 violations. 71 lay at the moment a tap's clock was set back, when a frame stamped before the step could hold a simulated link for three hours (fixed in 0d89098). The other, an IP ID skip after a pause, was not traced. |
+| The same faults at 28, on a new seed | None. [docs/fleet.md](../docs/fleet.md) has the figures. |
 
 The wrong guess was that outages of a second exercise the same code as long ones. The lab's schedule and the simulator now have long outages.
 
@@ -42,4 +46,4 @@ full fleet gave it no other. A client now keeps a doubted tunnel until it has a 
 
 - The gap at one handoff of 9,613 has not been traced.
 - A relay that stalls for 45 ms loses its flows to successors, who add load. On one machine that sets in once the cores are full.
-- No run on separate machines has been judged with the log of lost datagrams.
+- Decoys need machines of their own, or plain flows take the crowds' cores and a run never recovers from a partition.
