@@ -143,7 +143,7 @@ void Judge::grant_used(Connection& connection) {
 void Judge::gate_lost_memory(Connection& connection) {
   connection.gate_lost_power = true;
   may_die(connection, "gate-wiped", timeline_.now());
-  if (!connection.grant_used && connection.epoch == 1) {
+  if (!connection.grant_used && connection.epoch != 0) {
     count("grants that died unused with their gate");
     --report_.counts["handoffs"];
     connection.handed_off = kNever;
