@@ -44,3 +44,22 @@ With each fault of a tap in turn, 10% of the flows that had a gate fell back. Th
 applied to flows whose own taps had no fault, and both figures are printed.
 
 The clients that could reach only one decoy were removed with the split into parts. They had found two faults about reused ports, which the simulator now meets on half of its connections.
+
+## Runs before the published one
+
+No stream had a wrong byte in any of them. Only the first had 17 clients.
+
+| Code; part | Handoffs | Found |
+|---|---|---|
+| `2b98d29`; `overlapping` | 18,470 | The 6 leaks, 10 unanswered, 40 late resets, 504 early answers |
+| `d792130`; `overlapping` | 12,601 | 3 unanswered, 87 resets that answered nothing, 42 early answers. The storm of Restores was still there. |
+| `2132dc1`; `overlapping`, `crashes`, `absences` | 31,094 | 1 unanswered, whose segment had gone to a relay killed 20 ms before. The judge now allows for that. |
+| `090ba4b`, `54beb11`; `overlapping` twice, `crashes` | 33,377 | The 13 flow labels, 1 early answer |
+| `ea1ae78`; `busy-profiles`, recorded with eleven spinners a core by mistake | 2,130 | 124 fallbacks that stalled, 33 lost streams, 36 silent cuts. With four spinners, nothing. |
+| After `3d93d15`; `overlapping` twice | 19,405 | 8 unanswered, 2 died, 2 spoken to after a reset, 1 real decoy convicted. 2 streams counted as lost, probably opened on a tunnel whose relay had died unnoticed behind a cut tap. |
+
+The simulator's earlier campaigns on this protocol, of about a million handoffs each, found streams that stuck after a tap's fault, a handoff through two taps in series of which one had been wiped, and
+a grant that was used 12 s late. Under the old judge, 10,066,930 handoffs at `9b05e11` had one stall and 8,892 claims in doubt.
+
+A model that had written neither the judges nor the protocol read both against the old test for hung flows. It found three places too lenient, and each was tightened before the published run: a stall after any
+abort was excused, a cut of the client's tap counted after 2 s and not 6, and the simulator let a missing reset pass as a rare flaw.

@@ -205,7 +205,7 @@ That took guesswork, so each convicted flow now gets its packets, messages and f
 |---|---|---|
 | A draft of `01da841`, 63609, on cores that other work shared | 30,489; 350 | 1 hung, 2 resets not taken, 5 claims in doubt, 147 breaks. Nearly half of the flows fell back. |
 | `c95611a`, 63606 to 63609 | 140,344; 1,668 | 1 `unclaimed`, 9 hung, 4 stale packets after a close, 24 claims in doubt, and 1,017 breaks, of which 1,012 were only lost IP IDs. No leak, wrong byte or lost stream. |
-| `b3a377a`, 27800 to 27803 | 149,946; 1,668 | The run in [promises.md](../docs/promises.md#measured) |
+| `b3a377a`, 27800 to 27803 | 149,946; 1,668 | No leak, wrong byte or lost stream. 9 hung, 1,859 bare resets, 26 stale packets after a close, 26 claims in doubt, 588 breaks. Its lone crashes met every target, with 1.21 s at p99. |
 
 More flows fall back in these runs: 22 and 24%, against 14% on `587649e`. Most of those on `c95611a` were never claimed. The cause has not been looked for, and other work had a few cores.
 
