@@ -13,7 +13,7 @@ void visit_live(const Tables& tables, size_t first_bucket, size_t end_bucket, In
                 Visit visit) {
   for (size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
     for (size_t way = 0; way < Bucket::kWays; ++way) {
-      const Entry& entry = tables.flows[bucket * Bucket::kWays + way];
+      Entry& entry = tables.flows[bucket * Bucket::kWays + way];
       if (tables.flow_buckets[bucket].marks[way] != 0 && entry.is_live(now)) {
         visit(entry);
       }

@@ -10,7 +10,7 @@ void Housekeeping::handle_timer(Instant now) {
   custody_.count_sound_taps(now);
   const bool shard_was_lost = review_shards(now);
   if (copies_.review_taps(now) || shard_was_lost || was_ready != shared_.ready) {
-    visit_live(tables_, now, [&](const Entry& entry) { note(entry, now); });
+    visit_live(tables_, now, [&](Entry& entry) { note(entry, now); });
   }
   copies_.send(now);
   const bool is_tick = now >= next_tick_;
@@ -43,7 +43,7 @@ bool Housekeeping::review_shards(Instant now) {
   return lost && !live_boots_.empty();
 }
 
-void Housekeeping::note(const Entry& entry, Instant now) {
+void Housekeeping::note(Entry& entry, Instant now) {
   custody_.note(entry, now);
   inquiries_.note(entry, now);
   orphans_.note(entry, now);
@@ -53,7 +53,7 @@ void Housekeeping::take_census(Instant now) {
   // That covers the default table in ten seconds.
   constexpr size_t kCensusBuckets = 128;
   const size_t end = std::min(census_bucket_ + kCensusBuckets, tables_.flow_buckets.size());
-  visit_live(tables_, census_bucket_, end, now, [&](const Entry& entry) {
+  visit_live(tables_, census_bucket_, end, now, [&](Entry& entry) {
     ++census_[static_cast<size_t>(entry.state().phase)];
     note(entry, now);
   });

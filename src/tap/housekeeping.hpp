@@ -33,7 +33,7 @@ class Housekeeping {
 
  private:
   bool review_shards(Instant now);
-  void note(const Entry& entry, Instant now);
+  void note(Entry& entry, Instant now);
   void take_census(Instant now);
   void choose_spare(Instant now);
 

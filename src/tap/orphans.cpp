@@ -1,5 +1,6 @@
 #include "tap/orphans.hpp"
 
+#include "tap/path/client_side.hpp"
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
@@ -9,7 +10,7 @@ bool Orphans::is_orphan(const Entry& entry, Instant now) const {
          has_lost_its_relay(shared_, entry, now);
 }
 
-void Orphans::note(const Entry& entry, Instant now) {
+void Orphans::note(Entry& entry, Instant now) {
   if (is_orphan(entry, now)) {
     orphans_.try_emplace(&entry, Offers{.due = now});
   }
@@ -33,12 +34,19 @@ bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
   constexpr Duration kLongestWait = 250ms;
+  if (now - shared_.shards_heard > backplane::kGateSilence) {
+    cut_off_at_ = shared_.shards_heard;
+  }
   std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
   if (is_isolated(shards_up, now)) {
     return;
   }
   size_t sent = 0;
   for (auto& [entry, offers] : orphans_) {
+    if (entry->born <= cut_off_at_) {
+      close_owned(*entry, raw::peek(entry->state_word));
+      continue;
+    }
     if (now < offers.due || sent >= kMostDatagrams) {
       continue;
     }

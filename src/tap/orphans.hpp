@@ -11,7 +11,7 @@ class Orphans {
  public:
   Orphans(Shared& shared, Courier& courier) : shared_(shared), courier_(courier) {}
 
-  void note(const Entry& entry, Instant now);
+  void note(Entry& entry, Instant now);
   void offer(uint64_t shards_up, Instant now);
   [[nodiscard]] size_t size() const { return orphans_.size(); }
 
@@ -27,12 +27,15 @@ class Orphans {
 
   Shared& shared_;
   Courier& courier_;
-  std::map<const Entry*, Offers> orphans_;
+  std::map<Entry*, Offers> orphans_;
   uint64_t offers_ = 0;
   // The most shards that were lately heard at once.
   uint64_t most_up_ = 0;
   Instant most_up_at_;
   Instant calm_at_;
+  // Rule B. From then on we were cut off for so long that every owner released its flows at the
+  // other taps. Their clients may have had resets since, so no successor may speak.
+  Instant cut_off_at_ = Instant::min();
 };
 
 }  // namespace refract::tap

@@ -81,6 +81,16 @@ TEST_F(Fleet, RelaysAreEntrustedWithAnOrphanOnlyWhileFewTapsAreSound) {
   EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
 }
 
+TEST_F(Fleet, AGateThatWasCutOffForSecondsOffersNoFlowOfThatTime) {
+  hand_off();
+  run(100ms);
+  silent = {kFirstRelay, 12, 13};
+  run(backplane::kGateSilence + 1s);
+  silent = {kFirstRelay};
+  run(3s);
+  EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
+}
+
 TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {
   fleet.taps.resize(1);
   taps[1]->set_fleet(fleet);
