@@ -299,7 +299,10 @@ def test_rotated_cut_and_merged_captures_lose_no_visit(lab: Lab, tmp_path: Path)
         near.path, recorder.path).splitlines()[0]
 
     merge([recorder.path] * 2, tmp_path / "doubled", apart=False)
-    assert learn(tmp_path / "doubled") == learn(recorder.path)
+    # What is left out, such as the end of an earlier test's connection, is there twice as well.
+    once, twice = ((learn(path).splitlines()[0], (tmp_path / "profile").read_bytes())
+                   for path in (recorder.path, tmp_path / "doubled"))
+    assert once == twice
     merge([near.path, recorder.path], tmp_path / "mixed", apart=False)
     with pytest.raises(LabError, match="captured at two places"):
         learn(tmp_path / "mixed")
