@@ -105,7 +105,14 @@ server sends. To send the lost packets again, the relay would have to keep a cop
 If a gate is cut off for over 2 s, the owner releases the flow at the other taps. If the owner then dies, the returning gate still has an owned entry, and
 offers it. The successor speaks at once, perhaps after the client has had a reset. The lab showed that twice in 12,347 handoffs under overlapping faults.
 
-Two cures were tried on 900 simulated runs from seed 800000, about 243,000 handoffs, which had 7 violations before. A gate that had heard no shard for 2 s
-offered no flow of that time: 17. It closed them instead: 15. The new ones were nearly all segments that drew no reset, and none of the three campaigns had a
-successor speak after a reset, so they could not show a gain. Neither was kept. Not tried: a successor that waits for the other taps' answers when its flow
-has been silent for seconds.
+Cures were tried on 900 simulated runs from seed 800000, about 243,000 handoffs, which had 7 violations before.
+
+| A gate that has heard no shard for 2 s | Violations | |
+|---|---|---|
+| Offers no flow born before it was back | 17 | Its own doubt then takes 3 s more |
+| Closes them | 15 | The lab caught it closing a flow that was born during the cut and granted after it |
+| Closes those born before the cut | 14 | Chosen |
+
+The added violations are all segments that drew no reset. The likely reason is that a silence which used to end in a late successor now ends in a death, and is
+judged as one. A silent server is still less odd than one that speaks after its reset. Of seven simulated runs with a packet after a reset, two no longer have it,
+so the other five have another cause. Not tried: a successor that waits for the other taps' answers when its flow has been silent for seconds.
