@@ -34,8 +34,8 @@ bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
   constexpr Duration kLongestWait = 250ms;
-  if (now - shared_.shards_heard > backplane::kGateSilence) {
-    cut_off_at_ = shared_.shards_heard;
+  if (const Instant heard = shared_.shards_heard; now - heard > backplane::kGateSilence) {
+    cut_off_at_ = heard;
   }
   std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
   if (is_isolated(shards_up, now)) {
@@ -44,7 +44,10 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
   size_t sent = 0;
   for (auto& [entry, offers] : orphans_) {
     if (entry->born <= cut_off_at_) {
-      close_owned(*entry, raw::peek(entry->state_word));
+      // The word is read first, so that a claim which has just won is not closed.
+      if (const uint64_t word = raw::peek(entry->state_word); is_orphan(*entry, now)) {
+        close_owned(*entry, word);
+      }
       continue;
     }
     if (now < offers.due || sent >= kMostDatagrams) {

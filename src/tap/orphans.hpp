@@ -33,8 +33,8 @@ class Orphans {
   uint64_t most_up_ = 0;
   Instant most_up_at_;
   Instant calm_at_;
-  // Rule B. From then on we were cut off for so long that every owner released its flows at the
-  // other taps. Their clients may have had resets since, so no successor may speak.
+  // Rule B. From then on we were cut off for so long that an owner may have released its flows at
+  // the other taps. Their clients may have had resets since, so no successor may speak.
   Instant cut_off_at_ = Instant::min();
 };
 
