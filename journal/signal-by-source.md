@@ -95,3 +95,8 @@ Two points, which is barely more than chance, cost a quarter more time. A flow m
 - **A loop closed on ordinary flows at the taps.** Only a tap that sees both directions can time a reaction, and in the lab that is a few samples a second for a decoy, against an error that takes a thousand to resolve.
   At a carrier's rates it would replace the constant above.
 - **Taking over after the opening.** HTTP/2 decoys still score over 60%, but their openings' sequences of packets now match ordinary ones to within a few points, and a trial that cut the opening out of the capture gained under four.
+
+## At full size
+
+The release scored 75.5% on this bed, and these changes 73.8 to 74.9%. The arms had promised about eight points, and only `photos` gained them. The wrong guess was that gains on 5,000 flows carry over. Probably, with five times as many, the trees find the next
+differences. The scheduler also changed in between.
