@@ -9,6 +9,8 @@ constexpr size_t kEnoughSamples = 5;
 // would send that one sooner than the decoy could have.
 constexpr Duration kLongestWakeUp = 250us;
 
+Duration longest_way(const Port::Tap& gate) { return gate.round_trip / 2 + kLongestWakeUp; }
+
 }  // namespace
 
 void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
@@ -23,8 +25,7 @@ void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
 void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
   if (pong.as<backplane::Pong>()->echo == known.sent) {
-    const Duration delay =
-        std::min(gate.to_local(pong.header.time) - known.due, gate.round_trip / 2 + kLongestWakeUp);
+    const Duration delay = std::min(gate.to_local(pong.header.time) - known.due, longest_way(gate));
     known.delay.add(delay);
     known.step.add(abs(delay - std::exchange(known.last, delay)));
   }
@@ -33,7 +34,8 @@ void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& po
 Duration Departures::to_gate(const Port::Tap& gate) const {
   const auto known = gates_.find(gate.id);
   const bool measured = known != gates_.end() && known->second.delay.size() >= kEnoughSamples;
-  return measured ? known->second.delay.value() : gate.round_trip / 2;
+  // The samples may be from a time when the backplane was slower than it is now.
+  return measured ? std::min(known->second.delay.value(), longest_way(gate)) : gate.round_trip / 2;
 }
 
 Duration Departures::step(const Port::Tap& gate) const {

@@ -6,10 +6,11 @@ namespace refract::relay {
 namespace {
 
 constexpr size_t kMaxRoutes = 1 << 14;
-constexpr size_t kFewSamples = 16;
 constexpr size_t kEnoughErrors = 32;
 constexpr unsigned kStraysOfANewPath = 8;
 constexpr Duration kStrayMargin = 200us;
+// How far a lone sample may lie above the least round trip of a quiet path.
+constexpr Duration kLoneSampleMargin = 600us;
 // Two round trips differ by four even draws from [0, jitter]. This is the median of that difference
 // in units of the jitter, from the Irwin-Hall distribution.
 constexpr double kMedianStep = 0.403;
@@ -84,17 +85,18 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
   if (known == routes_.end()) {
     return std::nullopt;
   }
-  const Duration typical = std::max(round_trip(route.decoy, known->second.median) - to_gate, 0ns);
+  const Median& own = known->second.median;
+  // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
+  // no answer comes much sooner than one that this very route has shown.
+  const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
+  const Duration soonest = std::max(own.least() - unseen - to_gate, 0ns);
+  const Duration typical = std::max(round_trip(route.decoy, own) - to_gate, soonest);
   // Each direction adds half the jitter on average.
-  Duration spread = std::min(jitter(route.decoy), typical / 2);
-  if (const Median& all = pooled_.at(route.decoy); all.size() < kFewSamples) {
-    // One slow sample makes it look huge, and answers would come far sooner than any has.
-    spread = std::clamp<Duration>(typical + to_gate - all.least() + kStrayMargin, 0ns, spread);
-  }
+  const Duration spread = std::min({jitter(route.decoy), typical / 2, typical - soonest});
   // Variances add, so ours is taken out of the decoy's.
   const double whole = spread / 1.0ns;
-  const double own = step / 1.0ns / kMedianStepOneWay;
-  const Duration left(std::llround(std::sqrt(std::max(whole * whole - own * own, 0.0))));
+  const double ours = step / 1.0ns / kMedianStepOneWay;
+  const Duration left(std::llround(std::sqrt(std::max(whole * whole - ours * ours, 0.0))));
   return tcp::Distance{
       .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
 }

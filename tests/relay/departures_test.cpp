@@ -31,5 +31,12 @@ TEST_F(DeparturesTest, MakeUpForAWakeUpButNotForAStall) {
   EXPECT_LT(lead_after(18ms), 600us);
 }
 
+TEST_F(DeparturesTest, ForgetASlowBackplaneAsSoonAsItsPingsAreQuick) {
+  gate.round_trip = 8ms;
+  EXPECT_EQ(lead_after(4ms), 4ms);
+  gate.round_trip = 600us;
+  EXPECT_LT(departures.to_gate(gate), 600us);
+}
+
 }  // namespace
 }  // namespace refract::relay

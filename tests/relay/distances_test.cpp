@@ -34,6 +34,23 @@ TEST_F(DistancesTest, OneSlowSampleAmongFewMakesNoAnswerEarly) {
   EXPECT_GE(distance().delay, 9500us);
 }
 
+TEST_F(DistancesTest, SlowFirstSamplesMakeNoLaterAnswerEarly) {
+  feed(6, 16ms, 4ms);
+  for (int i = 0; i < 100; ++i) {
+    feed(1, 10ms, 300us);
+    ASSERT_GE(distance().delay, 9500us) << i;
+  }
+}
+
+TEST_F(DistancesTest, StallsOnOneRouteMakeNoAnswerEarlyOnALongerOne) {
+  feed(100, 6ms, 4ms);
+  const Route longer{.up_tap = 4, .gate = 2};
+  for (int i = 0; i < 20; ++i) {
+    distances.add(longer, 13ms);
+    ASSERT_GE(distances.of(longer, 0us)->delay, 12'400us) << i;
+  }
+}
+
 TEST_F(DistancesTest, FrequentStallsDoNotWidenTheJitter) {
   for (int i = 0; i < 200; ++i) {
     feed(9, 10ms, 300us);
