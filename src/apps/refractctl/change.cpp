@@ -27,13 +27,6 @@ FolderLock::FolderLock(const io::FleetFiles& files, const std::function<void()>&
   }
 }
 
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
-                           const config::Fleet& checked) {
-  std::ignore = files.key("backplane");
-  check_decoys(files, fleet, checked);
-  return describe_station(files, fleet);
-}
-
 bool try_change(const io::FleetFiles& files, const Edit& edit) {
   const FolderLock lock(files);
   const std::string name = files.fleet_path().string();

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "config/bundle.hpp"
 #include "config/fleet_text.hpp"
 #include "io/station/descriptor.hpp"
 #include "io/station/fleet_files.hpp"
@@ -19,11 +18,6 @@ class FolderLock {
  private:
   io::Descriptor folder_;
 };
-
-// Returns the station as a bundle would describe it. Throws Error if a file that the fleet names is
-// missing or bad. Profiles that `checked` names too are taken to be sound.
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
-                           const config::Fleet& checked = {});
 
 using Edit = std::function<void(config::FleetText&, const config::Fleet&)>;
 

@@ -7,6 +7,7 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"

@@ -14,8 +14,7 @@ namespace {
 // Fewer would repeat so often that a censor needs no classifier.
 constexpr size_t kLeastVisits = 16;
 
-cover::Profile profile_of(const io::FleetFiles& files, const config::Decoy& decoy,
-                          const tls::Persona* judge) {
+cover::Profile profile_of(const io::FleetFiles& files, const config::Decoy& decoy) {
   if (!io::FleetFiles::inside(decoy.profile)) {
     throw Error("the profile of {} must lie in the fleet file's folder, or below it", decoy.name);
   }
@@ -23,9 +22,6 @@ cover::Profile profile_of(const io::FleetFiles& files, const config::Decoy& deco
     cover::Profile profile = cover::Profile::parse(as_bytes(stored));
     if (profile.host != decoy.name) {
       throw Error("it was learned from {}, not from {}", profile.host, decoy.name);
-    }
-    if (const auto flaw = judge != nullptr ? flaw_of(profile, *judge) : std::nullopt) {
-      throw Error("{} cannot be listed: {}", decoy.name, *flaw);
     }
     return profile;
   });
@@ -68,21 +64,9 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
   return std::nullopt;
 }
 
-void check_decoys(const io::FleetFiles& files, const config::Fleet& fleet,
-                  const config::Fleet& checked) {
-  std::set<std::pair<std::string_view, std::string_view>> known;
-  for (const config::Decoy& decoy : checked.decoys) {
-    known.emplace(decoy.name, decoy.profile);
-  }
-  const tls::Persona persona = tls::load_persona(persona_of(files, fleet));
-  for (const config::Decoy& decoy : fleet.decoys) {
-    if (fleet.persona != checked.persona || !known.contains({decoy.name, decoy.profile})) {
-      profile_of(files, decoy, &persona);
-    }
-  }
-}
-
-config::Bundle describe_station(const io::FleetFiles& files, const config::Fleet& fleet) {
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
+                           const config::Fleet& checked) {
+  std::ignore = files.key("backplane");
   config::Bundle bundle{
       .publisher = crypto::verifying_key(files.key("publisher")),
       .station_key = fleet.keys.back(),
@@ -98,10 +82,27 @@ config::Bundle describe_station(const io::FleetFiles& files, const config::Fleet
       return pem;
     });
   }
-  for (const config::Decoy& decoy :
-       std::span(fleet.decoys).first(std::min(fleet.decoys.size(), config::kMaxStarters))) {
-    bundle.decoys.push_back({decoy.name, decoy.addresses, decoy.port,
-                             cover::starter_profile(profile_of(files, decoy, nullptr))});
+  const tls::Persona persona = tls::load_persona(bundle.persona);
+  std::set<std::pair<std::string_view, std::string_view>> known;
+  for (const config::Decoy& decoy : checked.decoys) {
+    known.emplace(decoy.name, decoy.profile);
+  }
+  for (const config::Decoy& decoy : fleet.decoys) {
+    const bool is_new =
+        fleet.persona != checked.persona || !known.contains({decoy.name, decoy.profile});
+    const bool is_starter = bundle.decoys.size() < config::kMaxStarters;
+    if (!is_new && !is_starter) {
+      continue;
+    }
+    const cover::Profile profile = profile_of(files, decoy);
+    if (const auto flaw = flaw_of(profile, persona); flaw && is_new) {
+      throw Error("{}: {} cannot be listed: {}", files.resolve(decoy.profile).string(), decoy.name,
+                  *flaw);
+    }
+    if (is_starter) {
+      bundle.decoys.push_back(
+          {decoy.name, decoy.addresses, decoy.port, cover::starter_profile(profile)});
+    }
   }
   return bundle;
 }

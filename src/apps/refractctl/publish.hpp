@@ -12,14 +12,13 @@ std::string persona_of(const io::FleetFiles& files, const config::Fleet& fleet);
 
 // Why clients with this persona must not play a profile.
 std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Persona& persona);
-// Throws Error if a decoy's profile is missing or flawed. It skips those that `checked` has too.
-void check_decoys(const io::FleetFiles& files, const config::Fleet& fleet,
-                  const config::Fleet& checked);
 
 inline constexpr std::chrono::days kBundleLife{365};
 
-// A bundle with no serial and no dates. Throws Error if a file that it needs is missing or bad.
-config::Bundle describe_station(const io::FleetFiles& files, const config::Fleet& fleet);
+// Returns the station as a bundle with no serial and no dates. Throws Error if a file that the
+// fleet names is missing or bad. Profiles that `checked` names too are taken to be sound.
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
+                           const config::Fleet& checked = {});
 
 // The text of the next bundle.txt, from such a description.
 std::string sign_station(const io::FleetFiles& files, config::Bundle bundle,
