@@ -9,7 +9,7 @@ std::shared_ptr<const relay::Settings> settings_of(const sim::Station& station) 
   auto settings = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[0].name,
                                                     station.relay_keys);
   for (size_t i = 0; i < station.sites.size(); ++i) {
-    settings->add_decoy(station.fleet.decoys[i], station.sites[i].profile);
+    settings->catalogue().add_decoy(station.fleet.decoys[i], station.sites[i].profile);
   }
   return settings;
 }

@@ -20,7 +20,7 @@ RelayNode::RelayNode(World& world, unsigned number)
   settings_ = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[number].name,
                                                 station.relay_keys);
   for (size_t i = 0; i < station.sites.size(); ++i) {
-    settings_->add_decoy(station.fleet.decoys[i], station.sites[i].profile);
+    settings_->catalogue().add_decoy(station.fleet.decoys[i], station.sites[i].profile);
   }
   boot();
 }

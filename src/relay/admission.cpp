@@ -87,7 +87,7 @@ uint32_t Admission::rank(const Settings& settings) const {
 }
 
 std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy) {
-  const Settings::Decoy* known = settings.decoy_at(decoy);
+  const Catalogue::Decoy* known = settings.catalogue().at(decoy);
   const size_t max_flows = settings.share(settings.self().max_flows);
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
@@ -171,7 +171,7 @@ bool Admission::has_room_for_orphan(const Settings& settings) const {
 }
 
 size_t& Admission::flows_to(const Settings& settings, const Endpoint& decoy) {
-  const Settings::Decoy* known = settings.decoy_at(decoy);
+  const Catalogue::Decoy* known = settings.catalogue().at(decoy);
   return known == nullptr ? decoy_flows_[""] : decoy_flows_[known->listed.name];
 }
 

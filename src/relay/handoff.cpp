@@ -30,7 +30,7 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
       route_{.decoy = tagged.flow.key.decoy.address, .up_tap = up_tap.id},
       finder_(tag_secret) {
   syn_.time = up_tap.to_local(syn_.time);
-  if (const Settings::Decoy* decoy = context.settings->decoy_at(tagged.flow.key.decoy)) {
+  if (const Catalogue::Decoy* decoy = context.settings->catalogue().at(tagged.flow.key.decoy)) {
     use_ = decoy->use;
     ++use_->followed;
   }
@@ -186,8 +186,8 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   const Settings& settings = *context_.settings;
   const crypto::Offer& offer = found_->offer;
   const tcp::Trace& trace = follower_->trace();
-  const Settings::Decoy* decoy = settings.decoy_at(trace.decoy);
-  profile_ = settings.profile(offer.profile);
+  const Catalogue::Decoy* decoy = settings.catalogue().at(trace.decoy);
+  profile_ = settings.catalogue().profile(offer.profile);
   if (!profile_ || decoy == nullptr) {
     return Outcome::kUnknownProfile;
   }

@@ -133,12 +133,12 @@ void Session::handle_message(const tunnel::Message& message) {
     owe({MessageType::kTokens, *tokens, tokens});
   } else if (message.type == MessageType::kWantProfile) {
     const uint32_t held = request.u32();
-    const Settings::Decoy* decoy = settings->catalogue().named(as_text(request.rest()));
+    const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()));
     if (decoy != nullptr && decoy->script->whole.id != held) {
       owe({MessageType::kProfile, decoy->script->stored, decoy->script});
     }
   } else if (message.type == MessageType::kWantStarter) {
-    if (const Settings::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
+    if (const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
       owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
     }
   } else if (message.type == MessageType::kWantCatalogue) {

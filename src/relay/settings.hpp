@@ -13,19 +13,10 @@ namespace refract::relay {
 // reload replaces it whole.
 class Settings {
  public:
-  using Decoy = Catalogue::Decoy;
-
   // Throws Error if the fleet has no relay of that name.
   Settings(config::Fleet fleet, std::string_view name, config::NodeKeys keys);
 
-  // As Catalogue's.
-  void add_decoy(const config::Decoy& decoy, Bytes stored_profile,
-                 const Catalogue* earlier = nullptr) {
-    catalogue_.add_decoy(decoy, std::move(stored_profile), earlier);
-  }
-  void add_profile(ByteView stored, const Catalogue* earlier = nullptr) {
-    catalogue_.add_profile(to_bytes(stored), earlier);
-  }
+  [[nodiscard]] Catalogue& catalogue() { return catalogue_; }
   // The signed bundle to hand to clients that have an older one. Throws Error if it is not sound.
   void set_bundle(std::string text);
 
@@ -41,14 +32,8 @@ class Settings {
     return (limit + self_.shards - 1) / self_.shards;
   }
 
-  // Each is null if there is none.
+  // Null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
-  [[nodiscard]] const Decoy* decoy_at(const Endpoint& endpoint) const {
-    return catalogue_.at(endpoint);
-  }
-  [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const {
-    return catalogue_.profile(id);
-  }
 
  private:
   config::Fleet fleet_;

@@ -8,7 +8,9 @@ namespace refract::relay {
 namespace {
 
 struct AdmissionTest : testing::Test {
-  AdmissionTest() { settings->add_decoy(small_fleet().decoys[0], Rig::stored_profile()); }
+  AdmissionTest() {
+    settings->catalogue().add_decoy(small_fleet().decoys[0], Rig::stored_profile());
+  }
 
   // Why it refuses a new user, a heavy user's flow, a light user's, and any flow.
   using Refusals = std::array<std::optional<Outcome>, 4>;

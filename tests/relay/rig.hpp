@@ -92,7 +92,7 @@ class Rig : private backplane::Sink {
  private:
   static std::shared_ptr<Settings> settings_with_decoy(const config::Fleet& fleet) {
     auto settings = settings_of(fleet);
-    settings->add_decoy(fleet.decoys.front(), stored_profile());
+    settings->catalogue().add_decoy(fleet.decoys.front(), stored_profile());
     return settings;
   }
 

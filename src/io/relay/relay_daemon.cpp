@@ -42,11 +42,11 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
   const relay::Catalogue* known = running != nullptr ? &running->catalogue() : nullptr;
   for (const config::Decoy& decoy : fleet.decoys) {
     parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
-      settings->add_decoy(decoy, to_bytes(as_bytes(stored)), known);
+      settings->catalogue().add_decoy(decoy, to_bytes(as_bytes(stored)), known);
     });
     for (const std::string& earlier : decoy.earlier_profiles) {
       parse_file(files.resolve(earlier), [&](const std::string& stored) {
-        settings->add_profile(as_bytes(stored), known);
+        settings->catalogue().add_profile(to_bytes(as_bytes(stored)), known);
       });
     }
   }
