@@ -6,7 +6,7 @@ namespace {
 constexpr Time kTick = kSecond / 1000;
 // No link varies by so much.
 constexpr Time kMostEarly = kSecond / 4;
-// A relay may be paused for a second between making a packet and sending it.
+// A relay may be paused for a second between making a packet and sending it, and a machine stall.
 constexpr Time kMostLate = 2 * kSecond;
 // A server's processors can overtake each other, by a few packets.
 constexpr Time kOvertaking = kSecond / 1000;
@@ -20,10 +20,18 @@ int64_t ServerHeaders::window(const Packet& packet) const {
   return int64_t{packet.window} << (packet.has(kSyn) ? 0 : window_scale_);
 }
 
-// Only an IP ID can show that a packet is late and not stale. Without one, time has to do.
+// How far the window's right edge has moved since the last packet.
+int64_t ServerHeaders::edge_step(const Packet& packet) const {
+  return distance(last_->ack, packet.ack) + window(packet) - window(*last_);
+}
+
+// Only an IP ID can show that a packet is late and not stale. Without one, time has to do. But two
+// marked frames are of one real socket, so the one that is behind was sent first, if it is ahead in
+// nothing; and its machine may have stalled with it.
 bool ServerHeaders::was_overtaken(const Packet& packet) {
-  std::erase_if(skipped_,
-                [&](const auto& each) { return each.second < packet.time - kOvertaking; });
+  const bool of_one_socket = last_ && last_->marked && packet.marked;
+  const Time longest = of_one_socket ? kMostLate : kOvertaking;
+  std::erase_if(skipped_, [&](const auto& each) { return each.second < packet.time - longest; });
   if (!last_ || packet.ttl != last_->ttl) {
     return false;
   }
@@ -31,8 +39,12 @@ bool ServerHeaders::was_overtaken(const Packet& packet) {
     return skipped_.erase(*packet.ip_id) > 0;
   }
   const int64_t ticks = distance(last_->timestamp.value_or(0), packet.timestamp.value_or(0));
-  return packet.time - last_->time < kOvertaking && packet.flow_label == last_->flow_label &&
-         distance(last_->seq, packet.seq) < 0 && ticks >= -1 && ticks <= 0;
+  const int64_t acknowledged = distance(last_->ack, packet.ack);
+  const bool is_behind = distance(last_->seq, packet.seq) < 0 ||
+                         (of_one_socket && acknowledged <= 0 &&
+                          (acknowledged < 0 || ticks < 0 || edge_step(packet) < 0));
+  return is_behind && packet.time - last_->time < longest &&
+         packet.flow_label == last_->flow_label && ticks <= 0 && -ticks * kTick <= longest;
 }
 
 // A new label is drawn at random, so none comes back. But a receiver that holds a full segment for
@@ -76,7 +88,6 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
     quickest_timestamp_ = packet.timestamp.value_or(0);
   } else {
     const Packet& before = *last_;
-    const int64_t acknowledged = distance(before.ack, packet.ack);
     // Linux gives IP ID 0 to what it sends without a full socket, and counts up in between.
     const bool counts = packet.ip_id.value_or(0) != 0 && before.ip_id.value_or(0) != 0;
     const auto skipped = static_cast<uint16_t>(counts ? *packet.ip_id - *before.ip_id - 1 : 0);
@@ -88,14 +99,13 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
     expect(packet.ttl == before.ttl, "break_in_ttl");
     expect(packet.traffic_class == before.traffic_class, "break_in_traffic_class");
     expect(packet.may_fragment == before.may_fragment, "break_in_dont_fragment");
-    expect(acknowledged >= 0, "break_in_ack");
+    expect(distance(before.ack, packet.ack) >= 0, "break_in_ack");
     expect(packet.timestamp.has_value() == before.timestamp.has_value() &&
                (!packet.timestamp ||
                 (keeps_time(packet) && distance(*before.timestamp, *packet.timestamp) >= 0)),
            "break_in_timestamp");
     // The window's right edge never retreats, but for the rounding of its scale.
-    expect(acknowledged + window(packet) - window(before) > -(1 << window_scale_),
-           "break_in_window");
+    expect(edge_step(packet) > -(1 << window_scale_), "break_in_window");
     findings.changes_flow_label = packet.flow_label != before.flow_label && !before.has(kSyn);
     expect(keeps_flow_label(packet), "break_in_flow_label");
   }

@@ -28,6 +28,7 @@ class ServerHeaders {
 
  private:
   [[nodiscard]] int64_t window(const Packet& packet) const;
+  [[nodiscard]] int64_t edge_step(const Packet& packet) const;
   bool was_overtaken(const Packet& packet);
   bool keeps_flow_label(const Packet& packet);
   bool keeps_time(const Packet& packet);

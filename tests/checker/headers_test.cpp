@@ -5,6 +5,7 @@
 namespace checker {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::StrEq;
@@ -67,6 +68,46 @@ TEST_F(HeadersTest, TheTtlStaysAndTheAcknowledgementRises) {
   packet_.ttl = 63;
   packet_.ack -= 1;
   EXPECT_THAT(breaks(), ElementsAre(StrEq("break_in_ttl"), StrEq("break_in_ack")));
+}
+
+// Two bare acknowledgements of an upload over IPv6, of which the older comes second.
+class SwappedTest : public HeadersTest {
+ protected:
+  std::vector<const char*> swap(bool newer_is_marked, bool older_is_marked, int ticks = 0) {
+    Packet older = packet_;
+    packet_.ack += 2856;
+    packet_.marked = newer_is_marked;
+    EXPECT_THAT(breaks(), IsEmpty());
+    older.marked = older_is_marked;
+    older.time += stall_;
+    older.timestamp = *older.timestamp + ticks;
+    return headers_.follow(older).breaks;
+  }
+
+  Time stall_ = 0;
+};
+
+TEST_F(SwappedTest, ARealServersProcessorsDoThat) { EXPECT_THAT(swap(true, true, -1), IsEmpty()); }
+
+TEST_F(SwappedTest, AlsoWhileItsMachineStalls) {
+  stall_ = kSecond / 4;
+  EXPECT_THAT(swap(true, true, -250), IsEmpty());
+}
+
+TEST_F(SwappedTest, ButNotIfItsClockSaysThatTheOlderIsNewer) {
+  EXPECT_THAT(swap(true, true, 1), Contains(StrEq("break_in_ack")));
+}
+
+TEST_F(SwappedTest, ARelayMayNot) {
+  EXPECT_THAT(swap(false, false), Contains(StrEq("break_in_ack")));
+}
+
+TEST_F(SwappedTest, ARelayMayNotFallBehindTheDecoy) {
+  EXPECT_THAT(swap(true, false), Contains(StrEq("break_in_ack")));
+}
+
+TEST_F(SwappedTest, NorTheDecoyBehindARelay) {
+  EXPECT_THAT(swap(false, true), Contains(StrEq("break_in_ack")));
 }
 
 }  // namespace

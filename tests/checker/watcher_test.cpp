@@ -145,12 +145,12 @@ TEST_F(WatcherTest, AnIpIdThatJumps) {
   EXPECT_EQ(reports_[0]["events"]["ip_id_skip"].size(), 1U);
 }
 
-TEST_F(WatcherTest, APacketMayBeOvertakenButOnlyBriefly) {
+TEST_F(WatcherTest, ARelaysPacketMayBeOvertakenButOnlyBriefly) {
   for (const uint16_t id : {7, 10, 8, 11, 9}) {
     now_ += id == 9 ? kSecond / 100 : 0;
     Packet packet = down(6, "");
     packet.ip_id = id;
-    carry_down(packet);
+    relay_sends(packet);
   }
   events();
   EXPECT_EQ(reports_[0]["events"]["header_break"], nlohmann::json::array({now_}));
