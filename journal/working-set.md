@@ -29,6 +29,13 @@ and now under 30.
 Refusals first doubled a tunnel's pause between flows, fading over 3 s. That settles at about 3 flows a second, which looked modest beside a page's burst. But a user who is served averages 0.4, and in a crowd that was
 refused the flows rose from 400 to 1,450 a second and stayed there. The pause now fades over 30 s, spans tunnels, and reaches 3 s.
 
+Two faults showed in the simulator, 14 times in ten million handoffs.
+
+| Streams | Cause | Rule now |
+|---|---|---|
+| Had not ended after 100 s | One decoy lay so near its gate that it won most races. Each loss passed for a refusal by the station, and each rare win cleared its record, so the pause for all decoys stayed at 3 s. | A decoy's failure counts against the station only if no other that works is taken over half as often again. |
+| Failed though their relay lived | A SYN that was never answered kept passing its address's turn to IPv6, which led nowhere, for 30 s. | A flow speaks only for the turn in which it began. |
+
 ## A relay without power
 
 Its streams waited 45 s, because a client cannot tell a dead relay from a fault on the way. It could infer it from another relay that answers by the same route, but a relay that is only overloaded

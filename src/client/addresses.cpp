@@ -45,20 +45,20 @@ void Addresses::follow(const IpAddress& address) {
   }
 }
 
-void Addresses::kept_waiting(const IpAddress& address, Duration waited) {
+void Addresses::kept_waiting(const Try& tried, Duration waited) {
   const bool rival =
       std::any_of(turns_.begin() + 1, turns_.end(), [](const Turn& turn) { return !turn.tried; });
-  if (rival && address == current() && waited > (current_works() ? kSecondSyn : kHeadStart)) {
+  if (rival && tried == next_try() && waited > (current_works() ? kSecondSyn : kHeadStart)) {
     pass_turn();
   }
 }
 
-Addresses::Verdict Addresses::broke_down(const IpAddress& address) {
-  return address == current() ? pass_turn() : Verdict::kTryAnother;
+Addresses::Verdict Addresses::broke_down(const Try& tried) {
+  return tried == next_try() ? pass_turn() : Verdict::kTryAnother;
 }
 
-Addresses::Verdict Addresses::met_no_station(const IpAddress& address) {
-  if (address != current()) {
+Addresses::Verdict Addresses::met_no_station(const Try& tried) {
+  if (tried != next_try()) {
     return Verdict::kTryAnother;
   }
   if (current_works() && --turns_.front().lives > 0) {
@@ -66,12 +66,13 @@ Addresses::Verdict Addresses::met_no_station(const IpAddress& address) {
   }
   answered_in_round_ = true;
   for (Turn& turn : turns_) {
-    turn.tried |= turn.address.is_v4() == address.is_v4();
+    turn.tried |= turn.address.is_v4() == current().is_v4();
   }
   return pass_turn();
 }
 
 Addresses::Verdict Addresses::pass_turn() {
+  ++turns_passed_;
   const bool was_v4 = current().is_v4();
   turns_.front() = {.address = current(), .tried = true};
   has_own_news_ = true;

@@ -15,9 +15,19 @@ class Addresses {
   // What to hold against the decoy. A round is judged by the try that got furthest.
   enum class Verdict : uint8_t { kTryAnother, kNoStation, kDown };
 
+  // One flow's use of an address. It speaks only for the turn in which it began: an old SYN that is
+  // never answered says nothing of the later ones.
+  struct Try {
+    IpAddress address;
+    unsigned turn = 0;
+
+    bool operator==(const Try&) const = default;
+  };
+
   explicit Addresses(const std::vector<IpAddress>& listed);
 
   [[nodiscard]] const IpAddress& current() const { return turns_.front().address; }
+  [[nodiscard]] Try next_try() const { return {current(), turns_passed_}; }
   [[nodiscard]] bool current_works() const { return turns_.front().lives > 0; }
 
   void met_station(const IpAddress& address);
@@ -25,12 +35,12 @@ class Addresses {
   // that family.
   void follow(const IpAddress& address);
   // Its SYN has been unanswered for this long. The next may race it, as in RFC 8305.
-  void kept_waiting(const IpAddress& address, Duration waited);
+  void kept_waiting(const Try& tried, Duration waited);
 
   // No handshake was completed.
-  Verdict broke_down(const IpAddress& address);
+  Verdict broke_down(const Try& tried);
   // Each such try costs a visit, so it counts for its whole family.
-  Verdict met_no_station(const IpAddress& address);
+  Verdict met_no_station(const Try& tried);
 
  private:
   struct Turn {
@@ -47,6 +57,7 @@ class Addresses {
 
   // The one in use comes first.
   std::vector<Turn> turns_;
+  unsigned turns_passed_ = 0;
   bool answered_in_round_ = false;
   bool has_own_news_ = false;
 };

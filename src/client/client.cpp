@@ -158,8 +158,9 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
     decoys_.forget_network();
   }
   flow.decoy().succeeded();
-  flow.decoy().addresses().met_station(flow.address());
-  decoys_.met_station(flow.address());
+  flow.decoy().raced(true, flow.started(), now);
+  flow.decoy().addresses().met_station(flow.tried().address);
+  decoys_.met_station(flow.tried().address);
   errands_.expect_tickets(std::move(reader));
   sessions_.handle_proof(now);
   diagnosis_.handle_proof();
@@ -171,14 +172,18 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   Decoy& decoy = flow.decoy();
   using enum Addresses::Verdict;
   const bool answered = setback == Flow::Setback::kNotTakenOver;
-  const bool refused = answered && flow.session() && decoy.has_worked();
+  if (answered && decoy.has_worked() && flow.session() &&
+      flow.started() < flow.session()->doubted) {
+    decoy.raced(false, flow.started(), now);
+  }
+  const bool refused = answered && flow.session() && decoys_.is_dependable(decoy);
   if (refused) {
     sessions_.handle_refusal(flow, now);
   }
   // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
   if (!refused || flow.session()->doubted == kNever) {
-    const auto verdict = answered ? decoy.addresses().met_no_station(flow.address())
-                                  : decoy.addresses().broke_down(flow.address());
+    const auto verdict = answered ? decoy.addresses().met_no_station(flow.tried())
+                                  : decoy.addresses().broke_down(flow.tried());
     if (verdict == kNoStation) {
       decoy.failed(flow.started(), now);
     } else if (verdict == kDown) {

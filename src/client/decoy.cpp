@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMostTickets = 4;
 constexpr unsigned kMostDoublings = 12;
+constexpr float kLatestRace = 0.2F;
 
 Duration rest(unsigned doublings) { return 125ms * (1 << std::min(doublings, kMostDoublings)); }
 
@@ -64,6 +65,13 @@ void Decoy::awaited(uint64_t end, bool came) {
   }
   if (horizon() != before) {
     deck_->replan(path());
+  }
+}
+
+void Decoy::raced(bool won, Instant started, Instant now) {
+  if (started >= last_race_) {
+    last_race_ = now;
+    win_rate_ += kLatestRace * ((won ? 1.0F : 0.0F) - win_rate_);
   }
 }
 

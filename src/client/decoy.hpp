@@ -41,6 +41,11 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   void awaited(uint64_t end, bool came);
   [[nodiscard]] uint64_t horizon() const { return horizon_.limit(); }
 
+  // Whether a flow was taken over or answered by the decoy, with no sign that its relay was away.
+  void raced(bool won, Instant started, Instant now);
+  // Of its latest flows. One that lies near its gate often answers before a relay can claim.
+  [[nodiscard]] float win_rate() const { return win_rate_; }
+
   void succeeded();
   // Flows that were under way together fail for one cause, and count once.
   void failed(Instant started, Instant now);
@@ -85,6 +90,8 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   Addresses addresses_;
   bool likely_;
   bool worked_ = false;
+  float win_rate_ = 1;
+  Instant last_race_ = Instant::min();
   unsigned failures_ = 0;
   Instant last_failure_ = Instant::min();
   Instant rests_until_ = Instant::min();

@@ -80,7 +80,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       context_(context),
       station_(std::move(station)),
       decoy_(std::move(decoy)),
-      address_(decoy_->endpoint().address),
+      try_(decoy_->addresses().next_try()),
       card_(std::move(card)),
       session_(std::move(session)),
       tag_(tag),
@@ -168,7 +168,7 @@ void Flow::report_break() {
 
 void Flow::race(Instant now) {
   if (!connected_) {
-    decoy_->addresses().kept_waiting(address_, now - started_);
+    decoy_->addresses().kept_waiting(try_, now - started_);
   }
   if (is_raced() && decoy_->addresses().current_works()) {
     set_back_ = true;

@@ -84,7 +84,7 @@ class Flow {
   [[nodiscard]] bool ended() const { return ended_; }
   // Its SYN is unanswered, and the decoy's turn has passed to another address.
   [[nodiscard]] bool is_raced() const {
-    return !connected_ && address_ != decoy_->endpoint().address;
+    return !connected_ && try_.address != decoy_->endpoint().address;
   }
   // Neither taken over nor given up yet.
   [[nodiscard]] bool undecided() const { return !proved_ && !set_back_; }
@@ -101,7 +101,7 @@ class Flow {
   }
 
   [[nodiscard]] Decoy& decoy() const { return *decoy_; }
-  [[nodiscard]] const IpAddress& address() const { return address_; }
+  [[nodiscard]] const Addresses::Try& tried() const { return try_; }
   [[nodiscard]] const std::shared_ptr<Session>& session() const { return session_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] Instant started() const { return started_; }
@@ -131,7 +131,7 @@ class Flow {
   Context context_;
   std::shared_ptr<const Station> station_;
   std::shared_ptr<Decoy> decoy_;
-  IpAddress address_;
+  Addresses::Try try_;
   Card card_;
   std::shared_ptr<Session> session_;
   crypto::Tag tag_;

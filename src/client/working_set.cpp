@@ -17,6 +17,8 @@ constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
 // One that has never worked gets its next try no sooner.
 constexpr Duration kTryAgain = 30s;
+// A decoy is at fault itself once another's flows are taken over this many times as often.
+constexpr float kOutclassed = 1.5F;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
                                Kind::kPages, Kind::kLightPages, Kind::kDownloads};
@@ -287,6 +289,12 @@ Duration WorkingSet::round_trip() const {
              offered_, {},
              [](const auto& decoy) { return std::pair(!decoy->has_worked(), decoy->round_trip()); })
       ->round_trip();
+}
+
+bool WorkingSet::is_dependable(const Decoy& decoy) const {
+  return decoy.has_worked() && std::ranges::none_of(offered_, [&](const auto& other) {
+           return other->works() && other->win_rate() > kOutclassed * decoy.win_rate();
+         });
 }
 
 bool WorkingSet::has_untried(Kind kind) const {

@@ -434,11 +434,51 @@ TEST_F(ClientTest, BacksOffFromDecoysWhoseHandshakesFail) {
   }
 }
 
+TEST(Client, OneDecoyThatIsSeldomTakenOverDoesNotSlowTheOthers) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    World world({site({.host = "near.example", .upload = 2000, .download = 12'000, .calls = 4}),
+                 site({.host = "far.example", .upload = 9000, .download = 9000})},
+                seed);
+    size_t arrived = 0;
+    world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+      if (event.kind == tunnel::Event::Kind::kOpened) {
+        tunnel->write(event.stream, Bytes(2'000'000));
+      }
+    };
+    world.application = [&](const Event& event) {
+      while (const size_t size = world.client().peek(event.stream).size()) {
+        arrived += size;
+        world.client().consume(event.stream, size);
+      }
+    };
+    world.client().open({"blocked.example", 443}, world.now());
+    ASSERT_TRUE(world.run(5s, [&] { return arrived > 0; }));
+    world.sites[0].refused = 0.7;
+    EXPECT_TRUE(world.run(60s, [&] { return arrived == 2'000'000; })) << arrived;
+  }
+}
+
+TEST(Client, AnUnansweredSynDoesNotKeepLaterFlowsFromItsAddress) {
+  World world({site({.upload = 8000, .download = 3000, .calls = 20})});
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  world.run(30s);
+  world.sites[0].route = Route::kSilent;
+  world.client().open({"blocked.example", 443}, world.now());
+  ASSERT_TRUE(world.run(1s, [&, before = world.dialled] { return world.dialled > before; }));
+  world.sites[0].route = Route::kBlocked;
+  world.run(2s);
+  world.sites[0].route = Route::kTapped;
+  const size_t before = world.sites[0].flows;
+  EXPECT_TRUE(world.run(8s, [&] { return world.sites[0].flows > before; }));
+}
+
 TEST_F(ClientTest, RefusalsMakeItStartFewerFlowsAndNotMore) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
   const auto flows_while_busy = [&](double refused) {
-    world_.refused = refused;
+    for (Site& each : world_.sites) {
+      each.refused = refused;
+    }
     const size_t before = flows();
     for (int second = 0; second < 20; ++second) {
       client_.write(id, Bytes(400'000), world_.now());

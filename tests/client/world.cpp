@@ -195,7 +195,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   bool take_over(const crypto::Offer& offer) {
     const bool full = offer.profile == hosted_.full.id;
     const auto known = world_.tunnels_.find(rehomed_ ? 0 : offer.tunnel);
-    if ((world_.refused > 0 && world_.random_.unit() < world_.refused) ||
+    if ((site_.refused > 0 && world_.random_.unit() < site_.refused) ||
         (full && !world_.relay_has_profiles) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
         (known == world_.tunnels_.end() &&

@@ -29,6 +29,8 @@ struct Site {
   // The censor lets a flow bring no more than this.
   uint64_t freeze_after = UINT64_MAX;
   Ipv6 ipv6 = Ipv6::kNone;
+  // The share of its flows that stay plain: it answers too soon, or the relay is overloaded.
+  double refused = 0;
 
   // What has happened to it.
   size_t flows = 0;
@@ -72,8 +74,6 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
-  // The share of flows that an overloaded relay leaves plain.
-  double refused = 0;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;
   // The user's programs, and the relay's side of their streams.
