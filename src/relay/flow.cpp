@@ -12,6 +12,8 @@ using backplane::Status;
 using Remains = backplane::Release::Remains;
 
 constexpr size_t kMaxHeld = 64;
+// For a tap that pings, but has no room for the flow.
+constexpr Duration kLongestAsking = 2 * backplane::kSilence;
 
 // To take the answer to an earlier claim for a refusal would leave the gate with a live owner that
 // knows nothing of the flow.
@@ -49,7 +51,7 @@ void Flow::follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret
 
 void Flow::adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now) {
   // A gate that grants the claim unheard offers the flow to nobody else.
-  state_ = Adopting{now + backplane::kOwnLease};
+  state_ = Adopting{.deadline = now + backplane::kOwnLease, .is_over = orphan.closed != 0};
   notices_.set_gate(gate.id);
   notices_.set_born(orphan.age.born(at));
   notices_.claim(
@@ -126,9 +128,7 @@ void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant n
       handle_claim_reply(*reply, tap, at, now);
     }
   } else if (kind == Kind::kOwnReply) {
-    if (const auto reply = message.as<backplane::OwnReply>()) {
-      handle_own_reply(*reply, tap, now);
-    }
+    handle_own_reply(message, tap, now);
   } else if (const auto reply = message.as<backplane::Reply>()) {
     handle_reply(kind, *reply, tap, now);
   }
@@ -152,7 +152,7 @@ void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
   if (tap.id != notices_.gate()) {
     return;
   }
-  if (is<Speaking, TimeWait>()) {
+  if (is<Asking, Speaking, TimeWait>()) {
     handle_refusal(0, now);
   } else if (restarted && is<Claiming, Adopting>()) {
     // Rule C. A successor may have spoken, so only the taps can tell whether the flow is plain.
@@ -164,7 +164,7 @@ void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
 }
 
 bool Flow::takes_straggler(Instant now) {
-  if (is<Speaking>()) {
+  if (is<Asking, Speaking>()) {
     // That tap has closed the flow, and nothing reopens an entry.
     handle_refusal(0, now);
     schedule(now);
@@ -177,7 +177,7 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
   const Instant at = std::min(tap.to_local(header.time), now);
   Voice* voice = this->voice();
   // Under an open claim the follower must stay as it was claimed, so that the will is true.
-  const bool must_wait = is<Claiming, Adopting>()
+  const bool must_wait = is<Claiming, Adopting, Asking>()
                              ? header.kind != Kind::kFromDecoy && header.kind != Kind::kStray
                              : is<Following>() && !handoff()->following();
   if (must_wait) {
@@ -243,14 +243,14 @@ void Flow::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap
   }
 }
 
-void Flow::handle_claim_reply(const backplane::ClaimReply& reply, Tap& gate, Instant at,
+void Flow::handle_claim_reply(const backplane::ClaimReply& reply, const Tap& gate, Instant at,
                               Instant now) {
   if (!is<Claiming, Adopting>() || gate.id != notices_.gate() ||
       !answers(reply, *notices_.claim()) || at + backplane::kStaleGrant < now) {
     return;
   }
   if (reply.status == Status::kOk) {
-    win(reply, gate, at, now);
+    win(reply, at, now);
   } else if (is<Claiming>() && reply.status == Status::kMoved) {
     follow_again();
     handoff()->handle_count(reply.passed);
@@ -263,19 +263,27 @@ void Flow::handle_claim_reply(const backplane::ClaimReply& reply, Tap& gate, Ins
   }
 }
 
-void Flow::handle_own_reply(const backplane::OwnReply& reply, const Tap& tap, Instant now) {
+void Flow::handle_own_reply(const backplane::Message& message, const Tap& tap, Instant now) {
+  const auto body = message.as<backplane::OwnReply>();
+  if (!body || !is<Asking, Speaking>()) {
+    return;
+  }
+  const backplane::OwnReply& reply = *body;
   // We may have owned the flow before, and this be the answer to that epoch's notice.
   const bool is_stale = reply.epoch != 0 && reply.epoch <= notices_.epoch() &&
                         (reply.status == Status::kTaken ||
                          (reply.status == Status::kOk && reply.epoch != notices_.epoch()));
-  if (!is<Speaking>() || is_stale || reply.status == Status::kFull) {
+  if (is_stale || reply.status == Status::kFull) {
     return;
   }
-  if (reply.status == Status::kOk) {
-    notices_.acknowledge(Kind::kOwn, tap.id);
+  if (reply.status != Status::kOk) {
+    return handle_refusal(reply.epoch, now);
+  }
+  const bool was_awaited = notices_.acknowledge(Kind::kOwn, tap.id);
+  if (is<Speaking>()) {
     voice()->handle_progress(reply.client, std::min(tap.to_local(reply.client.advanced), now), now);
-  } else {
-    handle_refusal(reply.epoch, now);
+  } else if (was_awaited) {
+    held_.push_back({message.header, to_bytes(message.body)});
   }
 }
 
@@ -295,7 +303,7 @@ void Flow::handle_reply(Kind kind, const backplane::Reply& reply, const Tap& tap
 
 // We can no longer speak. `epoch` is the latest that a tap knows, or 0.
 void Flow::handle_refusal(uint16_t epoch, Instant now) {
-  context_.stats.endings.back() += voice()->closed_at() == kNever ? 1 : 0;
+  context_.stats.endings.back() += is<Asking>() || voice()->closed_at() == kNever ? 1 : 0;
   if (epoch > notices_.epoch()) {
     forget();
   } else {
@@ -305,13 +313,19 @@ void Flow::handle_refusal(uint16_t epoch, Instant now) {
 
 void Flow::replay_held(Instant now) {
   for (const HeldPacket& held : std::exchange(held_, {})) {
-    if (const Tap* tap = context_.port.find(held.header.from.node)) {
+    const Tap* tap = context_.port.find(held.header.from.node);
+    if (tap != nullptr && held.header.kind == Kind::kOwnReply) {
+      handle_own_reply({held.header, held.packet}, *tap, now);
+    } else if (tap != nullptr) {
       handle_packet({held.header, held.packet}, *tap, now);
     }
   }
 }
 
 void Flow::decide(Instant now) {
+  if (is<Asking>() && notices_.settled(now)) {
+    resume(now);
+  }
   auto* following = std::get_if<Following>(&state_);
   if (following == nullptr) {
     return;
@@ -335,18 +349,28 @@ void Flow::follow_again() {
   }
 }
 
-void Flow::win(const backplane::ClaimReply& reply, Tap& gate, Instant at, Instant now) {
+void Flow::win(const backplane::ClaimReply& reply, Instant at, Instant now) {
   notices_.own(reply, now);
   Handoff* handoff = this->handoff();
-  if (handoff != nullptr && now - handoff->offered_at() > backplane::kGateSilence) {
-    // Rule B. To speak now would send seconds' worth of packets in one instant.
+  if (handoff != nullptr ? now - handoff->offered_at() > backplane::kGateSilence
+                         : std::get<Adopting>(state_).is_over) {
+    // Rule B. To speak now would send seconds' worth of packets in one instant, or follow a reset.
     context_.stats.count(Outcome::kGateSilent);
     release(now);
   } else if (handoff != nullptr) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};
-  } else if (auto voice = succeed(context_, notices_, reply, gate, now)) {
+  } else {
+    state_ = Asking{std::make_unique<backplane::ClaimReply>(reply), now + kLongestAsking};
+  }
+  replay_held(now);
+}
+
+void Flow::resume(Instant now) {
+  const backplane::ClaimReply& won = *std::get<Asking>(state_).won;
+  Tap* gate = context_.port.find(notices_.gate());
+  if (auto voice = gate != nullptr ? succeed(context_, notices_, won, *gate, now) : nullptr) {
     context_.stats.count(Outcome::kSucceeded);
     state_ = Speaking{std::move(voice)};
   } else {
@@ -394,6 +418,12 @@ void Flow::forget() {
 void Flow::expire(Instant now) {
   if (is<Following>()) {
     give_up(handoff()->excuse(), now);
+  } else if (auto* asking = std::get_if<Asking>(&state_)) {
+    // A pause of our own does not count.
+    asking->deadline = context_.running_since + kLongestAsking;
+    if (asking->deadline <= now) {
+      resume(now);
+    }
   } else if (is<Speaking>()) {
     close(now);
   } else if (const auto* time_wait = std::get_if<TimeWait>(&state_)) {

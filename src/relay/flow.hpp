@@ -8,7 +8,7 @@
 
 namespace refract::relay {
 
-// A carried packet that came before its flow could use it.
+// A carried packet, or a tap's report on the client, that came before its flow could use it.
 struct HeldPacket {
   backplane::Header header;
   Bytes packet;
@@ -52,7 +52,7 @@ class Flow final : private Timed {
   }
   [[nodiscard]] bool is_following() const { return is<Following, Claiming>(); }
   // Whether the client depends on us for this connection, or may.
-  [[nodiscard]] bool is_ours() const { return is<Claiming, Adopting, Speaking>(); }
+  [[nodiscard]] bool is_ours() const { return is<Claiming, Adopting, Asking, Speaking>(); }
   [[nodiscard]] bool is_copy() const { return is<KeepingCopy>(); }
 
  private:
@@ -68,6 +68,13 @@ class Flow final : private Timed {
   };
   // A successor's claim is open.
   struct Adopting {
+    Instant deadline;
+    // The gate has waited too long for one, so the flow is only released.
+    bool is_over = false;
+  };
+  // A successor has won, but any tap may have closed the flow. It is mute until they have answered.
+  struct Asking {
+    std::unique_ptr<backplane::ClaimReply> won;
     Instant deadline;
   };
   struct Speaking {
@@ -109,8 +116,9 @@ class Flow final : private Timed {
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
   void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at,
                           Instant now);
-  void handle_claim_reply(const backplane::ClaimReply& reply, Tap& gate, Instant at, Instant now);
-  void handle_own_reply(const backplane::OwnReply& reply, const Tap& tap, Instant now);
+  void handle_claim_reply(const backplane::ClaimReply& reply, const Tap& gate, Instant at,
+                          Instant now);
+  void handle_own_reply(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
@@ -120,7 +128,8 @@ class Flow final : private Timed {
   // The changes of state.
   void decide(Instant now);
   void follow_again();
-  void win(const backplane::ClaimReply& reply, Tap& gate, Instant at, Instant now);
+  void win(const backplane::ClaimReply& reply, Instant at, Instant now);
+  void resume(Instant now);
   void give_up(Outcome outcome, Instant now);
   void close(Instant now);
   void release(Instant now);
@@ -143,7 +152,8 @@ class Flow final : private Timed {
   std::optional<Counted> on_decoy_;
   Notices notices_;
   std::vector<HeldPacket> held_;
-  std::variant<Forgotten, Following, Claiming, Adopting, Speaking, TimeWait, Released, KeepingCopy>
+  std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released,
+               KeepingCopy>
       state_;
 };
 

@@ -62,7 +62,7 @@ cover::PerSide<uint64_t> position(const Will& will, const cover::Visit& visit, u
 std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
                                const backplane::ClaimReply& won, Tap& gate, Instant now) {
   auto header = header_of(won.last);
-  if (!header) {
+  if (!header || header->has(tcp::kRst)) {
     return nullptr;
   }
   header->seq = {won.next_seq};

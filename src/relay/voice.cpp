@@ -13,8 +13,6 @@ constexpr Duration kLateness = 2s;
 constexpr Duration kLongestBlockedWrite = 60s;
 constexpr Duration kLongestClose = 120s;
 constexpr Duration kBetweenCalls = 40us;
-// A successor's connection stays in the past until the taps have said what the client did then.
-constexpr Duration kTimeForReports = 3ms;
 constexpr Duration kLongestRoundTrip = 300ms;
 
 }  // namespace
@@ -45,7 +43,7 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
       distance_(distance),
       connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last,
                   profile_->habits, distance, *this, context.random) {
-  begins_at_ = now + kTimeForReports;
+  began_at_ = now;
   inquire_at_ = now + kLongestRoundTrip;
   inherited_ack_ = received_to_ = last.ack;
   inherited_echo_ = {last.timestamps.echo};
@@ -106,7 +104,7 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
   const FlowKey& key = notices_.flow().key;
   if (client.known == backplane::ClientProgress::kReset) {
     // The connection judges it. A later one has come to us already.
-    if (at < begins_at_) {
+    if (at < began_at_) {
       now_ = now;
       connection_.handle_segment(
           {{.seq = {client.seq_end}, .flags = tcp::kRst}, key.client, key.decoy}, at);
@@ -191,8 +189,7 @@ void Voice::handle_timer(Instant now) {
 // wake-up of its own before its first packet can be due.
 Instant Voice::next_departure() const {
   const Instant write = playing_ ? write_at_ : kNever;
-  return std::max(begins_at_, std::min(connection_.next_timer(),
-                                       write == kNever ? kNever : write + distance_.delay));
+  return std::min(connection_.next_timer(), write == kNever ? kNever : write + distance_.delay);
 }
 
 Instant Voice::next_timer() const {

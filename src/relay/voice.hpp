@@ -122,7 +122,7 @@ class Voice final : private tcp::Host {
   std::optional<tcp::Seq> reported_ack_;
   tcp::Seq inherited_echo_;
   tcp::Seq received_to_;
-  Instant begins_at_ = Instant::min();
+  Instant began_at_ = Instant::min();
   // While nothing is known of the client, which may lack the dead relay's last bytes.
   Instant inquire_at_ = kNever;
   std::unique_ptr<Recall> recall_;

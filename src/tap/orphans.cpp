@@ -1,6 +1,5 @@
 #include "tap/orphans.hpp"
 
-#include "tap/path/client_side.hpp"
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
@@ -12,7 +11,7 @@ bool Orphans::is_orphan(const Entry& entry, Instant now) const {
 
 void Orphans::note(Entry& entry, Instant now) {
   if (is_orphan(entry, now)) {
-    orphans_.try_emplace(&entry, Offers{.due = now});
+    orphans_.try_emplace(&entry, Offers{.found = now, .due = now});
   }
 }
 
@@ -34,22 +33,12 @@ bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
   constexpr Duration kLongestWait = 250ms;
-  if (const Instant heard = shared_.shards_heard; now - heard > backplane::kGateSilence) {
-    cut_off_at_ = heard;
-  }
   std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
   if (is_isolated(shards_up, now)) {
     return;
   }
   size_t sent = 0;
   for (auto& [entry, offers] : orphans_) {
-    if (entry->born <= cut_off_at_) {
-      // The word is read first, so that a claim which has just won is not closed.
-      if (const uint64_t word = raw::peek(entry->state_word); is_orphan(*entry, now)) {
-        close_owned(*entry, word);
-      }
-      continue;
-    }
     if (now < offers.due || sent >= kMostDatagrams) {
       continue;
     }
@@ -63,6 +52,8 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     describe_entry(shared_, *entry, orphan, now);
     // A tentative grant too is succeeded at its epoch.
     orphan.epoch = entry->state().epoch;
+    // Another tap may have had the client reset by now, and be gone when the successor asks.
+    orphan.closed = static_cast<uint8_t>(now - offers.found > backplane::kDoubt);
     courier_.send(*successor, orphan, now);
     ++sent;
   }

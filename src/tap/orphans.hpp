@@ -16,8 +16,9 @@ class Orphans {
   [[nodiscard]] size_t size() const { return orphans_.size(); }
 
  private:
-  // When an orphan was first offered, and is next.
+  // When an orphan was found, was first offered, and is next.
   struct Offers {
+    Instant found;
     Instant first = kNever;
     Instant due;
   };
@@ -33,9 +34,6 @@ class Orphans {
   uint64_t most_up_ = 0;
   Instant most_up_at_;
   Instant calm_at_;
-  // Rule B. From then on we were cut off for so long that an owner may have released its flows at
-  // the other taps. Their clients may have had resets since, so no successor may speak.
-  Instant cut_off_at_ = Instant::min();
 };
 
 }  // namespace refract::tap

@@ -24,7 +24,7 @@ class Connection::Impl {
          std::span(follower.trace_.from_client).subspan(replica_.client_sightings)) {
       backlog_.push_back(seen);
     }
-    outbox_.start(0, follower.decoy_bytes());
+    outbox_.start(follower.decoy_bytes());
     socket().speak(outbox_);
   }
 
@@ -35,7 +35,7 @@ class Connection::Impl {
         random_(random),
         replica_(legacy, last, client.address.is_v4(), habits, distance, random),
         outbox_(client, decoy, replica_.clock, socket().sender(), distance, host, random) {
-    outbox_.start(socket().sender().sent() - last.fin_sent, {});
+    outbox_.inherit(socket().sender().sent(), last.fin_sent);
     socket().speak(outbox_);
   }
 
@@ -80,7 +80,7 @@ class Connection::Impl {
     run_until(now - distance_.delay);
     if (!outbox_.flush(now)) {
       replica_.clock.advance(now - distance_.delay);
-      socket().abort(Ending::kHole);
+      socket().end_at_hole();
       report();
     }
     if (socket().ending() && outbox_.next_timer() == kNever) {

@@ -17,13 +17,17 @@ Outbox::Outbox(const Endpoint& client, const Endpoint& decoy, const KernelClock&
   segment_.destination = client;
 }
 
-void Outbox::start(int64_t offset, ByteView sent_by_decoy) {
-  inherited_ = offset;
-  filled_ = announced_ = offset + std::ssize(sent_by_decoy);
+void Outbox::start(ByteView sent_by_decoy) {
+  filled_ = announced_ = std::ssize(sent_by_decoy);
   if (!sent_by_decoy.empty()) {
-    writes_.push_back({{offset, filled_}, make_block(sent_by_decoy.size())});
+    writes_.push_back({{0, filled_}, make_block(sent_by_decoy.size())});
     std::ranges::copy(sent_by_decoy, writes_.back().bytes.get());
   }
+}
+
+void Outbox::inherit(int64_t sent, bool fin_sent) {
+  emitted_ = sent;
+  inherited_ = filled_ = announced_ = sent - (fin_sent ? 1 : 0);
 }
 
 void Outbox::announce(size_t length) {
@@ -63,11 +67,12 @@ bool Outbox::flush(Instant now) {
       recall_at_ = now + kRecallInterval;
       break;
     }
+    restamp(waiting_.front(), now - due_);
     if (recalled == Recalled::kLost) {
+      emit_reset(waiting_.front().outgoing);
       waiting_.clear();
       return false;
     }
-    restamp(waiting_.front(), now - due_);
     if (emit_segment(waiting_.front().outgoing)) {
       waiting_.pop_front();
     }
@@ -100,6 +105,7 @@ bool Outbox::emit_segment(Outgoing& outgoing) {
   outgoing.header.seq += range.size();
   ++outgoing.header.ip_id;
   outgoing.header.flags &= ~kCwr;
+  emitted_ = std::max(emitted_, range.end + (segment_.has(kFin) ? 1 : 0));
 
   if (range.size() > 0) {
     fill_up_to(range.end);
@@ -111,6 +117,16 @@ bool Outbox::emit_segment(Outgoing& outgoing) {
   segment_.payload = packet.last(range.size());
   write_headers(segment_, packet);
   return last;
+}
+
+// It takes the IP ID of the first segment that will never leave, and follows the last byte that
+// did.
+void Outbox::emit_reset(Outgoing first) {
+  first.header.seq += emitted_ - first.bytes.start;
+  first.header.flags = kRst | kAck;
+  first.bytes = {emitted_, emitted_};
+  recalled_.clear();
+  emit_segment(first);
 }
 
 void Outbox::fill_up_to(int64_t offset) {

@@ -13,12 +13,14 @@ class Outbox final : public Socket::Output {
          const Sender& sender, Distance distance, Host& host, crypto::Random& random);
 
   // The stream starts with what the decoy sent, which may have to be sent again.
-  void start(int64_t offset, ByteView sent_by_decoy);
+  void start(ByteView sent_by_decoy);
+  // Or where a dead relay stopped. `sent` counts its FIN.
+  void inherit(int64_t sent, bool fin_sent);
   void announce(size_t length);
   void send(const Outgoing& outgoing) override;
 
   // Builds each packet that is due. False if one needs a dead relay's bytes that are lost: then
-  // all that waited has been dropped.
+  // a reset has left in place of all that waited.
   [[nodiscard]] bool flush(Instant now);
   [[nodiscard]] Instant next_timer() const {
     return waiting_.empty() ? kNever : std::max(due_, recall_at_);
@@ -51,6 +53,7 @@ class Outbox final : public Socket::Output {
   Recalled recall();
   // True when the burst's last segment has gone.
   bool emit_segment(Outgoing& outgoing);
+  void emit_reset(Outgoing first);
   void fill_up_to(int64_t offset);
   void copy(Range range, MutableBytes to) const;
   void release();
@@ -70,6 +73,8 @@ class Outbox final : public Socket::Output {
   Queue<uint32_t> unfilled_;
   // The bytes before this were a dead relay's.
   int64_t inherited_ = 0;
+  // Past the last byte or FIN that has left.
+  int64_t emitted_ = 0;
   Bytes recalled_;
   int64_t filled_ = 0;
   int64_t announced_ = 0;

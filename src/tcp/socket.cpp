@@ -233,11 +233,9 @@ void Socket::abort(Ending ending) {
   if (!is_open()) {
     return;
   }
-  // Once both ends have sent FIN, Linux drops the socket without a word. But with a hole the client
-  // has not seen ours, and would wait for ever.
-  if (ending == Ending::kHole || (state_ != State::kClosing && state_ != State::kLastAck)) {
-    // A successor's word of the client's window may be old, and a reset behind it is ignored.
-    const int64_t offset = ending == Ending::kHole ? sender_.sent() : acceptable_offset();
+  // Once both ends have sent FIN, Linux drops the socket without a word.
+  if (state_ != State::kClosing && state_ != State::kLastAck) {
+    const int64_t offset = acceptable_offset();
     transmit({offset, offset}, kRst | kAck, 0, 1);
   }
   end(ending, State::kClosed);

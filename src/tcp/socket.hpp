@@ -60,6 +60,8 @@ class Socket final : private Transmitter {
   void shutdown();
   void close();
   void abort(Ending ending = Ending::kAborted);
+  // The output has sent a reset in place of bytes that it lacks.
+  void end_at_hole() { end(Ending::kHole, State::kClosed); }
 
   // See Connection.
   void inquire();

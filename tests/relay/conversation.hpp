@@ -79,9 +79,10 @@ class Conversation {
                          .flow = flow, .status = status, .epoch = 1, .passed = decoy_packets});
   }
 
-  void acknowledge(backplane::Kind reply, uint16_t epoch) {
+  void acknowledge(backplane::Kind reply, uint16_t epoch) { acknowledge(rig_, reply, epoch); }
+  void acknowledge(Rig& rig, backplane::Kind reply, uint16_t epoch) {
     for (const uint16_t tap : {1, 2, 3}) {
-      rig_.send(tap, backplane::OwnReply{{.flow = flow, .epoch = epoch}}, reply);
+      rig.send(tap, backplane::OwnReply{{.flow = flow, .epoch = epoch}}, reply);
     }
   }
 

@@ -57,16 +57,19 @@ struct VoiceTest : testing::Test {
   // Gives the flow to another relay after the first `count` of this one's packets.
   void die_after(size_t count, Rig& heir) {
     inherit_after(count, heir, 0ms);
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
     heir.wait(30ms);
   }
 
-  void inherit_after(size_t count, Rig& heir, Duration silence) {
+  // No tap has answered its owner notice yet.
+  void inherit_after(size_t count, Rig& heir, Duration silence, uint8_t closed = 0) {
     rig.wait(20ms);
     auto emitted = rig.take(Kind::kEmit);
     emitted.resize(count);
     talk.hear(emitted);
     heir.wait(rig.now + silence - heir.now);
-    heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+    heir.send(Conversation::kGate,
+              backplane::Orphan{{.flow = talk.flow, .epoch = 1, .closed = closed}});
     EXPECT_EQ(heir.take<backplane::Claim>().at(0).epoch, 2);
     last = tcp::parse_segment(emitted.back().body).value();
     heir.send(
@@ -287,6 +290,45 @@ TEST_F(VoiceTest, ASuccessorCompletesAHalfSentRecordAndTheVisit) {
   EXPECT_EQ(heir.stats()[Outcome::kSucceeded], 1);
 }
 
+TEST_F(VoiceTest, ASuccessorNeverSpeaksIfAnyTapHasClosedTheFlow) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 100ms);
+  heir.send(Conversation::kGate, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
+  heir.wait(30ms);
+  heir.send(Conversation::kUpTap,
+            backplane::OwnReply{{.flow = talk.flow, .status = Status::kUnknown, .epoch = 1}});
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorOnlyReleasesAFlowThatItsGateSaysIsOver) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 4s, 1);
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorOnlyReleasesAFlowThatWasAborted) {
+  rig.wait(20ms);
+  tcp::Segment abort = tcp::parse_segment(rig.peek(Kind::kEmit).at(0).body).value();
+  abort.payload = {};
+  abort.flags = tcp::kRst | tcp::kAck;
+  Rig heir(small_fleet(), 2);
+  heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+  heir.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow,
+                                                       .epoch = 2,
+                                                       .next_seq = abort.seq.value,
+                                                       .last = talk.passed(tcp::to_packet(abort)),
+                                                       .will = claim.will});
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
 TEST_F(VoiceTest, ASuccessorAcknowledgesWhatWasDivertedToTheDeadRelay) {
   Rig heir(small_fleet(), 2);
   die_after(1, heir);
@@ -305,6 +347,7 @@ TEST_F(VoiceTest, ASuccessorAcknowledgesWhatWasDivertedToTheDeadRelay) {
 TEST_F(VoiceTest, ALateSuccessorDoesNotMakeUpForEveryTimeoutSince) {
   Rig heir(small_fleet(), 2);
   inherit_after(1, heir, 10s);
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
   heir.wait(20ms);
   std::set<uint32_t> starts;
   size_t repeats = 0;
@@ -344,6 +387,7 @@ TEST_F(VoiceTest, ASuccessorAnswersAtOnceWhatTheDecoyWouldHaveAnsweredByNow) {
                                                        .ack = last.seq.value,
                                                        .known = 1,
                                                        .window = 60'000}});
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
   heir.wait(Conversation::kDecoyTrip / 2);
   EXPECT_EQ(tcp::parse_segment(talk.hear(heir).at(0))->ack, next);
 }
@@ -400,6 +444,7 @@ TEST_F(VoiceTest, ASuccessorReleasesAFlowThatTheClientHasLeft) {
     client.fin = report == Report::kFin ? 1 : 0;
     client.known = report == Report::kReset ? backplane::ClientProgress::kReset : 1;
     heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, client});
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
     // With no word of it, the minute counts from the last packet and not from the succession.
     heir.wait(report == Report::kNeither ? 11s : 100ms);
     EXPECT_FALSE(heir.take<backplane::Release>().empty());

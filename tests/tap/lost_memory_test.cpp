@@ -81,14 +81,17 @@ TEST_F(Fleet, RelaysAreEntrustedWithAnOrphanOnlyWhileFewTapsAreSound) {
   EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
 }
 
-TEST_F(Fleet, AGateThatWasCutOffForSecondsOffersNoFlowOfThatTime) {
+TEST_F(Fleet, AFlowThatHasHadNoOwnerForSecondsIsOfferedOnlyToBeReleased) {
   hand_off();
   run(100ms);
+  silent = {kFirstRelay};
+  run(1s);
+  EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 0);
   silent = {kFirstRelay, 12, 13};
-  run(backplane::kGateSilence + 1s);
+  run(backplane::kDoubt);
   silent = {kFirstRelay};
   run(3s);
-  EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
+  EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 1);
 }
 
 TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {

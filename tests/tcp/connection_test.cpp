@@ -176,6 +176,22 @@ TEST_F(ConnectionTest, SuccessorResetsRatherThanInventBytes) {
   EXPECT_EQ(last_sent().flags, kRst | kAck);
 }
 
+TEST_F(ConnectionTest, SuccessorsResetFollowsTheLastPacketThatLeft) {
+  succeed(50'000);
+  connection->write(100, host.now);
+  wait(20ms);
+  const Header before = last_sent();
+  host.recalled = Recalled::kAwaited;
+  send(kHello, 0, 30'000);
+  wait(2s);
+  const Header last = last_sent();
+  host.recalled = Recalled::kLost;
+  wait(20ms);
+  EXPECT_EQ(last_sent().flags, kRst | kAck);
+  EXPECT_EQ(last_sent().seq, before.seq + 100);
+  EXPECT_EQ(last_sent().ip_id, static_cast<uint16_t>(last.ip_id + 1));
+}
+
 TEST_F(ConnectionTest, SuccessorWithAHoleResetsEvenAfterBothFins) {
   succeed(50'000, true);
   send(kHello, 0, 30'000, kFin | kAck);
