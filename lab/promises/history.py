@@ -14,8 +14,8 @@ SECOND = 10**9
 NEVER = 2**63
 # A packet that left before a change of route arrives up to this long after it.
 _IN_FLIGHT = SECOND // 10
-# A flow may die of a cut of 2 s or 6 s, which its nodes count from the last ping before it.
-_FATAL_CUT, _FATAL_CUT_OF_UP_TAP = 19 * SECOND // 10, 59 * SECOND // 10
+# A flow may die of a cut of 2 s, which its nodes count from the last ping before it.
+_FATAL_CUT = 19 * SECOND // 10
 # A tap that is back on the backplane has caught up after this long.
 _CATCHING_UP = SECOND
 
@@ -85,31 +85,27 @@ class History:
         nodes = {name for won in handoff.owners.values() for name in (won.sender, won.receiver)}
         return any(nodes.intersection(each.cut) for each in self._conditions(start, end))
 
-    def _up_taps(self, flow: Row, start: int, end: int) -> set[str]:
-        return {tap for taps in self.routes(flow, start, end) for tap in taps.up}
-
-    def had_fatal_cut(self, flow: Row, handoff: Handoff, start: int, end: int) -> bool:
-        """Its last owner was long parted from its gate, or from its client's tap."""
+    def had_fatal_cut(self, handoff: Handoff, start: int, end: int) -> bool:
+        """Its last owner was long parted from its gate."""
         won = max(handoff.owners.values())
-        return self._was_cut({won.receiver, won.sender}, _FATAL_CUT, start, end) or self._was_cut(
-            {won.receiver, *self._up_taps(flow, start, end)}, _FATAL_CUT_OF_UP_TAP, start, end)
-
-    def _was_cut(self, nodes: set[str], least: int, start: int, end: int) -> bool:
         began = ended = 0
         for cut in sorted((fault for fault in self._record.faults
-                           if fault.kind == "cut" and fault.host in nodes),
+                           if fault.kind == "cut" and fault.host in (won.sender, won.receiver)),
                           key=attrgetter("start_ns")):
             began = cut.start_ns if cut.start_ns > ended + _IN_FLIGHT else began
             ended = max(ended, cut.end_ns)
-            if ended - began >= least and began < end and start < ended:
+            if ended - began >= _FATAL_CUT and began < end and start < ended:
                 return True
         return False
 
+    def were_connected(self, taps: set[str], time_ns: int) -> bool:
+        return not any(taps & {*each.cut, *each.avoided}
+                       for each in self._conditions(time_ns - _CATCHING_UP, time_ns))
+
     def reached_connected_tap(self, flow: Row, time_ns: int) -> bool:
         """A client's packet that left the censor then did."""
-        taps = self._up_taps(flow, time_ns, time_ns)
-        return bool(taps) and not any(taps & {*each.cut, *each.avoided}
-                                      for each in self._conditions(time_ns - _CATCHING_UP, time_ns))
+        taps = {tap for each in self.routes(flow, time_ns, time_ns) for tap in each.up}
+        return bool(taps) and self.were_connected(taps, time_ns)
 
     def relay_had_just_failed(self, time_ns: int) -> bool:
         """So lately that a tap still took it for alive."""

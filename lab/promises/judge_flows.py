@@ -102,7 +102,7 @@ class FlowJudge:
         won = min(handoff.owners.values())
         if self._history.wiped_gate(won._replace(time_ns=max(won.time_ns, spoke - SECOND)), until):
             self._verdict.note("died_with_gate", flow)
-        elif self._history.had_fatal_cut(flow, handoff, spoke - SECOND, until):
+        elif self._history.had_fatal_cut(handoff, spoke - SECOND, until):
             self._verdict.note("died_cut_off", flow)
         else:
             self._convict("died_without_cause", until, flow, handoff)

@@ -70,7 +70,7 @@ def judge_orphan(flow: Row, handoff: Handoff, faults: list[Fault], history: Hist
             continue
         won = handoff.owners[1]
         if succeeded == NEVER and (history.wiped_gate(won, start + SECOND)
-                                   or history.had_fatal_cut(flow, handoff, won.time_ns, start)):
+                                   or history.had_fatal_cut(handoff, won.time_ns, start)):
             continue
         flaws = _flaws(flow, start, succeeded, until)
         if history.is_not_hidden(flow, handoff.owners[1], min(closed(flow), flow["end_ns"])):

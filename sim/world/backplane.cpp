@@ -40,6 +40,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kDeposed, "Deposed"},
                                                   {Kind::kInquiry, "Inquiry"},
                                                   {Kind::kInquiryReply, "InquiryReply"},
+                                                  {Kind::kDisowned, "Disowned"},
                                                   {Kind::kTagged, "Tagged"},
                                                   {Kind::kOrphan, "Orphan"},
                                                   {Kind::kPingRequest, "PingRequest"},

@@ -117,7 +117,7 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
   note_cut(tap);
 }
 
-// A claim in flight, or a route that moves, brings further flows to the node while it lasts.
+// A claim in flight brings further flows to the node while it lasts.
 void Faults::note_cut(const Node& node) {
   const Instant until = std::max(node.mute_until, node.deaf_until);
   if (until <= world_.now()) {
@@ -125,12 +125,8 @@ void Faults::note_cut(const Node& node) {
   }
   const auto is_it = [&](const Node* each) { return each == &node; };
   for (Connection& connection : world_.judge.connections()) {
-    const bool is_owner = std::ranges::any_of(connection.keepers, is_it);
-    if (is_owner || is_it(connection.gate)) {
-      world_.judge.cut_off(connection, connection.gate_cuts, until);
-    }
-    if (is_owner || is_it(connection.up_tap)) {
-      world_.judge.cut_off(connection, connection.up_tap_cuts, until);
+    if (is_it(connection.gate) || std::ranges::any_of(connection.keepers, is_it)) {
+      world_.judge.cut_off(connection, until);
     }
   }
   world_.timeline.after(50ms, [this, &node] { note_cut(node); });

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sim/world/tap_node.hpp"
+
 namespace refract::sim {
 namespace {
 
@@ -152,14 +154,14 @@ void Judge::gate_lost_memory(Connection& connection) {
 }
 
 // A node counts a silence from the last ping before it, and until the first after it.
-void Judge::cut_off(Connection& connection, Connection::Cuts& cuts, Instant until) {
-  constexpr Duration kSlack = 100ms;
-  if (cuts.until + kSlack < timeline_.now()) {
-    cuts.from = timeline_.now();
+void Judge::cut_off(Connection& connection, Instant until) {
+  constexpr Duration kFatal = 2s, kSlack = 100ms;
+  if (connection.cut_until + kSlack < timeline_.now()) {
+    connection.cut_from = timeline_.now();
   }
-  cuts.until = std::max(cuts.until, until);
-  if (cuts.until - cuts.from >= cuts.fatal - kSlack) {
-    may_die(connection, "cut-off", cuts.until);
+  connection.cut_until = std::max(connection.cut_until, until);
+  if (connection.cut_until - connection.cut_from >= kFatal - kSlack) {
+    may_die(connection, "cut-off", connection.cut_until);
   }
 }
 
@@ -171,23 +173,22 @@ void Judge::may_die(Connection& connection, std::string_view cause, Instant unti
   }
 }
 
-void Judge::client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
-                          bool connected) {
+void Judge::client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap) {
   const Instant now = timeline_.now();
-  connection.up_tap = &tap;
   connection.view.client_sent(segment, now);
-  if (connection.handed_off == kNever || !connected || segment.end() == segment.seq) {
+  if (connection.handed_off == kNever || !tap.is_connected() || segment.end() == segment.seq) {
     return;
   }
   connection.unanswered_since = std::min(connection.unanswered_since, now);
-  if (now > connection.unanswered_since + kLongestUnanswered) {
-    timeline_.after(1s, [this, &connection, now, losses = connection.losses] {
-      if (connection.last_answered < now && connection.losses == losses &&
-          connection.outage_to < now) {
-        violation_once("P2 a dead flow's segment drew no reset", connection);
-      }
-    });
+  if (now <= connection.unanswered_since + kLongestUnanswered) {
+    return;
   }
+  timeline_.after(1s, [this, &connection, now, losses = connection.losses] {
+    if (connection.last_answered < now && connection.losses == losses &&
+        connection.outage_to < now) {
+      violation_once("P2 a dead flow's segment drew no reset", connection);
+    }
+  });
 }
 
 void Judge::server_passed(Connection& connection, const tcp::Segment& segment,

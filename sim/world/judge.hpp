@@ -36,7 +36,6 @@ struct Connection {
   Instant handed_off = kNever;
   uint16_t epoch = 0;
   const TapNode* gate = nullptr;
-  const TapNode* up_tap = nullptr;
   // A tap has heard the winner act on its grant. Until then the grant dies with the gate's memory.
   bool grant_used = false;
   Instant granted = kNever;
@@ -98,14 +97,9 @@ struct Connection {
   // The clause that lets it fall silent, and when that ended. It lapses if the flow speaks again.
   std::string_view cause_of_death;
   Instant cause_ended;
-  // The latest run of cuts between its owner and each of its taps.
-  struct Cuts {
-    Duration fatal;
-    Instant from;
-    Instant until;
-  };
-  Cuts gate_cuts{2s};
-  Cuts up_tap_cuts{6s};
+  // The latest run of cuts between its owner and its gate.
+  Instant cut_from;
+  Instant cut_until;
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
@@ -131,11 +125,10 @@ class Judge {
   // A tap has got the winner's notice or packet.
   void grant_used(Connection& connection);
   void gate_lost_memory(Connection& connection);
-  // Its owner or one of its taps is cut off until then.
-  void cut_off(Connection& connection, Connection::Cuts& cuts, Instant until);
-  // A ready tap has got a packet. It is connected if it has been on the backplane for a while.
-  void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap,
-                     bool connected);
+  // Its owner or its gate is cut off until then.
+  void cut_off(Connection& connection, Instant until);
+  // A ready tap has got a packet.
+  void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap);
   // A packet has left the last tap on its way to the client. The first of these sees every one.
   void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip);
   void decoy_heard(Connection& connection, const tcp::Segment& segment, bool excused);

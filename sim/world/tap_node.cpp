@@ -60,8 +60,7 @@ void TapNode::handle_packet(Side from, ByteView packet) {
     connection->exposed |= missed(*connection);
   }
   if (connection != nullptr && from == Side::kClient) {
-    world_.judge.client_passed(*connection, *segment, *this,
-                               world_.now() > std::max(mute_until, deaf_until) + 1s);
+    world_.judge.client_passed(*connection, *segment, *this);
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
@@ -243,6 +242,8 @@ void TapNode::conclude() {
                                        core_->housekeeping_counts().awaited));
   }
 }
+
+bool TapNode::is_connected() const { return world_.now() > std::max(mute_until, deaf_until) + 1s; }
 
 bool TapNode::was_left_out_of(const Connection& connection) const {
   return connection.granted != kNever &&

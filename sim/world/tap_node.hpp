@@ -26,6 +26,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void conclude();
 
   void list_silenced(absl::flat_hash_set<const Connection*>& connections) const;
+  // It has been on the backplane for a while.
+  [[nodiscard]] bool is_connected() const;
   // It was cut off before it had answered the connection's watch. The design does not hide that.
   [[nodiscard]] bool was_left_out_of(const Connection& connection) const;
   // And it has taken no owner notice since.

@@ -115,6 +115,9 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
     stragglers_.answer(message, tap, now);
   } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {
     flow->handle_message(message, tap, now);
+  } else if (key && message.header.kind == Kind::kDiverted &&
+             message.header.number == backplane::kInDoubt) {
+    context_.port.send(tap, backplane::Disowned{{*key}}, now);
   } else if (key && message.header.kind == Kind::kStray) {
     seek_gate(message, *key, now);
   } else if (key && message.header.kind == Kind::kFromClient) {

@@ -26,16 +26,6 @@ void visit_live(const Tables& tables, Instant now, Visit visit) {
   visit_live(tables, 0, tables.flow_buckets.size(), now, visit);
 }
 
-inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
-  // A tap that has started empty may never have heard it.
-  const uint64_t boot = shared.peer(entry.state().owner).channel.boot;
-  return boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
-}
-
-inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {
-  return !shared.peer(entry.state().owner).is_live(now) || has_restarted_relay(shared, entry);
-}
-
 // In this time every other tap is pinged once.
 inline Duration ping_round(const Shared& shared) {
   return backplane::kPingInterval * std::ssize(shared.taps.view());

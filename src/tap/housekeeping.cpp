@@ -44,6 +44,7 @@ bool Housekeeping::review_shards(Instant now) {
 }
 
 void Housekeeping::note(Entry& entry, Instant now) {
+  review_owner(shared_, entry, now);
   custody_.note(entry, now);
   inquiries_.note(entry, now);
   orphans_.note(entry, now);

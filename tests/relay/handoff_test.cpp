@@ -372,6 +372,15 @@ TEST_F(HandoffTest, RuleAASuccessorWithNothingToGoOnSaysNothing) {
   EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
 }
 
+TEST_F(HandoffTest, RuleAARelayTellsATapInDoubtThatItDoesNotHaveTheFlow) {
+  const FlowKey& key = talk.flow.key;
+  const Bytes packet = tcp::to_packet({{.flags = tcp::kAck}, key.client, key.decoy});
+  rig.send(3, Kind::kDiverted, packet, backplane::kNoDoubt);
+  EXPECT_TRUE(rig.take(Kind::kDisowned).empty());
+  rig.send(3, Kind::kDiverted, packet, backplane::kInDoubt);
+  EXPECT_EQ(rig.take<backplane::Disowned>().at(0).flow.key, key);
+}
+
 TEST_F(HandoffTest, RuleAAStragglerDrawsOneResetWhenTheDecoysWouldCome) {
   const FlowKey& key = talk.flow.key;
   const auto path = std::bit_cast<uint32_t>(path_of({.delay = 20ms}, 57));

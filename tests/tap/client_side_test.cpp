@@ -77,8 +77,8 @@ TEST_P(Path, TheDecoysResetsStaySilencedWhileTheClientTriesByAnotherLink) {
   }
 }
 
-TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
-  const Own own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}};
+TEST_P(Path, AClientThatTriesAgainRaisesADoubtUntilItsOwnerAnswers) {
+  const Own own{.flow = flow.id, .gate = 2};
   ask(relay, own);
   from_client(flow.up(600, {}));
   expect_carried(relay, Kind::kDiverted, flow.up(600, {}));
@@ -88,29 +88,49 @@ TEST_P(Path, AFlowIsResetOnceItsOwnerHasLeftADoubtUnanswered) {
     expect_carried(relay, Kind::kDiverted, data, doubts);
   }
   ask(relay, own);
-  age(4s);
-  from_client(data);
-  expect_carried(relay, Kind::kDiverted, data, 1);
-  age(7s);
-  for (int tries = 0; tries < 2; ++tries) {
+  from_client(flow.up(610, Bytes(10)));
+  expect_carried(relay, Kind::kDiverted, flow.up(610, Bytes(10)));
+}
+
+// Pings still come, as they do to a tap that hears but cannot send.
+TEST_P(Path, AFlowWhoseOwnerPingsIsResetOnlyOnceThatHasDisownedIt) {
+  const Own own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}};
+  ask(relay, own);
+  const Bytes data = flow.up(600, Bytes(10));
+  for (int tries = 0; tries < 4; ++tries) {
+    tell(other, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+    age(5s);
     from_client(data);
-    expect_carried(relay, Kind::kDiverted, data, 1);
+    expect_carried(relay, Kind::kDiverted, data, kInDoubt);
   }
-  age(4s);
+  disown();
+  age(kOrphanLife - 1s);
+  from_client(data);
+  expect_carried(relay, Kind::kDiverted, data, kInDoubt);
+  age(2s);
   expect_client_reset(data);
   EXPECT_EQ(ask(relay, own).status, Status::kUnknown);
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
 }
 
-TEST_P(Path, TheFirstBytesThatATapSeesOfAnOwnedFlowRaiseADoubt) {
-  ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
-  const Bytes data = flow.up(600, Bytes(10));
-  from_client(data);
-  expect_carried(relay, Kind::kDiverted, data, kInDoubt);
-  age(4s);
-  from_client(data);
-  age(4s);
-  expect_client_reset(data);
+TEST_P(Path, ASuccessorEndsAnOrphansTime) {
+  ask(relay, Own{.flow = flow.id, .gate = 2});
+  disown();
+  age(2 * kOrphanLife);
+  ask(other, Own{.flow = flow.id, .epoch = 2, .gate = 2});
+  tell(other, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+  from_client(flow.up(600, {}));
+  expect_carried(other, Kind::kDiverted, flow.up(600, {}));
+}
+
+TEST_P(Path, ALongTransferEitherWayIsKnownToATapThatHasSeenNoneOfIt) {
+  ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 3000});
+  ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
+  constexpr int64_t kFar = 50'000'000;
+  expect_client_reset(flow.packet(Side::kClient, tcp::kAck, kFar, 5000, Bytes(10)));
+  expect_client_reset(flow.packet(Side::kClient, tcp::kAck, 5000, kFar, Bytes(10)));
+  EXPECT_TRUE(passes(Side::kClient, flow.packet(Side::kClient, tcp::kAck, kFar, kFar, Bytes(10))))
+      << "a later connection's";
 }
 
 TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
@@ -121,10 +141,9 @@ TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
 
 TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
   own_at_gate();
-  for (int tries = 0; tries < 4; ++tries) {
-    age(4s);
-    from_client(flow.up(600, Bytes(10)));
-  }
+  disown();
+  age(2 * kOrphanLife);
+  from_client(flow.up(600, Bytes(10)));
   ASSERT_EQ(relay.inbox.back().header.kind, Kind::kStraggler);
   EXPECT_THAT(emit(relay, 1, flow.down(1000, 100)).to_client, IsEmpty());
 }

@@ -88,7 +88,7 @@ TEST_F(Fleet, AFlowThatHasHadNoOwnerForSecondsIsOfferedOnlyToBeReleased) {
   run(1s);
   EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 0);
   silent = {kFirstRelay, 12, 13};
-  run(backplane::kDoubt);
+  run(backplane::kLastSuccession);
   silent = {kFirstRelay};
   run(3s);
   EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 1);

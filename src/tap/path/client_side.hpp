@@ -4,6 +4,7 @@
 // the tap can end a flow by itself: no entry may hang its client, or eat a new connection (rule 9).
 
 #include "tap/path/compose.hpp"
+#include "tap/path/owner.hpp"
 
 namespace refract::tap {
 
@@ -16,13 +17,16 @@ inline bool follows(const backplane::ClientProgress& client, const Layout& layou
 }
 
 // Whether a segment is of the entry's connection. A route may bring a flow to this tap at any
-// point, and so it may a later connection whose SYN took another link.
+// point, and so it may a later connection whose SYN took another link. Both numbers of that one
+// have moved on with the clock (RFC 6528), while a transfer moves only one far.
 inline bool belongs(const Entry& entry, const Layout& layout) {
   constexpr uint32_t kMostUnseen = 4 << 20;
   const bool may_guess = entry.client.known == 0 || entry.state().phase != Phase::kClosed;
+  const bool is_near = layout.seq - entry.flow.client_isn < kMostUnseen ||
+                       (entry.next_seq != 0 && layout.has(Layout::kAck) &&
+                        layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
   return !layout.has(Layout::kSyn) && !entry.superseded &&
-         (follows(entry.client, layout) ||
-          (may_guess && layout.seq - entry.flow.client_isn < kMostUnseen));
+         (follows(entry.client, layout) || (may_guess && is_near));
 }
 
 inline void record_client(const Scratch& scratch, backplane::ClientProgress& client, Instant now) {
@@ -65,27 +69,19 @@ inline bool raises_doubt(const Entry& entry, const Layout& layout) {
 // The censor can forge a SYN, so only the owner's silence shows that a flow is over. A new
 // connection waits for far longer than a succession takes, and the old one for longer still.
 inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) {
-  const Peer& peer = host.shared.peer(owner);
+  Shared& shared = host.shared;
   const Layout& layout = host.scratch.layout;
-  const Duration doubted = entry.doubt == Instant{} ? 0s : now - entry.doubt;
   if (layout.has(Layout::kSyn)) {
+    const Peer& peer = shared.peer(owner);
+    const Duration doubted = entry.doubt == Instant{} ? 0s : now - entry.doubt;
     return layout.seq != entry.flow.client_isn &&
            std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
   // A tap that hears no relay is itself the one that is away, and when it is back the owners need a
   // moment to tell it of their flows.
-  if (doubted <= backplane::kDoubt || now - host.shared.shards_heard >= backplane::kSilence ||
-      now - host.shared.steady_since <= backplane::kRollCall) {
-    return false;
-  }
-  // A live owner is asked again, since the first time may just have been lost.
-  if (!entry.asked_twice && peer.is_live(now) &&
-      static_cast<uint32_t>(peer.channel.boot) == entry.owner_boot) {
-    entry.asked_twice = true;
-    entry.doubt = now;
-    return false;
-  }
-  return true;
+  return review_owner(shared, entry, now) > backplane::kOrphanLife &&
+         now - shared.shards_heard < backplane::kSilence &&
+         now - shared.steady_since > backplane::kRollCall;
 }
 
 inline void close_owned(Entry& entry, uint64_t word) {
@@ -112,7 +108,6 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const bool is_ours = belongs(entry, layout);
   if (entry.doubt == Instant{} && (!is_ours || raises_doubt(entry, layout))) {
     entry.doubt = now;
-    entry.asked_twice = false;
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {

@@ -95,10 +95,10 @@ struct alignas(64) Entry {
   backplane::DecoyPath path;
   // The owner has acted on its grant, or some node has heard that it has.
   bool used = false;
-  // `doubt` has run out once, and the owner has been asked again.
-  bool asked_twice = false;
   // An owner's bytes have followed the decoy's.
   bool continued = false;
+  // The flow's age when it lost its relay, in the units of pauses, or 0.
+  uint16_t orphaned = 0;
   LinkHeader link;
   backplane::Passed last;
   backplane::Will will;

@@ -84,6 +84,8 @@ inline uint32_t size_of_request(backplane::Kind kind) {
     case Kind::kInquiry:
     case Kind::kInquiryReply:
       return sizeof(Inquiry);
+    case Kind::kDisowned:
+      return sizeof(Disowned);
     case Kind::kCollect:
       return sizeof(Collect);
     case Kind::kMeasure:

@@ -56,7 +56,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
       entry.continued = false;
   entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = 0;
   raw::clear(entry.client);
-  entry.longest_pause = entry.blanks = 0;
+  entry.longest_pause = entry.blanks = entry.orphaned = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
   entry.path = notice.path;
@@ -140,8 +140,10 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     notice.state.phase = Phase::kClosed;
   }
   bool was_closed = false;
+  bool is_news = !notice.is_copy;
   if (is_held) {
     was_closed = entry->state().phase == Phase::kClosed;
+    is_news |= notice.state.epoch > entry->state().epoch;
     const Status status =
         change_state(*entry, notice.state, [&](FlowState old) { return judge(old, notice.state); });
     if (status != Status::kOk) {
@@ -187,8 +189,11 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry->emits &=
         notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
   }
-  if (!notice.is_copy) {
+  if (is_news) {
     entry->doubt = Instant{};
+  }
+  if (is_news || entry->orphaned == 0) {
+    entry->orphaned = has_lost_its_relay(host.shared, *entry, now) ? notice.orphaned : 0;
   }
   raw::fence();
   const Instant expires = now + lease_of(host, *entry, notice, now);
@@ -238,6 +243,7 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
   to.epoch = entry.is_tentative() ? 0 : state.epoch;
   to.gate = entry.gate;
   to.closed = static_cast<uint8_t>(state.phase == Phase::kClosed || !entry.is_live(now));
+  to.orphaned = entry.orphaned;
   to.age = backplane::Age::of(entry.born, now);
   to.path = entry.path;
   to.next_seq = entry.next_seq;
@@ -288,6 +294,7 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   entry.path = claim.path;
   entry.expires = now + backplane::kOwnLease;
   entry.doubt = Instant{};
+  entry.orphaned = 0;
   entry.owner_boot = host.shared.peer(claimant).channel.boot;
   return status;
 }

@@ -56,6 +56,7 @@ inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& no
   notice.age = copy.age;
   notice.path = copy.path;
   notice.next_seq = copy.next_seq;
+  notice.orphaned = copy.orphaned;
   notice.is_copy = true;
 }
 
@@ -189,6 +190,14 @@ inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
   }
 }
 
+// A relay that runs but does not have the flow is as good as restarted.
+inline void hear_disowned(Exchange& exchange, Entry* entry) {
+  if (entry != nullptr && entry->state().owner == exchange.sender) {
+    entry->owner_boot = ~exchange.peer().channel.boot;
+    review_owner(exchange.host.shared, *entry, exchange.now);
+  }
+}
+
 inline bool handle_request(Exchange& exchange) {
   const Kind kind = exchange.scratch.header.kind;
   const FlowId& flow = exchange.request<FlowId>();
@@ -199,6 +208,10 @@ inline bool handle_request(Exchange& exchange) {
   Entry* entry = find_entry(exchange.host, flow, hash);
   if (kind == Kind::kInquiry) {
     return answer_inquiry(exchange, entry);
+  }
+  if (kind == Kind::kDisowned) {
+    hear_disowned(exchange, entry);
+    return false;
   }
   entry = holds(entry, flow, exchange.now) ? entry : nullptr;
   if (kind == Kind::kClaim) {

@@ -8,7 +8,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 13;
+inline constexpr uint32_t kLayoutVersion = 14;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -238,6 +238,7 @@ struct Notice {
   backplane::DecoyPath path;
   uint32_t next_seq = 0;
   uint16_t gate = 0;
+  uint16_t orphaned = 0;
   bool is_copy = false;
   bool time_wait = false;
 };

@@ -44,10 +44,12 @@ inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.
 inline constexpr Duration kDoubtAnswer = 100ms;
-// With no answer the tap closes the entry. It asks twice if the owner still pings, and waits much
-// less for a new connection's SYN.
-inline constexpr Duration kDoubt = 3s;
+// With no answer for so long, the tap lets a new connection's SYN end the flow.
 inline constexpr Duration kDoubtForSyn = 500ms;
+// A flow that has had no relay for so long is dead, at every tap.
+inline constexpr Duration kOrphanLife = 4200ms;
+// Its gate lets no successor speak after this. Taps count in quarters of a second.
+inline constexpr Duration kLastSuccession = kOrphanLife - 600ms;
 
 // Strays, stragglers and resets that have waited for longer are dropped.
 inline constexpr Duration kLongestQueue = 200ms;
@@ -86,8 +88,9 @@ static_assert(kOfferTimeout + kStaleGrant <= kOldestSyn,
 static_assert(kClaimWindow + kTombstone < kWatchLease && kWatchLease < kOwnLease,
               "no watch ends by time while a claim can still win");
 static_assert(2 * kOwnRenewal < kOwnLease, "an entry outlasts a lost renewal");
-static_assert(kGateSilence + kSilence < kDoubt, "an owner is silent before a tap has it reset");
-static_assert(kDoubtAnswer + kOwnerSilence < kDoubtForSyn && kDoubtForSyn < kDoubt,
+static_assert(kGateSilence + kSilence < kOrphanLife,
+              "an owner is silent before a tap has it reset");
+static_assert(kDoubtAnswer + kOwnerSilence < kDoubtForSyn && kDoubtForSyn < kOrphanLife,
               "a forged SYN ends no flow that an owner or its successor serves");
 static_assert(kTimeWait <= kLinger, "an entry outlasts its owner's TIME-WAIT");
 static_assert(kOwnLease < kLongestBackoff && kLongestBackoff < kLongLinger &&

@@ -72,6 +72,7 @@ enum class Kind : uint8_t {
   kDeposed,       // Reply, to an Emit that was dropped, with its `number`
   kInquiry,
   kInquiryReply,  // The Inquiry; but a tap that silences the flow answers with a Restore.
+  kDisowned,      // It has no answer.
 
   // From a tap's daemon to a relay, with no answer.
   kTagged = 32,
@@ -297,10 +298,18 @@ struct Restore {
   uint16_t epoch = 0;  // 0 for a watched flow
   uint16_t gate = 0;
   uint8_t closed = 0;
-  ByteArray<3> unused{};
+  uint8_t unused = 0;
+  uint16_t orphaned = 0;  // the flow's age when it lost its relay, in 2^28 ns, or 0
   Age age;
   DecoyPath path;
   uint32_t next_seq = 0;
+};
+
+// A relay's answer to a segment in doubt, if it has no flow on those ports.
+struct Disowned {
+  static constexpr Kind kKind = Kind::kDisowned;
+
+  FlowId flow;  // with no initial sequence number
 };
 
 // From a tap whose watch nobody has ended, to the others: did a claim win?
@@ -361,6 +370,7 @@ struct Tagged {
 
 // The owner at `epoch` is silent or has restarted. The receiver claims the next epoch with an
 // empty will, and gets the will and the last headers in the reply. Repeated until someone has.
+// With `closed` the flow has had no owner for too long, and the winner only releases it.
 struct Orphan : Restore {
   static constexpr Kind kKind = Kind::kOrphan;
 };

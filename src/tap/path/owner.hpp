@@ -1,0 +1,34 @@
+#pragma once
+
+// Whether an entry's relay is still there, and since when it has not been.
+
+#include "tap/path/shared.hpp"
+
+namespace refract::tap {
+
+inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
+  // A tap that has started empty may never have heard it.
+  const uint64_t boot = shared.peer(entry.state().owner).channel.boot;
+  return boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
+}
+
+inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {
+  return !shared.peer(entry.state().owner).is_live(now) || has_restarted_relay(shared, entry);
+}
+
+// For how long the flow has had no relay. That is the flow's own time, the same at every tap and in
+// every copy, so its end does not depend on where the client's packets have passed.
+inline Duration review_owner(Shared& shared, Entry& entry, Instant now) {
+  if (!has_lost_its_relay(shared, entry, now)) {
+    entry.orphaned = 0;
+    return 0s;
+  }
+  const uint16_t age = (now - entry.born).count() >> kPauseUnitBits;
+  if (entry.orphaned == 0) {
+    entry.orphaned = std::max<uint16_t>(age, 1);
+  }
+  const int64_t units = static_cast<int16_t>(age - entry.orphaned);
+  return Duration(units << kPauseUnitBits);
+}
+
+}  // namespace refract::tap

@@ -1,0 +1,45 @@
+// Whether a segment draws a reset depends on the flow, and not on the tap that it crosses (rule A).
+
+#include "tap/fleet_fixture.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+class DeadFlow : public Fleet {
+ protected:
+  DeadFlow() { hand_off(); }
+
+  bool is_answered_at(uint16_t tap) {
+    pass(tap, Side::kClient, flow.up(600, Bytes(10)));
+    return !received(Kind::kStraggler).empty();
+  }
+};
+
+TEST_F(DeadFlow, TheFirstSegmentThatATapSeesIsAnswered) {
+  silent = {kFirstRelay, 2};
+  run(kOrphanLife - 500ms);
+  EXPECT_FALSE(is_answered_at(1));
+  run(2s);
+  EXPECT_TRUE(is_answered_at(3));
+}
+
+TEST_F(DeadFlow, AWipedTapLearnsSinceWhenTheOwnerHasBeenGone) {
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, MockRelay::kBoot + 1);
+  run(kOrphanLife + 1s);
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_TRUE(is_answered_at(3));
+}
+
+TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {
+  for (int absences = 0; absences < 3; ++absences) {
+    silent = {kFirstRelay};
+    run(3s);
+    EXPECT_FALSE(is_answered_at(1));
+    silent = {};
+    run(1s);
+  }
+}
+
+}  // namespace
+}  // namespace refract::tap::test
