@@ -107,12 +107,19 @@ class FlowJudge:
         else:
             self._convict("died_without_cause", until, flow, handoff)
 
-    def _went_unanswered(self, flow: Row) -> int:
-        """When a segment first drew nothing that clause no-answer does not cover."""
+    def _claim_was_open(self, handoff: Handoff, time_ns: int) -> bool:
+        """Only the gate knew that it had won, and was away."""
+        own = handoff.steps.get(Kind.OWN)
+        return ((own is None or own.time_ns > time_ns)
+                and not self._history.were_connected({handoff.owners[1].sender}, time_ns))
+
+    def _went_unanswered(self, flow: Row, handoff: Handoff) -> int:
+        """When a segment first drew nothing that clauses no-answer and open-claim do not cover."""
         times = [each for each in flow["events"].get("unanswered", [])
                  if self._history.reached_connected_tap(flow, each)]
         return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED
-                     and not self._history.relay_had_just_failed(each)), NEVER)
+                     and not self._history.relay_had_just_failed(each)
+                     and not self._claim_was_open(handoff, each)), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:
         apart = self._history.is_not_hidden(flow, min(handoff.owners.values()), when)
@@ -138,7 +145,7 @@ class FlowJudge:
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
             broken.setdefault("leak", max(flow["decoy_heard_until_ns"], won.time_ns))
-        if (unanswered := self._went_unanswered(flow)) != NEVER:
+        if (unanswered := self._went_unanswered(flow, handoff)) != NEVER:
             broken["unanswered"] = unanswered
         broken |= tells(flow, self._history)
         self._judge_death(flow, handoff)

@@ -183,6 +183,9 @@ void Judge::client_passed(Connection& connection, const tcp::Segment& segment, c
   if (now <= connection.unanswered_since + kLongestUnanswered) {
     return;
   }
+  if (!connection.grant_used && !connection.gate->is_connected()) {
+    return count("counted apart: open-claim, segments");
+  }
   timeline_.after(1s, [this, &connection, now, losses = connection.losses] {
     if (connection.last_answered < now && connection.losses == losses &&
         connection.outage_to < now) {

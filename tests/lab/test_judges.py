@@ -249,6 +249,19 @@ def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
     assert flow_violations("owned", events, conditions=history) == expected
 
 
+@pytest.mark.parametrize("used, cut_until, expected", [
+    (30, 23, []), (11, 23, ["unanswered"]), (30, 20, ["unanswered"]),
+])
+def test_a_segment_may_go_unanswered_while_only_a_cut_off_gate_knows_of_the_claim(
+        used: int, cut_until: int, expected: list[str]) -> None:
+    history = [(0, Conditions()), (11 * S, Conditions(cut=["tap9"])), (cut_until * S, Conditions())]
+    handoff = Handoff(KEY, 1, {Kind.OWN: Step(used * S, "relay0", "tap0")},
+                      {1: Step(11 * S, "tap9", "relay0")}, 99)
+    flows, verdict = [facts({**CLOSED, "unanswered": [13 * S, 22 * S]})], Verdict()
+    judge_flows(record(flows=flows, handoffs={(KEY, 1): handoff}, conditions=history), verdict)
+    assert list(verdict.violations) == expected
+
+
 @pytest.mark.parametrize("killed, expected", [(22 * S - 10**7, []), (21 * S, ["unanswered"])])
 def test_a_segment_may_be_lost_with_a_relay_that_has_just_died(killed: int,
                                                                expected: list[str]) -> None:
