@@ -22,12 +22,13 @@ void CatchUp::handle_pong(const Tap& tap, FlowTable& flows, Instant now) {
   }
 }
 
-bool CatchUp::advance(Tap& tap, bool silent, FlowTable& flows, Instant now) {
+bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instant now) {
+  const bool silent = !tap.is_live(now);
   // A tap that is deaf may still be heard, so only a pong counts.
   if (silent || tap.pings.has_backed_off()) {
     lost_at_ = std::min(lost_at_, now + backplane::kGateSilence);
   }
-  if (lost_at_ <= now && !std::exchange(is_lost_, true)) {
+  if (lost_at_ <= now && !context.has_just_woken(now) && !std::exchange(is_lost_, true)) {
     give_up_flows_at(tap, false, flows, now);
   }
   if (silent || boot_ == 0) {

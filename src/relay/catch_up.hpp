@@ -13,7 +13,7 @@ class CatchUp {
   // Call before anything else is sent to a tap that has answered.
   void handle_pong(const Tap& tap, FlowTable& flows, Instant now);
   // Returns whether it has more to do, and should be called again soon.
-  bool advance(Tap& tap, bool silent, FlowTable& flows, Instant now);
+  bool advance(const Context& context, Tap& tap, FlowTable& flows, Instant now);
   [[nodiscard]] bool is_due() const { return behind_; }
 
  private:

@@ -39,9 +39,13 @@ struct Context {
   Timers timers;
   Sessions sessions;
 
-  // Whether a tap may be left out. Our own pause must not pass for its silence (rule 1).
+  // Our own pause must not pass for a tap's silence (rules 1 and B).
+  [[nodiscard]] bool has_just_woken(Instant now) const {
+    return now < running_since + backplane::kSilence;
+  }
+  // Whether a tap may be left out.
   [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
-    return tap == nullptr || (!tap->is_live(now) && running_since + backplane::kSilence <= now);
+    return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));
   }
 };
 

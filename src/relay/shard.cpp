@@ -145,6 +145,9 @@ void Shard::notice_stall(Instant now) {
     excuse_taps(stall, now);
     ping_at_ = now;
   }
+  if (stall > backplane::kSilence) {
+    context_.running_since = now;
+  }
 }
 
 // Taps' answers that wait in our socket must not pass for their silence (rule 1).
@@ -177,7 +180,7 @@ void Shard::ping(Instant now) {
 void Shard::catch_up(Instant now) {
   catch_up_at_ = kNever;
   for (auto& [id, tap] : context_.port.taps()) {
-    if (catch_ups_[id].advance(tap, !tap.is_live(now), flows_, now)) {
+    if (catch_ups_[id].advance(context_, tap, flows_, now)) {
       catch_up_at_ = now + kCatchUpInterval;
     }
   }

@@ -221,6 +221,15 @@ TEST_F(VoiceTest, RuleBAFlowOutlastsOnlyAShortSilenceOfItsGate) {
   }
 }
 
+TEST_F(VoiceTest, RuleBAnOwnersOwnPauseIsNotItsGatesSilence) {
+  rig.silent = {Conversation::kGate};
+  rig.wait(1500ms);
+  rig.silent = {};
+  rig.now += 900ms;
+  rig.wait(200ms);
+  EXPECT_TRUE(rig.take<backplane::Release>().empty());
+}
+
 TEST_F(VoiceTest, AFlowThatWasIdleMeanwhileStaysSilent) {
   listen(20ms);
   talk.from_client({});
