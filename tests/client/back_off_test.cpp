@@ -1,0 +1,95 @@
+#include <gtest/gtest.h>
+
+#include "client/world.hpp"
+#include "cover/samples.hpp"
+
+namespace refract::client {
+namespace {
+
+// A user who downloads a megabyte on each stream.
+class BackOffTest : public testing::Test {
+ protected:
+  static constexpr size_t kPage = 1'000'000;
+
+  BackOffTest() {
+    world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
+      size_t& left = left_.try_emplace({tunnel.get(), event.stream}, kPage).first->second;
+      const size_t size = std::min(left, tunnel->writable(event.stream));
+      tunnel->write(event.stream, Bytes(size));
+      left -= size;
+    };
+    world_.application = [this](const Event& event) {
+      for (size_t size = 0; (size = client_.peek(event.stream).size()) > 0;) {
+        arrived_[event.stream] += size;
+        client_.consume(event.stream, size);
+      }
+    };
+  }
+
+  Duration load(Duration patience = 60s) {
+    const Instant start = world_.now();
+    const StreamId id = client_.open({"blocked.example", 443}, start);
+    world_.run(patience, [&] { return arrived_[id] == kPage; });
+    client_.close(id, tunnel::Ending::kReset, world_.now());
+    return world_.now() - start;
+  }
+
+  void refuse(double share) {
+    for (Site& site : world_.sites) {
+      site.refused = share;
+    }
+  }
+
+  size_t flows_while_loading(Duration span) {
+    const size_t before = world_.dialled;
+    for (const Instant end = world_.now() + span; world_.now() < end;) {
+      load(end - world_.now());
+    }
+    return world_.dialled - before;
+  }
+
+  Duration usual_load() {
+    Duration longest{};
+    load();
+    for (int page = 0; page < 5; ++page) {
+      world_.run(10s);
+      longest = std::max(longest, load());
+    }
+    return longest;
+  }
+
+  World world_{
+      {{cover::SampleBuilder({.host = "files.example"}).store()},
+       {cover::SampleBuilder({.host = "pushes.example", .download = 100, .calls = 1, .pushes = 60})
+            .store()}}};
+  Client& client_ = world_.client();
+  std::map<std::pair<const void*, tunnel::StreamId>, size_t> left_;
+  std::map<StreamId, size_t> arrived_;
+};
+
+TEST_F(BackOffTest, APageIsAsFastAsEverSoonAfterASurge) {
+  const Duration usual = usual_load();
+  for (const double refused : {0.5, 0.7, 0.9, 1.0}) {
+    refuse(refused);
+    flows_while_loading(20s);
+    refuse(0);
+    world_.run(8s);
+    EXPECT_LE(load() / 1ms, usual * 3 / 2 / 1ms) << refused;
+    world_.run(100s);
+  }
+}
+
+TEST_F(BackOffTest, AUserWhoIsRefusedStartsFewerFlowsThanOneWhoIsServed) {
+  usual_load();
+  const size_t served = flows_while_loading(20s);
+  for (const double refused : {0.5, 0.7, 0.9, 1.0}) {
+    refuse(refused);
+    EXPECT_LE(flows_while_loading(20s), served / 2) << refused;
+    refuse(0);
+    flows_while_loading(10s);
+    EXPECT_GE(flows_while_loading(20s), served / 2) << "and it recovers from " << refused;
+  }
+}
+
+}  // namespace
+}  // namespace refract::client
