@@ -3,9 +3,11 @@
 //
 //   UNIX_TIME ADDRESS join NUMBER      starts the user's client
 //   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
+//   UNIX_TIME ADDRESS insist NUMBER    the same, and once more if that fails
 //   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
 //
-// Each load ends with a line of JSON.
+// Each load ends with a line of JSON. A first try that is repeated is of the kind `retried`, and
+// any other load through the client is a `page`.
 
 #include <fstream>
 #include <iostream>
@@ -52,6 +54,12 @@ class Crowd {
   }
 
  private:
+  struct Order {
+    std::string kind;
+    uint64_t page;
+    double start;
+    bool may_retry;
+  };
   struct Visit {
     std::optional<Load> load;
     std::optional<sim::Alarm> alarm;
@@ -74,7 +82,7 @@ class Crowd {
     std::string verb;
     uint64_t number = 0;
     if (!(std::istringstream(line) >> at >> address >> verb >> number) ||
-        (verb != "join" && verb != "page" && verb != "direct")) {
+        (verb != "join" && verb != "page" && verb != "insist" && verb != "direct")) {
       throw Error("'{}' is not an order", line);
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
@@ -82,7 +90,7 @@ class Crowd {
         users_.try_emplace(user, memory_, kernel_, user);
       } else {
         load(verb == "direct" ? direct_dial(user) : std::bind_front(&User::dial, &users_.at(user)),
-             number, {{"kind", verb}, {"page", number}, {"start", at}});
+             {verb == "direct" ? verb : "page", number, at, verb == "insist"});
       }
     });
   }
@@ -94,23 +102,32 @@ class Crowd {
     };
   }
 
-  void load(Dial dial, uint64_t page, const nlohmann::json& order) {
+  void load(const Dial& dial, const Order& order) {
     sim::Timeline& timeline = kernel_.timeline();
     const auto visit = visits_.emplace(visits_.end());
     const auto report = [=, this, &timeline](std::string_view error) {
-      nlohmann::json line = order;
-      line.update({{"seconds", kernel_.calendar(timeline.now()) - order["start"].get<double>()},
-                   {"bytes", visit->load->bytes()},
-                   {"error", error}});
+      const double seconds = kernel_.calendar(timeline.now()) - order.start;
+      const bool retries = order.may_retry && !error.empty() && seconds < settings_.patience / 2;
+      const nlohmann::json line{{"kind", retries ? "retried" : order.kind},
+                                {"page", order.page},
+                                {"start", order.start},
+                                {"seconds", seconds},
+                                {"bytes", visit->load->bytes()},
+                                {"error", error}};
       std::cout << line << '\n' << std::flush;
       visit->alarm->set(kNever);
-      timeline.after({}, [this, visit] { visits_.erase(visit); });
+      timeline.after({}, [=, this] {
+        visits_.erase(visit);
+        if (retries) {
+          load(dial, {order.kind, order.page, order.start, false});
+        }
+      });
     };
     visit->alarm.emplace(timeline, [report] { report("timed out"); });
-    visit->alarm->set(timeline.now() + web::from_seconds(settings_.patience));
+    visit->alarm->set(kernel_.at_calendar(order.start + settings_.patience));
     visit->load.emplace(
-        numbered_page(settings_.seed, page), std::move(dial),
-        order["kind"] == "direct" ? Load::Names::kLookedUpHere : Load::Names::kLookedUpByProxy,
+        numbered_page(settings_.seed, order.page), dial,
+        order.kind == "direct" ? Load::Names::kLookedUpHere : Load::Names::kLookedUpByProxy,
         report);
   }
 

@@ -31,9 +31,12 @@ class Inventory:
     def crowds(self) -> list[str]:
         return [f"crowd{i}" for i in range(_count(self.addresses, "crowd"))]
 
-    def users_of(self, crowd: str) -> range:
-        first = self.crowds.index(crowd) * self.users
-        return range(first, first + self.users)
+    def users_of(self, crowd: str) -> list[int]:
+        """A crowd lies in one route group, to which the plan deals users four at a time."""
+        groups = self.each_edge.groups
+        turn, group = divmod(self.crowds.index(crowd), groups)
+        return [4 * (index // 4 * groups + group) + index % 4
+                for index in range(turn * self.users, (turn + 1) * self.users)]
 
     def edge_plan(self, edge: str) -> Plan:
         first = self.edges.index(edge) * self.each_edge.clients

@@ -34,7 +34,7 @@ SETTLE_SECONDS = 40
 _LONGEST_WAIT_SECONDS = 300
 # Before the load begins, in which the crowds' users get their tunnels.
 JOIN_SECONDS = 40
-_HOLD_US = {INTERNET: 1500, BACKPLANE: 100}
+_HOLD_US = {INTERNET: 1500, BACKPLANE: int(os.environ.get("HOLD", 300))}
 
 
 @dataclass(frozen=True)
@@ -76,14 +76,14 @@ def _receive_in_threads(lab: Lab, tap: Host, cores: list[int]) -> None:
         deepen(lab, fabric, port)
 
 
-def _be_a_crowd(lab: Lab, users: range, load: Load, start: float) -> None:
+def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     """Its users take turns, and each loads its own page every time."""
-    origin, draw = lab.plan.origin, lab.plan.random("arrivals", users.start)
+    origin, draw = lab.plan.origin, lab.plan.random("arrivals", users[0])
     lifecycle.start_sites(lab)
     crowds.serve(lab, 2)
     lab.spawn(origin, "streams", [sys.executable, "-m", streams.__name__, "origin"],
               {"PYTHONPATH": str(ROOT)})
-    people = crowds.Crowd(lab, max(1, CORES * 3 // 4))
+    people = crowds.Crowd(lab, max(1, CORES - 1))
     joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(users)))
              for index, user in enumerate(users)]
     people.order("join", joins)
@@ -91,7 +91,7 @@ def _be_a_crowd(lab: Lab, users: range, load: Load, start: float) -> None:
     phase, times = load.seconds / len(load.rates), []
     for index, rate in enumerate(load.rates):
         times += [load.start + phase * (index + draw.random()) for _ in range(round(rate * phase))]
-    people.order("page", zip(cycle(users), sorted(times)))
+    people.order("insist", zip(cycle(users), sorted(times)))
     _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
     people.loads("page")
     lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)

@@ -9,9 +9,9 @@ from bench.spread.inventory import Inventory
 from bench.users import quantile
 from lab.promises.record import Row, rows
 
-_COLUMNS = ("from s", "offered", "pages/s", "Gbit/s", "failed", "median", "x direct", "p99",
-            "x direct", "flows/s", "plain %", "balance", "shard", "busiest", "tap", "its host",
-            "crowd", "missed")
+_COLUMNS = ("from s", "offered", "pages/s", "Gbit/s", "retried", "failed", "median", "x direct",
+            "p99", "x direct", "flows/s", "plain %", "cover", "balance", "shard", "busiest", "its host",
+            "tap", "its host", "crowd", "missed")
 
 
 def _rates(samples: list[Row], since: float, until: float) -> Counter[str]:
@@ -44,14 +44,16 @@ def _costs(machines: dict[str, list[list[Row]]], since: float, until: float) -> 
     won = sum(rate for name, rate in flows if '"won"' in name)
     carried = [relay["refract_relay_cover_bytes_total"] for relay in relays]
     shards = [relay["node"] for relay in relays]
-    return [tagged, 100 - 100 * won / (tagged or 1), max(carried) / (mean(carried) or 1),
-            mean(shards), max(shards), max(tap["node"] for tap in taps),
+    useful = sum(relay["refract_relay_useful_bytes_total"] for relay in relays)
+    return [tagged, 100 - 100 * won / (tagged or 1), sum(carried) / (useful or 1),
+            max(carried) / (mean(carried) or 1), mean(shards), max(shards),
+            max(relay["busy"] for relay in relays), max(tap["node"] for tap in taps),
             *(max(each["busy"] for each in kind) for kind in (taps, users)),
             sum(each["missed"] for each in (*relays, *taps, *users))]
 
 
 def print_table(inventory: Inventory, results: Path, phases: int) -> None:
-    """Shards and the busiest tap are in cores. The next two are the busiest machines' shares."""
+    """Shards and the busiest tap are in cores. Machines are the busiest one's share."""
     machines = {kind: [rows(path) for part, address in inventory.addresses.items()
                        if part.startswith(kind)
                        for path in results.rglob(f"{address}-*/samples.jsonl")]
@@ -59,6 +61,7 @@ def print_table(inventory: Inventory, results: Path, phases: int) -> None:
     loads = crowds.read_loads(results.rglob("abroad.crowd*.log"))
     direct = {load.page: load.seconds for load in loads if load.kind == "direct"}
     pages = [load for load in loads if load.kind == "page"]
+    retried = [load.start for load in loads if load.kind == "retried"]
     first = min(load.start for load in pages)
     length = (max(load.start for load in pages) - first) / phases
     print("".join(f"{title:>9}" for title in _COLUMNS))
@@ -67,6 +70,7 @@ def print_table(inventory: Inventory, results: Path, phases: int) -> None:
         ended = [load for load in pages if since <= load.end < since + length and not load.error]
         row = [since - first, len(begun) / length, len(ended) / length,
                sum(load.bytes for load in ended) * 8e-9 / length,
+               sum(since <= start < since + length for start in retried),
                sum(bool(load.error) for load in begun)]
         for share in (0.5, 0.99):
             wait = quantile([load.wait for load in begun], share)

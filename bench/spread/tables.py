@@ -60,9 +60,11 @@ class Tables:
                         table.add(east_port(tap), decoy.name, [link], near,
                                   decoy.ipv4 if client.ipv4 else decoy.ipv6)
             tables.append(self._leading_to(edge, table.config()))
-        for crowd in self._inventory.crowds if taps else ():
-            users = crowds.table(plan, Conditions(), self._inventory.users_of(crowd))
-            tables.append(self._leading_to(crowd, self._keep(users, INTERNET, set(taps))))
+        for crowd in self._inventory.crowds:
+            users = self._inventory.users_of(crowd)
+            if any(tap.name in taps for tap in plan.route_group(crowds.user(users[0]))):
+                own = self._keep(crowds.table(plan, Conditions(), users), INTERNET, set(taps))
+                tables.append(self._leading_to(crowd, own))
         for relay in (relay.name for relay in plan.relays if relay.name in plan.hosts):
             table = Wiring(plan)
             table.add(relay, plan.origin.name, [TO_ORIGIN])
