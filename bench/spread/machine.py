@@ -34,7 +34,7 @@ SETTLE_SECONDS = 40
 _LONGEST_WAIT_SECONDS = 300
 # Before the load begins, in which the crowds' users get their tunnels.
 JOIN_SECONDS = 40
-_HOLD_US = {INTERNET: 1500, BACKPLANE: int(os.environ.get("HOLD", 300))}
+_HOLD_US = {INTERNET: 1500, BACKPLANE: 300}
 
 
 @dataclass(frozen=True)

@@ -10,8 +10,8 @@ from bench.users import quantile
 from lab.promises.record import Row, rows
 
 _COLUMNS = ("from s", "offered", "pages/s", "Gbit/s", "retried", "failed", "median", "x direct",
-            "p99", "x direct", "flows/s", "plain %", "cover", "balance", "shard", "busiest", "its host",
-            "tap", "its host", "crowd", "missed")
+            "p99", "x direct", "flows/s", "plain %", "cover", "balance", "shard", "busiest",
+            "its host", "tap", "its host", "crowd", "missed")
 
 
 def _rates(samples: list[Row], since: float, until: float) -> Counter[str]:
