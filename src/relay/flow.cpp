@@ -56,7 +56,7 @@ void Flow::adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, I
   notices_.set_born(orphan.age.born(at));
   notices_.claim(
       {.flow = orphan.flow, .epoch = static_cast<uint16_t>(orphan.epoch + 1), .path = orphan.path},
-      now);
+      kNever, now);
   schedule(now);
 }
 
@@ -336,7 +336,7 @@ void Flow::decide(Instant now) {
     give_up(Outcome::kWatchLate, now);
   } else if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
     state_ = Claiming{std::move(*following), now + backplane::kOwnLease};
-    notices_.claim(*claim, now);
+    notices_.claim(*claim, handoff()->offered_at() + backplane::kStaleGrant, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {
     give_up(*outcome, now);
   }

@@ -17,7 +17,8 @@ void Notices::watch(Instant now) {
   announce(Kind::kWatch, now);
 }
 
-void Notices::claim(const backplane::Claim& claim, Instant now) {
+void Notices::claim(const backplane::Claim& claim, Instant in_time_until, Instant now) {
+  in_time_until_ = in_time_until;
   claim_ = std::make_unique<backplane::Claim>(claim);
   path_ = claim.path;
   at_gate_.emplace(context_.port.claims_at(gate_));
@@ -188,6 +189,7 @@ void Notices::send_notice(Tap& tap, Instant now) {
 
 void Notices::send_claim(Instant now) {
   if (Tap* gate = context_.port.find(gate_)) {
+    claim_->is_late = static_cast<uint8_t>(now > in_time_until_);
     context_.port.send(*gate, *claim_, now);
     expect_reply(*gate, now);
   }

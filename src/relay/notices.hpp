@@ -17,7 +17,8 @@ class Notices {
   void set_gate(uint16_t gate) { gate_ = gate; }
 
   void watch(Instant now);
-  void claim(const backplane::Claim& claim, Instant now);
+  // After `in_time_until` the repeats can no longer win.
+  void claim(const backplane::Claim& claim, Instant in_time_until, Instant now);
   // The gate has answered the claim, or it can no longer win.
   void close_claim() { claim_.reset(); }
   // The open claim has won.
@@ -77,6 +78,7 @@ class Notices {
   Instant born_;
   // A successor does not know when the watch began.
   Instant watched_from_ = Instant::min();
+  Instant in_time_until_;
   Instant retry_at_ = kNever;
   Instant renew_at_ = kNever;
   std::unique_ptr<backplane::Claim> claim_;

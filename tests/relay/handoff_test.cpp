@@ -246,6 +246,20 @@ TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {
   EXPECT_FALSE(rig.take<Claim>().empty());
 }
 
+TEST_F(HandoffTest, AClaimThatWouldWinTooLateToBeUsedOnlyAsks) {
+  talk.offer_in_time();
+  rig.silent = {Conversation::kGate};
+  EXPECT_FALSE(rig.take<Claim>().at(0).is_late);
+  rig.wait(backplane::kGateSilence);
+  rig.take<Claim>();
+  rig.silent = {};
+  rig.wait(100ms);
+  EXPECT_TRUE(rig.take<Claim>().at(0).is_late);
+  rig.send(Conversation::kGate,
+           backplane::ClaimReply{.flow = talk.flow, .status = Status::kUnknown});
+  expect_plain(Outcome::kGateRefused);
+}
+
 TEST_F(HandoffTest, RuleBAGrantThatIsConfirmedSecondsLateIsReleasedUnused) {
   talk.offer_in_time();
   rig.wait(backplane::kGateSilence + 1s);

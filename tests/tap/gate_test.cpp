@@ -407,6 +407,14 @@ TEST_P(Path, TheOwnerNoticeTellsASuccessorHowFarTheClientHasCome) {
   EXPECT_EQ(client.timestamp, 7);
 }
 
+TEST_P(Path, ALateClaimWinsOnlyIfItHadWonBefore) {
+  watch_at_gate();
+  const Claim late{.flow = flow.id, .is_late = 1};
+  EXPECT_EQ(ask<ClaimReply>(relay, late).status, Status::kUnknown);
+  EXPECT_EQ(claim(relay, 0), Status::kOk);
+  EXPECT_EQ(ask<ClaimReply>(relay, late).status, Status::kOk);
+}
+
 TEST_P(Path, ALostFinDoesNotPassForAByte) {
   ask(relay, Own{flow.id, 1, 2});
   from_client(flow.up(600, Bytes(100)));

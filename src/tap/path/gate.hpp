@@ -267,7 +267,7 @@ inline Status judge_claim(FlowState old, const backplane::Claim& claim, uint16_t
 // A swap from kWatched that succeeds here is the handoff point.
 inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim, uint16_t claimant,
                          Instant now) {
-  const bool in_time = takes_first_claim(entry, now);
+  const bool in_time = claim.is_late == 0 && takes_first_claim(entry, now);
   const FlowState before = entry.state();
   if (before.phase == Phase::kWatched) {
     if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {

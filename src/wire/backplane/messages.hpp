@@ -235,7 +235,9 @@ struct Claim {
   DecoyPath path;
   // Past the decoy's last byte, or 0. It guards the count against a copy that came twice.
   uint32_t next_seq = 0;
-  ByteArray<24> room{};  // as in a Watch
+  // The decoy's answer is long overdue, so the claim only asks whether an earlier copy has won.
+  uint8_t is_late = 0;
+  ByteArray<23> room{};  // as in a Watch
 };
 
 struct ClaimReply {
