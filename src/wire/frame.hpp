@@ -140,11 +140,10 @@ inline bool read_ipv6(const Head& head, uint32_t offset, Endpoint& from, Endpoin
   return true;
 }
 
-// Whether a socket that counts its IP IDs sent this one shortly before `latest`. Linux gives 0 to
-// what it sends with no full socket.
+// Whether a socket that counts its IP IDs sent this one shortly before `latest`.
 inline bool is_overtaken(uint16_t ip_id, uint16_t latest) {
   constexpr uint16_t kMostOvertaken = 64;
-  return ip_id != 0 && static_cast<uint16_t>(latest - ip_id - 1) < kMostOvertaken;
+  return static_cast<uint16_t>(latest - ip_id - 1) < kMostOvertaken;
 }
 
 inline uint8_t ttl_of(const Head& head, const Layout& layout) {

@@ -49,5 +49,13 @@ TEST(Frame, AnIcmpv6ErrorBelongsToTheFlowThatItQuotes) {
   EXPECT_FALSE(flow_of_packet(error, Side::kDecoy));
 }
 
+TEST(Frame, AnIpIdIsOvertakenAcrossTheWrapToo) {
+  for (const uint16_t latest : {0, 1, 2, 1000}) {
+    EXPECT_TRUE(frame::is_overtaken(latest - 1, latest)) << latest;
+    EXPECT_FALSE(frame::is_overtaken(latest + 1, latest)) << latest;
+  }
+  EXPECT_FALSE(frame::is_overtaken(0, 0));
+}
+
 }  // namespace
 }  // namespace refract
