@@ -13,7 +13,7 @@ from typing import Any
 
 from bench.report import Figure, parser, report
 from lab import session
-from lab.classifier import budget, scenarios, trial
+from lab.classifier import budget, in_service, scenarios, trial
 from lab.classifier.capture import tabulate
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
 from lab.runtime import RELAY_CORES, ROOT, Lab
@@ -30,11 +30,6 @@ SOURCE_TARGETS = {"the product": PROMISE, "plain flows": 52, "schedule alone": 5
                   "client alone": 52, "relay alone": 57, "script alone": 52}
 # An experimental build picks its design by these bits of a visit's seed.
 ARM_SHIFT = 20
-
-WARM_UP_SECONDS = 15
-# A share of the 48 clients has that share of the recorded visits, so each is played as often.
-PROFILE_VISITS_PER_CLIENT = 62.5
-CHROMIUM_PROFILE_VISITS = 240  # A visit costs a browser a quarter of a second of CPU.
 
 
 def arguments() -> argparse.Namespace:
@@ -61,6 +56,8 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
+    options.add_argument("--profiles", type=Path,
+                         help="a folder of DECOY.profile, as an earlier run left in OUT/profiles")
     options.add_argument("--only", choices=("record", "score"),
                          help="one half of the work; scoring needs no quiet machine")
     options.add_argument("--keep-capture", action="store_true", help="it takes about 25 GB")
@@ -75,12 +72,10 @@ def lab_options(args: argparse.Namespace) -> Options:
     # A shard has a core to itself, as in service. The scenario of dying relays counts on four.
     relays = 4 if args.flows == "orphaned" else min(RELAY_CORES, 4)
     clients = args.clients or (24 if args.quick else 48)
-    visits = round(PROFILE_VISITS_PER_CLIENT * clients)
     return Options(taps=4, relays=relays, clients=clients,
                    first_client=args.first_client, routes=args.routes, seed=args.seed,
                    decoys=tuple(args.decoys.split(",")), jitter=not args.no_jitter,
-                   persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()),
-                   visits=CHROMIUM_PROFILE_VISITS if args.persona == "chromium" else visits)
+                   persona=args.persona, apart=True, client_flags=tuple(args.client_flags.split()))
 
 
 def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
@@ -100,9 +95,13 @@ def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
 def record(args: argparse.Namespace) -> None:
     seconds = args.seconds or (60 if args.quick else 300 if args.budget else 1200)
     options = lab_options(args)
-    with session.running("classifier", options) as lab:
-        trial.start_load(lab, seconds + 2 * WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
-        time.sleep(WARM_UP_SECONDS)
+    if not args.profiles and not args.quick:
+        args.profiles = args.out / "profiles"
+        in_service.learn(args.profiles, options, args.keep_capture)
+    given = in_service.paths(args.profiles, options) if args.profiles else None
+    with session.running("classifier", options, given) as lab:
+        trial.start_load(lab, seconds + 2 * trial.WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
+        time.sleep(trial.WARM_UP_SECONDS)
         if args.budget:
             record_sources(lab, args, seconds)
         elif args.flows == "orphaned":

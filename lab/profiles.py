@@ -24,8 +24,6 @@ SEED = -1
 _VISITS_PER_SECOND = 0.7
 # To each decoy in all: as much as the visitors of a measured lab make.
 _MOST_VISITS_PER_SECOND = 14
-# A profile holds its machine's load, so a share of that lab records at its share of that rate.
-_LARGE_SAMPLE, _LARGE_SAMPLE_SECONDS, _LARGE_SAMPLE_PER_CLIENT = 500, 210, 60
 _CATALOGUE_VISITS = 64
 _HEAD_SIZE = 21  # of a stored profile
 _CLIENTS_PER_CORE = 5
@@ -55,7 +53,6 @@ def _record_decoy(lab: Lab, decoy: Host, sites: list[Host], visits: int, folder:
         gentle=True), [decoy, *clients])
     each = math.ceil(visits * len(sites) / len(clients))
     rate = min(_VISITS_PER_SECOND, _MOST_VISITS_PER_SECOND / len(clients))
-    rate = min(rate, each / _LARGE_SAMPLE_SECONDS) if visits >= _LARGE_SAMPLE else rate
     in_parallel(lambda host: traffic.record_visits(
         lab, host.name, [site.name for site in sites], each, SEED, draft / f"{host.name}.keys", rate
     ), clients, threads=len(clients))
@@ -70,14 +67,11 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
           " This happens once.", file=sys.stderr)
     most = _MOST_BROWSING_CLIENTS if wanted.persona == "chromium" else _MOST_CLIENTS
     in_all = visits * max(1, wanted.catalogue // len(wanted.decoys) - 1)
-    each = _LARGE_SAMPLE_PER_CLIENT if visits >= _LARGE_SAMPLE else _VISITS_PER_CLIENT
     # An overloaded machine would put its own delays into the visits.
-    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / each))
+    clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / _VISITS_PER_CLIENT))
     options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
                       catalogue=wanted.catalogue, get_only=wanted.get_only,
-                      first_client=wanted.first_client * (visits >= _LARGE_SAMPLE),
-                      persona=wanted.persona,
-                      apart=(clients >= 16 or visits >= _LARGE_SAMPLE) and not wanted.busy_profiles)
+                      persona=wanted.persona, apart=clients >= 16 and not wanted.busy_profiles)
     with lifecycle.cleaned_up(f"{name[:32]}-learn"):
         lab = lifecycle.start_network(f"{name[:32]}-learn", options)
         for index in range(_SPINNERS_PER_CORE * CORES * wanted.busy_profiles):
@@ -88,14 +82,19 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
                     [decoy for decoy in sites if sites[decoy]])
 
 
-def _learn(site: Host, recording: Path, version: str) -> Path:
+def learn(site: Host, captures: Iterable[Path], key_logs: Iterable[Path], profile: Path) -> None:
+    command: list[object] = [BIN / "refractctl", "profile", "learn"]
+    for flag, paths in (("--capture", captures), ("--keylog", key_logs)):
+        command += [word for path in sorted(paths) for word in (flag, path)]
+    run([*command, "--host", server_name(site), "--out", profile])
+
+
+def _kept(site: Host, recording: Path, version: str) -> Path:
+    """The profile that this version of refractctl learns from the recording."""
     profile = recording / f"{site.name}-{version}.profile"
     if not profile.exists():
-        command: list[object] = [BIN / "refractctl", "profile", "learn"]
-        for flag, pattern in (("--capture", "*.pcap"), ("--keylog", "*.keys")):
-            command += [word for path in sorted(recording.glob(pattern)) for word in (flag, path)]
         draft = profile.with_suffix(".draft")
-        run([*command, "--host", server_name(site), "--out", draft])
+        learn(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft)
         for stale in recording.glob(f"{site.name}-*.profile"):
             stale.unlink()
         draft.rename(profile)
@@ -120,7 +119,7 @@ def _of_catalogue(lab_name: str, plan: Plan, cache: Path, version: str) -> dict[
     if not all((folder / twin.machine).exists() for twin in twins):
         shutil.rmtree(folder, ignore_errors=True)
         _record(lab_name, options, min(visits_for(options), _CATALOGUE_VISITS), folder)
-    paths = dict(zip(twins, in_parallel(lambda twin: _learn(twin, folder / twin.machine, version),
+    paths = dict(zip(twins, in_parallel(lambda twin: _kept(twin, folder / twin.machine, version),
                                         twins, threads=CORES)))
     return {site.name: _renamed(paths[plan.twin(site)], plan.twin(site), site) for site in further}
 
@@ -132,7 +131,6 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
     kind = f"busy-{kind}" if options.busy_profiles else kind
     kind = f"get-only-{kind}" if options.get_only else kind
-    kind += f"-from-{options.first_client}" * (options.first_client > 0 and visits >= _LARGE_SAMPLE)
     folder = CACHE / kind / f"{visits}-{traffic_version}"
     plan = Plan(options)
     with locked(folder.with_name(f"{visits}.lock")):
@@ -141,6 +139,6 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
         if missing := tuple(name for name in options.decoys if not (folder / name).exists()):
             _record(lab_name, replace(options, decoys=missing, catalogue=0), visits, folder)
         version = _digest([BIN / "refractctl"])
-        paths = in_parallel(lambda decoy: _learn(decoy, folder / decoy.name, version), plan.decoys)
+        paths = in_parallel(lambda decoy: _kept(decoy, folder / decoy.name, version), plan.decoys)
         further = _of_catalogue(lab_name, plan, folder, version)
     return dict(zip(options.decoys, paths)) | further

@@ -17,13 +17,18 @@ LATENESS_FILE, PAGES_FILE = "lateness.json", "pages.json"
 
 # With 48 clients this keeps about ten cores busy. More would overload the lab itself.
 _USERS_PER_CLIENT = 2
-_VISITS_PER_CLIENT = 1.25  # a second
+VISITS_PER_CLIENT = 1.25  # a second
+WARM_UP_SECONDS = 15
 _STEP_SECONDS = 5
 
 
 def start_load(lab: Lab, seconds: float) -> None:
+    traffic.start_ordinary(lab, VISITS_PER_CLIENT * len(lab.plan.clients), lab.plan.seed)
+    start_users(lab, seconds)
+
+
+def start_users(lab: Lab, seconds: float) -> None:
     """Every client browses, chats and uploads, and every fourth also watches a video."""
-    traffic.start_ordinary(lab, _VISITS_PER_CLIENT * len(lab.plan.clients), lab.plan.seed)
     for index, client in enumerate(lab.plan.clients, lab.plan.options.first_client):
         common = ["--proxy", station.PROXY, "--seed", lab.plan.seed, "--seconds", seconds,
                   "--user", index * _USERS_PER_CLIENT]

@@ -1,0 +1,60 @@
+"""Profiles of decoys that are in service, as an operator would capture them.
+
+A profile holds the load of the machines that were captured. So these come from an earlier lab with
+the same users and cores as the one that is judged, and with other links, routes and visits.
+"""
+
+import shutil
+import sys
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from lab import profiles, session, traffic
+from lab.capture import Recorder
+from lab.classifier import trial
+from lab.plan import Options
+from lab.runtime import Lab, in_parallel
+
+SECONDS = 250
+
+_OTHER_SEED = 1_000_003
+# The earlier lab's own profiles need only keep its users going.
+_FIRST_VISITS = 120
+_LONGEST_VISIT_AND_LEARNING_SECONDS = 120
+
+
+def paths(folder: Path, options: Options) -> dict[str, Path]:
+    return {decoy: folder / f"{decoy}.profile" for decoy in options.decoys}
+
+
+def _record(lab: Lab, folder: Path) -> None:
+    """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
+    plan = lab.plan
+    recorders = in_parallel(lambda host: Recorder(
+        lab, host, folder / f"{host.name}.pcap", only="tcp port 443", buffer_mb=32, gentle=True),
+        [*plan.decoys, *plan.clients])
+    in_parallel(lambda host: traffic.record_visits(
+        lab, host.name, list(plan.options.decoys), round(SECONDS * trial.VISITS_PER_CLIENT),
+        plan.seed, folder / f"{host.name}.keys", trial.VISITS_PER_CLIENT
+    ), plan.clients, threads=len(plan.clients))
+    in_parallel(Recorder.stop, recorders, threads=len(recorders))
+
+
+def learn(folder: Path, options: Options, keep_captures: bool) -> None:
+    print(f"Recording {SECONDS} s of ordinary visits in an earlier lab.", file=sys.stderr)
+    captures = folder / "captures"
+    shutil.rmtree(captures, ignore_errors=True)
+    captures.mkdir(parents=True)
+    earlier = replace(options, seed=options.seed + _OTHER_SEED, visits=_FIRST_VISITS)
+    with session.running("earlier", earlier) as lab:
+        trial.start_users(
+            lab, trial.WARM_UP_SECONDS + SECONDS + _LONGEST_VISIT_AND_LEARNING_SECONDS)
+        time.sleep(trial.WARM_UP_SECONDS)
+        _record(lab, captures)
+        # While the users go on, since the learner notes how fast the machine is.
+        in_parallel(lambda decoy: profiles.learn(
+            decoy, [captures / f"{host.name}.pcap" for host in (decoy, *lab.plan.clients)],
+            captures.glob("*.keys"), paths(folder, options)[decoy.name]), lab.plan.decoys)
+    if not keep_captures:
+        shutil.rmtree(captures)
