@@ -16,8 +16,8 @@ from lab.probes.catalogue import PATH_PROBES, PROBES
 
 # About a hundred reactions are compared, so one run in a hundred raises a false alarm.
 SIGNIFICANCE = 1e-4
-# A relay needs a few thousand handshakes to know a path's loss.
-LEARNING_SECONDS = 120
+# For a gate to have counted the first holes.
+LEARNING_SECONDS = 20
 
 
 def differs(reactions: trial.Reactions) -> bool:

@@ -33,8 +33,8 @@ struct Context {
   Stats stats;
   Admission admission{stats, random};
   Distances distances;
-  // By decoy.
-  absl::flat_hash_map<IpAddress, RoughnessMeter> paths;
+  // By decoy and gate.
+  absl::flat_hash_map<std::pair<IpAddress, uint16_t>, Roughness> paths;
   Departures departures{port};
   Timers timers;
   Sessions sessions;

@@ -42,6 +42,7 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
     follow(reply.syn_ack, tap);
+    context_.paths[{route_.decoy, tap.id}] = Roughness(reply.roughness);
   } else if (reply.is_gate != 0 && route_.gate != tap.id) {
     failure_ = Outcome::kManyGates;  // rule 2
   } else if (reply.is_gate == 0 && route_.gate == tap.id) {

@@ -201,7 +201,6 @@ std::vector<std::pair<Bytes, Instant>> early_bytes(const Takeover& takeover) {
 
 std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeover takeover,
                                  Instant now) {
-  context.paths[takeover.follower.trace().decoy.address].add(takeover.follower.trace());
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
   Voice::Part part{.profile = takeover.profile,

@@ -136,7 +136,7 @@ class Voice final : private tcp::Host {
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;
-  Roughness roughness_ = context_.paths[notices_.flow().key.decoy.address].roughness();
+  Roughness roughness_ = context_.paths[{notices_.flow().key.decoy.address, notices_.gate()}];
   // A packet of the client's that the decoy's path would have held up, and until when.
   Bytes held_;
   Instant held_until_ = kNever;

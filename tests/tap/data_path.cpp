@@ -20,6 +20,7 @@ class NativePath : public DataPath {
  public:
   [[nodiscard]] const Tables& tables() const override { return memory_.get(); }
   [[nodiscard]] Instant now() const override { return now_; }
+  void wait(Duration time) override { now_ += time; }
 
   Effects send(Interface from, ByteView frame) override {
     path_.handle_frame(from, frame, now_ += 1us);
@@ -126,6 +127,7 @@ class KernelPath : public DataPath {
 
   [[nodiscard]] const Tables& tables() const override { return kernel_.maps.tables(); }
   [[nodiscard]] Instant now() const override { return io::now(); }
+  void wait(Duration time) override { std::this_thread::sleep_for(time); }
 
   Effects send(Interface from, ByteView frame) override {
     Effects effects;

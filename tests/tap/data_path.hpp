@@ -29,6 +29,7 @@ class DataPath {
   virtual ~DataPath() = default;
   [[nodiscard]] virtual const Tables& tables() const = 0;
   [[nodiscard]] virtual Instant now() const = 0;
+  virtual void wait(Duration time) = 0;
   virtual Effects send(Interface from, ByteView frame) = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "tap/path/client_side.hpp"
 #include "tap/path/compose.hpp"
+#include "tap/path/holes.hpp"
 #include "tap/path/unlocated.hpp"
 
 namespace refract::tap {
@@ -166,6 +167,10 @@ inline Verdict forward(Host& host, Side side) {
     return side == Side::kClient ? forward_unlocated(host) : Verdict::kToClient;
   }
   const Hash hash = hash_of(host, layout.flow);
+  if (side == Side::kDecoy && layout.payload_size() > 0 &&
+      host.shared.decoys.contains(layout.flow.key.decoy)) {
+    note_segment(host, hash);
+  }
   if (Entry* entry = find_entry(host, layout.flow, hash)) {
     const Instant now = host.now();
     if (entry->is_live(now) &&

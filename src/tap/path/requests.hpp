@@ -3,6 +3,7 @@
 // The datagrams that name a flow. Each function that returns a bool says whether there is a reply.
 
 #include "tap/path/exchange.hpp"
+#include "tap/path/holes.hpp"
 
 namespace refract::tap {
 
@@ -67,6 +68,7 @@ inline void reply_to_watch(Exchange& exchange, Outcome outcome, const Handshake*
   body.is_gate = outcome.entry != nullptr && exchange.is_gate_of(*outcome.entry);
   if (syn_ack != nullptr) {
     raw::assign(body.syn_ack, syn_ack->packet);
+    read_roughness(exchange.host.shared, body.flow.key.decoy, body.roughness);
   } else {
     exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
   }

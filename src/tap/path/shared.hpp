@@ -3,12 +3,13 @@
 // The memory that the data path and the daemon share, beside the tables. It outlives the daemon.
 
 #include "tap/path/entry.hpp"
+#include "tap/path/hole_tables.hpp"
 #include "wire/backplane/channel.hpp"
 
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 14;
+inline constexpr uint32_t kLayoutVersion = 15;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -157,6 +158,7 @@ struct Shared {
   // most of a link's, never touch the flow table.
   DecoyFilter decoys_used;
   std::array<Peer, kMaxPeers> peers{};
+  HoleTables holes;
 
   [[nodiscard]] Peer& peer(uint32_t index) {
     return peers[raw::opaque(uint64_t{index}) % kMaxPeers];

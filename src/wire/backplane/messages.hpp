@@ -200,13 +200,23 @@ struct Watch {
   ByteArray<24> room{};
 };
 
+// What the path from a decoy to a gate does to the segments of its flows.
+struct Roughness {
+  static constexpr uint32_t kWhole = 1 << 20;
+
+  // Shares of kWhole.
+  uint16_t loss = 0;
+  uint16_t reordering = 0;
+  uint16_t hold_us = 0;  // of a reordered one, on average
+};
+
 struct WatchReply {
   static constexpr Kind kKind = Kind::kWatchReply;
 
   FlowId flow;
   Status status{};
   uint8_t is_gate = 0;  // it saw the SYN-ACK
-  ByteArray<6> unused{};
+  Roughness roughness;
   Passed syn_ack;
 };
 
