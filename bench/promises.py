@@ -13,7 +13,7 @@ from bench.promise_runs import figures, parts
 from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import parser, report
 
-_WHOLE_CHECK = [*PARTS, OVERLAPPING, *["dip"] * 4]
+_WHOLE_CHECK = [*PARTS, *[OVERLAPPING] * 2, *["dip"] * 4]
 
 
 def _run(args: Namespace) -> list[Run]:

@@ -107,12 +107,28 @@ offers it. The successor speaks at once, perhaps after the client has had a rese
 
 Cures were tried on 900 simulated runs from seed 800000, about 243,000 handoffs, which had 7 violations before.
 
-| A gate that has heard no shard for 2 s | Violations | |
+| Cure | Segments that drew no reset | |
 |---|---|---|
-| Offers no flow born before it was back | 17 | Its own doubt then takes 3 s more |
-| Closes them | 15 | The lab caught it closing a flow that was born during the cut and granted after it |
-| Closes those born before the cut | 14 | Chosen |
+| A gate that has heard no shard for 2 s offers no flow born before it was back | 17 | Its own doubt then takes 3 s more |
+| It closes them | 15 | The lab caught it closing a flow that was born during the cut and granted after it |
+| It closes those born before the cut (f5b4107) | 14 to 18 | It told no other tap, and cured only two of seven runs with a packet after a reset |
+| **The successor asks first (61b7aca)** | 0 | Chosen |
 
-The added violations are all segments that drew no reset. The likely reason is that a silence which used to end in a late successor now ends in a death, and is
-judged as one. A silent server is still less odd than one that speaks after its reset. Of seven simulated runs with a packet after a reset, two no longer have it,
-so the other five have another cause. Not tried: a successor that waits for the other taps' answers when its flow has been silent for seconds.
+The gate's rule guessed from its own history what other taps might have done. A successor can simply ask them, since it sends each an owner notice anyway, and it had already
+waited 3 ms for their reports on the client. That leaves two cases in which nobody can answer:
+
+- The tap that had the client reset is itself cut off or wiped by then. But a tap does that only after seconds without an owner, so the gate marks an orphan of that age as over.
+  The successor then releases it at every tap, which is why the missing resets went too.
+- An owner aborts, and dies in the millisecond before its release. The gate kept no reset among a flow's last headers, and now does.
+
+Time alone would not do: the owner's release can come at any moment, and an idle flow's last packet is no measure of its owner's silence.
+
+## A successor's abort skipped IP IDs
+
+The lab counted 17 such flows as `old_epoch`, though no deposed relay had spoken. The TCP numbers a segment when it is sent, and the segment then waits for its bytes to be recalled. If they were lost,
+all that waited was dropped, and the abort took the next ID. Now the first waiting segment itself becomes the abort, at the last byte that really left.
+
+## An owner's pause passed for its gate's silence
+
+A gate was cut off for 1.5 s, its owner was paused just before it came back, and on waking the owner gave up its flows without having asked. The guard against this existed for
+rule 1, but its clock was never set after start-up. An owner now has to have run for 80 ms.

@@ -15,6 +15,8 @@
    !(has_followed(HALF_TICKET) && with(BOUNDARY)) && !(has_followed(ANSWER) && with(UNANSWERED)))
 #define may_expire (claims_over || !with(LOCAL_CLOCKS))
 #define knows_the_end(t) (taps[t].phase == NONE || taps[t].phase == RELEASED || taps[t].phase == CLOSED)
+#define knows_successor(t) (taps[t].epoch == 2)
+#define is_still_open(t) (taps[t].phase != CLOSED || taps[t].epoch == 2)
 #define is_quiet(t) (knows_the_end(t) && !taps[t].wiped)
 
 /* Answers that the relay has acted on are cleared, so that they do not tell states apart. */
@@ -129,7 +131,11 @@ end:
       own_sent[2] = true;
       remembers[2] = true
     }
-  :: d_step { own_sent[2] && !close_sent[2] -> handle_emit(2) }
+  :: d_step {
+      own_sent[2] && !close_sent[2] && (all_taps(knows_successor) || !with(ASKING)) ->
+      assert(all_taps(is_still_open)); /* that tap may have had the client reset */
+      handle_emit(2)
+    }
   :: d_step { own_sent[2] && !close_sent[2] -> close_sent[2] = true }
   :: d_step {
       remembers[2] && may_lose(true) ->

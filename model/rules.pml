@@ -20,6 +20,7 @@
 #define LOCAL_CLOCKS 120   /* a lease runs on the clock of the tap that holds it */
 #define MUTED 210          /* a gate that has had the client reset passes nothing more */
 #define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
+#define ASKING 221         /* a successor is mute until the taps have taken its owner notice */
 #define TENTATIVE 230      /* an unused grant resets no decoy */
 #define UNCOPIED 231       /* and is copied as a watch */
 #define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */
