@@ -11,6 +11,8 @@ namespace {
 
 // A pause keeps its place in its distribution to within this much, so a visit keeps its length.
 constexpr int kPauseNudge = 1500;
+// Only a program that stood still takes longer over a flight, and a relay would not wait for it.
+constexpr Duration kLongestFlight = 250ms;
 // A pool may hold nothing else than bound calls.
 constexpr int kTriesForAFreeCall = 8;
 // No further scene is added to a visit this long.
@@ -346,7 +348,8 @@ const Recording& outline_of(const Profile& profile, Seed seed) {
 }
 
 Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random) {
-  return 1us * profile.flight_gaps[static_cast<size_t>(flight)].at(any_rank(random));
+  return std::min<Duration>(
+      1us * profile.flight_gaps[static_cast<size_t>(flight)].at(any_rank(random)), kLongestFlight);
 }
 
 }  // namespace refract::cover

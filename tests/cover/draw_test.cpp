@@ -99,6 +99,12 @@ TEST(Draw, KeepsALateFrameWithTheCallThatCausedIt) {
   EXPECT_GT(late_frames, 100);
 }
 
+TEST(Draw, NoFlightOutlastsARelaysWatch) {
+  const Profile stalled{.flight_gaps = {{{{9'000'000}}}}};
+  crypto::Random random(1);
+  EXPECT_EQ(draw_gap(stalled, Flight::kHello, random), 250ms);
+}
+
 TEST(Draw, RarelyRepeatsThoughItHasFewRecordings) {
   std::set<std::pair<std::multiset<uint16_t>, std::multiset<uint16_t>>> seen;
   for (uint64_t i = 0; i < 1000; ++i) {

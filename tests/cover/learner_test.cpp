@@ -251,6 +251,86 @@ TEST(Learner, ARequestThatWasHeldUpStaysWithItsPage) {
   }
 }
 
+// Two pages of a document and six objects, 3 s apart. In four visits of five, the machine of `slow`
+// stands still wherever it can.
+Learner::Result learn_pages(Side slow, Duration stall) {
+  StagedCapture capture;
+  for (int visit = 0; visit < 20; ++visit) {
+    PerSide<Duration> held;
+    held[slow] = visit % 5 == 0 ? 0ms : stall;
+    capture.connect("h2", StagedCapture::kHost, held.client);
+    capture.send(kClient, NGHTTP2_CLIENT_MAGIC + frame(NGHTTP2_SETTINGS, 0, "", 0));
+    const std::string ack = frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, "", 0);
+    uint32_t stream = 1;
+    const auto ask = [&](uint32_t count, const std::string& target) {
+      const std::string head = "\x82\x87\x04" + std::string(1, target.size()) + target;
+      for (uint32_t i = 0; i < count; ++i) {
+        capture.wait(50us).send(kClient, frame(NGHTTP2_HEADERS, kWhole, head, stream + 2 * i));
+      }
+      capture.wait(kOneWay + held.server + 100us);
+    };
+    const auto answer = [&](uint32_t count) {
+      for (; count > 0; --count, stream += 2) {
+        capture.wait(50us).send(kServer, frame(NGHTTP2_HEADERS, kWhole, "\x88", stream));
+      }
+      capture.wait(kOneWay + held.client);
+    };
+    for (const bool first : {true, false}) {
+      capture.wait(first ? 0s : 3s);
+      ask(1, "/page.html");
+      if (first) {
+        capture.send(kServer, frame(NGHTTP2_SETTINGS, 0, "", 0));
+      }
+      answer(1);
+      if (first) {
+        capture.send(kClient, ack);
+      }
+      ask(6, "/figure.png");
+      answer(6);
+    }
+    capture.close();
+  }
+  return capture.learn();
+}
+
+TEST(Learner, TakesOutTheStallsOfABusyMachine) {
+  for (const Side slow : kSides) {
+    const Learner::Result learned = learn_pages(slow, 900ms);
+    EXPECT_TRUE(learned.stalled[slow] && !learned.stalled[other(slow)]);
+    const Profile profile = Profile::parse(learned.profile);
+    crypto::Random random(1);
+    for (uint64_t i = 0; i < 50; ++i) {
+      EXPECT_EQ(draw_gap(profile, Flight::kFinished, random), 2ms);
+      const Visit visit = draw(profile, {i << 9});
+      const auto is_long = [](const Step& step) { return step.gap >= kLongGap; };
+      EXPECT_EQ(std::ranges::count_if(visit.steps.client, is_long), 1) << "between the pages";
+      EXPECT_EQ(std::ranges::count_if(visit.steps.server, is_long), 0);
+      if (slow == kClient) {
+        EXPECT_EQ(visit.steps.client[2].after_peer, 1) << "SETTINGS draw their acknowledgement";
+        EXPECT_EQ(visit.steps.client[3].after_peer, 2) << "objects wait for their document";
+      }
+    }
+  }
+  EXPECT_EQ(learn_pages(kClient, 5ms).stalled, PerSide<bool>());
+}
+
+TEST(Learner, AHoldUpWithinAPageIsNotPlayedAsAPauseBetweenPages) {
+  StagedCapture capture;
+  for (int i = 0; i < 4; ++i) {
+    capture.connect("h2");
+    capture.send(kClient, NGHTTP2_CLIENT_MAGIC + frame(NGHTTP2_SETTINGS, 0, "", 0));
+    for (uint32_t stream = 1; stream < 40; stream += 4) {
+      capture.send(kClient, frame(NGHTTP2_HEADERS, kWhole, "\x82\x84\x87", stream)).wait(10ms);
+      capture.send(kClient, frame(NGHTTP2_HEADERS, kWhole, "\x82\x84\x87", stream + 2));
+      capture.wait(kOneWay + 100us).send(kServer, frame(NGHTTP2_HEADERS, kWhole, "\x88", stream));
+      capture.send(kServer, frame(NGHTTP2_HEADERS, kWhole, "\x88", stream + 2)).wait(3s);
+    }
+    capture.close();
+  }
+  const Visit visit = draw(Profile::parse(capture.learn().profile), {0});
+  EXPECT_EQ(std::ranges::count(visit.steps.client, 10ms, &Step::gap), 10);
+}
+
 TEST(Learner, ASlowVisitIsSlowThroughout) {
   StagedCapture capture;
   for (int i = 0; i < 100; ++i) {

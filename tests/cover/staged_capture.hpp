@@ -15,8 +15,9 @@ class StagedCapture {
   static constexpr Duration kOneWay = 20ms;
   static constexpr const char* kHost = "decoy.example";
 
-  // Ends as the client sends its Finished.
-  void connect(std::string_view protocol = "http/1.1", std::string_view host = kHost) {
+  // Ends as the client sends its Finished. It stands still for `stall` before each of its flights.
+  void connect(std::string_view protocol = "http/1.1", std::string_view host = kHost,
+               Duration stall = {}) {
     ++ends_.client.port;
     next_ = {};
     heard_ = {};
@@ -25,12 +26,13 @@ class StagedCapture {
     segment(Side::kClient, tcp::kSyn, {});
     wait(kOneWay).segment(Side::kServer, tcp::kSyn, {});
     wait(kOneWay).segment(Side::kClient, 0, {});
-    wait(1ms).message(Side::kClient, tls::HandshakeType::kClientHello, client_hello(random, host));
+    wait(1ms + stall)
+        .message(Side::kClient, tls::HandshakeType::kClientHello, client_hello(random, host));
     wait(kOneWay).message(Side::kServer, tls::HandshakeType::kServerHello, server_hello());
     rekey(random, "HANDSHAKE_TRAFFIC_SECRET");
     message(Side::kServer, tls::HandshakeType::kEncryptedExtensions, alpn(protocol));
     message(Side::kServer, tls::HandshakeType::kFinished, Bytes(32));
-    wait(kOneWay + 2ms).message(Side::kClient, tls::HandshakeType::kFinished, Bytes(32));
+    wait(kOneWay + 2ms + stall).message(Side::kClient, tls::HandshakeType::kFinished, Bytes(32));
     rekey(random, "TRAFFIC_SECRET_0");
   }
 

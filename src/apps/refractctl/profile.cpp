@@ -35,6 +35,14 @@ void learn(const LearnOptions& options) {
   for (const auto& [reason, count] : result.skipped) {
     fmt::print("Left out: {} {}.\n", count, reason);
   }
+  for (const cover::Side side : cover::kSides) {
+    if (result.stalled[side]) {
+      fmt::print(
+          "The {}'s machine was short of CPU. Its stalls were taken out, but a capture of an idle "
+          "one gives better cover.\n",
+          side == cover::Side::kClient ? "browser" : "server");
+    }
+  }
   for (const std::string& warning : result.warnings) {
     fmt::print("Warning: {}.\n", warning);
   }

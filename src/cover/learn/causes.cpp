@@ -46,7 +46,7 @@ bool is_closing(const Event& event, Instant next) {
 
 class Detective {
  public:
-  Detective(const Transcript& transcript, Manners manners)
+  Detective(const Transcript& transcript, const Manners& manners)
       : manners_(manners),
         events_(transcript.events),
         start_(transcript.start),
@@ -183,7 +183,8 @@ class Detective {
         }
       }
       if (starts_message(event) && active && !event.sent.hindered &&
-          event.sent.at - *active >= manners_.least_pause) {
+          event.sent.at - *active >= manners_.least_pause &&
+          !manners_.stalls.asks_for_object(event)) {
         ++call;
       }
       for (Stream* stream : streams_in(Side::kClient, i)) {
@@ -260,8 +261,9 @@ class Detective {
     }
     last_in_scene_[side][cause.place] = index;
 
+    const bool counts = cause.own && !(cause.peer && is_stalled_ack(side, *cause.own));
     const Instant own_time =
-        std::max(start_[side], cause.own ? events_[side][*cause.own].sent.at : start_[side]);
+        std::max(start_[side], counts ? events_[side][*cause.own].sent.at : start_[side]);
     const Instant peer_time = cause.peer ? events_[peer][*cause.peer].arrived : own_time;
     cause.follows_peer = cause.peer && (peer_time > own_time || !cause.own);
     // A client's reasons are guessed from time alone, so only the nearest one is believed, and none
@@ -273,9 +275,16 @@ class Detective {
       cause.follows_peer = false;
     }
     cause.gap = event.sent.at - (cause.follows_peer ? peer_time : own_time);
-    if (!cause.peer && !cause.own && cause.place != Place{}) {
+    if (cause.opens_scene()) {
       explain_pause(side, index, known);
     }
+  }
+
+  // A client that stalls acknowledges SETTINGS late, along with whatever has become due since.
+  [[nodiscard]] bool is_stalled_ack(Side side, uint32_t index) const {
+    return side == Side::kClient && manners_.stalls.at(side) &&
+           any_frame(events_.client[index], &FrameHeader::is_settings_ack) &&
+           !starts_message(events_.client[index]);
   }
 
   // A close_notify ends a visit, so a gap counts from that and not from the FIN that races it.
@@ -330,7 +339,8 @@ class Detective {
     // A frame that a client kept until its next request belongs with that request.
     const bool stale =
         !cause.peer || event.sent.at - events_[peer][*cause.peer].arrived >= kLongGap;
-    if (side == Side::kClient && stale && index + 1 < ending_.client &&
+    if (side == Side::kClient && stale && !is_stalled_ack(side, index) &&
+        index + 1 < ending_.client &&
         events_.client[index + 1].sent.at - event.sent.at < kLongGap) {
       if (const auto streams = streams_in(side, index + 1); !streams.empty()) {
         cause.peer.reset();
@@ -368,7 +378,7 @@ class Detective {
     }
   }
 
-  Manners manners_;
+  const Manners& manners_;
   const PerSide<std::vector<Event>>& events_;
   PerSide<Instant> start_;
   std::vector<Side> order_;
@@ -391,14 +401,14 @@ bool is_dynamic(const Head& response) {
 }
 
 std::optional<PerSide<std::vector<Cause>>> find_causes(const Transcript& transcript,
-                                                       Manners manners) {
+                                                       const Manners& manners) {
   return Detective(transcript, manners).solve();
 }
 
 void Pauses::count(const Transcript& transcript) {
   if (const auto causes = find_causes(transcript, {})) {
     for (const Cause& cause : causes->client) {
-      if (cause.place.lane == Lane::kCalls && cause.place.scene > 0 && !cause.peer && !cause.own) {
+      if (cause.place.lane == Lane::kCalls && cause.opens_scene()) {
         all.push_back(cause.gap);
       }
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cover/learn/transcript.hpp"
+#include "cover/learn/stalls.hpp"
 
 namespace refract::cover {
 
@@ -27,6 +27,8 @@ struct Cause {
   // still outstanding.
   Duration since_last_scene{};
   bool overlaps = false;
+
+  [[nodiscard]] bool opens_scene() const { return !peer && !own && place != Place{}; }
 };
 
 // What only all of a decoy's connections together can tell.
@@ -35,12 +37,13 @@ struct Manners {
   bool grants_at_head = false;
   // A request after less silence than this was only held up, and belongs to the call before.
   Duration least_pause = kLongGap;
+  Stalls stalls;
 };
 
 // Cuts a connection into scenes and gives each event its cause, by what HTTP says and otherwise by
 // what happened just before. Nothing if it made no request.
 std::optional<PerSide<std::vector<Cause>>> find_causes(const Transcript& transcript,
-                                                       Manners manners);
+                                                       const Manners& manners);
 
 // A grant is a server's first record of nothing but a control frame about a request that has a
 // body. Some servers send it on seeing the head, and others on reading the body. Where both had

@@ -16,8 +16,6 @@ using Lane = Place::Lane;
 using Role = GapKind::Role;
 using Pace = GapKind::Pace;
 
-// From farther away than this, a capture shows a side's short gaps through the network's jitter.
-constexpr Duration kNear = 1ms;
 // A cookie or date that takes fewer bytes is only a reference into HTTP/2's header table.
 constexpr size_t kSpelled = 16;
 // A cookie this much smaller than an offer costs a first request one minor field at most.
@@ -101,6 +99,11 @@ Bytes harmless(const Bytes& frame) {
   Writer update;
   FrameHeader{.length = 4, .type = NGHTTP2_WINDOW_UPDATE}.write(update);
   return update.u32(1).take();
+}
+
+bool was_held_up(const Reception& reception) {
+  return std::ranges::any_of(reception.cuts,
+                             [](const Cut& cut) { return 1us * cut.gap >= kLongGap; });
 }
 
 std::string_view obstacle_in(const Transcript& transcript) {
@@ -235,9 +238,10 @@ class Cutter::Job {
                        .opening = early && cause.gap < kLongGap ? opening_ : 0,
                        .unread = early && side == Side::kServer && !answered_ &&
                                  !event.sent.after_ack && !has_read_request(cause),
+                       .opens_scene = cause.opens_scene(),
                        .size_class = static_cast<uint8_t>(size_class),
                        .pace = pace_of(event, cause)};
-    return cutter_.gaps_.add(kind, cause.gap, transcript_.distance[side] > kNear);
+    return cutter_.gaps_.add(kind, cause.gap, !transcript_.is_near(side));
   }
 
   [[nodiscard]] bool has_read_request(const Cause& cause) const {
@@ -359,13 +363,15 @@ std::string_view Cutter::add(const Transcript& transcript) {
   // Parts that have no text point here.
   intern("");
   for (uint8_t flight = 0; flight < kFlights; ++flight) {
-    if (const std::optional<Duration> gap = transcript.flight_gaps[flight]) {
+    if (const std::optional<Duration> gap = transcript.flight_gaps[flight];
+        gap && gap <= manners_.stalls.longest_work.client.value_or(Duration::max())) {
       flight_gaps_[flight] = gaps_.add({.role = Role::kFlight, .place = flight}, *gap,
-                                       transcript.distance.client > kNear);
+                                       !transcript.is_near(Side::kClient));
     }
   }
   if (auto reception = find_reception(transcript, causes->server);
-      reception && transcript.distance.server <= kNear &&
+      reception && transcript.is_near(Side::kServer) &&
+      !(manners_.stalls.at(Side::kServer) && was_held_up(*reception)) &&
       profile_.receptions.size() < Profile::kMaxReceptions) {
     profile_.receptions.push_back(std::move(*reception));
   }
@@ -432,7 +438,7 @@ void Cutter::settle_pauses() {
     pause_at(opening.site).gap = gaps_.add(
         {.role = Role::kPause, .place = static_cast<uint8_t>(kind)}, length(opening), false);
   }
-  profile_.gaps = gaps_.finish();
+  profile_.gaps = gaps_.finish(manners_.stalls);
   profile_.paces = gaps_.paces();
   for (const Opening& opening : openings_) {
     Pause& pause = pause_at(opening.site);

@@ -11,7 +11,7 @@ namespace refract::cover {
 // Cuts transcripts into recordings, and fills the tables that those point into.
 class Cutter {
  public:
-  explicit Cutter(Manners manners) : manners_(manners) {}
+  explicit Cutter(Manners manners) : manners_(std::move(manners)) {}
 
   // Returns why the connection cannot be played, as a phrase for Skipped, or nothing if it was
   // added.

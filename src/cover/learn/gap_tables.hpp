@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cover/profile.hpp"
+#include "cover/learn/stalls.hpp"
 
 namespace refract::cover {
 
@@ -34,6 +34,8 @@ struct GapKind {
   // For those first steps: how the race between the client's flight and the server went.
   uint32_t opening = 0;
   bool unread = false;
+  // What comes before a scene is the visitor's choice, and says nothing of the gaps within one.
+  bool opens_scene = false;
   uint8_t size_class = 0;
   Pace pace = Pace::kAfterOwn;
 
@@ -46,7 +48,8 @@ class GapTables {
   // Returns the kind's index. `blurred` says that it was measured from across a network.
   uint16_t add(GapKind kind, Duration gap, bool blurred);
 
-  [[nodiscard]] std::vector<Quantiles> finish() const;
+  // Where a side stalled, its long gaps at steps that it can take at once become short ones.
+  [[nodiscard]] std::vector<Quantiles> finish(const Stalls& stalls) const;
   [[nodiscard]] std::vector<Paces> paces() const;
 
   static uint32_t microseconds(Duration gap);
@@ -58,7 +61,8 @@ class GapTables {
     size_t blurred = 0;
   };
 
-  [[nodiscard]] const Table& commonest_like(const GapKind& kind) const;
+  [[nodiscard]] GapKind commonest_like(const GapKind& kind) const;
+  [[nodiscard]] GapKind without_stalls(const GapKind& kind) const;
 
   std::map<GapKind, Table> tables_;
 };

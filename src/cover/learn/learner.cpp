@@ -63,11 +63,14 @@ Learner::Result Learner::finish() && {
   const Protocol protocol = 2 * http2 > transcripts_.size() ? Protocol::kHttp2 : Protocol::kHttp1;
   Grants grants;
   Pauses pauses;
+  StallFinder finder;
   for (const auto& [random, transcript] : transcripts_) {
     grants.count(transcript);
     pauses.count(transcript);
+    finder.count(transcript);
   }
-  Cutter cutter({grants.come_at_head(), std::move(pauses).least()});
+  const Stalls stalls = std::move(finder).finish();
+  Cutter cutter({grants.come_at_head(), std::move(pauses).least(), stalls});
   for (const auto& [random, transcript] : transcripts_) {
     const std::string_view obstacle = transcript.protocol == protocol
                                           ? cutter.add(transcript)
@@ -92,6 +95,7 @@ Learner::Result Learner::finish() && {
   return {.profile = profile.store(),
           .visits = profile.recordings.size(),
           .skipped = std::move(skipped_),
+          .stalled = {stalls.at(Side::kClient), stalls.at(Side::kServer)},
           .warnings = std::move(warnings)};
 }
 

@@ -15,6 +15,8 @@ class Learner {
     Bytes profile;
     size_t visits = 0;
     Skipped skipped;
+    // Whose machine was short of CPU, so that its stalls had to be taken out of the visits.
+    PerSide<bool> stalled;
     // What an operator should know before listing the decoy.
     std::vector<std::string> warnings;
   };

@@ -46,6 +46,8 @@ struct Transcript {
   // How long the client took over each of its flights. Nothing for one that it did not send.
   std::array<std::optional<Duration>, kFlights> flight_gaps;
 
+  // From farther away, a capture shows a side's short gaps through the network's jitter.
+  [[nodiscard]] bool is_near(Side side) const { return distance[side] <= 1ms; }
   // Whose turn it is, event by event, so that each comes after all that its sender knew of.
   [[nodiscard]] std::vector<Side> order() const;
   // Takes each side's times from whichever capture was nearer to it.
