@@ -88,6 +88,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
       head_start_(context.host.reaction_time()),
       started_(now),
       last_progress_(now),
+      awaiting_since_(now),
       origin_(now) {
   if (session_ && !lane_.attach(session_->tunnel)) {
     session_.reset();
@@ -106,7 +107,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
 
 void Flow::handle_connected(Instant now) {
   decoy_->measured(now - started_);
-  last_progress_ = now;
+  awaiting_since_ = last_progress_ = now;
   origin_ = now - decoy_->round_trip();
   connected_ = true;
   collect_tls_output();
@@ -132,7 +133,7 @@ std::optional<Instant> Flow::busy_until() const {
 }
 
 void Flow::handle_data(ByteView bytes, Instant now) {
-  last_progress_ = now;
+  awaiting_since_ = last_progress_ = now;
   while (!ended_) {
     const auto record = splitter_.next(bytes);
     if (!record) {
@@ -153,7 +154,7 @@ void Flow::handle_data(ByteView bytes, Instant now) {
 
 void Flow::handle_drained(Instant now) {
   blocked_ = false;
-  last_progress_ = now;
+  awaiting_since_ = last_progress_ = now;
   play(now);
 }
 
@@ -324,11 +325,13 @@ void Flow::play(Instant now) {
   held_until_ = kNever;
   flush();
   while (visitor_ && !blocked_ && !ended_) {
+    const bool awaited = server_waits();
     const auto write = visitor_->poll(now + head_start_);
     if (!write) {
       return;
     }
     last_progress_ = now;
+    awaiting_since_ = awaited ? now : awaiting_since_;
     for (const cover::Step& step : write->steps) {
       full_records_ = step.size == cover::kMaxRecordSize ? full_records_ + 1 : 0;
       if (step.action == Action::kClose || step.action == Action::kReset) {
@@ -457,6 +460,12 @@ Duration Flow::next_arrival() const {
   return next == Duration::max() ? 0ms : next;
 }
 
+bool Flow::server_waits() const {
+  const std::vector<cover::Step>& steps = visitor_->player().visit().steps.server;
+  const auto [written, read] = position();
+  return read == steps.size() || steps[read].after_peer > written;
+}
+
 // A flow whose next record is overdue stands still on its timeline.
 Duration Flow::elapsed(Instant now) const {
   return std::min(now - origin_, card_.timeline.time_of(Side::kServer, position().server));
@@ -464,7 +473,7 @@ Duration Flow::elapsed(Instant now) const {
 
 bool Flow::useful(Instant now) const {
   return !spent_ && !orphaned_ && !ended_ &&
-         now - std::max(last_progress_, origin_ + next_arrival()) <
+         now - std::max(awaiting_since_, origin_ + next_arrival()) <
              kLate + 2 * decoy_->round_trip();
 }
 

@@ -126,6 +126,7 @@ class Flow {
   [[nodiscard]] cover::PerSide<size_t> position() const;
   [[nodiscard]] Duration elapsed(Instant now) const;
   [[nodiscard]] Duration next_arrival() const;
+  [[nodiscard]] bool server_waits() const;
 
   SocketId socket_;
   Context context_;
@@ -151,6 +152,9 @@ class Flow {
   Duration head_start_;
   Instant started_;
   Instant last_progress_;
+  // The same, but for writes that the server's next record does not wait for. Calls that go by the
+  // clock would make a frozen flow look alive to its end.
+  Instant awaiting_since_;
   // A handshake flight waits until then, as long as its persona would take to compute it.
   Instant held_until_ = kNever;
   // The instant that the card's timeline counts from, moved as records come early or late.

@@ -1,0 +1,152 @@
+// A relay that dies, pauses or drains.
+
+#include "client/echo_client.hpp"
+#include "wire/absence.hpp"
+
+namespace refract::client {
+namespace {
+
+TEST_F(ClientTest, ADeadRelaysStreamsFailAndNewOnesWork) {
+  const StreamId old = open();
+  ASSERT_TRUE(echoes(old, "before"));
+  world_.kill_relay();
+  const Instant deadline = world_.now() + 5s;
+  const StreamId fresh = open();
+  EXPECT_TRUE(echoes(fresh, "after", 3s) || programs_[fresh].heard.empty());
+  EXPECT_TRUE(
+      world_.run(deadline - world_.now(), [&] { return programs_[old].ending.has_value(); }));
+  EXPECT_EQ(programs_[old].ending, Ending::kTunnelLost);
+  EXPECT_TRUE(echoes(open(), "again"));
+}
+
+TEST_F(ClientTest, StreamsOutliveARelayThatIsOutOfReachWhileAnotherIsHeard) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.pause_relay(kLongestAbsence);
+  world_.run(1s);
+  ASSERT_TRUE(echoes(open(), "elsewhere"));
+  EXPECT_TRUE(echoes(id, "after", 50s));
+}
+
+TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.run(60s);
+  world_.kill_relay();
+  EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+}
+
+TEST_F(ClientTest, StreamsFailAsSoonAsARestartedRelayHasForgottenThem) {
+  const StreamId old = open();
+  ASSERT_TRUE(echoes(old, "before"));
+  world_.kill_relay(1s);
+  EXPECT_TRUE(world_.run(4s, [&] { return programs_[old].ending == Ending::kTunnelLost; }));
+}
+
+TEST_F(ClientTest, ABusyUserHasAnotherTunnelBeforeItAsks) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.kill_relay();
+  EXPECT_TRUE(world_.run(2s, [&] { return world_.tunnels() == 1; }));
+}
+
+TEST_F(ClientTest, OnlyStreamsThatACrashHeldUpAreOverdue) {
+  const StreamId before = open();
+  ASSERT_TRUE(echoes(before, "before"));
+  world_.kill_relay();
+  ASSERT_TRUE(world_.run(2s, [&] { return world_.tunnels() == 1; }));
+  const StreamId held = client_.open({"blocked.example", 22}, world_.now());
+  EXPECT_TRUE(world_.run(3s, [&] { return programs_[held].overdue; }));
+  EXPECT_TRUE(echoes(held, "held"));
+  world_.run(2s);
+  const StreamId later = open();
+  EXPECT_TRUE(echoes(later, "later"));
+  EXPECT_FALSE(programs_[before].overdue || programs_[later].overdue);
+}
+
+TEST_F(ClientTest, StreamsOutlivePausesOfTheirRelay) {
+  const StreamId id = open();
+  for (char round = 'a'; round < 'f'; ++round) {
+    world_.agenda.at(world_.now() + 300ms, [&] { world_.pause_relay(1s); });
+    ASSERT_TRUE(echoes(id, std::string(100'000, round), 40s));
+  }
+  EXPECT_EQ(delivered_, programs_[id].heard);
+}
+
+TEST_F(ClientTest, AnIdleUserKeepsItsPlaceInAFullFleetWhenItsRelayPauses) {
+  const StreamId old = open();
+  ASSERT_TRUE(echoes(old, "before"));
+  client_.finish(old, world_.now());
+  ASSERT_TRUE(world_.run(5s, [&] { return programs_[old].ending.has_value(); }));
+  client_.close(old, Ending::kFinished, world_.now());
+  world_.run(2s);
+  ASSERT_GT(client_.flow_count(), 0);
+  world_.fleet_is_full = true;
+  world_.pause_relay(1s);
+  world_.run(60s);
+  const StreamId id = open();
+  ASSERT_TRUE(programs_[id].ready);
+  EXPECT_TRUE(echoes(id, "after"));
+}
+
+TEST_F(ClientTest, StreamsOutliveTapsThatTakeNothingOverForAWhile) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.run(30s);
+  route_all(Route::kBlocked);
+  world_.run(30s, [&] { return client_.flow_count() == 0; });
+  route_all(Route::kUntapped);
+  EXPECT_FALSE(echoes(id, std::string(100'000, 'x'), 30s));
+  route_all(Route::kTapped);
+  EXPECT_TRUE(world_.run(120s, [&] { return programs_[id].heard.size() == 100'006; }));
+  EXPECT_EQ(programs_[id].ending, std::nullopt);
+}
+
+TEST_F(ClientTest, BytesSentEarlyToADeadRelayAreNeverSentAgain) {
+  ASSERT_TRUE(echoes(open(), std::string(100'000, 'x'), 60s));
+  client_.close(1, Ending::kReset, world_.now());
+  world_.run(60s);
+  world_.kill_relay();
+  world_.run(10s);
+  delivered_.clear();
+  const StreamId id = client_.open({"other.example", 443}, world_.now());
+  client_.write(id, as_bytes("once"), world_.now());
+  EXPECT_TRUE(world_.run(1s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  EXPECT_TRUE(echoes(open(), "again"));
+  EXPECT_EQ(delivered_, "again");
+}
+
+TEST_F(ClientTest, AfterASleepAStreamThatADeadRelayNeverSawMovesOn) {
+  world_.run(30s);
+  open();
+  world_.run(30s);
+  world_.kill_relay();
+  client_.handle_network_change(world_.now());
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
+  EXPECT_TRUE(echoes(id, "once", 4s));
+  EXPECT_EQ(delivered_, "once");
+}
+
+TEST_F(ClientTest, ADrainingRelayKeepsItsStreamsAndGetsNoNewOnes) {
+  const StreamId old = open();
+  world_.tell_client(tunnel::MessageType::kGoAway, {});
+  world_.run(30s);
+  EXPECT_TRUE(echoes(open(), "new"));
+  EXPECT_TRUE(echoes(old, "old"));
+  EXPECT_EQ(world_.tunnels(), 2);
+}
+
+TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
+  for (int outage = 0; outage < 6; ++outage) {
+    world_.run(10min);
+    world_.pause_relay(kLongestAbsence);
+  }
+  world_.run(20s);
+  const size_t visits = world_.sites[kFiles].flows;
+  EXPECT_TRUE(echoes(id, std::string(300'000, 'y'), 60s));
+  EXPECT_GT(world_.sites[kFiles].flows, visits);
+}
+
+}  // namespace
+}  // namespace refract::client

@@ -1,0 +1,117 @@
+// What cover the client buys, and what it does not.
+
+#include "client/echo_client.hpp"
+#include "wire/absence.hpp"
+
+namespace refract::client {
+namespace {
+
+TEST(Client, StopsSpendingWhenItsProgramsHaveLeftAndItHasNoRoomToSaySo) {
+  World world({site({.download = 20'000, .calls = 1})});
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(20s);
+  world.client().close(id, Ending::kReset, world.now());
+  world.run(2 * kLongestStall);
+  const size_t flows = world.sites[0].flows;
+  world.run(10min);
+  EXPECT_EQ(world.sites[0].flows, flows);
+}
+
+TEST(Client, DoesNotChokeItsLinkWhenOnlyAnUploadDecoyWorks) {
+  World world({site({.upload = 500'000, .download = 300})});
+  world.up.bits_per_second = 5e6;
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      tunnel->write(event.stream, Bytes(500'000));
+    }
+  };
+  world.client().open({"blocked.example", 443}, world.now());
+  EXPECT_FALSE(world.run(30s, [&] { return world.client().flow_count() > 24; }));
+  EXPECT_GT(world.sites[0].flows, 10);
+}
+
+TEST_F(ClientTest, SmallTalkBuysNoPageOfCover) {
+  const StreamId id = open();
+  const auto chat = [&](int lines) {
+    const uint64_t before = world_.up.bytes + world_.down.bytes;
+    for (int line = 0; line < lines; ++line) {
+      EXPECT_TRUE(echoes(id, std::string(50, 'x'), 3s));
+      world_.run(5s);
+    }
+    return world_.up.bytes + world_.down.bytes - before;
+  };
+  chat(5);
+  const size_t downloads = world_.sites[kFiles].flows;
+  const size_t calls = world_.sites[kCalls].flows;
+  chat(20);
+  EXPECT_EQ(world_.sites[kFiles].flows, downloads);
+  EXPECT_LE(world_.sites[kCalls].flows - calls, 20);
+}
+
+TEST_F(ClientTest, CountsWhatItSpendsAndStopsAtItsAllowance) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, std::string(1'000'000, 'x'), 200s));
+  EXPECT_NEAR(static_cast<double>(client_.spent()) / (world_.up.bytes + world_.down.bytes), 1, 0.1);
+  client_.set_allowance(client_.spent() + 100'000, world_.now());
+  EXPECT_FALSE(echoes(id, std::string(1'000'000, 'y'), 60s));
+  EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
+  const size_t before = flows();
+  EXPECT_EQ(programs_[open()].ending, Ending::kOverLimit);
+  world_.run(1h);
+  EXPECT_EQ(flows(), before);
+  client_.set_allowance(UINT64_MAX, world_.now());
+  world_.run(1s);
+  EXPECT_TRUE(echoes(open(), "tomorrow"));
+}
+
+TEST_F(ClientTest, ListensCheaplyWhileAStreamIsOpenAndNotAtAllAfter) {
+  const StreamId id = open();
+  world_.run(60s);
+  const size_t heavy = flows() - world_.sites[kPushes].flows;
+  EXPECT_FALSE(world_.run(300s, [&] { return client_.flow_count() == 0; }));
+  EXPECT_EQ(flows() - world_.sites[kPushes].flows, heavy);
+
+  client_.close(id, Ending::kReset, world_.now());
+  world_.run(60s);
+  const size_t all = flows();
+  world_.run(1h);
+  EXPECT_EQ(flows(), all);
+}
+
+TEST_F(ClientTest, GivesUpAListeningDecoyThatLeavesTheTapsAndKeepsItsTunnel) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.run(60s);
+  world_.sites[kPushes].route = Route::kUntapped;
+  world_.run(2min);
+  const size_t tunnels = world_.tunnels();
+  const size_t visits = world_.sites[kPushes].flows;
+  world_.run(5min);
+  EXPECT_LE(world_.tunnels() - tunnels, 2);
+  EXPECT_LE(world_.sites[kPushes].flows - visits, 20);
+  EXPECT_TRUE(echoes(id, "after"));
+}
+
+TEST_F(ClientTest, PausesBetweenCostlyListeningVisits) {
+  world_.sites[kPushes].route = Route::kBlocked;
+  const StreamId id = open();
+  world_.run(60s);
+  for (int pauses = 0; pauses < 5; ++pauses) {
+    ASSERT_TRUE(world_.run(30s, [&] { return client_.flow_count() == 0; }));
+    ASSERT_TRUE(world_.run(1500ms, [&] { return client_.flow_count() > 0; }));
+  }
+  EXPECT_TRUE(echoes(id, "still here"));
+}
+
+TEST_F(ClientTest, ListensWithinABudgetWhenOnlyLargeVisitsWork) {
+  world_.sites[kCalls].route = world_.sites[kPushes].route = Route::kBlocked;
+  const StreamId id = open();
+  world_.run(60s);
+  const uint64_t before = world_.up.bytes + world_.down.bytes;
+  world_.run(100s);
+  EXPECT_LT(world_.up.bytes + world_.down.bytes - before, 100 * 100'000);
+  EXPECT_TRUE(echoes(id, "still here"));
+}
+
+}  // namespace
+}  // namespace refract::client
