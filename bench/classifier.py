@@ -13,7 +13,7 @@ from typing import Any
 
 from bench.report import Figure, parser, report
 from lab import session
-from lab.classifier import budget, in_service, scenarios, trial
+from lab.classifier import budget, in_service, scenarios, trial, turns
 from lab.classifier.capture import tabulate
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
 from lab.runtime import RELAY_CORES, ROOT, Lab
@@ -53,6 +53,8 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--with", dest="shares", type=Path, nargs="*", default=[],
                          help="the folders that those recorded, to be scored together")
     options.add_argument("--client-flags", default="", help="for each refract-client")
+    options.add_argument("--turn", action="append", default=[], metavar="FLAGS",
+                         help="more of those, as one arm; each client takes the arms in turn")
     options.add_argument("--no-jitter", action="store_true")
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
@@ -104,6 +106,10 @@ def record(args: argparse.Namespace) -> None:
         time.sleep(trial.WARM_UP_SECONDS)
         if args.budget:
             record_sources(lab, args, seconds)
+        elif args.turn:
+            arms = turns.Turns(lab, args.turn, seconds)
+            trial.record(lab, args.out, seconds, lambda _: False, wait=arms.wait)
+            arms.relabel(args.out)
         elif args.flows == "orphaned":
             dying = scenarios.DyingRelays(lab)
             trial.record(lab, args.out, seconds, lambda _: False, wait=dying.wait)
@@ -129,6 +135,14 @@ def lab_figures(folders: list[Path]) -> list[Figure]:
                      / sum(each[fabric]["frames"] for each in shares), "%", at_most=MOST_OVERDUE)
               for fabric in shares[0]),
             Figure("median page", median(pages or [math.nan]), "s")]
+
+
+def turn_figures(folders: list[Path], settings: list[str]) -> list[Figure]:
+    shares = [json.loads((folder / turns.PAGES_FILE).read_text()) for folder in folders
+              if settings]
+    return [Figure(f"median page in arm {arm}, {flags}",
+                   median(seconds for share in shares for seconds in share[flags]), "s")
+            for arm, flags in enumerate(settings)]
 
 
 def budget_figures(folders: list[Path]) -> list[Figure]:
@@ -183,10 +197,10 @@ def main() -> bool:
     if args.only != "score":
         record(args)
     folders = [args.out, *args.shares]
-    figures = lab_figures(folders)
+    figures = lab_figures(folders) + turn_figures(folders, args.turn)
     if args.only == "record":
         return report("classifier", args.seed, figures)
-    if args.budget or args.arms > 1:
+    if args.budget or args.arms > 1 or args.turn:
         return report("classifier", args.seed, figures + budget_figures(folders))
     results = classify(args)
     if args.flows not in results["classes"]:

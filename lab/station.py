@@ -74,7 +74,7 @@ def ready(lab: Lab, host: Host) -> bool:
     return lab.listening(host, PROXY_PORT)
 
 
-def launch(lab: Lab, host: Host) -> None:
+def launch(lab: Lab, host: Host, flags: Argv = ()) -> None:
     if lab.pid(host, JOB):
         raise LabError(f"{host.name}'s daemon is running already")
     state = state_dir(lab, host)
@@ -82,7 +82,7 @@ def launch(lab: Lab, host: Host) -> None:
     if host in lab.plan.taps and not state.parent.is_mount():
         run(["mount", "-t", "bpf", "bpf", state.parent])
     state.mkdir(exist_ok=True)
-    lab.spawn(host, JOB, _command(lab, host))
+    lab.spawn(host, JOB, [*_command(lab, host), *flags])
 
 
 def wait_ready(lab: Lab, host: Host) -> None:

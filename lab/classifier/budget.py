@@ -109,9 +109,11 @@ def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, li
 
 def _comparisons(capture: Capture, families: list[str]) -> list[Comparison]:
     """An arm is a design that a part of the flows were given. Its label is CLASS/NUMBER."""
-    arms = sorted({label.kind for label in capture.labels if "/" in label.kind})
+    kinds = {label.kind for label in capture.labels}
+    arms = {arm: own if (own := f"ordinary/{arm.partition('/')[2]}") in kinds else "ordinary"
+            for arm in sorted(kinds) if "/" in arm and not arm.startswith("ordinary")}
     if arms:
-        return [Comparison(f"{arm} {family}".strip(), "ordinary", arm, pattern) for arm in arms
+        return [Comparison(f"{arm} {family}".strip(), arms[arm], arm, pattern) for arm in arms
                 for family, pattern in [("", ""), *((f, _SCRIPT if f == "script" else f)
                                                     for f in families)]]
     return [*SOURCES, *(Comparison(each, "ordinary", "refracted", each) for each in families)]

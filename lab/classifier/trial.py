@@ -10,10 +10,12 @@ from typing import Callable
 
 from lab import capture, labels, links, station, traffic
 from lab.classifier.scenarios import rows
+from lab.plan import Host
 from lab.runtime import Lab
 from lab.wiring import BACKPLANE, INTERNET
 
 LATENESS_FILE, PAGES_FILE = "lateness.json", "pages.json"
+USER_JOBS = ("browse", "chat", "video", "upload")
 
 # With 48 clients this keeps about ten cores busy. More would overload the lab itself.
 _USERS_PER_CLIENT = 2
@@ -40,6 +42,12 @@ def start_users(lab: Lab, seconds: float) -> None:
         lab.spawn(client, "upload", [
             "timeout", seconds, "sh", "-c", 'sleep "$0"; while true; do "$@"; sleep 30; done',
             index % 30, traffic.LAB_WEB, "upload", "--proxy", station.PROXY, "--bytes", 10**6])
+
+
+def pages(lab: Lab, client: Host) -> list[tuple[int, float]]:
+    """When each of its users' pages began, and the seconds that it took."""
+    return [(page["start_ns"], page["seconds"] if page["ok"] else math.inf)
+            for page in rows(lab.log(client, "browse"))]
 
 
 def pairs_so_far(lab: Lab, outcome: str, since_ns: int) -> Counter[str]:
@@ -74,5 +82,5 @@ def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str
                      for name in ("frames", "overdue", "missed")}
             for fabric, counted in before.items()}))
         (folder / PAGES_FILE).write_text(json.dumps([
-            page["seconds"] if page["ok"] else math.inf for client in lab.plan.clients
-            for page in rows(lab.log(client, "browse")) if page["start_ns"] > since]))
+            seconds for client in lab.plan.clients
+            for start_ns, seconds in pages(lab, client) if start_ns > since]))
