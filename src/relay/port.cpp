@@ -98,6 +98,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .load = load_,
                   .accepting = static_cast<uint8_t>(accepting_),
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
+                  .unheard = static_cast<uint8_t>(!tap.is_live(now)),
                   .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);

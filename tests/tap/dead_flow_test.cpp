@@ -31,6 +31,16 @@ TEST_F(DeadFlow, AWipedTapLearnsSinceWhenTheOwnerHasBeenGone) {
   EXPECT_TRUE(is_answered_at(3));
 }
 
+TEST_F(DeadFlow, ATapThatNoRelayHearsMayHaveMissedASuccessor) {
+  mute = 1;
+  silent = {kFirstRelay};
+  run(2 * kOrphanLife);
+  is_answered_at(1);
+  mute = 0;
+  tell(kFirstRelay + 1, {1}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
+  EXPECT_EQ(received(Kind::kOwnReply).back().as<OwnReply>().status, Status::kOk);
+}
+
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {
   for (int absences = 0; absences < 3; ++absences) {
     silent = {kFirstRelay};

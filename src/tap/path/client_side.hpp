@@ -77,8 +77,8 @@ inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) 
     return layout.seq != entry.flow.client_isn &&
            std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
-  // A tap that hears no relay is itself the one that is away, and when it is back the owners need a
-  // moment to tell it of their flows.
+  // A tap that no relay reaches or hears is itself the one that is away, and when it is back the
+  // owners need a moment to tell it of their flows.
   return review_owner(shared, entry, now) > backplane::kOrphanLife &&
          now - shared.shards_heard < backplane::kSilence &&
          now - shared.steady_since > backplane::kRollCall;

@@ -29,7 +29,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.caught_up = ping.caught_up;
     from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
     from.heard = exchange.now;
-    if (!from.is_tap) {
+    if (!from.is_tap && ping.unheard == 0) {
       note_shard_heard(shared, exchange.now);
     }
   }

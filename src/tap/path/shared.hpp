@@ -139,7 +139,7 @@ struct Shared {
   // it.
   std::array<bool, kRings> checker_sleeps{};
 
-  // The last ping from any shard, and since when such pings have come without a gap.
+  // The last ping from any shard that hears us, and since when such pings have come without a gap.
   alignas(64) Instant shards_heard;
   Instant steady_since;
 

@@ -164,7 +164,8 @@ struct Ping {
   uint32_t load = 0;      // only compared with other shards'
   uint8_t accepting = 0;  // new tunnels
   uint8_t lossy = 0;      // so the tap's daemon should send what a handoff needs a second time
-  ByteArray<4> unused{};
+  uint8_t unheard = 0;    // the receiver is silent, and so is sent no notices
+  ByteArray<3> unused{};
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
 };
