@@ -415,6 +415,14 @@ TEST_P(Path, ALateClaimWinsOnlyIfItHadWonBefore) {
   EXPECT_EQ(ask<ClaimReply>(relay, late).status, Status::kOk);
 }
 
+TEST_P(Path, ASuccessorIsToldWhenTheClientLastAcknowledgedMore) {
+  ask(relay, Own{flow.id, 1, 2});
+  from_client(flow.up(600, Bytes(100)));
+  const Instant between = ask<OwnReply>(relay, Own{flow.id, 1, 2}).client.advanced;
+  from_client(flow.packet(Side::kClient, tcp::kAck, 700, 50));
+  EXPECT_GT(ask<OwnReply>(other, Own{flow.id, 2, 2}).client.advanced, between);
+}
+
 TEST_P(Path, ALostFinDoesNotPassForAByte) {
   ask(relay, Own{flow.id, 1, 2});
   from_client(flow.up(600, Bytes(100)));

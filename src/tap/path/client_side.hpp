@@ -53,6 +53,8 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
   const uint8_t* tcp = frame::at(scratch.head, layout.transport);
   const bool stamped = tcp[12] >> 4 >= 8 && raw::load_be32(tcp + 20) == kTimestampsFirst;
   client.timestamp = stamped ? raw::load_be32(tcp + 24) : 0;
+  // Or a successor would answer it sooner than the decoy could have.
+  client.advanced = client.ack != layout.ack ? now : client.advanced;
   client.ack = layout.ack;
   client.window = raw::load_be16(tcp + 14);
   client.known = 1;

@@ -352,7 +352,7 @@ struct ClientProgress {
   // In `known`: the last segment was a RST, which passed at `advanced`.
   static constexpr uint8_t kReset = 2;
 
-  Instant advanced;      // when `seq_end` last moved
+  Instant advanced;      // when `seq_end` or `ack` last moved
   uint32_t seq_end = 0;  // past its highest byte or FIN
   uint32_t ack = 0;
   uint32_t timestamp = 0;
