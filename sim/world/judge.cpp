@@ -362,6 +362,8 @@ void Judge::ended(Connection& connection, const Socket& socket) {
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {
     count("counted apart: dark-link, flows lost");
+  } else if (refracted && lost_its_last_tries(connection)) {
+    count("counted apart: lossy-path, timeouts after an outage");
   } else if (!refracted && connection.tagged) {
     flaw("P4 a refused flow got no page", connection);
   } else {
