@@ -251,9 +251,13 @@ void Flow::check_bare_reset(const Packet& reset) {
 }
 
 void Flow::check_headers(const Packet& packet) {
-  const auto [skips_ip_ids, changes_flow_label, breaks] = headers_.follow(packet);
+  const auto [skips_ip_ids, mends_skip, changes_flow_label, breaks] = headers_.follow(packet);
   if (skips_ip_ids) {
     note("ip_id_skip", packet.time);
+  }
+  if (mends_skip) {
+    std::erase(events_["ip_id_skip"], *mends_skip);
+    std::erase_if(events_, [](const auto& event) { return event.second.empty(); });
   }
   if (changes_flow_label) {
     note("flow_label_change", packet.time);

@@ -1,5 +1,7 @@
 #include "checker/headers.hpp"
 
+#include <algorithm>
+
 namespace checker {
 namespace {
 
@@ -28,7 +30,7 @@ int64_t ServerHeaders::edge_step(const Packet& packet) const {
 // Only an IP ID can show that a packet is late and not stale. Without one, time has to do. But two
 // marked frames are of one real socket, so the one that is behind was sent first, if it is ahead in
 // nothing; and its machine may have stalled with it.
-bool ServerHeaders::was_overtaken(const Packet& packet) {
+bool ServerHeaders::was_overtaken(const Packet& packet, Findings& findings) {
   const bool of_one_socket = last_ && last_->marked && packet.marked;
   const Time longest = of_one_socket ? kMostLate : kOvertaking;
   std::erase_if(skipped_, [&](const auto& each) { return each.second < packet.time - longest; });
@@ -36,7 +38,11 @@ bool ServerHeaders::was_overtaken(const Packet& packet) {
     return false;
   }
   if (packet.ip_id) {
-    return skipped_.erase(*packet.ip_id) > 0;
+    const auto late = skipped_.extract(*packet.ip_id);
+    if (late && std::ranges::count(skipped_, late.mapped(), &Skipped::value_type::second) == 0) {
+      findings.mends_skip = late.mapped();
+    }
+    return !late.empty();
   }
   const int64_t ticks = distance(last_->timestamp.value_or(0), packet.timestamp.value_or(0));
   const int64_t acknowledged = distance(last_->ack, packet.ack);
@@ -74,7 +80,7 @@ bool ServerHeaders::fits_no_socket(const Packet& reset) const {
 
 ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
   Findings findings;
-  if (was_overtaken(packet)) {
+  if (was_overtaken(packet, findings)) {
     return findings;
   }
   const auto expect = [&](bool holds, const char* name) {

@@ -13,6 +13,8 @@ class ServerHeaders {
   struct Findings {
     // As if packets had been lost on the way.
     bool skips_ip_ids = false;
+    // When IP IDs seemed skipped, of which the last has now come.
+    std::optional<Time> mends_skip;
     bool changes_flow_label = false;
     // The fields that no loss explains.
     std::vector<const char*> breaks;
@@ -27,9 +29,11 @@ class ServerHeaders {
   [[nodiscard]] const std::optional<Packet>& last() const { return last_; }
 
  private:
+  using Skipped = std::map<uint16_t, Time>;
+
   [[nodiscard]] int64_t window(const Packet& packet) const;
   [[nodiscard]] int64_t edge_step(const Packet& packet) const;
-  bool was_overtaken(const Packet& packet);
+  bool was_overtaken(const Packet& packet, Findings& findings);
   bool keeps_flow_label(const Packet& packet);
   bool keeps_time(const Packet& packet);
 
@@ -42,7 +46,7 @@ class ServerHeaders {
   std::map<uint32_t, Time> flow_labels_;
   Time relabelled_ = 0;
   // When each of the latest IP IDs was skipped.
-  std::map<uint16_t, Time> skipped_;
+  Skipped skipped_;
 };
 
 }  // namespace checker

@@ -7,7 +7,10 @@ void Watcher::handle(Place place, const Packet& packet) {
   const auto key = up ? std::pair(packet.source, packet.destination)
                       : std::pair(packet.destination, packet.source);
   auto flow = flows_.find(key);
-  if (place == Place::kLeavingCensor && packet.has(kSyn)) {
+  if (place == Place::kLeavingDecoy && packet.has(kSyn) && flow == flows_.end()) {
+    earlier_.emplace(key, packet.ack - 1);
+  }
+  if (place == Place::kLeavingCensor && packet.has(kSyn) && !earlier_.contains({key, packet.seq})) {
     if (flow != flows_.end() && !flow->second.opened_by(packet)) {
       report_(flow->second.finish(packet.time));
       flow->second = flow->second.next(packet);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "checker/flow.hpp"
 
@@ -19,8 +20,13 @@ class Watcher {
   void finish(Time now);
 
  private:
+  // The client, and the decoy.
+  using Key = std::pair<Endpoint, Endpoint>;
+
   Report report_;
-  std::map<std::pair<Endpoint, Endpoint>, Flow> flows_;
+  std::map<Key, Flow> flows_;
+  // With the client's first sequence number. Their first SYN passed before we began to watch.
+  std::set<std::pair<Key, uint32_t>> earlier_;
   Time next_sweep_ = 0;
 };
 

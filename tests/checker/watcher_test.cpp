@@ -145,6 +145,16 @@ TEST_F(WatcherTest, AnIpIdThatJumps) {
   EXPECT_EQ(reports_[0]["events"]["ip_id_skip"].size(), 1U);
 }
 
+TEST_F(WatcherTest, AnIpIdThatWasOnlyOvertakenIsNotSkipped) {
+  for (const uint16_t id : {7, 10, 8, 9, 13, 11}) {
+    Packet packet = down(6, "");
+    packet.ip_id = id;
+    relay_sends(packet);
+  }
+  events();
+  EXPECT_EQ(reports_[0]["events"]["ip_id_skip"], nlohmann::json::array({now_ - 1}));
+}
+
 TEST_F(WatcherTest, ARelaysPacketMayBeOvertakenButOnlyBriefly) {
   for (const uint16_t id : {7, 10, 8, 11, 9}) {
     now_ += id == 9 ? kSecond / 100 : 0;
@@ -175,6 +185,16 @@ TEST_F(WatcherTest, AClientThatRepeatsItselfTimedOut) {
   carry_up(up(1, "GET"));
   carry_up(up(1, "GET"));
   EXPECT_THAT(events(), ElementsAre("client_timeout", "heard_before_timeout"));
+}
+
+TEST_F(WatcherTest, AFlowWhoseFirstSynCameBeforeTheWatchIsNotJudged) {
+  ++client_.port;
+  const Packet syn_ack = down(0, "", kSyn | kAck);
+  watcher_.handle(Place::kLeavingDecoy, syn_ack);
+  carry_up(up(0, "", kSyn));
+  watcher_.handle(Place::kReachingCensor, syn_ack);
+  EXPECT_THAT(events(), IsEmpty());
+  EXPECT_EQ(reports_.size(), 1U);
 }
 
 TEST_F(WatcherTest, ReusedPortsAreANewFlow) {
