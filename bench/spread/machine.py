@@ -83,7 +83,7 @@ def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     crowds.serve(lab, 2)
     lab.spawn(origin, "streams", [sys.executable, "-m", streams.__name__, "origin"],
               {"PYTHONPATH": str(ROOT)})
-    people = crowds.Crowd(lab, max(1, CORES - 1))
+    people = crowds.Crowd(lab, max(1, CORES * 5 // 8))
     joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(users)))
              for index, user in enumerate(users)]
     people.order("join", joins)

@@ -8,8 +8,13 @@ namespace refract::tap {
 namespace {
 
 constexpr size_t kSample = 6;
-// Shards whose round trips differ by less are equally near.
-constexpr uint32_t kNearMicroseconds = 1000;
+
+// A relay that is passed over stays idle while the others fill, so only a clearly longer way
+// counts. The machines of one site differ by more where its network is slower.
+bool is_about_as_near(const Peer& shard, uint64_t nearest_us) {
+  constexpr uint64_t kNoiseUs = 1000;
+  return shard.round_trip_us <= nearest_us * 3 / 2 + kNoiseUs;
+}
 
 // Draws at random, so that the neighbours of dead shards get no more than their share. Only when
 // few qualify does it walk the list.
@@ -38,7 +43,7 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
   }
   Peer* first = nullptr;
   for (size_t i = 0; i < found; ++i) {
-    if (sample[i]->round_trip_us > uint64_t{nearest} + kNearMicroseconds) {
+    if (!is_about_as_near(*sample[i], nearest)) {
       continue;
     }
     if (first != nullptr) {

@@ -159,6 +159,18 @@ TEST_F(Fleet, NewTunnelsAvoidLoadedFarAndSilentRelays) {
   EXPECT_EQ(chosen(), (std::set<uint16_t>{11}));
 }
 
+TEST_F(Fleet, OnASlowNetworkARelayThatIsALittleFartherGetsItsShare) {
+  Shared& shared = *taps[1]->tables().shared;
+  for (const auto& [node, microseconds] : {std::pair(11, 2000), {12, 3400}, {13, 2200}}) {
+    shared.peer(shared.find_peer({static_cast<uint16_t>(node)})).round_trip_us = microseconds;
+  }
+  int farthest = 0;
+  for (int i = 0; i < 900; ++i) {
+    farthest += choose_relay(shared, random.u64(), now)->id.node == 12 ? 1 : 0;
+  }
+  EXPECT_NEAR(farthest, 300, 60);
+}
+
 TEST_F(Fleet, AFloodShedsOldHellosButNoToken) {
   const crypto::Token token = crypto::TokenMint(tap_keys().backplane).issue({13}, kWall, random);
   say_hello(crypto::make_tag(token, flow.id.key.decoy.address));
