@@ -5,6 +5,7 @@ from typing import Callable
 
 from bench.fleet_runs import full, soak, surge
 from bench.report import Figure, parser, report
+from lab.plan import Options
 
 
 def main() -> int:
@@ -14,11 +15,15 @@ def main() -> int:
     arguments.add_argument("--taps", type=int, default=24)
     arguments.add_argument("--relays", type=int, default=150)
     arguments.add_argument("--groups", type=int, default=8, help="route groups")
+    arguments.add_argument("--shards", type=int, default=1, help="of each relay")
+    arguments.add_argument("--catalogue", type=int, default=0, help="sites to list")
     arguments.add_argument("--clients", type=int, default=16)
     arguments.add_argument("--minutes", type=float, default=30, help="of the soak")
     args = arguments.parse_args()
     runs: dict[str, Callable[[], list[Figure]]] = {
-        "full": lambda: full.run(args.seed, args.taps, args.groups, args.relays, args.clients),
+        "full": lambda: full.run(Options(
+            seed=args.seed, taps=args.taps, groups=args.groups, relays=args.relays,
+            shards=args.shards, clients=args.clients, catalogue=args.catalogue)),
         "surge": lambda: surge.run(args.seed),
         "soak": lambda: soak.run(args.seed, args.minutes),
     }

@@ -50,6 +50,8 @@ class Kind(IntEnum):
     MEASURED = 51
 
 
+# These carry the packets of flows that a relay has taken over. All others are control traffic.
+FLOWS_OWN = (Kind.EMIT, Kind.DIVERTED, Kind.COLLECT, Kind.COLLECTED)
 # All that the judges of the promises read.
 JUDGED = (Kind.TAGGED, Kind.CLAIM_REPLY, Kind.OWN)
 

@@ -1,12 +1,10 @@
 """The figures of a large run, on one machine or on many."""
 
-from statistics import mean
 from typing import Any
 
 from bench import users
 from bench.report import Figure
-from lab.promises.schedule import Fault
-from lab.promises.verdict import VIOLATIONS, Verdict
+from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
 
 Row = dict[str, Any]
 
@@ -18,17 +16,6 @@ def _load_time(loads: list[Row], share: float) -> float:
 def _same_pages(direct: list[Row], loads: list[Row]) -> list[Row]:
     wanted = {(load["user"], load["index"]) for load in loads}
     return [load for load in direct if (load["user"], load["index"]) in wanted]
-
-
-def pages_in_crash(loads: list[Row], direct: list[Row], crash: Fault) -> list[Figure]:
-    """The loads that were under way at some time while the relay was down."""
-    met = [load for load in loads if load["start_ns"] < crash.end_ns
-           and load["start_ns"] + load["seconds"] * 1e9 > crash.start_ns]
-    return [
-        Figure("in a crash: failed loads", sum(not load["ok"] for load in met), "", len(met)),
-        Figure("in a crash: page load, p99", _load_time(met, 0.99), "s",
-               _load_time(_same_pages(direct, met), 0.99), ratio_at_most=5),
-    ]
 
 
 def pages(loads: list[Row], direct: list[Row]) -> list[Figure]:
@@ -49,16 +36,6 @@ def pages(loads: list[Row], direct: list[Row]) -> list[Figure]:
     ]
 
 
-def balance(nodes: list[dict[str, float]]) -> list[Figure]:
-    """From each node's metrics."""
-    relays = [node for node in nodes if any(name.startswith("refract_relay") for name in node)]
-    carried = [relay.get("refract_relay_cover_bytes_total", 0) for relay in relays]
-    tunnels = [relay.get("refract_relay_tunnels", 0) for relay in relays]
-    return [Figure("busiest relay, against the mean", max(carried) / 1e6, "MB",
-                   mean(carried) / 1e6, ratio_at_most=1.3),
-            Figure("most tunnels on a relay, against the mean", max(tunnels), "", mean(tunnels))]
-
-
 def promises(verdict: Verdict) -> list[Figure]:
     counts = verdict.counts
     apart = sum(count for what, count in counts.items() if what.startswith("not_hidden"))
@@ -70,6 +47,6 @@ def promises(verdict: Verdict) -> list[Figure]:
         Figure("streams cut by a relay crash", counts["streams_cut_by_crash"]),
         Figure("new stream after a crash, p99", users.quantile(verdict.recovery_seconds, 0.99),
                "s"),
-        *(Figure(title, counts[what], at_most=0) for what, title in VIOLATIONS.items()),
+        *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
         Figure("cases that the design does not hide", apart),
     ]

@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from dataclasses import replace
 from typing import Iterable
 
 from bench.fleet_runs import crowd, figures
@@ -53,7 +54,7 @@ def _control_traffic(lab: Lab) -> list[Figure]:
         time.sleep(PHASE_SECONDS)
         refracted = crowd.total(lab, lab.plan.relays, _RECORD_BYTES) - before
     packets, sizes = backplane.volumes(folder)
-    for kind in (Kind.EMIT, Kind.DIVERTED, Kind.COLLECT, Kind.COLLECTED):
+    for kind in backplane.FLOWS_OWN:
         del sizes[kind]
     pings = sum(sizes.pop(kind, 0) for kind in (Kind.PING, Kind.PONG, Kind.MEASURE, Kind.MEASURED))
     flows = packets[Kind.TAGGED]
@@ -144,8 +145,6 @@ def _measure(lab: Lab) -> list[Figure]:
     ]
 
 
-def run(seed: int, taps: int, groups: int, relays: int, clients: int) -> list[Figure]:
-    options = Options(taps=taps, groups=groups, relays=relays, clients=clients, routes="mixed",
-                      seed=seed, visits=crowd.VISITS)
-    with session.running("fleet", options) as lab:
+def run(size: Options) -> list[Figure]:
+    with session.running("fleet", replace(size, routes="mixed", visits=crowd.VISITS)) as lab:
         return _measure(lab)

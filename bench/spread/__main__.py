@@ -6,17 +6,13 @@ import shutil
 import sys
 from pathlib import Path
 
-from bench.fleet_runs import crowd, figures
+from bench.fleet_runs import figures
 from bench.report import Figure, report
 from lab import fleet, lifecycle, profiles
 from lab.errors import LabError
 from lab.plan import Options
-from lab.promises.record import rows
 from lab.runtime import lab_name
 from bench.spread import inventory, judge, machine, phases
-
-# Pages that began this long before the first fault count as undisturbed.
-_CALM_MARGIN_NS = 15 * 10**9
 
 
 def _inventory(folder: Path) -> inventory.Inventory:
@@ -43,37 +39,21 @@ def _prepare(args: argparse.Namespace) -> bool:
 
 def _run(args: argparse.Namespace) -> bool:
     load = machine.Load(args.start, args.seconds, (args.reading[0], args.reading[1]),
-                        args.rates)
+                        args.rates, args.newcomers)
     machine.run(_inventory(args.folder), args.address, args.folder / "fleet", load, args.out)
     return True
 
 
 def _judge(args: argparse.Namespace) -> bool:
     machines = _inventory(args.folder)
-    if machines.crowds:
-        phases.print_table(machines, args.results, args.phases)
-    faults = judge.read_faults(args.faults) if args.faults else []
-    verdict = judge.judge(machines, args.results, faults)
-    pages, direct = ([row for path in args.results.rglob(f"{hosts}.{crowd.JOB}.log")
-                      for row in rows(path)] for hosts in ("client*", "direct"))
-    samples = [each for each in map(rows, args.results.rglob("samples.jsonl")) if each]
-    last = [each[-1] for each in samples]
-    carried = [sum(links.get(way, 0) for sample in last for links in sample["links"].values())
-               for way in ("carried_out", "carried_in")]
-    calm_until = min((fault.start_ns for fault in faults), default=2**63)
-    calm = [page for page in pages if page["start_ns"] < calm_until - _CALM_MARGIN_NS]
-    began = min(page["start_ns"] for page in pages)
-    before = [[sample for sample in each if began < sample["time_ns"] < calm_until]
-              for each in samples]
-    nodes = [series for each in before if each for series in each[-1]["nodes"].values()]
-    found = figures.pages(calm, direct)
-    if crash := next((fault for fault in faults if fault.crashes and "relay" in fault.host), None):
-        found += figures.pages_in_crash(pages, direct, crash)
-    found += [*figures.balance(nodes), *figures.promises(verdict),
-              Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),
-              Figure("flows that miss a packet for that", verdict.counts["lost_between_machines"])]
-    report("spread", machines.each_edge.seed, found, frames_carried=carried)
-    return not verdict.violations
+    phases.print_table(machines, args.results, args.phases)
+    verdict = judge.judge(machines, args.results,
+                          judge.read_faults(args.faults) if args.faults else [])
+    found = [*figures.promises(verdict),
+             Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),
+             Figure("flows that miss a packet for that", verdict.counts["lost_between_machines"])]
+    report("spread", machines.each_edge.seed, found)
+    return not verdict.violations and not verdict.tells
 
 
 def main() -> int:
@@ -85,7 +65,7 @@ def main() -> int:
     prepare.add_argument("folder", type=Path)
     prepare.add_argument("inventory", type=Path, help="lines of ADDRESS PART...")
     prepare.add_argument("--clients", type=int, default=48, help="on each edge")
-    prepare.add_argument("--users", type=int, default=600, help="in each crowd")
+    prepare.add_argument("--users", type=int, default=400, help="in each crowd")
     prepare.add_argument("--groups", type=int, default=1, help="route groups")
     prepare.add_argument("--routes", choices=("symmetric", "split", "mixed"), default="mixed")
     prepare.add_argument("--seed", type=int, default=1)
@@ -99,8 +79,10 @@ def main() -> int:
     run.add_argument("--start", type=float, required=True, help="Unix time at which load begins")
     run.add_argument("--seconds", type=float, default=120)
     run.add_argument("--reading", type=float, nargs=2, default=(2, 6), help="between pages")
-    run.add_argument("--rates", type=float, nargs="+", default=[20],
+    run.add_argument("--rates", type=float, nargs="+", default=[10],
                      help="each crowd's pages a second, in phases of equal length")
+    run.add_argument("--newcomers", type=float, nargs="+", default=[0],
+                     help="likewise, users who start their client and load one page")
 
     verdict = commands.add_parser("judge", help="check the promises and print the figures")
     verdict.set_defaults(act=_judge)

@@ -5,9 +5,10 @@ from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 from statistics import median_low
+from typing import Callable
 
 from lab import backplane
-from lab.backplane import Handoff
+from lab.backplane import Handoff, Kind, Step
 from lab.pcap import FlowKey
 from lab.plan import Plan
 from lab.promises.record import Row, rows
@@ -31,19 +32,23 @@ def unskewed(recorded: int, samples: list[Row]) -> int:
     return recorded - min(skews, key=lambda skew: abs(recorded - skew - began))
 
 
+def _retimed(handoff: Handoff, time_of: Callable[[Step], int]) -> Handoff:
+    return replace(handoff, **{
+        field: {key: step._replace(time_ns=time_of(step))
+                for key, step in getattr(handoff, field).items()} for field in ("steps", "owners")})
+
+
 def _read(plan: Plan, captures: list[Path]) -> list[Handoff]:
     handoffs = []
     for path in captures:
         samples = rows(path.with_name("samples.jsonl"))
-        for each in backplane.read_files(plan, [path]):
-            each.owners = {epoch: step._replace(time_ns=unskewed(step.time_ns, samples))
-                           for epoch, step in each.owners.items()}
-            handoffs.append(each)
+        handoffs += [_retimed(each, lambda step: unskewed(step.time_ns, samples))
+                     for each in backplane.read_files(plan, [path])]
     return handoffs
 
 
 def on_gates_clocks(at_taps: list[Handoff], at_relays: list[Handoff]) -> Handoffs:
-    """The first record of each claim. A relay's stands in for one that its gate lost."""
+    """The first record of each claim and OWN. A relay's stands in for a claim's that was lost."""
     granted = {(each.flow, each.client_isn, epoch): step.time_ns
                for each in at_taps for epoch, step in each.owners.items()}
     differences = defaultdict(list)
@@ -62,6 +67,10 @@ def on_gates_clocks(at_taps: list[Handoff], at_relays: list[Handoff]) -> Handoff
                 if epoch not in known.owners or step < known.owners[epoch]:
                     known.owners[epoch] = step
                     known.handoff_seq = each.handoff_seq if epoch == 1 else known.handoff_seq
+    for each in at_taps:
+        if own := each.steps.get(Kind.OWN):
+            steps = handoffs[each.flow, each.client_isn].steps
+            steps[Kind.OWN] = min(own, steps.get(Kind.OWN, own))
     return {key: each for key, each in handoffs.items() if each.owners}
 
 
@@ -71,7 +80,9 @@ def won_claims(plan: Plan, results: Path) -> Handoffs:
 
 
 def on_edges_clock(handoffs: Handoffs, taps_behind: dict[str, int]) -> Handoffs:
-    return {key: replace(each, owners={
-        epoch: step._replace(time_ns=step.time_ns + taps_behind[step.sender])
-        for epoch, step in each.owners.items()
-    }) for key, each in handoffs.items()}
+    """Each step has the time of the tap that sent or received it."""
+    def time_of(step: Step) -> int:
+        return step.time_ns + taps_behind[step.sender if step.sender in taps_behind else
+                                          step.receiver]
+
+    return {key: _retimed(each, time_of) for key, each in handoffs.items()}

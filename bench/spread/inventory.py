@@ -21,7 +21,7 @@ UDP_PORTS = {INTERNET: 7201, BACKPLANE: 7202}
 class Inventory:
     addresses: dict[str, str]  # by part
     each_edge: Options  # but for which clients it has
-    users: int = 0  # of each crowd
+    users: int  # of each crowd
 
     @property
     def edges(self) -> list[str]:
@@ -43,9 +43,8 @@ class Inventory:
         return Plan(replace(self.each_edge, first_client=first))
 
     def origin_of(self, relay: str) -> str:
-        """The part whose origin the relay reaches."""
-        parts = self.crowds or self.edges
-        return parts[int(relay.removeprefix("relay")) % len(parts)]
+        """The crowd whose origin the relay reaches."""
+        return self.crowds[int(relay.removeprefix("relay")) % len(self.crowds)]
 
     def parts(self, address: str) -> list[str]:
         parts = [part for part, there in self.addresses.items() if there == address]
@@ -84,7 +83,7 @@ def read(path: Path, options: Options, users: int) -> Inventory:
                                "crowdN")
             addresses[part] = address
     for kind in ("tap", "relay", "edge", "crowd"):
-        for index in range(max(kind != "crowd", _count(addresses, kind))):
+        for index in range(max(1, _count(addresses, kind))):
             if f"{kind}{index}" not in addresses:
                 raise LabError(f"{path} has no {kind}{index}")
     inventory = Inventory(addresses, replace(options, taps=_count(addresses, "tap"),

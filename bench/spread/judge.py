@@ -1,11 +1,13 @@
 """Judges a spread run from the folders that its machines wrote."""
 
 import json
+import re
 from dataclasses import replace
 from pathlib import Path
 
-from lab import labels, links
+from lab import labels, links, station
 from lab.errors import LabError
+from lab.network import BLOCKED_NAME
 from lab.plan import Plan
 from lab.promises.history import History
 from lab.promises.judge_flows import judge_flows
@@ -20,6 +22,9 @@ from bench.spread.losses import Losses
 
 Changes = list[tuple[int, Conditions]]
 _SECOND = 10**9
+# The blocked site, and the addresses of users and of the origin.
+_PRIVATE = "|".join(map(re.escape, (BLOCKED_NAME, "198.18.", "2001:db8:1:", "198.19.5.10",
+                                    "2001:db8:2:5::10")))
 # Of the measured offsets between clocks. A decoy's bare acknowledgement that leaked sooner after a
 # claim would go unseen; leaked bytes are judged by sequence number, with no clock.
 _CLOCK_ERROR_NS = 10 * 10**6
@@ -92,6 +97,9 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
         apps |= {host.name: rows(folder / f"{host.name}.streams.log") for host in plan.clients}
     origin = [row for path in results.rglob("origin.streams.log") for row in rows(path)]
     judge_streams(replace(record, apps=apps, origin=origin), verdict)
+    for log in results.rglob(f"*.{station.JOB}.log"):
+        if found := re.findall(_PRIVATE, log.read_text()):
+            verdict.note("logged", {log.name: found})
     for what, cases in verdict.cases.items():
         (results / f"{what}.jsonl").write_text("".join(json.dumps(case) + "\n" for case in cases))
     return verdict

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
+from random import Random
 from string import digits
 from threading import Event, Thread
 
@@ -19,11 +20,12 @@ from bench.fleet_runs import crowd
 from bench.relay_cores import PROMPT, Cores, busy_seconds, deepen, poll_in_threads, tap_ports
 from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
 from lab.backplane import Kind
+from lab.errors import LabError
 from lab.plan import Host
 from lab.promises import record, streams
 from lab.routes import Conditions
 from lab.runtime import CORES, ROOT, Lab, in_parallel, lab_name, wait_until
-from bench.spread import clocks, routing
+from bench.spread import clocks, control, routing
 from bench.spread.inventory import UDP_PORTS, Inventory
 from bench.spread.tables import Tables
 from lab.wiring import BACKPLANE, INTERNET
@@ -43,6 +45,7 @@ class Load:
     seconds: float
     reading: tuple[float, float]  # between a user's pages
     rates: list[float]  # each crowd's pages a second, in phases of equal length
+    newcomers: list[float]  # likewise, users who start their client and load a page
 
 
 def _sleep_until(deadline: float) -> None:
@@ -60,7 +63,7 @@ def _bring_up(inventory: Inventory, address: str, fleet_folder: Path, out: Path)
     network.create(lab)
     if set(inventory.parts(address)) & set(inventory.crowds):
         crowds.plug_in(lab)
-    crowded = bool(inventory.crowds) and lab.plan.censor.name not in lab.plan.hosts
+    crowded = lab.plan.censor.name not in lab.plan.hosts
     links.launch(lab, {
         fabric: ["--carry", f"{address}:{port}", "--outside", f"/proc/{os.getpid()}/ns/net",
                  "--hold-us", _HOLD_US[fabric], *(crowds.LINK_FLAGS[fabric] if crowded else [])]
@@ -76,22 +79,29 @@ def _receive_in_threads(lab: Lab, tap: Host, cores: list[int]) -> None:
         deepen(lab, fabric, port)
 
 
+def _arrivals(load: Load, rates: list[float], draw: Random) -> list[float]:
+    phase = load.seconds / len(rates)
+    return sorted(load.start + phase * (index + draw.random())
+                  for index, rate in enumerate(rates) for _ in range(round(rate * phase)))
+
+
 def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
-    """Its users take turns, and each loads its own page every time."""
+    """Regulars take turns, and each loads its own page every time. Newcomers load theirs once."""
     origin, draw = lab.plan.origin, lab.plan.random("arrivals", users[0])
+    newcomers = list(zip(reversed(users), _arrivals(load, load.newcomers, draw)))
+    if not (regulars := users[:len(users) - len(newcomers)]):
+        raise LabError(f"a crowd of {len(users)} users is too small for so many newcomers")
     lifecycle.start_sites(lab)
     crowds.serve(lab, 2)
     lab.spawn(origin, "streams", [sys.executable, "-m", streams.__name__, "origin"],
               {"PYTHONPATH": str(ROOT)})
     people = crowds.Crowd(lab, max(1, CORES * 5 // 8))
-    joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(users)))
-             for index, user in enumerate(users)]
-    people.order("join", joins)
+    joins = [(user, load.start - JOIN_SECONDS * (1 - 0.8 * index / len(regulars)))
+             for index, user in enumerate(regulars)]
+    people.order("join", joins + newcomers)
     people.order("direct", joins)
-    phase, times = load.seconds / len(load.rates), []
-    for index, rate in enumerate(load.rates):
-        times += [load.start + phase * (index + draw.random()) for _ in range(round(rate * phase))]
-    people.order("insist", zip(cycle(users), sorted(times)))
+    people.order("page", newcomers)
+    people.order("insist", zip(cycle(regulars), _arrivals(load, load.rates, draw)))
     _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
     people.loads("page")
     lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)
@@ -116,9 +126,6 @@ def _be_an_edge(lab: Lab, load: Load, start: float) -> None:
         _sleep_until(start + load.seconds + SETTLE_SECONDS)
         wait_until(lambda: not any(lab.pid(host, crowd.JOB) for host in plan.clients),
                    "the last pages", 200)
-    first_half = crowd.loads(lab, plan.clients, 0, int((load.start + load.seconds / 2) * 1e9))
-    direct = crowd.repeat_directly(lab, first_half)
-    lab.log("direct", crowd.JOB).write_text("".join(json.dumps(each) + "\n" for each in direct))
 
 
 def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
@@ -127,6 +134,7 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
         return {name: value for name, value in station.metrics(lab, node).items() if value}
 
     nodes = [node for node in lab.plan.nodes if node.name in lab.plan.hosts]
+    has_tap = any(node in lab.plan.taps for node in nodes)
     with (lab.dir / "log" / "samples.jsonl").open("w", buffering=1) as file:
         while not stop.wait(5):
             print(json.dumps({
@@ -135,6 +143,7 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
                 "cores": CORES,
                 "busy_seconds": busy_seconds(cores.measured + cores.others),
                 "node_seconds": busy_seconds(cores.measured),
+                "control_bytes": control.counted_bytes(lab) if has_tap else 0,
                 "nodes": {node.name: series(node) for node in nodes},
                 "links": {fabric: links.counters(lab, fabric) for fabric in UDP_PORTS},
             }), file=file)
@@ -163,8 +172,10 @@ def run(inventory: Inventory, address: str, fleet_folder: Path, load: Load, out:
         crowd_here = set(inventory.parts(address)) & set(inventory.crowds)
         for tap in set(nodes) & set(plan.taps):
             _receive_in_threads(lab, tap, cores.measured or cores.others)
+            control.start_counting(lab, tap)
         if nodes and not is_edge:
-            stack.enter_context(backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY], 160))
+            stack.enter_context(
+                backplane.recording(lab, lab.dir / "log", [Kind.CLAIM_REPLY, Kind.OWN], 160))
         with confined_to(cores.measured or cores.others):
             in_parallel(lambda node: station.launch(lab, node), nodes)
 

@@ -3,9 +3,11 @@
 import json
 from ipaddress import ip_address, ip_network
 
+from bench import crowds
 from bench.spread import clocks
+from bench.spread.inventory import Inventory
 from bench.spread.losses import Losses
-from lab.backplane import Handoff, Step
+from lab.backplane import Handoff, Kind, Step
 from lab.pcap import FlowKey
 from lab.plan import Options, Plan
 from lab.promises.history import History
@@ -41,6 +43,25 @@ def test_a_claim_that_only_a_relay_recorded_is_put_on_the_edges_clock() -> None:
     at_gates = clocks.on_gates_clocks([won(1, 1000)], [won(1, 940), won(2, 1940)])
     at_edge = clocks.on_edges_clock(at_gates, {"tap0": 7})
     assert [each.owners[1].time_ns for each in at_edge.values()] == [1007, 2007]
+
+
+def test_the_first_own_that_any_tap_recorded_is_put_on_the_edges_clock() -> None:
+    flow = FlowKey("198.18.0.10", 40000, "198.19.4.10", 443)
+    at_gate = Handoff(flow, 1, {Kind.OWN: Step(1300, "relay0", "tap0")},
+                      {1: Step(1000, "tap0", "relay0")})
+    at_up_tap = Handoff(flow, 1, {Kind.OWN: Step(1200, "relay0", "tap1")})
+    at_edge = clocks.on_edges_clock(clocks.on_gates_clocks([at_gate, at_up_tap], []),
+                                    {"tap0": 7, "tap1": 30})
+    assert at_edge[flow, 1].steps[Kind.OWN].time_ns == 1230
+
+
+def test_crowds_share_no_user_and_each_lies_in_one_route_group() -> None:
+    machines = Inventory({f"crowd{index}": "" for index in range(6)},
+                         Options(taps=8, groups=4), users=300)
+    plan, users = Plan(machines.each_edge), list(map(machines.users_of, machines.crowds))
+    groups = [{plan.route_group(crowds.user(each))[0].name for each in own} for own in users]
+    assert groups == [{f"tap{index % 4}"} for index in range(6)]
+    assert len({crowds.user(each).addresses[0] for own in users for each in own}) == 6 * 300
 
 
 def test_only_a_loss_on_its_own_way_and_at_its_own_time_excuses_a_flow(tmp_path):
