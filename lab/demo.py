@@ -3,7 +3,7 @@
 import signal
 import subprocess
 
-from lab import backplane, capture, page, session, station, traffic
+from lab import backplane, capture, faults, page, session, station, traffic
 from lab.backplane import Handoff, Kind
 from lab.errors import LabError
 from lab.pcap import SYN, Segment, segments
@@ -77,6 +77,8 @@ def run(stay: bool) -> None:
             raise LabError("the censor did not block the page")
         with backplane.recording(lab, lab.dir, _SHOWN):
             wire = capture.Recorder(lab, lab.plan.censor, lab.dir / "wire.pcap")
+            # The page could otherwise come over flows that were taken over before the recording.
+            faults.restart(lab, lab.plan.clients[0])
             loaded = _curl(lab, "--proxy", station.PROXY)
             wire.stop()
         if loaded.stdout != (document_root(traffic.ORIGIN) / "index.html").read_bytes():
