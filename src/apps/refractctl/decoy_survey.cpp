@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <atomic>
@@ -65,7 +66,7 @@ void read_names(const io::Path& file, const std::function<void(std::string_view)
   std::vector<std::string> others;
   read_lines(file, [&](const std::vector<std::string>& words) {
     for (const std::string& word : words) {
-      if (absl::StrContains(word, '.')) {
+      if (double rank = 0; absl::StrContains(word, '.') && !absl::SimpleAtod(word, &rank)) {
         add(word);
       } else {
         others.push_back(word);
@@ -73,7 +74,7 @@ void read_names(const io::Path& file, const std::function<void(std::string_view)
     }
   });
   if (!others.empty()) {
-    fmt::print("Left out {} word(s) with no dot, such as \"{}\".\n", others.size(),
+    fmt::print("Left out {} number(s) or word(s) with no dot, such as \"{}\".\n", others.size(),
                absl::CHexEscape(others.front()));
   }
 }
