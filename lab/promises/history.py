@@ -98,6 +98,14 @@ class History:
                 return True
         return False
 
+    def held_up_until(self, flow: Row, start: int, end: int) -> int:
+        """When the client has tried again, if its own tap was cut off in that span. It waits twice
+        as long each time, so that is at most the length of the cut after its end."""
+        return max((2 * cut.end_ns - cut.start_ns for cut in self._record.faults
+                    if cut.kind == "cut" and cut.start_ns < end and start < cut.end_ns
+                    and any(cut.host in taps.up
+                            for taps in self.routes(flow, cut.start_ns, cut.end_ns))), default=0)
+
     def were_connected(self, taps: set[str], time_ns: int) -> bool:
         return not any(taps & {*each.cut, *each.avoided}
                        for each in self._conditions(time_ns - _CATCHING_UP, time_ns))

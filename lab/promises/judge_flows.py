@@ -98,7 +98,9 @@ class FlowJudge:
         if not _was_reset_in_life(flow, handoff) and not self._is_hung(flow):
             return
         spoke = min(flow["last_spoken_ns"], first(flow, "stalled", "server_rst"))
-        until = min(spoke + _LONGEST_PAUSE, first(flow, "server_rst"))
+        due = spoke + _LONGEST_PAUSE
+        until = min(max(due, self._history.held_up_until(flow, spoke, due)),
+                    first(flow, "server_rst"))
         won = min(handoff.owners.values())
         if self._history.wiped_gate(won._replace(time_ns=max(won.time_ns, spoke - SECOND)), until):
             self._verdict.note("died_with_gate", flow)

@@ -15,7 +15,7 @@ from lab.promises.judge_streams import judge_streams
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
-from lab.routes import Conditions
+from lab.routes import Conditions, route
 
 PLAN = Plan(Options(clients=2))
 KEY = FlowKey(PLAN.clients[0].ipv4, 40000, PLAN.decoys[0].ipv4, 443)
@@ -232,6 +232,20 @@ def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str,
     verdict = judged("owned", [flow],
                      faults=[Fault(0, kind, host, start_ns=start * S, end_ns=end * S)])
     assert list(verdict.violations) == ([] if excused else [DIED])
+
+
+@pytest.mark.parametrize("own_tap, wiped, expected", [
+    (True, 25, []), (True, 30, [DIED]), (False, 25, [DIED]),
+])
+def test_a_flow_may_die_of_a_wipe_until_its_client_has_tried_again_after_a_cut(
+        own_tap: bool, wiped: int, expected: list[str]) -> None:
+    [up] = route(PLAN, Conditions(), PLAN.clients[0], PLAN.decoys[0]).up
+    faults = [Fault(0, "cut", up if own_tap else "tap8", start_ns=13 * S, end_ns=21 * S),
+              Fault(0, "wipe", "tap9", start_ns=wiped * S, end_ns=33 * S)]
+    handoff, verdict = Handoff(KEY, 1, {}, {1: Step(11 * S, "tap9", "relay0")}, 99), Verdict()
+    flow = facts({"taken_over": [11 * S], "server_rst": [34 * S], "bare_rst": [34 * S]})
+    judge_flows(record(flows=[flow], handoffs={(KEY, 1): handoff}, faults=faults), verdict)
+    assert list(verdict.violations) == expected
 
 
 @pytest.mark.parametrize("second, expected", [(13, []), (14, [DIED])])
