@@ -66,9 +66,10 @@ void Copies::send(Instant now) {
 void Copies::list_entries(Receiver& receiver, bool is_empty, Instant now) {
   receiver.is_listed = true;
   visit_live(tables_, now, [&](const Entry& entry) {
-    if (is_empty ||
-        (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since &&
-         has_lost_its_relay(*tables_.shared, entry, now))) {
+    const bool may_be_news =
+        entry.state().phase == Phase::kOwned ||
+        (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since);
+    if (is_empty || (may_be_news && has_lost_its_relay(*tables_.shared, entry, now))) {
       receiver.untold.push_back(&entry);
     }
   });

@@ -41,6 +41,23 @@ TEST_F(DeadFlow, ATapThatNoRelayHearsMayHaveMissedASuccessor) {
   EXPECT_EQ(received(Kind::kOwnReply).back().as<OwnReply>().status, Status::kOk);
 }
 
+TEST_F(DeadFlow, ATapsOwnAbsenceIsNotTheOwners) {
+  silent = {1};
+  run(kOrphanLife + 1s);
+  silent = {kFirstRelay};
+  run(2s);
+  EXPECT_FALSE(is_answered_at(1));
+}
+
+TEST_F(DeadFlow, ATapThatWasAwayLearnsSinceWhenTheOwnerHasBeenGone) {
+  run(2 * kOldestSyn);
+  silent = {1, kFirstRelay};
+  run(kOrphanLife + 2s);
+  silent = {kFirstRelay};
+  run(2 * kRollCall);
+  EXPECT_TRUE(is_answered_at(1));
+}
+
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {
   for (int absences = 0; absences < 3; ++absences) {
     silent = {kFirstRelay};

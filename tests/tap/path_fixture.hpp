@@ -62,7 +62,10 @@ class Path : public testing::TestWithParam<std::string> {
     return effects;
   }
 
-  void disown() { tell(relay, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}})); }
+  void disown() {
+    age(0s);
+    tell(relay, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+  }
 
   Effects from_client(ByteView packet) {
     return send(Interface::kClient, flow.frame(Side::kClient, packet));

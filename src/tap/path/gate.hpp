@@ -192,7 +192,8 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
   if (is_news) {
     entry->doubt = Instant{};
   }
-  if (is_news || entry->orphaned == 0) {
+  if (is_news || entry->orphaned == 0 ||
+      (notice.orphaned != 0 && notice.orphaned < entry->orphaned)) {
     entry->orphaned = has_lost_its_relay(host.shared, *entry, now) ? notice.orphaned : 0;
   }
   raw::fence();

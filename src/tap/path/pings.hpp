@@ -7,7 +7,7 @@
 namespace refract::tap {
 
 inline void note_shard_heard(Shared& shared, Instant now) {
-  if (now - shared.shards_heard > 3 * backplane::kPingInterval) {
+  if (!hears_relays(shared, now)) {
     shared.steady_since = now;
   }
   shared.shards_heard = now;
