@@ -349,20 +349,24 @@ void Flow::follow_again() {
   }
 }
 
-void Flow::win(const backplane::ClaimReply& reply, Instant at, Instant now) {
-  notices_.own(reply, now);
+void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
   Handoff* handoff = this->handoff();
-  if (handoff != nullptr ? now - handoff->offered_at() > backplane::kGateSilence
-                         : std::get<Adopting>(state_).is_over) {
-    // Rule B. To speak now would send seconds' worth of packets in one instant, or follow a reset.
-    context_.stats.count(Outcome::kGateSilent);
-    release(now);
-  } else if (handoff != nullptr) {
+  if (handoff != nullptr) {
+    reply.will = notices_.claim()->will;
+  }
+  notices_.own(reply, now);
+  if (handoff != nullptr && now - handoff->offered_at() <= backplane::kGateSilence) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};
-  } else {
+  } else if (handoff != nullptr || !std::get<Adopting>(state_).is_over) {
+    // A first owner that is seconds late would send all that is due in one instant. So it succeeds
+    // itself.
     state_ = Asking{std::make_unique<backplane::ClaimReply>(reply), now + kLongestAsking};
+  } else {
+    // Rule B. To speak now might follow a reset.
+    context_.stats.count(Outcome::kGateSilent);
+    release(now);
   }
   replay_held(now);
 }

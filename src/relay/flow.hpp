@@ -128,7 +128,7 @@ class Flow final : private Timed {
   // The changes of state.
   void decide(Instant now);
   void follow_again();
-  void win(const backplane::ClaimReply& reply, Instant at, Instant now);
+  void win(backplane::ClaimReply reply, Instant at, Instant now);
   void resume(Instant now);
   void give_up(Outcome outcome, Instant now);
   void close(Instant now);

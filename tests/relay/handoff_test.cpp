@@ -260,13 +260,21 @@ TEST_F(HandoffTest, AClaimThatWouldWinTooLateToBeUsedOnlyAsks) {
   expect_plain(Outcome::kGateRefused);
 }
 
-TEST_F(HandoffTest, RuleBAGrantThatIsConfirmedSecondsLateIsReleasedUnused) {
+TEST_F(HandoffTest, AGrantThatIsConfirmedSecondsLateIsPlayedOutAsByASuccessor) {
   talk.offer_in_time();
+  const Bytes last = talk.decoy_packet({});
   rig.wait(backplane::kGateSilence + 1s);
-  talk.answer_claim(Status::kOk);
-  rig.wait(100ms);
+  rig.send(Conversation::kGate,
+           backplane::ClaimReply{.flow = talk.flow,
+                                 .epoch = 1,
+                                 .next_seq = tcp::parse_segment(last)->end().value,
+                                 .last = talk.passed(last)});
   EXPECT_TRUE(rig.take(Kind::kEmit).empty());
-  EXPECT_EQ(rig.take<Release>().at(0).epoch, 1);
+  talk.acknowledge(Kind::kOwnReply, 1);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.stats()[Outcome::kSucceeded], 1);
+  EXPECT_EQ(rig.stats().tunnels, 0);
+  EXPECT_TRUE(rig.take<Release>().empty());
 }
 
 TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
