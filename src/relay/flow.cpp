@@ -450,6 +450,10 @@ void Flow::handle_timer(Instant now) {
   if (!is<Forgotten>()) {
     notices_.handle_timer(now);
   }
+  if (is<TimeWait>() && voice()->next_timer() < now - backplane::kLongestQueue) {
+    // We were paused, and no successor has muted us. A kernel answers at once or never.
+    release(now);
+  }
   if (Voice* voice = this->voice()) {
     voice->handle_timer(now);
   }

@@ -112,14 +112,16 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
     return;
   }
   int64_t left = tcp::Seq{client.seq_end} - *inherited_ack_ - (client.fin != 0);
+  // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
+  const bool is_too_late = left > 0 && !playing_ && at < now - backplane::kLongestQueue;
   // A tap that started empty may have seen only a retransmission. Its acknowledgement still counts.
-  const bool ends = client.fin != 0 && left >= 0;
+  const bool ends = client.fin != 0 && left >= 0 && !is_too_late;
   if (client.fin != 0 && left == -1) {
     // The dead relay acknowledged the FIN, but may not have answered it.
     now_ = now;
     connection_.adopt_fin(at);
   }
-  left = std::max<int64_t>(left, 0);
+  left = is_too_late ? 0 : std::max<int64_t>(left, 0);
   // A tap that the route has left answers too, with an older state, and perhaps first.
   const bool acknowledges_more = !reported_ack_ || tcp::Seq{client.ack} > *reported_ack_;
   if (left > kMostMissed || (left == 0 && !ends && !acknowledges_more)) {

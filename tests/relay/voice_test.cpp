@@ -110,6 +110,19 @@ TEST_F(VoiceTest, ClosesAfterTheClientAndReleasesTheFlow) {
   EXPECT_EQ(rig.stats().entries + rig.stats().flows + rig.stats().tunnels, 0);
 }
 
+TEST_F(VoiceTest, AClosedFlowDoesNotAnswerWhatWaitedThroughAPause) {
+  listen(20ms);
+  talk.from_client({}, tcp::kAck | tcp::kFin);
+  listen(20ms);
+  talk.from_client({});
+  listen(20ms);
+  rig.queued_for = 1500ms;
+  rig.now += 2s;
+  talk.from_client(Bytes(10), tcp::kAck, Kind::kDiverted);
+  rig.queued_for = 0s;
+  EXPECT_TRUE(listen(100ms).empty());
+}
+
 // The client's alert and FIN pass the tap together, and the decoy's jitter often parts them.
 TEST(Voice, MayCloseBeforeItHasSeenTheClientsFin) {
   Rig rig;
@@ -429,13 +442,13 @@ TEST_F(VoiceTest, ASuccessorAnswersAFinThatTheDeadRelayOnlyAcknowledged) {
 }
 
 TEST_F(VoiceTest, ASuccessorReleasesAFlowThatTheClientHasLeft) {
-  enum class Report : uint8_t { kFin, kReset, kNeither };
+  enum class Report : uint8_t { kFin, kReset, kOldBytes, kNeither };
   rig.wait(20ms);
   tcp::Segment fin = tcp::parse_segment(rig.peek(Kind::kEmit).back().body).value();
   fin.seq = fin.end();
   fin.payload = {};
   fin.flags = tcp::kFin | tcp::kAck;
-  for (const Report report : {Report::kFin, Report::kReset, Report::kNeither}) {
+  for (const Report report : {Report::kFin, Report::kReset, Report::kOldBytes, Report::kNeither}) {
     Rig heir(small_fleet(), 2);
     heir.wait(50s);
     heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
@@ -450,12 +463,13 @@ TEST_F(VoiceTest, ASuccessorReleasesAFlowThatTheClientHasLeft) {
                                      .ack = fin.end().value,
                                      .known = 1,
                                      .window = 60'000};
+    client.seq_end += report == Report::kOldBytes ? 24 : 0;
     client.fin = report == Report::kFin ? 1 : 0;
     client.known = report == Report::kReset ? backplane::ClientProgress::kReset : 1;
     heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, client});
     talk.acknowledge(heir, Kind::kOwnReply, 2);
     // With no word of it, the minute counts from the last packet and not from the succession.
-    heir.wait(report == Report::kNeither ? 11s : 100ms);
+    heir.wait(report >= Report::kOldBytes ? 11s : 100ms);
     EXPECT_FALSE(heir.take<backplane::Release>().empty());
     EXPECT_TRUE(heir.take(Kind::kEmit).empty());
   }

@@ -423,6 +423,13 @@ TEST_P(Path, ASuccessorIsToldWhenTheClientLastAcknowledgedMore) {
   EXPECT_GT(ask<OwnReply>(other, Own{flow.id, 2, 2}).client.advanced, between);
 }
 
+TEST_P(Path, AFinIsReportedThoughTheAckBehindItCameFirst) {
+  ask(relay, Own{flow.id, 1, 2});
+  from_client(flow.up(701, {}));
+  from_client(flow.packet(Side::kClient, tcp::kAck | tcp::kFin, 700, 0));
+  EXPECT_EQ(ask<OwnReply>(other, Own{flow.id, 2, 2}).client.fin, 1);
+}
+
 TEST_P(Path, ALostFinDoesNotPassForAByte) {
   ask(relay, Own{flow.id, 1, 2});
   from_client(flow.up(600, Bytes(100)));

@@ -44,7 +44,8 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
   // A segment far from the last may be a probe. The client's next one then puts this right.
   // A bare ACK may lie behind a FIN that was lost, which must not then pass for a byte.
   const bool advances =
-      layout.seq_end() != layout.seq && seq_before(client.seq_end, layout.seq_end());
+      layout.seq_end() != layout.seq &&
+      seq_before(client.seq_end - (layout.has(Layout::kFin) && client.fin == 0), layout.seq_end());
   if (!follows(client, layout) || advances) {
     client.advanced = now;
     client.seq_end = layout.seq_end();
