@@ -21,6 +21,18 @@ got another try. A tunnel that cannot send now tries its decoys in turn.
 
 A challenger counted as tried once a flow had been started to it. On a network with no IPv6 that flow failed at once, and no challenger was ever heard.
 
+## The first search
+
+With a tenth of the decoys working, the first page took 8 s in the lab. A trace showed three to six tries a second, the first five a whole timeout apart, and the catalogue's starters fetched one at a time.
+
+| 120 to 200 new clients (model) | First page, median | p90 |
+|---|---|---|
+| Before | 6.4 s | 16.4 s |
+| The pause between tries shrinks with the share that have worked, tries are paced by the link, and six starters are fetched at once (kept) | 5.5 s | 12.0 s |
+| The same, with tries at three times the link's rate downward | 5.0 s | 10.7 s |
+
+About 2% get no page whatever the search: none of the bundle's 48 works for them, or only `photos`, which has 350 bytes downward for each upload.
+
 ## Backing off
 
 A stalled decoy drew 107 connections from one client in 25 s, and now draws 6. Failed handshakes were blamed on the relay, whose next word pardoned the decoy, so they were retried at once: 208 in 30 s,

@@ -66,8 +66,10 @@ json run(const json& task) {
   world.down = {task["down_mbit_s"].get<double>() * 1e6, task["loss"]};
   const auto rest = [&] { world.run(600s, [&] { return world.client().flow_count() == 0; }); };
   // A new client first fetches its decoys' profiles, once for good.
-  world.run(11s);
-  rest();
+  if (!task.value("newcomer", false)) {
+    world.run(11s);
+    rest();
+  }
   world.up.bytes = world.down.bytes = 0;
   for (Site& site : world.sites) {
     site.flows = 0;

@@ -43,6 +43,12 @@ Kind kind_of(ByteView starter) {
   return kind_of(mean.bytes.client, mean.bytes.server, mean.duration, mean.requests);
 }
 
+// One that has worked gets a second try before any that is new.
+auto unlikeliness(const Candidate& each) {
+  return std::tuple(each.round_trip ? each.failures / 2 : each.failures, !each.is_best,
+                    each.round_trip.value_or(Duration::max()), each.turn);
+}
+
 // Null if none is `eligible`.
 Candidate* least(auto& all, auto eligible, auto rank) {
   Candidate* best = nullptr;
@@ -108,17 +114,23 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
   all_.merge(old);
 }
 
-Candidate* Candidates::likeliest(Kind kind, bool with_starter) {
+Candidate* Candidates::likeliest(Kind kind) {
   return least(
       all_,
-      [&](const Candidate& each) {
-        return each.kind == kind && each.listing.profile.empty() != with_starter;
-      },
-      [](const Candidate& each) {
-        // One that has worked gets a second try before any that is new.
-        return std::tuple(each.round_trip ? each.failures / 2 : each.failures, !each.is_best,
-                          each.round_trip.value_or(Duration::max()), each.turn);
-      });
+      [&](const Candidate& each) { return each.kind == kind && !each.listing.profile.empty(); },
+      unlikeliness);
+}
+
+std::vector<Candidate*> Candidates::likeliest_without_starter(Kind kind, size_t most) {
+  std::vector<Candidate*> found;
+  for (auto& [name, each] : all_) {
+    if (each.kind == kind && each.listing.profile.empty()) {
+      found.push_back(&each);
+    }
+  }
+  std::ranges::sort(found, {}, [](const Candidate* each) { return unlikeliness(*each); });
+  found.resize(std::min(found.size(), most));
+  return found;
 }
 
 // Those that the bundle does not name come first: the censor knows fewer of them, and users spread
@@ -140,9 +152,9 @@ Candidate* Candidates::challenger(Kind kind, Duration round_trip, Instant now) {
 }
 
 float Candidates::hope() const {
-  // As if four of five had worked already.
-  float worked = 4;
-  float tried = 5;
+  // It begins at four in five, and a few failures outweigh that.
+  float worked = 1;
+  float tried = 1.25F;
   for (const auto& [name, each] : all_) {
     worked += each.round_trip ? 1 : 0;
     tried += each.untried() ? 0 : 1;

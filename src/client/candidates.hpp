@@ -70,7 +70,8 @@ class Candidates {
   }
 
   // Of those of a kind that are no members, the likeliest to work. Null if there is none.
-  Candidate* likeliest(Kind kind, bool with_starter);
+  Candidate* likeliest(Kind kind);
+  std::vector<Candidate*> likeliest_without_starter(Kind kind, size_t most);
   // One that may be nearer than `round_trip`. Null once enough of the kind are known to work.
   Candidate* challenger(Kind kind, Duration round_trip, Instant now);
   // The chance that one that has not been tried works.

@@ -15,6 +15,8 @@ constexpr ptrdiff_t kMostFlowsToDecoy = 64;
 constexpr ptrdiff_t kMostHandshakes = 6;
 // A flow that is undecided for longer does not hold up the next to its decoy.
 constexpr Duration kTrial = 3s;
+// A try that fails is still a whole visit, so tries start no faster than the link carries them.
+constexpr Duration kTrialQueue = 50ms;
 // A relay that has been silent for this long may have died.
 constexpr Duration kUnheard = 400ms;
 
@@ -24,24 +26,34 @@ struct Load {
   ptrdiff_t useful = 0;
   ptrdiff_t trials = 0;
   ptrdiff_t handshakes = 0;
+  // Not all of those are late.
+  bool shaking = false;
 };
+
+// The direction of the link that a mean visit fills for longer, and for how long.
+struct Burden {
+  cover::Side sender;
+  Duration time;
+};
+
+Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
+  constexpr Duration kSpan = 3200ms;
+  const auto strata = decoy.deck().strata();
+  float up = 0;
+  float down = 0;
+  for (const Deck::Stratum& stratum : strata) {
+    up += total(stratum.card.forecast.up, kSpan) / link.up.rate();
+    down += total(stratum.card.forecast.down, kSpan) / link.down.rate();
+  }
+  return {up > down ? cover::Side::kClient : cover::Side::kServer,
+          std::chrono::round<Duration>(1s * std::max(up, down) / strata.size())};
+}
 
 // Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
 // more in their place would choke them all.
 bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
   constexpr ptrdiff_t kFewFlows = 8;
-  constexpr float kMostSeconds = 5;
-  constexpr Duration kSpan = 3200ms;
-  if (open < kFewFlows) {
-    return false;
-  }
-  float seconds = 0;
-  for (const Deck::Stratum& stratum : decoy.deck().strata()) {
-    const Forecast& room = stratum.card.forecast;
-    seconds += std::max(total(room.up, kSpan) / link.up.rate(),
-                        total(room.down, kSpan) / link.down.rate());
-  }
-  return open * seconds / decoy.deck().strata().size() > kMostSeconds;
+  return open >= kFewFlows && open * burden_of(decoy, link).time > 5s;
 }
 
 }  // namespace
@@ -51,6 +63,10 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
   const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(), now);
   if (session) {
     session->last_started = now;
+  }
+  if (!decoy->is_counted_on()) {
+    const auto [sender, time] = burden_of(*decoy, link);
+    trials_until_[sender] = std::max(trials_until_[sender], now) + time;
   }
   const SocketId socket = decoy->last_flow = next_socket_++;
   flows_[socket] = std::make_unique<Flow>(socket, context_, station_, decoy, std::move(card),
@@ -138,6 +154,12 @@ std::vector<Duration> Flows::room_times(const Session& session, float bytes, Ins
   return times;
 }
 
+bool Flows::is_busy(const Decoy& decoy) const {
+  return std::ranges::count_if(flows_, [&](const auto& entry) {
+           return &entry.second->decoy() == &decoy && entry.second->in_handshake();
+         }) >= kMostHandshakes;
+}
+
 // A decoy that is not known to work gets few flows at a time.
 Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
   const Instant first_rested = std::ranges::min(all, {}, &Decoy::rests_until)->rests_until();
@@ -151,13 +173,17 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     load.useful += in_use;
     ++load.open;
     load.handshakes += flow->in_handshake() ? 1 : 0;
+    load.shaking |= flow->in_handshake() && now - flow->started() < 3 * flow->decoy().round_trip();
     load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
   Decoys decoys = flows_.size() < kMostFlows && useful < kMostUsefulFlows ? all : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {
     const Load& load = loads[decoy.get()];
-    return decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
-           load.handshakes >= kMostHandshakes || crowds(*decoy, load.open, link) ||
+    const bool queues = !decoy->is_counted_on() &&
+                        trials_until_[burden_of(*decoy, link).sender] > now + kTrialQueue;
+    return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
+           (load.handshakes >= kMostHandshakes && !load.shaking) ||
+           crowds(*decoy, load.open, link) ||
            (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
   });
   return decoys;

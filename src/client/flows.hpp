@@ -43,6 +43,9 @@ class Flows {
   // Those of `decoys` that may get another flow now. If `desperate`, then the one whose rest ends
   // first may when all are resting.
   [[nodiscard]] Decoys playable(const Decoys& decoys, bool desperate, Instant now) const;
+  // It has as many handshakes under way as it may. If it is playable all the same, one will soon
+  // end, and it is worth the wait: the next best decoy may cost a hundred times as much.
+  [[nodiscard]] bool is_busy(const Decoy& decoy) const;
 
   LinkMeters link;
 
@@ -52,6 +55,8 @@ class Flows {
   Flow::Context context_;
   std::shared_ptr<const Station> station_;
   absl::btree_map<SocketId, std::unique_ptr<Flow>> flows_;
+  // By then the link will have carried the visits to decoys that are not counted on.
+  cover::PerSide<Instant> trials_until_;
   SocketId next_socket_ = 1;
   Instant next_timer_ = kNever;
 };

@@ -31,8 +31,6 @@ constexpr Duration kLongestDeafness = 15s;
 // Credit and the ends of streams wait this long for room in flows that are started anyway.
 constexpr Duration kLongestDebt = 3s;
 constexpr uint64_t kCalmBacklog = 300'000;
-// While most decoys turn out not to work, the next is tried this soon.
-constexpr Duration kSearchPause = 120ms;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
 // that has been unable to send for this long tries them all in turn.
 constexpr Duration kStuck = 3500ms;
@@ -89,15 +87,17 @@ void Planner::seek(Instant now) {
     return;
   }
   const auto pick = choose_opener(parts_.flows.playable(parts_.decoys.decoys(), true, now));
-  if (!pick) {
+  if (!pick || parts_.flows.is_busy(*pick->decoy)) {
     return;
   }
   const auto& [decoy, index] = *pick;
   const bool starter = parts_.diagnosis.setbacks() % kStarterEvery == kStarterEvery - 1;
   parts_.flows.start(decoy, starter ? decoy->starter_card() : decoy->play(index), nullptr, now);
+  // The less likely an unknown decoy is to work, the less reason there is to wait for it.
+  const float hope = parts_.decoys.hope();
   const Duration pause =
-      !decoy->is_counted_on() && parts_.decoys.is_searching()
-          ? kSearchPause
+      !decoy->has_worked() && parts_.decoys.is_searching()
+          ? std::chrono::round<Duration>(decoy->round_trip() * 6 * hope * hope) + kBusyTick
           : decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
   next_seek_ = now + std::max(pause, parts_.sessions.pause(now)) +
                Duration(parts_.random.below(pause.count() / 4));
@@ -122,7 +122,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
       now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now))) {
     return;
   }
-  if (const auto pick = choose(*session, needs, now)) {
+  if (const auto pick = choose(*session, needs, now); pick && !parts_.flows.is_busy(*pick->decoy)) {
     parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
     session->stagger = std::max(scheduler_.spacing,
                                 pick->decoy->horizon() == UINT64_MAX ? Duration{} : kBrokenStagger);

@@ -7,8 +7,9 @@ namespace {
 
 // A member that is to rest for longer gives way to another.
 constexpr Duration kLongRest = 1500ms;
-// One more is on trial for each that has failed, up to so many.
-constexpr size_t kMostTrials = 4;
+// For each member that has failed so many more are on trial, up to a limit.
+constexpr size_t kMoreTrials = 3;
+constexpr size_t kMostTrials = 6;
 // After so many failures in a row the next member waits, twice as long each time.
 constexpr unsigned kPromptTrials = 24;
 constexpr unsigned kMostDoublings = 9;
@@ -154,7 +155,7 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
   Group& group = group_of(kind);
   for (const auto& member : Decoys(group.members)) {
     const auto has_spare = [&] {
-      const Candidate* next = candidates_.likeliest(kind, true);
+      const Candidate* next = candidates_.likeliest(kind);
       return now >= group.next_admission && next != nullptr &&
              (next->round_trip || next->failed < now - kTryAgain);
     };
@@ -170,7 +171,7 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
     drop(group, member);
     ++group.failures;
     if (group.members.empty()) {
-      admit(*candidates_.likeliest(kind, true), now);
+      admit(*candidates_.likeliest(kind), now);
     }
     const unsigned beyond = std::max(group.failures, kPromptTrials) - kPromptTrials;
     const bool again = candidate.failures > 1;
@@ -222,15 +223,17 @@ void WorkingSet::fill(Kind kind, Instant now) {
   }
   const size_t on_trial = std::ranges::count_if(
       group.members, [&](const auto& member) { return member->rests_until() < now + kLongRest; });
-  if (on_trial >= std::min<size_t>(1 + group.failures, kMostTrials)) {
+  const size_t trials = std::min(1 + kMoreTrials * group.failures, kMostTrials);
+  if (on_trial >= trials) {
     return;
   }
   // A starter takes a moment to fetch, so one that is at hand does as well as any that is no
   // likelier.
-  Candidate* ready = candidates_.likeliest(kind, true);
-  Candidate* other = candidates_.likeliest(kind, false);
-  if (other != nullptr && (ready == nullptr || ready->failures > other->failures)) {
-    admit(*other, now);
+  Candidate* ready = candidates_.likeliest(kind);
+  for (Candidate* other : candidates_.likeliest_without_starter(kind, trials)) {
+    if (ready == nullptr || ready->failures > other->failures) {
+      admit(*other, now);
+    }
   }
   if (ready != nullptr && (group.members.empty() || ready->failures == 0 || ready->round_trip)) {
     admit(*ready, now);

@@ -40,6 +40,7 @@ class WorkingSet {
   [[nodiscard]] Duration round_trip() const;
   // It has worked, and about as often as any. So if it fails, the station is more likely the cause.
   [[nodiscard]] bool is_dependable(const Decoy& decoy) const;
+  [[nodiscard]] float hope() const { return candidates_.hope(); }
   // Some that could be tried at once have not been.
   [[nodiscard]] bool is_searching() const;
 

@@ -68,6 +68,17 @@ TEST(WorkingSet, NewClientsFindTheTenthOfDecoysThatWork) {
   EXPECT_GE(served, 19);
 }
 
+TEST(WorkingSet, TheSearchQuickensAsDecoysFail) {
+  World world(catalogue());
+  for (Site& site : world.sites) {
+    site.route = Route::kUntapped;
+  }
+  world.run(300ms);
+  EXPECT_EQ(sites_visited(world), 1) << "as a rule the first works";
+  world.run(1700ms);
+  EXPECT_GE(sites_visited(world), 20);
+}
+
 TEST(WorkingSet, NewClientsGetPastDecoysThatAreDroppedWithoutAWord) {
   for (uint64_t user = 0; user < 10; ++user) {
     World world(catalogue(), user);
