@@ -24,8 +24,7 @@ constexpr Duration kTrip = 10us;
 void acknowledge_owns(Rig& rig) {
   for (const Rig::Sent& sent : rig.take(backplane::Kind::kOwn)) {
     const auto own = backplane::Message{sent.header, sent.body}.as<backplane::Own>().value();
-    rig.send(sent.header.to.node, backplane::Reply{.flow = own.flow, .epoch = own.epoch},
-             backplane::Kind::kOwnReply);
+    rig.send(sent.header.to.node, backplane::OwnReply{{.flow = own.flow, .epoch = own.epoch}});
   }
 }
 
