@@ -22,7 +22,10 @@ HELLOS = 25_000
 MAX_FLOWS = 1_250_000
 ENTRIES = 1_200_000
 SLOW_CHECKS = 11_000
-CHECKS = "refract_tap_checks_total"
+# Counters of the tap that each run notes: its checks, and every way in which it can lose a tag.
+SHED = ("ring_full", "queue_full", "too_old", "withheld", "no_relay")
+COUNTERS = {"checks": "refract_tap_checks_total",
+            **{reason: f'refract_tap_shed_total{{reason="{reason}"}}' for reason in SHED}}
 PARTS = ("against_bare_redirect", "standard", "daemon_faults", "overloaded_checker", "full_table")
 
 
@@ -64,11 +67,12 @@ class Bench:
     def play(self, name: str, link: str, during: Trouble = nullcontext,
              **options: object) -> Result:
         settings: dict[str, object] = {"seconds": self.seconds, **self.load, **options}
-        checks = self.rig.metric(CHECKS)
+        before = self.rig.metrics()
         with ExitStack() as stack:
             result = self.rig.play(link, 0, lambda: stack.enter_context(during()), **settings)
-        result.update(offered=settings["rate"], seconds=settings["seconds"],
-                      checks=self.rig.metric(CHECKS) - checks)
+        after = self.rig.metrics()
+        result.update({key: after[series] - before[series] for key, series in COUNTERS.items()},
+                      offered=settings["rate"], seconds=settings["seconds"])
         self.runs.setdefault(f"{name}, {link}", []).append(result)
         print(f"{name}, {link}: {result['gbps']:.1f} Gbps, p99 {p99(result)} us", file=sys.stderr)
         return result
@@ -135,6 +139,7 @@ class Bench:
             Figure("frames lost in the rig alone", sum(map(harmed, wire))),
             Figure("tags found", found(tap, "tags"), "%", at_least=100),
             Figure("tokens found", found(tap, "tokens"), "%", at_least=100),
+            *(Figure(f"hellos shed: {reason}", total(tap, reason)) for reason in SHED),
             Figure("other hellos taken for tags", total(tap, "false_tags"), at_most=0),
             Figure("memory, 10 million flows to 10,000", self.rig.megabytes(), "MB", few,
                    ratio_at_most=1.005),

@@ -190,8 +190,11 @@ class Rig:
         self.lab.check_running(self.tap, station.JOB)
         return self.lab.pid(self.tap, station.JOB) or 0
 
+    def metrics(self) -> dict[str, float]:
+        return station.metrics(self.lab, self.tap)
+
     def metric(self, series: str) -> float:
-        return station.metrics(self.lab, self.tap)[series]
+        return self.metrics()[series]
 
     def megabytes(self) -> float:
         """The daemon's own memory and its maps'."""
