@@ -6,6 +6,7 @@ theirs. Their direct loads take the host's usual cable, over links of the same k
 
 import json
 import math
+import signal
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any, Iterable
@@ -133,13 +134,21 @@ class Crowd:
 
     def _start(self, job: str) -> None:
         lab = self._lab
-        (lab.dir / job).touch()
+        (lab.dir / job).write_text("")
+        lab.log(self._host, job).unlink(missing_ok=True)
         # The links and the station must not wait for a user's core.
         lab.spawn(self._host, job, [
             "nice", BIN / "bench-crowd", "--orders", lab.dir / job, "--seed", lab.plan.seed,
             "--bundle", fleet.bundle_file(lab), "--origin", *lab.plan.origin.addresses,
             "--patience", PATIENCE_SECONDS,
             "--profiles", *fleet.fleet_file(lab).parent.glob("*.profile")])
+
+    def restart(self) -> None:
+        """Forgets every user, order and load."""
+        for job in self._jobs:
+            self._lab.check_running(self._host, job)
+            self._lab.stop(self._host, job, signal.SIGKILL)
+            self._start(job)
 
     def order(self, verb: str, times: Iterable[tuple[int, float]]) -> None:
         """For each user and time. A user's page has the user's number."""

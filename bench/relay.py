@@ -1,16 +1,15 @@
 """What one relay core does, beside HAProxy on the same core. Every byte is checked."""
 
 import json
-import math
 import sys
 import time
 from argparse import Namespace
 from dataclasses import astuple, dataclass
 from typing import Callable
 
-from bench import relay_pages, relay_rig, tape
+from bench import relay_rig, tape
+from bench.relay_capacity import overload, pages
 from bench.relay_cores import Cores, busy_seconds, cpu_seconds
-from bench.relay_pages import PagesRig, Step
 from bench.relay_rig import Rig
 from bench.report import Figure, parser, report
 from lab import station
@@ -18,8 +17,6 @@ from lab.network import BLOCKED_NAME
 from lab.runtime import BIN, in_parallel, run
 
 WARM_UP_SECONDS = 4
-SLIP, CLOSE_ENOUGH = 1.1, 1.08
-OVERLOADS = (1, 1.5, 3)
 # A crowd that fills a core without offloads. Many more would only starve each other of the rest.
 CLIENTS = {"bulk": 32, "100k": 10}
 WON = 'refract_relay_handoffs_total{outcome="won",reason=""}'
@@ -132,84 +129,6 @@ def shards(args: Namespace) -> list[Figure]:
             Figure(f"{args.shards} shards against one, on tapes", many["pages_per_second"],
                    "pages/s", one["pages_per_second"],
                    ratio_at_least=6.5 if args.shards == 8 else None)]
-
-
-def _step(rig: PagesRig, rate: float, newcomers: float = 0) -> Step:
-    step = rig.step(rate, newcomers)
-    print(step, file=sys.stderr)
-    return step
-
-
-def _holds(step: Step, light: Step) -> bool:
-    """A limit that is missed even at a light load, which is reported, may slip by no more."""
-    return (step.median_ratio <= max(2, SLIP * light.median_ratio)
-            and step.p99_ratio <= 3 and step.wire <= max(2, SLIP * light.wire))
-
-
-def _search(rig: PagesRig, first: float) -> Step:
-    """Raises the load until a limit gives way, and then narrows in on that rate."""
-    light = best = _step(rig, first)
-    too_much = math.inf
-    while too_much > CLOSE_ENOUGH * best.offered:
-        guess = best.offered * min(2.5, max(1.15, best.shard_cores ** -1.2))
-        step = _step(rig, min(guess, math.sqrt(best.offered * too_much)))
-        if _holds(step, light):
-            best = step
-        else:
-            too_much = step.offered
-    return best
-
-
-def _best_of(rig: PagesRig, rates: list[float]) -> Step:
-    light = best = _step(rig, rates[0])
-    for rate in rates[1:]:
-        if not _holds(step := _step(rig, rate), light):
-            break
-        best = step
-    return best
-
-
-def _page_figures(name: str, best: Step) -> list[Figure]:
-    return [Figure(name, best.carried, "/s", at_least=120),
-            Figure(f"{name}: mean size", best.page_megabytes, "MB"),
-            Figure(f"{name}: failed", best.failed, at_most=0),
-            Figure(f"{name}: median", best.median, "s", best.direct_median, ratio_at_most=2),
-            Figure(f"{name}: p99", best.p99, "s", best.direct_p99, ratio_at_most=3),
-            Figure(f"{name}: wire per useful byte", best.wire, at_most=2),
-            Figure(f"{name}: handoffs", best.handoffs_per_page, "a page"),
-            Figure(f"{name}: the shard", 1e3 * best.shard_cores / best.carried, "ms a page"),
-            Figure(f"{name}: the taps", 1e3 * best.tap_cores / best.carried, "ms a page"),
-            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores")]
-
-
-def pages(args: Namespace) -> list[Figure]:
-    figures = []
-    for taps in args.taps:
-        name = f"page loads, {taps} taps"
-        with relay_pages.running(args.seed, taps) as rig:
-            best = _best_of(rig, args.rates) if args.rates else _search(rig, args.first_rate)
-            figures += _page_figures(name, best)
-            if not args.rates:
-                # Up to 0.55 ms on the backplane, once to the relay and once to the gate.
-                figures.append(Figure(f"{name}: gate closed at 80% of that, p99",
-                                      _step(rig, 0.8 * best.offered).gate_p99_ms, "ms", at_most=2))
-    return figures
-
-
-def overload(args: Namespace) -> list[Figure]:
-    """First the users who have tunnels ask for too much, and then newcomers do."""
-    with relay_pages.running(args.seed, args.taps[0]) as rig:
-        capacity = args.rates[0] if args.rates else _search(rig, args.first_rate).offered
-        rig.prepare(OVERLOADS[-1] * capacity, capacity)
-        steps = {f"{times:g}x capacity": _step(rig, times * capacity) for times in OVERLOADS}
-        surge = _step(rig, 0.8 * capacity, newcomers=2.2 * capacity)
-    steps["3x capacity, with newcomers"] = surge
-    peak = max(step.useful_gbit_s for step in steps.values())
-    return [figure for name, step in steps.items() for figure in (
-        Figure(f"{name}: useful bytes", step.useful_gbit_s, "Gbit/s", peak,
-               ratio_at_least=0.9 if name.startswith("3x") else None),
-        Figure(f"{name}: p99 of admitted users", step.p99, "s", step.direct_p99,
-               ratio_at_most=3 if step is surge else None))]
 
 
 def room(_: Namespace) -> list[Figure]:

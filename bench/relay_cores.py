@@ -7,8 +7,8 @@ program. Here a port receives as a network card with interrupt moderation does: 
 import os
 import socket
 import time
+from collections import Counter
 from dataclasses import dataclass
-from itertools import count
 from pathlib import Path
 from typing import Iterable, Sequence
 
@@ -21,7 +21,7 @@ from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 # Microseconds between polls, for a port that carries claims and for any other.
 PROMPT, LAZY = 200, 1000
 FOR_EVER = 2**31 - 1
-_turns = count()
+_threads_on: Counter[int] = Counter()
 
 
 def busy_seconds(cores: Sequence[int]) -> float:
@@ -115,7 +115,9 @@ def poll_in_threads(lab: Lab, host: Host | str, interface: str, every_us: int,
     started = threads() - before
     for pid in sorted(started):
         # XDP picks the next queue by its core, so a thread that moved would reorder frames.
-        os.sched_setaffinity(pid, [cores[next(_turns) % len(cores)]])
+        core = min(cores, key=_threads_on.__getitem__)
+        _threads_on[core] += 1
+        os.sched_setaffinity(pid, [core])
         # A veth's ring holds 256 frames, and overflows if its thread waits behind a program.
         os.setpriority(os.PRIO_PROCESS, pid, -20)
     return started
@@ -128,8 +130,9 @@ def deepen(lab: Lab, host: Host | str, interface: str) -> None:
 
 def set_relay_apart(lab: Lab, relay: Host, cores: Cores) -> None:
     """Its ports are received on its own cores, and the link simulators' ends on the others."""
-    for interface, fabric in ((UPLINK, INTERNET), (BACKPLANE_INTERFACE, BACKPLANE)):
-        poll_on_cores(lab, relay, interface, PROMPT, cores.measured, fabric, relay.name)
+    for interface, fabric, every_us in ((UPLINK, INTERNET, LAZY),
+                                        (BACKPLANE_INTERFACE, BACKPLANE, PROMPT)):
+        poll_on_cores(lab, relay, interface, every_us, cores.measured, fabric, relay.name)
         poll_in_threads(lab, fabric, relay.name, PROMPT // 2, cores.others)
         deepen(lab, relay, interface)
         deepen(lab, fabric, relay.name)

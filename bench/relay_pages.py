@@ -7,8 +7,8 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import accumulate, pairwise
-from typing import Iterator
+from itertools import accumulate, chain, pairwise, repeat
+from typing import Iterable, Iterator
 
 from bench import crowds
 from bench.affinity import confined_to
@@ -24,9 +24,13 @@ from lab.wiring import BACKPLANE, INTERNET
 # Of each step. Pages of the first seconds only fill the shard.
 FILLING_SECONDS, COUNTED_SECONDS = 6, 16
 _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
-# Getting a tunnel costs a shard about a sixth of what a page does.
-_JOINS_PER_PAGE = 2
-_DIRECT_PER_CORE = 3
+# Getting a tunnel costs a shard about a sixth of what a page does. A relay keeps an unused one for
+# 50 s, so all of a step's users must have theirs well within that.
+_JOINS_PER_PAGE, _MOST_JOINS = 3, 90
+# A shard with few tunnels takes new ones only slowly.
+_FIRST_JOINS, _FIRST_JOINS_PER_SECOND = 100, 30
+_LONGEST_REST = 8
+_DIRECT_PER_CORE = 6
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
 _LATE = 'link_lateness_seconds_bucket{le="'
@@ -90,15 +94,15 @@ def _p99_ms(done: Counter[str], histogram: str) -> float:
 
 
 class PagesRig:
-    """In each step, user N loads page N. So steps share their direct loads, and compare well."""
+    """Each step has new users, and user N loads page N. So steps share their direct loads."""
 
     def __init__(self, lab: Lab, cores: Cores, tap_cores: list[int],
                  decoy_cores: list[int]) -> None:
         self.lab, self._cores, self._tap_cores = lab, cores, tap_cores
         self._decoy_cores = decoy_cores
-        self._crowd = Crowd(lab, min(math.ceil(len(cores.others) * 2 / 3), 10))
-        self._users = self._compared = 0
-        self._table = wiring.internet(lab.plan, Conditions())
+        self._crowd = Crowd(lab, len(cores.others))
+        self._wired = 0
+        self._direct: dict[int, float] = {}
 
     def _totals(self) -> Counter[str]:
         totals: dict[str, float] = station.metrics(self.lab, self.lab.plan.relays[0])
@@ -118,90 +122,102 @@ class PagesRig:
         return (sum(each["missed"] + each["refused"] for each in counters)
                 + sum(int(port[_SEND_DROPS]) for port in ports))
 
-    def _wire_up(self, users: range) -> None:
-        self._table = crowds.joined(self._table, crowds.table(self.lab.plan, Conditions(), users))
-        links.ask(self.lab, INTERNET, self._table)
+    def _wire_up(self, users: int) -> None:
+        if users > self._wired:
+            self._wired, plan = users, self.lab.plan
+            theirs = crowds.table(plan, Conditions(), range(users))
+            links.ask(self.lab, INTERNET,
+                      crowds.joined(wiring.internet(plan, Conditions()), theirs))
 
     def _wait_for_rest(self, rate: float) -> None:
         """Until the visits that are still played out are a small part of a load at that rate."""
-        before, deadline = 0, time.time() + crowds.PATIENCE_SECONDS
+        before, deadline = 0, time.time() + _LONGEST_REST
         while (wire := self._crowd.wire_bytes()) - before > rate * 1e5 and time.time() < deadline:
             before = wire
             time.sleep(0.5)
 
-    def _grow(self, users: int, rate: float) -> None:
-        """A busy shard refuses new tunnels, so users get theirs between steps."""
-        new, self._users = range(self._users, users), max(self._users, users)
-        if not new:
-            return
-        self._wire_up(new)
-        self._order_evenly("join", new, _JOINS_PER_PAGE * rate)
+    def _order(self, verb: str, users: list[int], rates: Iterable[float]) -> None:
+        """Returns once the last has begun."""
+        times = list(accumulate((1 / rate for _, rate in zip(users, rates)),
+                                initial=time.time() + 0.3))
+        self._crowd.order(verb, zip(users, times))
+        _sleep_until(times[-1])
+
+    def _join(self, users: list[int], rate: float) -> None:
+        """A busy shard refuses new tunnels, so users get theirs before the step."""
+        rate_of_joins = min(_JOINS_PER_PAGE * rate, _MOST_JOINS)
+        self._order("join", users, chain(repeat(_FIRST_JOINS_PER_SECOND, _FIRST_JOINS),
+                                         repeat(rate_of_joins)))
+        time.sleep(1)
         self._wait_for_rest(rate)
 
-    def _load_directly(self, users: int) -> None:
+    def _load_directly(self, pages: int) -> None:
         """Slowly and alone, since a busy lab would make the baseline longer."""
-        new, self._compared = range(self._compared, users), max(self._compared, users)
-        if new:
-            self._order_evenly("direct", new, _DIRECT_PER_CORE * len(self._cores.others))
-
-    def _order_evenly(self, verb: str, users: range, rate: float) -> None:
-        start = time.time() + 0.2
-        self._crowd.order(verb, ((user, start + index / rate) for index, user in enumerate(users)))
-        _sleep_until(start + len(users) / rate + 1)
-
-    def prepare(self, most: float, rate: float) -> None:
-        """For steps of up to `most` pages a second, on a shard that carries only `rate`."""
-        self._grow(round(most * _STEP_SECONDS) + 1, rate)
+        if new := [page for page in range(pages) if page not in self._direct]:
+            self._order("direct", new, repeat(_DIRECT_PER_CORE * len(self._cores.others)))
+            time.sleep(2)
 
     def _arrivals(self, users: list[int], start: float) -> list[tuple[int, float]]:
         draw = random.Random(self.lab.plan.seed + len(users))
         gaps = list(accumulate(draw.expovariate(1) for _ in users))
         return [(user, start + _STEP_SECONDS * gap / gaps[-1]) for user, gap in zip(users, gaps)]
 
-    def step(self, rate: float, newcomers: float = 0) -> Step:
-        """Newcomers come on top, with no tunnel yet, and their waits are not judged."""
-        self.prepare(rate, rate)
-        counted, users = round(rate * COUNTED_SECONDS), round(rate * _STEP_SECONDS)
-        self._load_directly(counted)
-        strangers = range(self._users, self._users + round(newcomers * _STEP_SECONDS))
-        if strangers:
-            self._wire_up(strangers)
-            self._users = strangers.stop
+    def step(self, rate: float, newcomers: float = 0, patience: float = 25) -> Step:
+        """Newcomers come on top, with no tunnel yet, and their waits are not judged.
+
+        A load has failed if it has not ended `patience` seconds after the last began. With no
+        patience only the rates and the cores of the step mean anything.
+        """
+        counted, count = round(rate * COUNTED_SECONDS), round(rate * _STEP_SECONDS)
+        # The counted pages are the same ones in every step, and more.
+        users = [*range(counted, count), *range(counted)]
+        strangers = list(range(count, count + round(newcomers * _STEP_SECONDS)))
+        self._wire_up(count + len(strangers))
+        self._load_directly(counted if patience else 0)
+        self._join(users, rate)
         wire, missed = self._crowd.wire_bytes(), self._missed()
         start = time.time() + 0.3
-        # The counted pages are the same ones in every step, and more.
-        self._crowd.order("page", self._arrivals([*range(counted, users), *range(counted)], start))
+        self._crowd.order("page", self._arrivals(users, start))
         for verb in ("join", "page"):
-            self._crowd.order(verb, self._arrivals(list(strangers), start))
+            self._crowd.order(verb, self._arrivals(strangers, start))
         _sleep_until(start + FILLING_SECONDS)
         before = self._totals()
         _sleep_until(start + _STEP_SECONDS)
         done = self._totals()
         done.subtract(before)
-        while len(loads := self._crowd.loads("page", start)) < users + len(strangers):
+        while (sum(load.page < count for load in self._crowd.loads("page")) < count
+               and time.time() < start + _STEP_SECONDS + patience):
             time.sleep(0.5)
-        self._wait_for_rest(rate)
-        return self._judge(rate + newcomers, loads, counted, done, before["time"],
+        if patience:
+            self._wait_for_rest(rate)
+        self._direct |= {load.page: load.seconds for load in self._crowd.loads("direct")}
+        step = self._judge(rate + newcomers, range(counted), count, done, before["time"],
                            self._crowd.wire_bytes() - wire, self._missed() - missed)
+        self._crowd.restart()
+        return step
 
-    def _judge(self, rate: float, loads: list[crowds.Load], counted: int, done: Counter[str],
-               since: float, wire: int, missed: int) -> Step:
-        seconds = done["time"]
+    def _judge(self, rate: float, counted: range, users: int, done: Counter[str], since: float,
+               wire: int, missed: int) -> Step:
+        seconds, loads = done["time"], self._crowd.loads("page")
         ended = [load for load in loads if not load.error and since < load.end <= since + seconds]
-        waits = [load.wait for load in loads if load.page < counted]
+        by_page = {load.page: load for load in loads}
+        waits = [by_page[page].wait if page in by_page else math.inf for page in counted]
+        errors = [by_page[page].error if page in by_page else "unfinished" for page in range(users)]
         # Leaving out a direct load that is still going can only make the limits stricter.
-        direct = [load.seconds for load in self._crowd.loads("direct") if load.page < counted]
+        direct = [self._direct[page] for page in counted if page in self._direct]
         outcomes = {name: count for name, count in done.items() if "_handoffs_total" in name}
         won = sum(count for name, count in outcomes.items() if '"won"' in name)
-        if failures := Counter(load.error for load in loads if load.error):
-            print(f"failures: {dict(failures)}", file=sys.stderr)
-        if won < 0.98 * sum(outcomes.values()):
-            print(f"handoffs: {dict(+Counter(outcomes))}", file=sys.stderr)
+        loaded = sum(load.bytes for load in loads)
+        failures = Counter(filter(None, errors))
+        if failures or won < 0.98 * sum(outcomes.values()):
+            reasons = {name.split('"')[3] or "won": int(count)
+                       for name, count in outcomes.items() if count}
+            print(f"failures: {dict(failures)}; handoffs: {reasons}", file=sys.stderr)
         return Step(
-            rate, len(ended) / seconds, sum(load.bytes for load in loads) / len(loads) / 1e6,
+            rate, len(ended) / seconds, loaded / max(1, len(loads)) / 1e6,
             done["refract_relay_useful_bytes_total"] * 8e-9 / seconds, failures.total(),
             quantile(waits, 0.5), quantile(direct, 0.5), quantile(waits, 0.99),
-            quantile(direct, 0.99), wire / max(1, sum(load.bytes for load in loads)),
+            quantile(direct, 0.99), wire / max(1, loaded),
             won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
             _p99_ms(done, _CLAIMS), done["shard"] / seconds, done["taps"] / seconds,
             done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
