@@ -8,8 +8,9 @@ constexpr size_t kEnoughSamples = 5;
 // More than this is a stall or a queue, which may be gone for the next packet. To make up for it
 // would send that one sooner than the decoy could have.
 constexpr Duration kLongestWakeUp = 250us;
-
-Duration longest_way(const Port::Tap& gate) { return gate.round_trip / 2 + kLongestWakeUp; }
+// A flow keeps the lead that it began with. So a slower backplane is believed only once it has
+// lasted for longer than an overload does.
+constexpr Duration kLongestQueue = 5min;
 
 }  // namespace
 
@@ -24,8 +25,15 @@ void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
 
 void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
-  if (pong.as<backplane::Pong>()->echo == known.sent) {
-    const Duration delay = std::min(gate.to_local(pong.header.time) - known.due, longest_way(gate));
+  const Instant echo = pong.as<backplane::Pong>()->echo;
+  if (known.period_began + kLongestQueue < echo) {
+    known.period_began = echo;
+    known.least_before = std::exchange(known.least, Duration::max());
+  }
+  known.least = std::min(known.least, gate.round_trip);
+  if (echo == known.sent) {
+    const Duration delay = std::min(gate.to_local(pong.header.time) - known.due,
+                                    known.calm_round_trip(gate) / 2 + kLongestWakeUp);
     known.delay.add(delay);
     known.step.add(abs(delay - std::exchange(known.last, delay)));
   }
@@ -33,9 +41,13 @@ void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& po
 
 Duration Departures::to_gate(const Port::Tap& gate) const {
   const auto known = gates_.find(gate.id);
-  const bool measured = known != gates_.end() && known->second.delay.size() >= kEnoughSamples;
+  if (known == gates_.end()) {
+    return gate.round_trip / 2;
+  }
+  const Median& delay = known->second.delay;
+  const Duration way = known->second.calm_round_trip(gate) / 2;
   // The samples may be from a time when the backplane was slower than it is now.
-  return measured ? std::min(known->second.delay.value(), longest_way(gate)) : gate.round_trip / 2;
+  return delay.size() >= kEnoughSamples ? std::min(delay.value(), way + kLongestWakeUp) : way;
 }
 
 Duration Departures::step(const Port::Tap& gate) const {

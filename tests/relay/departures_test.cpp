@@ -38,5 +38,17 @@ TEST_F(DeparturesTest, ForgetASlowBackplaneAsSoonAsItsPingsAreQuick) {
   EXPECT_LT(departures.to_gate(gate), 600us);
 }
 
+TEST_F(DeparturesTest, MakeUpForNoQueueThoughItStandsForMinutes) {
+  lead_after(400us);
+  gate.round_trip = 40ms;
+  for (const Instant end = now + 4min; now < end;) {
+    ASSERT_LT(lead_after(20ms), 600us) << "a flow keeps its lead when the queue has gone";
+  }
+  for (const Instant end = now + 7min; now < end;) {
+    lead_after(20ms);
+  }
+  EXPECT_EQ(departures.to_gate(gate), 20ms) << "the way has become longer";
+}
+
 }  // namespace
 }  // namespace refract::relay
