@@ -237,18 +237,21 @@ bool Handoff::decoy_has_answered() const {
   });
 }
 
-backplane::Claim Handoff::make_claim(const FlowId& flow) const {
+backplane::Claim Handoff::make_claim(const FlowId& flow) {
   using std::chrono::microseconds;
+  const tunnel::FillerKey filler_key = tunnel::filler_key(tag_secret_);
+  const Instant began = follower_->settle_clock(distance_, clock_seed(filler_key),
+                                                arrival(follower_->trace(), found_->script_at));
   const Will will{.profile = found_->offer.profile,
                   .seed = found_->offer.seed,
-                  .filler_key = tunnel::filler_key(tag_secret_),
+                  .filler_key = filler_key,
                   .legacy = tcp::Legacy::of(*follower_),
                   .round_trip = round<microseconds>(distance_.delay + distance_.to_gate),
                   .jitter = round<microseconds>(distance_.jitter),
                   .client_script_at = static_cast<uint32_t>(found_->script_at),
                   .handoff_at = static_cast<uint32_t>(follower_->decoy_bytes().size()),
                   .decoy_records = static_cast<uint8_t>(preamble_->records),
-                  .began = arrival(follower_->trace(), found_->script_at) + gate_clock_ahead_};
+                  .began = began + gate_clock_ahead_};
   return {.flow = flow,
           .passed = passed_,
           .keep_bytes = kSilencedBytes,

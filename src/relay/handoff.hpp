@@ -58,7 +58,7 @@ class Handoff {
   void choose_reception();
   [[nodiscard]] Instant finished_at() const;
   [[nodiscard]] bool decoy_has_answered() const;
-  [[nodiscard]] backplane::Claim make_claim(const FlowId& flow) const;
+  [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
 
   Context& context_;
   crypto::Key tag_secret_;

@@ -92,7 +92,8 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
                         .window = header->window,
                         .ip_id = header->ip_id,
                         .fin_sent = won.fin_sent != 0,
-                        .at = gate.to_local(won.last.time)};
+                        .at = gate.to_local(won.last.time),
+                        .phase = {{gate.to_local(will->began), clock_seed(will->filler_key)}}};
   // The connection runs on from its last packet. It must not send all that fell due since at once.
   const auto skipped =
       std::max(floor<std::chrono::milliseconds>(now - last.at - kMostReplayed), 0ms);

@@ -21,7 +21,8 @@ struct Will {
   // The decoy's own bytes before the handoff point, and the records of the visit among them.
   uint32_t handoff_at = 0;
   uint8_t decoy_records = 0;
-  // When the visit began, on the gate's clock: the only one that both relays can read.
+  // When the visit began, on the gate's clock: the only one that both relays can read. It is moved
+  // by up to 2 ms, to be the turn of the decoy's tcp::ClockPhase too.
   Instant began;
 
   void write(Writer& writer) const;
@@ -35,5 +36,10 @@ struct Will {
 
   bool operator==(const Will&) const = default;
 };
+
+// The seed of a flow's tcp::ClockPhase.
+inline uint64_t clock_seed(const tunnel::FillerKey& key) {
+  return crypto::Random(Reader(key).u64()).u64();
+}
 
 }  // namespace refract::relay

@@ -21,12 +21,24 @@ struct Sighting {
   }
 };
 
+// What no packet tells exactly about a decoy's clocks, and a successor must not settle anew.
+struct ClockPhase {
+  // Far more than a packet's time can be off by.
+  static constexpr uint32_t kStamps = 4;
+
+  // A time at which the timestamp became a multiple of kStamps.
+  Instant turn;
+  // Secret. It settles where in its cycles the timer wheel stands.
+  uint64_t seed = 0;
+};
+
 // What was seen of one connection. Each direction is in order of time and starts with its SYN.
 struct Trace {
   Endpoint client;
   Endpoint decoy;
   std::vector<Sighting> from_client;
   std::vector<Sighting> from_decoy;
+  std::optional<ClockPhase> phase;
 
   void add(const Segment& segment, Instant at);
   // Gives each of the client's segments the jitter of its way to the decoy: the same for one seed.
@@ -59,6 +71,9 @@ class Follower {
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.
   void add_jitter(const Distance& distance, uint64_t seed) { trace_.add_jitter(distance, seed); }
+
+  // Draws the phase that the Connection's clock will have, with its turn close to `near`.
+  Instant settle_clock(const Distance& distance, uint64_t seed, Instant near);
 
   [[nodiscard]] const Trace& trace() const { return trace_; }
 

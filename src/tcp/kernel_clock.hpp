@@ -17,13 +17,13 @@ using Ticks = int64_t;
 class KernelClock {
  public:
   // The timestamp became `stamp` at `stamp_at`. `draw` settles what no handshake reveals: where in
-  // its cycles the timer wheel then stood, and which ticks will be late.
+  // its cycles the timer wheel stands at each timestamp, and which ticks will be late.
   KernelClock(const Habits& habits, uint32_t stamp, Instant stamp_at, uint64_t draw)
       : ticks_per_second_(habits.ticks_per_second),
         late_timers_(habits.late_timers),
         salt_(draw),
-        origin_(stamp_at - kHeadStart - static_cast<int>(draw % kPhases) * 1ms),
-        origin_stamp_(stamp - kHeadStart.count() - draw % kPhases),
+        origin_(stamp_at - kHeadStart - static_cast<int>((stamp - draw) % kPhases) * 1ms),
+        origin_stamp_(stamp - kHeadStart.count() - (stamp - draw) % kPhases),
         now_(origin_) {}
 
   // Time never goes back.

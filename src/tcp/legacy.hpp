@@ -51,6 +51,7 @@ struct LastHeaders {
   uint16_t ip_id = 0;
   bool fin_sent = false;
   Instant at;  // when it passed the gate
+  std::optional<ClockPhase> phase;
 };
 
 }  // namespace refract::tcp

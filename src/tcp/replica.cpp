@@ -13,11 +13,15 @@ Instant birth(const Trace& trace) {
   return trace.from_client[std::min<size_t>(1, trace.from_client.size() - 1)].at;
 }
 
-// Each timestamp says in which millisecond it was sent. The clock's phase is drawn from what all of
-// them leave open, because any fixed guess would be more regular than the truth.
-KernelClock find_clock(std::span<const Sighting> from_decoy, const Habits& habits,
-                       const Distance& distance, Instant start, crypto::Random& random) {
-  const uint32_t first = from_decoy.front().header.timestamps.value_or(Timestamps{}).value;
+uint32_t first_stamp(std::span<const Sighting> from_decoy) {
+  return from_decoy.front().header.timestamps.value_or(Timestamps{}).value;
+}
+
+// When the timestamp became the first segment's. Each says in which millisecond it was sent, and
+// `share` picks from what all of them leave open: any fixed guess would be more regular than the
+// truth.
+Instant find_turn(std::span<const Sighting> from_decoy, const Distance& distance, double share) {
+  const uint32_t first = first_stamp(from_decoy);
   Instant latest = sent_at(from_decoy.front().at, distance);
   Instant earliest = latest - 1ms;
   for (const Sighting& seen : from_decoy) {
@@ -29,10 +33,26 @@ KernelClock find_clock(std::span<const Sighting> from_decoy, const Habits& habit
   }
   // A segment can be late but not early, so where they disagree the earliest one is right.
   const Duration spread = std::clamp<Duration>(latest - earliest, -distance.jitter, 1ms);
-  const Instant turn = latest - std::chrono::round<Duration>(spread * random.unit());
+  return latest - std::chrono::round<Duration>(spread * share);
+}
+
+// The time nearest to `near` that is whole periods of a ClockPhase from `turn`.
+Instant in_phase(Instant turn, Instant near) {
+  using Periods = std::chrono::duration<int64_t, std::ratio<ClockPhase::kStamps, 1000>>;
+  return turn + std::chrono::round<Periods>(near - turn);
+}
+
+KernelClock find_clock(std::span<const Sighting> from_decoy, const std::optional<ClockPhase>& phase,
+                       const Habits& habits, const Distance& distance, Instant start,
+                       crypto::Random& random) {
+  const uint32_t first = first_stamp(from_decoy);
+  Instant turn = find_turn(from_decoy, distance, random.unit());
+  if (phase) {
+    turn = in_phase(phase->turn + first % ClockPhase::kStamps * 1ms, turn);
+  }
   // However wild the timestamps are, the clock must be running by `start`.
   const auto skew = std::chrono::floor<std::chrono::minutes>(turn - start);
-  KernelClock clock(habits, first - skew / 1ms, turn - skew, random.u64());
+  KernelClock clock(habits, first - skew / 1ms, turn - skew, phase ? phase->seed : random.u64());
   clock.advance(start);
   return clock;
 }
@@ -102,9 +122,15 @@ Sighting as_sighting(const LastHeaders& last) {
 
 }  // namespace
 
+Instant Follower::settle_clock(const Distance& distance, uint64_t seed, Instant near) {
+  const Instant turn = find_turn(trace_.from_decoy, distance, crypto::Random(seed).unit()) -
+                       first_stamp(trace_.from_decoy) % ClockPhase::kStamps * 1ms;
+  return trace_.phase.emplace(in_phase(turn, near), seed).turn;
+}
+
 Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
                  crypto::Random& random, Observations* observations)
-    : clock(find_clock(trace.from_decoy, habits, distance, birth(trace), random)),
+    : clock(find_clock(trace.from_decoy, trace.phase, habits, distance, birth(trace), random)),
       socket(clock, habits, origin_of(trace, distance, clock), random) {
   for (const Sighting& decoy : std::span(trace.from_decoy).subspan(1)) {
     for (; client_sightings < trace.from_client.size(); ++client_sightings) {
@@ -171,8 +197,8 @@ void Replica::observe_pause(const Sighting& data, Observations& observations) {
 
 Replica::Replica(const Legacy& legacy, const LastHeaders& last, bool ipv4, const Habits& habits,
                  Distance distance, crypto::Random& random)
-    : clock(find_clock(std::array{as_sighting(last)}, habits, distance, sent_at(last.at, distance),
-                       random)),
+    : clock(find_clock(std::array{as_sighting(last)}, last.phase, habits, distance,
+                       sent_at(last.at, distance), random)),
       socket(clock, habits,
              {.terms = legacy.terms,
               .ipv4 = ipv4,
