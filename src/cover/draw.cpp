@@ -13,8 +13,8 @@ namespace {
 constexpr int kPauseNudge = 1500;
 // Only a program that stood still takes longer over a flight, and a relay would not wait for it.
 constexpr Duration kLongestFlight = 250ms;
-// A pool may hold nothing else than bound calls.
-constexpr int kTriesForAFreeCall = 8;
+// For a call or a seed that suits. A profile may have none.
+constexpr int kTries = 8;
 // No further scene is added to a visit this long.
 constexpr size_t kMaxSteps = 1 << 16;
 
@@ -77,6 +77,28 @@ class Composer {
     return std::move(visit_);
   }
 
+  // Whether the pauses, once nudged, have put the last call behind the end of a stream that
+  // outlasted it in the recording.
+  bool outlasts_its_stream() && {
+    const auto [outline, opening] = pick_sources();
+    const auto time_of_last = [&](Side side) {
+      uint64_t sum = 0;
+      for (const Pause& pause : outline.pauses[side]) {
+        sum += profile_.gaps[pause.gap].at(pause.rank);
+      }
+      return sum;
+    };
+    if (outline.abandoned || time_of_last(Side::kClient) >= time_of_last(Side::kServer)) {
+      return false;
+    }
+    add(opening.scenes.client.front(), {}, std::nullopt);
+    const Anchor opened = end();
+    add_calls(outline, opening);
+    const Duration last_call = time_of(Side::kServer, end().server);
+    add_pushes(outline, opened);
+    return last_call > time_of(Side::kServer, end().server);
+  }
+
  private:
   int spread(int reach) { return static_cast<int>(random_.below(2 * reach + 1)) - reach; }
 
@@ -131,7 +153,7 @@ class Composer {
       return call;
     }
     call = pick(pool);
-    for (int tries = 1; tries < kTriesForAFreeCall && is_bound(call); ++tries) {
+    for (int tries = 1; tries < kTries && is_bound(call); ++tries) {
       call = pick(pool);
     }
     return call;
@@ -325,10 +347,17 @@ class Composer {
 Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random) {
   const bool resumes =
       random.below(profile.recordings.size()) < profile.pools[opening_pool(true)].size();
-  return Seed{random.u64()}
-      .with_reception(0)
-      .with_resumed(has_ticket && resumes)
-      .with_round_trip(80ms);
+  const auto any = [&] {
+    return Seed{random.u64()}
+        .with_reception(0)
+        .with_resumed(has_ticket && resumes)
+        .with_round_trip(80ms);
+  };
+  Seed seed = any();
+  for (int tries = 1; tries < kTries && Composer(profile, seed).outlasts_its_stream(); ++tries) {
+    seed = any();
+  }
+  return seed;
 }
 
 Visit draw(const Profile& profile, Seed seed) {

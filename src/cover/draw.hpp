@@ -9,7 +9,8 @@ namespace refract::cover {
 struct Seed {
   uint64_t bits = 0;
 
-  // Resumes as often as the profile's visitors do, if the client has a ticket.
+  // Resumes as often as the profile's visitors do, if the client has a ticket. Passes over a draw
+  // that no visitor would make.
   static Seed fresh(const Profile& profile, bool has_ticket, crypto::Random& random);
 
   // Whether the handshake resumes, which decides the tickets that follow it.

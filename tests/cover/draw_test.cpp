@@ -99,6 +99,32 @@ TEST(Draw, KeepsALateFrameWithTheCallThatCausedIt) {
   EXPECT_GT(late_frames, 100);
 }
 
+// In every recording the second call comes 30 ms before the stream's end.
+TEST(Draw, AFreshVisitMakesNoCallAfterItsStreamHasEnded) {
+  Profile profile = sample_profile({.protocol = Protocol::kHttp2,
+                                    .download = 100,
+                                    .calls = 2,
+                                    .pushes = 1,
+                                    .overlapping = true});
+  profile.gaps[2] = {{1'000'000, 7'553'500}};
+  for (Recording& recording : profile.recordings) {
+    std::ranges::fill(recording.pauses.client, Pause{2, 30'000});
+    std::ranges::fill(recording.pauses.server, Pause{2, 30'300});
+  }
+  profile = Profile::parse(profile.store());
+  const auto ends_with_a_call = [&](Seed seed) {
+    const Visit visit = draw(profile, seed);
+    return visit.steps.server[visit.ending.server - 1].after_peer > 0;
+  };
+  crypto::Random random(1);
+  int blind = 0;
+  for (int i = 0; i < 300; ++i) {
+    blind += ends_with_a_call(Seed{random.u64()}.with_round_trip(80ms)) ? 1 : 0;
+    ASSERT_FALSE(ends_with_a_call(Seed::fresh(profile, true, random)));
+  }
+  EXPECT_GT(blind, 20);
+}
+
 TEST(Draw, NoFlightOutlastsARelaysWatch) {
   const Profile stalled{.flight_gaps = {{{{9'000'000}}}}};
   crypto::Random random(1);
