@@ -7,6 +7,7 @@ the same users and cores as the one that is judged, and with other links, routes
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -31,13 +32,17 @@ def paths(folder: Path, options: Options) -> dict[str, Path]:
 def _record(lab: Lab, folder: Path) -> None:
     """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
     plan = lab.plan
-    recorders = in_parallel(lambda host: Recorder(
-        lab, host, folder / f"{host.name}.pcap", only="tcp port 443", buffer_mb=32, gentle=True),
-        [*plan.decoys, *plan.clients])
-    in_parallel(lambda host: traffic.record_visits(
-        lab, host.name, list(plan.options.decoys), round(SECONDS * trial.VISITS_PER_CLIENT),
-        plan.seed, folder / f"{host.name}.keys", trial.VISITS_PER_CLIENT
-    ), plan.clients, threads=len(plan.clients))
+    visits = round((trial.WARM_UP_SECONDS + SECONDS) * trial.VISITS_PER_CLIENT)
+    with ThreadPoolExecutor(len(plan.clients)) as threads:
+        visitors = threads.map(lambda host: traffic.record_visits(
+            lab, host.name, list(plan.options.decoys), visits, plan.seed,
+            folder / f"{host.name}.keys", trial.VISITS_PER_CLIENT), plan.clients)
+        # A browser that is starting is slower than it will ever be again.
+        time.sleep(trial.WARM_UP_SECONDS)
+        recorders = in_parallel(lambda host: Recorder(
+            lab, host, folder / f"{host.name}.pcap", only="tcp port 443", buffer_mb=32, gentle=True
+        ), [*plan.decoys, *plan.clients])
+        list(visitors)
     in_parallel(Recorder.stop, recorders, threads=len(recorders))
 
 
@@ -50,7 +55,6 @@ def learn(folder: Path, options: Options, keep_captures: bool) -> None:
     with session.running("earlier", earlier) as lab:
         trial.start_users(
             lab, trial.WARM_UP_SECONDS + SECONDS + _LONGEST_VISIT_AND_LEARNING_SECONDS)
-        time.sleep(trial.WARM_UP_SECONDS)
         _record(lab, captures)
         # While the users go on, since the learner notes how fast the machine is.
         in_parallel(lambda decoy: profiles.learn(
