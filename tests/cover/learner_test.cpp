@@ -314,6 +314,31 @@ TEST(Learner, TakesOutTheStallsOfABusyMachine) {
   EXPECT_EQ(learn_pages(kClient, 5ms).stalled, PerSide<bool>());
 }
 
+// The hellos are prompt, so this is no stalled machine.
+TEST(Learner, KeepsObjectsWithTheirDocumentThoughTheBrowserTookAWhile) {
+  StagedCapture capture;
+  capture.connect();
+  const std::string answer = "HTTP/1.1 204 No Content\r\n\r\n";
+  for (const Duration rendering : {300ms, 1ms, 2000ms}) {
+    exchange(capture, "/page.html", answer);
+    capture.wait(rendering);
+    for (const auto* together : {"/a.png", "/b.png"}) {
+      const std::string request = std::string("GET ") + together + " HTTP/1.1\r\n\r\n";
+      for (int i = 0; i < 4; ++i) {
+        capture.wait(50us).send(kClient, request);
+      }
+      capture.wait(kOneWay);
+      for (int i = 0; i < 4; ++i) {
+        capture.wait(50us).send(kServer, answer);
+      }
+      capture.wait(kOneWay);
+    }
+    capture.wait(3s);
+  }
+  capture.close();
+  EXPECT_EQ(Profile::parse(capture.learn().profile).recordings[0].scenes.client.size(), 4);
+}
+
 TEST(Learner, AHoldUpWithinAPageIsNotPlayedAsAPauseBetweenPages) {
   StagedCapture capture;
   for (int i = 0; i < 4; ++i) {

@@ -184,7 +184,7 @@ class Detective {
       }
       if (starts_message(event) && active && !event.sent.hindered &&
           event.sent.at - *active >= manners_.least_pause &&
-          !manners_.stalls.asks_for_object(event)) {
+          !manners_.stalls.held_up(event, event.sent.at - *active)) {
         ++call;
       }
       for (Stream* stream : streams_in(Side::kClient, i)) {

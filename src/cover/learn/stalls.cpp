@@ -46,9 +46,12 @@ std::optional<Duration> longest_work(const std::vector<Duration>& times) {
 
 }  // namespace
 
-bool Stalls::asks_for_object(const Event& event) const {
+bool Stalls::held_up(const Event& event, Duration silence) const {
+  // On any machine a browser may take so long over a page's document or scripts.
+  constexpr Duration kLongestRendering = 1s;
   const std::optional<std::string> extension = extension_in(event);
-  return extension && objects.contains(*extension);
+  return extension && objects.contains(*extension) &&
+         (at(Side::kClient) || silence < kLongestRendering);
 }
 
 void StallFinder::count(const Transcript& transcript) {
@@ -71,7 +74,7 @@ void StallFinder::count(const Transcript& transcript) {
 Stalls StallFinder::finish() && {
   Stalls stalls{{longest_work(first_writes_.client), longest_work(first_writes_.server)}};
   for (const auto& [extension, requests] : requests_) {
-    if (stalls.at(Side::kClient) && 2 * requests.at_once > requests.all) {
+    if (2 * requests.at_once > requests.all) {
       stalls.objects.insert(extension);
     }
   }

@@ -13,12 +13,12 @@ namespace refract::cover {
 struct Stalls {
   // Set for a side whose machine stalled: a handshake flight that took longer had stood still.
   PerSide<std::optional<Duration>> longest_work;
-  // If the client's did: the extensions of the objects that pages load. Silence before the request
-  // for one was a stall, and no pause.
+  // The extensions of the objects that pages load.
   std::set<std::string> objects;
 
   [[nodiscard]] bool at(Side side) const { return longest_work[side].has_value(); }
-  [[nodiscard]] bool asks_for_object(const Event& event) const;
+  // Whether the silence before a request was a page that was held up, and no pause between pages.
+  [[nodiscard]] bool held_up(const Event& event, Duration silence) const;
 };
 
 // Each side's first write waits for nothing but computing, so its time shows how the machine ran.
