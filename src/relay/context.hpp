@@ -3,6 +3,7 @@
 #include "crypto/envelope.hpp"
 #include "crypto/tag.hpp"
 #include "relay/admission.hpp"
+#include "relay/calibration.hpp"
 #include "relay/departures.hpp"
 #include "relay/distances.hpp"
 #include "relay/egress.hpp"
@@ -35,6 +36,7 @@ struct Context {
   Distances distances;
   // By decoy and gate.
   absl::flat_hash_map<std::pair<IpAddress, uint16_t>, Roughness> paths;
+  Calibrations calibrations;
   Departures departures{port};
   Timers timers;
   Sessions sessions;

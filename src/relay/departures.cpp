@@ -32,8 +32,8 @@ void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& po
   }
   known.least = std::min(known.least, gate.round_trip);
   if (echo == known.sent) {
-    const Duration delay = std::min(gate.to_local(pong.header.time) - known.due,
-                                    known.calm_round_trip(gate) / 2 + kLongestWakeUp);
+    known.latest = gate.to_local(pong.header.time) - known.due;
+    const Duration delay = std::min(known.latest, known.calm_round_trip(gate) / 2 + kLongestWakeUp);
     known.delay.add(delay);
     known.step.add(abs(delay - std::exchange(known.last, delay)));
   }
@@ -48,6 +48,11 @@ Duration Departures::to_gate(const Port::Tap& gate) const {
   const Duration way = known->second.calm_round_trip(gate) / 2;
   // The samples may be from a time when the backplane was slower than it is now.
   return delay.size() >= kEnoughSamples ? std::min(delay.value(), way + kLongestWakeUp) : way;
+}
+
+Duration Departures::latest(const Port::Tap& gate) const {
+  const auto known = gates_.find(gate.id);
+  return known == gates_.end() ? gate.round_trip / 2 : known->second.latest;
 }
 
 Duration Departures::step(const Port::Tap& gate) const {

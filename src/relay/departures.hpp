@@ -24,6 +24,8 @@ class Departures {
   void handle_pong(const Port::Tap& gate, const backplane::Message& pong);
 
   [[nodiscard]] Duration to_gate(const Port::Tap& gate) const;
+  // One such delay, however long it was.
+  [[nodiscard]] Duration latest(const Port::Tap& gate) const;
   // The median difference between one such delay and the next.
   [[nodiscard]] Duration step(const Port::Tap& gate) const;
 
@@ -41,6 +43,7 @@ class Departures {
     Median delay{63};
     Median step{63};
     Duration last{};
+    Duration latest{};
     Instant due;
     Instant sent = Instant::min();
   };

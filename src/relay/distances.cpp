@@ -79,8 +79,8 @@ void Distances::add(const Route& route, Duration round_trip) {
   pooled_.try_emplace(route.decoy, 4 * kSamples).first->second.add(round_trip);
 }
 
-std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
-                                           Duration step) const {
+std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate, Duration step,
+                                           Duration offset) const {
   const auto known = routes_.find(route);
   if (known == routes_.end()) {
     return std::nullopt;
@@ -90,7 +90,7 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
   // no answer comes much sooner than one that this very route has shown.
   const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
   const Duration soonest = std::max(own.least() - unseen - to_gate, 0ns);
-  const Duration typical = std::max(round_trip(route.decoy, own) - to_gate, soonest);
+  const Duration typical = std::max(round_trip(route.decoy, own) + offset - to_gate, soonest);
   // Each direction adds half the jitter on average.
   const Duration spread = std::min({jitter(route.decoy), typical / 2, typical - soonest});
   // Variances add, so ours is taken out of the decoy's.
@@ -106,7 +106,8 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
 Duration Distances::round_trip(const IpAddress& decoy, const Median& own) const {
   // Three standard errors of the median of n samples are about 1.5 jitters / sqrt(n).
   const auto doubt = 1.5 * jitter(decoy) / std::sqrt(own.size());
-  const Duration pooled = pooled_.at(decoy).value();
+  const auto all = pooled_.find(decoy);
+  const Duration pooled = all == pooled_.end() ? own.value() : all->second.value();
   return abs(own.value() - pooled) <= doubt ? pooled : own.value();
 }
 

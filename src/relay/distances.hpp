@@ -67,9 +67,12 @@ class Distances {
   // `round_trip` runs from the SYN at the up tap to the SYN-ACK at the gate.
   void add(const Route& route, Duration round_trip);
   // Nothing for a route without a sample. `to_gate` is our own delay to the gate, and `step` how
-  // much that typically changes from one packet to the next.
+  // much that typically changes from one packet to the next. `offset` is how much longer than a
+  // handshake's the round trips of later packets are.
   [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration to_gate,
-                                                Duration step = {}) const;
+                                                Duration step = {}, Duration offset = {}) const;
+  // Of a route to the decoy that has shown these samples.
+  [[nodiscard]] Duration round_trip(const IpAddress& decoy, const Median& own) const;
 
  private:
   static constexpr size_t kSamples = 255;
@@ -81,7 +84,6 @@ class Distances {
     unsigned strays = 0;
   };
 
-  [[nodiscard]] Duration round_trip(const IpAddress& decoy, const Median& own) const;
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
 
   absl::flat_hash_map<Route, RoundTrips> routes_;

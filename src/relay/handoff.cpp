@@ -77,8 +77,11 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
     context_.distances.add(route_, trips->syn - FirstTrips::kColdStart);
   }
-  const auto distance = context_.distances.of(route_, context_.departures.to_gate(gate),
-                                              context_.departures.step(gate));
+  const Catalogue::Decoy* decoy = context_.settings->catalogue().at(trace.decoy);
+  calibration_ = context_.calibrations.of(decoy != nullptr ? decoy->script->whole.host : "");
+  const auto distance =
+      context_.distances.of(route_, context_.departures.to_gate(gate),
+                            context_.departures.step(gate), calibration_->offset());
   // Our own way to the gate is not the route's fault.
   if (!trips || !distance ||
       (distance->delay > 0s && !trips->allow(distance->delay + distance->to_gate))) {
@@ -266,9 +269,10 @@ Takeover Handoff::take() && {
   if (use_) {
     ++use_->won;
   }
-  return {std::move(*follower_), tag_secret_,  std::move(*found_),
-          std::move(*preamble_), distance_,    std::move(profile_),
-          std::move(session_),   station_key_, jitter_seed_};
+  return {std::move(*follower_),  tag_secret_,  std::move(*found_),
+          std::move(*preamble_),  distance_,    std::move(profile_),
+          std::move(session_),    station_key_, jitter_seed_,
+          std::move(calibration_)};
 }
 
 }  // namespace refract::relay

@@ -21,6 +21,7 @@ struct Takeover {
   std::shared_ptr<Session> session;
   crypto::Key station_key;
   uint64_t jitter_seed = 0;
+  std::shared_ptr<Calibration> calibration;
 };
 
 // A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
@@ -74,6 +75,7 @@ class Handoff {
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};
   tcp::Distance distance_;
+  std::shared_ptr<Calibration> calibration_;
   uint64_t jitter_seed_ = context_.random.u64();
   uint32_t passed_ = 0;
   std::bitset<tcp::Follower::kMaxSegments> copies_;

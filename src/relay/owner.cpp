@@ -201,13 +201,22 @@ std::vector<std::pair<Bytes, Instant>> early_bytes(const Takeover& takeover) {
 
 std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeover takeover,
                                  Instant now) {
+  const Calibration& calibration = *takeover.calibration;
+  std::unique_ptr<OwnTimer> timer;
+  if (context.calibrations.may_time_flow(now)) {
+    timer = std::make_unique<OwnTimer>(takeover.calibration, takeover.follower.trace(),
+                                       takeover.distance);
+  }
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
   Voice::Part part{.profile = takeover.profile,
-                   .player = {cover::draw(*takeover.profile, {takeover.found.offer.seed}),
+                   .habits = calibration.applied_to(takeover.profile->habits),
+                   .player = {calibration.applied_to(
+                                  cover::draw(*takeover.profile, {takeover.found.offer.seed})),
                               cover::Side::kServer, finished},
                    .records = std::make_unique<TunnelRecords>(context, takeover, now),
-                   .offset = takeover.follower.decoy_bytes().size()};
+                   .offset = takeover.follower.decoy_bytes().size(),
+                   .timer = std::move(timer)};
   part.player.take_over(takeover.preamble.records, now);
   const auto early = early_bytes(takeover);
   auto voice = std::make_unique<Voice>(context, notices, std::move(part),

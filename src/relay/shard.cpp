@@ -75,6 +75,11 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   if (message->header.kind == backplane::Kind::kPingRequest) {
     return;
   }
+  if (message->header.kind == backplane::Kind::kReactions) {
+    context_.stats.decoy_reactions += context_.calibrations.handle_report(
+        *message, context_.settings->catalogue(), context_.distances, now);
+    return;
+  }
   Tap& tap = *context_.port.find(message->header.from.node);
   // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
   if (message->header.kind < backplane::Kind::kTagged) {

@@ -41,6 +41,7 @@ Stats& Stats::operator+=(const Stats& other) {
   claim_time += other.claim_time;
   lateness += other.lateness;
   cover_bytes += other.cover_bytes;
+  decoy_reactions += other.decoy_reactions;
   useful_bytes += other.useful_bytes;
   bad_datagrams += other.bad_datagrams;
   flows += other.flows;

@@ -76,12 +76,14 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
   }
 
   const cover::Seed seed{will->seed};
-  cover::Visit visit = cover::draw(*profile, seed);
+  const auto calibration = context.calibrations.of(profile->host);
+  cover::Visit visit = calibration->applied_to(cover::draw(*profile, seed));
   // A visit's nominal times count from when the client's Finished left it.
   const Instant began = gate.to_local(will->began) - seed.round_trip() / 2;
   const auto offsets = position(*will, visit, sent, received);
   const int64_t counted = received - will->client_script_at;
   Voice::Part part{.profile = profile,
+                   .habits = calibration->applied_to(profile->habits),
                    .player = cover::Player::resume(std::move(visit), offsets, now, began),
                    .records = std::make_unique<FillerRecords>(will->filler_key, counted),
                    .offset = static_cast<uint64_t>(sent),

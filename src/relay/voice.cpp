@@ -13,6 +13,10 @@ constexpr Duration kLateness = 2s;
 constexpr Duration kLongestBlockedWrite = 60s;
 constexpr Duration kLongestClose = 120s;
 constexpr Duration kBetweenCalls = 40us;
+// Between a server's read and its write, unless it loses its core.
+constexpr Duration kLongestWork = 500us;
+// Of the answers that took longer, those that lost the time before the read.
+constexpr double kShareOfWaits = 0.6;
 constexpr Duration kLongestRoundTrip = 300ms;
 
 }  // namespace
@@ -24,11 +28,12 @@ Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&
       profile_(std::move(part.profile)),
       player_(std::make_unique<cover::Player>(std::move(part.player))),
       records_(std::move(part.records)),
+      timer_(std::move(part.timer)),
       first_byte_(follower.trace().from_decoy.front().end()),
       written_(part.offset),
       filled_(part.offset),
       distance_(distance),
-      connection_(std::move(follower), profile_->habits, distance, *this, context.random) {}
+      connection_(std::move(follower), part.habits, distance, *this, context.random) {}
 
 Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
              const tcp::LastHeaders& last, const tcp::Distance& distance, Instant now)
@@ -41,8 +46,8 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
       written_(part.offset),
       filled_(part.offset),
       distance_(distance),
-      connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last,
-                  profile_->habits, distance, *this, context.random) {
+      connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
+                  distance, *this, context.random) {
   began_at_ = now;
   inquire_at_ = now + kLongestRoundTrip;
   inherited_ack_ = received_to_ = last.ack;
@@ -62,6 +67,9 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
 }
 
 void Voice::handle_packet(ByteView packet, Instant at) {
+  if (timer_) {
+    timer_->handle_client(packet, at);
+  }
   release_held(at);
   const std::optional<Duration> late = roughness_.draw(context_.random);
   if (late > 0ns && held_.empty()) {
@@ -301,7 +309,19 @@ void Voice::receive(ByteView bytes, Instant at) {
       hang_up(profile_->limits.of(heard.oddity).parting, tls::Alert::kBadRecordMac, at);
       break;
   }
+  const bool was_idle = write_at_ == kNever;
   ask_player();
+  if (was_idle && write_at_ != kNever) {
+    explain_slow_answer(at);
+  }
+}
+
+// An answer that takes milliseconds has mostly waited for a core, and then so has the read.
+void Voice::explain_slow_answer(Instant cause) {
+  const Duration gap = write_at_ - cause;
+  if (gap > kLongestWork && gap < cover::kLongGap && context_.random.unit() < kShareOfWaits) {
+    connection_.hold_reads(write_at_ - Duration(context_.random.below(kLongestWork.count())));
+  }
 }
 
 void Voice::receive_end(Instant at) {
@@ -370,11 +390,15 @@ MutableBytes Voice::reserve_packet(size_t size) {
     context_.departures.sample(*gate_, due_, now_);
   }
   seal_packet();
-  return packet_ = context_.port.prepare(*gate_, size, due_ + *late);
+  packet_due_ = due_ + *late;
+  return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
 void Voice::seal_packet() {
   if (!packet_.empty()) {
+    if (timer_) {
+      timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
+    }
     context_.port.seal(*gate_, backplane::Kind::kEmit, notices_.emit_number(),
                        std::exchange(packet_, {}), now_);
   }
@@ -395,6 +419,7 @@ void Voice::settle() {
     player_.reset();
     records_.reset();
     recall_.reset();
+    timer_.reset();
     slots_ = {};
   }
 }

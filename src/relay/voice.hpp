@@ -2,6 +2,7 @@
 
 #include "cover/player.hpp"
 #include "cover/profile.hpp"
+#include "relay/own_timer.hpp"
 #include "relay/recall.hpp"
 #include "relay/roughness.hpp"
 #include "tcp/connection.hpp"
@@ -42,12 +43,15 @@ class Voice final : private tcp::Host {
  public:
   struct Part {
     std::shared_ptr<const cover::Profile> profile;
+    tcp::Habits habits;
     cover::Player player;
     std::unique_ptr<Records> records;
     // The bytes of the TCP stream that were sent before this voice's first.
     uint64_t offset = 0;
     // For a successor: when the flow's last packet passed.
     Instant silent_since;
+    // For the few flows that time themselves.
+    std::unique_ptr<OwnTimer> timer;
   };
 
   // From the real decoy.
@@ -96,6 +100,7 @@ class Voice final : private tcp::Host {
   [[nodiscard]] Instant next_departure() const;
   [[nodiscard]] bool is_stalled() const;
   void play(Instant until);
+  void explain_slow_answer(Instant cause);
   void hang_up(const cover::Parting& parting, tls::Alert alert, Instant at);
   void take_packet(ByteView packet, Instant at);
   void release_held(Instant until);
@@ -112,6 +117,7 @@ class Voice final : private tcp::Host {
   // Both go when the connection ends, so that TIME-WAIT costs little.
   std::unique_ptr<cover::Player> player_;
   std::unique_ptr<Records> records_;
+  std::unique_ptr<OwnTimer> timer_;
   std::optional<tcp::Ending> ending_;
   bool playing_ = true;
   bool moved_records_ = true;
@@ -149,6 +155,7 @@ class Voice final : private tcp::Host {
   Instant closed_at_ = kNever;
   // The packet that the connection is writing, which is sealed before anything else is sent.
   MutableBytes packet_;
+  Instant packet_due_;
   Tap* gate_ = nullptr;
   tcp::Connection connection_;
 };

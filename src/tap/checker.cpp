@@ -44,6 +44,10 @@ void Checker::set_keys(const config::NodeKeys& keys) {
 }
 
 void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
+  if (copy.is_sample()) {
+    samples_.handle_copy(copy);
+    return;
+  }
   if (copy.part == HelloCopy::Part::kFragment) {
     fragments_.handle_copy(copy);
     return;

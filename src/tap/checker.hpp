@@ -8,6 +8,7 @@
 #include "tap/courier.hpp"
 #include "tap/fragment_path.hpp"
 #include "tap/hello_queue.hpp"
+#include "tap/samples.hpp"
 
 namespace refract::tap {
 
@@ -65,6 +66,7 @@ class Checker {
   Shared& shared_;
   Courier courier_;
   FragmentPath fragments_;
+  Samples samples_{shared_, courier_};
   crypto::Random random_;
   crypto::TokenMint tokens_;
   crypto::TagChecker tags_;

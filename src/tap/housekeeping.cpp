@@ -18,6 +18,7 @@ void Housekeeping::handle_timer(Instant now) {
     next_tick_ = now + backplane::kPingInterval;
     roll_call_.ping(copies_, now);
     take_census(now);
+    sample_budget_.renew(now);
     choose_spare(now);
     custody_.send(now);
     inquiries_.send(roll_call_.alone_at(), now);

@@ -3,6 +3,7 @@
 #include "tap/inquiries.hpp"
 #include "tap/orphans.hpp"
 #include "tap/roll_call.hpp"
+#include "tap/samples.hpp"
 
 namespace refract::tap {
 
@@ -45,6 +46,7 @@ class Housekeeping {
   Custody custody_{shared_, courier_};
   Inquiries inquiries_{shared_, courier_};
   Orphans orphans_{shared_, courier_};
+  SampleBudget sample_budget_{shared_.sampling};
 
   HousekeepingCounts counts_;
   Instant next_tick_;

@@ -67,6 +67,8 @@ class Connection::Impl {
     }
   }
 
+  void hold_reads(Instant until) { held_until_ = until; }
+
   size_t cancel_calls() {
     const auto writes = std::ranges::count(calls_, Verb::kWrite, &Call::verb);
     calls_.clear();
@@ -132,7 +134,9 @@ class Connection::Impl {
     return calls_.empty() ? kNever : std::max(calls_.front().at, replica_.clock.now());
   }
 
-  [[nodiscard]] Instant next_read() const {
+  [[nodiscard]] Instant next_read() const { return std::max(next_free_read(), held_until_); }
+
+  [[nodiscard]] Instant next_free_read() const {
     // Any longer, and the server is waiting rather than working.
     constexpr Duration kLongestWork = 2ms;
     const Instant read = socket().next_read();
@@ -254,6 +258,7 @@ class Connection::Impl {
   Queue<Sighting> backlog_;
   Queue<Call> calls_;
   Instant last_call_ = Instant::min();
+  Instant held_until_ = Instant::min();
   size_t uncalled_ = 0;    // bytes in calls_
   int64_t unwritten_ = 0;  // of a write that found the buffer full
   bool reported_fin_ = false;
@@ -286,6 +291,7 @@ void Connection::handle_segment(const Segment& segment, Instant at) {
 void Connection::write(size_t length, Instant at, Instant cause) {
   impl_->call(Impl::Verb::kWrite, length, at, cause);
 }
+void Connection::hold_reads(Instant until) { impl_->hold_reads(until); }
 void Connection::shutdown(Instant at) { impl_->call(Impl::Verb::kShutdown, 0, at); }
 void Connection::close(Instant at) { impl_->call(Impl::Verb::kClose, 0, at); }
 void Connection::abort(Instant at) { impl_->call(Impl::Verb::kAbort, 0, at); }

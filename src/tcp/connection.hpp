@@ -64,6 +64,8 @@ class Connection {
   // `cause` is when the last of the client's bytes that a write answers arrived. The server has
   // read those first, and is too busy to read later ones if the write follows soon.
   void write(size_t length, Instant at, Instant cause = kNever);
+  // The server waits for a core, and reads nothing before then.
+  void hold_reads(Instant until);
   // Sends FIN and goes on reading.
   void shutdown(Instant at);
   // Sends FIN. Bytes that arrive afterwards draw a reset.

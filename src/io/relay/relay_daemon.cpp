@@ -99,6 +99,8 @@ void report(const relay::Stats& stats, Metrics& metrics) {
                     relay::Histogram::kBounds, stats.claim_time.counts, stats.claim_time.sum);
   metrics.histogram("refract_relay_lateness_seconds", "How long after its time a timer ran",
                     relay::Histogram::kBounds, stats.lateness.counts, stats.lateness.sum);
+  metrics.counter("refract_relay_decoy_reactions_total", "Reactions of decoys that taps have timed",
+                  stats.decoy_reactions);
   metrics.counter("refract_relay_cover_bytes_total", "Bytes of records", stats.cover_bytes);
   metrics.counter("refract_relay_useful_bytes_total", "Bytes of streams", stats.useful_bytes);
   metrics.counter("refract_relay_bad_datagrams_total", "Datagrams not authentic or not fresh",

@@ -59,7 +59,7 @@ int RingReader::await(std::chrono::milliseconds patience) {
 int RingReader::handle_record(void* self, void* data, size_t size) {
   auto& reader = *static_cast<RingReader*>(self);
   std::memcpy(&reader.copy_, data, std::min(size, sizeof reader.copy_));
-  ++reader.taken_;
+  reader.taken_ += reader.copy_.is_sample() ? 0 : 1;
   reader.take_(reader.copy_);
   return 0;
 }

@@ -151,11 +151,20 @@ struct alignas(64) Bucket {
   }
 };
 
-// On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, or a watched
-// flow's packet whose first copy may be lost.
+// On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched
+// flow's packet whose first copy may be lost, or the headers of a sampled flow.
 struct HelloCopy {
   // kEarly overtook the first.
-  enum class Part : uint8_t { kFirst, kLater, kEarly, kFragment, kMirrored };
+  // A sample has its headers in `syn`, its payload's size in `payload`, and its round in `number`.
+  enum class Part : uint8_t {
+    kFirst,
+    kLater,
+    kEarly,
+    kFragment,
+    kMirrored,
+    kClientSample,
+    kDecoySample,
+  };
 
   FlowId flow;
   Instant time;
@@ -170,6 +179,7 @@ struct HelloCopy {
   alignas(8) ByteArray<backplane::kMaxPacket> packet;
 
   [[nodiscard]] ByteView view() const { return {packet.data(), size}; }
+  [[nodiscard]] bool is_sample() const { return part >= Part::kClientSample; }
   // Nothing behind these bytes is copied, or may be read.
   [[nodiscard]] size_t bytes_used() const { return offsetof(HelloCopy, packet) + size; }
 };

@@ -5,6 +5,7 @@
 #include "tap/path/client_side.hpp"
 #include "tap/path/compose.hpp"
 #include "tap/path/holes.hpp"
+#include "tap/path/sampling.hpp"
 #include "tap/path/unlocated.hpp"
 
 namespace refract::tap {
@@ -186,6 +187,7 @@ inline Verdict forward(Host& host, Side side) {
       }
     }
   }
+  copy_if_sampled(host, hash, side);
   const bool of_note = layout.has(Layout::kSyn) ||
                        (side == Side::kClient ? layout.payload_size() > 0 : !host.shared.ready);
   if (!of_note || !host.shared.decoys.contains(layout.flow.key.decoy)) {

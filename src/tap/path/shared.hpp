@@ -9,7 +9,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 15;
+inline constexpr uint32_t kLayoutVersion = 16;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -109,6 +109,16 @@ struct PeerList {
   }
 };
 
+// Which untagged flows have their headers copied. The daemon renews `left`, so it ends without one.
+struct alignas(64) Sampling {
+  static constexpr uint32_t kAll = 1 << 16;
+
+  uint32_t share = 0;  // of kAll
+  // Rises whenever copies have been left out.
+  uint32_t round = 0;
+  int32_t left = 0;
+};
+
 struct Shared {
   static constexpr uint32_t kPeerProbes = 32;
   static constexpr uint32_t kNoPeer = kMaxPeers;
@@ -150,6 +160,8 @@ struct Shared {
 
   // A live shard, to look for the gate of a flow whose watcher has died.
   uint16_t spare_relay = 0;
+
+  Sampling sampling;
 
   alignas(64) PeerList taps;
   PeerList relays;  // each shard

@@ -74,7 +74,9 @@ class Host {
         call<long>(BPF_FUNC_ringbuf_output, ring, &scratch.hello, size, BPF_RB_NO_WAKEUP) != 0) {
       return false;
     }
-    wake_if_asleep(ring, shared.checker_sleeps[raw::opaque(uint64_t{checker}) % kRings]);
+    if (!scratch.hello.is_sample()) {
+      wake_if_asleep(ring, shared.checker_sleeps[raw::opaque(uint64_t{checker}) % kRings]);
+    }
     return true;
   }
 

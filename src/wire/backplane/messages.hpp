@@ -78,6 +78,7 @@ enum class Kind : uint8_t {
   kTagged = 32,
   kOrphan,
   kPingRequest,
+  kReactions,
 
   // From a shard, in a datagram that is padded with zeros. Nothing waits for the answer.
   kCollect = 48,
@@ -395,6 +396,16 @@ struct PingRequest {
 
   uint16_t tap = 0;
   ByteArray<6> unused{};
+};
+
+// How long a decoy lately took to react on untagged flows that pass the sender both ways.
+struct Reactions {
+  static constexpr Kind kKind = Kind::kReactions;
+  static constexpr size_t kMost = 256;
+
+  Endpoint decoy;
+  // By tcp::Reaction::Kind. As many delays follow, in microseconds and big-endian, 4 bytes each.
+  std::array<uint16_t, 5> counts{};
 };
 
 // Asks for the oldest page of the packets that the tap holds for this shard, if there is one. The
