@@ -136,9 +136,11 @@ void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant
   seal_datagram(self_, tap.channel, {.kind = kind, .number = number, .to = {tap.id}, .time = now},
                 datagram);
   if (kind != Kind::kPing && tap.is_lossy()) {
-    // The tap takes each counter once.
+    // The tap takes each counter once. A flow has hundreds of Emits, and any that is lost shows.
     const Bytes sealed = to_bytes(datagram);
-    std::ranges::copy(sealed, sink_.datagram(tap.endpoint, sealed.size()).begin());
+    for (int left = kind == Kind::kEmit ? 2 : 1; left > 0; --left) {
+      std::ranges::copy(sealed, sink_.datagram(tap.endpoint, sealed.size()).begin());
+    }
   }
 }
 

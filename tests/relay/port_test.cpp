@@ -111,6 +111,8 @@ TEST_F(Ports, SendTwiceOnlyWhileLossIsLight) {
   EXPECT_EQ(copies_after(1, 400), 1) << "too few to be worth it";
   EXPECT_EQ(copies_after(1, 50), 2);
   EXPECT_EQ(sent[0], sent[1]);
+  port.send(tap, Kind::kEmit, 0, Bytes(40), now);
+  EXPECT_EQ(sent.size(), 2 + 3);
   port.overlook_losses();
   EXPECT_FALSE(tap.is_lossy());
   EXPECT_TRUE(tap.may_be_lossy());
