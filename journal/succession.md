@@ -63,6 +63,20 @@ A relay now sends again as soon as a gate is back, if it sent anything meanwhile
 Moving the gate to another tap would keep flows alive during an outage. It was not built: the new gate has never seen the link header of the way
 back, and two gates could each appoint a successor.
 
+## The slowest users after a crash
+
+A new stream's p99 was 2.1 and 2.5 s on two seeds. Each time the tail was one or two users who cannot reach `app`, whose calls answer at once. The model of the client showed three causes.
+
+| Change, each on top of the last | Crashes that take over 1.5 s, with `news` and `photos`; with `files` and `photos` |
+|---|---|
+| None | 8%; 20% |
+| The first visit is the one that greets soonest, and not the one with the most room for its bytes | 5%; 11% |
+| No upload of a megabyte probes the old relay while the new tunnel starts | 3%; 10% |
+| A decoy is judged by its record before this failure. Two flows lost to a crash had made it look bad, so its failure raised no doubt. | 1%; 5% |
+| Further visits too are chosen by their first exchange, until a stream is answered | No gain; not kept |
+
+Each figure is of 240 to 320 crashes. A user who reaches only `photos` or only `feed` still needs over 2 s in a third of crashes, or in nearly all: those visits have no room sooner.
+
 ## What remains
 
 - A gate wiped after the dead relay's last packet has neither will nor archive, so two faults within a flow can still reset it.

@@ -172,11 +172,12 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   Decoy& decoy = flow.decoy();
   using enum Addresses::Verdict;
   const bool answered = setback == Flow::Setback::kNotTakenOver;
+  // By its record until now, or a relay's death would discredit the decoy that shows it.
+  const bool refused = answered && flow.session() && decoys_.is_dependable(decoy);
   if (answered && decoy.has_worked() && flow.session() &&
       flow.started() < flow.session()->doubted) {
     decoy.raced(false, flow.started(), now);
   }
-  const bool refused = answered && flow.session() && decoys_.is_dependable(decoy);
   if (refused) {
     sessions_.handle_refusal(flow, now);
   }

@@ -17,6 +17,8 @@ constexpr unsigned kStarterEvery = 4;
 constexpr Duration kFirstSeek = 10s;
 // A relay that has been in doubt for this long is tried by every route.
 constexpr Duration kLongDoubt = 3s;
+// At first no heavy visit probes it.
+constexpr Duration kLightProbesOnly = 1500ms;
 // A tunnel that replaces another spends more at first.
 constexpr float kRecoveryThrift = 0.14F;
 // The next listening flow starts when the last has this long to go.
@@ -55,7 +57,10 @@ std::optional<Pick> next_in_turn(const Decoys& decoys) {
 // Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
 // first the probe must not crowd the tunnel that takes over.
 std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
-  return doubt > kLongDoubt ? next_in_turn(decoys) : choose_listener(decoys);
+  const auto pick = doubt > kLongDoubt ? next_in_turn(decoys) : choose_listener(decoys);
+  const bool crowds =
+      pick && doubt < kLightProbesOnly && pick->decoy->deck().mean_wire_bytes() > kLightVisit;
+  return crowds ? std::nullopt : pick;
 }
 
 }  // namespace
@@ -86,7 +91,10 @@ void Planner::seek(Instant now) {
   if (now < next_seek_) {
     return;
   }
-  const auto pick = choose_opener(parts_.flows.playable(parts_.decoys.decoys(), true, now));
+  const Decoys decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);
+  const auto pick = std::ranges::any_of(parts_.sessions.all(), &Session::seems_dead)
+                        ? choose_quick_opener(decoys)
+                        : choose_opener(decoys);
   if (!pick || parts_.flows.is_busy(*pick->decoy)) {
     return;
   }
@@ -134,10 +142,11 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const Supply supply = parts_.flows.supply_of(session, now);
   const Decoys decoys = parts_.flows.playable(
       parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
-  std::optional<Pick> pick;
   if (session.doubted != kNever) {
-    pick = choose_probe(now - session.doubted, decoys);
-  } else if (now - kLongestDebt > session.owing) {
+    return choose_probe(now - session.doubted, decoys);
+  }
+  std::optional<Pick> pick;
+  if (now - kLongestDebt > session.owing) {
     session.owing = now;
     pick = choose_opener(decoys);
   } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
@@ -148,7 +157,7 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   }
   if (pick) {
     // A round trip is measured well only while the link is not yet busy.
-    const bool calm = session.doubted == kNever && session.tunnel->awaited() < kCalmBacklog;
+    const bool calm = session.tunnel->awaited() < kCalmBacklog;
     const auto decoy = calm ? parts_.decoys.stand_in(pick->decoy) : pick->decoy;
     return decoy == pick->decoy ? *pick : Pick{decoy, decoy->deck().most_owed()};
   }

@@ -180,6 +180,27 @@ std::optional<Pick> choose_by_level(const Demand& demand, const Forecast& supply
   });
 }
 
+// In how many seconds the room from `from` on comes to `bytes`.
+float time_for(const Series& room, float bytes, float from) {
+  size_t bin = 0;
+  for (; bin < kBins && bytes > 0; ++bin) {
+    bytes -= start_of(bin + 1) > from ? room[bin] : 0;
+  }
+  return std::max(from, start_of(bin));
+}
+
+// Other flows start at the greeting, so this one's own answer counts only in part.
+float opening_seconds(const Card& card, Duration round_trip) {
+  constexpr float kOwnAnswer = 0.4F;
+  constexpr float kPerMegabyte = 0.14F;
+  const Forecast& room = card.forecast;
+  const float greeted = time_for(room.down, kLineBytes, 0);
+  const float asked = time_for(room.up, 2 * kLineBytes, greeted);
+  const float answered = time_for(room.down, kLineBytes, asked + ratio(round_trip, 1s));
+  return std::lerp(greeted, answered, kOwnAnswer) +
+         kPerMegabyte * card.timeline.wire_bytes() / kMegabyte;
+}
+
 // Where the decoys that work have little room one way, no visit is worth its bytes. A backlog must
 // move all the same, so it gets the cheapest room there is, short of filling the link the other
 // way.
@@ -263,6 +284,24 @@ std::optional<Pick> choose_opener(const Decoys& decoys) {
     };
     return typically(decoy, talk) / (decoy.deck().mean_wire_bytes() + kFlowBytes);
   });
+}
+
+std::optional<Pick> choose_quick_opener(const Decoys& decoys) {
+  std::optional<Pick> best;
+  float least = INFINITY;
+  for (const auto& decoy : decoys) {
+    const Deck& deck = decoy->deck();
+    for (size_t index = 0; decoy->works() && index < deck.strata().size(); ++index) {
+      const Deck::Stratum& stratum = deck.strata()[index];
+      const float seconds =
+          deck.may_play(stratum) ? opening_seconds(stratum.card, decoy->round_trip()) : INFINITY;
+      if (seconds < least) {
+        best = {decoy, index};
+        least = seconds;
+      }
+    }
+  }
+  return best ? best : choose_opener(decoys);
 }
 
 }  // namespace refract::client

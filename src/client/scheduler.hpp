@@ -52,4 +52,8 @@ std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration
 // The decoy whose visits bring the most room each way soon, for a tunnel that has no flow yet.
 std::optional<Pick> choose_opener(const Decoys& decoys);
 
+// The same after a crash, when streams wait: the visit to a working decoy that soonest brings the
+// greeting, and then room for a question and its answer.
+std::optional<Pick> choose_quick_opener(const Decoys& decoys);
+
 }  // namespace refract::client

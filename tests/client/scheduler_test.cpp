@@ -45,6 +45,15 @@ TEST_P(SchedulerTest, StartsNothingThatIsNotNeeded) {
 INSTANTIATE_TEST_SUITE_P(Both, SchedulerTest,
                          testing::Values(Scheduler::Kind::kForecast, Scheduler::Kind::kLevel));
 
+TEST(Opener, AfterACrashItHasRoomToAskOnceItIsGreeted) {
+  const auto quick = decoy({.host = "calls.example", .upload = 1000, .download = 400'000});
+  const auto slow = decoy({.host = "up.example", .upload = 20'000, .download = 2000, .calls = 1});
+  EXPECT_EQ(choose_opener({slow, quick})->decoy, slow);
+  EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, quick);
+  quick->failed({}, {});
+  EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, slow);
+}
+
 // The two-sample Kolmogorov-Smirnov distance.
 double distance(std::vector<float> one, std::vector<float> other) {
   std::ranges::sort(one);
