@@ -154,6 +154,8 @@ def main() -> int:
     arguments.add_argument("--taps", type=int, nargs="+", default=[2, 24], help="for pages")
     arguments.add_argument("--first-rate", type=float, default=15, help="a light load of pages")
     arguments.add_argument("--rates", type=float, nargs="+", help="to try, in place of the search")
+    arguments.add_argument("--slow", action="store_true",
+                           help="pages on the sanitizer build, which is easier to overload")
     arguments.add_argument("--shards", type=int, default=8, help="to set beside one")
     args = arguments.parse_args()
     figures = []

@@ -77,7 +77,7 @@ def pages(args: Namespace) -> list[Figure]:
     figures = []
     for taps in args.taps:
         name = f"page loads, {taps} taps"
-        with relay_pages.running(args.seed, taps) as rig:
+        with relay_pages.running(args.seed, taps, args.slow) as rig:
             steps = _search(rig, args)
             best = _best_steps[taps] = steps[0]
             figures += _figures(name, best, max(steps, key=attrgetter("carried")))
@@ -92,7 +92,7 @@ def pages(args: Namespace) -> list[Figure]:
 def overload(args: Namespace) -> list[Figure]:
     """First newcomers ask for too much, and then the users who have tunnels do."""
     taps = args.taps[0]
-    with relay_pages.running(args.seed, taps) as rig:
+    with relay_pages.running(args.seed, taps, args.slow) as rig:
         full = _best_steps.get(taps) or _search(rig, args)[0]
         surge = _step(rig, 0.8 * full.offered, newcomers=2.2 * full.offered,
                       patience=PATIENCE_SECONDS)

@@ -234,11 +234,11 @@ def _share_out(cores: list[int], taps: int) -> list[list[int]]:
 
 
 @contextmanager
-def running(seed: int, taps: int) -> Iterator[PagesRig]:
+def running(seed: int, taps: int, slow: bool = False) -> Iterator[PagesRig]:
     """On split routes with offloads off. The shard, taps and decoys have cores of their own."""
     # Traffic analysis is not judged here, so a small sample of visits will do.
     options = Options(taps=taps, groups=max(1, taps // 3), relays=1, clients=1, routes="split",
-                      seed=seed, visits=120, tap_flows=600_000 // taps)
+                      seed=seed, visits=120, tap_flows=600_000 // taps, slow_relays=slow)
     name, split = f"{lab_name()}-relay", Cores.split(1)
     decoy_cores, tap_cores, wire_cores, others = _share_out(split.others, taps)
     cores = Cores(split.measured, others)
