@@ -35,8 +35,6 @@ BackplaneSocket::BackplaneSocket(const Endpoint& local)
   const auto address = SocketAddress::of(local);
   checked(bind(fd(), &address.any, address.size()), "listen on " + local.to_string());
   set_option(fd(), SOL_UDP, UDP_GRO, 1);
-  set_option(fd(), SOL_SOCKET, SO_PREFER_BUSY_POLL, 1);
-  set_option(fd(), SOL_SOCKET, SO_BUSY_POLL_BUDGET, kBatch);
   // A tap cannot join fragments.
   set_option(fd(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, kSocketBuffer);

@@ -1,6 +1,5 @@
 #include "io/relay/frame_sender.hpp"
 
-#include "io/relay/trial.hpp"
 #include "wire/ipv4.hpp"
 
 namespace refract::io {
@@ -18,9 +17,7 @@ uint32_t in_network_order(const Endpoint& endpoint) {
 FrameSender::FrameSender(const Endpoint& local)
     : local_(local),
       socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "open a packet socket")) {
-  checked(io_uring_queue_init(kBatch, &ring_, IORING_SETUP_COOP_TASKRUN), "open a ring");
-}
+                      "open a packet socket")) {}
 
 void FrameSender::add(const backplane::Datagram& datagram, const NextHop& hop) {
   Frame& frame = frames_[count_];
@@ -46,16 +43,6 @@ void FrameSender::add(const backplane::Datagram& datagram, const NextHop& hop) {
                                .msg_namelen = sizeof frame.to,
                                .msg_iov = frame.pieces.data(),
                                .msg_iovlen = 1U + datagram.count};
-  if (trial() == Trial::kOnePiece) {
-    uint8_t* start = &whole_[used_];
-    uint8_t* end = std::ranges::copy(frame.ip_and_udp, start).out;
-    for (const ByteView message : datagram.messages()) {
-      end = std::ranges::copy(message, end).out;
-    }
-    frame.pieces[0] = {start, size};
-    messages_[count_].msg_hdr.msg_iovlen = 1;
-    used_ += size;
-  }
   if (++count_ == kBatch) {
     flush();
   }
@@ -63,14 +50,6 @@ void FrameSender::add(const backplane::Datagram& datagram, const NextHop& hop) {
 
 // A frame that the kernel refuses is skipped.
 void FrameSender::flush() {
-  used_ = 0;
-  if (count_ > 0 && trial() == Trial::kRing) {
-    for (const mmsghdr& message : std::span(messages_).first(count_)) {
-      io_uring_prep_sendmsg(io_uring_get_sqe(&ring_), fd(), &message.msg_hdr, MSG_DONTWAIT);
-    }
-    io_uring_submit_and_wait(&ring_, std::exchange(count_, 0));
-    io_uring_cq_advance(&ring_, io_uring_cq_ready(&ring_));
-  }
   for (size_t next = 0; next < count_;) {
     next += std::max(sendmmsg(fd(), &messages_[next], count_ - next, 0), 1);
   }

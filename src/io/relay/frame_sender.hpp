@@ -1,6 +1,5 @@
 #pragma once
 
-#include <liburing.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
 
@@ -38,9 +37,6 @@ class FrameSender {
   std::array<Frame, kBatch> frames_{};
   std::array<mmsghdr, kBatch> messages_{};
   size_t count_ = 0;
-  io_uring ring_{};
-  Bytes whole_ = Bytes(kBatch * 4096);
-  size_t used_ = 0;
 };
 
 }  // namespace refract::io

@@ -4,7 +4,6 @@
 
 #include "io/relay/heap.hpp"
 #include "io/relay/tcp_socket.hpp"
-#include "io/relay/trial.hpp"
 #include "io/system/clock.hpp"
 
 namespace refract::io {
@@ -72,13 +71,6 @@ void ShardThread::run(const std::stop_token& stop) {
       std::this_thread::sleep_until(round_ends_);
       slept_ += round_ends_ - start;
     }
-    const int polls = in_rounds_ && trial() == Trial::kPolling ? 1 : 0;
-    if (std::exchange(polls_, polls) != polls) {
-      setsockopt(backplane_.fd(), SOL_SOCKET, SO_BUSY_POLL, &polls, sizeof polls);
-    }
-    if (polls != 0) {
-      handle_events(backplane_.fd(), EPOLLIN, now());
-    }
     slept_ += poller_.wait(
         std::min({backplane_.next_timer(), shard_.latest_timer(), resolver_.next_timer()}));
     work();
@@ -101,8 +93,7 @@ void ShardThread::work() {
 void ShardThread::send_in_turn(Instant now) {
   if (now >= round_ends_) {
     backplane_.flush(now);
-    round_ends_ =
-        in_rounds_ ? now + (trial() == Trial::kLongRounds ? 500us : kRound) : Instant::min();
+    round_ends_ = in_rounds_ ? now + kRound : Instant::min();
   }
 }
 

@@ -59,7 +59,6 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   double busy_ = 0;
   // Flows and tunnels, since memory was last given back.
   size_t most_held_ = 0;
-  int polls_ = 0;
   bool punctual_ = false;
   bool in_rounds_ = false;
   Instant round_ends_ = Instant::min();
