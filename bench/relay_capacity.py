@@ -3,7 +3,9 @@
 import math
 import sys
 from argparse import Namespace
+from dataclasses import dataclass
 from operator import attrgetter
+from typing import Callable
 
 from bench import relay_pages
 from bench.crowds import PATIENCE_SECONDS
@@ -12,13 +14,13 @@ from bench.report import Figure
 
 # Against direct loads, and wire bytes for each useful one.
 MEDIAN, P99, WIRE = 2, 3, 2
-SLIP, CLOSE_ENOUGH = 1.1, 1.1
+SLIP, CLOSE_ENOUGH, MOST_STEPS = 1.1, 1.12, 5
 # Of its core, a shard spends about this much on waking up, however light its load.
 FIXED_COST = 0.15
-OVERLOADS = (1.5, 2, 3)
+OVERLOADS = (1.5, 3)
 
-# By the number of taps.
-_best_steps: dict[int, Step] = {}
+# What a full shard did, by the number of taps.
+_full_steps: dict[int, Step] = {}
 
 
 def _step(rig: PagesRig, rate: float, **options: float) -> Step:
@@ -27,40 +29,68 @@ def _step(rig: PagesRig, rate: float, **options: float) -> Step:
     return step
 
 
-def holds(step: Step, light: Step) -> bool:
-    """A limit that is missed even at a light load is reported so, and may slip by a tenth more."""
-    def within(measure: str, limit: float) -> bool:
-        ours, least = getattr(step, measure), getattr(light, measure)
-        return bool(ours <= (limit if least <= limit else SLIP * least))
-
-    return (within("median_ratio", MEDIAN) and within("wire", WIRE) and step.p99_ratio <= P99
+def _is_within(step: Step, median: float = MEDIAN, wire: float = WIRE) -> bool:
+    return (step.median_ratio <= median and step.p99_ratio <= P99 and step.wire <= wire
             and not step.failed)
 
 
-def next_rate(best: Step, too_much: float) -> float | None:
-    """Aims at a full core until a limit gives way, and then halves the gap."""
-    if too_much <= CLOSE_ENOUGH * best.offered:
-        return None
-    room = (1 - FIXED_COST) / max(best.shard_cores - FIXED_COST, 0.01)
-    return min(best.offered * min(2.5, max(CLOSE_ENOUGH, room)), math.sqrt(best.offered * too_much))
+@dataclass
+class Search:
+    """Finds the rate that fills the shard, and the highest within the limits, which may be less.
+
+    A shard is full where wait or wire grow a tenth beyond those of the first step, a light one.
+    """
+
+    steps: list[Step]
+
+    def _copes(self, step: Step) -> bool:
+        light = self.steps[0]
+        return _is_within(step, max(MEDIAN, SLIP * light.median_ratio),
+                          max(WIRE, SLIP * light.wire))
+
+    def _best(self, passes: Callable[[Step], bool]) -> Step | None:
+        return max((step for step in self.steps if passes(step)), key=attrgetter("offered"),
+                   default=None)
+
+    @property
+    def full(self) -> Step:
+        return self._best(self._copes) or self.steps[0]
+
+    @property
+    def within_limits(self) -> Step | None:
+        return self._best(_is_within)
+
+    def _above(self, best: Step) -> float | None:
+        """Aims at a full core until a step has failed, and then halves the gap."""
+        too_much = min((step.offered for step in self.steps if step.offered > best.offered),
+                       default=math.inf)
+        if too_much <= CLOSE_ENOUGH * best.offered:
+            return None
+        room = (1 - FIXED_COST) / max(best.shard_cores - FIXED_COST, 0.01)
+        return min(best.offered * min(2.5, max(1.1, room)), math.sqrt(best.offered * too_much))
+
+    def next_rate(self) -> float | None:
+        if len(self.steps) == MOST_STEPS:
+            return None
+        within = self.within_limits
+        return self._above(self.full) or (self._above(within) if within else None)
 
 
-def _search(rig: PagesRig, args: Namespace) -> list[Step]:
-    """Every step, with the best first."""
-    listed = iter(args.rates or ())
-    steps = [light := _step(rig, next(listed, args.first_rate))]
-    too_much = math.inf
-    while rate := next(listed, None) if args.rates else next_rate(steps[0], too_much):
-        if holds(step := _step(rig, rate), light):
-            steps.insert(0, step)
-        else:
-            steps.append(step)
-            too_much = rate
-    return steps
+def _search(rig: PagesRig, args: Namespace, taps: int) -> Search:
+    search = Search([_step(rig, rate) for rate in args.rates or [args.first_rate]])
+    while not args.rates and (rate := search.next_rate()):
+        search.steps.append(_step(rig, rate))
+    _full_steps[taps] = search.full
+    return search
 
 
-def _figures(name: str, best: Step, fullest: Step) -> list[Figure]:
-    return [Figure(name, best.carried, "/s", at_least=120),
+def _figures(name: str, search: Search) -> list[Figure]:
+    """Those of the best step within the limits, or of the full shard if there is none."""
+    within = search.within_limits
+    best = within or search.full
+    return [Figure(f"{name}, within the limits", within.carried if within else 0, "/s",
+                   at_least=120),
+            Figure(f"{name}, on a full shard", search.full.carried, "/s"),
             Figure(f"{name}: mean size", best.page_megabytes, "MB"),
             Figure(f"{name}: failed", best.failed, at_most=0),
             Figure(f"{name}: median", best.median, "s", best.direct_median, ratio_at_most=MEDIAN),
@@ -69,8 +99,7 @@ def _figures(name: str, best: Step, fullest: Step) -> list[Figure]:
             Figure(f"{name}: handoffs", best.handoffs_per_page, "a page"),
             Figure(f"{name}: the shard", 1e3 * best.shard_cores / best.carried, "ms a page"),
             Figure(f"{name}: the taps", 1e3 * best.tap_cores / best.carried, "ms a page"),
-            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores"),
-            Figure(f"{name}: the most in any step", fullest.carried, "/s")]
+            Figure(f"{name}: the rest of the lab", best.decoy_cores + best.other_cores, "cores")]
 
 
 def pages(args: Namespace) -> list[Figure]:
@@ -78,13 +107,12 @@ def pages(args: Namespace) -> list[Figure]:
     for taps in args.taps:
         name = f"page loads, {taps} taps"
         with relay_pages.running(args.seed, taps, args.slow) as rig:
-            steps = _search(rig, args)
-            best = _best_steps[taps] = steps[0]
-            figures += _figures(name, best, max(steps, key=attrgetter("carried")))
+            search = _search(rig, args, taps)
+            figures += _figures(name, search)
             if not args.rates:
                 # Up to 0.55 ms on the backplane, once to the relay and once to the gate.
-                gate = _step(rig, 0.8 * best.offered, patience=0).gate_p99_ms
-                figures.append(Figure(f"{name}: gate closed at 80% of that, p99", gate, "ms",
+                gate = _step(rig, 0.8 * search.full.offered, patience=0).gate_p99_ms
+                figures.append(Figure(f"{name}: gate closed at 80% load, p99", gate, "ms",
                                       at_most=2))
     return figures
 
@@ -93,9 +121,8 @@ def overload(args: Namespace) -> list[Figure]:
     """First newcomers ask for too much, and then the users who have tunnels do."""
     taps = args.taps[0]
     with relay_pages.running(args.seed, taps, args.slow) as rig:
-        full = _best_steps.get(taps) or _search(rig, args)[0]
-        surge = _step(rig, 0.8 * full.offered, newcomers=2.2 * full.offered,
-                      patience=PATIENCE_SECONDS)
+        full = _full_steps.get(taps) or _search(rig, args, taps).full
+        surge = _step(rig, full.offered, newcomers=2 * full.offered, patience=PATIENCE_SECONDS)
         steps = {"1x capacity": full,
                  **{f"{times:g}x capacity": _step(rig, times * full.offered, patience=0)
                     for times in OVERLOADS},

@@ -50,6 +50,7 @@ class Step:
     p99: float
     direct_p99: float
     wire: float
+    cover_gbit_s: float
     handoffs_per_page: float
     plain_percent: float
     gate_p99_ms: float
@@ -57,7 +58,7 @@ class Step:
     tap_cores: float
     decoy_cores: float
     other_cores: float
-    frames_missed: int
+    frames_missed: dict[str, int]
     links_late_p99_ms: float
 
     @property
@@ -70,14 +71,15 @@ class Step:
 
     def __str__(self) -> str:
         return (f"{self.offered:.1f} offered, {self.carried:.1f} pages/s of "
-                f"{self.page_megabytes:.2f} MB, {self.useful_gbit_s:.2f} Gbit/s, "
+                f"{self.page_megabytes:.2f} MB, {self.useful_gbit_s:.2f} Gbit/s in "
+                f"{self.cover_gbit_s:.2f} of cover, "
                 f"{self.failed} failed; "
                 f"median {self.median:.2f} s, {self.median_ratio:.2f}x, "
                 f"p99 {self.p99_ratio:.2f}x, wire {self.wire:.2f}, "
                 f"{self.handoffs_per_page:.1f} handoffs a page, {self.plain_percent:.1f}% plain, "
                 f"gate p99 {self.gate_p99_ms:g} ms; cores: shard {self.shard_cores:.2f}, "
                 f"taps {self.tap_cores:.2f}, decoys {self.decoy_cores:.2f}, "
-                f"others {self.other_cores:.1f}; {self.frames_missed} frames missed, "
+                f"others {self.other_cores:.1f}; frames missed {self.frames_missed}, "
                 f"links up to {self.links_late_p99_ms:g} ms late at p99")
 
 
@@ -115,12 +117,16 @@ class PagesRig:
                    "others": busy_seconds(self._cores.others)}
         return Counter(totals)
 
-    def _missed(self) -> int:
-        counters = [links.counters(self.lab, fabric) for fabric in (INTERNET, BACKPLANE)]
-        ports = [row.split() for tap in self.lab.plan.taps
-                 for row in self.lab.output(tap, ["cat", "/proc/net/dev"]).splitlines()[2:]]
-        return (sum(each["missed"] + each["refused"] for each in counters)
-                + sum(int(port[_SEND_DROPS]) for port in ports))
+    def _missed(self) -> Counter[str]:
+        """By the link simulators, and by the far ends of the taps' wires."""
+        missed: Counter[str] = Counter()
+        for fabric in (INTERNET, BACKPLANE):
+            counters = links.counters(self.lab, fabric)
+            missed[fabric] = counters["missed"] + counters["refused"]
+        for tap in self.lab.plan.taps:
+            rows = self.lab.output(tap, ["cat", "/proc/net/dev"]).splitlines()[2:]
+            missed["far ends"] += sum(int(row.split()[_SEND_DROPS]) for row in rows)
+        return missed
 
     def _wire_up(self, users: int) -> None:
         if users > self._wired:
@@ -197,7 +203,7 @@ class PagesRig:
         return step
 
     def _judge(self, rate: float, counted: range, users: int, done: Counter[str], since: float,
-               wire: int, missed: int) -> Step:
+               wire: int, missed: Counter[str]) -> Step:
         seconds, loads = done["time"], self._crowd.loads("page")
         ended = [load for load in loads if not load.error and since < load.end <= since + seconds]
         by_page = {load.page: load for load in loads}
@@ -218,9 +224,11 @@ class PagesRig:
             done["refract_relay_useful_bytes_total"] * 8e-9 / seconds, failures.total(),
             quantile(waits, 0.5), quantile(direct, 0.5), quantile(waits, 0.99),
             quantile(direct, 0.99), wire / max(1, loaded),
+            done["refract_relay_cover_bytes_total"] * 8e-9 / seconds,
             won / max(1, len(ended)), 100 - 100 * won / max(1, sum(outcomes.values())),
             _p99_ms(done, _CLAIMS), done["shard"] / seconds, done["taps"] / seconds,
-            done["decoys"] / seconds, done["others"] / seconds, missed, _p99_ms(done, _LATE))
+            done["decoys"] / seconds, done["others"] / seconds, dict(missed),
+            _p99_ms(done, _LATE))
 
 
 def _share_out(cores: list[int], taps: int) -> list[list[int]]:
@@ -228,7 +236,7 @@ def _share_out(cores: list[int], taps: int) -> list[list[int]]:
 
     A far end drops frames if it waits a millisecond for a core.
     """
-    parts = 6, 7 if taps <= 2 else 4, 10
+    parts = 5, 10 if taps <= 2 else 4, 10
     ends = [0, *accumulate(round(len(cores) / each) for each in parts), len(cores)]
     return [cores[start:end] or cores for start, end in pairwise(ends)]
 
