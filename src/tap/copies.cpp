@@ -114,7 +114,7 @@ bool Custody::is_at_risk(const Entry& entry, Instant now) const {
   }
   if (entry.state().phase == Phase::kOwned) {
     // The last tap's daemon may not be there when the owner dies.
-    return has_lost_its_relay(shared_, entry, now) || (sound_ == 0 && others > 0);
+    return has_lost_its_relay(shared_, entry, now) || sound_ == 0;
   }
   // A closed entry lasts longer only if one end may still be trying.
   return now + backplane::kLinger < entry.expires && has_lost_its_relay(shared_, entry, now);
@@ -145,9 +145,13 @@ bool Custody::entrust(const Entry& entry, Instant now) {
   const auto shards = shared_.relays.view();
   size_t sent = 0;
   uint16_t last_node = 0;
+  // A copy beside its owner would die with it.
+  const uint16_t owner =
+      has_lost_its_relay(shared_, entry, now) ? 0 : shared_.peer(entry.state().owner).id.node;
   for (size_t i = 0; i < shards.size() && sent < kCustodians; ++i) {
     Peer& shard = shared_.peer(shards[(entry.flow.client_isn + i) % shards.size()]);
-    if (shard.is_prompt(now) && std::exchange(last_node, shard.id.node) != shard.id.node) {
+    if (shard.is_prompt(now) && shard.id.node != owner &&
+        std::exchange(last_node, shard.id.node) != shard.id.node) {
       send_copy(courier_, shared_, shard, entry, now);
       ++sent;
     }

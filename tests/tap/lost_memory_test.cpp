@@ -104,6 +104,33 @@ TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {
   EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().closed, 1);
 }
 
+TEST_F(Fleet, AStationsOnlyTapEntrustsOwnedFlowsToOtherRelaysThanTheirOwner) {
+  fleet.taps.resize(1);
+  taps[1]->set_fleet(fleet);
+  tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
+  run(2s);
+  std::set<uint16_t> custodians;
+  for (const MockRelay::Received& entrusted : received(Kind::kRestore)) {
+    custodians.insert(entrusted.header.to.node);
+  }
+  EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
+}
+
+TEST_F(Fleet, AStationsOnlyTapWaitsForSilentRelaysButNotForGood) {
+  fleet.taps.resize(1);
+  taps.clear();
+  const std::vector<std::pair<std::set<uint16_t>, Duration>> cases{
+      {{}, kRollCall}, {{12}, kLongRollCall}, {{kFirstRelay, 12, 13}, kLongestRollCall}};
+  for (const auto& [away, wait] : cases) {
+    std::erase_if(relays, [&](const auto& each) { return away.contains(each.first); });
+    wipe(1);
+    run(wait - kPingInterval);
+    EXPECT_FALSE(taps[1]->ready());
+    run(kRollCall);
+    EXPECT_TRUE(taps[1]->ready());
+  }
+}
+
 TEST_F(Fleet, TheLastTapEntrustsEveryOwnedFlow) {
   hand_off();
   taps.erase(1);
