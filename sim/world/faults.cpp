@@ -16,6 +16,8 @@ constexpr std::array kSteps{Kind::kTagged,     Kind::kWatch, Kind::kWatchReply, 
 constexpr std::array<Duration, 4> kLongest{20ms, 200ms, 1s, 3s};
 // After a lone fault has ended.
 constexpr Duration kRest = 3s;
+// A gate that was cut off offers no orphans for so long.
+constexpr Duration kCalm = 1s;
 
 }  // namespace
 
@@ -78,11 +80,14 @@ void Faults::strike(Fault fault, const Target& target) {
   Connection::Censor& censor = target.connection->censor;
   switch (fault) {
     case Fault::kKillTap:
-      return tap.kill(lasting);
+      tap.kill(lasting);
+      return note_no_offers(tap, fault_until_);
     case Fault::kPauseTap:
-      return tap.pause(lasting);
+      tap.pause(lasting);
+      return note_no_offers(tap, fault_until_);
     case Fault::kCutTap:
       tap.cut(lasting);
+      note_no_offers(tap, fault_until_ + kCalm);
       return note_cut(tap);
     case Fault::kWipeTap:
       return tap.wipe();
@@ -114,7 +119,26 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
   const Duration lasting = world_.dice.between(3s, 12s);
   outage_until_ = world_.now() + lasting + 1s;
   fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting);
+  note_no_offers(tap, world_.now() + lasting + kCalm);
   note_cut(tap);
+}
+
+// The tap cannot offer orphans until then. An owner may fail at any time while that lasts.
+void Faults::note_no_offers(const TapNode& tap, Instant until) {
+  constexpr Duration kFatal = 3500ms;
+  Outage& outage = no_offers_[&tap];
+  outage.extend(world_.now(), until);
+  if (world_.now() >= outage.from + kFatal) {
+    for (Connection& connection : world_.judge.connections()) {
+      if (connection.gate == &tap &&
+          std::ranges::none_of(connection.keepers, &RelayNode::healthy)) {
+        world_.judge.may_die(connection, "no-successor", outage.until);
+      }
+    }
+  }
+  if (world_.now() < until) {
+    world_.timeline.after(50ms, [this, &tap, until] { note_no_offers(tap, until); });
+  }
 }
 
 // A claim in flight brings further flows to the node while it lasts.
@@ -141,6 +165,12 @@ void Faults::strike_relay(Fault fault, RelayNode& relay, Duration lasting) {
     relay.kill(lasting);
   } else if (fault == Fault::kPauseRelay) {
     relay.pause(lasting);
+    for (Connection& connection : world_.judge.connections()) {
+      // It cannot see its gate come back, so the cuts before and after add up.
+      if (connection.keepers.contains(&relay) && connection.cuts.goes_on(world_.now())) {
+        connection.cuts.extend(world_.now(), world_.now() + lasting);
+      }
+    }
   } else {
     relay.cut(lasting);
     note_cut(relay);

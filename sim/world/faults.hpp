@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/world/judge.hpp"
 #include "sim/world/world.hpp"
 #include "wire/backplane/messages.hpp"
 
@@ -28,11 +29,13 @@ class Faults {
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
   void note_cut(const Node& node);
+  void note_no_offers(const TapNode& tap, Instant until);
 
   World& world_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;
+  std::map<const TapNode*, Outage> no_offers_;
   unsigned flows_to_alter_ = 0;
 };
 

@@ -153,15 +153,10 @@ void Judge::gate_lost_memory(Connection& connection) {
   }
 }
 
-// A node counts a silence from the last ping before it, and until the first after it.
 void Judge::cut_off(Connection& connection, Instant until) {
-  constexpr Duration kFatal = 2s, kSlack = 100ms;
-  if (connection.cut_until + kSlack < timeline_.now()) {
-    connection.cut_from = timeline_.now();
-  }
-  connection.cut_until = std::max(connection.cut_until, until);
-  if (connection.cut_until - connection.cut_from >= kFatal - kSlack) {
-    may_die(connection, "cut-off", connection.cut_until);
+  connection.cuts.extend(timeline_.now(), until);
+  if (connection.cuts.lasts(2s)) {
+    may_die(connection, "cut-off", connection.cuts.until);
   }
 }
 

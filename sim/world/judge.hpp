@@ -18,6 +18,22 @@ class TapNode;
 // In place of an owner's epoch, for a packet that a tap made.
 inline constexpr uint32_t kTapItself = 0;
 
+// Faults that follow each other with no gap. A node counts a silence from the last ping before it,
+// and until the first after it.
+struct Outage {
+  static constexpr Duration kSlack = 100ms;
+
+  [[nodiscard]] bool goes_on(Instant now) const { return now <= until + kSlack; }
+  [[nodiscard]] bool lasts(Duration least) const { return until - from >= least - kSlack; }
+  void extend(Instant now, Instant end) {
+    from = goes_on(now) ? from : now;
+    until = std::max(until, end);
+  }
+
+  Instant from;
+  Instant until;
+};
+
 // What is known of one connection to a decoy, from outside the cores.
 struct Connection {
   enum class Censor : uint8_t { kNone, kFreezes, kResets, kWillAlter, kAltered };
@@ -98,8 +114,7 @@ struct Connection {
   std::string_view cause_of_death;
   Instant cause_ended;
   // The latest run of cuts between its owner and its gate.
-  Instant cut_from;
-  Instant cut_until;
+  Outage cuts;
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in
@@ -127,6 +142,8 @@ class Judge {
   void gate_lost_memory(Connection& connection);
   // Its owner or its gate is cut off until then.
   void cut_off(Connection& connection, Instant until);
+  // A clause of the fault model lets the flow die of a fault that lasts until then.
+  void may_die(Connection& connection, std::string_view cause, Instant until);
   // A ready tap has got a packet.
   void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap);
   // A packet has left the last tap on its way to the client. The first of these sees every one.
@@ -152,8 +169,6 @@ class Judge {
   // The last connection before it on its ports that was handed off, or null.
   const Connection* predecessor(const Connection& connection);
   void list(std::vector<std::string>& lines, const std::string& kind, std::string_view subject);
-  // A clause of the fault model lets the flow die of a fault that lasts until then.
-  void may_die(Connection& connection, std::string_view cause, Instant until);
   void violation_once(const std::string& kind, Connection& connection);
   void count_marks_of_loss(const Connection& connection);
 
