@@ -12,6 +12,7 @@ constexpr Duration kLateness = 2s;
 // nginx's patience with a client that does not read.
 constexpr Duration kLongestBlockedWrite = 60s;
 constexpr Duration kLongestClose = 120s;
+constexpr Duration kLongBackoff = 8s;
 constexpr Duration kBetweenCalls = 40us;
 // Between a server's read and its write, unless it loses its core.
 constexpr Duration kLongestWork = 500us;
@@ -71,13 +72,22 @@ void Voice::handle_packet(ByteView packet, Instant at) {
     timer_->handle_client(packet, at);
   }
   release_held(at);
-  const std::optional<Duration> late = roughness_.draw(context_.random);
+  was_quiet_ = std::exchange(heard_at_, at) < at - kLongBackoff;
+  const std::optional<Duration> late = draw_roughness();
   if (late > 0ns && held_.empty()) {
     held_ = to_bytes(packet);
     held_until_ = at + *late;
   } else if (late) {
     take_packet(packet, at);
   }
+}
+
+// No loss is played that would leave a client waiting: that of an abort, or of a try that comes
+// after a long backoff.
+std::optional<Duration> Voice::draw_roughness() {
+  const bool is_spared = ending_ == tcp::Ending::kAborted || ending_ == tcp::Ending::kHole ||
+                         was_quiet_ || heard_at_ < now_ - kLongBackoff;
+  return is_spared ? 0ns : roughness_.draw(context_.random);
 }
 
 void Voice::release_held(Instant until) {
@@ -105,11 +115,25 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
   static constexpr ByteArray<16 << 10> kZeros{};
   constexpr int64_t kMostMissed = 4 << 20;
   // Taps report whenever they are reassured, also of what has long since reached us.
-  if (!inherited_ack_ || client.known == 0 || closed_at_ != kNever) {
+  if (client.known == 0 || closed_at_ != kNever) {
+    return;
+  }
+  const FlowKey& key = notices_.flow().key;
+  if (!inherited_ack_) {
+    // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
+    if (is_stalled() && client.known == 1 && (heard_at_ == kNever || at > heard_at_)) {
+      now_ = heard_at_ = now;
+      connection_.handle_segment({{.seq = {client.seq_end},
+                                   .ack = {client.ack},
+                                   .flags = tcp::kAck,
+                                   .window = client.window},
+                                  key.client,
+                                  key.decoy},
+                                 now);
+    }
     return;
   }
   inherited_ack_ = std::max(*inherited_ack_, received_to_);
-  const FlowKey& key = notices_.flow().key;
   if (client.known == backplane::ClientProgress::kReset) {
     // The connection judges it. A later one has come to us already.
     if (at < began_at_) {
@@ -381,7 +405,7 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 MutableBytes Voice::reserve_packet(size_t size) {
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
-  const std::optional<Duration> late = spared ? 0ns : roughness_.draw(context_.random);
+  const std::optional<Duration> late = spared ? 0ns : draw_roughness();
   // Without a gate, which has left the fleet, the connection will time out.
   if (gate_ == nullptr || !late) {
     return context_.sessions.scratch().first(size);

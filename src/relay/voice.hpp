@@ -103,6 +103,7 @@ class Voice final : private tcp::Host {
   void explain_slow_answer(Instant cause);
   void hang_up(const cover::Parting& parting, tls::Alert alert, Instant at);
   void take_packet(ByteView packet, Instant at);
+  std::optional<Duration> draw_roughness();
   void release_held(Instant until);
   [[nodiscard]] const cover::Timeout& timeout() const;
   void time_out(Instant now);
@@ -128,6 +129,9 @@ class Voice final : private tcp::Host {
   std::optional<tcp::Seq> reported_ack_;
   tcp::Seq inherited_echo_;
   tcp::Seq received_to_;
+  // When the client's last packet passed, and whether that ended a long silence.
+  Instant heard_at_ = kNever;
+  bool was_quiet_ = false;
   Instant began_at_ = Instant::min();
   // While nothing is known of the client, which may lack the dead relay's last bytes.
   Instant inquire_at_ = kNever;

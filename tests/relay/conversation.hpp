@@ -39,7 +39,9 @@ class Conversation {
   }
 
   void answer_watch(uint16_t tap, bool is_gate) {
-    rig_.send(tap, backplane::WatchReply{.flow = flow, .is_gate = is_gate, .syn_ack = syn_ack_});
+    rig_.send(tap,
+              backplane::WatchReply{
+                  .flow = flow, .is_gate = is_gate, .roughness = roughness, .syn_ack = syn_ack_});
   }
 
   // The decoy's flight, and the client's Finished.
@@ -174,6 +176,7 @@ class Conversation {
   tls::RecordCipher client_cipher{{.key = offer.client.key}};
   tls::RecordCipher decoy_cipher{{.key = offer.server.key}};
   uint32_t decoy_packets = 0;
+  backplane::Roughness roughness;
 
  private:
   Rig& rig_;

@@ -123,6 +123,40 @@ TEST_F(VoiceTest, AClosedFlowDoesNotAnswerWhatWaitedThroughAPause) {
   EXPECT_TRUE(listen(100ms).empty());
 }
 
+TEST(Voice, PlaysNoLossOnATryAfterALongBackoff) {
+  constexpr int kFlows = 60;
+  std::map<Duration, int> answered;
+  for (int seed = 1; seed <= kFlows; ++seed) {
+    Rig rig(small_fleet(), seed);
+    Conversation talk(rig);
+    talk.roughness = {.loss = UINT16_MAX};
+    talk.offer_in_time();
+    talk.answer_claim(Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    for (const Duration pause : {1s, 10s}) {
+      rig.wait(pause);
+      rig.take(Kind::kEmit);
+      talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+      rig.wait(20ms);
+      answered[pause] += rig.take(Kind::kEmit).empty() ? 0 : 1;
+    }
+  }
+  EXPECT_LT(answered[1s], kFlows);
+  EXPECT_EQ(answered[10s], kFlows);
+}
+
+TEST_F(VoiceTest, AStalledOwnerTakesTheAcknowledgementThatATapCouldNotSend) {
+  const tcp::Segment last = tcp::parse_segment(listen(20ms).back()).value();
+  ASSERT_GE(listen(10s).size(), 2);
+  rig.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 1},
+                                                     {.advanced = rig.now - 9s,
+                                                      .seq_end = last.ack.value,
+                                                      .ack = last.end().value,
+                                                      .known = 1,
+                                                      .window = 60'000}});
+  EXPECT_TRUE(listen(30s).empty());
+}
+
 // The client's alert and FIN pass the tap together, and the decoy's jitter often parts them.
 TEST(Voice, MayCloseBeforeItHasSeenTheClientsFin) {
   Rig rig;
