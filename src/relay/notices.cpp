@@ -123,14 +123,25 @@ void Notices::handle_timer(Instant now) {
     const bool insists = notice_ == Kind::kRelease && epoch_ != 0 && owed();
     for (const uint16_t id : waiting_) {
       Tap* tap = context_.port.find(id);
-      if (tap != nullptr && (insists || !context_.is_silent(tap, now))) {
+      if (tap != nullptr && (insists || !leaves_alone(*tap, now))) {
         send_notice(*tap, now);
       }
     }
-    if (claim_ && !context_.is_silent(context_.port.find(gate_), now)) {
+    if (Tap* gate = context_.port.find(gate_);
+        claim_ && gate != nullptr && !leaves_alone(*gate, now)) {
       send_claim(now);
     }
   }
+}
+
+// Only a silence that the shard sees at a tick ends with remind(), so a new one is looked at again.
+bool Notices::leaves_alone(const Tap& tap, Instant now) {
+  constexpr Duration kSeen = 2 * backplane::kPingInterval;
+  const bool is_silent = context_.is_silent(&tap, now);
+  if (is_silent && tap.pings.live_until() > now - kSeen) {
+    retry_at_ = std::min(retry_at_, now + kSeen);
+  }
+  return is_silent;
 }
 
 bool Notices::awaits(uint16_t tap) const {

@@ -58,6 +58,7 @@ class Notices {
 
  private:
   [[nodiscard]] bool concerns(const config::Tap& tap) const;
+  bool leaves_alone(const Tap& tap, Instant now);
   void announce(backplane::Kind notice, Instant now);
   void send_notice(Tap& tap, Instant now);
   void send_claim(Instant now);

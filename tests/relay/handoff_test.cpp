@@ -246,6 +246,24 @@ TEST_F(HandoffTest, RuleCAGrantThatWaitedThroughAPauseIsAskedForAgain) {
   EXPECT_FALSE(rig.take<Claim>().empty());
 }
 
+TEST(Handoff, AClaimIsRepeatedAfterASilenceOfAnyLength) {
+  for (Duration phase = 30ms; phase < 65ms; phase += 3ms) {
+    for (Duration silence = 65ms; silence < 95ms; silence += 1ms) {
+      Rig rig;
+      Conversation talk(rig);
+      talk.offer_in_time();
+      rig.wait(phase);
+      rig.silent = {Conversation::kGate};
+      rig.wait(silence);
+      rig.silent = {};
+      talk.answer_watch(Conversation::kGate, true);
+      rig.take<Claim>();
+      rig.wait(500ms);
+      ASSERT_FALSE(rig.take<Claim>().empty()) << phase / 1ms << " " << silence / 1ms;
+    }
+  }
+}
+
 TEST_F(HandoffTest, AClaimThatWouldWinTooLateToBeUsedOnlyAsks) {
   talk.offer_in_time();
   rig.silent = {Conversation::kGate};
