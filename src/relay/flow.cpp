@@ -157,6 +157,7 @@ void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
   } else if (restarted && is<Claiming, Adopting>()) {
     // Rule C. A successor may have spoken, so only the taps can tell whether the flow is plain.
     context_.stats.count(Outcome::kGateSilent);
+    notices_.disown(now);
     forget();
   }
   decide(now);

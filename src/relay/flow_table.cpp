@@ -119,6 +119,7 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
              message.header.number == backplane::kInDoubt) {
     context_.port.send(tap, backplane::Disowned{{*key}}, now);
   } else if (key && message.header.kind == Kind::kStray) {
+    context_.port.send(tap, backplane::Disowned{{*key}}, now);
     seek_gate(message, *key, now);
   } else if (key && message.header.kind == Kind::kFromClient) {
     while (!early_.empty() && (early_.size() >= kMaxEarly || early_[0].at + kEarlyLife < now)) {

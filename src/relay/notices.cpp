@@ -45,6 +45,14 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   announce(Kind::kRelease, now);
 }
 
+void Notices::disown(Instant now) {
+  for (const config::Tap& listed : context_.settings->fleet().taps) {
+    if (concerns(listed)) {
+      context_.port.send(*context_.port.find(listed.id), backplane::Disowned{flow_}, now);
+    }
+  }
+}
+
 void Notices::pass_on(const backplane::Restore& copy, Instant at, Instant now) {
   if (copy_ && std::pair(copy_->first.closed, epoch_) >= std::pair(copy.closed, copy.epoch)) {
     return;

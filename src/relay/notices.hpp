@@ -25,6 +25,8 @@ class Notices {
   void own(const backplane::ClaimReply& won, Instant now);
   void note_silenced_data() { decoy_retries_ = true; }
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
+  // Tells the taps, once, that they need not wait for us.
+  void disown(Instant now);
   // Keeps a tap's copy of its entry, which was made at `at`, for the taps that start empty.
   void pass_on(const backplane::Restore& copy, Instant at, Instant now);
 

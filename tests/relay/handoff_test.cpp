@@ -303,6 +303,7 @@ TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   EXPECT_EQ(rig.stats().entries, 0);
   EXPECT_TRUE(rig.take(Kind::kOwn).empty() && rig.take(Kind::kEmit).empty());
   EXPECT_TRUE(rig.take<Release>().empty()) << "a successor may have spoken";
+  EXPECT_EQ(rig.take<backplane::Disowned>().size(), 3) << "so that the taps inquire at once";
 }
 
 TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenOnlyToWipedTapsAndKeptWhileOneIsAway) {

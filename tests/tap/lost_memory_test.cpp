@@ -202,6 +202,15 @@ TEST_F(Fleet, AGrantThatOutlivedItsGateAndItsRelaySilencesTheDecoyOnlyIfItWasUse
   }
 }
 
+TEST_F(Fleet, AWatchThatItsRelayHasDisownedIsSettledAtOnce) {
+  pass(2, Side::kDecoy, flow.syn_ack());
+  tell(kFirstRelay, {1, 2, 3}, Watch{.flow = flow.id, .gate = 2});
+  wipe(2);
+  tell(kFirstRelay, {1, 3}, Disowned{flow.id});
+  run(1s);
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
 TEST_F(Fleet, AWipedTapThatHearsNobodyWaits) {
   hand_off();
   silent = {3};

@@ -319,11 +319,12 @@ struct Restore {
   uint32_t next_seq = 0;
 };
 
-// A relay's answer to a segment in doubt, if it has no flow on those ports.
+// The relay has no flow on those ports. It says so when it forgets a claim, and in answer to a
+// stray or a segment in doubt.
 struct Disowned {
   static constexpr Kind kKind = Kind::kDisowned;
 
-  FlowId flow;  // with no initial sequence number
+  FlowId flow;  // only its key counts
 };
 
 // From a tap whose watch nobody has ended, to the others: did a claim win?
