@@ -314,6 +314,22 @@ TEST(Learner, TakesOutTheStallsOfABusyMachine) {
   EXPECT_EQ(learn_pages(kClient, 5ms).stalled, PerSide<bool>());
 }
 
+TEST(Learner, ASynAckThatComesAgainIsNoSignOfAStall) {
+  StagedCapture capture;
+  for (int visit = 0; visit < 20; ++visit) {
+    capture.connect();
+    if (visit == 0) {
+      capture.wait(1s).repeat_syn_ack();
+    }
+    exchange(capture, "/", answer(10));
+    capture.close();
+  }
+  const Learner::Result learned = capture.learn();
+  EXPECT_EQ(learned.stalled, PerSide<bool>());
+  EXPECT_THAT(Profile::parse(learned.profile).flight_gaps[0].points,
+              testing::AllOf(testing::SizeIs(20), testing::Each(1000)));
+}
+
 // The hellos are prompt, so this is no stalled machine.
 TEST(Learner, KeepsObjectsWithTheirDocumentThoughTheBrowserTookAWhile) {
   StagedCapture capture;

@@ -48,6 +48,13 @@ class StagedCapture {
     return segment(side, tcp::kPsh, record);
   }
 
+  // As if the client's answers to it had been lost.
+  void repeat_syn_ack() {
+    const auto sent = std::exchange(next_.server, {});
+    segment(Side::kServer, tcp::kSyn, {});
+    next_.server = sent;
+  }
+
   void acknowledge(Side side) { segment(side, 0, {}); }
 
   // The client closes, and then resets because bytes of the server's come after that.

@@ -46,7 +46,8 @@ class Dissector::Flow {
     Half& half = halves_[side];
     if (segment.has(tcp::kSyn)) {
       half.syn = segment.seq;
-      half.syn_at = at;
+      // One that comes again after it has been answered is the cause of nothing.
+      half.syn_at = halves_[other(side)].distance ? half.syn_at : at;
     }
     if (segment.has(tcp::kAck) && !half.distance) {
       half.distance = at - halves_[other(side)].syn_at;

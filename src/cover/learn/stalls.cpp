@@ -39,7 +39,7 @@ std::optional<Duration> longest_work(const std::vector<Duration>& times) {
   if (times.empty()) {
     return std::nullopt;
   }
-  const Duration limit = 2 * std::ranges::min(times) + kHiccup;
+  const Duration limit = 2 * std::max(std::ranges::min(times), 0ns) + kHiccup;
   const size_t held = std::ranges::count_if(times, [&](Duration time) { return time > limit; });
   return held * kShareOfStalls > times.size() ? std::optional(limit) : std::nullopt;
 }
