@@ -34,7 +34,7 @@ class Recorder:
         self.path = path
         # One machine of several may lose power.
         unbuffered = ["--packet-buffered"] if lab.plan.options.here else []
-        lab.spawn(host, self._job, [
+        self.pid = lab.spawn(host, self._job, [
             "tcpdump", "-i", interface, "-w", path.absolute(), "-s", snaplen or WHOLE_FRAME,
             "-B", buffer_mb * 1024, "-n", "-p", "-Z", "root", "--nano",
             *([] if gentle else ["--immediate-mode"]), *unbuffered, only,

@@ -16,7 +16,7 @@ from lab import lifecycle, traffic
 from lab.capture import Recorder
 from lab.network import server_name
 from lab.plan import Host, Options, Plan
-from lab.runtime import BIN, CACHE, CORES, ROOT, Lab, in_parallel, locked, run
+from lab.runtime import BIN, CACHE, CORES, ROOT, Argv, Lab, in_parallel, locked, run
 
 # No lab that is measured uses this seed, so none meets the visits or the links that were learned.
 SEED = -1
@@ -82,11 +82,11 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
                     [decoy for decoy in sites if sites[decoy]])
 
 
-def learn(site: Host, captures: Iterable[Path], key_logs: Iterable[Path], profile: Path) -> None:
+def learning(site: Host, captures: Iterable[Path], key_logs: Iterable[Path], profile: Path) -> Argv:
     command: list[object] = [BIN / "refractctl", "profile", "learn"]
     for flag, paths in (("--capture", captures), ("--keylog", key_logs)):
         command += [word for path in sorted(paths) for word in (flag, path)]
-    run([*command, "--host", server_name(site), "--out", profile])
+    return [*command, "--host", server_name(site), "--out", profile]
 
 
 def _kept(site: Host, recording: Path, version: str) -> Path:
@@ -94,7 +94,7 @@ def _kept(site: Host, recording: Path, version: str) -> Path:
     profile = recording / f"{site.name}-{version}.profile"
     if not profile.exists():
         draft = profile.with_suffix(".draft")
-        learn(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft)
+        run(learning(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft))
         for stale in recording.glob(f"{site.name}-*.profile"):
             stale.unlink()
         draft.rename(profile)

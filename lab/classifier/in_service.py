@@ -4,6 +4,7 @@ A profile holds the load of the machines that were captured. So these come from 
 the same users and cores as the one that is judged, and with other links, routes and visits.
 """
 
+import os
 import shutil
 import sys
 import time
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from lab import profiles, session, traffic
+from lab import profiles, session, station, traffic
 from lab.capture import Recorder
 from lab.classifier import trial
 from lab.plan import Options
@@ -29,6 +30,10 @@ def paths(folder: Path, options: Options) -> dict[str, Path]:
     return {decoy: folder / f"{decoy}.profile" for decoy in options.decoys}
 
 
+def _cores_of_relays(lab: Lab) -> set[int]:
+    return os.sched_getaffinity(lab.pid(lab.plan.relays[0], station.JOB) or 0)
+
+
 def _record(lab: Lab, folder: Path) -> None:
     """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
     plan = lab.plan
@@ -42,12 +47,16 @@ def _record(lab: Lab, folder: Path) -> None:
         recorders = in_parallel(lambda host: Recorder(
             lab, host, folder / f"{host.name}.pcap", only="tcp port 443", buffer_mb=32, gentle=True
         ), [*plan.decoys, *plan.clients])
+        # The lab that is judged has no such load on its hosts, and these relays' times go nowhere.
+        for recorder in recorders:
+            os.sched_setaffinity(recorder.pid, _cores_of_relays(lab))
         list(visitors)
     in_parallel(Recorder.stop, recorders, threads=len(recorders))
 
 
 def learn(folder: Path, options: Options, keep_captures: bool) -> None:
     print(f"Recording {SECONDS} s of ordinary visits in an earlier lab.", file=sys.stderr)
+    folder = folder.absolute()
     captures = folder / "captures"
     shutil.rmtree(captures, ignore_errors=True)
     captures.mkdir(parents=True)
@@ -56,9 +65,9 @@ def learn(folder: Path, options: Options, keep_captures: bool) -> None:
         trial.start_users(
             lab, trial.WARM_UP_SECONDS + SECONDS + _LONGEST_VISIT_AND_LEARNING_SECONDS)
         _record(lab, captures)
-        # While the users go on, since the learner notes how fast the machine is.
-        in_parallel(lambda decoy: profiles.learn(
+        # On a client's cores and while the users go on: the learner notes how fast those are.
+        in_parallel(lambda decoy: lab.output(lab.plan.clients[0], profiles.learning(
             decoy, [captures / f"{host.name}.pcap" for host in (decoy, *lab.plan.clients)],
-            captures.glob("*.keys"), paths(folder, options)[decoy.name]), lab.plan.decoys)
+            captures.glob("*.keys"), paths(folder, options)[decoy.name])), lab.plan.decoys)
     if not keep_captures:
         shutil.rmtree(captures)
