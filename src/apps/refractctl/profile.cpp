@@ -24,7 +24,8 @@ struct LearnOptions {
 void learn(const LearnOptions& options) {
   const std::string host = absl::AsciiStrToLower(absl::StripAsciiWhitespace(options.host));
   // Measured first, before the work of learning has heated the machine.
-  const Duration yardstick = options.elsewhere ? 0ns : io::Yardstick().read();
+  const Duration yardstick =
+      options.elsewhere ? 0ns : io::Yardstick(io::Yardstick::kThorough).read();
   cover::Learner::Result result = learn_from(host, options.captures, options.key_logs);
   cover::Profile profile = cover::Profile::parse(result.profile);
   profile.yardstick_ns = yardstick / 1ns;

@@ -89,7 +89,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
         habits.cookies.size(), cover::kOfferRoom);
   }
   const io::Browsing browsing(site, habits);
-  const Duration yardstick = io::Yardstick().read();
+  const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
   if (!exists(browsing.key_log())) {
     throw Error("the program of the persona {} made no connection to it", site.persona.name);
   }

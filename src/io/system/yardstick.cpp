@@ -1,7 +1,8 @@
 #include "io/system/yardstick.hpp"
 
 #include <algorithm>
-#include <array>
+#include <span>
+#include <thread>
 
 #include "crypto/key.hpp"
 #include "io/system/clock.hpp"
@@ -20,22 +21,27 @@ Duration time_key_exchange() {
   return now() - start;
 }
 
-Duration median_time() {
-  std::array<Duration, 101> times{};
-  std::ranges::generate(times, time_key_exchange);
-  std::ranges::sort(times);
-  return times[times.size() / 2];
-}
-
 }  // namespace
 
-Yardstick::Yardstick() : usual_(median_time()) {}
+Yardstick::Yardstick(Duration span) {
+  for (int i = 0; i < kSamples; ++i) {
+    std::this_thread::sleep_for(span / kSamples);
+    read();
+  }
+}
 
-// Equal steps up and down settle at the median, whatever interrupts a measurement.
+// A core has one speed alone and another beside a busy sibling, between which a median would flip.
+// Anything slower than that was interrupted.
 Duration Yardstick::read() {
-  constexpr int kSteps = 100;
-  usual_ += (time_key_exchange() > usual_ ? usual_ : -usual_) / kSteps;
-  return usual_;
+  const Duration time = time_key_exchange();
+  times_.at(count_++ % kSamples) = time;
+  const std::span latest = std::span(times_).first(std::min<size_t>(count_, kSamples));
+  const Duration longest = 2 * std::ranges::min(latest);
+  Duration sum{};
+  for (const Duration each : latest) {
+    sum += std::min(each, longest);
+  }
+  return sum / std::ssize(latest);
 }
 
 }  // namespace refract::io
