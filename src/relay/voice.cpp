@@ -12,13 +12,11 @@ constexpr Duration kLateness = 2s;
 // nginx's patience with a client that does not read.
 constexpr Duration kLongestBlockedWrite = 60s;
 constexpr Duration kLongestClose = 120s;
-constexpr Duration kLongBackoff = 8s;
 constexpr Duration kBetweenCalls = 40us;
 // Between a server's read and its write, unless it loses its core.
 constexpr Duration kLongestWork = 500us;
 // Of the answers that took longer, those that lost the time before the read.
 constexpr double kShareOfWaits = 0.6;
-constexpr Duration kLongestRoundTrip = 300ms;
 
 }  // namespace
 
@@ -49,10 +47,7 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
       distance_(distance),
       connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
                   distance, *this, context.random) {
-  began_at_ = now;
-  inquire_at_ = now + kLongestRoundTrip;
-  inherited_ack_ = received_to_ = last.ack;
-  inherited_echo_ = {last.timestamps.echo};
+  inheritance_ = std::make_unique<Inheritance>(connection_, notices.flow().key, last, now);
   count(0, part.silent_since);
   playing_ = !last.fin_sent;
   const auto [size, sent] = player_->unfinished();
@@ -72,27 +67,15 @@ void Voice::handle_packet(ByteView packet, Instant at) {
     timer_->handle_client(packet, at);
   }
   release_held(at);
-  was_quiet_ = std::exchange(heard_at_, at) < at - kLongBackoff;
-  const std::optional<Duration> late = draw_roughness();
-  if (late > 0ns && held_.empty()) {
-    held_ = to_bytes(packet);
-    held_until_ = at + *late;
-  } else if (late) {
+  if (path_.passes(packet, at)) {
     take_packet(packet, at);
   }
 }
 
-// No loss is played that would leave a client waiting: that of an abort, or of a try that comes
-// after a long backoff.
-std::optional<Duration> Voice::draw_roughness() {
-  const bool is_spared = ending_ == tcp::Ending::kAborted || ending_ == tcp::Ending::kHole ||
-                         was_quiet_ || heard_at_ < now_ - kLongBackoff;
-  return is_spared ? 0ns : roughness_.draw(context_.random);
-}
-
 void Voice::release_held(Instant until) {
-  if (held_until_ <= until) {
-    take_packet(std::exchange(held_, {}), std::exchange(held_until_, kNever));
+  if (path_.held_until() <= until) {
+    const PlayedPath::Held held = path_.take_held();
+    take_packet(held.packet, held.until);
   }
 }
 
@@ -109,76 +92,23 @@ void Voice::take_packet(ByteView packet, Instant at) {
   }
 }
 
-// The bytes themselves went to the dead relay. A successor could not read them anyway, so zeros
-// stand in, and the client is spared a retransmission that the decoy would not have needed.
 void Voice::handle_progress(const backplane::ClientProgress& client, Instant at, Instant now) {
-  static constexpr ByteArray<16 << 10> kZeros{};
-  constexpr int64_t kMostMissed = 4 << 20;
-  // Taps report whenever they are reassured, also of what has long since reached us.
   if (client.known == 0 || closed_at_ != kNever) {
     return;
   }
-  const FlowKey& key = notices_.flow().key;
-  if (!inherited_ack_) {
-    // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
-    if (is_stalled() && client.known == 1 && (heard_at_ == kNever || at > heard_at_)) {
-      now_ = heard_at_ = now;
-      connection_.handle_segment({{.seq = {client.seq_end},
-                                   .ack = {client.ack},
-                                   .flags = tcp::kAck,
-                                   .window = client.window},
-                                  key.client,
-                                  key.decoy},
-                                 now);
-    }
-    return;
-  }
-  inherited_ack_ = std::max(*inherited_ack_, received_to_);
-  if (client.known == backplane::ClientProgress::kReset) {
-    // The connection judges it. A later one has come to us already.
-    if (at < began_at_) {
-      now_ = now;
-      connection_.handle_segment(
-          {{.seq = {client.seq_end}, .flags = tcp::kRst}, key.client, key.decoy}, at);
-    }
-    return;
-  }
-  int64_t left = tcp::Seq{client.seq_end} - *inherited_ack_ - (client.fin != 0);
-  // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
-  const bool is_too_late = left > 0 && !playing_ && at < now - backplane::kLongestQueue;
-  // A tap that started empty may have seen only a retransmission. Its acknowledgement still counts.
-  const bool ends = client.fin != 0 && left >= 0 && !is_too_late;
-  if (client.fin != 0 && left == -1) {
-    // The dead relay acknowledged the FIN, but may not have answered it.
-    now_ = now;
-    connection_.adopt_fin(at);
-  }
-  left = is_too_late ? 0 : std::max<int64_t>(left, 0);
-  // A tap that the route has left answers too, with an older state, and perhaps first.
-  const bool acknowledges_more = !reported_ack_ || tcp::Seq{client.ack} > *reported_ack_;
-  if (left > kMostMissed || (left == 0 && !ends && !acknowledges_more)) {
-    return;
-  }
-  reported_ack_ = acknowledges_more ? tcp::Seq{client.ack} : *reported_ack_;
-  tcp::Segment segment{{.seq = *inherited_ack_, .ack = *reported_ack_, .window = client.window},
-                       key.client,
-                       key.decoy};
-  if (client.timestamp != 0) {
-    // The tap's last segment may have been overtaken, and would then fail RFC 7323's check.
-    inherited_echo_ = std::max(tcp::Seq{client.timestamp}, inherited_echo_);
-    segment.timestamps = {.value = inherited_echo_.value};
-  }
   now_ = now;
-  inquire_at_ = kNever;
-  play(at);
-  do {
-    segment.payload = ByteView(kZeros).first(std::min(left, std::ssize(kZeros)));
-    left -= std::ssize(segment.payload);
-    segment.flags = tcp::kAck | (left == 0 && ends ? tcp::kFin : 0);
-    connection_.handle_segment(segment, at);
-    segment.seq = segment.end();
-  } while (left > 0);
-  inherited_ack_ = segment.seq;
+  if (inheritance_) {
+    // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
+    const bool takes_bytes = playing_ || at >= now - backplane::kLongestQueue;
+    inheritance_->handle_report(client, at, takes_bytes, [&] { play(at); });
+  } else if (is_stalled() && client.known == 1 && !path_.has_heard_since(at)) {
+    // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
+    const FlowKey& key = notices_.flow().key;
+    const tcp::Header ack{
+        .seq = {client.seq_end}, .ack = {client.ack}, .flags = tcp::kAck, .window = client.window};
+    path_.note_heard(now);
+    connection_.handle_segment({ack, key.client, key.decoy}, now);
+  }
 }
 
 void Voice::handle_silenced(ByteView packet) {
@@ -200,9 +130,8 @@ void Voice::handle_timer(Instant now) {
   if (idle_at_ <= now) {
     time_out(now);
   }
-  if (inquire_at_ <= now) {
-    connection_.inquire(now);
-    inquire_at_ = kNever;
+  if (inheritance_) {
+    inheritance_->handle_timer(now);
   }
   // Packets are built ahead of their time, and wait in the sink.
   const Instant horizon = now + Departures::kLongestLead;
@@ -228,7 +157,7 @@ Instant Voice::next_departure() const {
 
 Instant Voice::next_timer() const {
   const Instant due = next_departure();
-  return std::min({idle_at_, inquire_at_, held_until_,
+  return std::min({idle_at_, inheritance_ ? inheritance_->next_timer() : kNever, path_.held_until(),
                    due == kNever ? kNever : due - Departures::kLongestLead});
 }
 
@@ -313,7 +242,9 @@ void Voice::play(Instant until) {
 }
 
 void Voice::receive(ByteView bytes, Instant at) {
-  received_to_ = received_to_ + std::ssize(bytes);
+  if (inheritance_) {
+    inheritance_->note_received(std::ssize(bytes));
+  }
   if (!playing_) {
     return;
   }
@@ -349,7 +280,9 @@ void Voice::explain_slow_answer(Instant cause) {
 }
 
 void Voice::receive_end(Instant at) {
-  received_to_ = received_to_ + 1;
+  if (inheritance_) {
+    inheritance_->note_received(1);
+  }
   if (playing_) {
     player_->handle_close(at);
     ask_player();
@@ -405,7 +338,7 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 MutableBytes Voice::reserve_packet(size_t size) {
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
-  const std::optional<Duration> late = spared ? 0ns : draw_roughness();
+  const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
   // Without a gate, which has left the fleet, the connection will time out.
   if (gate_ == nullptr || !late) {
     return context_.sessions.scratch().first(size);
@@ -431,6 +364,9 @@ void Voice::seal_packet() {
 void Voice::ended(tcp::Ending ending) {
   ++context_.stats.endings[static_cast<size_t>(ending)];
   ending_ = ending;
+  if (ending == tcp::Ending::kAborted || ending == tcp::Ending::kHole) {
+    path_.note_abort();
+  }
   playing_ = false;
   idle_at_ = kNever;
   closed_at_ = now_ + distance_.delay + 2 * distance_.jitter + 1ms;

@@ -2,9 +2,10 @@
 
 #include "cover/player.hpp"
 #include "cover/profile.hpp"
+#include "relay/inheritance.hpp"
 #include "relay/own_timer.hpp"
+#include "relay/played_path.hpp"
 #include "relay/recall.hpp"
-#include "relay/roughness.hpp"
 #include "tcp/connection.hpp"
 
 namespace refract::relay {
@@ -66,8 +67,7 @@ class Voice final : private tcp::Host {
   void handle_packet(ByteView packet, Instant at);
   void handle_silenced(ByteView packet);
   void handle_recalled(const backplane::Message& reply, Instant now);
-  // What a tap had diverted when it learned of this voice. Only a successor has a use for it.
-  // `at` is when its last byte passed, so the decoy's distance counts from then.
+  // What a tap has seen of the client, whose last progress passed it at `at`.
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
@@ -103,7 +103,6 @@ class Voice final : private tcp::Host {
   void explain_slow_answer(Instant cause);
   void hang_up(const cover::Parting& parting, tls::Alert alert, Instant at);
   void take_packet(ByteView packet, Instant at);
-  std::optional<Duration> draw_roughness();
   void release_held(Instant until);
   [[nodiscard]] const cover::Timeout& timeout() const;
   void time_out(Instant now);
@@ -123,18 +122,8 @@ class Voice final : private tcp::Host {
   bool playing_ = true;
   bool moved_records_ = true;
   Instant write_at_ = player_->next_timer();
-  // For a successor: how far the dead relay and then the taps have accounted for the client's
-  // bytes, and how far taps say that the client has acknowledged.
-  std::optional<tcp::Seq> inherited_ack_;
-  std::optional<tcp::Seq> reported_ack_;
-  tcp::Seq inherited_echo_;
-  tcp::Seq received_to_;
-  // When the client's last packet passed, and whether that ended a long silence.
-  Instant heard_at_ = kNever;
-  bool was_quiet_ = false;
-  Instant began_at_ = Instant::min();
-  // While nothing is known of the client, which may lack the dead relay's last bytes.
-  Instant inquire_at_ = kNever;
+  // Only a successor has these.
+  std::unique_ptr<Inheritance> inheritance_;
   std::unique_ptr<Recall> recall_;
   std::vector<Slot> slots_;
   size_t next_slot_ = 0;
@@ -146,10 +135,8 @@ class Voice final : private tcp::Host {
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;
-  Roughness roughness_ = context_.paths[{notices_.flow().key.decoy.address, notices_.gate()}];
-  // A packet of the client's that the decoy's path would have held up, and until when.
-  Bytes held_;
-  Instant held_until_ = kNever;
+  PlayedPath path_{context_.paths[{notices_.flow().key.decoy.address, notices_.gate()}],
+                   context_.random};
   // Of the call in progress.
   Instant now_;
   Instant due_;
