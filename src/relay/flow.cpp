@@ -169,8 +169,10 @@ bool Flow::takes_straggler(Instant now) {
     // That tap has closed the flow, and nothing reopens an entry.
     handle_refusal(0, now);
     schedule(now);
+  } else if (auto* adopting = std::get_if<Adopting>(&state_)) {
+    adopting->is_over = true;
   }
-  return is<Adopting, TimeWait>();
+  return is<TimeWait>();
 }
 
 void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Instant now) {

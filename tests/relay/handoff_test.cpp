@@ -413,6 +413,15 @@ TEST_F(HandoffTest, RuleAASuccessorWithNothingToGoOnSaysNothing) {
   EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
 }
 
+TEST_F(HandoffTest, RuleAAStragglerIsAnsweredThoughASuccessorsClaimIsOpen) {
+  rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+  rig.send(3, Kind::kStraggler, talk.client_packet(tcp::kAck));
+  rig.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow, .epoch = 2});
+  rig.wait(10ms);
+  EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
+  EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
+}
+
 TEST_F(HandoffTest, RuleAARelayTellsATapInDoubtThatItDoesNotHaveTheFlow) {
   const FlowKey& key = talk.flow.key;
   const Bytes packet = tcp::to_packet({{.flags = tcp::kAck}, key.client, key.decoy});
