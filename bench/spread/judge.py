@@ -69,6 +69,9 @@ def edge_folder(inventory: Inventory, results: Path, edge: str) -> Path:
 
 
 def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
+    for part, address in inventory.addresses.items():
+        if not any(results.rglob(f"{address}-*")):
+            raise LabError(f"{results} has no record of {part}")
     handoffs = clocks.won_claims(Plan(inventory.each_edge), results)
     verdict, losses = Verdict(), Losses(inventory.addresses, results)
     verdict.counts["datagrams_lost"] = losses.datagrams

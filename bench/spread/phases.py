@@ -22,7 +22,7 @@ def _rates(samples: list[Row], since: float, until: float) -> Counter[str]:
 
     def totals(sample: Row) -> Counter[str]:
         found = Counter({"busy": sample["busy_seconds"] / sample["cores"],
-                         "node": sample["node_seconds"], "control": sample.get("control_bytes", 0),
+                         "node": sample["node_seconds"], "control": sample["control_bytes"],
                          "missed": sum(each["missed"] for each in sample["links"].values())})
         for series in sample["nodes"].values():
             found.update(series)
