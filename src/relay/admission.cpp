@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "wire/backplane/load.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -77,13 +79,13 @@ double Admission::load(const Settings& settings) const {
                             part(stats_.tunnels, settings.share(settings.self().max_tunnels))}));
 }
 
-// Small differences in load are noise, and a new tunnel shows in it only later. So within a step of
-// load, tunnels decide.
 uint32_t Admission::rank(const Settings& settings) const {
-  constexpr double kSteps = 8;
-  constexpr uint64_t kStep = 1 << 24;
-  const uint64_t fullness = kStep * stats_.tunnels / settings.share(settings.self().max_tunnels);
-  return static_cast<uint32_t>(load(settings) * kSteps) * kStep + std::min(fullness, kStep - 1);
+  using backplane::Load;
+  const size_t most = settings.share(settings.self().max_tunnels);
+  const uint64_t tunnels =
+      uint64_t{Load::kAllTunnels} * std::min<size_t>(stats_.tunnels, most) / most;
+  return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels)}
+      .pack();
 }
 
 std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy) {

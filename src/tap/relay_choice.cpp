@@ -3,6 +3,7 @@
 #include <random>
 
 #include "wire/absence.hpp"
+#include "wire/backplane/load.hpp"
 
 namespace refract::tap {
 namespace {
@@ -14,6 +15,15 @@ constexpr size_t kSample = 6;
 bool is_about_as_near(const Peer& shard, uint64_t nearest_us) {
   constexpr uint64_t kNoiseUs = 1000;
   return shard.round_trip_us <= nearest_us * 3 / 2 + kNoiseUs;
+}
+
+bool is_clearly_busier(const Peer& shard, const Peer& other) {
+  using backplane::Load;
+  constexpr uint32_t kFewTunnels = Load::kAllTunnels / 1000;
+  const Load own = Load::unpack(shard.load);
+  const Load others = Load::unpack(other.load);
+  return own.step > others.step + 1 ||
+         (own.step >= others.step && own.tunnels > others.tunnels * 5 / 4 + kFewTunnels);
 }
 
 // Draws at random, so that the neighbours of dead shards get no more than their share. Only when
@@ -57,8 +67,14 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
 }  // namespace
 
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
-  return choose(shared, draw,
-                [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); });
+  const auto accepts = [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); };
+  Peer* any = choose(shared, draw, accepts);
+  Peer* dealt =
+      choose(shared, draw, [&](const Peer& peer) { return peer.is_dealt && accepts(peer); });
+  const bool will_do = any != nullptr && dealt != nullptr &&
+                       is_about_as_near(*dealt, any->round_trip_us) &&
+                       !is_clearly_busier(*dealt, *any);
+  return will_do ? dealt : any;
 }
 
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {

@@ -6,6 +6,9 @@ namespace refract::tap {
 
 // For a new tunnel: the less loaded of two near shards that accept one. Null if there is none. Taps
 // that see the same hello pass the same `draw`, so they tend to agree.
+//
+// It is one of those dealt to the tap's route group, unless that is clearly the worse choice. Pings
+// and batches cost by the pair of tap and shard, so each tap should talk to few.
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now);
 
 // For a dead shard's flow: one that was just heard, and none unless shards have been heard

@@ -26,6 +26,21 @@ uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, bo
   return index;
 }
 
+// Route groups take turns, in the order of the fleet file.
+std::vector<bool> deal_relays(const config::Fleet& fleet, const config::Tap& self) {
+  std::vector<std::vector<Prefix>> groups;
+  for (const config::Tap& tap : fleet.taps) {
+    if (std::ranges::find(groups, tap.clients) == groups.end()) {
+      groups.push_back(tap.clients);
+    }
+  }
+  std::vector<bool> dealt(fleet.relays.size());
+  for (size_t index = 0; index < fleet.relays.size(); ++index) {
+    dealt[index] = groups[index % groups.size()] == self.clients;
+  }
+  return dealt;
+}
+
 void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
   std::bitset<kMaxPeers> listed;
   std::vector<uint16_t> taps;
@@ -39,9 +54,12 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   std::ranges::sort(taps, {}, [&](uint16_t index) {
     return static_cast<uint16_t>(shared.peer(index).id.node - self.id);
   });
-  for (const config::Relay& relay : fleet.relays) {
+  const std::vector<bool> dealt = deal_relays(fleet, self);
+  for (size_t index = 0; index < fleet.relays.size(); ++index) {
+    const config::Relay& relay = fleet.relays[index];
     for (unsigned shard = 0; shard < relay.shards; ++shard) {
       listed.set(relays.emplace_back(place_peer(shared, relay, shard, false)));
+      shared.peer(relays.back()).is_dealt = dealt[index];
     }
   }
   for (uint32_t index = 0; index < kMaxPeers; ++index) {

@@ -31,6 +31,8 @@ struct alignas(64) Peer {
   uint16_t port = 0;
   bool listed = false;
   bool is_tap = false;
+  // A shard of the relays that are dealt to this tap's route group.
+  bool is_dealt = false;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
 

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace refract::backplane {
+
+// A ping's `load`, by which taps rank shards. Small differences in load are noise, and a new tunnel
+// shows in it only later. So within a step of load, tunnels decide.
+struct Load {
+  static constexpr uint32_t kSteps = 8;
+  static constexpr uint32_t kAllTunnels = 1 << 24;
+
+  static Load unpack(uint32_t packed) { return {packed / kAllTunnels, packed % kAllTunnels}; }
+  [[nodiscard]] uint32_t pack() const {
+    return step * kAllTunnels + std::min(tunnels, kAllTunnels - 1);
+  }
+
+  // Of the scarcest of time, flows, tunnels and memory.
+  uint32_t step = 0;
+  // Its limit is kAllTunnels.
+  uint32_t tunnels = 0;
+};
+
+}  // namespace refract::backplane

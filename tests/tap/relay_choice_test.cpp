@@ -1,0 +1,99 @@
+#include "tap/relay_choice.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tap/setup.hpp"
+#include "wire/backplane/load.hpp"
+
+namespace refract::tap {
+namespace {
+
+using backplane::Load;
+
+// Four route groups of two taps, and 20 relays with room for 20,000 tunnels each.
+class RouteGroups : public testing::Test {
+ protected:
+  static constexpr size_t kGroups = 4;
+  static constexpr uint16_t kRelays = 20;
+
+  RouteGroups() {
+    config::Fleet fleet;
+    for (uint16_t index = 0; index < 2 * kGroups; ++index) {
+      config::Tap& tap = fleet.taps.emplace_back();
+      tap.id = 100 + index;
+      tap.clients = {Prefix::parse(fmt::format("198.18.{}.0/24", index % kGroups)).value()};
+    }
+    for (uint16_t id = 1; id <= kRelays; ++id) {
+      fleet.relays.emplace_back().id = id;
+      fleet.relays.back().shards = 1;
+    }
+    for (const config::Tap& tap : fleet.taps) {
+      apply_fleet(*taps_.emplace_back(std::make_unique<Shared>()), fleet, tap, {});
+    }
+    for (uint16_t id = 1; id <= kRelays; ++id) {
+      change(id, [](Peer& shard) {
+        shard.accepting = true;
+        shard.heard = kNow;
+        shard.patience = 1s;
+      });
+    }
+  }
+
+  void change(uint16_t relay, const std::function<void(Peer&)>& how) {
+    for (const auto& shared : taps_) {
+      how(shared->peer(shared->find_peer({relay})));
+    }
+  }
+
+  uint16_t open_tunnel(size_t tap) {
+    const uint16_t relay = choose_relay(*taps_[tap], random_.u64(), kNow)->id.node;
+    ++tunnels_[relay];
+    change(relay, [](Peer& shard) { shard.load += Load::kAllTunnels / 20'000; });
+    return relay;
+  }
+
+  static size_t group_of(uint16_t relay) { return (relay - 1) % kGroups; }
+
+  static constexpr Instant kNow{1h};
+  crypto::Random random_{crypto::Key{1}};
+  std::vector<std::unique_ptr<Shared>> taps_;
+  std::map<uint16_t, int> tunnels_;
+};
+
+TEST_F(RouteGroups, EachKeepsToRelaysOfItsOwn) {
+  for (int count = 0; count < 20'000; ++count) {
+    const size_t tap = random_.below(taps_.size());
+    ASSERT_EQ(group_of(open_tunnel(tap)), tap % kGroups) << count;
+  }
+}
+
+TEST_F(RouteGroups, OneWithMostOfTheUsersSpillsOver) {
+  constexpr int kEach = 2000;
+  for (int count = 0; count < kEach * kRelays; ++count) {
+    open_tunnel(count % 4 == 0 ? random_.below(taps_.size()) : 0);
+  }
+  for (const auto& [relay, tunnels] : tunnels_) {
+    EXPECT_LE(tunnels, 1.3 * kEach) << relay;
+  }
+}
+
+TEST_F(RouteGroups, OneWhoseRelaysAreBusyFarOrFullUsesOthers) {
+  const std::array<std::function<void(Peer&)>, 3> troubles{
+      [](Peer& shard) { shard.load = Load{.step = 2}.pack(); },
+      [](Peer& shard) { shard.round_trip_us = 5000; },
+      [](Peer& shard) { shard.accepting = false; }};
+  for (size_t group = 0; group < troubles.size(); ++group) {
+    for (uint16_t relay = 1 + group; relay <= kRelays; relay += kGroups) {
+      change(relay, troubles[group]);
+    }
+    int own = 0;
+    for (int count = 0; count < 200; ++count) {
+      own += group_of(open_tunnel(group)) == group ? 1 : 0;
+    }
+    EXPECT_LT(own, 25) << group;
+  }
+}
+
+}  // namespace
+}  // namespace refract::tap
