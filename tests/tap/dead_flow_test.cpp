@@ -55,6 +55,8 @@ TEST_F(DeadFlow, ATapThatWasAwayLearnsSinceWhenTheOwnerHasBeenGone) {
   run(kOrphanLife + 2s);
   silent = {kFirstRelay};
   run(2 * kRollCall);
+  EXPECT_FALSE(is_answered_at(1)) << "a successor may be stalled";
+  run(500ms);
   EXPECT_TRUE(is_answered_at(1));
 }
 

@@ -31,7 +31,7 @@ class Path : public testing::TestWithParam<std::string> {
 
   void age(Duration time) {
     // The relays have pinged all along.
-    shared().steady_since -= time;
+    shared().informed_at -= time;
     shared().shards_heard = path->now() + 1h;
     for (Entry& entry : path->tables().flows) {
       entry.expires -= time;

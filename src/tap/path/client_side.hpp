@@ -83,8 +83,7 @@ inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) 
   // A tap that no relay reaches or hears is itself the one that is away, and when it is back the
   // owners need a moment to tell it of their flows.
   return review_owner(shared, entry, now) > backplane::kOrphanLife &&
-         now - shared.shards_heard < backplane::kSilence &&
-         now - shared.steady_since > backplane::kRollCall;
+         now - shared.shards_heard < backplane::kSilence && now > shared.informed_at;
 }
 
 inline void close_owned(Entry& entry, uint64_t word) {

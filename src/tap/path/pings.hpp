@@ -9,6 +9,11 @@ namespace refract::tap {
 inline void note_shard_heard(Shared& shared, Instant now) {
   if (!hears_relays(shared, now)) {
     shared.steady_since = now;
+    // A long gap may hide a successor, which may be stalled just now.
+    constexpr Duration kStall = Peer::kLongestStall - backplane::kOwnerSilence;
+    const bool was_long = shared.ready && now - shared.shards_heard > kStall;
+    shared.informed_at =
+        std::max(shared.informed_at, now + (was_long ? +kStall : +backplane::kRollCall));
   }
   shared.shards_heard = now;
 }

@@ -9,7 +9,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 16;
+inline constexpr uint32_t kLayoutVersion = 17;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -154,6 +154,8 @@ struct Shared {
   // The last ping from any shard that hears us, and since when such pings have come without a gap.
   alignas(64) Instant shards_heard;
   Instant steady_since;
+  // By then the owners have told us of what we missed in the last gap.
+  Instant informed_at;
 
   // How many packets have been archived. Every emitting processor writes it, so it lies apart.
   alignas(64) uint32_t archived = 0;
