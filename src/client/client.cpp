@@ -76,6 +76,11 @@ std::optional<Instant> Client::busy_until(SocketId socket) const {
   return flow == nullptr ? std::nullopt : flow->busy_until();
 }
 
+Duration Client::draw_wake_up(SocketId socket) {
+  Flow* flow = flows_.find(socket);
+  return flow == nullptr ? 0ns : flow->draw_wake_up();
+}
+
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   carried(flows_.link.down, bytes.size(), now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });

@@ -34,6 +34,8 @@ class Client : private Flow::Listener {
   [[nodiscard]] size_t read_size(SocketId socket) const;
   // The socket is to be left unread until a timer at this time has been handled.
   [[nodiscard]] std::optional<Instant> busy_until(SocketId socket) const;
+  // How long to leave the socket unread, now that bytes have come.
+  [[nodiscard]] Duration draw_wake_up(SocketId socket);
   // `now` is when the bytes arrived, which may be a little before the last call.
   void handle_data(SocketId socket, ByteView bytes, Instant now);
   void handle_drained(SocketId socket, Instant now);

@@ -132,6 +132,28 @@ std::optional<Instant> Flow::busy_until() const {
   return held_until_ != kNever || writing ? std::optional(next_timer()) : std::nullopt;
 }
 
+// A program that waits for a core reads late, and its kernel then acknowledges many segments at
+// once. The recorded one waited as long before its hellos. A reaction's gap holds that wait
+// already.
+Duration Flow::draw_wake_up() {
+  const int arm = getenv("ARMS") ? (card_.seed.bits >> 20) % 3 : 0;
+  if (!visitor_ || visitor_->player().done() || arm == 0) {
+    return 0ns;
+  }
+  const cover::Step& next = visitor_->player().visit().steps.client[position().client];
+  const auto& coming = visitor_->player().visit().steps.server;
+  if (position().server >= coming.size() || coming[position().server].size < 3000) {
+    return 0ns;
+  }
+  (void)next;
+  if (arm == 2 && context_.random.below(3) != 0) {
+    return 0ns;
+  }
+  const Duration usual = 1us * card_.profile->flight_gaps[0].at(UINT16_MAX / 2);
+  const Duration drawn = draw_gap(*card_.profile, cover::Flight::kHello, context_.random);
+  return std::min<Duration>(drawn - usual - head_start_, 40ms);
+}
+
 void Flow::handle_data(ByteView bytes, Instant now) {
   awaiting_since_ = last_progress_ = now;
   while (!ended_) {

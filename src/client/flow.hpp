@@ -70,6 +70,7 @@ class Flow {
   void handle_connected(Instant now);
   [[nodiscard]] size_t read_size() const;
   [[nodiscard]] std::optional<Instant> busy_until() const;
+  [[nodiscard]] Duration draw_wake_up();
   void handle_data(ByteView bytes, Instant now);
   void handle_drained(Instant now);
   void handle_closed(Instant now);

@@ -79,7 +79,12 @@ void DecoySocket::connect(std::function<void(const IpAddress&)> connected) {
 
 void DecoySocket::await_data() {
   socket_.async_wait(Socket::wait_read, [this, self = shared_from_this()](std::error_code) {
-    if (!closing_) {
+    if (closing_) {
+      return;
+    }
+    if (const Duration late = loop_.core().draw_wake_up(id_); late > 0ns) {
+      pause_reading(now() + late);
+    } else {
       read();
       loop_.settle();
     }
