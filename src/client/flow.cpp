@@ -133,25 +133,16 @@ std::optional<Instant> Flow::busy_until() const {
 }
 
 // A program that waits for a core reads late, and its kernel then acknowledges many segments at
-// once. The recorded one waited as long before its hellos. A reaction's gap holds that wait
-// already.
+// once. Before a short record that shows only in the next step's gap, which holds it already.
 Duration Flow::draw_wake_up() {
-  const int arm = getenv("ARMS") ? (card_.seed.bits >> 20) % 3 : 0;
-  if (!visitor_ || visitor_->player().done() || arm == 0) {
+  constexpr size_t kOverTwoSegments = 3000;
+  if (!visitor_) {
     return 0ns;
   }
-  const cover::Step& next = visitor_->player().visit().steps.client[position().client];
-  const auto& coming = visitor_->player().visit().steps.server;
-  if (position().server >= coming.size() || coming[position().server].size < 3000) {
-    return 0ns;
-  }
-  (void)next;
-  if (arm == 2 && context_.random.below(3) != 0) {
-    return 0ns;
-  }
-  const Duration usual = 1us * card_.profile->flight_gaps[0].at(UINT16_MAX / 2);
-  const Duration drawn = draw_gap(*card_.profile, cover::Flight::kHello, context_.random);
-  return std::min<Duration>(drawn - usual - head_start_, 40ms);
+  const auto coming = std::span(visitor_->player().visit().steps.server).subspan(position().server);
+  return coming.empty() || coming.front().size < kOverTwoSegments
+             ? 0ns
+             : cover::draw_wake_up(*card_.profile, context_.random) - head_start_;
 }
 
 void Flow::handle_data(ByteView bytes, Instant now) {

@@ -381,4 +381,17 @@ Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random)
       1us * profile.flight_gaps[static_cast<size_t>(flight)].at(any_rank(random)), kLongestFlight);
 }
 
+// The work on a hello is always the same, so what one took over the median was such a wait.
+Duration draw_wake_up(const Profile& profile, crypto::Random& random) {
+  // At most arrivals of a download the program is still running.
+  constexpr int kArrivalsPerSleep = 3;
+  constexpr Duration kLongest = 40ms;
+  if (random.below(kArrivalsPerSleep) != 0) {
+    return 0ns;
+  }
+  const Quantiles& hellos = profile.flight_gaps[static_cast<size_t>(Flight::kHello)];
+  const Duration usual = 1us * hellos.at(UINT16_MAX / 2);
+  return std::clamp(draw_gap(profile, Flight::kHello, random) - usual, 0ns, kLongest);
+}
+
 }  // namespace refract::cover

@@ -49,4 +49,7 @@ const Recording& outline_of(const Profile& profile, Seed seed);
 // time, which ours waits out.
 Duration draw_gap(const Profile& profile, Flight flight, crypto::Random& random);
 
+// How long the real program waited for a core when bytes came: mostly not at all.
+Duration draw_wake_up(const Profile& profile, crypto::Random& random);
+
 }  // namespace refract::cover

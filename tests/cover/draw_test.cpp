@@ -125,6 +125,23 @@ TEST(Draw, AFreshVisitMakesNoCallAfterItsStreamHasEnded) {
   EXPECT_GT(blind, 20);
 }
 
+TEST(Draw, AClientWakesLateOnlyIfTheRecordedOneDid) {
+  Profile profile = sample_profile();
+  crypto::Random random(1);
+  const auto late_wake_ups = [&](std::vector<uint32_t> hellos) {
+    profile.flight_gaps[0] = {std::move(hellos)};
+    int late = 0;
+    for (int i = 0; i < 12'000; ++i) {
+      const Duration wait = draw_wake_up(profile, random);
+      EXPECT_LE(wait, 40ms);
+      late += wait > 0ns ? 1 : 0;
+    }
+    return late;
+  };
+  EXPECT_EQ(late_wake_ups({2000}), 0);
+  EXPECT_NEAR(late_wake_ups({2000, 2000, 2000, 2000, 200'000}), 1000, 120);
+}
+
 TEST(Draw, NoFlightOutlastsARelaysWatch) {
   const Profile stalled{.flight_gaps = {{{{9'000'000}}}}};
   crypto::Random random(1);
