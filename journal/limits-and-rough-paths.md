@@ -29,9 +29,10 @@ A relay's packets never cross the path between the taps and the decoy. With 0.3%
 |---|---|
 | The profile's captures | They are of another path, and of another day |
 | Retransmissions in any flow | The censor can cause those, and so mark refracted flows |
-| Holes in the decoy's handshake flight at the gate (kept) | Only the decoy's side can make one |
+| Holes in the decoy's handshake flight, counted by the relay (0.2.0) | Only the decoy's side can make one, but there are too few |
+| Holes in any flow, counted by the gate (kept) | The same, and they are the very flows that a censor compares with |
 
-A handshake offers about one segment that could show a hole, so a relay needs some thousands for a decoy.
+A handshake offers about one segment that could show a hole, so a relay needed some thousands for a decoy.
 
 | Flows of 100 segments or more that showed | Ordinary | Refracted, from a cold start | Ordinary | Refracted, after two minutes |
 |---|---|---|---|---|
@@ -39,4 +40,14 @@ A handshake offers about one segment that could show a hole, so a relay needs so
 | Loss | 18% | 22% | 24% | 32% |
 | Flows | 814 | 1,002 | 438 | 463 |
 
-The first run differed by the benchmark's test, and the second did not, but it was also half as large. A third, with 1,977 flows, differed again: 52% against 34% showed reordering. The rates rest on a few dozen events, so a censor who compares thousands of flows to a quiet decoy on a rough path can still see their error.
+The first run differed by the benchmark's test, and the second did not, but it was also half as large. A third, with 1,977 flows, differed again: 52% against 34% showed reordering. The rates rested on a few dozen events.
+
+An ordinary download offers hundreds of segments. So the gate counts, in XDP, and the rates ride in six bytes of the WatchReply that were unused. The probe's two minutes of warming up became 20 s.
+
+| Counted by the gate, one run of 240 s | `app` | `files` | `news` |
+|---|---|---|---|
+| Flows, ordinary; refracted | 740; 851 | 1,014; 109 | 1,062; 1,908 |
+| Showed reordering | 44.7%; 44.8% | 56.2%; 56.0% | 56.9%; 53.7% |
+| Showed loss | 23.4%; 21.3% | 17.5%; 13.8% | 16.3%; 17.8% |
+
+Pooled over decoys, refracted flows still seemed to show less reordering and more loss. That is the mix: the client picks `app` often and `files` seldom, and their bursts differ.

@@ -218,3 +218,15 @@ Reading the cases of `c95611a` showed two more holes in the judge.
 |---|---|
 | 14 clients that waited on after a RST were let off, since their link might have lost it. Nine of those links lose nothing: the RST was 3 to 200 KB ahead, and drew no challenge. | The link must be lossy. The run had printed 0 hung, and the 9 come from judging its record again. |
 | The RST that replaced the stale ACK has no ACK flag, and so is no decoy's either. 1,445 flows were sent one. | `bare_resets` |
+
+## A real decoy that was convicted
+
+One ordinary upload over IPv6, in 34,591 flows, had an acknowledgement that went back. Over a bare veth pair a real server's two processors swap about one bare acknowledgement in 25,000, mostly by under 15 µs.
+On IPv4 the IP ID shows that. On IPv6 the pair has the same sequence number, and nothing else did.
+
+| Option | Verdict |
+|---|---|
+| Judge the decoy's packets in the order of the kernel's stamps | Built first. In 1.4 million acknowledgements the stamps were swapped wherever the packets were. |
+| Let any acknowledgement go back within 1 ms | It would excuse a successor or a woken relay. |
+| Leave real decoys' packets unjudged | They are the check on the judge. |
+| Between two marked frames, the one that is behind and ahead in nothing was sent first (kept) | No relay's frame is marked. |
