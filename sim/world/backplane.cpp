@@ -44,6 +44,7 @@ std::string name_of(Kind kind) {
                                                   {Kind::kTagged, "Tagged"},
                                                   {Kind::kOrphan, "Orphan"},
                                                   {Kind::kPingRequest, "PingRequest"},
+                                                  {Kind::kReactions, "Reactions"},
                                                   {Kind::kCollect, "Collect"},
                                                   {Kind::kCollected, "Collected"},
                                                   {Kind::kMeasure, "Measure"},
