@@ -102,7 +102,8 @@ void Visitor::handle_decoy_record(ByteView data, Instant now) {
   for (const Piece& piece : *pieces) {
     state.milestones += state.milestones_in(piece);
     state.responses += piece.last ? 1 : 0;
-    state.answered |= piece.kind != Piece::Kind::kControl;
+    const bool is_opening = player().visit().claim_after > 0 && piece.stream == 1;
+    state.answered |= piece.kind != Piece::Kind::kControl && !is_opening;
     state.writer->handle_frame(piece.frame);
     if (FrameHeader::of(piece.frame).type == NGHTTP2_GOAWAY) {
       leave(now);
