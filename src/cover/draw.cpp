@@ -342,25 +342,6 @@ class Composer {
   Visit visit_;
 };
 
-// The relay takes over at the second request. If that is long in coming, it does at the client's
-// last record before then that follows the first answer.
-void put_off_takeover(Visit& visit) {
-  constexpr Duration kLatest = 1500ms;
-  const std::vector<Step>& client = visit.steps.client;
-  const std::vector<Step>& server = visit.steps.server;
-  const auto second = std::ranges::find(visit.parts, 1U, &Part::request);
-  const uint32_t last = second == visit.parts.end() ? visit.ending.client : second->step + 1;
-  for (uint32_t i = visit.first_request() + 1; i < last && client[i].nominal < kLatest; ++i) {
-    const bool opens_call = second != visit.parts.end() && i == second->step;
-    visit.claim_after = opens_call || client[i].after_peer > 0 ? i + 1 : visit.claim_after;
-  }
-  while (visit.claim_after > 0 && visit.preamble < visit.ending.server &&
-         server[visit.preamble].after_peer < visit.claim_after &&
-         server[visit.preamble].nominal <= client[visit.claim_after - 1].nominal + 20ms) {
-    ++visit.preamble;
-  }
-}
-
 }  // namespace
 
 Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random) {
@@ -383,8 +364,6 @@ Visit draw(const Profile& profile, Seed seed) {
   Visit visit = Composer(profile, seed).compose();
   if (seed.reception() > 0 && seed.reception() <= profile.receptions.size()) {
     recut(visit, profile.receptions[seed.reception() - 1]);
-  } else if (seed.is_late() && profile.protocol == Protocol::kHttp2) {
-    put_off_takeover(visit);
   }
   return visit;
 }

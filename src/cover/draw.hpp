@@ -31,9 +31,6 @@ struct Seed {
     return {(bits & ((uint64_t{1} << kReceptionAt) - 1)) | number << kReceptionAt};
   }
 
-  // Whether the real decoy serves the opening, where it speaks HTTP/2.
-  [[nodiscard]] bool is_late() const { return (bits >> 20) % 4 == 3 && getenv("ARMS") != nullptr; }
-
   static constexpr Duration kRoundTripUnit = 2ms;
   static constexpr int kReceptionAt = 54;
 };

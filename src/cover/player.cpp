@@ -48,8 +48,7 @@ Player Player::resume(Visit visit, PerSide<uint64_t> offsets, Instant now, Insta
 }
 
 uint64_t Player::take_over(size_t records, Instant now) {
-  const size_t passed =
-      visit_.claim_after > 0 ? visit_.preamble : std::min<size_t>(records, visit_.preamble);
+  const size_t passed = std::min<size_t>(records, visit_.preamble);
   if (side_ == Side::kClient) {
     times_.server.resize(passed + 1, now);
     peer_bytes_ = visit_.offset(Side::kServer, passed);

@@ -113,9 +113,6 @@ struct Visit {
   std::vector<Part> parts;
   // How many of the server's steps come before its answer to the first request.
   uint32_t preamble = 0;
-  // For a takeover after the opening: the claim waits for so many of the client's steps, and
-  // `preamble` counts all the server's steps that the real decoy's stand in for. Otherwise 0.
-  uint32_t claim_after = 0;
   // The bytes of that answer's head, if it shares a record with its body and with nothing else.
   uint16_t head = 0;
   // Where each side's closing steps start.

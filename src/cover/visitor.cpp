@@ -102,8 +102,7 @@ void Visitor::handle_decoy_record(ByteView data, Instant now) {
   for (const Piece& piece : *pieces) {
     state.milestones += state.milestones_in(piece);
     state.responses += piece.last ? 1 : 0;
-    const bool is_opening = player().visit().claim_after > 0 && piece.stream == 1;
-    state.answered |= piece.kind != Piece::Kind::kControl && !is_opening;
+    state.answered |= piece.kind != Piece::Kind::kControl;
     state.writer->handle_frame(piece.frame);
     if (FrameHeader::of(piece.frame).type == NGHTTP2_GOAWAY) {
       leave(now);

@@ -137,14 +137,6 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     if (const auto refusal = admit(now)) {
       return *refusal;
     }
-    if (const cover::Seed seed{found_->offer.seed}; seed.is_late()) {
-      claim_after_ = cover::draw(*profile_, seed).claim_after;
-      is_due_ = claim_after_ == 0;
-    }
-  }
-  is_due_ = is_due_ || find_late_record();
-  if (!is_due_) {
-    return follower_->is_orderly() ? Decision(Wait{}) : Outcome::kOddSegments;
   }
   if (decoy_has_answered()) {
     return follower_->is_orderly() ? Outcome::kDecoyAnswered : Outcome::kOddSegments;
@@ -164,26 +156,8 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!preamble_) {
     return Wait{};
   }
-  if (claim_after_ == 0) {
-    choose_reception();
-  }
+  choose_reception();
   return make_claim(notices.flow());
-}
-
-// From now on that record stands where the offer's did.
-bool Handoff::find_late_record() {
-  Reader records(follower_->client_bytes().subspan(found_->script_at));
-  size_t at = 0;
-  size_t end = found_->script_at;
-  for (uint32_t i = 0; i < claim_after_; ++i) {
-    records.bytes(3);
-    at = std::exchange(end, end + tls::kHeaderSize + records.prefixed(2).size());
-  }
-  if (records.ok()) {
-    found_->record_at = at;
-    found_->record_end = end;
-  }
-  return records.ok();
 }
 
 // The choice goes into the seed, and so into the will.

@@ -57,7 +57,6 @@ class Handoff {
   std::optional<Outcome> measure(const Tap& gate);
   std::optional<Outcome> admit(Instant now);
   void choose_reception();
-  bool find_late_record();
   [[nodiscard]] Instant finished_at() const;
   [[nodiscard]] bool decoy_has_answered() const;
   [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
@@ -76,9 +75,6 @@ class Handoff {
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};
   tcp::Distance distance_;
-  // The client's steps that a late claim waits for, and whether they have come.
-  uint32_t claim_after_ = 0;
-  bool is_due_ = true;
   std::shared_ptr<Calibration> calibration_;
   uint64_t jitter_seed_ = context_.random.u64();
   uint32_t passed_ = 0;

@@ -48,8 +48,8 @@ struct Trace {
 // Listens to a connection between a client and the real decoy, until a Connection takes it over.
 class Follower {
  public:
-  static constexpr size_t kMaxSegments = 250;   // each way
-  static constexpr int64_t kMaxBytes = 262144;  // each way
+  static constexpr size_t kMaxSegments = 128;  // each way
+  static constexpr int64_t kMaxBytes = 65536;  // each way
 
   // Times, here and below, are when the segment passed its tap, on the caller's clock.
   Follower(const Segment& syn, Instant syn_at, const Segment& syn_ack, Instant syn_ack_at);
