@@ -14,8 +14,10 @@ constexpr Duration kLongestBlockedWrite = 60s;
 constexpr Duration kLongestClose = 120s;
 constexpr Duration kBetweenCalls = 40us;
 // Between a server's read and its write, unless it loses its core.
-constexpr Duration kLongestWork = 500us;
-// Of the answers that took longer, those that lost the time before the read.
+constexpr Duration kLeastWork = 200us;
+constexpr Duration kLongestWork = 600us;
+// An answer that took longer than this has lost it, and so many of those did before the read.
+constexpr Duration kSlowAnswer = 900us;
 constexpr double kShareOfWaits = 0.6;
 
 }  // namespace
@@ -274,8 +276,9 @@ void Voice::receive(ByteView bytes, Instant at) {
 // An answer that takes milliseconds has mostly waited for a core, and then so has the read.
 void Voice::explain_slow_answer(Instant cause) {
   const Duration gap = write_at_ - cause;
-  if (gap > kLongestWork && gap < cover::kLongGap && context_.random.unit() < kShareOfWaits) {
-    connection_.hold_reads(write_at_ - Duration(context_.random.below(kLongestWork.count())));
+  if (gap > kSlowAnswer && gap < cover::kLongGap && context_.random.unit() < kShareOfWaits) {
+    const Duration spread(context_.random.below((kLongestWork - kLeastWork).count()));
+    connection_.hold_reads(write_at_ - kLeastWork - spread);
   }
 }
 
