@@ -57,7 +57,8 @@ double Calibration::take_lag(Comparison& comparison, Instant now) {
 
 void Calibration::follow(Comparison& comparison, Stretch& stretch, Instant now) {
   if (const double gain = take_gain(comparison, now); gain > 0) {
-    stretch.correct(std::exchange(comparison.own, {}), real(comparison.kind), gain);
+    stretch.correct(std::exchange(comparison.own, {}), real(comparison.kind), comparison.high,
+                    gain);
   }
 }
 

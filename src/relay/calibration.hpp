@@ -56,7 +56,7 @@ class Calibration {
   Comparison prompt_acks_{Kind::kBareAck, -600us, 300us, 1500};
   Comparison delayed_acks_{Kind::kBareAck, 38400us, 52ms, 200};
   Comparison acks_{Kind::kBareAck, -600us, 38400us, 600};
-  Comparison answers_{Kind::kAnswer, -600us, 38400us, 400};
+  Comparison answers_{Kind::kAnswer, -600us, 76800us, 400};
   Comparison sequels_{Kind::kSequel, -600us, 4800us, 600};
 
   double offset_us_ = 0;

@@ -56,7 +56,7 @@ Duration Stretch::operator()(Duration recorded) const {
 
 // Each knot compares the shares below it among delays of up to four times its own. Much longer ones
 // are another kind of work, and real visitors may ask for more or less of that.
-void Stretch::correct(const Delays& own, const Delays& real, double gain) {
+void Stretch::correct(const Delays& own, const Delays& real, Duration longest, double gain) {
   // Where a doubling of the delay spans a smaller share than this, the counts are mostly chance.
   constexpr double kLeastDensity = 0.015;
   // A difference that no stretch can remove must not wind one up, so each is drawn back to none.
@@ -68,7 +68,7 @@ void Stretch::correct(const Delays& own, const Delays& real, double gain) {
     const double all_own = own.below(4 * knot);
     const double all_real = real.below(4 * knot);
     double doublings = kPull * std::log2(1.0 * knot / source);
-    if (all_own > 0 && all_real >= 1) {
+    if (4 * knot <= longest && all_own > 0 && all_real >= 1) {
       const double error = real.below(knot) / all_real - own.below(knot) / all_own;
       const double density = (real.between(knot / 2, 2 * knot) + own.between(knot / 2, 2 * knot)) /
                              (all_real + all_own) / 2;

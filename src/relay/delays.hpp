@@ -38,8 +38,8 @@ class Stretch {
   Stretch();
 
   [[nodiscard]] Duration operator()(Duration recorded) const;
-  // Moves `gain` of the way towards what would make `own` like `real`.
-  void correct(const Delays& own, const Delays& real, double gain);
+  // Moves `gain` of the way towards what would make `own` like `real`, below `longest`.
+  void correct(const Delays& own, const Delays& real, Duration longest, double gain);
 
  private:
   static constexpr size_t kKnots = 8;
