@@ -18,7 +18,7 @@ from lab.runtime import BIN, in_parallel, run
 
 WARM_UP_SECONDS = 4
 # A crowd that fills a core without offloads. Many more would only starve each other of the rest.
-CLIENTS = {"bulk": 32, "100k": 10}
+CLIENTS = {"bulk": 32, "100k": 24}
 WON = 'refract_relay_handoffs_total{outcome="won",reason=""}'
 # An allowance, not a bound: that is `max_megabytes`.
 BUFFER_PER_TUNNEL = 64 << 10
