@@ -157,6 +157,12 @@ class Plan:
         return {host.name: host for host in [*hosts, *self.decoys, self.origin, self.abroad]
                 if not here or host.name in here}
 
+    @cached_property
+    def by_address(self) -> dict[str, Host]:
+        """With the catalogue's sites."""
+        return {address: host for host in (*self.hosts.values(), *self.sites)
+                for address in host.addresses}
+
     def sites_on(self, host: Host) -> list[Host]:
         """Those of the catalogue, without the decoy's own."""
         return [site for site in self.sites[len(self.decoys):] if site.machine == host.name]

@@ -79,7 +79,7 @@ class Attempts:
     """The proxies' flows on routes that have a gate."""
 
     def __init__(self, lab: Lab) -> None:
-        hosts = {address: host for host in lab.plan.hosts.values() for address in host.addresses}
+        hosts = lab.plan.by_address
         self._flows = []
         for key, logged in labels.client_flows(lab).items():
             client = hosts[key.client_ip]

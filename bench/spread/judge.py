@@ -54,7 +54,7 @@ def _with_cuts(history: Changes, faults: list[Fault]) -> Changes:
 
 def _met_a_dark_link(plan: Plan, flow: Row, faults: list[Fault]) -> bool:
     """A tap without power takes its link down until the routes avoid it."""
-    hosts = {address: host for host in plan.hosts.values() for address in host.addresses}
+    hosts = plan.by_address
     taps = route(plan, Conditions(), hosts[flow["client_ip"]], hosts[flow["decoy_ip"]])
     return any(fault.kind == "wipe" and fault.host in (*taps.up, *taps.down)
                and flow["start_ns"] - 3 * _SECOND < fault.start_ns < flow["end_ns"]

@@ -152,7 +152,7 @@ def _sample(lab: Lab, cores: Cores, stop: Event) -> None:
 def _share_cores(parts: list[str]) -> Cores:
     """A tap or a relay that has a machine to itself gets cores that the links keep off."""
     cores = sorted(os.sched_getaffinity(0))
-    wanted = {"relay": 1, "tap": CORES // 4}.get(parts[0].rstrip(digits), 0)
+    wanted = {"relay": 1, "tap": CORES // 3}.get(parts[0].rstrip(digits), 0)
     others = len(cores) - wanted if len(parts) == 1 and CORES > 1 else len(cores)
     return Cores(cores[others:], cores[:others])
 

@@ -38,7 +38,7 @@ class History:
         self._record = record
         self._times = [time_ns for time_ns, _ in record.conditions]
         self._route = cache(self._route_under)
-        self.hosts = {a: host for host in record.plan.hosts.values() for a in host.addresses}
+        self.hosts = record.plan.by_address
 
     def _route_under(self, index: int, client: Host, decoy: Host) -> Route:
         return route(self._record.plan, self._record.conditions[index][1], client, decoy)

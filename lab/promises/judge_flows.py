@@ -64,7 +64,7 @@ class FlowJudge:
 
     def _decoy(self, flow: Row) -> str:
         host = self._history.hosts.get(flow["decoy_ip"])
-        return host.name if host else ""
+        return host.machine if host else ""
 
     def _handoff(self, flow: Row) -> Handoff | None:
         return self._record.handoffs.get((key_of(flow), flow["client_isn"]))
@@ -208,7 +208,7 @@ class FlowJudge:
             self._verdict.note("harmed", flow)
 
     def judge(self, flow: Row) -> None:
-        if self._history.hosts.get(flow["decoy_ip"]) not in self._record.plan.decoys:
+        if self._history.hosts.get(flow["decoy_ip"]) not in self._record.plan.sites:
             self._verdict.note("direct", flow)
             return
         if "old_connection" in flow["events"] and not flow["server_sent"]:
