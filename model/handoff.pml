@@ -105,6 +105,7 @@ end:
       :: else -> give_up()
       fi
     }
+  :: d_step { relay == CLAIMING && !with(NO_GUESSING) -> close_sent[1] = true; move_on(DONE) }
   :: d_step { relay == OWNING -> handle_emit(1) }
   :: d_step { relay == OWNING -> close_sent[1] = true; move_on(DONE) }
   :: d_step {
@@ -132,7 +133,8 @@ end:
       remembers[2] = true
     }
   :: d_step {
-      own_sent[2] && !close_sent[2] && (all_taps(knows_successor) || !with(ASKING)) ->
+      own_sent[2] && !close_sent[2] && (all_taps(knows_successor) || !with(ASKING)) &&
+      (!reset_as_orphan || !with(LAST_SUCCESSION)) ->
       assert(all_taps(is_still_open)); /* that tap may have had the client reset */
       handle_emit(2)
     }
@@ -194,7 +196,18 @@ end:
       custody_epoch = taps[t].epoch
     }
   :: d_step {
-      /* The owner has left the gate's doubt unanswered, and a relay resets the client. */
+      /* The flow is an orphan for too long, and a relay resets the client through this tap. */
+      t != gate && taps[t].phase == OWNED && !taps[t].wiped && !remembers[1] && !succeeded ->
+      taps[t].phase = CLOSED;
+      reset_as_orphan = true
+    }
+  :: d_step {
+      t == gate && is_tentative(t) && !with(NO_TAKING_BACK) ->
+      handed_off = acted;
+      taps[t].phase = RELEASED
+    }
+  :: d_step {
+      /* Or through the gate, which may do so at any time. */
       t == gate && taps[t].phase == OWNED && taps[t].used && !taps[t].wiped ->
       taps[t].phase = CLOSED;
       taps[t].muted = true;
@@ -205,7 +218,8 @@ end:
       handle_release(t) /* an expired entry still shows that no claim won */
     }
   :: d_step {
-      taps[t].phase == WATCHED && may_expire && !taps[t].is_gate && all_taps(can_answer) ->
+      taps[t].phase == WATCHED && (may_expire || relay == DONE) && !taps[t].is_gate &&
+      all_taps(can_answer) ->
       hear_inquiry(t)
     }
   :: d_step { taps[t].phase == RELEASED && drained -> forget(t) }
@@ -225,6 +239,7 @@ end:
     /* Requests are repeated until every tap has the last of them, and then they die out. */
     relay == DONE && own_sent[2] == close_sent[2] && all_taps(is_quiet) ->
     drained = true;
+    reset_as_orphan = false;
     watch_sent = false; claim_sent = false; will_sent = false;
     release_sent = false;
     remembers[1] = false; remembers[2] = false; custody_phase = NONE; custody_epoch = 0; losses = 0;

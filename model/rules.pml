@@ -19,12 +19,15 @@
 #define BY_SEQUENCE 110    /* P1 is judged by sequence range, not by when a packet left */
 #define LOCAL_CLOCKS 120   /* a lease runs on the clock of the tap that holds it */
 #define MUTED 210          /* a gate that has had the client reset passes nothing more */
+#define LAST_SUCCESSION 211 /* no successor speaks once any tap may have ended an orphan */
 #define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
 #define ASKING 221         /* a successor is mute until the taps have taken its owner notice */
 #define TENTATIVE 230      /* an unused grant resets no decoy */
 #define UNCOPIED 231       /* and is copied as a watch */
 #define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */
 #define INQUIRY 233        /* only a gate ends a watch without asking the others */
+#define NO_TAKING_BACK 234 /* clause open-claim: a gate never lets an unused grant lapse */
+#define NO_GUESSING 235    /* nor does a relay end a flow whose claim is unanswered */
 #define CATCH_UP 240       /* a wiped tap has the other taps' entries before it forwards */
 #define REPEATED_NOTICES 241 /* and the relays' notices */
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */

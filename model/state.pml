@@ -81,4 +81,5 @@ byte losses = LOSSES; /* of a tap's or a relay's memory */
 bool handed_off; /* false again if the grant dies unused */
 bool acted; /* a tap has had an owner's notice or packet */
 bool succeeded, gate_was_wiped, gate_has_reset;
+bool reset_as_orphan; /* through another tap, when no successor had come in time */
 byte heard_to; /* the highest decoy packet that any tap let through */

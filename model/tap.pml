@@ -15,6 +15,7 @@ inline let_through(packet) {
 
 inline reset_decoy() {
   assert(acted); /* P4: the flow could still turn out plain */
+  assert(handed_off || gate_was_wiped); /* or be plain, but for the clause late-owner */
   if
   :: may_lose_reset -> may_lose_reset = false
   :: decoy_alive = false
@@ -151,8 +152,17 @@ inline take_notice_of(t, owner) {
 
 #define can_answer(t) (!taps[t].wiped && !is_tentative(t))
 
-/* A tap whose watch nobody has ended has asked the others, after the time for claims. */
+/* A tap whose watch nobody has ended has asked the others, after the time for claims or once its
+ * relay is gone. A gate ends its own watch before it answers. */
 inline hear_inquiry(t) {
+  if
+  :: taps[0].is_gate -> handle_release(0)
+  :: else
+  fi;
+  if
+  :: taps[1].is_gate -> handle_release(1)
+  :: else
+  fi;
   take_copies(t);
   handle_release(t)
 }
@@ -162,6 +172,7 @@ inline handle_emit(epoch_of_sender) {
   :: !taps[gate].wiped && taps[gate].is_gate && silences(gate) &&
      !(taps[gate].muted && with(MUTED)) && (taps[gate].epoch == epoch_of_sender || !with(EPOCHS)) ->
     assert(!gate_has_reset); /* a server with no socket says nothing more */
+    assert(!reset_as_orphan);
     acted = true;
     taps[gate].used = true;
     assert(handed_off && succeeded == (epoch_of_sender == 2)); /* one voice at a time */
