@@ -132,3 +132,50 @@ all that waited was dropped, and the abort took the next ID. Now the first waiti
 
 A gate was cut off for 1.5 s, its owner was paused just before it came back, and on waking the owner gave up its flows without having asked. The guard against this existed for
 rule 1, but its clock was never set after start-up. An owner now has to have run for 80 ms.
+
+## Dead flows that drew no reset
+
+This was the simulator's largest kind: 226 in 24 million handoffs. A tap counted 3 s of doubt from the first repeated segment that *it* saw, so a new route or a wipe began the count again,
+and with the client backing off, the next try was 11 s away. Each trace had the same two facts in it, which every tap knew long before: the owner was gone, and no successor had come.
+
+| Option | Verdict |
+|---|---|
+| The tap that doubts tells the others | Not built. The doubt still dies with a tap that is wiped in its 3 s, and nothing starts before a client tries twice. |
+| Taps inquire about every orphan | Not built. A relay's crash would cost a datagram for each flow and pair of taps, at the worst time. |
+| Each tap goes by when it last heard the relay | Not built. A second restart, or a wipe of the tap, hides the first. |
+| **The entry holds the time at which the flow lost its relay, and copies carry it (c7dafd2)** | Kept. Runs with a missing reset fell from 11 to 0 in 2,000 (`--seed 800000`). |
+
+With that, a tap no longer needs to close a flow whose owner pings. A relay that lacks the flow says so, and the second round of doubt went, with the judges' excuse for a cut of the client's tap.
+
+Three wrong guesses followed, each of them that a tap may count time in which it could not have heard of a successor. One that hears but cannot send is sent no notices. One that is
+cut off finds every owner gone. And one that comes back may meet a successor that is stalled. The lab found the second, which the simulator's short pauses had hidden.
+
+`open-claim` was the rest. Taking an unused grant back after a time, and ending the flow after a time, both fail in the model. A second phase only moves the doubt to its own reply. So it became a clause.
+Two things around it were avoidable: a repeat of a claim could win seconds late, only to be released, and a grant that was confirmed late ended its flow.
+
+### What else the campaigns found
+
+12 million handoffs, half of them with denser faults than the default.
+
+| Faults needed | Bug | Fix |
+|---|---|---|
+| A cut of 65 to 80 ms | A flow stopped repeating its claim to a silent gate, and no tick saw that silence, so none reminded it. It hung. | It looks again after two ticks. |
+| Gate wiped under a claim | The taps waited 5 s for a relay that had forgotten the flow. The next fault then cost its page. | The relay disowns it. |
+| Client's tap cut for 11 s | The relay played a loss on the client's last try. Or its own next try was due after the client's 30 s. | No played loss there; it takes the tap's report. |
+| Route moved, relay killed | A bare ACK behind a lost FIN passed for a byte, so the successor sent a reset, and too soon. | The FIN corrects the report, which is dated by its ACK too. |
+| Relay paused | A closed flow's TCP answered 1.6 s late. | It is released. |
+| Reordering, as IP IDs wrap | The ID 0 never counted as overtaken, so 1 was used twice. | It does. |
+
+### A station with one tap
+
+Runs of 300 in which the decoy was heard (`refract-sim --taps 1 --seed 43000000`):
+
+| | All | With an owner that still knew the flow |
+|---|---|---|
+| Before | 100 | 54 |
+| A wiped tap waits for silent relays | 59 | 0 |
+| And entrusts every owned flow | 42 | 0 |
+| **To relays other than its owner** | 32 | 0 |
+
+In those that were traced, the tap lost power and the owner died before it was back. The copy had not been made, because the flow was new or the daemon was away, or its keepers died too.
+The simulator's small table flatters custody: a real tap finds a flow within 10 s, and keeps about 1,000 entrusted. Only copies from relay to relay would close this, and relays do not talk to each other.
