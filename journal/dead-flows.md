@@ -94,6 +94,16 @@ Lone faults and no loss, 40 runs each. The share of IPv4 flows that skip an ID:
 Packets that a relay sends to a gate that is cut off are lost, and an ordinary flow loses nothing then. The gate could number the packets itself, but a hole in the bytes with no hole in the IDs is a pattern that no
 server sends. To send the lost packets again, the relay would have to keep a copy of each, and the flow would still stall where an ordinary one does not. Neither was built.
 
+On a lossy backplane the cure is to repeat. The lab's `loss-1` and `loss-2`, one run each:
+
+| Copies of each Emit | Flows that skip an IP ID at 1% loss | At 2% |
+|---|---|---|
+| Two | 3.5% | 12% |
+| **Three (1a26b21)** | 3.5% on the same seed; 1.3% on another | 0.6% |
+
+With two, skips came evenly, as both copies of one Emit in 10,000 were lost. With three they come only in bursts, while the shard repeats nothing: in the 3 s that it needs to notice the loss,
+and for a second or two now and then, on that first seed mostly to one user. Whether its shard had grown too busy to repeat or its count of lost pings had dipped was not traced.
+
 ## Wrong guesses
 
 - That custody could ride on the relay's notices, which go to every tap. It multiplied the taps' repeats by the number of taps.

@@ -63,3 +63,12 @@ a grant that was used 12 s late. Under the old judge, 10,066,930 handoffs at `9b
 
 A model that had written neither the judges nor the protocol read both against the old test for hung flows. It found three places too lenient, and each was tightened before the published run: a stall after any
 abort was excused, a cut of the client's tap counted after 2 s and not 6, and the simulator let a missing reset pass as a rare flaw.
+
+## False convictions in later runs
+
+| Convicted of | What had happened | Change |
+|---|---|---|
+| `leak` | The flow's first SYN passed before the checker began. Its second crossed the decoy's own second SYN-ACK, which thus seemed to come from nowhere. | Such a flow is left out. |
+| `died_without_cause` | Its client's tap was cut off for 8 s, and its gate was wiped before the client's next try, 12.3 s after its last packet. | The span for a cause allows for that back-off. |
+
+An IP ID that comes within the allowed millisecond no longer counts as skipped. No run had convicted one, but relays now reorder packets as their decoys' paths do, and after a crash one skip fails the check.
