@@ -54,12 +54,12 @@ def operator(tmp_path_factory):
 
 def test_a_file_of_names_is_listed_and_a_bad_one_is_named(operator):
     first, *others = wanted = sorted(operator.names, reverse=True)
-    lines = ["\ufeff# ours", "rank,site", f"1.0,HTTPS://{first.upper()}/", ", ".join(others), first,
-             "blocked.example"]
+    lines = ["\ufeff# ours", "rank,site", f"1.0,HTTPS://{first.upper()}/",
+             ", ".join(["#N/A", *others]), first, "blocked.example"]
     (operator.folder / "names").write_text("\r\n".join(lines))
     said = operator.ctl("decoy", "survey", "--file", "names", *QUICK, ok=False)
     assert said.count("good for") == 4 and "refused    blocked.example" in said
-    assert 'Left out 3 number(s) or word(s) with no dot, such as "rank"' in said
+    assert 'Left out 4 number(s) or word(s) with no dot, such as "rank"' in said
     assert "1 of 5 sites" in said
     assert list(operator.listed()) == wanted
     operator.ctl("bundle")

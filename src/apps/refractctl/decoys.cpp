@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/decoys.hpp"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "apps/refractctl/commands.hpp"
@@ -130,7 +131,11 @@ void list_decoy(const io::FleetFiles& files, FleetText& text, const config::Flee
 }
 
 void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle) {
-  const std::string text = io::read_text(path);
+  std::string text = io::read_text(path);
+  // What a spreadsheet puts in a cell that it cannot compute begins no comment.
+  for (const std::string error : {"N/A", "REF!", "VALUE!", "NAME?", "NUM!", "DIV/0!"}) {
+    absl::StrReplaceAll({{"#" + error, error}}, &text);
+  }
   size_t number = 0;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     ++number;
