@@ -45,7 +45,7 @@ Two faults showed in the simulator, 14 times in ten million handoffs.
 
 | Streams | Cause | Rule now |
 |---|---|---|
-| Had not ended after 100 s | One decoy lay so near its gate that it won most races. Each loss passed for a refusal by the station, and each rare win cleared its record, so the pause for all decoys stayed at 3 s. | A decoy's failure counts against the station only if no other that works is taken over half as often again. |
+| Had not ended after 100 s | One decoy lay so near its gate that it won most races. Each loss passed for a refusal by the station, and each rare win cleared its record, so the pause for all decoys stayed at 3 s. | A decoy that often loses is blamed itself while another nearly always wins. Comparing the two rates by their ratio excused too much of a real overload. |
 | Failed though their relay lived | A SYN that was never answered kept passing its address's turn to IPv6, which led nowhere, for 30 s. | A flow speaks only for the turn in which it began. |
 
 ## A relay without power

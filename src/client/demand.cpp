@@ -14,50 +14,61 @@ struct Guess {
 };
 
 // A new stream is most often a TLS connection: a request follows its handshake, and then answers.
-constexpr Guess kRequest{380, 2.5F, 1.2F};
-constexpr Guess kAnswers{53e3, 3.6F, 5.9F};
+constexpr Guess kRequest{510, 1.8F, 0.87F};
+constexpr Guess kAnswers{35e3, 3.2F, 4.1F};
 constexpr size_t kMostOpened = 16;
 // A burst begins with a few exchanges, which fetch a document. That names further objects.
-constexpr Guess kOpening{4.2F, 2.2F, 6.4F};
-constexpr Guess kObjects{270e3, 12, 13};
-constexpr Guess kObjectRequests{1900, 8.8F, 6.8F};
+constexpr Guess kOpening{3.8F, 1.6F, 5.9F};
+constexpr Guess kObjects{380e3, 11, 12};
+constexpr Guess kObjectRequests{2100, 7.5F, 7.4F};
 // The more of a page has come, the less of that is still to come.
-constexpr float kFirstWave = 910e3;
+constexpr float kFirstWave = 800e3;
 // For each byte of a request.
-constexpr Guess kReplies{46, 1.9F, 4.1F};
-constexpr float kLongestRequests = 770;
+constexpr Guess kReplies{44, 1.9F, 3.9F};
+constexpr float kLongestRequests = 760;
 constexpr float kMostRequests = 3500;
 // An answer follows what a program wrote, and often the program's next word follows that.
-constexpr Guess kRejoinder{1.6F, 0.77F, 4};
+constexpr Guess kRejoinder{1.5F, 0.58F, 3.3F};
 constexpr float kLastRejoinder = 5e6;
 // Once a wave of objects is through, the browser asks for the next. For each byte of the last.
-constexpr Guess kNextRequests{0.92F, 0.33F, 6.1F};
-constexpr Guess kNextBytes{430, 0.59F, 3.2F};
-constexpr Guess kNextWave{0.08F, 1.6F, 7.8F};
+constexpr Guess kNextRequests{0.93F, 0.4F, 5.2F};
+constexpr Guess kNextBytes{420, 0.52F, 3.1F};
+constexpr Guess kNextWave{0.2F, 1.2F, 9.2F};
 // The larger a page has grown, the less likely is another wave.
 constexpr float kLastWave = 1.3e6;
+// What has just been announced is most likely the start of more, since origins begin slowly too.
+constexpr Guess kSequel{0.21F, 0.67F, 1.9F};
+constexpr Duration kSequelLife = 60ms;
 // A backlog gets this share of the link in the end, whatever room there is for it yet.
-constexpr float kLeastShare = 0.26F;
+constexpr float kLeastShare = 0.35F;
 // Exchanges a second while there is a backlog, which needs acknowledgements and credit.
-constexpr float kBacklogExchanges = 0.095F;
+constexpr float kBacklogExchanges = 0.078F;
 // Times are in round trips of this length, and only in part in the real ones.
 constexpr float kUsualRoundTrip = 0.08F;
-constexpr float kRealShare = 0.61F;
+constexpr float kRealShare = 0.44F;
 
 // A host of which nothing is known may serve pages of any size. Guesses shrink for lighter ones.
 constexpr float kWholePage = 360e3;
 // A second matters less in a large page than in a small one.
-constexpr float kPagePatience = 1.6F;
-constexpr float kSmallPage = 1.7e6;
-constexpr float kPatienceGrowth = 0.25F;
-constexpr float kPageWire = 1.5F;
+constexpr float kPagePatience = 1.1F;
+constexpr float kSmallPage = 1.9e6;
+constexpr float kPatienceGrowth = 0.6F;
+// It matters less, too, once a page has been long in coming.
+constexpr float kSlowPage = 3.1F;
+constexpr float kSlowPower = 4.2F;
+constexpr float kSlowPatience = 1.6F;
+constexpr float kPageWire = 2;
 // The guesses overrate light visits, many of which would serve the same few exchanges.
-constexpr float kPageSurcharge = 2.2F;
+constexpr float kPageSurcharge = 1.2F;
 // Cover for a page that is far smaller than a visit would be many times its size.
 constexpr float kTinyPage = 100e3;
-constexpr float kTinyPatience = 1.5F;
+constexpr float kTinyPatience = 2;
 
 constexpr Duration kQuietAfter = 3s;
+// A stream that opens this late in a burst, or after so many, is for the next page, though the user
+// never paused.
+constexpr Duration kLongestPage = 10s;
+constexpr size_t kMostPageStreams = 16;
 constexpr Duration kWaveLife = 650ms;
 constexpr Duration kRequestLife = 150ms;
 constexpr float kLastWords = 1000;
@@ -79,13 +90,17 @@ constexpr float kChatting = 1.6F;
 // it is not held back. Its sender may wait for a window, so more follows what is in sight.
 constexpr float kBulkDown = 2.4e6;
 constexpr float kBulkUp = 140e3;
+// What follows a long login, such as ssh's, is one from its start. sftp opens its window only as
+// fast as its first bytes arrive.
+constexpr size_t kLoginTurns = 7;
+constexpr float kLoginBytes = 10e3;
 constexpr size_t kBulkStreams = 2;
 constexpr Duration kPageSpan = 6s;
 constexpr float kDownloadPatience = 0.65F;
-constexpr float kUploadPatience = 1.4F;
+constexpr float kUploadPatience = 2;
 constexpr float kBulkWire = 2;
 constexpr float kDownloadExcess = 1.5F;
-constexpr Guess kMoreDown{0.53F, 2.6F, 8.7F};
+constexpr Guess kMoreDown{0.8F, 2.6F, 8.7F};
 constexpr Guess kMoreUp{1, 0.74F, 6.5F};
 constexpr float kDownloadExchanges = 0.4F;
 constexpr float kUploadExchanges = 0.12F;
@@ -127,10 +142,18 @@ float through_in(const Demand& demand, const Series& room) {
 }  // namespace
 
 DemandModel::DemandModel(std::shared_ptr<History> history)
-    : history_(std::move(history)), wave_(kWaveLife), writes_(kWaveLife), requests_(kRequestLife) {}
+    : history_(std::move(history)),
+      wave_(kWaveLife),
+      latest_(kSequelLife),
+      writes_(kWaveLife),
+      requests_(kRequestLife) {}
 
 void DemandModel::opened_stream(const std::string& host, const tunnel::Tunnel& tunnel,
                                 Instant now) {
+  if ((now - burst_.began > kLongestPage || burst_.streams == kMostPageStreams) &&
+      !is_small_talk()) {
+    begin_burst(host, tunnel, now);
+  }
   spoke(host, tunnel, now);
   if (opened_.size() == kMostOpened) {
     opened_.pop_front();
@@ -151,6 +174,9 @@ void DemandModel::wrote(const std::string& host, size_t bytes, const tunnel::Tun
   if (tunnel.unsent() <= bytes) {
     sending_since_ = now;
   }
+  if (apart && burst_.down < kLoginBytes && burst_.streams == 1) {
+    ++burst_.turns;
+  }
   if (apart && is_small_talk()) {
     keys_.add(1, now);
     lines_.add(1, now);
@@ -167,19 +193,25 @@ void DemandModel::spoke(const std::string& host, const tunnel::Tunnel& tunnel, I
   const bool drawn_out = burst_.up + burst_.down < kSmallTalk && now - burst_.began > kTalkLength &&
                          (opened_.empty() || now - opened_.back() > kTalkLength);
   if (paused || drawn_out || (is_small_talk() && host != burst_.host)) {
-    if (!burst_.host.empty()) {
-      history_->note(burst_.host, burst_.up + burst_.down, now);
-    }
-    observe(tunnel, now);
-    burst_ = {host, now, history_->bytes_of(host).value_or(kWholePage)};
+    begin_burst(host, tunnel, now);
   }
   last_active_ = last_spoke_ = now;
+}
+
+void DemandModel::begin_burst(const std::string& host, const tunnel::Tunnel& tunnel, Instant now) {
+  if (!burst_.host.empty()) {
+    history_->note(burst_.host, burst_.up + burst_.down, now);
+  }
+  observe(tunnel, now);
+  burst_ = {host, now, history_->bytes_of(host).value_or(kWholePage)};
+  last_active_ = now;
 }
 
 void DemandModel::observe(const tunnel::Tunnel& tunnel, Instant now) {
   const uint64_t announced = std::max(announced_, tunnel.counters().user_bytes + tunnel.awaited());
   const auto fresh = static_cast<float>(announced - std::exchange(announced_, announced));
   wave_.add(fresh, now);
+  latest_.add(fresh, now);
   // Pushes that come often, and do not fit one record, are best served as a chat is.
   if (fresh > 0 && fresh < kPushBytes && now - last_active_ >= kQuietAfter) {
     lines_.add(1, now);
@@ -198,7 +230,8 @@ bool DemandModel::is_small_talk() const {
 bool DemandModel::is_bulk(Instant now) const {
   const bool in_page =
       burst_.streams > kBulkStreams && now - opened_[opened_.size() - kBulkStreams] < kPageSpan;
-  return !in_page && (burst_.down > kBulkDown || burst_.up > kBulkUp);
+  const float least_down = burst_.turns >= kLoginTurns ? kLoginBytes : kBulkDown;
+  return !in_page && (burst_.down > least_down || burst_.up > kBulkUp);
 }
 
 Demand DemandModel::predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now) {
@@ -259,6 +292,7 @@ void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant no
   expect(demand.exchanges, kRejoinder, std::exp(-burst_.down / kLastRejoinder), last_spoke_);
   expect(demand.expected.down, kReplies,
          weight * std::min(requests_.at(last_spoke_), kMostRequests), last_spoke_);
+  expect(demand.expected.down, kSequel, latest_.at(now), now);
   if (demand.down > kPushBytes) {
     const float end = through_in(demand, setting.supply.down);
     const float chance = std::exp(-burst_.down / kLastWave);
@@ -269,9 +303,12 @@ void DemandModel::expect_page(Demand& demand, const Setting& setting, Instant no
   }
   demand.wire_per_useful = kPageWire;
   demand.surcharge = kPageSurcharge;
+  const float slow =
+      std::min(std::pow(ratio(now - burst_.began, 1s) / kSlowPage, kSlowPower), 1.0F);
   demand.patience = size < kTinyPage
                         ? kTinyPatience
-                        : kPagePatience * std::pow(1 + burst_.down / kSmallPage, kPatienceGrowth);
+                        : kPagePatience * std::pow(1 + burst_.down / kSmallPage, kPatienceGrowth) *
+                              (1 + kSlowPatience * slow);
 }
 
 void DemandModel::expect_bulk(Demand& demand, Instant now) const {

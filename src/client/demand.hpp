@@ -69,9 +69,12 @@ class DemandModel {
     float up = 0;
     float down = 0;
     size_t streams = 0;
+    // How often the program spoke on its one new stream before much had been answered.
+    size_t turns = 0;
   };
 
   void spoke(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
+  void begin_burst(const std::string& host, const tunnel::Tunnel& tunnel, Instant now);
   void observe(const tunnel::Tunnel& tunnel, Instant now);
   [[nodiscard]] bool is_small_talk() const;
   [[nodiscard]] bool is_bulk(Instant now) const;
@@ -90,6 +93,7 @@ class DemandModel {
   // All that the relay has announced, and the latest of it.
   uint64_t announced_ = 0;
   Fading wave_;
+  Fading latest_;
   // The latest of what programs have written, and of that what may be requests.
   Fading writes_;
   Fading requests_;

@@ -9,10 +9,10 @@ constexpr float kMegabyte = 1e6;
 // A flow costs the station as much as this many bytes more.
 constexpr float kFlowBytes = 36e3;
 // The bytes of a visit that Demand::surcharge is paid on.
-constexpr float kSurcharged = 170e3;
+constexpr float kSurcharged = 120e3;
 
 // The share of the expected bytes that really come is spread wide.
-constexpr std::array<float, 3> kScenarios{0.18F, 1.0F, 0.46F};
+constexpr std::array kScenarios{0.22F, 0.55F};
 
 // What a second with a queue is worth. The user waits for its last byte, so a short queue counts
 // for more than its share: for half of `most` at `half` bytes.
@@ -21,15 +21,15 @@ struct Queueing {
   float half;
   float per_megabyte;
 };
-constexpr Queueing kDownward{2.5F, 240e3, 2.2F};
-constexpr Queueing kUpward{1.1F, 830, 0.6F};
+constexpr Queueing kDownward{2.5F, 210e3, 2.1F};
+constexpr Queueing kUpward{1.6F, 770, 0.69F};
 // The share of the link's peak rate that flows can be expected to fill.
-constexpr float kLinkShare = 1.2F;
+constexpr float kLinkShare = 1.3F;
 
 // A short exchange: a request one way, a handshake flight or a small answer the other.
-constexpr float kRequestBytes = 520;
-constexpr float kAnswerBytes = 9900;
-constexpr float kAnswerWeight = 1.1F;
+constexpr float kRequestBytes = 590;
+constexpr float kAnswerBytes = 9200;
+constexpr float kAnswerWeight = 0.96F;
 constexpr float kLongestWait = 0.71F;
 
 // Every stratum is played in the end, so a card's own size counts only in part toward its price.
@@ -45,7 +45,7 @@ constexpr Duration kReliefSpan = 3200ms;
 
 // In seconds: how long a line may wait for room, and by how much a visit must shorten the time in
 // which it would wait for longer.
-constexpr float kLineWait = 1.8F;
+constexpr float kLineWait = 1.6F;
 constexpr float kLeastGain = 0.75F;
 
 struct Queue {

@@ -18,8 +18,9 @@ constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
 // One that has never worked gets its next try no sooner.
 constexpr Duration kTryAgain = 30s;
-// A decoy is at fault itself once another's flows are taken over this many times as often.
-constexpr float kOutclassed = 1.5F;
+// A decoy is at fault itself if its win rate is poor while another's is clean.
+constexpr float kPoorRate = 0.66F;
+constexpr float kCleanRate = 0.95F;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
                                Kind::kPages, Kind::kLightPages, Kind::kDownloads};
@@ -295,9 +296,11 @@ Duration WorkingSet::round_trip() const {
 }
 
 bool WorkingSet::is_dependable(const Decoy& decoy) const {
-  return decoy.has_worked() && std::ranges::none_of(offered_, [&](const auto& other) {
-           return other->works() && other->win_rate() > kOutclassed * decoy.win_rate();
-         });
+  const auto is_clean = [](const auto& other) {
+    return other->works() && other->win_rate() > kCleanRate;
+  };
+  return decoy.has_worked() &&
+         (decoy.win_rate() >= kPoorRate || std::ranges::none_of(offered_, is_clean));
 }
 
 bool WorkingSet::has_untried(Kind kind) const {

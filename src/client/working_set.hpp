@@ -38,7 +38,8 @@ class WorkingSet {
   std::shared_ptr<Decoy> stand_in(const std::shared_ptr<Decoy>& chosen);
   // Of the nearest that works.
   [[nodiscard]] Duration round_trip() const;
-  // It has worked, and about as often as any. So if it fails, the station is more likely the cause.
+  // It has worked, and has not done badly where another does well. So if it fails, the station is
+  // more likely the cause.
   [[nodiscard]] bool is_dependable(const Decoy& decoy) const;
   [[nodiscard]] float hope() const { return candidates_.hope(); }
   // Some that could be tried at once have not been.
