@@ -100,26 +100,13 @@ void Decoy::broke_down(Instant started, Instant now) {
   }
 }
 
-// The first may have been a pause of the relay's.
-void Decoy::raised_false_alarm(Instant now) {
-  if (++false_alarms_ > 1) {
-    shunned_until_ = now + rest(3 + 2 * false_alarms_);
-  }
-}
-
 void Decoy::pardon() {
   failures_ = 0;
   rests_until_ = Instant::min();
 }
 
-void Decoy::forget_failures() {
-  pardon();
-  false_alarms_ = 0;
-  shunned_until_ = Instant::min();
-}
-
 void Decoy::forget_network() {
-  forget_failures();
+  pardon();
   breakdowns_ = 0;
   down_until_ = Instant::min();
 }

@@ -13,7 +13,7 @@ namespace refract::client {
 
 // One decoy as this client knows it: the visits that it owes, its tickets, and whether flows to it
 // are taken over from this network.
-class Decoy : public std::enable_shared_from_this<Decoy> {
+class Decoy {
  public:
   // Throws Error if the starter profile is bad. Flows to one that is not `likely` to work are not
   // counted on until one has.
@@ -51,12 +51,8 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   void failed(Instant started, Instant now);
   // The handshake failed, which no relay can be blamed for.
   void broke_down(Instant started, Instant now);
-  // Its flows failed and their relay was blamed, but that relay has turned out to be alive.
-  void raised_false_alarm(Instant now);
-  // Its failures may have been a dead relay's. False alarms stay on its record.
+  // Its failures may have been a dead relay's, or the station's.
   void pardon();
-  // The station was at fault.
-  void forget_failures();
   // After a change of network, or a sleep.
   void forget_network();
 
@@ -66,9 +62,7 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   [[nodiscard]] bool has_worked() const { return worked_; }
   [[nodiscard]] bool is_counted_on() const { return worked_ || (likely_ && !only_failed()); }
   [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
-  [[nodiscard]] Instant rests_until() const {
-    return std::max({rests_until_, shunned_until_, down_until_});
-  }
+  [[nodiscard]] Instant rests_until() const { return std::max(rests_until_, down_until_); }
 
   // The number of the last flow to it, among all the client's flows.
   uint64_t last_flow = 0;
@@ -95,8 +89,6 @@ class Decoy : public std::enable_shared_from_this<Decoy> {
   unsigned failures_ = 0;
   Instant last_failure_ = Instant::min();
   Instant rests_until_ = Instant::min();
-  unsigned false_alarms_ = 0;
-  Instant shunned_until_ = Instant::min();
   unsigned breakdowns_ = 0;
   Instant last_breakdown_ = Instant::min();
   Instant down_until_ = Instant::min();

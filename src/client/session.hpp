@@ -44,8 +44,8 @@ struct Session {
   Instant hurries_until{};
   // Since then the relay has seemed dead. It may only be paused, so its streams are kept a while.
   Instant doubted = kNever;
-  // The decoy whose failure raised that doubt, if one did.
-  std::shared_ptr<Decoy> accuser;
+  // It was a refused flow that raised that doubt.
+  bool refused_into_doubt = false;
   // When filler last showed that successors had taken its flows.
   Instant deposed{};
   // The last flow that was started for it, and how long the next must wait.

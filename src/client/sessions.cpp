@@ -65,15 +65,12 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
 
 void Sessions::handle_word(const Flow& flow, Instant now) {
   if (Session& session = *flow.session(); shows_life(flow, session)) {
-    if (session.accuser) {
-      back_off_.refused(kFalseAlarm, now);
+    if (std::exchange(session.refused_into_doubt, false)) {
+      // The word may come long after the refusals have ended.
+      back_off_.refused(kFalseAlarm, std::min(now, session.doubted + kLastWords));
     }
     session.doubted = kNever;
     session.tunnel->trust_until(kNever);
-    if (const auto accuser = std::exchange(session.accuser, nullptr);
-        accuser && accuser.get() != &flow.decoy()) {
-      accuser->raised_false_alarm(now);
-    }
   }
 }
 
@@ -94,9 +91,7 @@ void Sessions::handle_refusal(const Flow& flow, Instant now) {
   }
   session.flooded |= !flow.used_token();
   if (session.last_heard() < flow.started() + kOnItsWay) {
-    if (session.doubted == kNever) {
-      session.accuser = flow.decoy().shared_from_this();
-    }
+    session.refused_into_doubt |= session.doubted == kNever;
     doubt(session, now);
   }
 }

@@ -18,8 +18,11 @@ constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
 // One that has never worked gets its next try no sooner.
 constexpr Duration kTryAgain = 30s;
-// A decoy is at fault itself if its win rate is poor while another's is clean.
+// A decoy is at fault itself if its win rate is poor while another's is clean. An idle decoy's
+// record may date from before an overload, so that takes a poorer rate.
 constexpr float kPoorRate = 0.66F;
+constexpr float kHopelessRate = 0.25F;
+constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
@@ -296,11 +299,12 @@ Duration WorkingSet::round_trip() const {
 }
 
 bool WorkingSet::is_dependable(const Decoy& decoy) const {
-  const auto is_clean = [](const auto& other) {
-    return other->works() && other->win_rate() > kCleanRate;
+  const auto outdoes = [&](const auto& other) {
+    const bool in_use = other->last_flow + kRecentFlows > decoy.last_flow;
+    return other->works() && other->win_rate() > kCleanRate &&
+           decoy.win_rate() < (in_use ? kPoorRate : kHopelessRate);
   };
-  return decoy.has_worked() &&
-         (decoy.win_rate() >= kPoorRate || std::ranges::none_of(offered_, is_clean));
+  return decoy.has_worked() && std::ranges::none_of(offered_, outdoes);
 }
 
 bool WorkingSet::has_untried(Kind kind) const {
@@ -330,7 +334,7 @@ void WorkingSet::pardon() {
   }
 }
 
-void WorkingSet::forget_failures() { std::ranges::for_each(offered_, &Decoy::forget_failures); }
+void WorkingSet::forget_failures() { std::ranges::for_each(offered_, &Decoy::pardon); }
 
 void WorkingSet::forget_network() {
   std::ranges::for_each(offered_, &Decoy::forget_network);

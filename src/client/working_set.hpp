@@ -49,8 +49,9 @@ class WorkingSet {
   void met_station(const IpAddress& address);
   // Decoys that used to work have more likely failed for want of a relay than by their own fault.
   void pardon();
-  // As in Decoy.
+  // The same for all, since the station was at fault.
   void forget_failures();
+  // As in Decoy.
   void forget_network();
 
  private:
