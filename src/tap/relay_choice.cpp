@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "tap/path/owner.hpp"
 #include "wire/absence.hpp"
 #include "wire/backplane/load.hpp"
 
@@ -78,8 +79,7 @@ Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
 }
 
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
-  if (now - shared.steady_since <= backplane::kSilence / 2 ||
-      now - shared.shards_heard > 3 * backplane::kPingInterval) {
+  if (now - shared.steady_since <= backplane::kSilence / 2 || !hears_relays(shared, now)) {
     return nullptr;
   }
   return choose(shared, draw, [&](const Peer& peer) {

@@ -103,7 +103,7 @@ TEST_P(Path, AFlowWhoseOwnerPingsIsResetOnlyOnceThatHasDisownedIt) {
     from_client(data);
     expect_carried(relay, Kind::kDiverted, data, kInDoubt);
   }
-  disown();
+  disown(relay);
   age(kOrphanLife - 1s);
   from_client(data);
   expect_carried(relay, Kind::kDiverted, data, kInDoubt);
@@ -115,12 +115,21 @@ TEST_P(Path, AFlowWhoseOwnerPingsIsResetOnlyOnceThatHasDisownedIt) {
 
 TEST_P(Path, ASuccessorEndsAnOrphansTime) {
   ask(relay, Own{.flow = flow.id, .gate = 2});
-  disown();
+  disown(relay);
   age(2 * kOrphanLife);
   ask(other, Own{.flow = flow.id, .epoch = 2, .gate = 2});
-  tell(other, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+  disown(other);
+  from_client(flow.up(610, {}));
+  expect_carried(other, Kind::kDiverted, flow.up(610, {}), kInDoubt);
+}
+
+TEST_P(Path, AnOwnerNoticeOutranksTheDisownedThatItOvertook) {
+  ask(relay, Own{.flow = flow.id, .gate = 2});
+  age(0s);
+  tell(relay, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+  age(2 * kOrphanLife);
   from_client(flow.up(600, {}));
-  expect_carried(other, Kind::kDiverted, flow.up(600, {}));
+  expect_carried(relay, Kind::kDiverted, flow.up(600, {}));
 }
 
 TEST_P(Path, ALongTransferEitherWayIsKnownToATapThatHasSeenNoneOfIt) {
@@ -141,7 +150,7 @@ TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
 
 TEST_P(Path, NobodySpeaksThroughAGateThatHasClosedTheFlowItself) {
   own_at_gate();
-  disown();
+  disown(relay);
   age(2 * kOrphanLife);
   from_client(flow.up(600, Bytes(10)));
   ASSERT_EQ(relay.inbox.back().header.kind, Kind::kStraggler);

@@ -62,9 +62,13 @@ class Path : public testing::TestWithParam<std::string> {
     return effects;
   }
 
-  void disown() {
+  // In answer to a client that tries again.
+  void disown(MockRelay& owner) {
     age(0s);
-    tell(relay, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
+    from_client(flow.up(600, Bytes(10)));
+    from_client(flow.up(600, Bytes(10)));
+    owner.inbox.clear();
+    tell(owner, Kind::kDisowned, 0, bytes_of(Disowned{{flow.id.key}}));
   }
 
   Effects from_client(ByteView packet) {

@@ -192,9 +192,11 @@ inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
   }
 }
 
-// A relay that runs but does not have the flow is as good as restarted.
+// A relay that runs but does not have the flow is as good as restarted. If it has since taken the
+// flow and that notice came first, the doubt is over.
 inline void hear_disowned(Exchange& exchange, Entry* entry) {
-  if (entry != nullptr && entry->state().owner == exchange.sender) {
+  if (entry != nullptr && entry->state().owner == exchange.sender &&
+      (!entry->state().silences() || entry->doubt != Instant{})) {
     entry->owner_boot = ~exchange.peer().channel.boot;
     review_owner(exchange.host.shared, *entry, exchange.now);
   }
