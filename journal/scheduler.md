@@ -309,3 +309,43 @@ The first came too late: a `feed` visit first speaks after 2 to 10 s, so three l
 | More room for the window's updates; take it for a transfer at half the size | 49% | 1.45 |
 
 Room takes a third of a second to arrive, and only one window is ever in sight, so what is ordered ahead is padding when the transfer ends. No setting meets both targets.
+
+## Where the time goes, and four more designs
+
+**Problem.** The five decoys still took 2.14 times as long as a direct load, at 2.02 wire bytes (seed 9142, mixed routes). The same users in the model show that the lab adds a quarter of a second
+to proxied and direct loads alike, and nothing else. So the wait is the scheduler's, and none of it is the relay's.
+
+| Median seconds | Document | First wave | Second wave | Page |
+|---|---|---|---|---|
+| Lab | 0.76 | 1.39 | 1.32 | 3.68 |
+| Model | 0.62 | 1.27 | 1.27 | 3.42 |
+| Lab, direct | 0.43 | 0.75 | 0.50 | 1.72 |
+| Model, direct | 0.31 | 0.63 | 0.45 | 1.46 |
+
+A wave waits about 0.7 s for visits that are started once its size is known: three round trips to open, and five of slow start. Waste is 1.3 to 1.5 MB for any page up to 1.3 MB, and 3.6 MB for the largest tenth.
+Along the curve, 5% less wire costs 12% more wait, so designs are compared by their median at equal wire. The model had 1,600 pages a figure on mixed routes, and is good to about 2%.
+
+| Design (model) | Median at equal wire | |
+|---|---|---|
+| 1. Count a page's waves, with guesses of their own for each, and stop the guesses' clock while requests cannot leave | -1% for each half | Dropped |
+| 2. Choose freely among 12 visits, after playing and discarding until the deck has reached its steady state | No fair gain: see below | Dropped |
+| 3. Start a visit only if it would not save more 80 ms later | None | Dropped |
+| 4. Take what has just been announced for the start of more | -3% | Kept |
+| ... and count a second for less once a page has taken 3 s, or is large | -4% | Kept |
+| All that is kept, with the constants fitted again | -8%; on split routes -10% | |
+
+**Wrong guess:** that knowing which wave is the last would pay. Even when the model told the client, it lost. A `news` visit brings its room in a burst of a third of a second, and room that is ordered for the next wave
+mostly falls into the gap before it.
+
+Free choice looked best of all: 7% less wait and 12% less wire in users' first five pages, at a Kolmogorov-Smirnov distance of 0.2. That is the loan again. With the deck first brought to its steady state, it gave 5% less wait at
+equal wire, and `app` and `files` still leaned by 0.11 and 0.19. With fair judging on top, nothing was left.
+
+The fourth design moves wait from the median to pages that are slow anyway: p90 goes from 7.1 to 7.3 s. A user who never pauses would have been served as one endless page, which showed as slower recovery from crashes.
+So a burst now ends at its seventeenth stream, or at one that opens after 10 s.
+
+Shrinking the inner hello from 517 bytes to 130, as a dictionary could, would gain another 4% in the model. It was not built: most of a browser's hello is key shares, which do not shrink.
+
+**What is left** on mixed routes is the users without `app`. They are 18 in 100 and cost 8 MB a page, where the others cost 4.3. Those who lack `photos` too send 1.7 KB a second, and cost 13 MB.
+
+**scp.** A trace in the lab showed 2.5 s of login, then 3.3 s for the first 2 MB, and then the other 18 MB in 5.3 s. sftp opens its window as its answers arrive, and each doubling waited for a page's thrifty visits.
+Taking whatever follows a long login for a transfer brought scp from 45% of the direct rate to 52%, and left git at 64% (one run each, two users).
