@@ -109,10 +109,10 @@ class FlowJudge:
         else:
             self._convict("died_without_cause", until, flow, handoff)
 
-    def _claim_was_open(self, handoff: Handoff, time_ns: int) -> bool:
+    def _claim_was_open(self, flow: Row, handoff: Handoff, time_ns: int) -> bool:
         """Only the gate knew that it had won, and was away."""
         own = handoff.steps.get(Kind.OWN)
-        return ((own is None or own.time_ns > time_ns)
+        return (time_ns < min(own.time_ns if own else NEVER, first(flow, "taken_over"))
                 and not self._history.were_connected({handoff.owners[1].sender}, time_ns))
 
     def _went_unanswered(self, flow: Row, handoff: Handoff) -> int:
@@ -121,7 +121,7 @@ class FlowJudge:
                  if self._history.reached_connected_tap(flow, each)]
         return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED
                      and not self._history.relay_had_just_failed(each)
-                     and not self._claim_was_open(handoff, each)), NEVER)
+                     and not self._claim_was_open(flow, handoff, each)), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:
         apart = self._history.is_not_hidden(flow, min(handoff.owners.values()), when)

@@ -125,14 +125,11 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
 
 // The tap cannot offer orphans until then. An owner may fail at any time while that lasts.
 void Faults::note_no_offers(const TapNode& tap, Instant until) {
-  constexpr Duration kFatal = 3500ms;
-  Outage& outage = no_offers_[&tap];
-  outage.extend(world_.now(), until);
-  if (world_.now() >= outage.from + kFatal) {
-    for (Connection& connection : world_.judge.connections()) {
-      if (connection.gate == &tap &&
-          std::ranges::none_of(connection.keepers, &RelayNode::healthy)) {
-        world_.judge.may_die(connection, "no-successor", outage.until);
+  for (Connection& connection : world_.judge.connections()) {
+    if (connection.gate == &tap && std::ranges::none_of(connection.keepers, &RelayNode::healthy)) {
+      connection.unoffered.extend(world_.now(), world_.now());
+      if (connection.unoffered.lasts(3500ms)) {
+        world_.judge.may_die(connection, "no-successor", until);
       }
     }
   }
@@ -168,7 +165,7 @@ void Faults::strike_relay(Fault fault, RelayNode& relay, Duration lasting) {
     for (Connection& connection : world_.judge.connections()) {
       // It cannot see its gate come back, so the cuts before and after add up.
       if (connection.keepers.contains(&relay) && connection.cuts.goes_on(world_.now())) {
-        connection.cuts.extend(world_.now(), world_.now() + lasting);
+        connection.cuts.bridge(world_.now() + lasting);
       }
     }
   } else {

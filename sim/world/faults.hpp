@@ -1,6 +1,5 @@
 #pragma once
 
-#include "sim/world/judge.hpp"
 #include "sim/world/world.hpp"
 #include "wire/backplane/messages.hpp"
 
@@ -35,7 +34,6 @@ class Faults {
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;
-  std::map<const TapNode*, Outage> no_offers_;
   unsigned flows_to_alter_ = 0;
 };
 

@@ -29,6 +29,11 @@ struct Outage {
     from = goes_on(now) ? from : now;
     until = std::max(until, end);
   }
+  // A fault that begins by then goes on with this one. The time between them does not count.
+  void bridge(Instant end) {
+    from += std::max(until, end) - until;
+    until = std::max(until, end);
+  }
 
   Instant from;
   Instant until;
@@ -115,6 +120,8 @@ struct Connection {
   Instant cause_ended;
   // The latest run of cuts between its owner and its gate.
   Outage cuts;
+  // The latest time in which it had no owner, and its gate could not offer it.
+  Outage unoffered;
 };
 
 // Holds every run to the promises P1 to P4. What it counts apart is named by its clause in

@@ -263,15 +263,17 @@ def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
     assert flow_violations("owned", events, conditions=history) == expected
 
 
-@pytest.mark.parametrize("used, cut_until, expected", [
-    (30, 23, []), (11, 23, ["unanswered"]), (30, 20, ["unanswered"]),
+@pytest.mark.parametrize("used, spoke, cut_until, expected", [
+    (30, 30, 23, []), (11, 30, 23, ["unanswered"]), (30, 11, 23, ["unanswered"]),
+    (30, 30, 20, ["unanswered"]),
 ])
 def test_a_segment_may_go_unanswered_while_only_a_cut_off_gate_knows_of_the_claim(
-        used: int, cut_until: int, expected: list[str]) -> None:
+        used: int, spoke: int, cut_until: int, expected: list[str]) -> None:
     history = [(0, Conditions()), (11 * S, Conditions(cut=["tap9"])), (cut_until * S, Conditions())]
     handoff = Handoff(KEY, 1, {Kind.OWN: Step(used * S, "relay0", "tap0")},
                       {1: Step(11 * S, "tap9", "relay0")}, 99)
-    flows, verdict = [facts({**CLOSED, "unanswered": [13 * S, 22 * S]})], Verdict()
+    events = {**CLOSED, "unanswered": [13 * S, 22 * S], "taken_over": [spoke * S]}
+    flows, verdict = [facts(events)], Verdict()
     judge_flows(record(flows=flows, handoffs={(KEY, 1): handoff}, conditions=history), verdict)
     assert list(verdict.violations) == expected
 
