@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(refraction_relay VERSION 0.2.0 LANGUAGES CXX)
+project(refraction_relay VERSION 0.3.0 LANGUAGES CXX)
 
 option(REFRACT_STATION "Build the tap, the relay and refractctl as well as the client" ON)
 option(REFRACT_TESTS "Build the tests, the lab, the simulator and the benchmarks" OFF)

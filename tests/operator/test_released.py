@@ -1,4 +1,4 @@
-"""What version 0.1.0 stored, in released/, opens whole. Its keys were made for a lab."""
+"""What each release stored, in released/, opens whole. The keys were made for a lab."""
 
 import json
 import shutil
@@ -9,15 +9,20 @@ import pytest
 
 from lab.runtime import BIN
 
+# Of each: its publisher, and how many relays and decoys it has.
+RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
+            "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3)}
+
 
 def sealed(*command):
     """The fleet file names a lab's addresses, to which nothing may be sent from here."""
     return ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *command]
 
 
-@pytest.fixture
-def stored(tmp_path):
-    folder = Path(shutil.copytree(Path(__file__).with_name("released"), tmp_path / "released"))
+@pytest.fixture(params=RELEASES)
+def stored(request, tmp_path):
+    folder = tmp_path / request.param
+    shutil.copytree(Path(__file__).with_name("released") / request.param, folder)
     for key in folder.glob("station/keys/*"):
         key.chmod(0o600)
     return folder
@@ -46,9 +51,10 @@ def start_client(bundle, state):
 
 def test_the_station_opens_unchanged(stored):
     before = contents(stored / "station")
-    assert "2 taps, 1 relays, 2 decoys" in ctl(stored, "check")
-    assert "a825-5564-c0ef-688a-9cda-ea93-a56c-d160" in ctl(stored, "bundle", "show", "bundle.txt")
-    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == 3
+    publisher, relays, decoys = RELEASES[stored.name]
+    assert f"2 taps, {relays} relays, {decoys} decoys" in ctl(stored, "check")
+    assert publisher in ctl(stored, "bundle", "show", "bundle.txt")
+    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == 2 + relays
     ctl(stored, "export", "relay0", stored / "relay0")
     assert contents(stored / "station") == before
 
@@ -67,4 +73,5 @@ def test_a_bundle_signed_today_has_the_same_publisher_and_starters(stored):
     ctl(stored, "bundle")
     before = contents(stored / "client/profiles")
     start_client(stored / "station/bundle.txt", stored / "client")
-    assert len(before) == 2 and contents(stored / "client/profiles") == before
+    assert len(before) == RELEASES[stored.name][2]
+    assert contents(stored / "client/profiles") == before
