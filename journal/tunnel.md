@@ -51,3 +51,6 @@ Only a stream that was never put into a record moves to the next tunnel.
 **Giving up.** At first any sign of trouble ended a tunnel after 5 s, if another relay was in reach. On separate machines, one tap
 that was dark for 9 s then cost streams whose relay lived, which P2 forbids. Now failed flows only turn new streams away. The tunnel
 is given up after 45 s of silence, or when its relay has restarted, and its probes take each decoy's route in turn.
+
+**Turns.** A long stream's turn was one record. Where only requests and HTTP/2's small frames lead upward, a new stream then waited 69 s for its first 24 bytes.
+Its frames have the shortest header, so it alone fitted the records with room for one byte, and spent its turns on them. A turn now lasts for 512 bytes.

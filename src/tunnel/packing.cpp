@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kLeastAckRoom = 9;
 // Long streams go first after so many records in a row have had no room for them.
 constexpr size_t kMostPassedOver = 2;
+// A long stream's turn lasts for so many bytes. Were it one record, a stream could meet only those
+// that have room for a byte or two.
+constexpr size_t kLeastTurn = 512;
 
 }  // namespace
 
@@ -164,6 +167,7 @@ void Tunnel::pack_data(Record& record) {
 }
 
 void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
+  const bool is_bulk = &queue == &bulk_;
   while (!queue.empty()) {
     const StreamId id = queue.front();
     Stream* stream = find(id);
@@ -178,12 +182,15 @@ void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
       if (frame.offset == outgoing.sent()) {
         return;
       }
+      sent_in_turn_ += is_bulk ? frame.offset - outgoing.sent() : 0;
       outgoing.mark_sent(frame.offset - outgoing.sent());
       // Half of a small message is of no use, so it keeps its place until all of it is sent.
-      if (outgoing.sendable() > 0 && outgoing.unsent() <= kSmall && &queue == &small_) {
+      if (outgoing.sendable() > 0 &&
+          (is_bulk ? sent_in_turn_ < kLeastTurn : outgoing.unsent() <= kSmall)) {
         return;
       }
     }
+    sent_in_turn_ = is_bulk ? 0 : sent_in_turn_;
     queue.pop_front();
     if (stream != nullptr) {
       stream->queued = false;

@@ -218,6 +218,8 @@ class Tunnel {
   std::deque<StreamId> small_;
   std::deque<StreamId> bulk_;
   size_t passed_over_ = 0;
+  // By the first of bulk_.
+  size_t sent_in_turn_ = 0;
   absl::btree_set<StreamId> unannounced_;
   absl::btree_set<StreamId> blocked_;
   absl::btree_set<StreamId> ends_under_way_;

@@ -208,6 +208,20 @@ TEST_F(TunnelTest, ShortMessagesThatFillEveryRecordDoNotStarveALongStream) {
   EXPECT_GT(read_all(relay_, chat).size(), 1000);
 }
 
+TEST_F(TunnelTest, NoStreamSpendsAllItsTurnsOnTinyRecords) {
+  const std::array ids{open(), open()};
+  for (const StreamId id : ids) {
+    client_.write(id, Bytes(50'000, 'x'));
+  }
+  for (int round = 0; round < 30; ++round) {
+    flow_->up.carry(35);
+    flow_->up.carry(400);
+  }
+  for (const StreamId id : ids) {
+    EXPECT_GT(read_all(relay_, id).size(), 4000);
+  }
+}
+
 TEST_F(TunnelTest, TheClientLearnsWhatIsWaiting) {
   const StreamId id = open();
   relay_.write(id, Bytes(400'000, 'x'));
