@@ -45,6 +45,7 @@ class Decoy {
   void raced(bool won, Instant started, Instant now);
   // Of its latest flows. One that lies near its gate often answers before a relay can claim.
   [[nodiscard]] float win_rate() const { return win_rate_; }
+  void limit_win_rate(float most) { win_rate_ = std::min(win_rate_, most); }
 
   void succeeded();
   // Flows that were under way together fail for one cause, and count once.

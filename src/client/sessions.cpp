@@ -88,6 +88,7 @@ void Sessions::handle_refusal(const Flow& flow, Instant now) {
   // While the relay may be dead, its flows say nothing of the station's load.
   if (session.doubted == kNever) {
     back_off_.refused(1, now);
+    decoys_.handle_refusal();
   }
   session.flooded |= !flow.used_token();
   if (session.last_heard() < flow.started() + kOnItsWay) {

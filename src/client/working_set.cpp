@@ -24,6 +24,8 @@ constexpr float kPoorRate = 0.66F;
 constexpr float kHopelessRate = 0.25F;
 constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
+// One win short of that.
+constexpr float kUnprovedRate = 0.94F;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
                                Kind::kPages, Kind::kLightPages, Kind::kDownloads};
@@ -305,6 +307,12 @@ bool WorkingSet::is_dependable(const Decoy& decoy) const {
            decoy.win_rate() < (in_use ? kPoorRate : kHopelessRate);
   };
   return decoy.has_worked() && std::ranges::none_of(offered_, outdoes);
+}
+
+void WorkingSet::handle_refusal() {
+  for (const auto& decoy : offered_) {
+    decoy->limit_win_rate(kUnprovedRate);
+  }
 }
 
 bool WorkingSet::has_untried(Kind kind) const {

@@ -47,6 +47,8 @@ class WorkingSet {
 
   // Others are tried by that address family first.
   void met_station(const IpAddress& address);
+  // The station has refused a flow, so no decoy's record is clean until it has won again.
+  void handle_refusal();
   // Decoys that used to work have more likely failed for want of a relay than by their own fault.
   void pardon();
   // The same for all, since the station was at fault.
