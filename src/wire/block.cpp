@@ -38,4 +38,6 @@ Block make_block(size_t size) {
   return block;
 }
 
+void free_spare_blocks() { spare = {}; }
+
 }  // namespace refract

@@ -19,4 +19,7 @@ using Block = std::unique_ptr<uint8_t[], BlockReturn>;
 // Not zeroed.
 Block make_block(size_t size);
 
+// Empties the calling thread's pool.
+void free_spare_blocks();
+
 }  // namespace refract

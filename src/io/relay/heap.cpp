@@ -2,6 +2,8 @@
 
 #include <mimalloc.h>
 
+#include "wire/block.hpp"
+
 namespace refract::io {
 
 void use_huge_pages() {
@@ -15,6 +17,14 @@ void use_huge_pages() {
   mi_option_set(mi_option_decommit_delay, kKeepMilliseconds);
 }
 
-void trim_heap() { mi_collect(true); }
+void trim_heap() {
+  // They lie scattered, and each would keep half a megabyte of the allocator's.
+  free_spare_blocks();
+  // Collecting returns the free parts only of segments that no thread owns. The thread takes its
+  // own back as it allocates again.
+  mi_thread_done();
+  mi_thread_init();
+  mi_collect(true);
+}
 
 }  // namespace refract::io
