@@ -46,10 +46,11 @@ def _run(args: argparse.Namespace) -> bool:
 
 def _judge(args: argparse.Namespace) -> bool:
     machines = _inventory(args.folder)
-    phases.print_table(machines, args.results, args.phases)
-    verdict = judge.judge(machines, args.results,
-                          judge.read_faults(args.faults) if args.faults else [])
-    found = [*figures.promises(verdict),
+    faults = judge.read_faults(args.faults) if args.faults else []
+    verdict = judge.judge(machines, args.results, faults)
+    load = phases.Phases(machines, args.results, faults)
+    load.print_table(args.phases)
+    found = [*load.figures(), *figures.promises(verdict),
              Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),
              Figure("flows that miss a packet for that", verdict.counts["lost_between_machines"])]
     report("spread", machines.each_edge.seed, found)
@@ -89,7 +90,7 @@ def main() -> int:
     verdict.add_argument("folder", type=Path)
     verdict.add_argument("results", type=Path, help="holds every machine's record")
     verdict.add_argument("--phases", type=int, default=6, help="rows of the crowds' table")
-    verdict.add_argument("--faults", type=Path, help="lines of wipe|cut|skew HOST START END")
+    verdict.add_argument("--faults", type=Path, help="lines of wipe|cut|loss|pause HOST START END")
 
     args = parser.parse_args()
     try:
