@@ -7,8 +7,9 @@ namespace {
 
 // The same work takes up to twice as long as at its quickest, and this much more.
 constexpr Duration kHiccup = 10ms;
-// A machine stalled if more than one first write in this many took longer.
-constexpr size_t kShareOfStalls = 10;
+// A machine stalled if more than one first write in this many took longer. A browser on a machine
+// in ordinary use does so one time in ten, and that belongs in its profile.
+constexpr size_t kShareOfStalls = 4;
 
 // Of the target of the first GET that starts in the event.
 std::optional<std::string> extension_in(const Event& event) {
