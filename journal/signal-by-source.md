@@ -90,13 +90,13 @@ These are three runs in a row on the same machines, since a schedule is not a pr
 
 Two points, which is barely more than chance, cost a quarter more time. A flow meets its siblings' bytes for as long as they last, however they started.
 
-## Not built
-
-- **A loop closed on ordinary flows at the taps.** Only a tap that sees both directions can time a reaction, and in the lab that is a few samples a second for a decoy, against an error that takes a thousand to resolve.
-  At a carrier's rates it would replace the constant above.
-- **Taking over after the opening.** HTTP/2 decoys still score over 60%, but their openings' sequences of packets now match ordinary ones to within a few points, and a trial that cut the opening out of the capture gained under four.
-
 ## At full size
 
-The release scored 75.5% on this bed, and these changes 73.8 to 74.9%. The arms had promised about eight points, and only `photos` gained them. The wrong guess was that gains on 5,000 flows carry over. Probably, with five times as many, the trees find the next
-differences. The scheduler also changed in between.
+The release scored 75.5% on this bed, and these changes 73.8 to 74.9%. The arms had promised about eight points. Three causes were found later.
+
+- **A score grows with the flows.** One capture scored 65% on either half (3,600 flows, d² 0.6) and 68% whole (0.9); runs five times that size have 1.7. Arms of 5,000 flows rank designs by their largest
+  differences. Those that remain are many and small, and are learned only at full size.
+- **The runs were not paired.** The same programs on the same machines gave the server's timing a d² of 0.42 and, ten minutes later, 0.81. That is more than any one design gained, and the release had one run.
+- **The 20 µs fitted one run.** The right figure ranges over 100 µs, by decoy and machine.
+
+[closed-loop.md](closed-loop.md) has the loop that followed from this, and the takeover after the opening.

@@ -68,6 +68,22 @@ TEST_F(ConnectionTest, DoesNotReadWhileBusyWithAnEarlierRequest) {
   }
 }
 
+TEST_F(ConnectionTest, AServerWithoutACoreAcknowledgesOnlyOnceItReads) {
+  for (const bool held : {false, true}) {
+    take_over();
+    host.sent.clear();
+    if (held) {
+      connection->hold_reads(host.now + 20ms);
+    }
+    send(kHello, 80, kAnswer);
+    send(kHello + 80, 80, kAnswer);
+    wait(19ms);
+    EXPECT_EQ(host.sent.empty(), held);
+    wait(19ms);
+    EXPECT_EQ(host.sent.size(), 1);
+  }
+}
+
 TEST_F(ConnectionTest, SkipsAnUrgentByte) {
   take_over();
   Segment marked = segment(true, kHello, 100, kAnswer, host.now);
