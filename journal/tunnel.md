@@ -53,4 +53,5 @@ that was dark for 9 s then cost streams whose relay lived, which P2 forbids. Now
 is given up after 45 s of silence, or when its relay has restarted, and its probes take each decoy's route in turn.
 
 **Turns.** A long stream's turn was one record. Where only requests and HTTP/2's small frames lead upward, a new stream then waited 69 s for its first 24 bytes.
-Its frames have the shortest header, so it alone fitted the records with room for one byte, and spent its turns on them. A turn now lasts for 512 bytes.
+Its frames have the shortest header, so it alone fitted the records with room for one byte, and spent its turns on them. With turns of 512 bytes a user of `files` and `feed` still had a stream
+stand for 60 s, since the turn that short streams leave to all long ones was one record too. Both now last for 128 bytes.

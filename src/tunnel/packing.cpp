@@ -8,11 +8,11 @@ namespace {
 
 // Enough for one acknowledgement.
 constexpr size_t kLeastAckRoom = 9;
-// Long streams go first after so many records in a row have had no room for them.
+// Long streams go first after so many records in a row have not made up a turn for them.
 constexpr size_t kMostPassedOver = 2;
-// A long stream's turn lasts for so many bytes. Were it one record, a stream could meet only those
+// A turn lasts for so many bytes. Were it one record, a stream could meet only those
 // that have room for a byte or two.
-constexpr size_t kLeastTurn = 512;
+constexpr size_t kLeastTurn = 128;
 
 }  // namespace
 
@@ -161,8 +161,11 @@ void Tunnel::pack_data(Record& record) {
   const size_t before = record.out.size();
   pack_lost(record);
   pack_new(record, bulk_);
-  const bool waiting = record.out.size() == before && !(lost_.empty() && bulk_.empty());
-  passed_over_ = waiting ? passed_over_ + 1 : 0;
+  sent_of_the_rest_ += record.out.size() - before;
+  ++passed_over_;
+  if (sent_of_the_rest_ >= kLeastTurn || (lost_.empty() && bulk_.empty())) {
+    sent_of_the_rest_ = passed_over_ = 0;
+  }
   pack_new(record, small_);
 }
 

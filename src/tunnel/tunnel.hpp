@@ -217,7 +217,9 @@ class Tunnel {
   // Streams with new bytes to send: those with only a few go first, and the rest take turns.
   std::deque<StreamId> small_;
   std::deque<StreamId> bulk_;
+  // Records since lost_ and bulk_ last had a whole turn, and their bytes in those.
   size_t passed_over_ = 0;
+  size_t sent_of_the_rest_ = 0;
   // By the first of bulk_.
   size_t sent_in_turn_ = 0;
   absl::btree_set<StreamId> unannounced_;

@@ -222,6 +222,19 @@ TEST_F(TunnelTest, NoStreamSpendsAllItsTurnsOnTinyRecords) {
   }
 }
 
+TEST_F(TunnelTest, TheTurnThatShortStreamsLeaveIsNoTinyRecord) {
+  const StreamId bulk = open();
+  const StreamId chat = open();
+  client_.write(bulk, Bytes(50'000, 'x'));
+  for (int round = 0; round < 30; ++round) {
+    for (const size_t size : {400, 400, 35}) {
+      client_.write(chat, Bytes(size - 20, 'y'));
+      flow_->up.carry(size);
+    }
+  }
+  EXPECT_GT(read_all(relay_, bulk).size(), 2000);
+}
+
 TEST_F(TunnelTest, TheClientLearnsWhatIsWaiting) {
   const StreamId id = open();
   relay_.write(id, Bytes(400'000, 'x'));
