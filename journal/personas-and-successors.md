@@ -23,6 +23,7 @@ The first such recordings were slower than the run. They held the browsers' star
 |---|---|---|
 | One `news` draw in six had under seven requests, and others their objects seconds after the document | Chromium can take over 100 ms between the two, which made two scenes | An object opens a scene only after a second |
 | Two decoys' hellos left at once, and the client alone scored 85% on them | One SYN-ACK that came again gave a time below zero, so the learner took every other flight for a stall | Only the SYN-ACK that was answered counts |
+| `files` closed twice as fast as Chromium | One hello in ten was late, which was the very limit for taking stalls out | The limit is a quarter |
 | Profiles learned on one machine put its speed at 29 to 43 µs | A core has two speeds, and a median over 12 ms flips between them | A mean over half a second: 36 to 42 µs |
 | One `feed` flow in 30 uploaded after its stream had ended, and no ordinary one | Both sides' pauses are nudged apart | The client passes over such a seed, so draws need no new version |
 

@@ -78,17 +78,18 @@ The total did not move, because the servers had changed machines too. Doing the 
 
 ## Schedule
 
-These are three runs in a row on the same machines, since a schedule is not a property of one flow.
+A schedule is not a property of one flow. So each of 12 clients had each setting for 200 s, with the same pages, and all three were in use at any time: `--turn`, at 0fc54cf on one machine with seed 5520.
+Each arm has 2,600 to 2,900 flows, and is compared with the ordinary flows of its own clients and turn. The links delivered 1.9% of frames late, for all arms alike.
 
 ![Score against the median page's time, for three least times between the starts of a user's flows](../docs/images/spacing.png)
 
-| `--spacing` | Score | Median page |
-|---|---|---|
-| 3 ms (kept) | 69.8% | 3.00 s |
-| 50 ms | 70.4% | 3.05 s |
-| 200 ms | 67.8% | 3.70 s |
+| `--spacing` | Score | d² | Median page |
+|---|---|---|---|
+| 3 ms (kept) | 64.9% | 0.61 | 3.76 s |
+| 100 ms | 63.8% | 0.50 | 4.13 s |
+| 400 ms | 62.5% | 0.40 | 4.86 s |
 
-Two points, which is barely more than chance, cost a quarter more time. A flow meets its siblings' bytes for as long as they last, however they started.
+Two points, which is barely more than chance, cost 29% more time. A flow meets its siblings' bytes for as long as they last, however they started. Three earlier runs in a row, with 3, 50 and 200 ms, gave the same two points for 23%.
 
 ## At full size
 
