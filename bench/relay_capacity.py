@@ -109,7 +109,7 @@ def pages(args: Namespace) -> list[Figure]:
         with relay_pages.running(args.seed, taps, args.slow) as rig:
             search = _search(rig, args, taps)
             figures += _figures(name, search)
-            if not args.rates:
+            if not args.rates and taps == args.taps[0]:
                 # Up to 0.55 ms on the backplane, once to the relay and once to the gate.
                 gate = _step(rig, 0.8 * search.full.offered, patience=0).gate_p99_ms
                 figures.append(Figure(f"{name}: gate closed at 80% load, p99", gate, "ms",
@@ -131,6 +131,8 @@ def overload(args: Namespace) -> list[Figure]:
     return [*(figure for name, step in steps.items() for figure in (
         Figure(f"{name}: useful bytes", step.useful_gbit_s, "Gbit/s", peak,
                ratio_at_least=0.9 if name.startswith("3x") else None),
-        Figure(f"{name}: the shard", step.shard_cores, "cores"))),
+        Figure(f"{name}: the shard", step.shard_cores, "cores"),
+        # Refused flows are plain visits, and can be more than the rest of the lab carries.
+        Figure(f"{name}: frames that the rig lost", sum(step.frames_missed.values())))),
         Figure("3x capacity, with newcomers: p99 of admitted users", surge.p99, "s",
                surge.direct_p99, ratio_at_most=P99)]

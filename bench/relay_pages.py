@@ -236,7 +236,7 @@ def _share_out(cores: list[int], taps: int) -> list[list[int]]:
 
     A far end drops frames if it waits a millisecond for a core.
     """
-    parts = 5, 10 if taps <= 2 else 4, 10
+    parts = 5, 7 if taps <= 2 else 4, 8
     ends = [0, *accumulate(round(len(cores) / each) for each in parts), len(cores)]
     return [cores[start:end] or cores for start, end in pairwise(ends)]
 
