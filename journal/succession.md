@@ -75,7 +75,8 @@ A new stream's p99 was 2.1 and 2.5 s on two seeds. Each time the tail was one or
 | A decoy is judged by its record before this failure. Two flows lost to a crash had made it look bad, so its failure raised no doubt. | 1%; 5% |
 | Further visits too are chosen by their first exchange, until a stream is answered | No gain; not kept |
 
-Each figure is of 240 to 320 crashes. A user who reaches only `photos` or only `feed` still needs over 2 s in a third of crashes, or in nearly all: those visits have no room sooner.
+Each figure is of 240 to 320 crashes. In the lab the first two changes took seed 221983's p99 from 2.13 to 1.32 s; seed 39677, chosen for its user of `feed` alone, gives 3.2 s.
+A user who reaches only `photos` or only `feed` still needs over 2 s in a third of crashes, or in nearly all: those visits have no room sooner.
 
 ## What remains
 
