@@ -31,6 +31,23 @@ receiving with it was tried in 338acd2, and needs a program and flow steering on
 In a loop that only sends, three datagrams a call, AF_XDP took 1,100 ns and the packet socket 1,490. The packet socket was no faster with whole frames and no
 queueing discipline (1,650), or with a mapped ring (2,050).
 
+## Four more ways through the kernel
+
+At 27 pages a second, with the shard 63% busy, 63b9be7 gave five settings 47 ms each in turn, and 45,000 samples of the core were split by their time.
+The figures are percent of the core, from one run, good to about one point.
+
+| Design | Busy | Own code | Sending | The kernel's receiving | Reading sockets | Timers, sleeps, faults |
+|---|---|---|---|---|---|---|
+| **As it is** | 62.6 | 23.8 | 14.5 | 10.2 | 4.8 | 9.2 |
+| Each frame copied into one piece, where the kernel had up to five to check | 63.1 | 25.5 | 12.9 | 10.6 | 4.6 | 9.5 |
+| A round's frames sent by io_uring | 64.9 | 24.9 | 15.9 | 10.4 | 4.7 | 9.1 |
+| The shard polls the backplane's card in each round | 61.7 | 23.2 | 13.4 | 9.1 | 7.1 | 8.9 |
+| Rounds of 500 µs, not 200 | 61.1 | 25.2 | 13.5 | 10.0 | 4.8 | 7.6 |
+
+None is kept. The last two save wake-ups, of which a full shard has few, and the last moves packets on the wire. The wrong guess was that system calls matter: entering the kernel is under
+a hundredth of the time. Half of sending is to allocate and zero a socket buffer that another core has just freed, and receiving is paid by the packet, since a destination's are 1,500 bytes.
+No sample of the core was in another host's stack: the veth's far ends are polled elsewhere, for every version and for HAProxy.
+
 ## Joining
 
 Each of four settings had half a second in turn, nine times in a run. The figures are milliseconds of a core for each megabyte on the

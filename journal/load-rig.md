@@ -34,6 +34,25 @@ The cost of a byte agrees within 6%. The crowd's ratio to direct is the stricter
 | A veth's ring of 256 | 3% of the relay's frames lost | A queue before it |
 | The link simulator woke for each frame | The VM waited 700 s for its host in one run | Ticks (8582396) |
 | The taps' cores ran the far end of their wires | 36 ms a page where they take 15 | Cores for those ends (eb772d6) |
+| Users stayed from step to step | A relay drops an unused tunnel after 50 s, so they came to a full shard as strangers. That is the likely cause of a step in which 547 of 836 loads failed | New users for each step, who join just before it |
+| 76 users a second joined an empty shard | It refused them as a surge, and they were still retrying 30 s later | The first hundred join slowly |
+| The search ended at the first step over a limit | At a light load the median was 1.86 to 2.05 times direct, by which pages were drawn, so one step could end it at half the capacity | Find the full shard first, and then the limits |
+| Polling threads were dealt out by one counter for all hosts | Both taps' threads sat on one core, and their busiest wires ended on another | Each goes to the emptiest core |
+| The scripted taps of `room` answered an Own with too short a reply | The shard repeated every flow's notice for ever, and a new flow on a full shard seemed to cost 2.7 times | A whole reply: 0.92 to 1.07 times |
 | Direct loads ran beside the users' start | A baseline three times too long, so an overloaded shard showed 1.2x | Run them alone (7849275) |
 
 The wrong guesses were that the crowd would cost 44 ms a page, where clients and links take about 200, and that saturation alone would be worth 1.5 times.
+
+The relay's uplink is polled every millisecond, as in the rig for bulk, and no longer every 0.2 ms. The polls' timers had been a tenth of the shard's busy time. Every version gets the same.
+
+## Three times capacity
+
+A refused flow is a plain visit, so overload costs the rig far more than it costs the shard. At 80 pages a second on 32 cores, against a capacity of 28, three quarters of the flows
+stayed plain. The decoys' six cores were full, 3,382 of 17,600 flows got no answer from their decoy in time, and the taps' wires lost 890,000 frames. Useful bytes halved, which says
+nothing about the shard.
+
+| Option | Why not |
+|---|---|
+| Drop the plain visits in the rig | Their bytes share each user's link, and their length sets when the client tries again |
+| Cap the shard's processor time | It then stalls for milliseconds at a time, which admission takes for lag |
+| **The sanitizer's build as the relay** (`--slow`) | Kept, beside the real one. Its capacity is under a third, and so is the load on the rig |

@@ -22,6 +22,8 @@ is the user time of a whole replay. That resolves about 3%. Each row is against 
 | &emsp;with the flows of a page of ACKs fetched together | 0cb1315 | 9.4; 9.2 s | Yes |
 | ThinLTO | | 9.0; 8.8 s, and later 7.0; 6.8 s | No: 1% of a shard, for slower links |
 | &emsp;with a profile from the tape | | 9.0; 8.2 s | No: the build would need a recorded profile |
+| &emsp;ThinLTO again, with `-O2` and with `-O3`, sharing each of three cores with the plain build | | 5.62; 5.49 and 5.45 s | No: still 1% of a shard |
+| Huge pages from the first byte | | In the lab, own code against the kernel's packet work: 0.92; 0.93 | No |
 | **Rounds.** A busy shard sends every 200 µs | 0cb1315 | In the lab, switched every 0.5 s: 5,210; 4,820 µs a megabyte. 100 µs gave 5,040 and 350 gave 4,970 | Yes, from 70% busy. With the switch dead the same method spread by 5% |
 
 Together, side by side on four cores, b5570c0 gave 11.9 to 15.8 ms a page and 7778d8c gave 8.8 to 11.4, though its clients then kept 10,400 flows

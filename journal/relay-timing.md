@@ -32,3 +32,11 @@ The median is right, and [tells.md](tells.md) has five designs for the rest. A t
 the priority has not been measured.
 
 Timers are in a four-way heap rather than a wheel. The heap is about 1% of the relay's profile, and a wheel would round deadlines.
+
+## Answers that came too soon
+
+One lab run had 39 flows of one route answered 1 to 4 ms before the decoy could have. Its samples were not kept, but a test shows the same. A few stalled handshakes at the start
+make the next ones look early. From the 32nd sample on those errors set the jitter, which grew to half the round trip, and the delay is the median less the jitter. The floor of the time
+held only for the first 16 samples. A route could also borrow a shorter route's median, since the doubt that allows it grows with the jitter.
+
+Stalls spoil medians and jitters, but shorten no round trip. So one rule replaced the floor: no answer is sooner than the route's own least sample, less 0.2 ms, or 0.6 ms for a lone sample (2ce5022).
