@@ -14,6 +14,8 @@ class CatchUp {
   void handle_pong(const Tap& tap, FlowTable& flows, Instant now);
   // Returns whether it has more to do, and should be called again soon.
   bool advance(const Context& context, Tap& tap, FlowTable& flows, Instant now);
+  // Our own pause is no part of a gate's silence.
+  void note_pause(Duration span) { lost_at_ += lost_at_ == kNever ? 0s : span; }
   [[nodiscard]] bool is_due() const { return behind_; }
 
  private:

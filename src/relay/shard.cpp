@@ -148,6 +148,9 @@ void Shard::notice_stall(Instant now) {
   if (stall > backplane::kPingInterval) {
     context_.admission.add_lag(stall, stall);
     excuse_taps(stall, now);
+    for (auto& [id, catch_up] : catch_ups_) {
+      catch_up.note_pause(stall);
+    }
     ping_at_ = now;
   }
   if (stall > backplane::kSilence) {

@@ -11,8 +11,7 @@ bool Orphans::is_orphan(const Entry& entry, Instant now) const {
 
 void Orphans::note(Entry& entry, Instant now) {
   if (is_orphan(entry, now)) {
-    orphans_.try_emplace(&entry,
-                         Offers{.found = now - review_owner(shared_, entry, now), .due = now});
+    orphans_.try_emplace(&entry, Offers{.due = now});
   }
 }
 
@@ -54,7 +53,8 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     // A tentative grant too is succeeded at its epoch.
     orphan.epoch = entry->state().epoch;
     // Another tap may have had the client reset by now, and be gone when the successor asks.
-    orphan.closed = static_cast<uint8_t>(now - offers.found > backplane::kLastSuccession);
+    orphan.closed =
+        static_cast<uint8_t>(review_owner(shared_, *entry, now) > backplane::kLastSuccession);
     courier_.send(*successor, orphan, now);
     ++sent;
   }

@@ -16,9 +16,8 @@ class Orphans {
   [[nodiscard]] size_t size() const { return orphans_.size(); }
 
  private:
-  // When an orphan lost its relay, even if it was we who were away; was first offered; and is next.
+  // When an orphan was first offered, and is next.
   struct Offers {
-    Instant found;
     Instant first = kNever;
     Instant due;
   };

@@ -277,6 +277,16 @@ TEST_F(VoiceTest, RuleBAnOwnersOwnPauseIsNotItsGatesSilence) {
   EXPECT_TRUE(rig.take<backplane::Release>().empty());
 }
 
+TEST_F(VoiceTest, RuleBAnOwnersOwnPauseDoesNotAddToItsGatesSilence) {
+  rig.silent = {Conversation::kGate};
+  rig.wait(1s);
+  rig.now += 2s;
+  rig.wait(500ms);
+  EXPECT_TRUE(rig.take<backplane::Release>().empty());
+  rig.wait(1s);
+  EXPECT_FALSE(rig.take<backplane::Release>().empty());
+}
+
 TEST_F(VoiceTest, AFlowThatWasIdleMeanwhileStaysSilent) {
   listen(20ms);
   talk.from_client({});

@@ -60,6 +60,28 @@ TEST_F(DeadFlow, ATapThatWasAwayLearnsSinceWhenTheOwnerHasBeenGone) {
   EXPECT_TRUE(is_answered_at(1));
 }
 
+TEST_F(DeadFlow, AGateThatWasAwayLearnsWhetherASuccessorIsStillInTime) {
+  std::set<std::pair<Duration, bool>> closed_offers;
+  for (const Duration orphaned : {500ms, 3000ms}) {
+    silent = {};
+    ++flow.id.key.client.port;
+    run(2s);
+    hand_off();
+    silent = {2};
+    run(3s - orphaned);
+    silent = {2, kFirstRelay};
+    run(orphaned + 1s);
+    silent = {kFirstRelay};
+    run(1200ms);
+    for (const auto& offer : received(Kind::kOrphan)) {
+      if (offer.as<Orphan>().flow == flow.id) {
+        closed_offers.insert({orphaned, offer.as<Orphan>().closed != 0});
+      }
+    }
+  }
+  EXPECT_THAT(closed_offers, testing::ElementsAre(std::pair(500ms, false), std::pair(3s, true)));
+}
+
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {
   for (int absences = 0; absences < 3; ++absences) {
     silent = {kFirstRelay};
