@@ -101,7 +101,7 @@ void RelayNode::kill(Duration lasting) {
 
 void RelayNode::pause(Duration lasting) {
   paused_until_ = world_.now() + lasting;
-  failed_until_ = lasting > kHarmlessPause ? paused_until_ : failed_until_;
+  note_absence(paused_until_);
   alarm_.set(paused_until_);
 }
 
@@ -110,7 +110,16 @@ void RelayNode::cut(Duration lasting) {
   const uint64_t ways = world_.dice.below(4);
   mute_until = ways == 0 ? mute_until : until;
   deaf_until = ways == 1 ? deaf_until : until;
-  failed_until_ = lasting > kHarmlessPause ? until : failed_until_;
+  note_absence(until);
+}
+
+// Two absences are one if there was no time to ping the taps in between.
+void RelayNode::note_absence(Instant until) {
+  if (world_.now() > away_until_ + 3 * backplane::kPingInterval) {
+    away_from_ = world_.now();
+  }
+  away_until_ = until;
+  failed_until_ = until - away_from_ > kHarmlessPause ? until : failed_until_;
 }
 
 bool RelayNode::healthy() const {

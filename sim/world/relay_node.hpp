@@ -38,12 +38,15 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
                                          relay::Socket::Listener& listener) override;
   void boot();
   void wake();
+  void note_absence(Instant until);
 
   std::shared_ptr<relay::Settings> settings_;
   crypto::Random random_;
   std::optional<relay::Shard> core_;
   Alarm alarm_;
   Instant paused_until_;
+  Instant away_from_;
+  Instant away_until_;
   Instant failed_until_;
   bool dying_ = false;
   std::vector<std::function<void(Instant)>> waiting_;
