@@ -39,6 +39,7 @@ No capture shows reads. But a hello is always the same work, so what one took ov
 | At one in three (kept) | 71.4% | 60.0% | 0.24 |
 
 The third is a constant, fitted on this bed. With a profile from an idle machine the waits are next to nothing.
+The wrong guess was that every program is so. libcurl's ACKs had matched, and with these waits told `files` at 68% alone, so only a browser's persona has them.
 
 ## Killed relays
 

@@ -136,7 +136,9 @@ std::optional<Instant> Flow::busy_until() const {
 // once. Before a short record that shows only in the next step's gap, which holds it already.
 Duration Flow::draw_wake_up() {
   constexpr size_t kOverTwoSegments = 3000;
-  if (!visitor_) {
+  // A browser's one thread serves all its sockets. libcurl's waits for this one, and wakes at once.
+  const bool is_browser = station_->persona.read_buffer > 0;
+  if (!visitor_ || !is_browser) {
     return 0ns;
   }
   const auto coming = std::span(visitor_->player().visit().steps.server).subspan(position().server);
