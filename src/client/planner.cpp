@@ -116,7 +116,9 @@ void Planner::seek(Instant now) {
 Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
   const auto preferred = parts_.sessions.current();
   const bool awaited = preferred.get() == &session && parts_.streams.any_waiting();
-  return {.room = awaited || !session.demand.quiet(*session.tunnel, now),
+  // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
+  const bool in_use = now - session.last_unsettled < kLongestStall;
+  return {.room = awaited || (in_use && !session.demand.quiet(*session.tunnel, now)),
           .contact =
               awaited || !session.tunnel->settled() || (session.doubted != kNever && !preferred)};
 }
@@ -124,6 +126,9 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
 void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   session->tunnel->expire(now);
   session->owing = session->tunnel->owes_frames() ? std::min(session->owing, now) : kNever;
+  if (!session->tunnel->settled()) {
+    session->last_unsettled = now;
+  }
   const Needs needs = needs_of(*session, now);
   replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact) ||

@@ -24,7 +24,8 @@ struct Session {
   Session(const tunnel::Greeting& heard, const tunnel::Secret& secret, Instant now)
       : greeting(heard),
         tunnel(std::make_shared<tunnel::Tunnel>(tunnel::Role::kClient, secret, kLimits)),
-        greeted(now) {}
+        greeted(now),
+        last_unsettled(now) {}
 
   [[nodiscard]] crypto::Home home() const {
     return {greeting.relay, static_cast<uint8_t>(greeting.shard)};
@@ -40,6 +41,8 @@ struct Session {
   tunnel::Greeting greeting;
   std::shared_ptr<tunnel::Tunnel> tunnel;
   Instant greeted;
+  // When it last had a stream, or its relay had yet to hear how one ended.
+  Instant last_unsettled;
   // It replaces a dead relay's tunnel, and until then makes up for the time that was lost.
   Instant hurries_until{};
   // Since then the relay has seemed dead. It may only be paused, so its streams are kept a while.

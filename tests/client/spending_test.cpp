@@ -6,6 +6,20 @@
 namespace refract::client {
 namespace {
 
+TEST(Client, SoonStopsPayingForItsOwnErrandsWhenNoProgramUsesIt) {
+  World world({site({.upload = 100'000, .download = 300})});
+  world.run(5s);
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  world.tell_client(tunnel::MessageType::kCatalogue, Bytes(1'000'000));
+  world.run(5s);
+  world.client().close(id, Ending::kReset, world.now());
+  world.run(kLongestStall + 15s);
+  const size_t flows = world.sites[0].flows;
+  world.run(1min);
+  EXPECT_EQ(world.sites[0].flows, flows);
+}
+
 TEST(Client, StopsSpendingWhenItsProgramsHaveLeftAndItHasNoRoomToSaySo) {
   World world({site({.download = 20'000, .calls = 1})});
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());
