@@ -94,8 +94,8 @@ cover::Timeout probe_timeout(const Site& site, const cover::Profile& profile,
           parting_of(link, {last, heard.end()})};
 }
 
-cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile,
-                                 const cover::Visit& visit, cover::Oddity oddity) {
+cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,
+                               const cover::Visit& visit, cover::Oddity oddity) {
   TlsLink link(site);
   establish(link, site);
   play(link, profile, visit, visit.first_request());
@@ -112,6 +112,18 @@ cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile
     }
   }
   return {UINT8_MAX};
+}
+
+// A reaction that a lost packet or a busy server delays passes for one more record ignored.
+cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile,
+                                 const cover::Visit& visit, cover::Oddity oddity) {
+  constexpr int kTries = 3;
+  cover::Tolerance least = try_tolerance(site, profile, visit, oddity);
+  for (int tries = 1; tries < kTries && least.ignored > 0; ++tries) {
+    least = std::ranges::min(least, try_tolerance(site, profile, visit, oddity), {},
+                             &cover::Tolerance::ignored);
+  }
+  return least;
 }
 
 }  // namespace
