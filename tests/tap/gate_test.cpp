@@ -430,6 +430,13 @@ TEST_P(Path, AFinIsReportedThoughTheAckBehindItCameFirst) {
   EXPECT_EQ(ask<OwnReply>(other, Own{flow.id, 2, 2}).client.fin, 1);
 }
 
+TEST_P(Path, ASuccessorLearnsOfItsOwnersResetThoughThatHadNoAck) {
+  own_at_gate();
+  emit(relay, 1, flow.packet(Side::kDecoy, tcp::kRst, 1000, 0));
+  const ClaimReply won = ask<ClaimReply>(other, Claim{.flow = flow.id, .epoch = 2});
+  EXPECT_EQ(tcp::parse_segment(won.last.view(), tcp::Checksums::kIgnore).value().flags, tcp::kRst);
+}
+
 TEST_P(Path, ALostFinDoesNotPassForAByte) {
   ask(relay, Own{flow.id, 1, 2});
   from_client(flow.up(600, Bytes(100)));

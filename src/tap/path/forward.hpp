@@ -33,10 +33,8 @@ inline Verdict onward_from(Side side) {
 inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   const Layout& layout = scratch.layout;
   if (layout.has(Layout::kRst)) {
-    // Nobody may speak after an abort, even if its sender dies before it has released the flow.
-    if (layout.has(Layout::kAck)) {
-      record_headers(scratch, now, entry.last);
-    }
+    // Nobody may speak after a reset, even if its sender dies before it has released the flow.
+    record_headers(scratch, now, entry.last);
     return;
   }
   if (entry.next_seq == 0 || seq_before(entry.next_seq, layout.seq_end())) {
