@@ -231,7 +231,8 @@ void Flow::check_packet(const Packet& packet, int64_t start) {
   }
   if (const auto cause = answers_.cause_of_acknowledgement(packet); !cause) {
     note("ack_of_unsent", packet.time);
-  } else if (!headers_.last() || distance(headers_.last()->ack, packet.ack) > 0) {
+  } else if (headers_.last() && distance(headers_.last()->ack, packet.ack) > 0) {
+    // Not the SYN-ACK, which is the decoy's own, and may answer a SYN from before we watched.
     quickest_ack_ = std::min(quickest_ack_, packet.time - *cause);
   }
   check_headers(packet);

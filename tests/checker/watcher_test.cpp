@@ -197,6 +197,11 @@ TEST_F(WatcherTest, AFlowWhoseFirstSynCameBeforeTheWatchIsNotJudged) {
   EXPECT_EQ(reports_.size(), 1U);
 }
 
+TEST_F(WatcherTest, ASynAckIsNeverTooSoon) {
+  events();
+  EXPECT_EQ(reports_[0]["quickest_ack_ns"], Answers::kLatest);
+}
+
 TEST_F(WatcherTest, ReusedPortsAreANewFlow) {
   carry_up(up(5000, "", kSyn));
   EXPECT_THAT(events(), IsEmpty());
