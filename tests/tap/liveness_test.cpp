@@ -42,6 +42,17 @@ struct QuietRelay : Fleet {
   unsigned probes = 0;
 };
 
+TEST_F(QuietRelay, LeavesTheSegmentsOfItsClosedFlowsToAnother) {
+  tell(kFirstRelay, {1}, backplane::Release{.flow = flow.id, .epoch = 1});
+  const auto answerer_after = [&](Duration stall) {
+    stay_quiet(stall, true);
+    pass(1, Side::kClient, flow.up(600, Bytes(10)));
+    return received(Kind::kStraggler).at(0).header.to.node;
+  };
+  EXPECT_EQ(answerer_after(90ms), kFirstRelay);
+  EXPECT_NE(answerer_after(90ms), kFirstRelay);
+}
+
 TEST_F(QuietRelay, KeepsItsFlowsForASecondWhileItsKernelAnswers) {
   stay_quiet(950ms, true);
   EXPECT_FALSE(lost_its_flow());

@@ -32,7 +32,11 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
   if (side == Side::kClient && state.phase == Phase::kClosed) {
     header.kind = Kind::kStraggler;
     header.number = raw::load<uint32_t>(&entry.path);
-    return owner_or_spare(host, state, now);
+    // A paused owner keeps its flows, but would drop this as too old when it woke.
+    const Peer& owner = host.shared.peer(state.owner);
+    return now - owner.heard > owner.patience + backplane::kSilence
+               ? host.shared.spare_relay
+               : owner_or_spare(host, state, now);
   }
   if (side == Side::kClient) {
     header.kind = state.silences() ? Kind::kDiverted : Kind::kFromClient;
