@@ -17,8 +17,6 @@ constexpr unsigned kStarterEvery = 4;
 constexpr Duration kFirstSeek = 10s;
 // A relay that has been in doubt for this long is tried by every route.
 constexpr Duration kLongDoubt = 3s;
-// At first no heavy visit probes it.
-constexpr Duration kLightProbesOnly = 1500ms;
 // A tunnel that replaces another spends more at first.
 constexpr float kRecoveryThrift = 0.14F;
 // The next listening flow starts when the last has this long to go.
@@ -57,10 +55,11 @@ std::optional<Pick> next_in_turn(const Decoys& decoys) {
 // Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
 // first the probe must not crowd the tunnel that takes over.
 std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
-  const auto pick = doubt > kLongDoubt ? next_in_turn(decoys) : choose_listener(decoys);
-  const bool crowds =
-      pick && doubt < kLightProbesOnly && pick->decoy->deck().mean_wire_bytes() > kLightVisit;
-  return crowds ? std::nullopt : pick;
+  if (doubt > kLongDoubt) {
+    return next_in_turn(decoys);
+  }
+  const auto pick = choose_listener(decoys);
+  return pick && pick->decoy->deck().mean_wire_bytes() <= kLightVisit ? pick : std::nullopt;
 }
 
 }  // namespace

@@ -156,6 +156,7 @@ void Tunnel::pack_lost(Record& record) {
 // Short messages go first. Where room is scarce they could take all of it, so the rest have a turn.
 void Tunnel::pack_data(Record& record) {
   if (passed_over_ < kMostPassedOver) {
+    pack_shortest(record);
     pack_new(record, small_);
   }
   const size_t before = record.out.size();
@@ -169,6 +170,34 @@ void Tunnel::pack_data(Record& record) {
   pack_new(record, small_);
 }
 
+// Where room is scarce, an open or a line would wait seconds behind a few kilobytes. Each stream
+// leaves the queue when its turn comes.
+void Tunnel::pack_shortest(Record& record) {
+  for (const StreamId id : small_) {
+    Stream* stream = find(id);
+    if (stream != nullptr && stream->outgoing.unsent() <= kLeastTurn) {
+      put_new(record, id, stream->outgoing);
+      if (stream->outgoing.sendable() > 0) {
+        return;
+      }
+    }
+  }
+}
+
+// Returns how many bytes fitted.
+size_t Tunnel::put_new(Record& record, StreamId id, Outgoing& outgoing) {
+  Frame frame{.type = Frame::Type::kData,
+              .length = static_cast<uint32_t>(std::min<size_t>(outgoing.sendable(), UINT16_MAX)),
+              .id = id,
+              .offset = outgoing.sent()};
+  if (frame.length > 0) {
+    put(record, frame);
+  }
+  const size_t count = frame.offset - outgoing.sent();
+  outgoing.mark_sent(count);
+  return count;
+}
+
 void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
   const bool is_bulk = &queue == &bulk_;
   while (!queue.empty()) {
@@ -176,17 +205,11 @@ void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
     Stream* stream = find(id);
     if (stream != nullptr && stream->outgoing.sendable() > 0) {
       Outgoing& outgoing = stream->outgoing;
-      Frame frame{
-          .type = Frame::Type::kData,
-          .length = static_cast<uint32_t>(std::min<size_t>(outgoing.sendable(), UINT16_MAX)),
-          .id = id,
-          .offset = outgoing.sent()};
-      put(record, frame);
-      if (frame.offset == outgoing.sent()) {
+      const size_t count = put_new(record, id, outgoing);
+      if (count == 0) {
         return;
       }
-      sent_in_turn_ += is_bulk ? frame.offset - outgoing.sent() : 0;
-      outgoing.mark_sent(frame.offset - outgoing.sent());
+      sent_in_turn_ += is_bulk ? count : 0;
       // Half of a small message is of no use, so it keeps its place until all of it is sent.
       if (outgoing.sendable() > 0 &&
           (is_bulk ? sent_in_turn_ < kLeastTurn : outgoing.unsent() <= kSmall)) {

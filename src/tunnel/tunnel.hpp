@@ -192,6 +192,8 @@ class Tunnel {
   void pack_extents(Record& record);
   void pack_lost(Record& record);
   void pack_data(Record& record);
+  void pack_shortest(Record& record);
+  size_t put_new(Record& record, StreamId id, Outgoing& outgoing);
   void pack_new(Record& record, std::deque<StreamId>& queue);
   void pack_copies(Record& record);
 

@@ -235,6 +235,17 @@ TEST_F(TunnelTest, TheTurnThatShortStreamsLeaveIsNoTinyRecord) {
   EXPECT_GT(read_all(relay_, bulk).size(), 2000);
 }
 
+TEST_F(TunnelTest, ALineDoesNotWaitBehindAFewKilobytes) {
+  const StreamId post = open();
+  const StreamId chat = open();
+  client_.write(post, Bytes(5000, 'x'));
+  client_.write(chat, as_bytes("hello"));
+  flow_->up.carry(200);
+  EXPECT_EQ(as_text(relay_.peek(chat)), "hello");
+  exchange(5);
+  EXPECT_EQ(read_all(relay_, post).size(), 5000);
+}
+
 TEST_F(TunnelTest, TheClientLearnsWhatIsWaiting) {
   const StreamId id = open();
   relay_.write(id, Bytes(400'000, 'x'));
