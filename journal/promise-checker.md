@@ -230,3 +230,25 @@ On IPv4 the IP ID shows that. On IPv6 the pair has the same sequence number, and
 | Let any acknowledgement go back within 1 ms | It would excuse a successor or a woken relay. |
 | Leave real decoys' packets unjudged | They are the check on the judge. |
 | Between two marked frames, the one that is behind and ahead in nothing was sent first (kept) | No relay's frame is marked. |
+
+## The check of version 0.2.0
+
+On `f357fe7`, seeds 221982 and 671738 both failed. Their 110,996 handoffs and 341,028 streams, under 2,267 faults, had no leak, no wrong or lost byte and no harmed flow.
+
+| Found | Flows | Cause |
+|---|---|---|
+| `died_without_cause` with `spoke_after_reset` | 6 | A successor resumed a flow that its owner had released at the other taps. |
+| `old_epoch` | 17 | Skipped IP IDs, in 16 of them on a successor's abort after the client's tap had been cut off. |
+| `unanswered` | 2 | One was an upload of over 4 MiB at a tap that had not seen it. |
+| `too_soon` | 39 | One relay answered 1 to 4 ms early on one route. |
+| A real decoy convicted | 1 | See above. |
+
+At 1% backplane loss 4.8% of flows skipped an IP ID. A new stream after a lone crash took 1.59 s at p99, but 2.5 s on the first seed.
+
+## A second reading of the judges
+
+Before version 0.3.0, a model that had written none of the code read each change to the judges since 0.2.0. Three excuses asked for less evidence than their clauses, and were narrowed (0b11a5a).
+In 1,700 fresh simulated runs that convicted nothing more. But two of the runs for which the wider evidence had been written were faults of the product: a node had counted its own absence against a flow (a197e77).
+
+The records of the next check were also counted by a separate script. Of 155,000 grants, the judge had left out 968, all from a record's first 2 s. The two agreed on the lost and cut streams.
+The script also showed that in 745 streams cut by a crash the application had seen no error: it had its whole answer, and had closed.
