@@ -101,6 +101,11 @@ ServerHeaders::Findings ServerHeaders::follow(const Packet& packet) {
     for (uint16_t i = 1; skipped <= kMostOvertaken && i <= skipped; ++i) {
       skipped_[*before.ip_id + i] = packet.time;
     }
+    // The real socket's first IP ID to come need not be its first.
+    const bool is_first = packet.marked && before.has(kSyn) && packet.ip_id.value_or(0) != 0;
+    for (uint16_t i = 1; is_first && i <= kMostOvertaken; ++i) {
+      skipped_[*packet.ip_id - i] = packet.time;
+    }
     expect(skipped <= kMostLost, "break_in_ip_id");
     expect(packet.ttl == before.ttl, "break_in_ttl");
     expect(packet.traffic_class == before.traffic_class, "break_in_traffic_class");

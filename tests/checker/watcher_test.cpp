@@ -202,6 +202,19 @@ TEST_F(WatcherTest, ASynAckIsNeverTooSoon) {
   EXPECT_EQ(reports_[0]["quickest_ack_ns"], Answers::kLatest);
 }
 
+TEST_F(WatcherTest, ARealDecoysFirstPacketMayBeOvertakenToo) {
+  ++client_.port;
+  carry_up(up(0, "", kSyn));
+  for (const uint16_t id : {0, 8, 7, 9}) {
+    Packet packet = id == 0 ? down(0, "", kSyn | kAck) : down(1, "");
+    packet.ip_id = id;
+    carry_down(packet);
+  }
+  events();
+  ASSERT_EQ(reports_.size(), 2U);
+  EXPECT_TRUE(reports_[0]["events"].empty() && reports_[1]["events"].empty());
+}
+
 TEST_F(WatcherTest, ReusedPortsAreANewFlow) {
   carry_up(up(5000, "", kSyn));
   EXPECT_THAT(events(), IsEmpty());
