@@ -53,7 +53,7 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
       return;
     }
     stream.opened = std::max(stream.opened, full_at_);
-    if (session) {
+    if (session && !session->tunnel->is_congested()) {
       events_.push_back({Event::Kind::kReady, id});
       assign(id, session, *session->tunnel->open(stream.destination), now);
     } else if (now - stream.opened >= kLongestWait) {

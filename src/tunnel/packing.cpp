@@ -13,6 +13,7 @@ constexpr size_t kMostPassedOver = 2;
 // A turn lasts for so many bytes. Were it one record, a stream could meet only those
 // that have room for a byte or two.
 constexpr size_t kLeastTurn = 128;
+constexpr Duration kLongestWait = 10s;
 
 }  // namespace
 
@@ -32,7 +33,36 @@ void Tunnel::remove_flow(FlowId flow) {
   ledger_.end_flow(flow, [this](const Frame& frame) { lose(frame); });
 }
 
+bool Tunnel::is_stuck(const std::deque<StreamId>& queue) const {
+  for (const StreamId id : queue) {
+    const auto found = streams_.find(id);
+    if (id != kControlStream && found != streams_.end() && found->second->outgoing.sendable() > 0) {
+      return found->second->queued_at < now_ - kLongestWait;
+    }
+  }
+  return false;
+}
+
+void Tunnel::date_newcomers(const std::deque<StreamId>& queue) {
+  for (auto id = queue.rbegin(); id != queue.rend(); ++id) {
+    if (Stream* stream = find(*id)) {
+      if (stream->queued_at != kNever) {
+        return;
+      }
+      stream->queued_at = now_;
+    }
+  }
+}
+
 void Tunnel::expire(Instant now) {
+  now_ = now;
+  date_newcomers(small_);
+  date_newcomers(bulk_);
+  // Short messages that wait so long take turns with the rest.
+  if (is_stuck(small_)) {
+    bulk_.insert(bulk_.end(), small_.begin(), small_.end());
+    small_.clear();
+  }
   ledger_.expire(now, [this](const Frame& frame) { lose(frame); });
 }
 

@@ -235,6 +235,7 @@ size_t Tunnel::room_for(const Stream& stream) const {
 void Tunnel::schedule(StreamId id, Stream& stream) {
   if (!stream.queued && stream.outgoing.sendable() > 0) {
     stream.queued = true;
+    stream.queued_at = kNever;
     // Each flow brings a ticket, which could fill all the room of a visit with short answers.
     const bool small = stream.outgoing.unsent() <= kSmall && id != kControlStream;
     (small ? small_ : bulk_).push_back(id);

@@ -123,6 +123,9 @@ class Tunnel {
   // Whether credit or the end of a stream waits for a record.
   [[nodiscard]] bool owes_frames() const { return !due_.empty(); }
 
+  // Some stream has waited for its turn so long that further ones would starve them all.
+  [[nodiscard]] bool is_congested() const { return is_stuck(small_) || is_stuck(bulk_); }
+
   // Queues again what has been under way for too long. Each record that is filled does so too.
   void expire(Instant now);
 
@@ -167,6 +170,8 @@ class Tunnel {
     // It is in one of the two queues, and a kReadable for it is in events_.
     bool queued = false;
     bool signalled = false;
+    // Set by the next expire().
+    Instant queued_at = kNever;
   };
   struct Record;
 
@@ -187,6 +192,8 @@ class Tunnel {
   // packing.cpp
   [[nodiscard]] bool needed(Frame& frame);
   void lose(const Frame& frame);
+  void date_newcomers(const std::deque<StreamId>& queue);
+  [[nodiscard]] bool is_stuck(const std::deque<StreamId>& queue) const;
   bool put(Record& record, Frame& frame);
   void pack_due(Record& record);
   void pack_extents(Record& record);
@@ -234,6 +241,8 @@ class Tunnel {
   size_t buffered_ = 0;
   size_t granted_ = 0;
   Counters counters_;
+  // Of the last expire().
+  Instant now_{};
   Instant last_heard_{};
   Instant trusted_until_{};
   bool has_control_bytes_ = false;

@@ -246,6 +246,24 @@ TEST_F(TunnelTest, ALineDoesNotWaitBehindAFewKilobytes) {
   EXPECT_EQ(read_all(relay_, post).size(), 5000);
 }
 
+TEST_F(TunnelTest, StreamsThatHaveWaitedTenSecondsTakeTurnsAndShowCongestion) {
+  const std::array ids{open(), open()};
+  for (const StreamId id : ids) {
+    client_.write(id, Bytes(5000, 'x'));
+  }
+  const Instant start = Instant{} + 100s;
+  flow_->up.carry(200, start);
+  flow_->up.carry(200, start + 9s);
+  EXPECT_FALSE(client_.is_congested());
+  client_.expire(start + 11s);
+  EXPECT_TRUE(client_.is_congested());
+  for (int record = 0; record < 6; ++record) {
+    flow_->up.carry(200, start + 11s);
+  }
+  EXPECT_FALSE(relay_.peek(ids[1]).empty());
+  EXPECT_FALSE(client_.is_congested());
+}
+
 TEST_F(TunnelTest, TheClientLearnsWhatIsWaiting) {
   const StreamId id = open();
   relay_.write(id, Bytes(400'000, 'x'));
