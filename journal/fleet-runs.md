@@ -75,7 +75,8 @@ cores, where 143,000 had taken 4.9, though the checker's wake-ups changed in bet
 A surge on a crowded machine locked out the users that the fleet already had. A relay's pause made each idle client drop its tunnel, and the
 full fleet gave it no other. A client now keeps a doubted tunnel until it has a new one.
 
-Before these changes `bench fleet --run full` replayed 552,000 handshakes a second on 14 cores (cdbc75b), and the simulator's `peak` made 131,000 flows a second (before 421422e).
+On 12 cores (0f65d01, `--seed 11`) the 174 daemons had no violation in 2,260 handoffs, but one flow answered 2.4 ms early. They replayed 317,000 handshakes a second and checked 91%, control traffic was 5.4%, and
+the busiest second after a third were killed had 2.4 times the usual flows. An older run replayed 552,000 a second on 14 cores and checked 99.7% (cdbc75b), and the simulator's `peak` made 131,000 flows a second (before 421422e).
 
 ## Left open
 
