@@ -59,3 +59,12 @@ def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Rout
         "one-way": Route((first,)),
         "untapped": Route(),
     }[drawn if mode in ("mixed", "sparse") else mode]
+
+
+def able_to_browse(plan: Plan) -> list[Host]:
+    """The clients with a route past a gate to some decoy that could carry a page."""
+    # The other kinds have a few KB a visit for answers.
+    carriers = ("news", "files", "app", "docs", "tiles")
+    return [client for client in plan.clients
+            if any(route(plan, Conditions(), client, site).down
+                   for site in plan.sites if site.name.endswith(carriers))]

@@ -7,9 +7,6 @@ from lab import routes
 from lab.plan import Host
 from lab.runtime import Lab
 
-# The other kinds have a few KB a visit for answers.
-_CARRIERS = ("news", "files", "app", "docs", "tiles")
-
 
 @dataclass(frozen=True)
 class Bed:
@@ -38,8 +35,4 @@ class Trial:
 
     @property
     def clients(self) -> list[Host]:
-        """Those with a route past a gate to some decoy that could carry a page."""
-        plan = self.lab.plan
-        return [client for client in plan.clients
-                if any(routes.route(plan, routes.Conditions(), client, site).down
-                       for site in plan.sites if site.name.endswith(_CARRIERS))]
+        return routes.able_to_browse(self.lab.plan)

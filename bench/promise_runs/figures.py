@@ -139,6 +139,8 @@ def _dips(runs: list[Run]) -> list[Figure]:
     return [
         Figure("dip: seeds", len(runs)),
         Figure("dip: pages", _counts(runs)["pages"]),
+        Figure("dip: users with no decoy that could carry a page",
+               _counts(runs)["users_unable_to_browse"]),
         Figure("dip: pages that failed", len(failures)),
         Figure("dip: last failure after its end", max([0, *failures]), "s", at_most=10),
         Figure("dip: median page after it, and before", after, "s", before),

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
-from lab import links, session, station, throttle, traffic
+from lab import links, routes, session, station, throttle, traffic
 from lab.plan import Options
 from lab.promises import record, schedule, trial
 from lab.promises.schedule import Fault
@@ -98,7 +98,9 @@ def _dip(lab: Lab, seconds: float) -> Verdict:
         wait_until(lambda: not any(lab.pid(client, crowd.JOB) for client in clients),
                    "the last pages", 180)
         time.sleep(_SETTLE_SECONDS)
-    loads, verdict = crowd.loads(lab, clients), trial.judge(lab, [])
+    able = routes.able_to_browse(lab.plan)
+    loads, verdict = crowd.loads(lab, able), trial.judge(lab, [])
+    verdict.counts["users_unable_to_browse"] = len(clients) - len(able)
     verdict.counts["pages"] = len(loads)
     verdict.cases["pages_after_dip"] = [load["seconds"] for load in loads
                                         if load["start_ns"] > ended]
