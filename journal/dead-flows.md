@@ -189,3 +189,8 @@ Runs of 300 in which the decoy was heard (`refract-sim --taps 1 --seed 43000000`
 
 In those that were traced, the tap lost power and the owner died before it was back. The copy had not been made, because the flow was new or the daemon was away, or its keepers died too.
 The simulator's small table flatters custody: a real tap finds a flow within 10 s, and keeps about 1,000 entrusted. Only copies from relay to relay would close this, and relays do not talk to each other.
+
+## A paused owner's closed flows
+
+A tap counts a stalled relay as live for a second, and sent it the segments of its closed flows. The relay drops those that have waited 200 ms, so two clients got no reset until their next try, 10 s later.
+Such segments now go to another relay once the owner has been silent for about 150 ms. Sooner would put a bare reset in front of what a briefly stalled owner still answers from TIME-WAIT.

@@ -70,6 +70,7 @@ abort was excused, a cut of the client's tap counted after 2 s and not 6, and th
 |---|---|---|
 | `leak` | The flow's first SYN passed before the checker began. Its second crossed the decoy's own second SYN-ACK, which thus seemed to come from nowhere. | Such a flow is left out. |
 | `too_soon` | The same, but the second SYN-ACK left after the second SYN had passed, and so seemed to answer it 4 ms early. | A SYN-ACK is not timed. No relay sends one. |
+| `header_break` | The real decoy's first two packets after its SYN-ACK had swapped. No earlier IP ID showed that one was missing. | Marked frames may precede the first ID that came. |
 | `died_without_cause` | Its client's tap was cut off for 8 s, and its gate was wiped before the client's next try, 12.3 s after its last packet. | The span for a cause allows for that back-off. |
 
 An IP ID that comes within the allowed millisecond no longer counts as skipped. No run had convicted one, but relays now reorder packets as their decoys' paths do, and after a crash one skip fails the check.

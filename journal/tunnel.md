@@ -55,3 +55,12 @@ is given up after 45 s of silence, or when its relay has restarted, and its prob
 **Turns.** A long stream's turn was one record. Where only requests and HTTP/2's small frames lead upward, a new stream then waited 69 s for its first 24 bytes.
 Its frames have the shortest header, so it alone fitted the records with room for one byte, and spent its turns on them. With turns of 512 bytes a user of `files` and `feed` still had a stream
 stand for 60 s, since the turn that short streams leave to all long ones was one record too. Both now last for 128 bytes.
+
+Fair turns were not enough. Users with no decoy for uploads failed the promise check in two more ways.
+
+| User's decoys | What happened | Rule now | Effect |
+|---|---|---|---|
+| `news`, `files` | After a crash, new streams waited up to 9 s behind other streams' first kilobytes, on a full link. | Streams with at most 128 bytes waiting go first, and no heavy visit probes the old relay for 3 s. | A new stream's p99 on that seed: 4.05 s, then 1.19 and 1.32 s |
+| `files` | A few hundred bytes a second went upward, less than the programs wrote. The client took every new stream, until a round of turns lasted over a minute. | While a stream has waited 10 s for its turn, new ones wait, and are refused after 10 s more. | The longest wait in five modelled minutes: 36 to 131 s, then 19 to 45 s. Up to 70% of new streams are refused. |
+
+A limit of 6 s gave 14 to 39 s, which was too little gain for the risk of refusing streams in a mere outage.
