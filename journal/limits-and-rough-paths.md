@@ -50,4 +50,7 @@ An ordinary download offers hundreds of segments. So the gate counts, in XDP, an
 | Showed reordering | 44.7%; 44.8% | 56.2%; 56.0% | 56.9%; 53.7% |
 | Showed loss | 23.4%; 21.3% | 17.5%; 13.8% | 16.3%; 17.8% |
 
-Pooled over decoys, refracted flows still seemed to show less reordering and more loss. That is the mix: the client picks `app` often and `files` seldom, and their bursts differ.
+Two runs of the benchmark then found no difference in reordering: 52% against 46%, and 52% against 52%. The final one, with seed 38417, did: 51% against 40%.
+The guess was the mix of decoys, since the client picks `app` often and its bursts are short. That was wrong. Split by decoy, the same seed gave 53% against 43% on `news` and 43% against 37% on `app`, with equal loss.
+
+It has not been traced. The relay holds a packet for 0.5 to 1.5 times the mean that the gate measured, where the lab's path always holds it for 1 ms; that is the first thing to try.
