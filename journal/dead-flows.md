@@ -194,3 +194,12 @@ The simulator's small table flatters custody: a real tap finds a flow within 10 
 
 A tap counts a stalled relay as live for a second, and sent it the segments of its closed flows. The relay drops those that have waited 200 ms, so two clients got no reset until their next try, 10 s later.
 Such segments now go to another relay once the owner has been silent for about 150 ms. Sooner would put a bare reset in front of what a briefly stalled owner still answers from TIME-WAIT.
+
+### Still open
+
+The last campaign ([results](../docs/verification.md#measured)) had two violations in 5.3 million handoffs under overlapping faults. Neither cure is built.
+
+- A copy at the same epoch should not replace the boot that an entry has from its owner, and a boot of 0 should count as unknown.
+- A relay should spare a try from played loss after 2 s of silence, and not 8. The judge cannot see such a loss.
+
+The recovery code grew by about 150 lines in this work, against a target of 250 fewer.
