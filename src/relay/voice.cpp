@@ -350,7 +350,8 @@ MutableBytes Voice::reserve_packet(size_t size) {
     context_.departures.sample(*gate_, due_, now_);
   }
   seal_packet();
-  packet_due_ = due_ + *late;
+  // A shard that is late sends all that is due at once, and a held packet must still be overtaken.
+  packet_due_ = *late > 0ns ? std::max(due_, now_) + *late : due_;
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
