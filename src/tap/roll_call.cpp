@@ -13,30 +13,25 @@ RollCall::Counts RollCall::count(Instant now) {
   };
   counts.taps_up = std::ranges::count_if(shared_.taps.view(), is_live);
   counts.relays_up = std::ranges::count_if(shared_.relays.view(), is_live);
-  // A fleet's only tap must not keep its link down for good just because no relay runs.
+  // A fleet's only tap must not keep its link down just because no relay runs.
   if (counts.taps_up + counts.relays_up == 0 && !shared_.taps.view().empty()) {
     alone_at_ = now;
   }
-  if (!shared_.ready && counts.awaited == 0 && now - alone_at_ >= length(counts, now)) {
+  if (!shared_.ready && counts.awaited == 0 && now - alone_at_ >= length(counts.taps_up, now)) {
     raw::poke(shared_.ready, true);
   }
   return counts;
 }
 
-Duration RollCall::length(const Counts& heard, Instant now) const {
+Duration RollCall::length(uint64_t taps_up, Instant now) const {
   const auto taps = shared_.taps.view();
-  const bool a_tap_remembers = std::ranges::any_of(taps, [&](uint16_t place) {
+  const auto remembers = [&](uint16_t place) {
     const Peer& tap = shared_.peer(place);
     return tap.is_live(now) && tap.ready;
-  });
-  if (heard.taps_up < taps.size()) {
-    return a_tap_remembers ? backplane::kLongRollCall : backplane::kLongestRollCall;
-  }
-  // With no such tap, a silent relay may be the only one that knows of some flow.
-  if (a_tap_remembers || heard.relays_up == shared_.relays.view().size()) {
-    return backplane::kRollCall;
-  }
-  return heard.relays_up > 0 ? backplane::kLongRollCall : backplane::kLongestRollCall;
+  };
+  return taps_up == taps.size()                 ? backplane::kRollCall
+         : std::ranges::any_of(taps, remembers) ? backplane::kLongRollCall
+                                                : backplane::kLongestRollCall;
 }
 
 // The first few taps in the list are our neighbours, and the others take turns.

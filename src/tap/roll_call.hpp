@@ -33,7 +33,7 @@ class RollCall {
     Instant next_request = Instant::min();
   };
 
-  [[nodiscard]] Duration length(const Counts& heard, Instant now) const;
+  [[nodiscard]] Duration length(uint64_t taps_up, Instant now) const;
   void watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now);
   void ask_for_pings(uint16_t tap, Instant now);
 

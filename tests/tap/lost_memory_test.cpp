@@ -116,21 +116,6 @@ TEST_F(Fleet, AStationsOnlyTapEntrustsOwnedFlowsToOtherRelaysThanTheirOwner) {
   EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
 }
 
-TEST_F(Fleet, AStationsOnlyTapWaitsForSilentRelaysButNotForGood) {
-  fleet.taps.resize(1);
-  taps.clear();
-  const std::vector<std::pair<std::set<uint16_t>, Duration>> cases{
-      {{}, kRollCall}, {{12}, kLongRollCall}, {{kFirstRelay, 12, 13}, kLongestRollCall}};
-  for (const auto& [away, wait] : cases) {
-    std::erase_if(relays, [&](const auto& each) { return away.contains(each.first); });
-    wipe(1);
-    run(wait - kPingInterval);
-    EXPECT_FALSE(taps[1]->ready());
-    run(kRollCall);
-    EXPECT_TRUE(taps[1]->ready());
-  }
-}
-
 TEST_F(Fleet, TheLastTapEntrustsEveryOwnedFlow) {
   hand_off();
   taps.erase(1);
