@@ -7,9 +7,9 @@
 namespace refract::tap {
 
 inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
-  // A tap that has started empty may never have heard it.
+  // A tap that has started empty may never have heard it, or not yet when it made the entry.
   const uint64_t boot = shared.peer(entry.state().owner).channel.boot;
-  return boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
+  return boot != 0 && entry.owner_boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
 }
 
 inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {
