@@ -42,7 +42,7 @@ class PlayedPath {
   void note_heard(Instant now) { heard_at_ = now; }
 
  private:
-  static constexpr Duration kLongBackoff = 8s;
+  static constexpr Duration kLongBackoff = 2s;
 
   Roughness roughness_;
   // When the client's last packet passed, and whether that ended a long silence.
