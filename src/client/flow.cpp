@@ -397,7 +397,8 @@ void Flow::write_http(const cover::Step& step, Instant now) {
         spell_offer(offer, key, ByteView(keystream).last(crypto::kOfferChars), context_.random),
         content.bytes.begin() + static_cast<ptrdiff_t>(*content.offer_at));
   }
-  if (content.bytes.size() + cover::kRecordFrame == step.size) {
+  // What a trial loses must be sent again, and the decoys that work may have little room for it.
+  if (decoy_->has_worked() && content.bytes.size() + cover::kRecordFrame == step.size) {
     lane_.seal_early(sent_ + step.size, MutableBytes(content.bytes).last(content.noise), now);
   }
   tls_->write(content.bytes);

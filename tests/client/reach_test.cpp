@@ -224,6 +224,28 @@ TEST(Client, OneDecoyThatIsSeldomTakenOverDoesNotSlowTheOthers) {
   }
 }
 
+TEST(Client, ATrialOfADecoyDoesNotSlowAnUpload) {
+  const auto uploaded = [](Route route) {
+    World world({site({.host = "calls.example", .upload = 600, .download = 3000, .calls = 6}),
+                 site({.host = "uploads.example", .upload = 400'000, .download = 100})});
+    world.sites[1].route = route;
+    world.sites[1].round_trip = 400ms;
+    size_t arrived = 0;
+    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+      while (const size_t size = tunnel->peek(event.stream).size()) {
+        arrived += size;
+        tunnel->consume(event.stream, size);
+      }
+    };
+    const StreamId upload = world.client().open({"blocked.example", 443}, world.now());
+    world.run(10s, [&] { return world.client().writable(upload) > 0; });
+    world.client().write(upload, Bytes(200'000), world.now());
+    world.run(2s);
+    return arrived;
+  };
+  EXPECT_GT(uploaded(Route::kUntapped), uploaded(Route::kSilent) * 9 / 10);
+}
+
 TEST(Client, AnUnansweredSynDoesNotKeepLaterFlowsFromItsAddress) {
   World world({site({.upload = 8000, .download = 3000, .calls = 20})});
   world.destination = [](const auto&, const tunnel::Event&) {};
