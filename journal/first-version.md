@@ -1,6 +1,6 @@
 # The first working version, the released one, and the present one
 
-`257bd95` is the first commit at which a blocked page loaded through a refracted connection, and `2087eac` is the release. They were timed against `98ba1f1`,
+`257bd95` is the first commit at which a blocked page loaded through a refracted connection, and `2087eac` is the release. They were timed against `3274abf`,
 in turn, on an otherwise idle 8-core VM, by running the latest `bench/version.py SEED mixed` in each checkout.
 
 Each run starts a lab of 12 new clients and two relays on mixed routes, with profiles that the version recorded. Every client loads up to five pages, then downloads 10 MB,
@@ -9,31 +9,32 @@ from `/proc`, both until eight seconds after each activity.
 
 | Seed | Version | Median page | p90 | Failed pages | Wire per useful byte | Relay ms per page |
 |---|---|---|---|---|---|---|
-| 501 | first | 2.13 s | 5.6 s | 1 of 58 | 4.93 | 252 |
-| 501 | released | 3.09 s | 6.4 s | 0 of 59 | 2.71 | 162 |
-| 501 | present | 3.01 s | 5.7 s | 0 of 60 | 2.82 | 148 |
-| 502 | first | 2.26 s | 4.4 s | 0 of 60 | 4.08 | 212 |
-| 502 | released | 3.66 s | 6.8 s | 0 of 59 | 2.23 | 175 |
-| 502 | present | 3.54 s | 7.3 s | 0 of 59 | 2.21 | 131 |
-| 503 | first | 2.44 s | 5.3 s | 0 of 60 | 4.33 | 259 |
-| 503 | released | 4.02 s | 8.1 s | 0 of 57 | 2.79 | 208 |
-| 503 | present | 3.77 s | 6.5 s | 0 of 58 | 2.87 | 201 |
+| 601 | first | 2.46 s | 5.7 s | 2 of 58 | 4.58 | 377 |
+| 601 | released | 4.06 s | 7.4 s | 0 of 56 | 2.57 | 259 |
+| 601 | present | 3.44 s | 7.4 s | 0 of 58 | 2.16 | 234 |
+| 602 | first | 2.38 s | 7.3 s | 2 of 56 | 4.49 | 366 |
+| 602 | released | 3.47 s | 7.5 s | 2 of 56 | 2.69 | 282 |
+| 602 | present | 2.81 s | 5.2 s | 2 of 57 | 2.73 | 240 |
+| 603 | first | 2.23 s | 6.7 s | 0 of 58 | 4.04 | 324 |
+| 603 | released | 3.37 s | 7.9 s | 0 of 56 | 2.56 | 217 |
+| 603 | present | 3.31 s | 7.8 s | 0 of 58 | 2.26 | 195 |
 
 | Seed | Version | Median download | Failed of 12 | Wire | Median upload | Failed of 12 | Wire |
 |---|---|---|---|---|---|---|---|
-| 501 | first | 5.0 s | 1 | 2.02 | 4.6 s | 1 | 4.13 |
-| 501 | released | 3.1 s | 0 | 2.17 | 4.5 s | 1 | 3.13 |
-| 501 | present | 2.9 s | 0 | 1.96 | 4.1 s | 1 | 3.37 |
-| 502 | first | 10.1 s | 3 | 1.79 | 7.5 s | 5 | 4.15 |
-| 502 | released | 3.5 s | 0 | 1.97 | 7.4 s | 5 | 7.89 |
-| 502 | present | 3.3 s | 0 | 1.81 | 8.2 s | 5 | 8.27 |
-| 503 | first | 10.0 s | 4 | 1.87 | 6.3 s | 1 | 3.43 |
-| 503 | released | 3.1 s | 0 | 1.95 | 6.7 s | 1 | 7.13 |
-| 503 | present | 3.8 s | 0 | 2.01 | 4.8 s | 1 | 7.12 |
+| 601 | first | 11.8 s | 1 | 1.93 | 7.4 s | 3 | 4.33 |
+| 601 | released | 4.5 s | 0 | 2.04 | 7.3 s | 3 | 3.07 |
+| 601 | present | 4.2 s | 0 | 1.81 | 7.3 s | 3 | 2.87 |
+| 602 | first | 10.7 s | 4 | 2.38 | 6.4 s | 3 | 4.53 |
+| 602 | released | 3.5 s | 1 | 2.35 | 5.5 s | 3 | 3.26 |
+| 602 | present | 3.3 s | 1 | 2.44 | 5.5 s | 3 | 3.80 |
+| 603 | first | 9.7 s | 0 | 1.71 | 6.4 s | 3 | 3.81 |
+| 603 | released | 3.8 s | 0 | 1.93 | 6.1 s | 2 | 2.68 |
+| 603 | present | 3.7 s | 0 | 1.79 | 4.9 s | 2 | 2.97 |
 
-**Against the release, the median page takes 0.97, 0.97 and 0.94 times as long, at 1.04, 0.99 and 1.03 times the wire.** With 60 pages a run that is no clear gain, and less than the model's for
-these routes ([scheduler.md](scheduler.md#bursts-strata-and-early-data)). Why the lab shows less was not traced. Transfers do not differ beyond noise.
+**Against the release, the median page takes 0.85, 0.81 and 0.98 times as long, at 0.84, 1.01 and 0.88 times the wire.** A run has only 60 pages, but each is better on one count or both.
+Transfers do not differ beyond noise. An earlier comparison, of `98ba1f1`, showed no clear gain: 0.94 to 0.97 times as long at 0.99 to 1.04 times the wire.
 
-**Against the first version it takes 1.41 to 1.57 times as long, at 0.54 to 0.66 times the wire.** The scheduler trades time for wire, and `--thrift` sets how much.
+**Against the first version it takes 1.18 to 1.48 times as long, at 0.47 to 0.61 times the wire.** The scheduler trades time for wire, and `--thrift` sets how much.
 
-The same number of uploads fail in all three versions, which points to those users' routes. Relay time at this light load is no measure of a busy relay; docs/relay.md has that.
+About as many uploads fail in all three versions, and so do two pages on seed 602. That points to those users' routes, which this script does not set apart, but it was not traced.
+Relay time at this light load is no measure of a busy relay; docs/relay.md has that.

@@ -273,7 +273,7 @@ As a flat price on each flow it throttled stations whose visits are all small, s
 
 In the lab (seed 9141, 240 pages) that gave 1.63x at 2.02 on symmetric routes, 1.69x at 2.54 on mixed ones, 1.65x at 2.05 with a catalogue of 50 and 1.91x at 2.04 with GET-only decoys.
 The number of pages a core counts only within 2 wire bytes, so pages were then made 40% more patient, which the model puts at 12% more wait for 5% less wire. `--thrift 0.5` gives the earlier point for pages.
-docs/client.md has the lab's figures for the present default. Timed in turn with the release, it is [hardly quicker](first-version.md) at the median.
+docs/client.md has the lab's figures for the present default. Timed in turn with the release, that was [hardly quicker](first-version.md) at the median.
 
 **Fitting.** The guesses are named constants, about 60 of them. An evolution strategy moved them: each simulated user ran twice, with all constants 25% up or down at random and then the opposite. The loss was the logarithm of
 each page's time, a little of the time itself so that large pages are not given up, and 0.3 for each megabyte. The users loaded the lab's pages with connections closed or kept open, or replayed Chromium's and Firefox's traces
