@@ -343,6 +343,8 @@ equal wire, and `app` and `files` still leaned by 0.11 and 0.19. With fair judgi
 The fourth design moves wait from the median to pages that are slow anyway: p90 goes from 7.1 to 7.3 s. A user who never pauses would have been served as one endless page, which showed as slower recovery from crashes.
 So a burst now ends at its seventeenth stream, or at one that opens after 10 s.
 
+The lab then gave 1.92x at 2.01 on the same seed. With a catalogue the model gains 9% at equal wire. On the real browsers' traces that nothing was fitted to it gains nothing: they are 7% quicker for 4% more wire.
+
 Shrinking the inner hello from 517 bytes to 130, as a dictionary could, would gain another 4% in the model. It was not built: most of a browser's hello is key shares, which do not shrink.
 
 **What is left** on mixed routes is the users without `app`. They are 18 in 100 and cost 8 MB a page, where the others cost 4.3. Those who lack `photos` too send 1.7 KB a second, and cost 13 MB.

@@ -31,6 +31,9 @@ With a tenth of the decoys working, the first page took 8 s in the lab. A trace 
 | The pause between tries shrinks with the share that have worked, tries are paced by the link, and six starters are fetched at once (kept) | 5.5 s | 12.0 s |
 | The same, with tries at three times the link's rate downward | 5.0 s | 10.7 s |
 
+The lab then gave 6.5 s. Its first run found a cost: a client with only `photos` went on fetching starters for minutes after its programs had left, at half a megabyte for 350 bytes. Errands now get room for only 45 s
+after the last stream.
+
 About 2% get no page whatever the search: none of the bundle's 48 works for them, or only `photos`, which has 350 bytes downward for each upload.
 
 ## Backing off
