@@ -56,3 +56,17 @@ nothing about the shard.
 | Drop the plain visits in the rig | Their bytes share each user's link, and their length sets when the client tries again |
 | Cap the shard's processor time | It then stalls for milliseconds at a time, which admission takes for lag |
 | **The sanitizer's build as the relay** (`--slow`) | Kept, beside the real one. Its capacity is under a third, and so is the load on the rig |
+
+## A starved machine
+
+The first alternate series of 2087eac and 3274abf had three steps in each run. In three runs the VM waited minutes for its host's cores. The present version then collapsed, since its
+refused flows add to the rig's load. So the series was made again, with one step a run and waits of under 4 s, and that one is in [relay.md](../docs/relay.md#against-010).
+
+| | Offered | Carried | Median, against direct | Wire | Seconds waited |
+|---|---|---|---|---|---|
+| 2087eac | 13, 15, 17 | 12.3, 13.2, 15.8 | 2.86, 3.07, 2.21 | 2.53, 2.32, 1.90 | 358 |
+| | | 13.1, 14.7, 15.9 | 2.05, 2.03, 2.25 | 1.90, 1.88, 1.87 | 26 |
+| | | 13.8, 14.2, 16.1 | 2.12, 2.25, 2.20 | 1.93, 1.90, 1.90 | 9 |
+| 3274abf | 23, 26, 29 | 22.3, 13.2, 20.2; 16 loads failed | 2.77, 8.06, 4.83 | 2.66, 4.46, 3.58 | 658 |
+| | | 16.4, 19.7, 20.3; 63 loads failed | 4.40, 3.82, 3.97 | 3.92, 3.30, 3.25 | 535 |
+| | | 23.5, 26.9, 28.4 | 2.04, 1.88, 2.00 | 2.21, 1.92, 2.06 | 6 |
