@@ -96,7 +96,7 @@ Two points, which is barely more than chance, cost 29% more time. A flow meets i
 The release scored 75.5% on this bed, and these changes 73.8 to 74.9%. The arms had promised about eight points. Three causes were found later.
 
 - **A score grows with the flows.** One capture scored 65% on either half (3,600 flows, d² 0.6) and 68% whole (0.9); runs five times that size have 1.7. Arms of 5,000 flows rank designs by their largest
-  differences. Those that remain are many and small, and are learned only at full size.
+  differences. Those that remain are learned only at full size, above all repetition: `news` lengths that recur score 59% alone in an arm and 74% at full size, and no relay's timing touches them.
 - **The runs were not paired.** The same programs on the same machines gave the server's timing a d² of 0.42 and, ten minutes later, 0.81. That is more than any one design gained, and the release had one run.
 - **The 20 µs fitted one run.** The right figure ranges over 100 µs, by decoy and machine.
 
