@@ -31,6 +31,13 @@ TEST_F(DeadFlow, AWipedTapLearnsSinceWhenTheOwnerHasBeenGone) {
   EXPECT_TRUE(is_answered_at(3));
 }
 
+TEST_F(DeadFlow, AnOwnerWhoseBootATapNeverKnewHasNotRestarted) {
+  tell(kFirstRelay + 1, {3},
+       Restore{.flow = flow.id, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});
+  run(2 * kOrphanLife);
+  EXPECT_FALSE(is_answered_at(3));
+}
+
 TEST_F(DeadFlow, ATapThatNoRelayHearsMayHaveMissedASuccessor) {
   mute = 1;
   silent = {kFirstRelay};
