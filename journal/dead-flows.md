@@ -187,7 +187,9 @@ Runs of 300 in which the decoy was heard (`refract-sim --taps 1 --seed 43000000`
 | And entrusts every owned flow | 42 | 0 |
 | **To relays other than its owner** | 32 | 0 |
 
-In those that were traced, the tap lost power and the owner died before it was back. The copy had not been made, because the flow was new or the daemon was away, or its keepers died too.
+The wait (957bdbb) was taken out again in e542e8f. It kept a station's only link down for up to 30 s where 0.24 s had done, and no link may stay down longer than it did. Custody alone gives 75.
+
+In those that were traced with the wait, the tap lost power and the owner died before it was back. The copy had not been made, because the flow was new or the daemon was away, or its keepers died too.
 The simulator's small table flatters custody: a real tap finds a flow within 10 s, and keeps about 1,000 entrusted. Only copies from relay to relay would close this, and relays do not talk to each other.
 
 ## A paused owner's closed flows
