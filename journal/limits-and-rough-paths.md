@@ -53,4 +53,4 @@ An ordinary download offers hundreds of segments. So the gate counts, in XDP, an
 Two runs of the benchmark then found no difference in reordering: 52% against 46%, and 52% against 52%. The final one, with seed 38417, did: 51% against 40%.
 The guess was the mix of decoys, since the client picks `app` often and its bursts are short. That was wrong. Split by decoy, the same seed gave 53% against 43% on `news` and 43% against 37% on `app`, with equal loss.
 
-It has not been traced. The relay holds a packet for 0.5 to 1.5 times the mean that the gate measured, where the lab's path always holds it for 1 ms; that is the first thing to try.
+It has not been traced. A late shard sent a held packet in its old order, but mending that (cba7160) left the same seed at 50% against 40%. Refracted flows begin when their user's link is full, which may space their segments too widely to swap. The relay also holds a packet for 0.5 to 1.5 times the mean that the gate measured, where the lab's path always holds it for 1 ms. Neither has been tried.
