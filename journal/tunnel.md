@@ -64,3 +64,9 @@ Fair turns were not enough. Users with no decoy for uploads failed the promise c
 | `files` | A few hundred bytes a second went upward, less than the programs wrote. The client took every new stream, until a round of turns lasted over a minute. | While a stream has waited 10 s for its turn, new ones wait, and are refused after 10 s more. | The longest wait in five modelled minutes: 36 to 131 s, then 19 to 45 s. Up to 70% of new streams are refused. |
 
 A limit of 6 s gave 14 to 39 s, which was too little gain for the risk of refusing streams in a mere outage.
+
+**The lab did not bear the model out.** With both rules (`46065c9`), `loss-1` 267174 still had 13 silent cuts, and `busy-profiles` 19 lost streams and 5 silent cuts.
+The model had no ungated decoys. In the lab the client kept trying those for uploads, and each trial took up to 83 KB of the streams' bytes as early data.
+All of it was lost, and sending it again filled the little room that `files` has. Early data now goes only to a decoy that has worked (`0b1cb13`).
+Then `loss-1` 783339 and 267174 and `busy-profiles` 267174 met every bar. They refused 3 to 4% of their streams, for whatever cause.
+Whether the 10 s rule is still needed was not measured.
