@@ -64,6 +64,7 @@ One eighth would have been too little: that much is noise between two machines, 
 
 The relays ended a soak at 125 MB, against 94 after its warm-up. The pool's 128 spare blocks of a size lay scattered, and each kept half a megabyte of mimalloc's. Emptying the pool
 gave nothing back by itself, as mimalloc 2.0 collects only segments that no thread owns. An idle shard now lets go of its segments first (acd693a).
+That left growth of 7% in 8 minutes and 18% in 30, or about 0.5 KB for each handoff. Whether that is a leak or bounded tables of samples filling up has not been traced.
 
 ## On one machine
 
