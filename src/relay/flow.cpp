@@ -365,7 +365,7 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
   } else if (handoff != nullptr || !std::get<Adopting>(state_).is_over) {
     // A first owner that is seconds late would send all that is due in one instant. So it succeeds
     // itself.
-    state_ = Asking{std::make_unique<backplane::ClaimReply>(reply), now + kLongestAsking};
+    state_ = Asking{std::make_unique<backplane::ClaimReply>(reply), now, now + kLongestAsking};
   } else {
     // Rule B. To speak now might follow a reset.
     context_.stats.count(Outcome::kGateSilent);
@@ -426,9 +426,11 @@ void Flow::expire(Instant now) {
   if (is<Following>()) {
     give_up(handoff()->excuse(), now);
   } else if (auto* asking = std::get_if<Asking>(&state_)) {
-    // A pause of our own does not count.
+    // A pause of our own does not count, but no run of them outlasts the taps' entries.
     asking->deadline = context_.running_since + kLongestAsking;
-    if (asking->deadline <= now) {
+    if (asking->began + backplane::kOwnLease <= now) {
+      release(now);
+    } else if (asking->deadline <= now) {
       resume(now);
     }
   } else if (is<Speaking>()) {

@@ -75,6 +75,7 @@ class Flow final : private Timed {
   // A successor has won, but any tap may have closed the flow. It is mute until they have answered.
   struct Asking {
     std::unique_ptr<backplane::ClaimReply> won;
+    Instant began;
     Instant deadline;
   };
   struct Speaking {

@@ -295,6 +295,17 @@ TEST_F(HandoffTest, AGrantThatIsConfirmedSecondsLateIsPlayedOutAsByASuccessor) {
   EXPECT_TRUE(rig.take<Release>().empty());
 }
 
+TEST_F(HandoffTest, NoRunOfPausesKeepsASuccessorAskingForGood) {
+  talk.offer_in_time();
+  rig.wait(backplane::kGateSilence + 1s);
+  talk.answer_claim(Status::kOk);
+  for (int pauses = 0; pauses < 10; ++pauses) {
+    rig.now += 1min;
+    rig.wait(1ms);
+  }
+  EXPECT_EQ(rig.stats().entries, 0);
+}
+
 TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   talk.offer_in_time();
   rig.wipe(Conversation::kGate);
