@@ -24,6 +24,7 @@ units() {
   ctest --test-dir build/sanitize -j "$cores" --output-on-failure --no-tests=error
   awk '/^\[  PASSED  \]/ { count += $4 } END { print count " GoogleTest cases passed" }' \
     build/sanitize/Testing/Temporary/LastTest.log
+  echo "$(grep -c '^expected failure' build/sanitize/Testing/Temporary/LastTest.log) failed as expected"
 }
 
 # The real programs, most of them in labs. A lab wants about eight cores to itself.
