@@ -15,6 +15,7 @@ import pytest
 from lab import profiles
 from lab.plan import Options
 from lab.runtime import BIN, ROOT, lab_name
+from stored_day import on_day
 
 TAP = ("tap add tap0 --address 127.0.0.2 --client-interface a --decoy-interface b"
        " --backplane-interface c").split()
@@ -206,7 +207,9 @@ def test_a_name_of_endless_dots_is_refused(ctl, tmp_path):
 def test_a_small_bundle_cannot_swell_in_the_client(tmp_path):
     bundle = ROOT / "tests/operator/swelling-bundle.txt"
     said = subprocess.run(["prlimit", f"--data={200 << 20}", "unshare", "--net",
-                           BIN / "refract-client", bundle, "--state", tmp_path],
+                           *on_day("2027-01-05 20:00:00"), BIN / "refract-client", bundle,
+                           "--publisher", "f0d5-49da-4d9a-71e3-eab0-4480-2007-10b6",
+                           "--state", tmp_path],
                           stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30)
     assert said.returncode == 1 and "the profile is damaged" in said.stderr
 

@@ -8,15 +8,18 @@ from pathlib import Path
 import pytest
 
 from lab.runtime import BIN
+from stored_day import on_day
 
 # Of each: its publisher, and how many relays and decoys it has.
 RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
             "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3)}
+STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00"}
 
 
-def sealed(*command):
+def sealed(release, *command):
     """The fleet file names a lab's addresses, to which nothing may be sent from here."""
-    return ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *command]
+    return ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+            *on_day(STORED_AT[release]), *command]
 
 
 @pytest.fixture(params=RELEASES)
@@ -33,20 +36,22 @@ def contents(folder):
 
 
 def ctl(folder, *words):
-    return subprocess.check_output(sealed(BIN / "refractctl", *words), cwd=folder / "station",
-                                   text=True)
+    return subprocess.check_output(sealed(folder.name, BIN / "refractctl", *words),
+                                   cwd=folder / "station", text=True)
 
 
 def start_client(bundle, state):
-    command = sealed("timeout", "30", BIN / "refract-client", bundle, "--state", state)
+    command = sealed(state.parent.name, "timeout", "30", BIN / "refract-client", bundle,
+                     "--state", state)
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE,
                           text=True) as client:
         said = ""
-        while "proxy at" not in said and (line := client.stderr.readline()):
+        while "connecting" not in said and (line := client.stderr.readline()):
             said += line
         client.terminate()
         said += client.stderr.read()
     assert "proxy at" in said and "first use" not in said and "damaged" not in said
+    assert "MB today" in said, "it must have run to its end, where it stores its notes"
 
 
 def test_the_station_opens_unchanged(stored):
