@@ -72,12 +72,23 @@ def find_fixed(data: Dataset) -> list[Tell]:
         for index in steady if rows.sum() >= 2 * _FEWEST_FOR_FIXED else []:
             column, suspect = data.values[rows, index], data.suspect[rows] == 1
             filled = np.nan_to_num(column, nan=np.inf)
-            usual = np.unique(filled[~suspect])
-            unusual = float(np.mean(~np.isin(filled[suspect], usual)))
-            if len(usual) <= 3 and unusual > 0.6:
+            unusual = _share_of_unusual(filled[~suspect], filled[suspect])
+            if unusual > 0.6:
                 found.append(
                     Tell(data.names[index], decoy, unusual, column[~suspect], column[suspect]))
     return found
+
+
+def _share_of_unusual(ordinary: Array, suspects: Array) -> float:
+    """How much more often suspects lack the three or fewer values that are usual.
+
+    One ordinary flow in ten may be odd, as a packet that is lost before the capture makes it.
+    """
+    values, counts = np.unique(ordinary, return_counts=True)
+    commonest = values[np.argsort(-counts)]
+    shares = [(np.isin(ordinary, commonest[:kept]).mean(),
+               np.isin(suspects, commonest[:kept]).mean()) for kept in (1, 2, 3)]
+    return float(max((ours - theirs for ours, theirs in shares if ours >= 0.9), default=0))
 
 
 def _strength(tell: Tell) -> float:
