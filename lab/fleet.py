@@ -22,7 +22,9 @@ def bundle_file(lab: Lab) -> Path:
 
 
 def refractctl(lab: Lab, *words: object) -> str:
-    return run([BIN / "refractctl", "--fleet", fleet_file(lab), *words])
+    """In a network of its own, where it reaches no node."""
+    return run(["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+                BIN / "refractctl", "--fleet", fleet_file(lab), *words])
 
 
 def _table(header: str, **fields: object) -> list[str]:
