@@ -180,7 +180,7 @@ def start_clients(lab: Lab, count: int) -> list[str]:
 
     def start(port: int) -> str:
         job, listen = f"client{port}", f"127.0.0.1:{port}"
-        lab.spawn(host, job, [BIN / "refract-client", fleet.bundle_file(lab), "--listen", listen,
+        lab.spawn(host, job, [*fleet.client(lab), "--listen", listen,
                               "--state", lab.dir / "state" / job])
         lab.wait_for(host, job, lambda: "info: connected" in lab.log(host, job).read_text())
         return f"socks5h://{listen}"

@@ -27,6 +27,12 @@ def refractctl(lab: Lab, *words: object) -> str:
                 BIN / "refractctl", "--fleet", fleet_file(lab), *words])
 
 
+def client(lab: Lab) -> list[object]:
+    """The start of a client's command line: the program, the bundle and its publisher."""
+    publisher = refractctl(lab, "bundle", "show", bundle_file(lab)).split()[1]
+    return [BIN / "refract-client", bundle_file(lab), "--publisher", publisher]
+
+
 def _table(header: str, **fields: object) -> list[str]:
     return ["", header, *(f"{key} = {json.dumps(value)}" for key, value in fields.items())]
 

@@ -32,8 +32,8 @@ def _command(lab: Lab, host: Host) -> Argv:
     if host in lab.plan.relays:
         folder = BIN.parent / "sanitize" / "bin" if lab.plan.options.slow_relays else BIN
         return [folder / "refract-relay", *node]
-    return [BIN / "refract-client", fleet.bundle_file(lab), "--state", state_dir(lab, host),
-            "--flow-log", flow_log(lab, host), *lab.plan.options.client_flags]
+    return [*fleet.client(lab), "--state", state_dir(lab, host), "--flow-log", flow_log(lab, host),
+            *lab.plan.options.client_flags]
 
 
 def daemon_hosts(lab: Lab) -> list[Host]:

@@ -47,7 +47,8 @@ class Station:
             command = [self.bin / "refract-relay", *node]
         else:
             command = [self.bin / "refract-client", self.first_bundle, "--state", state / "own",
-                       "--flow-log", station.flow_log(self.lab, host)]
+                       "--flow-log", station.flow_log(self.lab, host), "--publisher",
+                       fleet.refractctl(self.lab, "bundle", "show", self.first_bundle).split()[1]]
         self.lab.stop(host, station.JOB)
         self.lab.spawn(host, station.JOB, command)
         station.wait_ready(self.lab, host)

@@ -102,7 +102,7 @@ def test_a_response_that_ends_inside_its_head_is_passed_on(lab: Lab) -> None:
 def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:
     (tmp_path / "password").write_text("\ufeffopen sesame\r\n")
     lab.spawn("client0", "shared", [
-        BIN / "refract-client", fleet.bundle_file(lab), "--state", tmp_path / "state",
+        *fleet.client(lab), "--state", tmp_path / "state",
         "--listen", "0.0.0.0:1082", "--password-file", tmp_path / "password"])
     lab.wait_for("client0", "shared", lambda: lab.listening("client0", 1082))
     for scheme in ("socks5h", "http"):
@@ -116,9 +116,8 @@ def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:
 
 def test_programs_beyond_the_descriptors_wait(lab: Lab, server: socket.socket,
                                               tmp_path: Path) -> None:
-    lab.spawn("client0", "tight", ["prlimit", "--nofile=128", BIN / "refract-client",
-                                   fleet.bundle_file(lab), "--state", tmp_path,
-                                   "--listen", "127.0.0.1:1083"])
+    lab.spawn("client0", "tight", ["prlimit", "--nofile=128", *fleet.client(lab),
+                                   "--state", tmp_path, "--listen", "127.0.0.1:1083"])
     lab.wait_for("client0", "tight", lambda: lab.listening("client0", 1083))
     with lab.inside("client0"):
         apps = [socket.create_connection(("127.0.0.1", 1083), timeout=60) for _ in range(150)]

@@ -101,7 +101,7 @@ def test_tor_builds_circuits_through_the_transport(tmp_path: Path) -> None:
         _start(lab, "client0", tmp_path / "user", f"""{network}
             SocksPort {SOCKS_PORT}
             UseBridges 1
-            ClientTransportPlugin refract exec {BIN / "refract-client"} {fleet.bundle_file(lab)}
+            ClientTransportPlugin refract exec {" ".join(map(str, fleet.client(lab)))}
             Bridge refract {address}:{BRIDGE_PORT}""")
         _start(lab, "client0", tmp_path / "confined", f"""{network}
             SocksPort {SOCKS_PORT + 1}

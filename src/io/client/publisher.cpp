@@ -32,7 +32,10 @@ void check_publisher(const config::Bundle& bundle, std::string_view expected) {
 void ask_about_publisher(const config::Bundle& bundle) {
   // A job in the background would be stopped if it read.
   if (isatty(STDERR_FILENO) == 0 || tcgetpgrp(STDIN_FILENO) != getpgrp()) {
-    return;
+    throw Error(
+        "this is the first bundle, and there is no terminal on which to ask about its publisher. "
+        "Get the publisher's fingerprint by another way than the bundle, and give it with "
+        "--publisher, or run the client once in a terminal");
   }
   fmt::print(
       stderr,

@@ -9,7 +9,7 @@ namespace refract::io {
 // `expected` is a fingerprint as a person copies one: in any letter case, with any separators.
 void check_publisher(const config::Bundle& bundle, std::string_view expected);
 
-// Asks, if somebody at a terminal can answer.
+// Asks at the terminal. With none, nobody has confirmed it.
 void ask_about_publisher(const config::Bundle& bundle);
 
 }  // namespace refract::io
