@@ -1,67 +1,142 @@
 #include "client/http_forwarder.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 namespace refract::client {
 namespace {
 
-// Ends a head with its fields, less those that concern only one connection. Unless it changes to
-// another protocol, it says `Connection: close` in their place.
-Bytes with_fields(std::string text, const Http1Head& head, bool closes) {
+constexpr unsigned kContinue = 100;
+constexpr unsigned kSwitchingProtocols = 101;
+constexpr unsigned kPasswordNeeded = 407;
+constexpr unsigned kBadGateway = 502;
+constexpr std::string_view kCloses = "Connection: close\r\n";
+constexpr std::string_view kUpgrades = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
+
+// A program would take any other protocol, such as h2c, for the proxy's, and use it for all sites.
+bool is_for_websocket(const Http1Head& head) {
+  return head.upgrade &&
+         absl::EqualsIgnoreCase(std::string(head.find("upgrade").value_or("")), "websocket");
+}
+
+// Ends a head with its fields, and with `ours` in place of those that concern only one connection.
+Bytes with_fields(std::string text, const Http1Head& head, std::string_view ours) {
+  constexpr std::array kOwn{"host", "connection", "keep-alive", "upgrade", "http2-settings"};
   for (const auto& [name, value] : head.fields) {
     const std::string lower = absl::AsciiStrToLower(name);
-    const bool own = lower == "host" || lower == "keep-alive" || lower.starts_with("proxy-") ||
-                     (lower == "connection" && closes);
+    const bool own = std::ranges::count(kOwn, lower) > 0 || lower.starts_with("proxy-");
     text += own ? "" : fmt::format("{}: {}\r\n", name, value);
   }
-  text += closes ? "Connection: close\r\n\r\n" : "\r\n";
-  return to_bytes(as_bytes(text));
+  return to_bytes(as_bytes(fmt::format("{}{}\r\n", text, ours)));
+}
+
+Bytes answer_head(const Http1Head& head, std::string_view ours) {
+  return with_fields(
+      fmt::format("HTTP/1.{} {:03} {}\r\n", head.version % 10, head.status, head.reason), head,
+      ours);
+}
+
+// Takes the front of `input` that is sound and belongs to the parser's message.
+ByteView take_body(Http1Parser& parser, ByteView& input) {
+  const ByteView offered = input;
+  size_t sound = 0;
+  while (!input.empty() && parser.is_reading()) {
+    parser.read(input);
+    sound = parser.failed() ? sound : offered.size() - input.size();
+  }
+  return offered.first(sound);
 }
 
 }  // namespace
 
+Bytes http_refusal(unsigned status, std::string_view why) {
+  return to_bytes(as_bytes(
+      fmt::format("HTTP/1.1 {}\r\n{}Content-Type: text/plain\r\nContent-Length: {}\r\n{}\r\n{}\n",
+                  http_status(status),
+                  status == kPasswordNeeded ? "Proxy-Authenticate: Basic realm=\"proxy\"\r\n" : "",
+                  why.size() + 1, kCloses, why)));
+}
+
 HttpForwarder::HttpForwarder(Http1Parser request, std::string_view authority, std::string_view path)
-    : request_(std::move(request)) {
+    : request_(std::move(request)),
+      answer_(request_.head().method == "HEAD" ? Http1Parser::Kind::kResponsesToHead
+                                               : Http1Parser::Kind::kResponses,
+              kLongestHead) {
   const Http1Head& head = request_.head();
   request_head_ =
       with_fields(fmt::format("{} {}{} HTTP/1.{}\r\nHost: {}\r\n", head.method,
                               path.starts_with('/') ? "" : "/", path, head.version % 10, authority),
-                  head, !head.upgrade);
+                  head, is_for_websocket(head) ? kUpgrades : kCloses);
 }
 
 ByteView HttpForwarder::own_part(ByteView from_program) {
-  if (request_.head().upgrade) {
+  if (stage_ == Stage::kWebSocket) {
     return from_program;
   }
-  ByteView rest = from_program;
-  while (!rest.empty() && request_.is_reading()) {
-    request_.read(rest);
+  const ByteView own = take_body(request_, from_program);
+  has_sent_more_ |= !from_program.empty();
+  if (request_.failed()) {
+    error_ = "the chunks of a program's HTTP request are malformed";
   }
-  return from_program.first(from_program.size() - rest.size());
+  return own;
 }
 
-Bytes HttpForwarder::read_response_head(ByteView& from_destination) {
-  constexpr unsigned kSwitchingProtocols = 101;
-  const ByteView offered = from_destination;
-  response_.read(from_destination);
-  append(response_head_, offered.first(offered.size() - from_destination.size()));
-  if (response_.failed()) {
-    awaits_head_ = false;
-    return std::exchange(response_head_, {});
+Bytes HttpForwarder::read_answer(ByteView from_site) {
+  Bytes passed;
+  while (stage_ == Stage::kHead && !from_site.empty()) {
+    append(passed, read_head(from_site));
   }
-  if (response_.state() == Http1Parser::State::kHead) {
+  if (stage_ == Stage::kWebSocket) {
+    append(passed, from_site);
+  } else if (stage_ == Stage::kBody) {
+    append(passed, take_body(answer_, from_site));
+    stage_ = answer_.state() == Http1Parser::State::kDone ? Stage::kAnswered : stage_;
+    error_ = answer_.failed() ? "the chunks of a site's HTTP answer are malformed" : error_;
+  }
+  return passed;
+}
+
+// A program sees for itself that a body is cut.
+Bytes HttpForwarder::read_end() {
+  return stage_ == Stage::kHead ? refuse("The site closed the connection without a whole answer.")
+                                : Bytes();
+}
+
+Bytes HttpForwarder::read_head(ByteView& from_site) {
+  answer_.read(from_site);
+  if (answer_.failed()) {
+    return refuse("The site's answer is not valid HTTP.");
+  }
+  if (answer_.state() == Http1Parser::State::kHead) {
     return {};
   }
-  const Http1Head& head = response_.head();
-  const bool interim = head.status / 100 == 1;
-  awaits_head_ = interim && head.status != kSwitchingProtocols;
-  Bytes passed =
-      with_fields(fmt::format("HTTP/1.{} {} {}\r\n", head.version % 10, head.status, head.reason),
-                  head, !interim);
-  response_.restart();
-  response_head_.clear();
-  return passed;
+  const Http1Head& head = answer_.head();
+  if (head.status == kSwitchingProtocols) {
+    if (!is_for_websocket(request_.head()) || !is_for_websocket(head)) {
+      return refuse("The site changed to a protocol that it was not offered.");
+    }
+    if (has_sent_more_ || request_.state() != Http1Parser::State::kDone) {
+      return refuse("The program did not wait for the site to agree to a WebSocket.");
+    }
+    stage_ = Stage::kWebSocket;
+    return answer_head(head, kUpgrades);
+  }
+  if (head.status / 100 != 1) {
+    stage_ = Stage::kBody;
+    return answer_head(head, kCloses);
+  }
+  // Some programs take an interim answer that they did not ask for as the final one, and would
+  // then take the final one as the next site's.
+  const bool is_awaited = head.status == kContinue && request_.head().find("expect");
+  Bytes interim = is_awaited ? answer_head(head, "") : Bytes();
+  answer_.restart();
+  return interim;
+}
+
+Bytes HttpForwarder::refuse(std::string_view why) {
+  stage_ = Stage::kAnswered;
+  return http_refusal(kBadGateway, why);
 }
 
 }  // namespace refract::client

@@ -7,9 +7,13 @@
 
 namespace refract::client {
 
-// Carries one `http://` request that a program has sent to the proxy, and its response (RFC 9110
-// section 7.6). The program's next request may be for another host, so both ends are told that the
-// connection closes after this one.
+// An answer of the proxy's own, after which it closes.
+Bytes http_refusal(unsigned status, std::string_view why);
+
+// Carries one `http://` request that a program has sent to the proxy, and one answer (RFC 9110
+// section 7.6). The program's next request may be for another site and has the proxy's password,
+// so nothing passes beyond the end of either message, and both ends are told that the connection
+// closes. Only a WebSocket goes on, once the site has agreed to it.
 class HttpForwarder {
  public:
   static constexpr size_t kLongestHead = 64 << 10;
@@ -17,26 +21,35 @@ class HttpForwarder {
   // `request` has read its head, and `authority` and `path` are the parts of its target.
   HttpForwarder(Http1Parser request, std::string_view authority, std::string_view path);
 
-  // For the destination, before anything else.
+  // For the site, before anything else.
   Bytes take_request_head() { return std::exchange(request_head_, {}); }
   // The part of the program's bytes that belongs to this request.
   ByteView own_part(ByteView from_program);
 
-  // Once this is false, the destination's bytes go to the program as they are.
-  [[nodiscard]] bool awaits_response_head() const { return awaits_head_; }
-  // Takes bytes from the front of `from_destination`, and returns what the program gets for them.
-  // A head that breaks HTTP's rules goes on as it came, for the program to judge.
-  Bytes read_response_head(ByteView& from_destination);
-  // Once the destination has finished: what it sent of a head that never ended.
-  Bytes take_rest() { return std::exchange(response_head_, {}); }
+  // Takes all of the site's next bytes, and returns what the program gets for them.
+  Bytes read_answer(ByteView from_site);
+  // The same for the site's clean end.
+  Bytes read_end();
+  // The program has been given a whole answer, and gets nothing more.
+  [[nodiscard]] bool has_answered() const { return stage_ == Stage::kAnswered; }
+
+  // Unless this is empty, a message cannot be passed on whole, and both ends must get an error.
+  // It repeats nothing that they sent.
+  [[nodiscard]] std::string_view error() const { return error_; }
 
  private:
+  enum class Stage : uint8_t { kHead, kBody, kAnswered, kWebSocket };
+
+  Bytes read_head(ByteView& from_site);
+  Bytes refuse(std::string_view why);
+
   Http1Parser request_;
-  Http1Parser response_{Http1Parser::Kind::kResponses, kLongestHead};
+  Http1Parser answer_;
   Bytes request_head_;
-  // As it came, so far.
-  Bytes response_head_;
-  bool awaits_head_ = true;
+  Stage stage_ = Stage::kHead;
+  // The program has sent bytes behind its request.
+  bool has_sent_more_ = false;
+  std::string_view error_;
 };
 
 }  // namespace refract::client

@@ -51,7 +51,6 @@ class ProxyHandshake {
   bool set_authority(std::string_view authority, uint16_t usual_port);
   void accept_http_head();
   void refuse_http(unsigned status, std::string_view why);
-  static Bytes http_refusal(unsigned status, std::string_view why);
 
   std::string password_;
   State state_ = State::kReading;

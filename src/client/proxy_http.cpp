@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <fmt/format.h>
 
 #include "client/proxy_handshake.hpp"
 
@@ -31,15 +30,6 @@ bool is_for_a_web_server(std::string_view opening) {
 }
 
 }  // namespace
-
-Bytes ProxyHandshake::http_refusal(unsigned status, std::string_view why) {
-  return to_bytes(as_bytes(
-      fmt::format("HTTP/1.1 {}\r\n{}Content-Type: text/plain\r\nContent-Length: {}\r\nConnection: "
-                  "close\r\n\r\n{}\n",
-                  http_status(status),
-                  status == kPasswordNeeded ? "Proxy-Authenticate: Basic realm=\"proxy\"\r\n" : "",
-                  why.size() + 1, why)));
-}
 
 void ProxyHandshake::refuse_http(unsigned status, std::string_view why) {
   fail(why, http_refusal(status, why));
@@ -81,6 +71,8 @@ void ProxyHandshake::accept_http_head() {
   const bool connects = absl::EqualsIgnoreCase(head.method, "connect");
   if (!connects && !plain) {
     refuse_http(501, "only CONNECT and http:// addresses are supported");
+  } else if (head.find("transfer-encoding") && !head.chunked) {
+    refuse_http(400, "the end of the HTTP request cannot be told");  // RFC 9112 section 6.3
   } else if (!set_authority(authority, plain ? kHttpPort : kHttpsPort)) {
     refuse_http(400, "the target must be HOST:PORT");
   } else if (!connects) {

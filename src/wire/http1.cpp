@@ -29,7 +29,8 @@ namespace {
 template <bool kRequests>
 class Beast final : public Http1Parser::Engine, private http::basic_parser<kRequests> {
  public:
-  Beast() {
+  explicit Beast(bool has_body) {
+    this->skip(!has_body);
     this->header_limit(UINT32_MAX);
     this->body_limit(UINT64_MAX);
   }
@@ -109,13 +110,13 @@ Http1Parser::~Http1Parser() = default;
 
 void Http1Parser::restart() {
   if (kind_ == Kind::kRequests) {
-    engine_ = std::make_unique<Beast<true>>();
+    engine_ = std::make_unique<Beast<true>>(true);
   } else {
-    engine_ = std::make_unique<Beast<false>>();
+    engine_ = std::make_unique<Beast<false>>(kind_ != Kind::kResponsesToHead);
   }
   state_ = State::kHead;
   held_ = 0;
-  started_ = false;
+  started_ = follows_payload_ = false;
 }
 
 const Http1Head& Http1Parser::head() const { return engine_->head; }
@@ -127,11 +128,11 @@ ByteView Http1Parser::read(ByteView& input) {
     }
   } else if (state_ == State::kBody && head().chunked && engine_->chunk_left == 0) {
     if (take_line(input)) {
-      lines_ += std::exchange(line_, {});
-      lines_.erase(0, put(lines_));
+      handle_framing_line();
     }
   } else if (state_ == State::kBody && !input.empty()) {
     held_ = 0;
+    follows_payload_ = true;
     input = input.subspan(put(as_text(input)));
   }
   return std::exchange(engine_->payload, {});
@@ -145,7 +146,9 @@ bool Http1Parser::take_line(ByteView& input) {
   line_ += text.substr(0, size);
   input = input.subspan(size);
   held_ += size;
-  if (end == std::string_view::npos && held_ == longest_head_) {
+  if (end != std::string_view::npos) {
+    line_.resize(line_.size() - (line_.ends_with("\r\n") ? 2 : 1));
+  } else if (held_ == longest_head_) {
     state_ = State::kTooLong;
   }
   return end != std::string_view::npos;
@@ -154,14 +157,18 @@ bool Http1Parser::take_line(ByteView& input) {
 void Http1Parser::handle_head_line() {
   constexpr size_t kBareStatusLine = std::string_view("HTTP/1.1 200").size();
   std::string line = std::exchange(line_, {});
-  line.resize(line.size() - (line.ends_with("\r\n") ? 2 : 1));
   if (line.empty() && !started_) {
     return;
   }
   const bool first = !std::exchange(started_, true);
   if (first) {
     absl::RemoveExtraAsciiWhitespace(&line);
-    line += kind_ == Kind::kResponses && line.size() == kBareStatusLine ? " " : "";
+    line += kind_ != Kind::kRequests && line.size() == kBareStatusLine ? " " : "";
+  } else if (const size_t gap = line.find_first_of(" \t:"); kind_ != Kind::kRequests && gap > 0) {
+    const size_t next = line.find_first_not_of(" \t", gap);
+    if (next != std::string::npos && line[next] == ':') {
+      line.erase(gap, next - gap);
+    }
   }
   lines_ += line + "\r\n";
   if (first || line.empty()) {
@@ -171,6 +178,20 @@ void Http1Parser::handle_head_line() {
     state_ = State::kMalformed;
   }
   held_ = state_ == State::kHead ? held_ : 0;
+}
+
+// Beast asserts what follows from lines that end with CR LF, so it is given no others.
+void Http1Parser::handle_framing_line() {
+  std::string line = std::exchange(line_, {});
+  if (const size_t last = line.find_last_not_of(" \t"); last != std::string::npos) {
+    line.resize(last + 1);
+  }
+  if (std::exchange(follows_payload_, false) && !line.empty()) {
+    state_ = State::kMalformed;
+    return;
+  }
+  lines_ += line + "\r\n";
+  lines_.erase(0, put(lines_));
 }
 
 size_t Http1Parser::put(std::string_view text) {

@@ -35,11 +35,12 @@ struct Http1Head {
 };
 
 // Reads HTTP/1 messages from bytes that come in any pieces, with Boost.Beast. It takes what
-// RFC 9112 lets a recipient take: bare line feeds, leading empty lines, and extra spaces in the
-// first line.
+// RFC 9112 lets a recipient take: bare line feeds, leading empty lines, extra spaces in the first
+// line, and spaces before the colon of a response's field. It also takes spaces behind a chunk's
+// size, as servers do.
 class Http1Parser {
  public:
-  enum class Kind : uint8_t { kRequests, kResponses };
+  enum class Kind : uint8_t { kRequests, kResponses, kResponsesToHead };
   enum class State : uint8_t { kHead, kBody, kDone, kMalformed, kTooLong };
 
   // `longest_head` also bounds a chunk's framing.
@@ -64,18 +65,21 @@ class Http1Parser {
  private:
   bool take_line(ByteView& input);
   void handle_head_line();
+  void handle_framing_line();
   size_t put(std::string_view text);
 
   Kind kind_;
   size_t longest_head_;
   std::unique_ptr<Engine> engine_;
   State state_ = State::kHead;
+  // A whole one has lost its ending.
   std::string line_;
   // Whole lines that Beast has yet to take.
   std::string lines_;
   // Of the head, or of the framing since the last payload.
   size_t held_ = 0;
   bool started_ = false;
+  bool follows_payload_ = false;
 };
 
 // "404 Not Found".

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <source_location>
 
 namespace refract {
@@ -14,6 +15,20 @@ inline void invariant(bool holds, const char* what,
                       std::source_location where = std::source_location::current()) {
   if (!holds) {
     report_broken_invariant(what, where);
+  }
+}
+
+// Runs the work of one flow, tunnel or connection, and returns false if it threw. The caller then
+// ends that one, and the others go on. No input should cause this, so it is a broken invariant.
+template <typename Work>
+[[nodiscard]] bool completes(Work&& work,
+                             std::source_location where = std::source_location::current()) {
+  try {
+    work();
+    return true;
+  } catch (const std::exception& error) {
+    report_broken_invariant(error.what(), where);
+    return false;
   }
 }
 

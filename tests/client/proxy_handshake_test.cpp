@@ -71,6 +71,8 @@ TEST(ProxyHandshake, NamesWhatIsWrong) {
       {text("GET ftp://a.example/ HTTP/1.1\r\n\r\n"), "only CONNECT", text("HTTP/1.1 501")},
       {text("CONNECT :443 HTTP/1.1\r\n\r\n"), "HOST:PORT", text("HTTP/1.1 400")},
       {text("CONNECT a:70000 HTTP/1.1\r\n\r\n"), "HOST:PORT", text("HTTP/1.1 400")},
+      {text("PUT http://a/ HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"), "cannot be told",
+       text("HTTP/1.1 400")},
       {text("hello\r\n"), "malformed", text("HTTP/1.1 400")},
       {text("CONNECT a:1 HTTP/1.1\r\nA: " + std::string(20'000, 'a')), "too long",
        text("HTTP/1.1 431")},
@@ -128,12 +130,8 @@ TEST(ProxyHandshake, ForwardsOnePlainRequestAndNothingOfTheProxys) {
             "chunked\r\nConnection: close\r\n\r\n2\r\na");
   HttpForwarder& http = *handshake.forwarder();
   EXPECT_EQ(as_text(http.own_part(as_bytes("b\r\n0\r\n\r\nGET http://other/"))), "b\r\n0\r\n\r\n");
-  ByteView answer =
-      as_bytes("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200\nConnection: keep-alive\n\nbody");
-  EXPECT_EQ(http.read_response_head(answer), text("HTTP/1.1 100 Continue\r\n\r\n"));
-  EXPECT_EQ(http.read_response_head(answer), text("HTTP/1.1 200 \r\nConnection: close\r\n\r\n"));
-  EXPECT_FALSE(http.awaits_response_head());
-  EXPECT_EQ(as_text(answer), "body");
+  EXPECT_EQ(http.read_answer(as_bytes("HTTP/1.1 200\nConnection: keep-alive\n\nbody")),
+            text("HTTP/1.1 200 \r\nConnection: close\r\n\r\nbody"));
 }
 
 TEST(ProxyHandshake, GivesAWebPageNoAnswer) {
@@ -141,22 +139,6 @@ TEST(ProxyHandshake, GivesAWebPageNoAnswer) {
     ProxyHandshake handshake = fed(text("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), 1, password);
     EXPECT_EQ(handshake.state(), State::kFailed);
     EXPECT_EQ(handshake.poll_output(), Bytes());
-  }
-}
-
-TEST(ProxyHandshake, LeavesABentResponseForTheProgramToJudge) {
-  for (const std::string response :
-       {"HTTP/1.0 200 OK\nName : value\n\nok", "ICY 200 OK\r\n\r\nok",
-        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok"}) {
-    ProxyHandshake handshake = fed(text("GET http://a/ HTTP/1.1\r\n\r\n"));
-    Bytes passed;
-    ByteView rest = as_bytes(response);
-    for (; handshake.forwarder()->awaits_response_head(); rest = rest.subspan(1)) {
-      ByteView piece = rest.first(1);
-      append(passed, handshake.forwarder()->read_response_head(piece));
-    }
-    append(passed, rest);
-    EXPECT_EQ(as_text(passed), response);
   }
 }
 

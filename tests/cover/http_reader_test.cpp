@@ -53,6 +53,14 @@ RC_GTEST_PROP(HttpReader, FollowsHttp2HoweverItIsCut, ()) {
   RC_ASSERT((read_in_random_cuts(Protocol::kHttp2, out.view()) == Totals{40, 3, 1}));
 }
 
+TEST(HttpReader, TakesChunksThatEndWithBareLineFeeds) {
+  const auto pieces =
+      HttpReader::make(Protocol::kHttp1, Side::kServer)
+          ->read(as_bytes("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\n"));
+  ASSERT_TRUE(pieces);
+  EXPECT_TRUE(pieces->back().last);
+}
+
 TEST(HttpReader, RefusesWhatItWouldHaveToHoldWithoutEnd) {
   Writer out;
   FrameHeader{1 << 20, NGHTTP2_HEADERS, 0, 1}.write(out);

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Iterator
 
@@ -83,20 +83,48 @@ def test_plain_http(lab: Lab, tmp_path: Path, program: list[str]) -> None:
     assert got == "".join(words.values())
 
 
-def test_a_response_that_ends_inside_its_head_is_passed_on(lab: Lab) -> None:
-    cut = b"HTTP/1.1 200 OK\r\nServer: cut"
+@contextmanager
+def forwarded(lab: Lab, head: str) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """Both ends of an http:// request, once the site has read its head."""
     with lab.inside("origin"):
         listener = socket.create_server(("", PORT + 3))
     with lab.inside("client0"):
         program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), 60)
     listener.settimeout(60)
     with listener, program:
-        program.sendall(f"GET http://blocked.example:{PORT + 3}/ HTTP/1.1\r\n\r\n".encode())
-        with listener.accept()[0] as server, server.makefile("rb") as request:
-            while request.readline().strip():
-                pass
-            server.sendall(cut)
-        assert program.makefile("rb").read() == cut
+        program.sendall(head.format(f"http://blocked.example:{PORT + 3}/").encode())
+        with listener.accept()[0] as site:
+            site.settimeout(60)
+            with site.makefile("rb", buffering=0) as request:
+                while request.readline().strip():
+                    pass
+            yield program, site
+
+
+def test_a_response_that_ends_inside_its_head_is_an_error(lab: Lab) -> None:
+    with forwarded(lab, "GET {} HTTP/1.1\r\n\r\n") as (program, site):
+        site.sendall(b"HTTP/1.1 200 OK\r\nServer: cut")
+        site.close()
+        assert read_all(program).startswith(b"HTTP/1.1 502 ")
+
+
+def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) -> None:
+    offer = "GET {} HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
+    with forwarded(lab, offer) as (program, site):
+        site.sendall(b"HTTP/1.1 200 OK\r\nContent-Length : 1\r\n\r\naHTTP/1.1 200 Forged\r\n\r\n")
+        assert read_all(program) == \
+            b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: close\r\n\r\na"
+        program.sendall(b"GET http://other.example/ HTTP/1.1\r\nCookie: secret\r\n\r\n")
+        program.close()
+        assert read_all(site) == b""
+
+
+def test_an_upload_with_malformed_chunks_fails_at_both_ends(lab: Lab) -> None:
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n") as ends:
+        ends[0].sendall(b"five\r\n")
+        for end in ends:
+            with pytest.raises(ConnectionResetError):
+                read_all(end)
 
 
 def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:

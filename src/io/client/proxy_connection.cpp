@@ -146,7 +146,9 @@ void ProxyConnection::upload() {
     const ByteView bytes = loop_.scratch().first(size);
     client::HttpForwarder* http = handshake_.forwarder();
     core.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
-    await(Socket::wait_read, awaiting_input_, &ProxyConnection::upload);
+    if (!end_if_malformed()) {
+      await(Socket::wait_read, awaiting_input_, &ProxyConnection::upload);
+    }
   }
 }
 
@@ -154,37 +156,49 @@ size_t ProxyConnection::write(ByteView bytes, std::error_code& error) {
   return socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
 }
 
-void ProxyConnection::pass_response_head(std::error_code& error) {
+void ProxyConnection::pass_answer(client::HttpForwarder& http, std::error_code& error) {
   client::Client& core = loop_.core();
-  client::HttpForwarder* http = handshake_.forwarder();
   while (!error) {
-    const ByteView bytes = core.peek(*stream_);
-    if (!head_.empty()) {
-      head_.erase(head_.begin(), head_.begin() + static_cast<ptrdiff_t>(write(head_, error)));
-    } else if (http == nullptr || !http->awaits_response_head()) {
-      return;
-    } else if (bytes.empty()) {
-      head_ = core.ending(*stream_) == Ending::kFinished ? http->take_rest() : Bytes();
-      if (head_.empty()) {
+    if (!answer_.empty()) {
+      answer_.erase(answer_.begin(),
+                    answer_.begin() + static_cast<ptrdiff_t>(write(answer_, error)));
+    } else if (const ByteView bytes = core.peek(*stream_); !bytes.empty()) {
+      answer_ = http.read_answer(bytes);
+      core.consume(*stream_, bytes.size());
+    } else {
+      answer_ = core.ending(*stream_) == Ending::kFinished ? http.read_end() : Bytes();
+      if (answer_.empty()) {
         return;
       }
-    } else {
-      ByteView rest = bytes;
-      head_ = http->read_response_head(rest);
-      core.consume(*stream_, bytes.size() - rest.size());
     }
   }
+}
+
+bool ProxyConnection::end_if_malformed() {
+  const client::HttpForwarder* http = handshake_.forwarder();
+  const bool malformed = http != nullptr && !http->error().empty();
+  if (malformed) {
+    spdlog::warn("reset a connection: {}", http->error());
+    end(Ending::kReset);
+  }
+  return malformed;
 }
 
 void ProxyConnection::download() {
   client::Client& core = loop_.core();
   std::error_code error;
-  pass_response_head(error);
+  client::HttpForwarder* http = handshake_.forwarder();
+  if (http != nullptr) {
+    pass_answer(*http, error);
+  }
   while (!error && !core.peek(*stream_).empty()) {
     core.consume(*stream_, write(core.peek(*stream_), error));
   }
   if (error == asio::error::would_block) {
     await(Socket::wait_write, awaiting_room_, &ProxyConnection::download);
+    return;
+  }
+  if (end_if_malformed()) {
     return;
   }
   const auto ending = error ? Ending::kReset : core.ending(*stream_);
@@ -194,6 +208,8 @@ void ProxyConnection::download() {
     end_if_complete();
   } else if (ending) {
     end(Ending::kReset);
+  } else if (http != nullptr && http->has_answered()) {
+    socket_.shutdown(Socket::shutdown_send, error);
   }
 }
 

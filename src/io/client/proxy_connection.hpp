@@ -25,7 +25,8 @@ class ProxyConnection : public Loop::StreamOwner,
   void upload();
   void download();
   size_t write(ByteView bytes, std::error_code& error);
-  void pass_response_head(std::error_code& error);
+  void pass_answer(client::HttpForwarder& http, std::error_code& error);
+  bool end_if_malformed();
   void end_if_complete();
   void end(tunnel::Ending ending);
 
@@ -35,8 +36,8 @@ class ProxyConnection : public Loop::StreamOwner,
   client::ProxyHandshake handshake_;
   std::function<void()> ended_;
   std::optional<client::StreamId> stream_;
-  // What the program has yet to get of a response's head.
-  Bytes head_;
+  // What the program has yet to get of a forwarded answer.
+  Bytes answer_;
   bool answered_ = false;
   bool awaiting_input_ = false;
   bool awaiting_room_ = false;

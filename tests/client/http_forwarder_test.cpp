@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+
+#include "client/proxy_handshake.hpp"
+
+namespace refract::client {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+const std::string kGet = "GET http://a/ HTTP/1.1\r\n\r\n";
+const std::string kChunked = "POST http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+const std::string kNext = "GET http://b/ HTTP/1.1\r\nProxy-Authorization: secret\r\n\r\n";
+const std::string kForged = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nforged";
+
+std::string offer_of(const std::string& protocol) {
+  return "GET http://a/ HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n";
+}
+
+std::string switch_to(const std::string& protocol) {
+  return "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n";
+}
+
+// The parameter is the size of the pieces in which bytes come.
+struct Forwarder : testing::TestWithParam<size_t> {
+  std::string ask(const std::string& request) {
+    handshake.emplace().handle_input(as_bytes(request));
+    return std::string(as_text(handshake->take_early_data()));
+  }
+
+  HttpForwarder& http() { return *handshake->forwarder(); }
+
+  template <typename Pass>
+  std::string in_pieces(std::string_view text, Pass pass) {
+    std::string passed;
+    for (size_t at = 0; at < text.size(); at += GetParam()) {
+      passed += as_text((http().*pass)(as_bytes(text.substr(at, GetParam()))));
+    }
+    return passed;
+  }
+
+  std::string send(std::string_view text) { return in_pieces(text, &HttpForwarder::own_part); }
+  std::string answer(std::string_view text) { return in_pieces(text, &HttpForwarder::read_answer); }
+
+  std::optional<ProxyHandshake> handshake;
+};
+
+INSTANTIATE_TEST_SUITE_P(Pieces, Forwarder, testing::Values(1, 7, 1 << 20));
+
+TEST_P(Forwarder, PassesOneAnswerHoweverItEnds) {
+  for (const auto& [head, body] : std::vector<std::pair<std::string, std::string>>{
+           {"200 OK\r\nContent-Length: 2\r\n", "ok"},
+           {"200 OK\r\nContent-Length: 0\r\n", ""},
+           {"304 Same\r\nContent-Length: 2\r\n", ""},
+           {"200 OK\r\nTransfer-Encoding: chunked\r\n", "2 \r\nok\r\n0\r\nA: b\r\n\r\n"}}) {
+    ask(kGet);
+    const std::string start = "HTTP/1.1 " + head;
+    EXPECT_EQ(answer(start + "\r\n"), start + "Connection: close\r\n\r\n");
+    EXPECT_EQ(answer(body + kForged), body);
+    EXPECT_TRUE(http().has_answered());
+    EXPECT_EQ(http().read_end(), Bytes());
+  }
+}
+
+TEST_P(Forwarder, KnowsThatAnAnswerToHeadHasNoBody) {
+  ask("HEAD http://a/ HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n" + kForged),
+              EndsWith("close\r\n\r\n"));
+  EXPECT_TRUE(http().has_answered());
+}
+
+TEST_P(Forwarder, MendsASpaceBeforeAColon) {
+  ask(kGet);
+  EXPECT_EQ(answer("HTTP/1.0 200 OK\nOdd : a : b\nContent-Length\t: 2\n\nok" + kForged),
+            "HTTP/1.0 200 OK\r\nOdd: a : b\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok");
+}
+
+TEST_P(Forwarder, AnswersForASiteWhoseHeadItCannotRead) {
+  for (const std::string& head : std::vector<std::string>{
+           "ICY 200 OK\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\r\n\r\n",
+           "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n",
+           "HTTP/1.1 200 OK\r\nA: " + std::string(HttpForwarder::kLongestHead, 'a'),
+           switch_to("websocket")}) {
+    ask(kGet);
+    const std::string passed = answer(head + kForged);
+    EXPECT_THAT(passed, StartsWith("HTTP/1.1 502 "));
+    EXPECT_THAT(passed, Not(HasSubstr("forged")));
+    EXPECT_TRUE(http().has_answered());
+  }
+  ask(kGet);
+  EXPECT_EQ(answer("HTTP/1.1 200 OK\r\nCut"), "");
+  EXPECT_THAT(std::string(as_text(http().read_end())), StartsWith("HTTP/1.1 502 "));
+}
+
+TEST_P(Forwarder, PassesOnlyAnInterimAnswerThatWasAskedFor) {
+  const std::string go_on = "HTTP/1.1 100 Continue\r\n\r\n";
+  const std::string both = "HTTP/1.1 103 Early Hints\r\n\r\n" + go_on;
+  ask(kGet);
+  EXPECT_EQ(answer(both), "");
+  ask("PUT http://a/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+  EXPECT_EQ(answer(both), go_on);
+  EXPECT_FALSE(http().has_answered());
+}
+
+TEST_P(Forwarder, KeepsTheNextRequestFromASiteThatDeclinesAnUpgrade) {
+  ask(offer_of("websocket"));
+  EXPECT_THAT(answer(kForged), HasSubstr("Connection: close"));
+  EXPECT_EQ(send(kNext), "");
+}
+
+TEST_P(Forwarder, KeepsAnEarlyRequestFromASiteThatAcceptsOne) {
+  EXPECT_THAT(ask(offer_of("websocket") + kNext), Not(HasSubstr("secret")));
+  EXPECT_THAT(answer(switch_to("websocket")), StartsWith("HTTP/1.1 502 "));
+  EXPECT_EQ(send(kNext), "");
+}
+
+TEST_P(Forwarder, CarriesAWebSocketAndNoOtherProtocol) {
+  EXPECT_THAT(ask(offer_of("WebSocket")), HasSubstr("Connection: Upgrade\r\nUpgrade: websocket"));
+  EXPECT_EQ(answer(switch_to("websocket") + "down"), switch_to("websocket") + "down");
+  EXPECT_EQ(send("up"), "up");
+  EXPECT_FALSE(http().has_answered());
+
+  EXPECT_EQ(ask(offer_of("h2c")), "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(answer(switch_to("h2c")), StartsWith("HTTP/1.1 502 "));
+  EXPECT_EQ(send(kNext), "");
+}
+
+TEST_P(Forwarder, PassesChunksAsServersTakeThem) {
+  for (const std::string body : {"0\r\n\n", "0\n\n", "2 \r\nab\r\n0 \r\n\r\n", "1\na\n0\r\n\n"}) {
+    ask(kChunked);
+    EXPECT_EQ(send(body + kNext), body);
+    EXPECT_EQ(http().error(), "");
+  }
+}
+
+TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
+  for (const std::string body : {"x\r\n", "1\r\nab\r\n", "fffffffffffffffff\r\n"}) {
+    ask(kChunked);
+    EXPECT_THAT(send(body + kNext), Not(HasSubstr("GET")));
+    EXPECT_THAT(std::string(http().error()), HasSubstr("request"));
+    ask(kGet);
+    answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body);
+    EXPECT_THAT(std::string(http().error()), HasSubstr("answer"));
+    EXPECT_FALSE(http().has_answered());
+  }
+}
+
+}  // namespace
+}  // namespace refract::client
