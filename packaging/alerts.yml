@@ -17,6 +17,11 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} hears no relay. Check its backplane."
+      - alert: RefractTapSilent
+        expr: refract_relay_tap_silent == 1
+        for: 30s
+        annotations:
+          summary: "{{ $labels.instance }} does not hear {{ $labels.tap }}, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
       - alert: RefractTapShedsHellos
         expr: sum by (instance) (rate(refract_tap_shed_total[5m])) > 0.01 * sum by (instance) (rate(refract_tap_hellos_total[5m]))
         for: 5m

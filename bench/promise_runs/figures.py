@@ -57,9 +57,9 @@ def _totals(runs: list[Run]) -> list[Figure]:
         bound("streams", "corrupt", "lost", "clean_cut", "silent_cut"),
         bound("fallbacks", "broken_fallback", "unclaimed"),
         bound("ordinary", "harmed"),
-        Figure("untapped-route, left-out-tap: leaks", counts["not_hidden_leak"],
+        Figure("untapped-route: leaks", counts["not_hidden_leak"],
                at_least=1 if any(run.part == OVERLAPPING for run in runs) else None),
-        Figure("untapped-route, left-out-tap: other flaws",
+        Figure("untapped-route: other flaws",
                sum(counts[f"not_hidden_{what}"] for what in VIOLATIONS | TELLS if what != "leak")),
         *(Figure(title, counts[what]) for what, title in (ALLOWED | OTHERS).items()),
     ]
@@ -87,7 +87,7 @@ def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
     died = counts["died_with_gate"] + counts["died_cut_off"]
     figures = [
         Figure(f"{title}: flows with a gate that fell back", fell_back("a_gate"), "%"),
-        Figure(f"{goal}{title}: the same, where their own taps had no fault",
+        Figure(f"{goal}{title}: the same, while no tap had a fault",
                fell_back("sound_taps"), "%", at_most=2 if binding else None),
         Figure(f"{title}: flows that died", _percent(died, counts["handoffs"]), "%"),
     ]

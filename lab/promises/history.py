@@ -54,14 +54,19 @@ class History:
         ends = self.hosts[flow["client_ip"]], self.hosts[flow["decoy_ip"]]
         return {self._route(index, *ends) for index in self._span(start, end)}
 
-    def is_not_hidden(self, flow: Row, won: Step, until: int) -> bool:
-        """The route moved off the taps, or onto one that was cut off when the flow began."""
-        routes = self.routes(flow, flow["start_ns"], until)
-        began = self._conditions(flow["start_ns"], won.time_ns - _IN_FLIGHT)
-        deaf = {tap for each in began for tap in each.cut} - {won.sender}
-        return any(not taps.down or not taps.up for taps in routes) or (
-            len(routes) > 1 and any(deaf & {*taps.up, *taps.down} for taps in routes)
-        )
+    def is_not_hidden(self, flow: Row, until: int) -> bool:
+        """The route moved off the taps."""
+        return any(not taps.down or not taps.up
+                   for taps in self.routes(flow, flow["start_ns"], until))
+
+    def route_group(self, flow: Row) -> set[str]:
+        return {tap.name for tap in self._record.plan.route_group(self.hosts[flow["client_ip"]])}
+
+    def lacked_a_tap(self, flow: Row, won: Step) -> bool:
+        """One that could carry the flow was off the backplane from its start to its claim."""
+        span = self._conditions(flow["start_ns"], won.time_ns)
+        return any(all(tap in (*each.cut, *each.unplugged) for each in span)
+                   for tap in self.route_group(flow))
 
     def began_untapped(self, flow: Row) -> bool:
         return any(not taps.up for taps in self.routes(flow, flow["start_ns"], flow["start_ns"]))

@@ -124,19 +124,19 @@ class FlowJudge:
                      and not self._claim_was_open(flow, handoff, each)), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:
-        apart = self._history.is_not_hidden(flow, min(handoff.owners.values()), when)
+        apart = self._history.is_not_hidden(flow, when)
         self._verdict.note(f"not_hidden_{what}" if apart else what,
                            {**flow, "owners": handoff.owners})
 
     def _count_outcome(self, outcome: str, flow: Row) -> None:
-        """No flow can be taken over without a gate, or while one of its own taps is away."""
+        """No flow can be taken over without a gate, or while a tap of its route group is away."""
         start = flow["start_ns"]
         routes = self._history.routes(flow, start, start)
         if all(taps.kind in ("symmetric", "split") for taps in routes):
             self._verdict.counts[f"{outcome}_with_a_gate"] += 1
-            own = {tap for taps in routes for tap in (*taps.up, *taps.down)}
+            group = self._history.route_group(flow)
             self._verdict.counts[f"{outcome}_with_sound_taps"] += not any(
-                fault.host in own and fault.start_ns < start + _HANDSHAKE and start < fault.end_ns
+                fault.host in group and fault.start_ns < start + _HANDSHAKE and start < fault.end_ns
                 for fault in self._record.faults)
 
     def _judge_owned(self, flow: Row, handoff: Handoff) -> None:
@@ -144,6 +144,8 @@ class FlowJudge:
         self._verdict.counts["handoffs"] += 1
         self._count_outcome("handoffs", flow)
         self._verdict.counts["moved"] += len(handoff.owners) > 1
+        if self._history.lacked_a_tap(flow, won):
+            self._verdict.note("unwatched", flow)
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
             broken.setdefault("leak", max(flow["decoy_heard_until_ns"], won.time_ns))
@@ -157,9 +159,9 @@ class FlowJudge:
         for what, when in broken.items():
             self._convict(what, when, flow, handoff)
         if (len(handoff.owners) > 1 and self._closes.is_odd(self._decoy(flow), flow)
-                and not self._history.is_not_hidden(flow, won, closed(flow))):
+                and not self._history.is_not_hidden(flow, closed(flow))):
             self._verdict.note("orphans_with_odd_close", {**flow, "owners": handoff.owners})
-        if not self._history.is_not_hidden(flow, won, flow["end_ns"]):
+        if not self._history.is_not_hidden(flow, flow["end_ns"]):
             count_marks_of_loss("refracted", flow, self._verdict)
         for judge in (judge_orphan, judge_deposed):
             judge(flow, handoff, self._record.faults, self._history, self._verdict)

@@ -39,11 +39,11 @@ def _crashes(flow: Row, handoff: Handoff, faults: list[Fault]) -> list[tuple[Fau
 
 def _breaks(flow: Row, handoff: Handoff, history: History, start: int, end: int) -> list[int]:
     """A cut loses packets, so it explains IP IDs that are skipped, and nothing else."""
-    events, won = flow["events"], handoff.owners[1]
+    events = flow["events"]
     skips = [each for each in events.get("ip_id_skip", [])
              if not history.was_cut_off(handoff, start, each)]
     return sorted(each for each in (*events.get("header_break", []), *skips)
-                  if start < each < end and not history.is_not_hidden(flow, won, each))
+                  if start < each < end and not history.is_not_hidden(flow, each))
 
 
 def judge_deposed(flow: Row, handoff: Handoff, faults: list[Fault], history: History,
@@ -66,14 +66,14 @@ def judge_orphan(flow: Row, handoff: Handoff, faults: list[Fault], history: Hist
     ends = [*(fault.start_ns for fault, _ in crashes[1:]), NEVER]
     for (crash, succeeded), until in zip(crashes, ends):
         start = crash.start_ns
-        if history.is_not_hidden(flow, handoff.owners[1], start + SECOND):
+        if history.is_not_hidden(flow, start + SECOND):
             continue
         won = handoff.owners[1]
         if succeeded == NEVER and (history.wiped_gate(won, start + SECOND)
                                    or history.had_fatal_cut(handoff, won.time_ns, start)):
             continue
         flaws = _flaws(flow, start, succeeded, until)
-        if history.is_not_hidden(flow, handoff.owners[1], min(closed(flow), flow["end_ns"])):
+        if history.is_not_hidden(flow, min(closed(flow), flow["end_ns"])):
             flaws = [flaw for flaw in flaws if flaw != "aborted"]
         if _breaks(flow, handoff, history, succeeded, until):
             flaws.append("with_header_break")

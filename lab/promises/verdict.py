@@ -10,6 +10,7 @@ VIOLATIONS = {
     "gap": "P1: handoffs with a gap in the sequence",
     "rewrite": "P1: flows with two versions of a byte",
     "unclaimed": "P1: flows spoken for without a won claim",
+    "unwatched": "P1: handoffs while a tap of the route group was away",
     "old_epoch": "P1: flows with a packet of a deposed relay",
     "corrupt": "P2: streams with a wrong or repeated byte",
     "lost": "P2: streams lost with no relay crash",

@@ -81,7 +81,7 @@ void note_owner(Judge& judge, const backplane::Message& message) {
   if ((kind == Kind::kOwnReply || kind == Kind::kReleaseReply || kind == Kind::kRestoreReply) &&
       reply->epoch != 0) {
     Connection& connection = *subject_of(judge, message);
-    connection.told.push_back(message.header.from.node);
+    connection.told.insert(message.header.from.node);
     // A relay may have had it in custody.
     connection.forgotten = false;
   }

@@ -85,12 +85,10 @@ class Decoy::Visit {
   }
 
   void note_bad_record() {
-    if (connection_->censor == Connection::Censor::kAltered || connection_->exposed) {
+    if (connection_->censor == Connection::Censor::kAltered) {
       return;
     }
-    const bool all_told =
-        std::set(connection_->told.begin(), connection_->told.end()).size() == world_.taps.size();
-    if (connection_->handed_off != kNever && !all_told) {
+    if (connection_->handed_off != kNever && connection_->told.size() < world_.taps.size()) {
       world_.judge.count(
           "harmless: a silenced decoy got a record past a tap that missed the owner");
     } else {

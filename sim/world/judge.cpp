@@ -60,7 +60,7 @@ void Judge::violation(const std::string& kind, const Connection& connection) {
 }
 
 void Judge::flaw(const std::string& kind, Connection& connection) {
-  if (connection.struck || connection.exposed || !connection.flaws.insert(kind).second) {
+  if (connection.struck || !connection.flaws.insert(kind).second) {
     return;
   }
   count("flows: flawed", connection.flaws.size() == 1 ? 1 : 0);
@@ -72,7 +72,7 @@ void Judge::flaw(const std::string& kind, Connection& connection) {
 }
 
 void Judge::violation_once(const std::string& kind, Connection& connection) {
-  if (!connection.struck && !connection.exposed && connection.violations.insert(kind).second) {
+  if (!connection.struck && connection.violations.insert(kind).second) {
     violation(kind, connection);
   }
 }
@@ -119,7 +119,6 @@ const Connection* Judge::predecessor(const Connection& connection) {
 void Judge::claim_won(Connection& connection, uint16_t epoch) {
   count(epoch == 1 ? "handoffs" : "successions");
   connection.handed_off = std::min(connection.handed_off, timeline_.now());
-  connection.granted = std::min(connection.granted, timeline_.now());
   connection.epoch = epoch;
   connection.released = false;
   if (!connection.tagged) {
@@ -137,7 +136,7 @@ void Judge::grant_used(Connection& connection) {
   }
   count("grants that were used after their gate had lost them");
   claim_won(connection, 1);
-  if (connection.decoy_heard_since_grant && !connection.exposed) {
+  if (connection.decoy_heard_since_grant) {
     violation("P1 the decoy was heard between a grant and its use", connection);
   }
 }
@@ -202,20 +201,17 @@ void Judge::server_passed(Connection& connection, const tcp::Segment& segment,
   }
 }
 
-void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment, bool excused) {
+void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment) {
   if (segment.has(tcp::kSyn) && !connection.decoy_isn) {
     connection.decoy_isn = segment.seq;
     connection.accepted = timeline_.now();
   }
-  connection.exposed |= excused;
   if (connection.handed_off == kNever) {
     connection.decoy_heard_since_grant |= connection.gate != nullptr;
     connection.decoy_end = std::max(connection.decoy_end.value_or(segment.end()), segment.end());
     return;
   }
-  if (connection.exposed) {
-    count("counted apart: left-out-tap, decoy packets");
-  } else if (!connection.forgotten) {
+  if (!connection.forgotten) {
     violation("P1 the decoy was heard after the handoff", connection);
   } else {
     violation("P1 the decoy was heard on a flow that every node had lost", connection);
@@ -241,7 +237,7 @@ void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uin
   } else if (epoch != connection.epoch) {
     violation("P1 a relay was heard that does not own the flow", connection);
   } else if (const Connection& newest = *by_ports_[connection.id.key].front();
-             &newest != &connection && newest.decoy_isn && !connection.exposed) {
+             &newest != &connection && newest.decoy_isn) {
     if (is_from(*newest.decoy_isn, segment.seq)) {
       violation("P3 a relay's packet fell into the window of a later connection", newest);
     } else if (timeline_.now() > newest.accepted + 200ms) {
@@ -292,7 +288,7 @@ void Judge::delivered(ByteView packet) {
 // Every visit here ends with a pause, and has none that is long.
 void Judge::left(Connection& connection, bool while_reading) {
   connection.left_by_client = true;
-  if (connection.handed_off == kNever || connection.exposed || connection.struck) {
+  if (connection.handed_off == kNever || connection.struck) {
     return;
   }
   if (while_reading) {
@@ -319,7 +315,7 @@ void Judge::left(Connection& connection, bool while_reading) {
 void Judge::count_marks_of_loss(const Connection& connection) {
   const char* kind = connection.handed_off != kNever ? "refracted" : "plain";
   const bool v4 = connection.id.key.client.address.is_v4();
-  if (!connection.crossed.empty()) {
+  if (connection.decoy_isn) {
     count(fmt::format("headers: {} {} flows", kind, v4 ? "IPv4" : "IPv6"));
     count(fmt::format("headers: {} flows that {}", kind,
                       v4 ? "skipped IP IDs" : "changed their flow label"),
@@ -329,15 +325,13 @@ void Judge::count_marks_of_loss(const Connection& connection) {
 
 void Judge::ended(Connection& connection, const Socket& socket) {
   count_marks_of_loss(connection);
-  if (socket.contradicted() && !connection.exposed) {
+  if (socket.contradicted()) {
     violation("P1 two senders gave different bytes for one sequence number", connection);
   }
   const bool refracted = connection.handed_off != kNever;
   const char* owner = connection.epoch > 1 ? "successor" : "owner";
   if (connection.struck) {
     count("counted apart: censored, flows");
-  } else if (connection.exposed) {
-    count("counted apart: left-out-tap, flows");
   } else if (!refracted && connection.served) {
     count(connection.tagged ? "flows: fell back" : "flows: ordinary, served");
   } else if (refracted && died_with_cause(connection) && !socket.heard_fin() &&

@@ -59,14 +59,9 @@ struct Connection {
   const TapNode* gate = nullptr;
   // A tap has heard the winner act on its grant. Until then the grant dies with the gate's memory.
   bool grant_used = false;
-  Instant granted = kNever;
   bool decoy_heard_since_grant = false;
-  // The taps that the decoy was heard through.
-  std::set<const TapNode*> crossed;
-  // By node id: the taps whose answer to the watch came before the handoff, and those that have
-  // taken an owner notice.
-  std::vector<uint16_t> watchers;
-  std::vector<uint16_t> told;
+  // By node id: the taps that have taken an owner notice.
+  std::set<uint16_t> told;
   // The last owner, and the relays that were offered the flow since. One that crashes is removed.
   std::set<const RelayNode*> keepers;
 
@@ -77,8 +72,6 @@ struct Connection {
   Censor censor = Censor::kNone;
   // The censor has dropped or changed a packet on its ports during its life.
   bool struck = false;
-  // It crossed a tap that was cut off when it began, and so was left out. Nothing is promised.
-  bool exposed = false;
   // A tap that lost power was its gate, or was not ready when a packet came. It may then stall or
   // break as on any link that is down, but the decoy must stay silenced.
   bool gate_lost_power = false;
@@ -155,7 +148,7 @@ class Judge {
   void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap);
   // A packet has left the last tap on its way to the client. The first of these sees every one.
   void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip);
-  void decoy_heard(Connection& connection, const tcp::Segment& segment, bool excused);
+  void decoy_heard(Connection& connection, const tcp::Segment& segment);
   void relay_heard(Connection& connection, const tcp::Segment& segment, uint32_t epoch);
   // A tap did not pass a packet of an untagged flow on unchanged.
   void withheld(Connection& connection, const tcp::Segment& segment);

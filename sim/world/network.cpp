@@ -159,20 +159,12 @@ void Network::from_tap(unsigned tap, Side toward, ByteView packet, std::optional
   const auto& taps = toward == Side::kDecoy ? route_of(key).up : route_of(key).down;
   const size_t next = std::ranges::find(taps, tap) - taps.begin() + 1;
   Connection* connection = toward == Side::kClient ? world_.judge.find(*segment, false) : nullptr;
-  if (connection != nullptr && taps.size() > 1) {
-    // Taps in series allow a handoff only if one was left out.
-    connection->exposed |= std::ranges::any_of(
-        taps, [&](unsigned each) { return world_.taps[each]->was_left_out_of(*connection); });
-  }
   if (connection != nullptr && next >= taps.size()) {
-    if (!epoch) {
-      connection->crossed.insert(world_.taps[tap].get());
-    }
     trace(epoch ? "relay is heard" : "decoy is heard", key, *segment);
     const Path& path = decoy_paths_[number_of(key.decoy.address)];
     world_.judge.server_passed(*connection, *segment, path.up.delay + path.down.delay);
     epoch ? world_.judge.relay_heard(*connection, *segment, *epoch)
-          : world_.judge.decoy_heard(*connection, *segment, world_.taps[tap]->missed(*connection));
+          : world_.judge.decoy_heard(*connection, *segment);
   }
   if (connection == nullptr && toward == Side::kClient && epoch) {
     world_.judge.flaw("no decoy sends: numbers of no connection", world_.judge.newest(key));

@@ -38,12 +38,6 @@ void RelayNode::boot() {
 }
 
 void RelayNode::handle_datagram(ByteView datagram) {
-  const backplane::Message message = message_in(datagram);
-  if (core_ && message.header.kind == backplane::Kind::kWatchReply) {
-    if (Connection* flow = subject_of(world_.judge, message); flow->handed_off == kNever) {
-      flow->watchers.push_back(message.header.from.node);
-    }
-  }
   if (waiting_.size() < kMostWaiting) {
     call([this, copy = to_bytes(datagram)](Instant now) { core_->handle_datagram(copy, now); });
   }

@@ -56,9 +56,6 @@ void TapNode::handle_packet(Side from, ByteView packet) {
     }
     return;
   }
-  if (connection != nullptr) {
-    connection->exposed |= missed(*connection);
-  }
   if (connection != nullptr && from == Side::kClient) {
     world_.judge.client_passed(*connection, *segment, *this);
   }
@@ -135,8 +132,6 @@ void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t
     connection.keepers.insert(winner);
   }
   world_.judge.claim_won(connection, epoch);
-  connection.exposed |= std::ranges::any_of(
-      connection.crossed, [&](const TapNode* tap) { return tap->missed(connection); });
 }
 
 void TapNode::frame(Side toward, ByteView frame) {
@@ -193,8 +188,6 @@ void TapNode::cut(Duration lasting) {
   const uint64_t ways = world_.dice.below(4);
   mute_until = ways == 0 ? mute_until : until;
   deaf_until = ways == 1 ? deaf_until : until;
-  // Its peers take it for silent until they hear from it again.
-  cuts_.emplace_back(world_.now(), until + 2 * backplane::kPingInterval);
 }
 
 void TapNode::lose_power(Duration lasting) {
@@ -244,17 +237,5 @@ void TapNode::conclude() {
 }
 
 bool TapNode::is_connected() const { return world_.now() > std::max(mute_until, deaf_until) + 1s; }
-
-bool TapNode::was_left_out_of(const Connection& connection) const {
-  return connection.granted != kNever &&
-         std::ranges::count(connection.watchers, 1 + number_) == 0 &&
-         std::ranges::any_of(cuts_, [&](const auto& cut) {
-           return cut.first <= connection.granted && cut.second >= connection.started;
-         });
-}
-
-bool TapNode::missed(const Connection& connection) const {
-  return was_left_out_of(connection) && std::ranges::count(connection.told, 1 + number_) == 0;
-}
 
 }  // namespace refract::sim

@@ -28,10 +28,6 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void list_silenced(absl::flat_hash_set<const Connection*>& connections) const;
   // It has been on the backplane for a while.
   [[nodiscard]] bool is_connected() const;
-  // It was cut off before it had answered the connection's watch. The design does not hide that.
-  [[nodiscard]] bool was_left_out_of(const Connection& connection) const;
-  // And it has taken no owner notice since.
-  [[nodiscard]] bool missed(const Connection& connection) const;
 
  private:
   MutableBytes datagram(const Endpoint& to, size_t size) override {
@@ -51,7 +47,6 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   Alarm alarm_;
   Instant booted_;
   Instant paused_until_;
-  std::vector<std::pair<Instant, Instant>> cuts_;
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.
   std::vector<std::pair<Side, Bytes>> forwarded_;

@@ -112,8 +112,8 @@ User::Port& User::open_port(const Endpoint& decoy, bool tagged) {
   for (const auto& [used, port] : ports_) {
     const Instant over_at = port.socket->over_at();
     if (used.decoy == decoy && over_at > newest && over_at < world_.now() - kReuseAfter &&
-        port.connection->left_by_client && !port.connection->exposed &&
-        port.connection->censor == Connection::Censor::kNone && next_port_ % 2 == 0) {
+        port.connection->left_by_client && port.connection->censor == Connection::Censor::kNone &&
+        next_port_ % 2 == 0) {
       key = used;
       newest = over_at;
     }

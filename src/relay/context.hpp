@@ -45,9 +45,14 @@ struct Context {
   [[nodiscard]] bool has_just_woken(Instant now) const {
     return now < running_since + backplane::kSilence;
   }
-  // Whether a tap may be left out.
   [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
     return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));
+  }
+  // Whether a tap that can carry the client's packets is silent, so that no flow can be claimed.
+  [[nodiscard]] bool lacks_a_tap_for(const IpAddress& client, Instant now) {
+    return std::ranges::any_of(settings->fleet().taps, [&](const config::Tap& tap) {
+      return tap.carries(client) && is_silent(port.find(tap.id), now);
+    });
   }
 };
 

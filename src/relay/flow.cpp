@@ -334,10 +334,7 @@ void Flow::decide(Instant now) {
     return;
   }
   const Handoff::Decision decision = following->handoff->decide(notices_, now);
-  if (std::holds_alternative<backplane::Claim>(decision) && notices_.lately_left_out(now) > 1) {
-    // Rule 1. When several taps fall silent together, the fault may lie in our own way to them.
-    give_up(Outcome::kWatchLate, now);
-  } else if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
+  if (const auto* claim = std::get_if<backplane::Claim>(&decision)) {
     state_ = Claiming{std::move(*following), now + backplane::kOwnLease};
     notices_.claim(*claim, handoff()->offered_at() + backplane::kStaleGrant, now);
   } else if (const auto* outcome = std::get_if<Outcome>(&decision)) {

@@ -110,6 +110,10 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (failure_) {
     return *failure_;
   }
+  // Rule 1. A tap that has not stored the watch would take the flow for an ordinary one.
+  if (notices.settled(now) && !notices.is_known_to_all()) {
+    return Outcome::kTapSilent;
+  }
   if (!following()) {
     return notices.settled(now) ? Decision(Outcome::kNoGate) : Wait{};
   }

@@ -156,16 +156,14 @@ bool Notices::awaits(uint16_t tap) const {
   return std::ranges::count(waiting_, tap) > 0 || (claim_ && tap == gate_);
 }
 
+bool Notices::is_known_to_all() const {
+  return std::ranges::none_of(waiting_,
+                              [&](uint16_t tap) { return context_.port.find(tap) != nullptr; });
+}
+
 bool Notices::settled(Instant now) const {
   return std::ranges::all_of(
       waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
-}
-
-size_t Notices::lately_left_out(Instant now) const {
-  return std::ranges::count_if(waiting_, [&](uint16_t id) {
-    const Tap* tap = context_.port.find(id);
-    return tap != nullptr && tap->pings.live_until() > now - backplane::kGateSilence;
-  });
 }
 
 bool Notices::owed() const {

@@ -51,10 +51,10 @@ class Notices {
   [[nodiscard]] uint16_t epoch() const { return epoch_; }
   [[nodiscard]] uint32_t emit_number() const { return backplane::emit_number(flow_, epoch_); }
   [[nodiscard]] bool awaits(uint16_t tap) const;
-  // Every tap that is not silent has acknowledged the notice.
+  // Every listed tap has acknowledged the notice.
+  [[nodiscard]] bool is_known_to_all() const;
+  // Every tap that is not silent has.
   [[nodiscard]] bool settled(Instant now) const;
-  // How many of those that have not were still heard within kGateSilence.
-  [[nodiscard]] size_t lately_left_out(Instant now) const;
   // A tap that may have an entry for the flow has not, silent or not.
   [[nodiscard]] bool owed() const;
 

@@ -177,8 +177,13 @@ void Shard::ping(Instant now) {
   }
   context_.admission.review(settings, now);
   stats.load = context_.admission.load(settings);
-  stats.taps_up = std::ranges::count_if(context_.port.taps(),
-                                        [&](const auto& tap) { return tap.second.is_live(now); });
+  stats.silent_taps.clear();
+  for (const auto& [id, tap] : context_.port.taps()) {
+    if (!tap.is_live(now)) {
+      stats.silent_taps.insert(id);
+    }
+  }
+  stats.taps_up = context_.port.taps().size() - stats.silent_taps.size();
   const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;

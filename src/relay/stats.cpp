@@ -52,6 +52,7 @@ Stats& Stats::operator+=(const Stats& other) {
   in_flight += other.in_flight;
   taps_up = std::min(taps_up, other.taps_up);
   load = std::max(load, other.load);
+  silent_taps.insert(other.silent_taps.begin(), other.silent_taps.end());
   return *this;
 }
 

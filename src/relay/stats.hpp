@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -21,6 +22,7 @@ enum class Outcome : uint8_t {
   kMemoryLimit,
   kSourceLimit,
   kDecoyLimit,
+  kTapSilent,
   kNoGate,
   kManyGates,
   kWatchRefused,
@@ -59,6 +61,7 @@ inline constexpr auto kOutcomeNames = std::to_array<OutcomeName>({
     {"refused", "memory_limit"},
     {"refused", "source_limit"},
     {"refused", "decoy_limit"},
+    {"refused", "tap_silent"},
     {"refused", "no_gate"},
     {"refused", "many_gates"},
     {"refused", "watch_refused"},
@@ -124,6 +127,8 @@ struct Stats {
   // Of several shards, the least and the greatest.
   size_t taps_up = 0;
   double load = 0;
+  // By id: the taps that any shard does not hear.
+  std::set<uint16_t> silent_taps;
 
   // What all of the above may take without asking again, in bytes.
   [[nodiscard]] size_t reserved() const;

@@ -255,10 +255,11 @@ def test_cuts_of_gate_and_owner_add_up_if_they_join(second: int, expected: list[
     assert flow_violations("owned", {"taken_over": [11 * S]}, faults=cuts) == expected
 
 
-@pytest.mark.parametrize("cut_until, expected", [(0, ["unanswered"]), (14, [])])
-def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: int,
+@pytest.mark.parametrize("cut_until, expected", [(11.5, ["unanswered"]), (14, [])])
+def test_a_segment_may_go_unanswered_for_7_s_at_a_connected_tap(cut_until: float,
                                                                 expected: list[str]) -> None:
-    history = [(0, Conditions(cut=["tap0", "tap1"])), (cut_until * S, Conditions())]
+    history = [(0, Conditions()), (11 * S, Conditions(cut=["tap0", "tap1"])),
+               (int(cut_until * S), Conditions())]
     events = {**CLOSED, "unanswered": [13 * S, 16 * S, 22 * S]}
     assert flow_violations("owned", events, conditions=history) == expected
 
@@ -376,3 +377,16 @@ def test_streams(app: Row, origin: list[Row], fault: str, expected: list[str]) -
     judge_streams(record(apps={"client0": [app]}, origin=origin, faults=faults, handoffs=handoffs),
                   verdict)
     assert list(verdict.violations) == expected
+
+
+@pytest.mark.parametrize("back, expected", [(20, ["unwatched"]), (10.5, [])])
+def test_no_flow_is_taken_over_while_a_tap_is_away(back: float, expected: list[str]) -> None:
+    history = [(0, Conditions(cut=["tap1"])), (int(back * S), Conditions())]
+    assert flow_violations("owned", CLOSED, conditions=history) == expected
+
+
+def test_a_leak_through_a_tap_that_was_cut_off_has_no_excuse() -> None:
+    history = [(0, Conditions(cut=["tap1"], avoided=["tap1"])),
+               (int(10.5 * S), Conditions(avoided=["tap1"])),
+               (12 * S, Conditions(avoided=["tap0"]))]
+    assert flow_violations("owned", {**CLOSED, "leak": [13 * S]}, conditions=history) == ["leak"]

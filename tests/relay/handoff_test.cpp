@@ -57,39 +57,53 @@ TEST_F(HandoffTest, Rule1AWatchTakenAfterTheFinishedIsTooLate) {
   expect_plain(Outcome::kWatchLate);
 }
 
-TEST_F(HandoffTest, Rule1ASilentTapIsLeftOut) {
+TEST_F(HandoffTest, Rule1NoFlowIsFollowedWhileATapIsSilentHoweverLong) {
   rig.silent = {3};
-  rig.wait(backplane::kSilence);
-  watch_from({1, 2});
-  talk.handshake();
-  talk.from_client(talk.request());
+  for (const uint32_t number : {0, 1}) {
+    rig.wait(number == 0 ? 200ms : 10min);
+    Conversation(rig, number).hello();
+    EXPECT_EQ(rig.stats()[Outcome::kTapSilent], 1 + number);
+  }
+  EXPECT_TRUE(rig.take(Kind::kWatch).empty());
+  EXPECT_EQ(rig.stats().silent_taps, std::set<uint16_t>{3});
+  rig.silent = {};
+  rig.wait(100ms);
+  Conversation(rig, 2).offer_in_time();
   EXPECT_EQ(rig.take<Claim>().size(), 1);
 }
 
-TEST_F(HandoffTest, Rule1TwoTapsThatFallSilentTogetherAreNotLeftOutAtOnce) {
-  config::Fleet fleet = small_fleet();
-  fleet.taps.push_back(fleet.taps.back());
-  fleet.taps.back().id = 4;
-  Rig wide(fleet);
-  wide.silent = {3, 4};
-  for (const uint32_t number : {0, 1}) {
-    wide.wait(number == 0 ? 200ms : backplane::kGateSilence);
-    Conversation flow(wide, number);
+TEST_F(HandoffTest, Rule1ATapThatFallsSilentBeforeItHasAnsweredLeavesTheFlowPlain) {
+  rig.silent = {3};
+  watch_from({1, 2});
+  talk.handshake();
+  talk.from_client(talk.request());
+  rig.wait(200ms);
+  expect_plain(Outcome::kTapSilent);
+}
+
+TEST_F(HandoffTest, Rule1NeitherARemovedTapNorOneOfAnotherGroupIsWaitedFor) {
+  for (const bool is_removed : {true, false}) {
+    Rig own;
+    own.silent = {3};
+    config::Fleet fleet = small_fleet();
+    fleet.taps.back().clients = {Prefix::parse("203.0.113.0/24").value()};
+    fleet.taps.resize(is_removed ? 2 : 3);
+    own.reload(fleet);
+    own.wait(1s);
+    Conversation flow(own);
     flow.hello();
     flow.answer_watch(1, false);
     flow.answer_watch(Conversation::kGate, true);
     flow.handshake();
     flow.from_client(flow.request());
-    EXPECT_EQ(wide.take<Claim>().size(), number);
+    EXPECT_EQ(own.take<Claim>().size(), 1);
   }
 }
 
 TEST_F(HandoffTest, ASilentTapIsSentTheReleaseSeveralTimes) {
   rig.silent = {3};
+  watch_from({1, 2});
   rig.wait(1s);
-  talk.hello();
-  talk.answer_watch(1, false);
-  talk.answer_watch(2, false);
   const auto releases = rig.take(Kind::kRelease);
   EXPECT_EQ(std::ranges::count(releases, 3, [](const auto& sent) { return sent.header.to.node; }),
             3);

@@ -74,6 +74,7 @@ class Rig : private backplane::Sink {
     return bodies;
   }
 
+  void reload(const config::Fleet& fleet) { shard_.reload(settings_with_decoy(fleet), now); }
   void wipe(uint16_t tap) { ++wipes_[tap]; }
   uint64_t boot(uint16_t tap) { return 1 + wipes_[tap]; }
   [[nodiscard]] const Stats& stats() const { return shard_.stats(); }

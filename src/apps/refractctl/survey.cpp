@@ -40,6 +40,8 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.decoys[label(line, "decoy")].first = static_cast<uint64_t>(value);
     } else if (name == "decoy_won_total") {
       status.decoys[label(line, "decoy")].second = static_cast<uint64_t>(value);
+    } else if (name == "tap_silent" && value > 0) {
+      status.silent_taps.insert(label(line, "tap"));
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {
@@ -47,6 +49,19 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       if (const std::string reason = label(line, "reason"); !reason.empty() && value > 0) {
         status.reasons[reason] += static_cast<uint64_t>(value);
       }
+    }
+  }
+}
+
+void note_silent_taps(std::vector<NodeStatus>& nodes) {
+  for (NodeStatus& tap : nodes) {
+    const auto relay = std::ranges::find_if(
+        nodes, [&](const NodeStatus& each) { return each.silent_taps.contains(tap.name); });
+    if (relay != nodes.end()) {
+      tap.detail += fmt::format(
+          "{0}{1} does not hear it, and leaves its route group plain. If {2} is gone for good, "
+          "route traffic off its link and run `refractctl tap remove {2}`",
+          tap.detail.empty() ? "" : "; ", relay->name, tap.name);
     }
   }
 }
@@ -91,6 +106,7 @@ std::vector<NodeStatus> survey(const io::FleetFiles& files) {
   }
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
+  note_silent_taps(all);
   return all;
 }
 

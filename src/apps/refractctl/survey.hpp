@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "io/station/control.hpp"
 #include "io/station/fleet_files.hpp"
@@ -32,6 +33,8 @@ struct NodeStatus {
   std::map<std::string, uint64_t> reasons;
   // By decoy: the flows that it followed, and won. The status page does without them.
   std::map<std::string, std::pair<uint64_t, uint64_t>> decoys;
+  // The taps that a relay does not hear.
+  std::set<std::string> silent_taps;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,

@@ -115,6 +115,13 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_load", "The load of the busiest shard, from 0 to 1", stats.load);
 }
 
+void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics& metrics) {
+  for (const config::Tap& tap : fleet.taps) {
+    metrics.gauge("refract_relay_tap_silent", "1 while a shard does not hear the tap",
+                  stats.silent_taps.count(tap.id), {{"tap", tap.name}});
+  }
+}
+
 void report(const relay::Catalogue& catalogue, Metrics& metrics) {
   for (const relay::Catalogue::Decoy& decoy : catalogue.decoys()) {
     const Metrics::Labels name{{"decoy", decoy.listed.name}};
@@ -160,7 +167,9 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   const Monitor monitor(
       settings->self().metrics,
       [&](Metrics& metrics) {
-        report(total(shards), metrics);
+        const relay::Stats stats = total(shards);
+        report(stats, metrics);
+        report_taps(published.load()->fleet(), stats, metrics);
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
