@@ -20,6 +20,7 @@ class Device {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] uint32_t index() const { return ask(SIOCGIFINDEX).ifr_ifindex; }
   [[nodiscard]] size_t mtu() const { return ask(SIOCGIFMTU).ifr_mtu; }
+  [[nodiscard]] bool is_up() const { return (ask(SIOCGIFFLAGS).ifr_flags & IFF_UP) != 0; }
   [[nodiscard]] bool has_carrier() const {
     return (ask(SIOCGIFFLAGS).ifr_flags & IFF_RUNNING) != 0;
   }

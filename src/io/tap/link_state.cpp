@@ -3,41 +3,55 @@
 #include <spdlog/spdlog.h>
 
 namespace refract::io {
-namespace {
 
-// A port that has just come up has no carrier until it has negotiated.
-constexpr Duration kNegotiation = 3s;
-
-}  // namespace
-
-LinkState::LinkState(const Devices& devices, Instant now) : devices_(devices) { raise_both(now); }
-
-void LinkState::raise_both(Instant now) {
-  devices_[0].set_up(true);
-  devices_[1].set_up(true);
-  failed_ = nullptr;
-  settled_ = now + kNegotiation;
+PortPair::PortPair(Flags up, Instant now) : up_(up) {
+  if (up[0] == up[1]) {
+    up_.fill(true);
+    due_.fill(now + patience_);
+  }
 }
 
-void LinkState::update(bool pass_state, Instant now) {
-  if (failed_ != nullptr) {
-    if (!pass_state || failed_->has_carrier()) {
-      spdlog::info("both link ports are up again");
-      raise_both(now);
-    }
-    return;
-  }
-  if (!pass_state) {
-    return;
-  }
-  const std::array carrier{devices_[0].has_carrier(), devices_[1].has_carrier()};
+PortPair::Flags PortPair::update(Flags carrier, bool pass_state, Instant now) {
+  constexpr Duration kLongestPatience = 1h;
   if (carrier[0] && carrier[1]) {
-    settled_ = now;
-  } else if (carrier[0] != carrier[1] && now >= settled_) {
-    failed_ = &devices_[carrier[0] ? 1 : 0];
-    const Device& other = devices_[carrier[0] ? 0 : 1];
-    spdlog::warn("{} has no carrier, so {} goes down", failed_->name(), other.name());
-    other.set_up(false);
+    patience_ = kNegotiation;
+  }
+  for (const size_t port : {0, 1}) {
+    const size_t other = 1 - port;
+    if (!up_[port]) {
+      up_[port] = carrier[other] || !pass_state;
+      due_[port] = now + patience_;
+    } else if (carrier[port]) {
+      due_[port] = Instant{};
+    } else if (pass_state && up_[other] && carrier[other] && now >= due_[port]) {
+      up_[other] = false;
+      if (due_[port] != Instant{}) {
+        patience_ = std::min(2 * patience_, kLongestPatience);
+      }
+      break;
+    }
+  }
+  return up_;
+}
+
+LinkState::LinkState(const Devices& devices, Instant now)
+    : devices_(devices), up_{devices[0].is_up(), devices[1].is_up()}, ports_(up_, now) {}
+
+void LinkState::update(bool pass_state, Instant now) {
+  const PortPair::Flags wanted =
+      ports_.update({devices_[0].has_carrier(), devices_[1].has_carrier()}, pass_state, now);
+  for (const size_t port : {0, 1}) {
+    if (wanted[port] == up_[port]) {
+      continue;
+    }
+    devices_[port].set_up(wanted[port]);
+    up_[port] = wanted[port];
+    if (wanted[port]) {
+      spdlog::info("{} comes up", devices_[port].name());
+    } else {
+      spdlog::warn("{} has no carrier, so {} goes down", devices_[1 - port].name(),
+                   devices_[port].name());
+    }
   }
 }
 

@@ -4,22 +4,39 @@
 
 namespace refract::io {
 
-// Makes the two link ports fail together, as the cable that the tap replaces would, so that the
-// router on the far side reroutes at once.
+// Says which of the two link ports are up, so that they fail together as the cable that the tap
+// replaces would, and the router on the far side reroutes at once.
+class PortPair {
+ public:
+  using Flags = std::array<bool, 2>;
+
+  // A port that was raised has so long to negotiate. ixgbe allows itself 13.5 s.
+  static constexpr Duration kNegotiation = 30s;
+
+  // `up` is as the ports were found. An earlier daemon may have taken one down for the other.
+  PortPair(Flags up, Instant now);
+
+  Flags update(Flags carrier, bool pass_state, Instant now);
+
+ private:
+  Flags up_;
+  // Until then a port without carrier is still negotiating.
+  std::array<Instant, 2> due_{};
+  // It doubles whenever a port has missed it, so that no port is too slow for good.
+  Duration patience_ = kNegotiation;
+};
+
+// Applies that to the devices.
 class LinkState {
  public:
-  // Brings both ports up.
   LinkState(const Devices& devices, Instant now);
 
   void update(bool pass_state, Instant now);
 
  private:
-  void raise_both(Instant now);
-
   const Devices& devices_;
-  // The port without carrier for whose sake the other is down.
-  const Device* failed_ = nullptr;
-  Instant settled_;
+  PortPair::Flags up_;
+  PortPair ports_;
 };
 
 }  // namespace refract::io
