@@ -38,13 +38,17 @@ struct Layout {
   uint32_t end = 0;  // of the IP packet, before any Ethernet padding
   uint32_t seq = 0;
   uint32_t ack = 0;
+  uint32_t ip_id = 0;  // IPv6 has one only in a fragment
   uint8_t flags = 0;
   uint8_t protocol = 0;
   // An ICMP error from the client's side about a packet of the decoy. It has no TCP fields.
   bool is_icmp = false;
   // Set even if the packet was not located. Only its addresses and its extent are then known.
   bool is_fragment = false;
+  bool is_later_fragment = false;
   bool has_extensions = false;
+
+  void forget_kind() { is_icmp = is_fragment = is_later_fragment = has_extensions = false; }
 
   [[nodiscard]] bool has(uint8_t any_of) const { return (flags & any_of) != 0; }
   [[nodiscard]] uint32_t payload_size() const { return end - payload; }
@@ -59,12 +63,24 @@ inline constexpr uint32_t kIpv6Size = 40;
 inline constexpr uint32_t kTcpSize = 20;
 inline constexpr uint16_t kIpv4Type = 0x0800;
 inline constexpr uint16_t kIpv6Type = 0x86dd;
+inline constexpr uint8_t kIcmp = 1;
 inline constexpr uint8_t kTcp = 6;
 inline constexpr uint8_t kUdp = 17;
 inline constexpr uint8_t kFragment = 44;
+inline constexpr uint8_t kIcmpv6 = 58;
+inline constexpr uint8_t kNoProtocol = 59;
+inline constexpr uint32_t kIcmpSize = 8;
 
 // IPv6's hop-by-hop options, routing header and destination options, which share one layout.
 inline bool is_extension(uint8_t type) { return type == 0 || type == 43 || type == 60; }
+inline bool is_in_chain(uint8_t type) { return is_extension(type) || type == kFragment; }
+
+// Whether an ICMP message of this type quotes the packet that drew it.
+inline bool is_error(uint8_t protocol, uint8_t type) {
+  constexpr uint32_t kTypes = 1 << 3 | 1 << 4 | 1 << 5 | 1 << 11 | 1 << 12;  // RFC 792
+  return protocol == kIcmp ? type <= 12 && (kTypes >> type & 1) != 0
+                           : protocol == kIcmpv6 && type < 128;
+}
 
 // An offset past the head reads its slack, and the caller's bound check then fails.
 inline const uint8_t* at(const Head& head, uint32_t offset) {
@@ -108,8 +124,26 @@ inline bool read_ipv4(const Head& head, uint32_t offset, Endpoint& from, Endpoin
   layout.end = offset + raw::load_be16(ip + 2);
   store_ipv4(from, ip + 12);
   store_ipv4(to, ip + 16);
+  layout.ip_id = raw::load_be16(ip + 4);
   layout.is_fragment = (raw::load_be16(ip + 6) & 0x3fff) != 0;
-  return size >= kIpv4Size && (raw::load_be16(ip + 6) & 0x1fff) == 0;
+  layout.is_later_fragment = (raw::load_be16(ip + 6) & 0x1fff) != 0;
+  return size >= kIpv4Size && !layout.is_later_fragment;
+}
+
+// Steps over an IPv6 extension or fragment header. False if no header follows it.
+inline bool step_over(const uint8_t* header, Layout& layout) {
+  const bool is_fragment = layout.protocol == kFragment;
+  layout.protocol = header[0];
+  if (!is_fragment) {
+    layout.has_extensions = true;
+    layout.transport += 8 + 8 * header[1];
+    return true;
+  }
+  layout.transport += 8;
+  layout.ip_id = raw::load_be32(header + 4);
+  layout.is_fragment = true;
+  layout.is_later_fragment = raw::load_be16(header + 2) >> 3 != 0;
+  return !layout.is_later_fragment;
 }
 
 inline bool read_ipv6(const Head& head, uint32_t offset, Endpoint& from, Endpoint& to,
@@ -120,22 +154,10 @@ inline bool read_ipv6(const Head& head, uint32_t offset, Endpoint& from, Endpoin
   layout.end = layout.transport + raw::load_be16(ip + 4);
   raw::copy<16>(&from.address, ip + 8);
   raw::copy<16>(&to.address, ip + 24);
-  for (int extensions = 0; extensions < 4 && layout.protocol != kTcp; ++extensions) {
-    const uint8_t* extension = at(head, layout.transport);
-    const uint8_t type = layout.protocol;
-    if (type == kFragment) {
-      layout.is_fragment = true;
-      if (raw::load_be16(extension + 2) >> 3 != 0) {
-        return false;
-      }
-      layout.transport += 8;
-    } else if (is_extension(type)) {
-      layout.has_extensions = true;
-      layout.transport += 8 + 8 * extension[1];
-    } else {
-      break;
+  for (int extensions = 0; extensions < 4 && is_in_chain(layout.protocol); ++extensions) {
+    if (!step_over(at(head, layout.transport), layout)) {
+      return false;
     }
-    layout.protocol = extension[0];
   }
   return true;
 }
@@ -164,24 +186,26 @@ inline void read_ports(const uint8_t* tcp, Endpoint& from, Endpoint& to) {
   to.port = raw::load_be16(tcp + 2);
 }
 
-inline bool read_tcp(const Head& head, Endpoint& from, Endpoint& to, Layout& layout) {
-  const uint8_t* tcp = at(head, layout.transport);
-  const uint32_t size = (tcp[12] >> 4) * 4;
+inline void read_tcp_fields(const uint8_t* tcp, Endpoint& from, Endpoint& to, Layout& layout) {
   read_ports(tcp, from, to);
   layout.seq = raw::load_be32(tcp + 4);
   layout.ack = raw::load_be32(tcp + 8);
   layout.flags = tcp[13];
-  layout.payload = layout.transport + size;
-  return size >= kTcpSize && layout.payload <= std::min(layout.end, Head::kSize);
+  layout.payload = layout.transport + (tcp[12] >> 4) * 4;
+}
+
+inline bool read_tcp(const Head& head, Endpoint& from, Endpoint& to, Layout& layout) {
+  read_tcp_fields(at(head, layout.transport), from, to, layout);
+  return layout.payload >= layout.transport + kTcpSize &&
+         layout.payload <= std::min(layout.end, Head::kSize);
 }
 
 inline bool read_icmp_error(const Head& head, Layout& layout) {
   const uint8_t type = *at(head, layout.transport);
-  const bool is_error = layout.protocol == 1 ? type == 3 || type == 11 || type == 12
-                                             : layout.protocol == 58 && type < 128;
   const uint32_t end = layout.end;
   FlowKey& key = layout.flow.key;
-  if (!is_error || !read_ip(head, layout.transport + 8, key.decoy, key.client, layout)) {
+  if (!is_error(layout.protocol, type) ||
+      !read_ip(head, layout.transport + kIcmpSize, key.decoy, key.client, layout)) {
     return false;
   }
   read_ports(at(head, layout.transport), key.decoy, key.client);
@@ -200,7 +224,7 @@ inline bool locate_packet(const Head& head, uint32_t offset, Side side, Layout& 
   Endpoint& from = side == Side::kClient ? key.client : key.decoy;
   Endpoint& to = side == Side::kClient ? key.decoy : key.client;
   layout.ip = offset;
-  layout.is_icmp = layout.is_fragment = layout.has_extensions = false;
+  layout.forget_kind();
   if (!frame::read_ip(head, offset, from, to, layout) || layout.end > head.size ||
       (layout.is_fragment && side == Side::kClient)) {
     return false;
@@ -212,7 +236,8 @@ inline bool locate_packet(const Head& head, uint32_t offset, Side side, Layout& 
 
 inline bool locate_frame(const Head& head, Side side, Layout& layout) {
   const uint32_t offset = frame::find_ip(head);
-  layout.is_fragment = layout.has_extensions = false;
+  layout.forget_kind();
+  layout.protocol = frame::kNoProtocol;
   return offset != 0 && locate_packet(head, offset, side, layout);
 }
 

@@ -21,6 +21,23 @@ TEST_P(Path, APacketThatWouldNotReachTheDecoyIsLeftToTheRouters) {
   }
 }
 
+TEST_P(Path, ASynOfAnOwnedFlowIsWithheldWhateverItsTtl) {
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    const Bytes packet = flow.packet(Side::kClient, tcp::kSyn, 50'000'000, 0);
+    tcp::Segment syn = tcp::parse_segment(packet).value();
+    ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+    for (syn.ttl = 1; syn.ttl <= 8; ++syn.ttl) {
+      const Effects effects = from_client(to_packet(syn));
+      EXPECT_THAT(effects.to_decoy, IsEmpty());
+      EXPECT_EQ(effects.to_backplane.size(), syn.ttl == 8 ? 1 : 0) << "only that one is answered";
+    }
+    ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
+    syn.ttl = 3;
+    EXPECT_TRUE(passes(Side::kClient, to_packet(syn)));
+  }
+}
+
 TEST_P(Path, TheDecoyOfAnOwnedFlowCannotJoinAFragmentedSyn) {
   for (const Connection& each : {Connection(), Connection::ipv6()}) {
     flow = each;

@@ -77,7 +77,11 @@ Verdict answer(Host& host, EmitNext emit_next) {
     return Verdict::kDrop;
   }
   const Verdict verdict = dispatch({host, host.scratch, static_cast<uint16_t>(sender), host.now()});
-  return verdict == Verdict::kAsFromDecoy ? forward(host, Side::kDecoy) : verdict;
+  if (verdict != Verdict::kAsFromDecoy) {
+    return verdict;
+  }
+  return locate_whole_frame(host, Side::kDecoy) ? forward_located(host, Side::kDecoy)
+                                                : Verdict::kDrop;
 }
 
 }  // namespace refract::tap

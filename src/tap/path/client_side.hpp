@@ -149,8 +149,11 @@ inline bool dies_on_the_way(const Scratch& scratch, const Entry& entry) {
 
 inline Verdict from_client(Host& host, Entry& entry, Instant now) {
   if (dies_on_the_way(host.scratch, entry)) {
-    // The decoy would never see it, and a router will say so.
-    return Verdict::kToDecoy;
+    // A router will say so. But the way may be shorter, and the decoy's answer to a SYN would pass
+    // for a new connection's.
+    const bool wakes =
+        host.scratch.layout.has(Layout::kSyn) && entry.state().phase == Phase::kOwned;
+    return wakes ? Verdict::kDrop : Verdict::kToDecoy;
   }
   close_if_abandoned(host, entry, now);
   switch (entry.state().phase) {

@@ -4,6 +4,7 @@
 
 #include "tap/path/client_side.hpp"
 #include "tap/path/compose.hpp"
+#include "tap/path/decoy_side.hpp"
 #include "tap/path/holes.hpp"
 #include "tap/path/sampling.hpp"
 #include "tap/path/unlocated.hpp"
@@ -56,10 +57,8 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
 }
 
 // Whether the decoy's packet could be of the entry's connection, and not of a later one on the same
-// ports. Before a handoff a client sends little, and after it the decoy hears nothing more; while
-// initial sequence numbers move on by about 15,000 a millisecond (RFC 6528).
+// ports. Initial sequence numbers move on by about 15,000 a millisecond (RFC 6528).
 inline bool could_be_of(const Entry& entry, const Layout& layout) {
-  constexpr uint32_t kMostBeforeHandoff = 128 << 10;
   constexpr uint32_t kMostAhead = 1 << 20, kMostBehind = 64 << 20;
   if (!layout.has(Layout::kAck)) {
     return !entry.superseded;
@@ -147,24 +146,9 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
   return is_another || is_closed;
 }
 
-inline bool load_head(Host& host, uint32_t offset, uint32_t size) {
-  host.scratch.head.size = size;
-  return host.load<Head::kSize>(offset, &host.scratch.head.bytes, std::min(size, Head::kSize));
-}
-
-inline Verdict forward(Host& host, Side side) {
-  Scratch& scratch = host.scratch;
-  const Layout& layout = scratch.layout;
-  scratch.counters.add(Count::kPackets);
-  if (host.size() > host.shared.longest_frame && host.shared.longest_frame != 0) {
-    scratch.counters.add(Count::kOverMtu);
-  }
-  if (!load_head(host, 0, host.size())) {
-    return onward_from(side);
-  }
-  if (!locate_frame(scratch.head, side, scratch.layout)) {
-    return side == Side::kClient ? forward_unlocated(host) : Verdict::kToClient;
-  }
+// For the packet that scratch.layout describes.
+inline Verdict forward_located(Host& host, Side side) {
+  const Layout& layout = host.scratch.layout;
   const Hash hash = hash_of(host, layout.flow);
   if (side == Side::kDecoy && layout.payload_size() > 0 &&
       host.shared.decoys.contains(layout.flow.key.decoy)) {
@@ -186,14 +170,13 @@ inline Verdict forward(Host& host, Side side) {
     }
   }
   copy_if_sampled(host, hash, side);
-  const bool of_note = layout.has(Layout::kSyn) ||
-                       (side == Side::kClient ? layout.payload_size() > 0 : !host.shared.ready);
+  if (side == Side::kDecoy && holds_back(host)) {
+    return Verdict::kDrop;
+  }
+  const bool of_note =
+      layout.has(Layout::kSyn) || (side == Side::kClient && layout.payload_size() > 0);
   if (!of_note || !host.shared.decoys.contains(layout.flow.key.decoy)) {
     return onward_from(side);
-  }
-  if (side == Side::kDecoy && !host.shared.ready) {
-    scratch.counters.add(Count::kNotReady);
-    return Verdict::kDrop;
   }
   if (layout.has(Layout::kSyn)) {
     note_syn(host, hash, side);
@@ -201,6 +184,57 @@ inline Verdict forward(Host& host, Side side) {
     copy_if_hello(host, hash);
   }
   return onward_from(side);
+}
+
+inline bool locate_whole_frame(Host& host, Side side) {
+  host.scratch.counters.add(Count::kPackets);
+  if (host.size() > host.shared.longest_frame && host.shared.longest_frame != 0) {
+    host.scratch.counters.add(Count::kOverMtu);
+  }
+  // It fails only for an empty frame, in which nothing is then found.
+  load_head(host, 0, host.size());
+  return locate_frame(host.scratch.head, side, host.scratch.layout);
+}
+
+inline Verdict forward_from_client(Host& host) {
+  return locate_whole_frame(host, Side::kClient) ? forward_located(host, Side::kClient)
+                                                 : forward_unlocated(host);
+}
+
+// A decoy's frame that is anything but a whole segment with short headers.
+inline Verdict forward_unusual(Host& host) {
+  Layout& layout = host.scratch.layout;
+  FlowKey& key = layout.flow.key;
+  const bool has_header = find_transport(host, 0);
+  const bool is_icmp = layout.protocol == frame::kIcmp || layout.protocol == frame::kIcmpv6;
+  if (!is_icmp && layout.protocol != frame::kTcp && !frame::is_in_chain(layout.protocol)) {
+    return Verdict::kToClient;
+  }
+  const Fragment fragment(host);
+  if (!has_header) {
+    return layout.is_later_fragment ? fragment.follow_first() : Verdict::kToClient;
+  }
+  Verdict verdict = Verdict::kToClient;
+  if (is_icmp) {
+    verdict = forward_error(host);
+  } else if (layout.end <= host.size() && read_tcp_start(host, key.decoy, key.client, layout.end)) {
+    verdict = forward_located(host, Side::kDecoy);
+  }
+  fragment.lead(verdict);
+  return verdict;
+}
+
+// `unusual` runs forward_unusual(), in XDP as a function that the kernel verifies only once.
+template <typename Unusual>
+Verdict forward_from_decoy(Host& host, Unusual unusual) {
+  const Layout& layout = host.scratch.layout;
+  if (locate_whole_frame(host, Side::kDecoy) && !layout.is_fragment) {
+    return forward_located(host, Side::kDecoy);
+  }
+  const bool may_be_of_a_flow = layout.is_fragment || layout.has_extensions ||
+                                layout.protocol == frame::kIcmp ||
+                                layout.protocol == frame::kIcmpv6;
+  return may_be_of_a_flow ? unusual() : Verdict::kToClient;
 }
 
 }  // namespace refract::tap

@@ -70,8 +70,9 @@ inline bool append_to(Queue& queue, Host& host, Instant now) {
   return true;
 }
 
-// For a client's frame that forward() has just sent to the backplane alone. Says whether it is
-// held. Whatever follows a held packet is held too, so that a flow's packets stay in order.
+// For a client's frame that forward_from_client() has just sent to the backplane alone. Says
+// whether it is held. Whatever follows a held packet is held too, so that a flow's packets stay in
+// order.
 inline bool hold(Host& host) {
   const Layout& layout = host.scratch.layout;
   const Hash hash = hash_of(host, layout.flow);

@@ -119,6 +119,10 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
       notice.age.born(exchange.now) < shared.started) {
     outcome.status = Status::kUnknown;
   }
+  if (outcome.status == Status::kOk && kind == Kind::kWatch &&
+      gets_fragments(exchange.host, notice.flow.key, exchange.now)) {
+    outcome.status = Status::kUnknown;
+  }
   if (kind == Kind::kWatch) {
     reply_to_watch(exchange, outcome, syn_ack);
   } else if (kind == Kind::kOwn) {

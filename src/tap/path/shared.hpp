@@ -4,12 +4,13 @@
 
 #include "tap/path/entry.hpp"
 #include "tap/path/hole_tables.hpp"
+#include "tap/path/recent.hpp"
 #include "wire/backplane/channel.hpp"
 
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 17;
+inline constexpr uint32_t kLayoutVersion = 18;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -175,6 +176,10 @@ struct Shared {
   DecoyFilter decoys_used;
   std::array<Peer, kMaxPeers> peers{};
   HoleTables holes;
+  // Packets whose first fragment was kept from the client, and the pairs of a listed decoy and a
+  // client between which fragments have passed.
+  Recent<1024> silenced_packets;
+  Recent<16384> fragmented_paths;
 
   [[nodiscard]] Peer& peer(uint32_t index) {
     return peers[raw::opaque(uint64_t{index}) % kMaxPeers];

@@ -1,60 +1,76 @@
 #pragma once
 
-// A client's frames in which the parser finds no segment, although a decoy would: fragments, and
-// IPv6 packets with a long chain of extension headers.
+// Frames in which the parser finds no segment, although their receiver would: fragments, and IPv6
+// packets with a long chain of extension headers.
 
 #include "tap/path/handshakes.hpp"
 
 namespace refract::tap {
 
-// Reads from the frame, since the chain may be as long as that. False if it does not lead to the
-// start of a segment.
-inline bool skip_extensions(Host& host) {
-  constexpr int kMostInAJumboFrame = 9216 / 8;
-  Layout& layout = host.scratch.layout;
-  layout.protocol = frame::at(host.scratch.head, layout.ip)[6];
-  layout.transport = layout.ip + frame::kIpv6Size;
-#pragma GCC unroll 1
-  for (int count = 0; count < kMostInAJumboFrame; ++count) {
-    const uint8_t type = raw::peek(layout.protocol);
-    if (type != frame::kFragment && !frame::is_extension(type)) {
-      break;
-    }
-    ByteArray<4> extension{};
-    if (!host.load<4>(raw::peek(layout.transport), &extension, 4) ||
-        (type == frame::kFragment && raw::load_be16(&extension[2]) >> 3 != 0)) {
-      return false;
-    }
-    layout.protocol = extension[0];
-    layout.transport += type == frame::kFragment ? 8 : 8 + 8 * extension[1];
-  }
-  return layout.protocol == frame::kTcp;
+// Of a TCP header, up to its flags and window.
+inline constexpr uint32_t kTcpStart = 16;
+
+inline bool load_head(Host& host, uint32_t offset, uint32_t size) {
+  host.scratch.head.size = size;
+  return host.load<Head::kSize>(offset, &host.scratch.head.bytes, std::min(size, Head::kSize));
 }
 
-inline bool starts_segment(Host& host) {
-  const uint8_t* ip = frame::at(host.scratch.head, host.scratch.layout.ip);
-  return ip[0] >> 4 == 4 ? ip[9] == frame::kTcp && (raw::load_be16(ip + 6) & 0x1fff) == 0
-                         : skip_extensions(host);
+// Takes scratch.layout past a chain, which may be as long as the frame. The head was loaded from
+// `base`, while `transport` then counts from the frame's start. False for a later fragment.
+inline bool find_transport(Host& host, uint32_t base) {
+  constexpr int kMostInAPage = 4096 / 8;
+  Layout& layout = host.scratch.layout;
+  const uint8_t* ip = frame::at(host.scratch.head, layout.ip);
+  if (ip[0] >> 4 != 6) {
+    layout.transport += base;
+    return !layout.is_later_fragment;
+  }
+  layout.forget_kind();
+  layout.protocol = ip[6];
+  layout.transport = base + layout.ip + frame::kIpv6Size;
+  uint8_t* header = host.scratch.outer.data();
+#pragma GCC unroll 1
+  for (int count = 0; count < kMostInAPage && frame::is_in_chain(raw::peek(layout.protocol));
+       ++count) {
+    if (!host.load<8>(raw::peek(layout.transport), header, 8) ||
+        !frame::step_over(header, layout)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Reads the TCP header at layout.transport. Fragments and quotes may end eight bytes into it, and
+// it then has no flags.
+inline bool read_tcp_start(Host& host, Endpoint& from, Endpoint& to, uint32_t end) {
+  Layout& layout = host.scratch.layout;
+  uint8_t* tcp = host.scratch.outer.data();
+  raw::store(tcp + 8, uint64_t{0});
+  if (layout.transport + 8 > end ||
+      !host.load<kTcpStart>(layout.transport, tcp,
+                            layout.transport + kTcpStart <= end ? kTcpStart : 8)) {
+    return false;
+  }
+  frame::read_tcp_fields(tcp, from, to, layout);
+  layout.payload = std::min(layout.payload, layout.end);
+  return true;
 }
 
 // On an owned flow the decoy has no socket, and its answer to anything but a plain ACK would pass
 // for a new connection's.
 inline bool would_wake_decoy(Host& host) {
-  constexpr uint32_t kFlagsAt = 13;
   Layout& layout = host.scratch.layout;
-  // Later fragments start at a multiple of eight bytes, so the flags may be missing.
-  ByteArray<16> tcp{};
-  if (!starts_segment(host) ||
-      !host.load<16>(layout.transport, &tcp, layout.transport + 16 <= layout.end ? 16 : 8) ||
-      (tcp[kFlagsAt] & (Layout::kSyn | Layout::kAck)) == Layout::kAck) {
+  FlowKey& key = layout.flow.key;
+  if (!find_transport(host, 0) || layout.protocol != frame::kTcp ||
+      !read_tcp_start(host, key.client, key.decoy, layout.end) ||
+      (layout.flags & (Layout::kSyn | Layout::kAck)) == Layout::kAck) {
     return false;
   }
-  frame::read_ports(tcp.data(), layout.flow.key.client, layout.flow.key.decoy);
   const Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
   return entry != nullptr && entry->is_live(host.now()) && entry->state().phase == Phase::kOwned;
 }
 
-// A checker makes the packet whole and bare, so that the flow's relay gets it too.
+// A checker makes a client's packet whole and bare, so that the flow's relay gets it too.
 inline Verdict forward_unlocated(Host& host) {
   Layout& layout = host.scratch.layout;
   if (!layout.is_fragment && !layout.has_extensions) {

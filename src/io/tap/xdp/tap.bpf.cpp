@@ -63,7 +63,6 @@ int run(xdp_md* context, Step step) {
 }  // namespace
 }  // namespace refract::tap
 
-using refract::Side;
 using namespace refract::tap;
 
 extern "C" {
@@ -71,17 +70,23 @@ extern "C" {
 // The kernel verifies a global function once, and not on every path that leads to it.
 [[gnu::noinline]] int hold_packet(xdp_md* context) { return run(context, hold); }
 [[gnu::noinline]] int emit_next_packet(xdp_md* context) { return run(context, emit_next); }
+[[gnu::noinline]] int judge_unusual(xdp_md* context) {
+  return run(context, [](Host& host) { return static_cast<int>(forward_unusual(host)); });
+}
 
 [[gnu::section("xdp")]] int tap_client(xdp_md* context) {
   return run(context, [&](Host& host) {
-    const Verdict verdict = forward(host, Side::kClient);
+    const Verdict verdict = forward_from_client(host);
     const bool is_held = verdict == Verdict::kToBackplane && hold_packet(context) != 0;
     return carry_out(is_held ? Verdict::kDrop : verdict);
   });
 }
 
 [[gnu::section("xdp")]] int tap_decoy(xdp_md* context) {
-  return run(context, [](Host& host) { return carry_out(forward(host, Side::kDecoy)); });
+  return run(context, [&](Host& host) {
+    return carry_out(
+        forward_from_decoy(host, [&] { return static_cast<Verdict>(judge_unusual(context)); }));
+  });
 }
 
 [[gnu::section("xdp")]] int tap_backplane(xdp_md* context) {

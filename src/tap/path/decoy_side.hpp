@@ -1,0 +1,150 @@
+#pragma once
+
+// What a decoy's side sends about a flow besides plain segments: ICMP errors, fragments, and
+// segments behind long chains of extension headers. None of them may outlast the handoff (P1).
+
+#include "tap/path/client_side.hpp"
+#include "tap/path/unlocated.hpp"
+
+namespace refract::tap {
+
+// Before a handoff a client sends little, and after it the decoy hears nothing more.
+inline constexpr uint32_t kMostBeforeHandoff = 128 << 10;
+
+// Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
+inline bool holds_back(Host& host) {
+  if (host.shared.ready || !host.shared.decoys.contains(host.scratch.layout.flow.key.decoy)) {
+    return false;
+  }
+  host.scratch.counters.add(Count::kNotReady);
+  return true;
+}
+
+// Whether an ICMP error is one that the packet drew on its way, whatever the decoy's sockets: it
+// was too big, too old or malformed. Any other tells that it was refused.
+inline bool is_about_path(uint8_t protocol, const ByteArray<frame::kIcmpSize>& icmp) {
+  constexpr uint8_t kUnreachable = 3, kNeedsFragments = 4, kTimeExceeded = 11, kUnreachableV6 = 1;
+  return protocol == frame::kIcmp
+             ? icmp[0] >= kTimeExceeded || (icmp[0] == kUnreachable && icmp[1] == kNeedsFragments)
+             : icmp[0] != kUnreachableV6;
+}
+
+// Fills scratch.layout from the client's segment that is quoted between these offsets in the frame.
+inline bool locate_quote(Host& host, uint32_t start, uint32_t end) {
+  Layout& layout = host.scratch.layout;
+  FlowKey& key = layout.flow.key;
+  if (end <= start || !load_head(host, start, end - start)) {
+    return false;
+  }
+  layout.ip = 0;
+  layout.forget_kind();
+  layout.protocol = frame::kNoProtocol;
+  frame::read_ip(host.scratch.head, 0, key.client, key.decoy, layout);
+  if (!find_transport(host, start) || layout.protocol != frame::kTcp ||
+      !read_tcp_start(host, key.client, key.decoy, end)) {
+    return false;
+  }
+  // RFC 792 lets a quote end before the flags. A tap's RST is then known by its size and IP ID.
+  const bool is_cut = layout.transport + kTcpStart > end;
+  if (is_cut && layout.ip_id == 0 && start + layout.end == layout.transport + frame::kTcpSize) {
+    layout.flags = Layout::kRst;
+  }
+  return true;
+}
+
+// Whether an error about the segment in scratch would show that the entry's decoy was reset. A
+// client's own RST cannot be told from a tap's.
+inline bool betrays(const Entry& entry, const Layout& quote, bool about_path) {
+  const bool is_reset = quote.flags == Layout::kRst;
+  return (is_reset && quote.seq - entry.flow.client_isn <= kMostBeforeHandoff) ||
+         (!about_path && belongs(entry, quote));
+}
+
+inline Verdict forward_error(Host& host) {
+  const Layout& layout = host.scratch.layout;
+  ByteArray<frame::kIcmpSize> icmp{};
+  if (!host.load<frame::kIcmpSize>(layout.transport, &icmp, frame::kIcmpSize) ||
+      !frame::is_error(layout.protocol, icmp[0])) {
+    return Verdict::kToClient;
+  }
+  const bool about_path = is_about_path(layout.protocol, icmp);
+  if (!locate_quote(host, layout.transport + frame::kIcmpSize, std::min(layout.end, host.size()))) {
+    return Verdict::kToClient;
+  }
+  const Instant now = host.now();
+  Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
+  if (entry == nullptr || !entry->is_live(now)) {
+    return holds_back(host) ? Verdict::kDrop : Verdict::kToClient;
+  }
+  // Only the gate knows that no claim has won.
+  const Phase phase = entry->state().phase;
+  const bool is_plain = phase == Phase::kReleased ||
+                        (phase == Phase::kWatched && entry->gate == host.shared.self.id.node);
+  if (is_plain || !betrays(*entry, layout, about_path)) {
+    return Verdict::kToClient;
+  }
+  if (phase != Phase::kWatched && layout.flags != Layout::kRst) {
+    // The client still sends by another link.
+    entry->expires = std::max(entry->expires, now + backplane::kLongestBackoff);
+  }
+  host.scratch.counters.add(Count::kSilenced);
+  return Verdict::kDrop;
+}
+
+inline uint64_t hash_of_hosts(Host& host, const FlowKey& key, uint32_t ip_id = 0) {
+  FlowKey hosts = key;
+  hosts.client.port = ip_id >> 16;
+  hosts.decoy.port = ip_id;
+  return Hash::of(hosts, host.shared.hash_seed).value;
+}
+
+// Whether this decoy's packets have lately come to this client in fragments. A relay's would not,
+// and a fragment that overtook the first would be heard.
+inline bool gets_fragments(Host& host, const FlowKey& key, Instant now) {
+  return host.shared.fragmented_paths.has(hash_of_hosts(host, key), now);
+}
+
+// Only the first fragment names its flow, so the others go the way that it went.
+class Fragment {
+ public:
+  // Of the packet in scratch, which need not be one.
+  explicit Fragment(Host& host) : host_(host) {
+    constexpr Duration kPathMemory = 1h;
+    const Layout& layout = host.scratch.layout;
+    if (!layout.is_fragment) {
+      return;
+    }
+    packet_ = hash_of_hosts(host, layout.flow.key, layout.ip_id);
+    const Endpoint sender{layout.flow.key.decoy.address, DecoyFilter::kAnyPort};
+    if (layout.protocol == frame::kTcp && host.shared.decoys.contains(sender)) {
+      host.shared.fragmented_paths.keep(hash_of_hosts(host, layout.flow.key),
+                                        host.now() + kPathMemory);
+    }
+  }
+
+  [[nodiscard]] Verdict follow_first() const {
+    if (!host_.shared.silenced_packets.has(packet_, host_.now())) {
+      return Verdict::kToClient;
+    }
+    host_.scratch.counters.add(Count::kSilenced);
+    return Verdict::kDrop;
+  }
+
+  void lead(Verdict verdict) const {
+    constexpr Duration kLongestLag = 2s;
+    if (packet_ == 0) {
+      return;
+    }
+    if (verdict == Verdict::kToClient || verdict == Verdict::kToClientAndBackplane) {
+      host_.shared.silenced_packets.forget(packet_);
+    } else {
+      host_.shared.silenced_packets.keep(packet_, host_.now() + kLongestLag);
+    }
+  }
+
+ private:
+  Host& host_;
+  uint64_t packet_ = 0;
+};
+
+}  // namespace refract::tap
