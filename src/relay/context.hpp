@@ -9,6 +9,7 @@
 #include "relay/egress.hpp"
 #include "relay/port.hpp"
 #include "relay/roughness.hpp"
+#include "relay/segment_sizes.hpp"
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
@@ -34,6 +35,7 @@ struct Context {
   Stats stats;
   Admission admission{stats, random};
   Distances distances;
+  SegmentSizes segment_sizes;
   // By decoy and gate.
   absl::flat_hash_map<std::pair<IpAddress, uint16_t>, Roughness> paths;
   Calibrations calibrations;

@@ -103,6 +103,8 @@ void Handoff::handle_copy(const backplane::Message& message, Instant at) {
   }
   if (const auto segment = tcp::parse_segment(message.body)) {
     follower_->handle_segment(*segment, at);
+  } else if (const auto report = tcp::parse_packet_too_big(message.body)) {
+    follower_->handle_packet_too_big(*report);
   }
 }
 
@@ -159,6 +161,10 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   preamble_ = read_preamble(follower_->decoy_bytes(), found_->offer);
   if (!preamble_) {
     return Wait{};
+  }
+  context_.segment_sizes.limit(*follower_);
+  if (!fits_backplane(tcp::Terms::of(follower_->trace()), notices.flow())) {
+    return Outcome::kTcpTerms;
   }
   choose_reception();
   return make_claim(notices.flow());

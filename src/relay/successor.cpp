@@ -67,7 +67,8 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
   }
   header->seq = {won.next_seq};
   const auto will = Will::open(won.will, context.envelope, won.flow);
-  const auto profile = will ? context.settings->catalogue().profile(will->profile) : nullptr;
+  const bool is_usable = will && fits_backplane(will->legacy.terms, won.flow);
+  const auto profile = is_usable ? context.settings->catalogue().profile(will->profile) : nullptr;
   const int64_t sent = will ? header->seq - will->legacy.first_byte - won.fin_sent : 0;
   const int64_t received = header->ack - tcp::Seq{won.flow.client_isn} - 1;
   if (!profile || sent < will->handoff_at || received < 0) {

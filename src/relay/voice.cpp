@@ -30,6 +30,7 @@ Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&
       player_(std::make_unique<cover::Player>(std::move(part.player))),
       records_(std::move(part.records)),
       timer_(std::move(part.timer)),
+      offer_(SegmentSizes::offer_of(follower.trace())),
       first_byte_(follower.trace().from_decoy.front().end()),
       written_(part.offset),
       filled_(part.offset),
@@ -116,6 +117,10 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
 void Voice::handle_silenced(ByteView packet) {
   if (const auto segment = tcp::parse_segment(packet); segment && records_) {
     records_->handle_silenced(*segment);
+    // Some decoys' handshakes have no full segment.
+    if (offer_ && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
+      context_.segment_sizes.add(*offer_, tcp::mss_filled_by(*segment, segment->payload.size()));
+    }
   }
 }
 
@@ -373,13 +378,13 @@ void Voice::ended(tcp::Ending ending) {
   }
   playing_ = false;
   idle_at_ = kNever;
-  closed_at_ = now_ + distance_.delay + 2 * distance_.jitter + 1ms;
+  closed_at_ = std::max(now_, connection_.time()) + distance_.delay + 2 * distance_.jitter + 1ms;
 }
 
 // Packets that were on their way when the connection ended may still ask for their bytes.
 void Voice::settle() {
   count_in_flight();
-  if (closed_at_ <= now_ && records_) {
+  if (closed_at_ <= now_ && records_ && !connection_.has_waiting_packets()) {
     player_.reset();
     records_.reset();
     recall_.reset();

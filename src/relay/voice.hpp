@@ -125,6 +125,8 @@ class Voice final : private tcp::Host {
   // Only a successor has these.
   std::unique_ptr<Inheritance> inheritance_;
   std::unique_ptr<Recall> recall_;
+  // Only a first owner has this.
+  std::optional<SegmentSizes::Offer> offer_;
   std::vector<Slot> slots_;
   size_t next_slot_ = 0;
   tcp::Seq first_byte_;

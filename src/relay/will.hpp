@@ -37,6 +37,11 @@ struct Will {
   bool operator==(const Will&) const = default;
 };
 
+// Whether a gate can be sent every packet of a flow with these terms.
+inline bool fits_backplane(const tcp::Terms& terms, const FlowId& flow) {
+  return terms.largest_packet(flow.key.client.address.is_v4()) <= backplane::kMaxPacket;
+}
+
 // The seed of a flow's tcp::ClockPhase.
 inline uint64_t clock_seed(const tunnel::FillerKey& key) {
   return crypto::Random(Reader(key).u64()).u64();

@@ -85,7 +85,7 @@ class Connection::Impl {
       socket().end_at_hole();
       report();
     }
-    if (socket().ending() && outbox_.next_timer() == kNever) {
+    if (socket().ending() && !has_waiting_packets()) {
       outbox_.trim();
     }
   }
@@ -96,9 +96,9 @@ class Connection::Impl {
     return std::min(outbox_.next_timer(), event == kNever ? kNever : event + distance_.delay);
   }
 
-  [[nodiscard]] bool is_gone() const {
-    return socket().is_gone() && outbox_.next_timer() == kNever;
-  }
+  [[nodiscard]] bool is_gone() const { return socket().is_gone() && !has_waiting_packets(); }
+  [[nodiscard]] bool has_waiting_packets() const { return outbox_.next_timer() != kNever; }
+  [[nodiscard]] Instant time() const { return replica_.clock.now(); }
   [[nodiscard]] size_t unfilled() const {
     return uncalled_ + outbox_.announced() - outbox_.filled();
   }
@@ -304,6 +304,8 @@ void Connection::handle_timer(Instant now) { impl_->handle_timer(now); }
 Instant Connection::next_timer() const { return impl_->next_timer(); }
 
 bool Connection::is_gone() const { return impl_->is_gone(); }
+bool Connection::has_waiting_packets() const { return impl_->has_waiting_packets(); }
+Instant Connection::time() const { return impl_->time(); }
 size_t Connection::unfilled() const { return impl_->unfilled(); }
 size_t Connection::unacknowledged() const { return impl_->unacknowledged(); }
 

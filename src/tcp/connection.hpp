@@ -88,6 +88,11 @@ class Connection {
   // answers as a port with no socket does, and can be dropped.
   [[nodiscard]] bool is_gone() const;
 
+  // Packets wait out the distance, and may yet ask the host for their bytes.
+  [[nodiscard]] bool has_waiting_packets() const;
+  // The instant of its latest event. It never goes back, whatever times it is given.
+  [[nodiscard]] Instant time() const;
+
   // The bytes of write() calls that are not yet filled, and not yet acknowledged.
   [[nodiscard]] size_t unfilled() const;
   [[nodiscard]] size_t unacknowledged() const;

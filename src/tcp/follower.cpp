@@ -1,5 +1,7 @@
 #include "tcp/follower.hpp"
 
+#include "tcp/legacy.hpp"
+
 namespace refract::tcp {
 
 void Trace::add(const Segment& segment, Instant at) {
@@ -52,6 +54,38 @@ void Follower::handle_segment(const Segment& segment, Instant at) {
   Stream& stream = from_client ? client_ : decoy_;
   stream.reassembler.add(offset, segment.payload,
                          [&](ByteView bytes) { append(stream.bytes, bytes); });
+}
+
+void Follower::handle_packet_too_big(const PacketTooBig& report) {
+  const auto is_past = [&](const Sighting& seen) {
+    return seen.header.has(kAck) && seen.header.ack > report.seq;
+  };
+  const auto mss = report.mss(trace_.client.address.is_v4());
+  if (mss && report.seq >= trace_.from_decoy.front().end() && report.seq <= decoy_sent() &&
+      std::ranges::none_of(trace_.from_client, is_past)) {
+    limit_mss(*mss);
+  }
+}
+
+// Only a write's last segment has PSH, so those before it are full. One that is cut anew when it is
+// sent again shows an error that crossed no tap.
+std::optional<Follower::ShownMss> Follower::shown_mss() const {
+  const int64_t window = int64_t{trace_.from_client.at(trace_.from_client.size() > 1).header.window}
+                         << Terms::offered(trace_).client_scale;
+  ShownMss shown;
+  for (auto seen = trace_.from_decoy.begin(); seen != trace_.from_decoy.end(); ++seen) {
+    // No segment is larger than half the client's window, which may yet grow.
+    if (seen->length == 0 || seen->header.has(kPsh) || seen->end() >= decoy_sent() ||
+        seen->length >= window / 2) {
+      continue;
+    }
+    const uint16_t mss = mss_filled_by(seen->header, seen->length);
+    const bool has_shrunk = std::any_of(trace_.from_decoy.begin(), seen, [&](const Sighting& old) {
+      return old.header.seq == seen->header.seq && old.length > seen->length;
+    });
+    shown = {std::max(shown.first, mss), has_shrunk ? mss : std::max(shown.last, mss)};
+  }
+  return shown.first == 0 ? std::nullopt : std::optional(shown);
 }
 
 void Trace::add_jitter(const Distance& distance, uint64_t seed) {

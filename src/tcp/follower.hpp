@@ -39,6 +39,8 @@ struct Trace {
   std::vector<Sighting> from_client;
   std::vector<Sighting> from_decoy;
   std::optional<ClockPhase> phase;
+  // What the decoy is known to keep to, whatever the SYNs offer.
+  uint16_t most_mss = UINT16_MAX;
 
   void add(const Segment& segment, Instant at);
   // Gives each of the client's segments the jitter of its way to the decoy: the same for one seed.
@@ -56,6 +58,8 @@ class Follower {
 
   // Takes the segments of both directions in any order. Duplicates do no harm.
   void handle_segment(const Segment& segment, Instant at);
+  // An error on its way to the decoy.
+  void handle_packet_too_big(const PacketTooBig& report);
 
   // Each direction's bytes, from the first up to the first that is missing.
   [[nodiscard]] ByteView client_bytes() const { return client_.bytes; }
@@ -68,6 +72,15 @@ class Follower {
   [[nodiscard]] bool is_orderly() const;
   // Both of these hold, and no byte that the decoy has sent or acknowledged is missing.
   [[nodiscard]] bool can_take_over() const;
+
+  // The MSS of the decoy's full segments. It drops if the path turns out to be narrower.
+  struct ShownMss {
+    uint16_t first = 0;
+    uint16_t last = 0;
+  };
+  // Nothing unless the decoy has cut a write into segments.
+  [[nodiscard]] std::optional<ShownMss> shown_mss() const;
+  void limit_mss(uint16_t most) { trace_.most_mss = std::min(trace_.most_mss, most); }
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.
   void add_jitter(const Distance& distance, uint64_t seed) { trace_.add_jitter(distance, seed); }

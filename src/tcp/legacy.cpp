@@ -10,7 +10,7 @@ constexpr uint8_t kTimestamps = 1, kNoSack = 2, kEcn = 4;
 
 }  // namespace
 
-Terms Terms::of(const Trace& trace) {
+Terms Terms::offered(const Trace& trace) {
   const Header& syn = trace.from_client.front().header;
   const Header& syn_ack = trace.from_decoy.front().header;
   const Header& latest = trace.from_decoy.back().header;
@@ -32,6 +32,17 @@ Terms Terms::of(const Trace& trace) {
           .traffic_class = static_cast<uint8_t>(latest.traffic_class & ~kEcnBits),
           .dont_fragment = latest.dont_fragment,
           .flow_label = latest.flow_label};
+}
+
+Terms Terms::of(const Trace& trace) {
+  Terms terms = offered(trace);
+  terms.client_mss = std::min(terms.client_mss, trace.most_mss);
+  return terms;
+}
+
+uint16_t Terms::mss() const {
+  constexpr uint16_t kLeast = 48;
+  return std::max(std::min(client_mss, decoy_mss), kLeast);
 }
 
 Legacy Legacy::of(const Follower& follower) {

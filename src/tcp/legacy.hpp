@@ -21,7 +21,14 @@ struct Terms {
   bool dont_fragment = false;
   uint32_t flow_label = 0;
 
+  // As the SYNs passed the taps.
+  static Terms offered(const Trace& trace);
+  // As the decoy holds them.
   static Terms of(const Trace& trace);
+
+  // Of the decoy's segments, with their options.
+  [[nodiscard]] uint16_t mss() const;
+  [[nodiscard]] size_t largest_packet(bool ipv4) const { return mss() + bare_header_size(ipv4); }
   bool operator==(const Terms&) const = default;
 };
 

@@ -299,6 +299,10 @@ size_t packet_size(const Segment& segment) {
   return ip_header_size(segment) + kTcpHeader + options_size(segment) + segment.payload.size();
 }
 
+uint16_t mss_filled_by(const Header& header, size_t length) {
+  return static_cast<uint16_t>(length + options_size(header));
+}
+
 void write_headers(const Segment& segment, MutableBytes packet) {
   write_ip(segment, packet);
   const MutableBytes body = packet.subspan(ip_header_size(segment));
@@ -316,6 +320,14 @@ Bytes to_packet(const Segment& segment) {
   std::ranges::copy_backward(segment.payload, packet.end());
   write_headers(segment, packet);
   return packet;
+}
+
+std::optional<uint16_t> PacketTooBig::mss(bool ipv4) const {
+  constexpr uint32_t kLeastIpv6 = 1280;
+  if (!ipv4 && mtu < kLeastIpv6) {
+    return std::nullopt;
+  }
+  return std::clamp<uint32_t>(mtu, kLeastIpv4, UINT16_MAX) - bare_header_size(ipv4);
 }
 
 std::optional<PacketTooBig> parse_packet_too_big(ByteView packet) {

@@ -73,6 +73,12 @@ struct Segment : Header {
   [[nodiscard]] Seq end() const { return seq + payload.size() + has(kSyn) + has(kFin); }
 };
 
+// What IP and TCP headers without options add to an MSS.
+constexpr int bare_header_size(bool ipv4) { return ipv4 ? 40 : 60; }
+
+// The MSS under which a segment with so many bytes is full.
+uint16_t mss_filled_by(const Header& header, size_t length);
+
 // A capture taken on the sender has checksums that its network card had yet to fill in.
 enum class Checksums : uint8_t { kVerify, kIgnore };
 
@@ -91,8 +97,14 @@ Bytes to_packet(const Segment& segment);
 
 // ICMP's "fragmentation needed" or ICMPv6's "packet too big", and the segment that it quotes.
 struct PacketTooBig {
+  // Below this Linux stops shrinking, and lets routers fragment.
+  static constexpr uint32_t kLeastIpv4 = 552;
+
   uint32_t mtu = 0;
   Seq seq;
+
+  // Nothing if Linux ignores such an MTU.
+  [[nodiscard]] std::optional<uint16_t> mss(bool ipv4) const;
 };
 
 std::optional<PacketTooBig> parse_packet_too_big(ByteView packet);

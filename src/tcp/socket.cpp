@@ -8,15 +8,7 @@ namespace {
 constexpr Duration kLinger = 60s;  // in FIN-WAIT-2 after close(), and in TIME-WAIT
 constexpr int kMaxKeepaliveProbes = 9;
 
-int header_size(bool ipv4, const Terms& terms) {
-  return (ipv4 ? 40 : 60) + (terms.timestamps ? 12 : 0);
-}
-
-int32_t first_mss(const Terms& terms) {
-  constexpr int kLeast = 48;
-  return std::max<int>(std::min(terms.client_mss, terms.decoy_mss), kLeast) -
-         (terms.timestamps ? 12 : 0);
-}
+int stamp_size(const Terms& terms) { return terms.timestamps ? 12 : 0; }
 
 }  // namespace
 
@@ -29,10 +21,11 @@ Socket::Socket(const KernelClock& clock, const Habits& habits, const Origin& ori
       polls_(habits.polls),
       decoy_base_(origin.decoy_base),
       client_base_(origin.client_base),
-      sender_(clock, habits, *this, first_mss(terms_), terms_.sack),
-      receiver_(clock, habits, sender_.round_trip(), *this, random,
-                {clock, habits, terms_, header_size(ipv4_, terms_), origin.own_window},
-                terms_.sack),
+      sender_(clock, habits, *this, terms_.mss() - stamp_size(terms_), terms_.sack),
+      receiver_(
+          clock, habits, sender_.round_trip(), *this, random,
+          {clock, habits, terms_, bare_header_size(ipv4_) + stamp_size(terms_), origin.own_window},
+          terms_.sack),
       ip_id_(static_cast<uint16_t>(random.u64())),
       last_stamp_(clock.stamp()),
       client_stamp_(origin.client_stamp),
@@ -242,17 +235,12 @@ void Socket::abort(Ending ending) {
 }
 
 void Socket::handle_packet_too_big(const PacketTooBig& report) {
-  constexpr uint32_t kLeastIpv4 = 552;
-  constexpr uint32_t kLeastIpv6 = 1280;
   const int64_t offset = own_offset(report.seq);
-  if (!is_open() || offset < sender_.acked() || offset > sender_.sent() ||
-      (!ipv4_ && report.mtu < kLeastIpv6)) {
-    return;
+  const auto mss = report.mss(ipv4_);
+  if (is_open() && offset >= sender_.acked() && offset <= sender_.sent() && mss) {
+    terms_.dont_fragment &= report.mtu >= PacketTooBig::kLeastIpv4;
+    sender_.lower_mss(*mss - stamp_size(terms_));
   }
-  // Below its floor Linux stops shrinking, and lets routers fragment.
-  terms_.dont_fragment &= report.mtu >= kLeastIpv4;
-  const uint32_t mtu = std::clamp<uint32_t>(report.mtu, kLeastIpv4, UINT16_MAX);
-  sender_.lower_mss(static_cast<int32_t>(mtu) - header_size(ipv4_, terms_));
 }
 
 void Socket::inquire() {

@@ -49,7 +49,10 @@ class Conversation {
     rig_.wait(trip_);
     Bytes flight = hello_record(tls::HandshakeType::kServerHello);
     append(flight, opaque_record(800));
-    from_decoy(flight);
+    from_decoy(ByteView(flight).first(full_segment > 0 ? full_segment : flight.size()));
+    if (full_segment > 0) {
+      from_decoy(ByteView(flight).subspan(full_segment));
+    }
     rig_.wait(3 * trip_);
     from_client(opaque_record(53));
   }
@@ -139,7 +142,7 @@ class Conversation {
         from == kClient ? flow.key.decoy : flow.key.client,
         payload};
     if (segment.has(tcp::kSyn)) {
-      segment.mss = 1460;
+      segment.mss = mss;
       segment.sack_permitted = true;
     }
     next_[from] = segment.end();
@@ -177,6 +180,10 @@ class Conversation {
   tls::RecordCipher decoy_cipher{{.key = offer.server.key}};
   uint32_t decoy_packets = 0;
   backplane::Roughness roughness;
+  // What both SYNs offer.
+  uint16_t mss = 1460;
+  // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
+  uint16_t full_segment = 0;
 
  private:
   Rig& rig_;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/conversation.hpp"
+#include "relay/will.hpp"
 #include "tunnel/lane.hpp"
 
 namespace refract::relay {
@@ -108,6 +109,19 @@ TEST_F(VoiceTest, ClosesAfterTheClientAndReleasesTheFlow) {
   EXPECT_EQ(rig.take<backplane::Release>().at(0).epoch, 1);
   rig.wait(10min);
   EXPECT_EQ(rig.stats().entries + rig.stats().flows + rig.stats().tunnels, 0);
+}
+
+TEST_F(VoiceTest, AResetWithAnOldStampLetsTheWaitingPacketsLeaveFirst) {
+  rig.wait(4ms);
+  talk.from_client({}, tcp::kAck, Kind::kDiverted);
+  rig.queued_for = 20ms;
+  talk.from_client({}, tcp::kRst, Kind::kDiverted);
+  rig.queued_for = 0s;
+  rig.wait(5ms);
+  EXPECT_TRUE(rig.take<backplane::Release>().empty());
+  listen(100ms);
+  expect_the_visits_records();
+  EXPECT_FALSE(rig.take<backplane::Release>().empty());
 }
 
 TEST_F(VoiceTest, AClosedFlowDoesNotAnswerWhatWaitedThroughAPause) {
@@ -610,6 +624,19 @@ TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
   heir.wait(300ms);
   EXPECT_FALSE(heir.take<backplane::Release>().empty());
   EXPECT_TRUE(heir.take(Kind::kEmit).empty()) << "what a tap said before may be behind the client";
+}
+
+TEST_F(VoiceTest, ASuccessorResetsAFlowWhoseWillHasJumboSegments) {
+  const crypto::Envelope envelope(kBackplaneKey);
+  crypto::Random random(1);
+  Will will = Will::open(claim.will, envelope, talk.flow).value();
+  will.legacy.terms.client_mss = will.legacy.terms.decoy_mss = 8961;
+  claim.will = will.seal(envelope, talk.flow, random);
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  const auto packets = talk.hear(heir);
+  ASSERT_EQ(packets.size(), 1);
+  EXPECT_TRUE(flags_of(packets[0]) & tcp::kRst);
 }
 
 TEST_F(VoiceTest, ASuccessorWithoutAWillResetsTheFlow) {

@@ -34,6 +34,30 @@ class FollowerTest : public testing::Test, protected Rig {
   Follower followed = follower();
 };
 
+TEST_F(FollowerTest, FindsTheMssInSegmentsThatDoNotEndAWrite) {
+  const auto from_decoy = [&](int64_t offset, size_t length, uint8_t flags) {
+    Segment sent = segment(false, kAnswer + offset, length, kHello, kLater);
+    sent.flags |= flags;
+    followed.handle_segment(sent, kLater);
+  };
+  EXPECT_FALSE(followed.shown_mss());
+  from_decoy(0, 1388, 0);
+  from_decoy(1388, 1388, kPsh);
+  EXPECT_EQ(followed.shown_mss().value().last, 1400);
+  from_decoy(0, 1288, 0);
+  from_decoy(1288, 100, 0);
+  EXPECT_EQ(followed.shown_mss().value().first, 1400);
+  EXPECT_EQ(followed.shown_mss().value().last, 1300);
+}
+
+TEST_F(FollowerTest, TakesATooBigOnlyForBytesInFlight) {
+  followed.handle_packet_too_big({1000, kDecoyBase + kAnswer + 1});
+  followed.handle_packet_too_big({1300, kDecoyBase});
+  followed.handle_segment(request(), kLater);
+  followed.handle_packet_too_big({1000, kDecoyBase});
+  EXPECT_EQ(Legacy::of(followed).terms.mss(), 1260);
+}
+
 TEST_F(FollowerTest, JoinsSegmentsInAnyOrderAndNotesEachOnce) {
   followed.handle_segment(segment(true, kHello + 100, 50, kAnswer, kLater), kLater);
   followed.handle_segment(request(), kLater);

@@ -54,6 +54,11 @@ TEST_F(PackerTest, MessagesLeaveAtTheirOwnTimesAndJoinOnlyThen) {
   EXPECT_EQ(next_timer(), kNever);
 }
 
+TEST_F(PackerTest, RefusesAMessageThatNoDatagramHolds) {
+  EXPECT_THROW(datagram({}, kMaxJoined + 1), std::runtime_error);
+  EXPECT_EQ(next_timer(), kNever);
+}
+
 TEST_F(PackerTest, ADatagramHoldsNoMoreThanTheWayToItsTapCarries) {
   const auto pack = [&](size_t room) {
     join_up_to(room);

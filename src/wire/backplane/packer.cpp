@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wire/error.hpp"
 #include "wire/frame.hpp"
 
 namespace refract::backplane {
@@ -30,6 +31,9 @@ Bytes Datagram::bytes() const {
 }
 
 MutableBytes Packer::datagram(const Endpoint& to, size_t size) {
+  if (size > kMaxJoined) {
+    throw Error("a message of {} bytes does not fit in a datagram", size);
+  }
   if (held_.size() == kMostHeld) {
     send_until(kNever);
   }

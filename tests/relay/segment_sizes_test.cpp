@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include "relay/conversation.hpp"
+#include "relay/will.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+
+constexpr uint16_t kJumbo = 8961;
+
+struct SegmentSizesTest : testing::Test {
+  Conversation& offer(uint16_t mss, uint16_t full_segment) {
+    Conversation& talk = talks.emplace_back(rig, talks.size());
+    talk.mss = mss;
+    talk.full_segment = full_segment;
+    talk.offer_in_time();
+    return talk;
+  }
+
+  size_t largest_sent_to(Conversation& talk) {
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    rig.wait(20ms);
+    size_t largest = 0;
+    for (const Rig::Sent& sent : rig.take(Kind::kEmit)) {
+      const tcp::Segment segment = tcp::parse_segment(sent.body).value();
+      if (segment.destination == talk.flow.key.client) {
+        largest = std::max(largest, segment.payload.size());
+      }
+    }
+    return largest;
+  }
+
+  Rig rig;
+  std::deque<Conversation> talks;
+};
+
+TEST_F(SegmentSizesTest, AFlowWhosePacketsMayBeTooLongForTheBackplaneStaysPlain) {
+  for (const uint16_t mss : {uint16_t{1461}, kJumbo}) {
+    offer(mss, 0);
+    EXPECT_TRUE(rig.take<backplane::Claim>().empty());
+  }
+  EXPECT_EQ(rig.stats()[Outcome::kTcpTerms], 2);
+}
+
+TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysOwnSegments) {
+  for (const uint16_t mss : {uint16_t{1460}, kJumbo}) {
+    Conversation& talk = offer(mss, 700);
+    const auto will = Will::open(rig.take<backplane::Claim>().back().will,
+                                 crypto::Envelope(kBackplaneKey), talk.flow);
+    EXPECT_EQ(will.value().legacy.terms.mss(), 700);
+    EXPECT_EQ(largest_sent_to(talk), 700);
+  }
+}
+
+TEST_F(SegmentSizesTest, AShortFlightGoesByTheLargestThatTheSameOfferHasShown) {
+  largest_sent_to(offer(1460, 700));
+  EXPECT_EQ(largest_sent_to(offer(1460, 600)), 600);
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 700);
+  EXPECT_EQ(largest_sent_to(offer(1400, 0)), 1400);
+}
+
+TEST_F(SegmentSizesTest, ASilencedAnswerShowsTheSizeToo) {
+  Conversation& first = offer(1460, 0);
+  largest_sent_to(first);
+  rig.send(Conversation::kGate, Kind::kSilenced, first.decoy_packet(Bytes(1400)));
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 1400);
+}
+
+}  // namespace
+}  // namespace refract::relay
