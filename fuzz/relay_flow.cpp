@@ -18,8 +18,56 @@ void send_anything(Rig& rig, const Conversation& talk, Reader& input) {
   rig.send(tap, kind, body, number);
 }
 
+// Another relay takes the flow on, from the last packet that the first has sent.
+void succeed(Rig& rig, Conversation& talk, Reader& input) {
+  const auto claims = rig.take<backplane::Claim>();
+  rig.wait(11ms);
+  const std::vector<Bytes> heard = talk.hear(rig);
+  if (claims.empty() || heard.empty()) {
+    return;
+  }
+  const Bytes& last = heard.at(input.u8() % heard.size());
+  rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 2}});
+  rig.send(Conversation::kGate,
+           backplane::ClaimReply{.flow = talk.flow,
+                                 .fin_sent = static_cast<uint8_t>(input.u8() % 8 == 7),
+                                 .epoch = 3,
+                                 .next_seq = tcp::parse_segment(last)->end().value,
+                                 .last = talk.passed(last),
+                                 .will = claims.front().will});
+  talk.acknowledge(Kind::kOwnReply, 3);
+}
+
+// What a tap reports of the client, near where that really is.
+void report(Rig& rig, Conversation& talk, Reader& input) {
+  const tcp::Header next = tcp::parse_segment(talk.client_packet(tcp::kAck)).value();
+  const auto near = [&](tcp::Seq seq) { return (seq + (input.u8() ^ 128) * 64 - 8192).value; };
+  rig.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = input.u8()},
+                                                     {.advanced = rig.now - input.u8() * 1ms,
+                                                      .seq_end = near(next.seq),
+                                                      .ack = near(next.ack),
+                                                      .known = static_cast<uint8_t>(input.u8() % 3),
+                                                      .fin = static_cast<uint8_t>(input.u8() % 2),
+                                                      .window = input.u16()}});
+}
+
 void step(Rig& rig, Conversation& talk, Reader& input) {
-  switch (input.u8() % 10) {
+  switch (input.u8() % 14) {
+    case 10:
+      // Taps' stamps may be late, or early, by microseconds or by hours.
+      rig.queued_for = (input.u8() % 4 == 0 ? -1us : 1us) * (int64_t{1} << input.u8() % 34);
+      talk.from_client({}, input.u8(), Kind::kDiverted);
+      rig.queued_for = {};
+      break;
+    case 11:
+      succeed(rig, talk, input);
+      break;
+    case 12:
+      report(rig, talk, input);
+      break;
+    case 13:
+      talk.from_client({}, tcp::kRst, Kind::kDiverted);
+      break;
     case 0:
       rig.wait(input.u8() * 1ms);
       break;
@@ -66,6 +114,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Conversation talk(rig);
   Reader input({data, size});
   const uint8_t stage = input.u8() % 4;
+  talk.mss = input.u8() % 2 == 0 ? talk.mss : input.u16();
+  talk.full_segment = input.u8() % 2 == 0 ? 0 : input.u8() * 3;
   if (stage < 2) {
     talk.hello();
   } else {
@@ -78,6 +128,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   while (!input.empty()) {
     step(rig, talk, input);
+    for (const Rig::Sent& sent : rig.peek(Kind::kEmit)) {
+      if (sent.body.size() > backplane::kMaxPacket) {
+        std::abort();
+      }
+    }
   }
   // Whatever happened, nothing may stay.
   for (const Instant limit = rig.now + 1h; rig.stats().entries + rig.stats().tunnels != 0;) {

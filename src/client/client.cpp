@@ -1,5 +1,7 @@
 #include "client/client.hpp"
 
+#include "wire/invariant.hpp"
+
 namespace refract::client {
 namespace {
 
@@ -30,7 +32,9 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   }
   const uint64_t sent = flow->sent();
   const Instant heard = flow->session() ? flow->session()->last_heard() : kNever;
-  action(*flow);
+  if (!completes([&] { action(*flow); })) {
+    flow->handle_failure(now);
+  }
   carried(flows_.link.up, flow->sent() - sent, now);
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {

@@ -75,6 +75,8 @@ class Flow {
   void handle_drained(Instant now);
   void handle_closed(Instant now);
   void handle_timer(Instant now);
+  // Its work has thrown.
+  void handle_failure(Instant now) { end(true, now); }
   [[nodiscard]] Instant next_timer() const;
   // Tells the decoy, once, that the server's next record has not come.
   void report_break();

@@ -164,6 +164,20 @@ void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
   schedule(now);
 }
 
+// It ends as after a lost gate: plain if no claim has won, and else reset by the taps.
+void Flow::handle_failure(Instant now) {
+  held_.clear();
+  if (notices_.claim() != nullptr) {
+    notices_.disown(now);
+    forget();
+  } else if (is_following() || is_ours() || is<TimeWait>()) {
+    release(now);
+  } else {
+    forget();
+  }
+  schedule(now);
+}
+
 bool Flow::takes_straggler(Instant now) {
   if (is<Asking, Speaking>()) {
     // That tap has closed the flow, and nothing reopens an entry.

@@ -42,6 +42,8 @@ class Flow final : private Timed {
   void remind(const Tap& tap, bool restarted, Instant now);
   // The tap has started empty, or been silent for kGateSilence.
   void handle_lost_tap(const Tap& tap, bool restarted, Instant now);
+  // Its work has thrown.
+  void handle_failure(Instant now) override;
 
   void prefetch() const override;
 

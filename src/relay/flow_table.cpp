@@ -1,6 +1,7 @@
 #include "relay/flow_table.hpp"
 
 #include "wire/backplane/unpack.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::relay {
 namespace {
@@ -26,6 +27,12 @@ bool is_later(const Flow& flow, const backplane::Restore& entry, Instant at) {
   const Notices& notices = flow.notices();
   return notices.flow() == entry.flow ? flow.epoch() > entry.epoch
                                       : notices.age(at).milliseconds < entry.age.milliseconds;
+}
+
+void deliver(Flow& flow, const backplane::Message& message, Tap& tap, Instant now) {
+  if (!completes([&] { flow.handle_message(message, tap, now); })) {
+    flow.handle_failure(now);
+  }
 }
 
 }  // namespace
@@ -83,7 +90,7 @@ void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Inst
     Flow* flow = find(id->key);
     if (flow && (kind == Kind::kDeposed ? flow->notices().emit_number() == message.header.number
                                         : flow->notices().flow() == *id)) {
-      flow->handle_message(message, tap, now);
+      deliver(*flow, message, tap, now);
     }
   }
 }
@@ -114,7 +121,7 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
   } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {
-    flow->handle_message(message, tap, now);
+    deliver(*flow, message, tap, now);
   } else if (key && message.header.kind == Kind::kDiverted &&
              message.header.number == backplane::kInDoubt) {
     context_.port.send(tap, backplane::Disowned{{*key}}, now);
@@ -172,10 +179,10 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
   flow.follow(*tagged, *secret, tap, now);
   backplane::Message hello{message.header, message.body.subspan(sizeof(backplane::Tagged))};
   hello.header.kind = Kind::kFromClient;
-  flow.handle_message(hello, tap, now);
+  deliver(flow, hello, tap, now);
   for (const Early& early : early_) {
     if (early.key == key && early.held.header.from.node == tap.id && early.at + kEarlyLife > now) {
-      flow.handle_message({early.held.header, early.held.packet}, tap, now);
+      deliver(flow, {early.held.header, early.held.packet}, tap, now);
     }
   }
 }

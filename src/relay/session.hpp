@@ -31,6 +31,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   void account();
   // One turn, for the shard's queue.
   void serve(Instant now);
+  // Its work has thrown. Its streams are reset, as if the relay had restarted.
+  void handle_failure(Instant /*now*/) override { end(); }
 
  private:
   struct Owed {

@@ -1,6 +1,7 @@
 #include "relay/sessions.hpp"
 
 #include "relay/session.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::relay {
 
@@ -34,7 +35,9 @@ void Sessions::serve_one(Instant now) {
   if (!queue_.empty()) {
     const std::shared_ptr<Session> session = std::move(queue_.front().session);
     queue_.pop_front();
-    session->serve(now);
+    if (!completes([&] { session->serve(now); })) {
+      session->handle_failure(now);
+    }
   }
 }
 

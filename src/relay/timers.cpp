@@ -4,6 +4,7 @@
 #include <span>
 
 #include "wire/footprint.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::relay {
 namespace {
@@ -24,7 +25,9 @@ void Timers::run(Instant now, size_t most) {
     }
     owner.wake_at(kNever);
     look_ahead();
-    owner.handle_timer(now);
+    if (!completes([&] { owner.handle_timer(now); })) {
+      owner.handle_failure(now);
+    }
   }
   turn_wheel(now);
 }

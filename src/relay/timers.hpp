@@ -83,6 +83,8 @@ class Timed {
   friend Timers;
 
   virtual void handle_timer(Instant now) = 0;
+  // handle_timer() has thrown.
+  virtual void handle_failure(Instant /*now*/) {}
   // It is the next to be called.
   virtual void prefetch() const {}
 

@@ -481,6 +481,9 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
 }
 
 bool World::send(SocketId socket, ByteView bytes) {
+  if (std::exchange(next_send_throws, false)) {
+    throw std::length_error("planted");
+  }
   const auto found = far_ends_.find(socket);
   if (found == far_ends_.end()) {
     return true;

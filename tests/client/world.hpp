@@ -74,6 +74,7 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
+  bool next_send_throws = false;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;
   // The user's programs, and the relay's side of their streams.

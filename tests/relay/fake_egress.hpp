@@ -47,12 +47,16 @@ class FakeEgress final : public Egress {
   }
 
   std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) override {
+    if (throws) {
+      throw std::length_error("planted");
+    }
     return std::make_unique<FakeSocket>(peers.emplace_back(to, &listener));
   }
 
   [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }
 
   IpAddress own;
+  bool throws = false;
   std::deque<Peer> peers;
   std::deque<Query> queries;
 

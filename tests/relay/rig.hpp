@@ -89,6 +89,8 @@ class Rig : private backplane::Sink {
   // Up to which length the last Emits for each tap could have been joined.
   std::map<uint16_t, size_t> room;
   size_t unanswered_pings = 0;
+  // The next message that is longer than this throws.
+  size_t throws_beyond = SIZE_MAX;
 
  private:
   static std::shared_ptr<Settings> settings_with_decoy(const config::Fleet& fleet) {
@@ -98,6 +100,10 @@ class Rig : private backplane::Sink {
   }
 
   MutableBytes datagram(const Endpoint& to, size_t size) override {
+    if (size > throws_beyond) {
+      throws_beyond = SIZE_MAX;
+      throw std::length_error("planted");
+    }
     room[to.address.bytes.back()] = room_;
     return outgoing_.emplace(std::max(due_, now), size)->second;
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "as_daemon.hpp"
 #include "config/bundle.hpp"
 #include "relay/fake_egress.hpp"
 #include "relay/station.hpp"
@@ -81,6 +82,18 @@ struct SessionTest : testing::Test, backplane::Sink {
   uint64_t offset = 0;
   tunnel::StreamId id = 0;
 };
+
+TEST_F(SessionTest, AnExceptionEndsItsTunnelAndResetsItsStreams) {
+  as_daemon([&] {
+    const FakeEgress::Peer& peer = connect();
+    egress.throws = true;
+    client->open({"198.18.0.1", 443});
+    exchange();
+    EXPECT_TRUE(session->ended());
+    EXPECT_EQ(peer.listener, nullptr);
+    EXPECT_FALSE(peer.closed_cleanly);
+  });
+}
 
 TEST_F(SessionTest, AnAnswerStillComesAfterTheClientsHalfClose) {
   FakeEgress::Peer& peer = connect();

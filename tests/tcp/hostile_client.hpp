@@ -19,6 +19,10 @@ inline Segment hostile_segment(Rig& rig, Reader& script, int64_t acked) {
   segment.flags = oddity % 32 == 31 ? script.u8() & ~kUrg : kAck;
   segment.window = oddity % 8 == 7 ? script.u8() % 16 : 2000;
   segment.timestamps->echo = Rig::stamp(rig.host.now) - script.u8();
+  if (oddity % 16 == 13) {
+    segment.timestamps = {script.u32(), script.u32()};
+    segment.window = script.u16();
+  }
   for (segment.sack.count = 0; segment.sack.count < oddity >> 6; ++segment.sack.count) {
     const int64_t start = near(acked + 1448);
     segment.sack.blocks.at(segment.sack.count) = {Rig::kDecoyBase + start,
@@ -28,12 +32,17 @@ inline Segment hostile_segment(Rig& rig, Reader& script, int64_t acked) {
 }
 
 // Reads `input` as the moves of a client that keeps no rule, and of the server. True if each
-// direction still carried only its own bytes in their places, and the end was reported once at
-// most.
+// direction still carried only its own bytes in their places, no packet passed the MSS, and the
+// end was reported once at most.
 inline bool survives_hostile_client(ByteView input) {
   Reader script(input);
   Rig rig;
   const uint8_t start = script.u8();
+  if (start >= 128) {
+    rig.mss = script.u16() >> script.u8() % 12;
+    rig.scale = script.u8() % 16;
+  }
+  const size_t largest = Legacy::of(rig.follower()).terms.largest_packet(true);
   Connection& connection = start % 4 == 3 ? rig.succeed(20'000, start % 8 == 7)
                                           : rig.take_over({start % 4 * 2ms, start % 4 * 100us});
   int64_t acked = Rig::kAnswer;
@@ -42,7 +51,7 @@ inline bool survives_hostile_client(ByteView input) {
     if (move < 150) {
       const Segment segment = hostile_segment(rig, script, acked);
       acked = std::min<int64_t>(segment.ack - Rig::kDecoyBase, rig.host.filled);
-      connection.handle_segment(segment, rig.host.now);
+      connection.handle_segment(segment, rig.host.now - (move % 16 == 0 ? script.u8() * 1ms : 0ms));
     } else if (move < 190) {
       connection.write(script.u8() * 100, rig.host.now);
     } else if (move < 253) {
@@ -60,7 +69,9 @@ inline bool survives_hostile_client(ByteView input) {
   const RecordingHost& host = rig.host;
   return host.received == stream_bytes(0, host.received.size()) && host.ends <= 1 &&
          host.endings.size() <= 1 &&
-         std::ranges::all_of(host.sent, Rig::is_faithful, &RecordingHost::Sent::packet);
+         std::ranges::all_of(host.sent, [&](const RecordingHost::Sent& sent) {
+           return Rig::is_faithful(sent.packet) && sent.packet.size() <= largest;
+         });
 }
 
 }  // namespace refract::tcp::test

@@ -34,8 +34,8 @@ struct Rig {
     Segment made = segment(from_client, -1, 0, 0, kStart);
     made.flags = from_client ? kSyn : kSyn | kAck;
     made.window = 65160;
-    made.mss = 1460;
-    made.window_scale = 7;
+    made.mss = mss;
+    made.window_scale = scale;
     made.sack_permitted = true;
     return made;
   }
@@ -92,6 +92,9 @@ struct Rig {
 
   Endpoint client = *Endpoint::parse("198.18.0.2:40000");
   Endpoint decoy = *Endpoint::parse("198.18.0.1:443");
+  // What both SYNs offer.
+  uint16_t mss = 1460;
+  uint8_t scale = 7;
   Bytes payload;
   crypto::Random random;
   RecordingHost host;

@@ -19,6 +19,7 @@
 #include "io/system/roots.hpp"
 #include "io/system/yardstick.hpp"
 #include "wire/error.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -250,6 +251,7 @@ class Service : private client::Host {
 
 void run_client(const config::Bundle& bundle, const StateFolder& state,
                 const ClientSettings& settings) {
+  survive_broken_invariants();
   Service service(bundle, state, settings);
   settings.listening(service.listen(settings.listen));
   if (settings.exit_with_stdin) {

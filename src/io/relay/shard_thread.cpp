@@ -5,6 +5,7 @@
 #include "io/relay/heap.hpp"
 #include "io/relay/tcp_socket.hpp"
 #include "io/system/clock.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -71,9 +72,13 @@ void ShardThread::run(const std::stop_token& stop) {
       std::this_thread::sleep_until(round_ends_);
       slept_ += round_ends_ - start;
     }
-    slept_ += poller_.wait(
-        std::min({backplane_.next_timer(), shard_.latest_timer(), resolver_.next_timer()}));
-    work();
+    const Instant due =
+        std::min({backplane_.next_timer(), shard_.latest_timer(), resolver_.next_timer()});
+    // Flows and tunnels end themselves. What else throws costs a batch of datagrams at most.
+    if (!completes([&] { slept_ += poller_.wait(due); })) {
+      later_.clear();
+    }
+    std::ignore = completes([&] { work(); });
   }
 }
 
