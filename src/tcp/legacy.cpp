@@ -42,7 +42,8 @@ Terms Terms::of(const Trace& trace) {
 
 uint16_t Terms::mss() const {
   constexpr uint16_t kLeast = 48;
-  return std::max(std::min(client_mss, decoy_mss), kLeast);
+  constexpr uint16_t kMost = UINT16_MAX - bare_header_size(false);
+  return std::clamp(std::min(client_mss, decoy_mss), kLeast, kMost);
 }
 
 Legacy Legacy::of(const Follower& follower) {
