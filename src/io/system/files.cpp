@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstring>
+#include <list>
 
 #include "wire/error.hpp"
 
@@ -17,6 +18,73 @@ namespace {
 [[noreturn]] void fail(std::string_view verb, const Path& path) {
   throw Error("cannot {} {}: {}", verb, path.string(), std::strerror(errno));
 }
+
+// A name lasts through a power cut only once its folder is synced.
+void sync_folder(const Path& path) {
+  const int folder = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const absl::Cleanup closer = [&] { close(folder); };
+  // EINVAL: the file system has nothing to sync.
+  if (folder < 0 || (fsync(folder) != 0 && errno != EINVAL)) {
+    fail("write", path);
+  }
+}
+
+void make_folder(const Path& path) {
+  if (!exists(path)) {
+    make_folder(path.parent_path());
+    create_directory(path);
+    sync_folder(path.parent_path());
+  }
+}
+
+// A file's next content, under another name beside it.
+class Draft {
+ public:
+  // Through a symbolic link, so that the link stays one.
+  explicit Draft(const Path& path)
+      : path_(path), target_(weakly_canonical(std::filesystem::absolute(path))) {}
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() { unlink(name_.c_str()); }
+
+  void fill(std::string_view content, Access access) {
+    make_folder(target_.parent_path());
+    name_ = target_.string() + ".XXXXXX";
+    const int file = mkstemp(name_.data());
+    if (file < 0) {
+      fail("write", path_);
+    }
+    const absl::Cleanup closer = [&] { close(file); };
+    while (!content.empty()) {
+      const ssize_t count = write(file, content.data(), content.size());
+      if (count < 0) {
+        fail("write", path_);
+      }
+      content.remove_prefix(count);
+    }
+    if (fchmod(file, access == Access::kPrivate ? 0600 : 0644) != 0 || fsync(file) != 0) {
+      fail("write", path_);
+    }
+  }
+
+  // One that was never filled deletes the file.
+  void commit() const {
+    if (name_.empty()) {
+      if (remove(path_)) {
+        sync_folder(absolute(path_).parent_path());
+      }
+    } else if (rename(name_.c_str(), target_.c_str()) == 0) {
+      sync_folder(target_.parent_path());
+    } else {
+      fail("write", path_);
+    }
+  }
+
+ private:
+  Path path_;
+  Path target_;
+  std::string name_;
+};
 
 }  // namespace
 
@@ -51,29 +119,20 @@ std::string read_text(const Path& path, size_t limit) {
 }
 
 void write_file(const Path& path, std::string_view content, Access access) {
-  // Through a symbolic link, so that the link stays one.
-  const Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
-  std::filesystem::create_directories(target.parent_path());
-  std::string draft = target.string() + ".XXXXXX";
-  const int file = mkstemp(draft.data());
-  if (file < 0) {
-    fail("write", path);
-  }
-  const absl::Cleanup closer = [&] {
-    close(file);
-    unlink(draft.c_str());
-  };
-  while (!content.empty()) {
-    const ssize_t count = write(file, content.data(), content.size());
-    if (count < 0) {
-      fail("write", path);
+  Draft draft(path);
+  draft.fill(content, access);
+  draft.commit();
+}
+
+void write_files(std::span<const FileWrite> writes) {
+  std::list<Draft> drafts;
+  for (const FileWrite& write : writes) {
+    Draft& draft = drafts.emplace_back(write.path);
+    if (write.content) {
+      draft.fill(*write.content, write.access);
     }
-    content.remove_prefix(count);
   }
-  if (fchmod(file, access == Access::kPrivate ? 0600 : 0644) != 0 || fsync(file) != 0 ||
-      rename(draft.c_str(), target.c_str()) != 0) {
-    fail("write", path);
-  }
+  std::ranges::for_each(drafts, &Draft::commit);
 }
 
 }  // namespace refract::io

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -20,6 +22,17 @@ enum class Access : uint8_t { kPublic, kPrivate };
 
 // Replaces the file whole or not at all, even across a power cut, and makes its folder.
 void write_file(const Path& path, std::string_view content, Access access = Access::kPublic);
+
+struct FileWrite {
+  Path path;
+  // Nothing deletes the file.
+  std::optional<std::string> content;
+  Access access = Access::kPublic;
+};
+
+// The same for several files. All are written out before the first is replaced, so a full disk
+// changes none. They are replaced in the order given, so a power cut leaves the first few done.
+void write_files(std::span<const FileWrite> writes);
 
 // Puts the file's name before whatever its parser objects to.
 template <typename Parse>
