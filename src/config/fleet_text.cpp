@@ -106,10 +106,20 @@ void FleetText::set(std::string_view target, const Setting& setting) {
     throw Error("{} lists no tap, relay or decoy named \"{}\"", file_, target);
   }
 
-  const size_t end = last_line(*table, file_);
   const toml::node* old = child(*table, tidy(setting.first));
   if (old == nullptr) {
-    lines_.insert(lines_.begin() + end, line);
+    const toml::source_position start = table->source().begin;
+    std::string& head = lines_[start.line - 1];
+    const std::string rest = from_column(head, start.column);
+    if (table->is_inline()) {
+      head.insert(head.size() - rest.size() + 1, " " + line + (table->empty() ? " " : ","));
+    } else if (rest.starts_with('[')) {
+      lines_.insert(lines_.begin() + last_line(*table, file_), line);
+    } else {
+      // The table is made of dotted keys.
+      lines_.insert(lines_.begin() + last_line(*table, file_),
+                    rest.substr(0, rest.find('.') + 1) + line);
+    }
     return;
   }
   const toml::source_region& place = old->source();

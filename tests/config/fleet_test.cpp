@@ -108,6 +108,17 @@ TEST(FleetText, AddsSettingsTablesAndEntries) {
   EXPECT_EQ(fleet.relays.size(), 2);
 }
 
+TEST(FleetText, AddsASettingToAnInlineOrDottedTable) {
+  for (const char* station : {"station = { keys = [1] }", "station.keys = [1]"}) {
+    FleetText text(fmt::format("version = 1\n{}\nlimits = {{}}\n", station), "fleet.toml");
+    text.set("station", {"handoffs", "true"});
+    text.set("station", {"handoffs", "false"});
+    text.set("limits", {"streams_per_tunnel", "9"});
+    EXPECT_FALSE(parse(text.text()).handoffs);
+    EXPECT_EQ(parse(text.text()).limits.streams_per_tunnel, 9);
+  }
+}
+
 TEST(FleetText, RemovesAnEntryButNotTheNextOnesComment) {
   FleetText text(kFleet, "fleet.toml");
   text.remove("relay", "relay0");
