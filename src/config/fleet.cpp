@@ -1,6 +1,7 @@
 #include "config/fleet.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <set>
 
@@ -76,6 +77,11 @@ Relay read_relay(Section& section) {
 Decoy read_decoy(Section& section) {
   Decoy decoy;
   decoy.name = read_name(section);
+  section.optional("opted_out", decoy.opted_out);
+  // A site can opt out before it was ever listed.
+  if (decoy.opted_out && !section.has("addresses") && !section.has("profile")) {
+    return decoy;
+  }
   section.required("addresses", decoy.addresses);
   if (decoy.addresses.empty() || decoy.addresses.size() > 1024) {
     section.fail("addresses", "must list 1 to 1024 addresses");
@@ -85,7 +91,7 @@ Decoy read_decoy(Section& section) {
   section.number("learned", decoy.learned, 0, UINT32_MAX);
   section.optional("earlier_profiles", decoy.earlier_profiles);
   section.number("max_flows", decoy.max_flows, 1, kMost);
-  section.optional("opted_out", decoy.opted_out);
+  section.optional("unlisted", decoy.unlisted);
   return decoy;
 }
 
@@ -171,6 +177,17 @@ bool Fleet::is_relay(const Node& node) const {
   return std::ranges::count(relays, node.id, &Relay::id) > 0;
 }
 
+const Decoy* Fleet::find_decoy(std::string_view name) const {
+  const std::string tidied = tidy(name);
+  const std::string host(absl::StripSuffix(tidied, "."));
+  for (const std::vector<Decoy>* list : {&decoys, &opted_out, &unlisted}) {
+    if (const auto found = std::ranges::find(*list, host, &Decoy::name); found != list->end()) {
+      return &*found;
+    }
+  }
+  return nullptr;
+}
+
 Node Fleet::node(std::string_view name) const { return named(nodes(), name, "tap or relay"); }
 const Tap& Fleet::tap(std::string_view name) const { return named(taps, name, "tap"); }
 const Relay& Fleet::relay(std::string_view name) const { return named(relays, name, "relay"); }
@@ -204,7 +221,8 @@ Fleet parse_fleet(std::string_view text, std::string_view file) {
   for (Section& section : top.tables("decoy")) {
     const Decoy decoy = read_decoy(section);
     taken.name(section, decoy.name);
-    (decoy.opted_out ? fleet.opted_out : fleet.decoys).push_back(decoy);
+    auto& list = decoy.opted_out ? fleet.opted_out : decoy.unlisted ? fleet.unlisted : fleet.decoys;
+    list.push_back(decoy);
     section.finish();
   }
   top.finish();

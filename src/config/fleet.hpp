@@ -75,6 +75,8 @@ struct Decoy {
   unsigned max_flows = 80'000;
   // The site asked not to be used: no bundle lists it and no tap checks its hellos.
   bool opted_out = false;
+  // Out of use for now, as after a failed survey. It keeps its place, settings and profiles.
+  bool unlisted = false;
 
   bool operator==(const Decoy&) const = default;
 };
@@ -116,10 +118,14 @@ struct Fleet {
   // Those in use.
   std::vector<Decoy> decoys;
   std::vector<Decoy> opted_out;
+  std::vector<Decoy> unlisted;
 
   // Taps, then relays.
   [[nodiscard]] std::vector<Node> nodes() const;
   [[nodiscard]] bool is_relay(const Node& node) const;
+
+  // In use or not. Null if the file has no such table.
+  [[nodiscard]] const Decoy* find_decoy(std::string_view name) const;
 
   // These throw Error for a name that is not listed.
   [[nodiscard]] Node node(std::string_view name) const;

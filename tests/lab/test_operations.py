@@ -7,79 +7,16 @@ import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
-from lab import fleet, labels, links, profiles, session, station, traffic
+from lab import labels, session, station, traffic
 from lab.plan import Options
 from lab.promises import record, trial
 from lab.runtime import ROOT, in_parallel, wait_until
+from operated import Station
 
 OPTIONS = Options(taps=2, relays=2, clients=3, routes="split", decoys=("news", "files", "app"))
-
-
-class Station:
-    def __init__(self, lab, folder: Path):
-        self.lab, self.folder, self.bin = lab, folder, folder / "root/usr/bin"
-
-    def ctl(self, *words, ok=True):
-        command = [self.bin / "refractctl", *words]
-        done = self.lab.run("operator", command, cwd=self.folder, capture_output=True, text=True)
-        assert (done.returncode == 0) == ok, done.stderr
-        return done.stdout + done.stderr
-
-    def nodes(self):
-        return {node["name"]: node for node in json.loads(self.ctl("status", "--json"))["nodes"]}
-
-    def states(self):
-        return {node["state"] for node in self.nodes().values()}
-
-    def won(self):
-        return sum(node["handoffs"].get("won", 0) for node in self.nodes().values())
-
-    def start(self, host):
-        state = station.state_dir(self.lab, host)
-        node = ["--fleet", self.folder / host.name / "fleet.toml", "--name", host.name]
-        if host in self.lab.plan.taps:
-            command = [self.bin / "refract-tap", *node, "--pin-dir", state]
-        elif host in self.lab.plan.relays:
-            command = [self.bin / "refract-relay", *node]
-        else:
-            command = [self.bin / "refract-client", self.first_bundle, "--state", state / "own",
-                       "--flow-log", station.flow_log(self.lab, host), "--publisher",
-                       fleet.refractctl(self.lab, "bundle", "show", self.first_bundle).split()[1]]
-        self.lab.stop(host, station.JOB)
-        self.lab.spawn(host, station.JOB, command)
-        station.wait_ready(self.lab, host)
-
-    def set_up(self):
-        plan = self.lab.plan
-        self.ctl("init")
-        self.ctl("set", "station", "persona", OPTIONS.persona)
-        for node in plan.nodes:
-            ports = ["--client-interface", "west", "--decoy-interface", "east",
-                     "--backplane-interface", "backplane"] if node in plan.taps else []
-            self.ctl("tap" if ports else "relay", "add", node.name, "--address", node.backplane,
-                     "--metrics", f"{node.backplane}:{fleet.METRICS_PORT}", *ports)
-        for decoy, profile in zip(plan.decoys, profiles.learned(self.lab.name, OPTIONS).values()):
-            self.ctl("decoy", "add", f"{decoy.name}.example", "--address", *decoy.addresses,
-                     "--profile", profile)
-        # What a lab needs and the internet does not.
-        self.ctl("set", "station", "roots", self.lab.ca_file)
-        self.ctl("set", "egress", "allow", json.dumps(plan.origin.addresses))
-        for tap in plan.taps:
-            self.ctl("set", tap.name, "max_flows", OPTIONS.tap_flows)
-        self.ctl("bundle")
-        self.first_bundle = self.folder / "first.txt"
-        self.first_bundle.write_bytes((self.folder / "bundle.txt").read_bytes())
-        for node in plan.nodes:
-            self.ctl("export", node.name, node.name)
-
-    def fetch(self, client="client0", seconds=60):
-        command = ["curl", "-sS", "-m", seconds, "-x", station.PROXY, "https://blocked.example/"]
-        return "blocked in Varnia" in self.lab.run(client, command, capture_output=True,
-                                                   text=True).stdout
 
 
 @pytest.fixture(scope="module")
@@ -88,17 +25,9 @@ def running(tmp_path_factory):
     for package in subprocess.check_output([ROOT / "packaging/build.sh"], text=True).split():
         subprocess.run(["dpkg", "-x", ROOT / package, folder / "root"], check=True)
     with session.running("operations", OPTIONS) as lab:
-        ours = Station(lab, folder)
+        ours = Station(lab, folder, folder / "root/usr/bin")
         ours.set_up()
-        # The lab's own daemons make way.
-        for host in station.daemon_hosts(lab):
-            lab.stop(host, station.JOB)
-        with links.changing(lab) as conditions:
-            conditions.avoided = [tap.name for tap in lab.plan.taps]
-        in_parallel(ours.start, lab.plan.nodes)
-        with links.changing(lab) as conditions:
-            conditions.avoided = []
-        in_parallel(ours.start, lab.plan.clients)
+        ours.take_over()
         yield ours
 
 
@@ -167,6 +96,8 @@ def test_stop_works_whatever_is_wrong_with_the_operators_folder(running):
     for path, content in sound.items():
         path.write_bytes(content)
     running.ctl("apply")
+    assert running.states() == {"stopped"}
+    running.ctl("start")
     assert running.states() == {"ready"}
 
 

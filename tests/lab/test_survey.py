@@ -1,8 +1,11 @@
 """From host names to listed decoys, and what a later survey notices."""
 
+import json
 import os
 import re
+import shutil
 import signal
+import subprocess
 import tomllib
 
 import pytest
@@ -29,11 +32,16 @@ class Operator:
 
     def listed(self):
         decoys = tomllib.loads((self.folder / "fleet.toml").read_text()).get("decoy", [])
-        return {decoy["name"]: decoy for decoy in decoys}
+        return {decoy["name"]: decoy for decoy in decoys if not decoy.get("unlisted")}
 
-    def resolve(self, name, address):
+    def resolve(self, name, *addresses):
         lines = [line for line in self.hosts.read_text().splitlines() if line.split()[1] != name]
-        self.hosts.write_text("\n".join([*lines, f"{address} {name}", ""]))
+        self.hosts.write_text("\n".join([*lines, *(f"{at} {name}" for at in addresses), ""]))
+
+    def lookups(self, sources):
+        """No name server answers the operator, so with `dns` a name that has no address fails."""
+        self.hosts.with_name("nsswitch.conf").write_text(f"passwd: files\nhosts: {sources}\n")
+        self.hosts.with_name("resolv.conf").write_text("nameserver 127.0.0.1\n")
 
     def serve(self, name, root):
         config = self.lab.dir / "sites/docs/nginx.conf"
@@ -46,6 +54,7 @@ class Operator:
 def operator(tmp_path_factory):
     with session.running("survey", OPTIONS) as lab:
         ours = Operator(lab, tmp_path_factory.mktemp("survey"))
+        ours.lookups("files")
         ours.ctl("init")
         ours.ctl("set", "station", "persona", "libcurl")
         ours.ctl("set", "station", "roots", lab.ca_file)
@@ -69,6 +78,54 @@ def test_a_file_of_names_is_listed_and_a_bad_one_is_named(operator):
 def test_only_a_sites_name_is_surveyed(operator, word):
     said = operator.ctl("decoy", "survey", word, *QUICK, ok=False)
     assert f'"{word}" is not a site\'s host name' in said and "Surveying" not in said
+
+
+def test_a_failed_lookup_is_no_move(operator):
+    before, site = operator.listed(), operator.lab.plan.sites[0]
+    name = operator.names[0]
+    assert len(before[name]["addresses"]) == 2
+    operator.resolve(name, site.ipv4)
+    operator.lookups("files dns")
+    said = operator.ctl("decoy", "survey", name, *QUICK)
+    operator.lookups("files")
+    operator.resolve(name, *site.addresses)
+    assert f"unchanged  {name}" in said and operator.listed() == before
+
+
+def test_a_site_that_was_unlisted_comes_back_as_it_was(operator):
+    site, name = operator.lab.plan.sites[-1], operator.names[-1]
+    operator.ctl("set", name, "max_flows", 500)
+    before = operator.listed()
+    operator.resolve(name, operator.lab.plan.origin.ipv4)
+    operator.ctl("decoy", "survey", *QUICK)
+    assert name not in operator.listed()
+    operator.resolve(name, *site.addresses)
+    operator.ctl("decoy", "survey", *QUICK)
+    after = operator.listed()
+    assert not after[name].pop("unlisted", False)
+    assert list(after.items()) == list(before.items())
+
+
+def test_a_survey_leaves_alone_what_was_changed_meanwhile(operator, tmp_path):
+    other = Operator(operator.lab, shutil.copytree(operator.folder, tmp_path / "copy"))
+    removed, added = other.names[:2]
+    profile = other.folder / other.listed()[added]["profile"]
+    for name in (removed, added):
+        record = other.folder / f"surveys/{name}.json"
+        record.write_text(json.dumps(json.loads(record.read_text()) | {"traits": "others"}))
+    command = other.lab.command("operator", [BIN / "refractctl", "decoy", "survey", *QUICK])
+    with subprocess.Popen(command, cwd=other.folder, stdout=subprocess.PIPE, text=True) as survey:
+        assert "Surveying" in survey.stdout.readline()
+        survey.send_signal(signal.SIGSTOP)
+        try:
+            other.ctl("decoy", "remove", removed)
+            other.ctl("decoy", "add", added, "--address", "192.0.2.1", "--profile", profile)
+            ordered = other.listed()
+        finally:
+            survey.send_signal(signal.SIGCONT)
+        survey.communicate()
+    assert other.listed() == ordered
+    assert {path.stem for path in other.folder.glob("surveys/*")} == set(other.names[2:])
 
 
 def test_a_later_survey_changes_only_what_has_changed(operator):

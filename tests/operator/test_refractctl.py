@@ -1,6 +1,7 @@
 """refractctl on files alone. tests/lab/test_operations.py has it with running nodes."""
 
 import fcntl
+import itertools
 import json
 import os
 import shutil
@@ -29,8 +30,8 @@ def learned():
 @pytest.fixture
 def ctl(tmp_path):
     def run(*words, ok=True):
-        done = subprocess.run([BIN / "refractctl", *words], cwd=tmp_path, capture_output=True,
-                              text=True)
+        done = subprocess.run(["unshare", "--net", BIN / "refractctl", *words], cwd=tmp_path,
+                              capture_output=True, text=True)
         assert done.returncode == (0 if ok else 1), done.stderr
         return done.stdout + done.stderr
 
@@ -93,8 +94,116 @@ def test_rotation_renews_the_bundle_and_retiring_deletes_the_key(ctl, listed, tm
     ctl("key", "rotate")
     assert "station key  2" in ctl("bundle", "show", "bundle.txt")
     assert "still live" in ctl("key", "rotate", ok=False)
-    ctl("key", "retire")
+    assert "--copied" in ctl("key", "retire", ok=False)
+    ctl("key", "retire", "--copied")
     assert {key.stem for key in tmp_path.glob("keys/*-*")} == {"tag-2", "relay-2"}
+
+
+def test_a_key_stays_until_a_bundle_has_the_next(ctl, listed, tmp_path):
+    (tmp_path / "bundle.txt").rename(tmp_path / "first.txt")
+    ctl("key", "rotate")
+    assert "station key  2" in ctl("bundle", "show", "bundle.txt")
+    shutil.copy(tmp_path / "first.txt", tmp_path / "bundle.txt")
+    assert "does not hold key 2" in ctl("key", "retire", "--copied", ok=False)
+    ctl("key", "rotate")
+    assert "station key  2" in ctl("bundle", "show", "bundle.txt")
+
+
+@pytest.mark.parametrize("keys", ["[1]", "[2]"])
+def test_no_other_command_takes_a_key_out(ctl, listed, tmp_path, keys):
+    ctl("key", "rotate")
+    before = files(tmp_path)
+    assert "only `refractctl key retire`" in ctl("set", "station", "keys", keys, ok=False)
+    assert files(tmp_path) == before
+
+
+def test_an_export_loses_a_retired_key(ctl, listed, tmp_path):
+    ctl("export", "tap0", "out")
+    (tmp_path / "keys/node-tap0.key").unlink()
+    ctl("key", "rotate")
+    ctl("key", "retire", "--copied")
+    ctl("export", "tap0", "out")
+    assert [key.name for key in tmp_path.glob("out/keys/tag-*")] == ["tag-2.key"]
+
+
+def test_a_full_disk_leaves_the_old_state_whole(ctl, listed, tmp_path):
+    """No file may be as long as a bundle."""
+    before = files(tmp_path)
+    failed = subprocess.run(["unshare", "--net", "env", "--ignore-signal=XFSZ", "prlimit",
+                             "--fsize=4000", BIN / "refractctl", "decoy", "remove",
+                             "files.example"], cwd=tmp_path, capture_output=True, text=True)
+    assert failed.returncode == 1 and "cannot write bundle.txt" in failed.stderr
+    assert files(tmp_path) == before
+
+
+def traced(folder, words, *options):
+    return subprocess.run(["unshare", "--net", "strace", "-y", *options, BIN / "refractctl",
+                           *words], cwd=folder, capture_output=True, text=True)
+
+
+def test_each_new_name_is_synced_before_the_next(ctl, listed, tmp_path):
+    calls = traced(tmp_path, ["key", "rotate"], "-e", "trace=rename,fsync").stderr.splitlines()
+    renames = [(call, after) for call, after in zip(calls, calls[1:]) if call.startswith("rename")]
+    assert len(renames) >= 5
+    for call, after in renames:
+        assert after.startswith("fsync") and f"<{Path(call.split(chr(34))[3]).parent}>" in after
+
+
+def test_a_key_command_that_is_killed_at_any_step_can_be_run_again(ctl, listed, tmp_path_factory,
+                                                                   tmp_path):
+    for words, keys in ((["key", "rotate"], [1, 2]), (["key", "retire", "--copied"], [2])):
+        start = shutil.copytree(tmp_path, tmp_path_factory.mktemp("start") / "folder")
+        for step in itertools.count(1):
+            for path in files(tmp_path):
+                (tmp_path / path).unlink()
+            shutil.copytree(start, tmp_path, dirs_exist_ok=True)
+            kill = f"inject=fsync:signal=KILL:when={step}"
+            if traced(tmp_path, words, "-e", kill).returncode == 0:
+                break
+            traced(tmp_path, words)
+            assert tomllib.loads((tmp_path / "fleet.toml").read_text())["station"]["keys"] == keys
+            assert "station key  2" in ctl("bundle", "show", "bundle.txt")
+            assert any(tmp_path.glob("keys/*-1.key*")) == (1 in keys)
+            ctl("apply")
+        assert step > 5
+
+
+def test_an_edit_that_was_refused_is_signed_by_no_later_command(ctl, listed, tmp_path):
+    fleet = tmp_path / "fleet.toml"
+    fleet.write_text(fleet.read_text().replace('"libcurl"', '"chromium"'))
+    before = files(tmp_path)
+    for words in (["apply"], ["resume", "relay0"], ["key", "rotate"], ["bundle"]):
+        assert "not those of the persona" in ctl(*words, ok=False)
+    assert files(tmp_path).items() >= before.items()
+
+
+def test_stop_fails_for_a_node_that_it_cannot_order_and_only_start_undoes_it(ctl, tmp_path):
+    said = ctl("stop", ok=False)
+    assert "tap0 was not stopped" in said and "relay0 was not stopped" in said
+    fleet = tmp_path / "fleet.toml"
+    fleet.write_text(fleet.read_text().replace("handoffs = false", ""))
+    assert "Handoffs stay off" in ctl("apply")
+    assert "handoffs = false" in fleet.read_text()
+    ctl("start")
+    ctl("apply")
+    assert "handoffs = true" in fleet.read_text()
+
+
+def test_a_new_node_gets_neither_the_id_nor_the_key_of_a_removed_one(ctl, tmp_path):
+    ctl("export", "relay0", "out")
+    ctl("relay", "remove", "relay0")
+    shutil.copy(tmp_path / "out/keys/node-relay0.key", tmp_path / "keys")
+    ctl("relay", "add", "relay0", "--address", "127.0.0.3")
+    assert tomllib.loads((tmp_path / "fleet.toml").read_text())["relay"][0]["id"] == 3
+    assert not (tmp_path / "keys/node-relay0.key").exists()
+
+
+def test_a_site_can_opt_out_before_it_is_listed(ctl, learned):
+    add = ("decoy", "add", "news.example", "--address=192.0.2.1", "--profile", learned["news"])
+    ctl("decoy", "opt-out", "News.Example")
+    assert "opted out" in ctl(*add, ok=False)
+    ctl("decoy", "remove", "news.example")
+    ctl(*add)
 
 
 def test_a_site_that_opts_out_leaves_the_bundle_for_good(ctl, listed, learned):
@@ -121,7 +230,7 @@ def test_a_relay_still_reads_a_profile_that_was_replaced(ctl, listed, learned, t
     assert news()["earlier_profiles"] == ["old.profile"]
     assert check().returncode == 0
     (tmp_path / "old.profile").write_text("cut short")
-    assert "old.profile" in check().stderr
+    assert "old.profile" in check().stderr and "old.profile" in ctl("check", ok=False)
 
 
 def test_a_new_profile_leaves_a_decoy_on_its_port(ctl, learned, tmp_path):
@@ -177,6 +286,17 @@ def test_an_untidy_decoy_list_reads_as_a_clean_one(ctl, learned, tmp_path):
         ("news.example", 2), ("files.example", 1)]
 
 
+def test_a_decoy_list_may_have_its_columns_in_any_order_and_others_too(ctl, learned, tmp_path):
+    for name, profile in learned.items():
+        (tmp_path / f"{name}.example.profile").write_bytes(profile.read_bytes())
+    (tmp_path / "list").write_text("192.0.2.1 news.example\n"
+                                   "2,files.example,192.0.2.2,AS64500,0.5,2026-01-02 10:00:00\n")
+    ctl("decoy", "import", "list")
+    decoys = tomllib.loads((tmp_path / "fleet.toml").read_text())["decoy"]
+    assert {decoy["name"]: decoy["addresses"] for decoy in decoys} == {
+        "news.example": ["192.0.2.1"], "files.example": ["192.0.2.2"]}
+
+
 def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
     ctl("decoy", "remove", "files.example")
     before = files(tmp_path)
@@ -226,7 +346,8 @@ def test_whatever_sends_the_fleet_file_waits_its_turn(ctl, tmp_path, words):
     """Or it could undo a `stop` or an opt-out with the file that it had read before."""
     folder = os.open(tmp_path, os.O_RDONLY)
     fcntl.flock(folder, fcntl.LOCK_EX)
-    with subprocess.Popen([BIN / "refractctl", *words], cwd=tmp_path) as command:
+    with subprocess.Popen(["unshare", "--net", BIN / "refractctl", *words],
+                          cwd=tmp_path) as command:
         while command.poll() is None and f"WRITE {command.pid} " not in Path(
                 "/proc/locks").read_text():
             time.sleep(0.01)

@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
       return;
     }
     io::Daemon daemon(files);
-    io::TapService service(files, name, pin_folder);
+    io::TapService service(files, name, pin_folder, [&] { return daemon.trouble(); });
     daemon.run(self, [&] { service.reload(); });
   });
 }

@@ -36,18 +36,17 @@ void add_bundle(CLI::App& app) {
       return;
     }
     const io::FleetFiles files = fleet_files(*bundle);
-    const FolderLock lock(files);
-    const config::Fleet fleet = files.fleet();
-    if (fleet.decoys.empty()) {
-      throw Error("a bundle needs a decoy; list one with `refractctl decoy survey` or `decoy add`");
-    }
-    const std::string text =
-        sign_station(files, check_fleet(files, fleet), std::chrono::days(days->as<int>()));
-    io::write_file(files.bundle_path(), text);
-    print(config::open_bundle(text));
+    const bool delivered = try_change(files, [&](Change& change) {
+      if (change.fleet.decoys.empty()) {
+        throw Error(
+            "a bundle needs a decoy; list one with `refractctl decoy survey` or `decoy add`");
+      }
+      change.bundle_life = std::chrono::days(days->as<int>());
+    });
+    print(published(files).value());
     fmt::print("Give users {}, and the publisher's fingerprint by another way.\n",
                files.bundle_path().string());
-    require_delivered(deliver(files, fleet));
+    require_delivered(delivered);
   });
 }
 

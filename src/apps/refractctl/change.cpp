@@ -3,23 +3,155 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
-
 namespace {
 
-std::string stopped(std::string_view fleet, const std::string& file) {
-  config::FleetText text(fleet, file);
-  text.set("station", {"handoffs", "false"});
-  return text.text();
+using io::FleetFiles;
+
+bool lists(const std::vector<uint8_t>& keys, uint8_t id) {
+  return std::ranges::count(keys, id) > 0;
+}
+
+// Before the folder's first state, its last fleet file tells.
+std::vector<uint8_t> live_keys(const FleetFiles& files, const State& last) {
+  if (!last.id.empty() || !exists(files.resolve(kSentName))) {
+    return last.keys;
+  }
+  std::vector<uint8_t> keys = FleetFiles(files.resolve(kSentName)).fleet().keys;
+  std::erase_if(keys,
+                [&](uint8_t id) { return !exists(files.key_path(fmt::format("tag-{}", id))); });
+  return keys;
+}
+
+// Users depend on the station keys, so none is dropped or exchanged by the way.
+void note_keys(const FleetFiles& files, const Change& change, Release& release) {
+  State& state = release.state;
+  for (const uint8_t id : live_keys(files, change.last)) {
+    // A rotation that was cut short before its bundle has given its key to nobody.
+    const bool is_unused =
+        change.last.keys.size() == 2 && id == change.last.keys[1] && id != change.last.bundle_key;
+    if (!lists(release.fleet.keys, id) && !is_unused) {
+      if (!change.retires) {
+        throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
+      }
+      state.retired.insert(id);
+    }
+  }
+  state.keys = release.fleet.keys;
+  std::erase_if(state.retired, [&](uint8_t id) { return lists(state.keys, id); });
+  for (const auto& [name, hash] : change.last.files) {
+    const bool is_half = name.starts_with("keys/tag-") || name.starts_with("keys/relay-");
+    if (is_half && state.files.contains(name) && state.files.at(name) != hash) {
+      throw Error("{} is not the key that the nodes were given; run `refractctl recover`", name);
+    }
+  }
+}
+
+struct Prepared {
+  Release release;
+  std::vector<io::FileWrite> writes;
+  bool signs = false;
+  // The bundle has the older of two keys.
+  bool holds_back = false;
+};
+
+// A bundle gets a new key only once every node has that: a user behind a tap that lacks it would be
+// locked out.
+Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
+  const std::string name = files.fleet_path().string();
+  Prepared next{{change.last, change.last_switch(files), change.text.text()}};
+  Release& release = next.release;
+  State& state = release.state;
+  config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
+  if (fleet.handoffs == release.last_switch.stopped) {
+    // False is an order to stop, unless the nodes have been started since it was written.
+    if (!fleet.handoffs && !Switch::of(files).stopped) {
+      release.last_switch = release.last_switch.then(true);
+    } else {
+      fleet.handoffs = !fleet.handoffs;
+      release.fleet_text = with_handoffs(release.fleet_text, fleet.handoffs, name);
+      fmt::print("Handoffs stay {}, as the last `refractctl {}` left them.\n",
+                 fleet.handoffs ? "on" : "off", fleet.handoffs ? "start" : "stop");
+    }
+  }
+
+  const uint8_t given = given_key(files, state).value_or(fleet.keys.front());
+  const uint8_t key = nodes_have_keys || !lists(fleet.keys, given) ? fleet.keys.back() : given;
+  next.holds_back = key != fleet.keys.back();
+  const config::Bundle station = check_fleet(files, fleet, key, state.sound);
+  Contents changed = change.files;
+  if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
+    changed[FleetFiles::kBundleName] = bundle;
+    next.signs = true;
+  }
+  release.files = gather(files, fleet, changed);
+
+  state.files = {
+      {FleetFiles::kFleetName, io::content_hash(with_handoffs(release.fleet_text, true))}};
+  for (const File& file : release.files) {
+    state.files[file.name] = file.hash;
+    if (file.name == FleetFiles::kBundleName) {
+      const config::Bundle bundle = config::open_bundle(file.content);
+      state.serial = std::max(state.serial, bundle.serial);
+      state.bundle_key = bundle.station_key;
+    }
+  }
+  note_keys(files, change, release);
+  for (const config::Fleet* listing : {&change.fleet, &std::as_const(fleet)}) {
+    for (const config::Node& node : listing->nodes()) {
+      state.last_id = std::max<unsigned>(state.last_id, node.id);
+    }
+  }
+  if (state != change.last) {
+    state.advance(files);
+  }
+
+  // Cut short anywhere, this leaves a folder that the next command checks and sends. The state
+  // comes first, so that it knows of every bundle, and the bundle last, after the key that it
+  // names.
+  const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
+    if (files.read(file) != content) {
+      next.writes.push_back(files.to_write(file, content));
+    }
+  };
+  write(FleetFiles::kStateName, state.text());
+  write(FleetFiles::kFleetName, release.fleet_text);
+  if (release.last_switch != Switch()) {
+    write(FleetFiles::kSwitchName, release.last_switch.text());
+  }
+  write(kSentName, release.fleet_text);
+  for (const auto& [file, content] : changed) {
+    write(file, content);
+  }
+  return next;
+}
+
+Prepared save(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
+  Prepared next;
+  try {
+    next = prepare(files, change, nodes_have_keys);
+  } catch (const Error& error) {
+    throw Error("nothing was changed: {}", error.what());
+  }
+  io::write_files(next.writes);
+  if (next.signs) {
+    fmt::print("Signed a new {}.\n", files.bundle_path().string());
+  }
+  return next;
+}
+
+Change begin(const FleetFiles& files, std::vector<Holding> nodes) {
+  const std::string name = files.fleet_path().string();
+  const std::string text = io::read_text(files.fleet_path());
+  return {config::parse_fleet(text, name), read_state(files), std::move(nodes), {text, name}};
 }
 
 }  // namespace
 
-FolderLock::FolderLock(const io::FleetFiles& files, const std::function<void()>& before_waiting)
+FolderLock::FolderLock(const FleetFiles& files, const std::function<void()>& before_waiting)
     : folder_(open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC)) {
   if (flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
     before_waiting();
@@ -27,52 +159,62 @@ FolderLock::FolderLock(const io::FleetFiles& files, const std::function<void()>&
   }
 }
 
-bool try_change(const io::FleetFiles& files, const Edit& edit) {
+Switch Change::last_switch(const FleetFiles& folder) const {
+  Switch latest = Switch::of(folder);
+  for (const Holding& held : nodes) {
+    latest = std::max(latest, held.last_switch);
+  }
+  return latest;
+}
+
+void require_current(const State& state, const config::Fleet& fleet,
+                     const std::vector<Holding>& nodes) {
+  for (const Holding& held : nodes) {
+    if (!state.follows(held.state)) {
+      throw Error(
+          "nothing was changed: {} holds a change that this folder has not seen, as after a "
+          "restore; run `refractctl recover`",
+          held.node.name);
+    }
+    // One that has no state can still be seen to have a key of its own.
+    const uint8_t key = held.fleet.value_or(fleet).keys.back();
+    if (held.state.empty() && !lists(fleet.keys, key) && !lists(state.keys, key) &&
+        !state.retired.contains(key)) {
+      throw Error(
+          "nothing was changed: {0} has station key {1}, and this folder has not; if the folder is "
+          "the older, copy in a relay's files and a tap's keys, and if not, stop {0} and export it "
+          "again",
+          held.node.name, key);
+    }
+  }
+}
+
+bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving) {
   const FolderLock lock(files);
-  const std::string name = files.fleet_path().string();
-  const config::Fleet before = files.fleet();
-  config::FleetText text(io::read_text(files.fleet_path()), name);
-  edit(text, before);
-  config::Fleet fleet;
-  std::optional<std::string> bundle;
-  try {
-    fleet = config::parse_fleet(text.text(), name);
-    bundle = renewed_bundle(files, check_fleet(files, fleet, before));
-  } catch (const Error& error) {
-    throw Error("nothing was changed: {}", error.what());
+  std::vector<config::Node> staying = files.fleet().nodes();
+  std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
+  Change change = begin(files, visit(files, staying));
+  require_current(change.last, change.fleet, change.nodes);
+  edit(change);
+  Prepared saved = save(files, change, false);
+  bool delivered = deliver(files, saved.release);
+  if (saved.holds_back && delivered) {
+    saved = save(files, begin(files, change.nodes), true);
+    delivered = deliver(files, saved.release);
   }
-  io::write_file(files.fleet_path(), text.text());
-  files.remove_retired_keys(fleet);
-  save_bundle(files, bundle);
-  return deliver(files, fleet);
+  for (const uint8_t id : saved.release.state.retired) {
+    files.remove_station_key(id);
+  }
+  return delivered;
 }
 
-void stop_handoffs(const io::FleetFiles& files) {
-  const auto stop_nodes = [&] {
-    return edit_on_nodes(files,
-                         [](std::string_view fleet) { return stopped(fleet, "its fleet file"); });
-  };
-  // The command that holds the folder may be slow, and may then start them again.
-  const FolderLock lock(files, stop_nodes);
-  const bool all = stop_nodes();
-  try {
-    io::write_file(files.fleet_path(),
-                   stopped(io::read_text(files.fleet_path()), files.fleet_path().string()));
-  } catch (const Error& error) {
-    throw Error("{} stopped, but the next `apply` would start them again: {}",
-                all ? "the nodes have" : "some nodes have", error.what());
-  }
-  require_delivered(all);
-}
-
-void change_fleet(const io::FleetFiles& files, const Edit& edit) {
+void change_fleet(const FleetFiles& files, const Edit& edit) {
   require_delivered(try_change(files, edit));
 }
 
-void change_setting(const io::FleetFiles& files, std::string_view target,
+void change_setting(const FleetFiles& files, std::string_view target,
                     const config::FleetText::Setting& setting) {
-  change_fleet(files,
-               [&](config::FleetText& text, const config::Fleet&) { text.set(target, setting); });
+  change_fleet(files, [&](Change& change) { change.text.set(target, setting); });
 }
 
 }  // namespace refract::ctl

@@ -1,10 +1,12 @@
 #pragma once
 
+// The one way in which the operator's folder changes, and with it the nodes.
+
 #include <functional>
 
+#include "apps/refractctl/delivery.hpp"
 #include "config/fleet_text.hpp"
 #include "io/station/descriptor.hpp"
-#include "io/station/fleet_files.hpp"
 
 namespace refract::ctl {
 
@@ -19,19 +21,39 @@ class FolderLock {
   io::Descriptor folder_;
 };
 
-using Edit = std::function<void(config::FleetText&, const config::Fleet&)>;
+struct Change {
+  // As things were.
+  const config::Fleet fleet;
+  const State last;
+  const std::vector<Holding> nodes;
 
-// Edits the fleet file if the result is valid, and leaves it alone if not. Then it renews the
-// bundle and sends the change to the nodes. Returns false if one of them did not take it.
-[[nodiscard]] bool try_change(const io::FleetFiles& files, const Edit& edit);
+  // As they shall be.
+  config::FleetText text;
+  Contents files;
+  // Has a bundle signed, even if it says nothing new.
+  std::optional<std::chrono::days> bundle_life;
+  // Without this, no station key leaves the fleet file.
+  bool retires = false;
 
-// Has every node stop handoffs in the fleet file that it runs, and then notes that in ours. So no
-// flaw in our folder can hold it up.
-void stop_handoffs(const io::FleetFiles& files);
+  // The latest order to stop or to start that the folder or a node knows of.
+  [[nodiscard]] Switch last_switch(const io::FleetFiles& folder) const;
+};
+
+using Edit = std::function<void(Change&)>;
+
+// Makes the change if the result is valid and no node is ahead of the folder, and else leaves all
+// as it is. Then it renews the bundle and sends everything to the nodes. Returns false if one of
+// them did not take it. A node that is `leaving` has no say: it may have been stolen.
+[[nodiscard]] bool try_change(const io::FleetFiles& files, const Edit& edit,
+                              std::string_view leaving = "");
 
 // These throw Error instead.
 void change_fleet(const io::FleetFiles& files, const Edit& edit);
 void change_setting(const io::FleetFiles& files, std::string_view target,
                     const config::FleetText::Setting& setting);
+
+// Throws Error if one of the nodes holds what the folder has not seen.
+void require_current(const State& state, const config::Fleet& fleet,
+                     const std::vector<Holding>& nodes);
 
 }  // namespace refract::ctl

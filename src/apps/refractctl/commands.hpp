@@ -11,6 +11,8 @@ namespace refract::ctl {
 io::FleetFiles fleet_files(const CLI::App& command);
 
 void add_station(CLI::App& app);
+void add_keys(CLI::App& app);
+void add_recover(CLI::App& app);
 void add_nodes(CLI::App& app);
 void add_decoys(CLI::App& app);
 void add_decoy_check(CLI::App& app);

@@ -60,7 +60,7 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
     }
     addresses.push_back(*address);
   }
-  return addresses.empty() ? io::addresses_of(options.host) : addresses;
+  return addresses.empty() ? io::addresses_of(options.host).to_check : addresses;
 }
 
 void check(const io::FleetFiles& files, Options options) {

@@ -28,22 +28,40 @@ struct Options : SurveyOptions {
 
 struct Job {
   std::string host;
-  // Null unless it is listed.
-  const config::Decoy* listed = nullptr;
+  // Its table and its record when the survey began.
+  std::optional<config::Decoy> table;
+  std::optional<std::string> record;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
 
+  [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
   [[nodiscard]] bool moved() const {
-    return listed != nullptr && found &&
-           (listed->addresses != found->addresses || listed->port != found->record.port);
+    return table && found &&
+           (table->addresses != found->addresses || table->port != found->record.port);
   }
   [[nodiscard]] std::vector<std::string> addresses() const {
     std::vector<std::string> texts(found->addresses.size());
     std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
     return texts;
   }
-  [[nodiscard]] bool failed() const { return listed != nullptr && !found; }
+  [[nodiscard]] bool failed() const { return listed() && !found; }
 };
+
+Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
+  const config::Decoy* table = fleet.find_decoy(host);
+  return {host, table != nullptr ? std::optional(*table) : std::nullopt,
+          files.read(record_name(host))};
+}
+
+// A survey takes minutes, in which somebody may have given the site other orders.
+bool is_overtaken(const Job& job, const Job& now) {
+  const auto orders = [](const Job& of) {
+    const config::Decoy table = of.table.value_or(config::Decoy());
+    return std::tuple(of.record, of.listed(), table.opted_out, table.addresses, table.port,
+                      table.profile);
+  };
+  return orders(job) != orders(now);
+}
 
 // People paste addresses from a browser.
 std::string host_in(std::string_view word) {
@@ -91,7 +109,7 @@ std::vector<std::string> hosts_to_survey(const io::FleetFiles& files, const Opti
   std::ranges::for_each(options.hosts, add);
   if (!options.file.empty()) {
     read_names(options.file, add);
-  } else if (const io::Path folder = record_path(files, "").parent_path();
+  } else if (const io::Path folder = files.resolve(record_name("")).parent_path();
              hosts.empty() && exists(folder)) {
     for (const io::Path& record : std::filesystem::directory_iterator(folder)) {
       if (record.extension() == ".json") {
@@ -113,70 +131,77 @@ void report(const Job& job, std::string_view verdict, const std::string& detail)
   std::fflush(stdout);
 }
 
-void run(Job& job, const io::FleetFiles& files, const Examiner& examiner, SurveyOptions options,
-         bool by_name) try {
+void run(Job& job, const Examiner& examiner, SurveyOptions options, bool by_name) try {
   std::optional<SiteRecord> record;
-  if (const io::Path path = record_path(files, job.host); exists(path)) {
-    record = nlohmann::json::parse(io::read_text(path)).get<SiteRecord>();
+  if (job.record) {
+    record = nlohmann::json::parse(*job.record).get<SiteRecord>();
   }
   if (!by_name) {
     options.port = record.value().port;
     options.cookie_bytes = record.value().cookie_bytes;
   }
-  job.found =
-      survey_site(examiner, job.host, options, job.listed != nullptr ? record : std::nullopt);
+  job.found = survey_site(examiner, job.host, options, job.table ? record : std::nullopt,
+                          job.table.value_or(config::Decoy()).addresses);
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
                                 learned ? "; " : "")
                   : "";
   report(job,
-         job.listed == nullptr ? "learned"
-         : learned             ? "relearned"
-         : job.moved()         ? "moved"
-                               : "unchanged",
+         !job.table      ? "learned"
+         : !job.listed() ? "relisted"
+         : learned       ? "relearned"
+         : job.moved()   ? "moved"
+                         : "unchanged",
          move + job.found->news);
 } catch (const std::exception& error) {
-  report(job, job.listed != nullptr ? "failed" : "refused", error.what());
+  report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
-void save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
-  const bool delivered =
-      try_change(files, [&](config::FleetText& text, const config::Fleet& fleet) {
-        for (const Job& job : jobs) {
-          // A survey takes minutes, in which somebody may have unlisted the site.
-          const bool listed = std::ranges::count(fleet.decoys, job.host, &config::Decoy::name) > 0;
-          if (job.failed() && listed && may_unlist) {
-            text.remove("decoy", job.host);
-            report(job, "unlisted", "");
-          } else if (job.found && listed == (job.listed != nullptr) &&
-                     (job.moved() || !job.found->profile.empty())) {
-            list_decoy(files, text, fleet,
-                       {job.host, job.addresses(), std::string(as_text(job.found->profile)),
-                        std::to_string(job.found->record.port)});
-          }
-        }
-      });
-  for (const Job& job : jobs) {
-    if (job.found && !job.found->profile.empty()) {
-      io::write_file(record_path(files, job.host),
-                     nlohmann::json(job.found->record)
-                         .dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
-    }
+// Returns false if the job's findings had to be dropped.
+bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_unlist) {
+  if (is_overtaken(job, job_for(files, change.fleet, job.host))) {
+    report(job, "skipped", "another command changed it meanwhile");
+    return false;
   }
+  if (job.failed() && may_unlist) {
+    change.text.set(job.host, {"unlisted", "true"});
+    report(job, "unlisted", "");
+  } else if (job.found && (!job.listed() || job.moved() || !job.found->profile.empty())) {
+    list_decoy(files, change,
+               {job.host, job.addresses(), std::string(as_text(job.found->profile)),
+                std::to_string(job.found->record.port)});
+    change.files[record_name(job.host)] =
+        nlohmann::json(job.found->record)
+            .dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+  return true;
+}
+
+// Returns how many jobs were dropped.
+size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
+  size_t dropped = 0;
+  const bool delivered = try_change(files, [&](Change& change) {
+    for (const Job& job : jobs) {
+      dropped += save(files, change, job, may_unlist) ? 0 : 1;
+    }
+  });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
   std::fflush(stdout);
   require_delivered(delivered);
+  return dropped;
 }
 
 void survey(const io::FleetFiles& files, const Options& options) {
-  const config::Fleet fleet = files.fleet();
   const Examiner examiner(files);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
   std::vector<Job> jobs;
-  for (const std::string& host : hosts_to_survey(files, options)) {
-    const auto listed = std::ranges::find(fleet.decoys, host, &config::Decoy::name);
-    jobs.push_back({host, listed == fleet.decoys.end() ? nullptr : &*listed});
+  {
+    const FolderLock lock(files);
+    const config::Fleet fleet = files.fleet();
+    for (const std::string& host : hosts_to_survey(files, options)) {
+      jobs.push_back(job_for(files, fleet, host));
+    }
   }
   io::Browsing::check_host(examiner.persona);
   fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} min.\n", jobs.size(),
@@ -189,7 +214,7 @@ void survey(const io::FleetFiles& files, const Options& options) {
   std::ranges::generate(workers, [&] {
     return std::jthread([&] {
       for (size_t i = next++; i < jobs.size(); i = next++) {
-        run(jobs[i], files, examiner, options, by_name);
+        run(jobs[i], examiner, options, by_name);
       }
     });
   });
@@ -199,7 +224,7 @@ void survey(const io::FleetFiles& files, const Options& options) {
   const size_t working =
       std::ranges::count_if(jobs, [](const Job& job) { return job.found.has_value(); });
   const bool our_fault = failed > working;
-  save(files, jobs, !our_fault);
+  const size_t dropped = save(files, jobs, !our_fault);
   if (our_fault) {
     throw Error(
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
@@ -207,6 +232,10 @@ void survey(const io::FleetFiles& files, const Options& options) {
   }
   if (by_name && working < jobs.size()) {
     throw Error("{} of {} sites cannot be decoys", jobs.size() - working, jobs.size());
+  }
+  if (by_name && dropped > 0) {
+    throw Error("{} of {} sites were changed meanwhile, and left as they are", dropped,
+                jobs.size());
   }
 }
 

@@ -5,9 +5,11 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include <regex>
+
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
-#include "apps/refractctl/site_survey.hpp"
+#include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -35,41 +37,54 @@ std::vector<std::string> profiles_before(const std::string& newest, const config
 }
 
 // A site that is listed or removed by hand is no longer the surveys' to change.
-void forget_survey(const io::FleetFiles& files, std::string_view host) {
-  std::error_code no_such_name;
-  remove(record_path(files, io::Path(config::tidy(host)).filename().string()), no_such_name);
+void forget_survey(Change& change, std::string_view host) {
+  change.files[record_name(io::Path(config::tidy(host)).filename().string())] = std::nullopt;
 }
 
 void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listings) {
-  const bool delivered = try_change(files, [&](FleetText& text, const config::Fleet& fleet) {
+  change_fleet(files, [&](Change& change) {
     for (const Listing& listing : listings) {
       const std::string profile = io::read_file(listing.profile);
       if (profile.empty()) {
         throw Error("nothing was changed: {} is empty", listing.profile.string());
       }
-      list_decoy(files, text, fleet,
+      list_decoy(files, change,
                  {config::tidy(listing.host), listing.addresses, profile, listing.port});
+      forget_survey(change, listing.host);
     }
   });
-  std::ranges::for_each(listings,
-                        [&](const Listing& listing) { forget_survey(files, listing.host); });
-  require_delivered(delivered);
+}
+
+// The columns may come in any order. A rank, a date or a remark looks like neither a name nor an
+// address, and whatever looks like an address has to be one.
+Listing read_row(const std::vector<std::string>& words) {
+  static const std::regex like_address(R"(\d+(\.\d+){2,}.*|[\da-f.:]*::.*|([\da-f]+:){3}.*)",
+                                       std::regex::icase);
+  static const std::regex like_name(R"([\w.-]+\.[a-z][\w-]*\.?)", std::regex::icase);
+  Listing listing;
+  for (const std::string& word : words) {
+    if (word.size() > 253) {
+      continue;
+    }
+    if (IpAddress::parse(word)) {
+      listing.addresses.push_back(word);
+    } else if (std::regex_match(word, like_name)) {
+      listing.host = listing.host.empty() ? config::tidy(word) : listing.host;
+    } else if (std::regex_match(word, like_address)) {
+      throw Error("\"{}\" is not an address", word);
+    }
+  }
+  if (listing.host.empty() || listing.addresses.empty()) {
+    throw Error("expected a host name and its addresses");
+  }
+  return listing;
 }
 
 std::vector<Listing> read_list(const io::Path& path) {
   std::vector<Listing> listings;
   read_lines(path, [&](const std::vector<std::string>& words) {
-    if (words.size() < 2) {
-      throw Error("expected a host name and its addresses");
-    }
-    for (const std::string& word : std::span(words).subspan(1)) {
-      if (!IpAddress::parse(word)) {
-        throw Error("\"{}\" is not an address", word);
-      }
-    }
-    const std::string host = config::tidy(words[0]);
-    listings.push_back(
-        {host, {words.begin() + 1, words.end()}, path.parent_path() / (host + ".profile")});
+    Listing& listing = listings.emplace_back(read_row(words));
+    listing.profile = path.parent_path() / (listing.host + ".profile");
   });
   if (listings.empty()) {
     throw Error("{} lists no decoy", path.string());
@@ -78,33 +93,40 @@ std::vector<Listing> read_list(const io::Path& path) {
 }
 
 void remove_decoy(const io::FleetFiles& files, const std::string& host) {
-  const bool surveyed = exists(record_path(files, config::tidy(host)));
-  const bool delivered = try_change(files, [&](FleetText& text, const config::Fleet& fleet) {
-    // A survey may have unlisted it for now.
-    if (!surveyed ||
-        std::ranges::count(fleet.decoys, config::tidy(host), &config::Decoy::name) +
-                std::ranges::count(fleet.opted_out, config::tidy(host), &config::Decoy::name) >
-            0) {
-      text.remove("decoy", host);
+  change_fleet(files, [&](Change& change) {
+    // A site can be in the surveys' care and have no table.
+    if (change.fleet.find_decoy(host) != nullptr ||
+        !exists(files.resolve(record_name(config::tidy(host))))) {
+      change.text.remove("decoy", host);
     }
-    if (exists(files.bundle_path()) && !fleet.decoys.empty() &&
-        config::parse_fleet(text.text(), "").decoys.empty()) {
+    if (given_key(files, change.last) && !change.fleet.decoys.empty() &&
+        config::parse_fleet(change.text.text(), "").decoys.empty()) {
       throw Error(
           "nothing was changed: it is the last decoy; add another first, or run `refractctl stop`");
     }
+    forget_survey(change, host);
   });
-  forget_survey(files, host);
-  require_delivered(delivered);
+}
+
+void opt_out(const io::FleetFiles& files, const std::string& host) {
+  change_fleet(files, [&](Change& change) {
+    if (const config::Decoy* known = change.fleet.find_decoy(host)) {
+      change.text.set(known->name, {"opted_out", "true"});
+    } else {
+      change.text.add("decoy",
+                      {{"name", config::quoted_value(config::tidy(host))}, {"opted_out", "true"}});
+    }
+    forget_survey(change, host);
+  });
 }
 
 }  // namespace
 
-void list_decoy(const io::FleetFiles& files, FleetText& text, const config::Fleet& fleet,
-                const NewDecoy& decoy) {
-  if (std::ranges::count(fleet.opted_out, decoy.host, &config::Decoy::name) > 0) {
+void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy) {
+  const config::Decoy* old = change.fleet.find_decoy(decoy.host);
+  if (old != nullptr && old->opted_out) {
     throw Error("nothing was changed: {} has opted out", decoy.host);
   }
-  const auto old = std::ranges::find(fleet.decoys, decoy.host, &config::Decoy::name);
   std::vector<FleetText::Setting> settings{{"name", config::quoted_value(decoy.host)},
                                            {"addresses", config::quoted_list(decoy.addresses)}};
   if (!decoy.profile.empty()) {
@@ -113,21 +135,25 @@ void list_decoy(const io::FleetFiles& files, FleetText& text, const config::Flee
     const std::string path = fmt::format("profiles/{}.profile", to_hex(ByteView(hash).first(8)));
     io::write_file(files.resolve(path), decoy.profile);
     settings.emplace_back("profile", config::quoted_value(path));
-    if (old == fleet.decoys.end() || old->profile != path) {
+    if (old == nullptr || old->profile != path) {
       settings.emplace_back("learned", std::to_string(io::wall_now().time_since_epoch() / 1s));
     }
-    if (old != fleet.decoys.end()) {
+    if (old != nullptr) {
       settings.emplace_back("earlier_profiles", config::quoted_list(profiles_before(path, *old)));
     }
   }
   if (!decoy.port.empty()) {
     settings.emplace_back("port", config::typed_value(decoy.port));
   }
-  if (old == fleet.decoys.end()) {
-    text.add("decoy", settings);
-  } else {
-    std::ranges::for_each(settings, [&](const auto& setting) { text.set(decoy.host, setting); });
+  if (old == nullptr) {
+    change.text.add("decoy", settings);
+    return;
   }
+  if (old->unlisted) {
+    settings.emplace_back("unlisted", "false");
+  }
+  std::ranges::for_each(settings,
+                        [&](const auto& setting) { change.text.set(old->name, setting); });
 }
 
 void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle) {
@@ -174,12 +200,10 @@ void add_decoys(CLI::App& app) {
   const CLI::Option* removed = remove->add_option("HOST")->required();
   remove->callback([=] { remove_decoy(fleet_files(*remove), removed->as<std::string>()); });
 
-  CLI::App* opt_out =
+  CLI::App* opting_out =
       decoy->add_subcommand("opt-out", "Stop using a site, and refuse to list it again");
-  const CLI::Option* site = opt_out->add_option("HOST")->required();
-  opt_out->callback([=] {
-    change_setting(fleet_files(*opt_out), site->as<std::string>(), {"opted_out", "true"});
-  });
+  const CLI::Option* site = opting_out->add_option("HOST")->required();
+  opting_out->callback([=] { opt_out(fleet_files(*opting_out), site->as<std::string>()); });
 }
 
 }  // namespace refract::ctl

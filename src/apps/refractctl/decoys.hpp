@@ -12,9 +12,8 @@ struct NewDecoy {
   std::string port;
 };
 
-// Lists a decoy, or changes a listed one. Throws Error if it has opted out.
-void list_decoy(const io::FleetFiles& files, config::FleetText& text, const config::Fleet& fleet,
-                const NewDecoy& decoy);
+// Lists a decoy, or changes one that the fleet file has. Throws Error if it has opted out.
+void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy);
 
 // Calls `handle` with the words of each line that has any. An Error gets the line's number.
 void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle);

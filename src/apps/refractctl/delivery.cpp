@@ -1,166 +1,145 @@
 #include "apps/refractctl/delivery.hpp"
 
-#include <future>
-#include <set>
+#include <absl/strings/str_join.h>
 
-#include "io/station/daemon.hpp"
+#include <future>
+
 #include "wire/error.hpp"
 
 namespace refract::ctl {
 namespace {
 
+using io::FleetFiles;
 using io::Json;
+using Files = std::vector<const File*>;
 
-struct File {
-  std::string name;
-  std::string content;
-  bool is_profile = false;
-  std::string hash = io::content_hash(content);
-};
+// A node replaces files in this order, and can start after a power cut at any point. Its state's id
+// is never older than its keys, and its bundle never newer.
+enum class Turn : uint8_t { kProfile, kState, kKey, kSwitch, kFleet, kBundle };
 
-// The files of every tap, or of every relay. The fleet file comes last, since it names the rest.
-std::vector<File> files_for(const io::FleetFiles& files, const config::Fleet& fleet, bool relay) {
-  std::vector<std::string> names{"keys/backplane.key"};
-  for (const uint8_t id : fleet.keys) {
-    names.push_back(fmt::format("keys/{}-{}.key", relay ? "relay" : "tag", id));
-  }
-  if (relay) {
-    for (const config::Decoy& decoy : fleet.decoys) {
-      names.push_back(decoy.profile);
-      std::ranges::copy(decoy.earlier_profiles, std::back_inserter(names));
+Turn turn_of(const File* file) {
+  static const std::map<std::string, Turn> turns{{FleetFiles::kStateName, Turn::kState},
+                                                 {FleetFiles::kSwitchName, Turn::kSwitch},
+                                                 {FleetFiles::kFleetName, Turn::kFleet},
+                                                 {FleetFiles::kBundleName, Turn::kBundle}};
+  const auto found = turns.find(file->name);
+  return found != turns.end()              ? found->second
+         : file->name.starts_with("keys/") ? Turn::kKey
+                                           : Turn::kProfile;
+}
+
+Files files_for(bool relay, const std::vector<File>& by_kind, const std::vector<File>& own) {
+  Files list;
+  for (const File& file : by_kind) {
+    if (goes_to(relay, file.name)) {
+      list.push_back(&file);
     }
-    if (exists(files.bundle_path())) {
-      names.push_back(files.bundle_path().filename());
-    }
   }
-  std::vector<File> list;
-  list.reserve(names.size() + 1);
-  for (const std::string& name : names) {
-    list.push_back({name, io::read_file(files.resolve(name)),
-                    !name.starts_with("keys/") && name != files.bundle_path().filename()});
-  }
-  list.push_back({std::string(io::FleetFiles::kFleetName), io::read_file(files.fleet_path())});
+  std::ranges::transform(own, std::back_inserter(list), [](const File& file) { return &file; });
+  std::ranges::sort(list, {}, turn_of);
   return list;
 }
 
-using Files = std::vector<const File*>;
-
 // Returns the names of the files that the node lacks. If there are none, it has taken the change.
-std::set<std::string> offer(const io::FleetFiles& files, const config::Node& node,
-                            const Files& list, const std::set<std::string>& with_content) {
-  Json request{{"challenge", ask(files, node, Json::object()).at("challenge")}};
+std::set<std::string> offer(const FleetFiles& files, const Holding& held,
+                            const std::vector<std::string>& after, const Files& list,
+                            const std::set<std::string>& with_content) {
+  Json request{{"challenge", held.challenge}, {"after", after}};
   for (const File* file : list) {
     request["files"].push_back({{"name", file->name}, {"hash", file->hash}});
     if (with_content.contains(file->name)) {
       request["files"].back()["content"] = Json::binary(to_bytes(as_bytes(file->content)));
     }
   }
-  return ask(files, node, request).at("needed");
+  return ask(files, held.node, request).at("needed");
 }
 
-// Profiles that would not fit in one message go ahead of the fleet file that names them.
-void send(const io::FleetFiles& files, const config::Node& node, const std::vector<File>& list) {
-  constexpr size_t kBatchBytes = 16 << 20;
-  Files all;
-  std::ranges::transform(list, std::back_inserter(all), [](const File& file) { return &file; });
-  std::set<std::string> needed = offer(files, node, all, {});
-  if (needed.empty()) {
-    return;
+// Only `start` undoes a stop, also one that was made in the node's own file.
+std::vector<File> own_files(const Release& release, const Holding& held) {
+  const Switch order = std::max(release.last_switch, held.last_switch);
+  const bool stopped_there = held.fleet && !held.fleet->handoffs && !held.last_switch.stopped;
+  const bool on = !order.stopped && !stopped_there;
+  if (!on && !order.stopped) {
+    fmt::print("{} stays stopped until you run `refractctl start`.\n", held.node.name);
   }
+  std::vector<File> list{
+      {FleetFiles::kStateName, release.state.text()},
+      {FleetFiles::kFleetName,
+       on == release.fleet.handoffs ? release.fleet_text : with_handoffs(release.fleet_text, on)}};
+  if (order != Switch()) {
+    list.push_back({FleetFiles::kSwitchName, order.text()});
+  }
+  return list;
+}
+
+void send(const FleetFiles& files, const Release& release, Holding& held) {
+  constexpr size_t kBatchBytes = 16 << 20;
+  const std::vector<std::string> after = release.state.lineage();
+  const std::vector<File> own = own_files(release, held);
+  const Files all = files_for(release.fleet.is_relay(held.node), release.files, own);
+  const std::set<std::string> needed = offer(files, held, after, all, {});
+  // Profiles that would not fit in one message go ahead of the fleet file that names them.
+  bool went_ahead = false;
   Files batch;
   size_t size = 0;
-  for (const File& file : list) {
-    if (file.is_profile && needed.contains(file.name)) {
-      batch.push_back(&file);
-      size += file.content.size();
+  for (const File* file : all) {
+    if (turn_of(file) == Turn::kProfile && needed.contains(file->name)) {
+      batch.push_back(file);
+      size += file->content.size();
     }
     if (size > kBatchBytes) {
-      offer(files, node, batch, needed);
-      std::ranges::for_each(std::exchange(batch, {}),
-                            [&](const File* sent) { needed.erase(sent->name); });
+      offer(files, held, after, std::exchange(batch, {}), needed);
+      held = look_at(files, held.node);
       size = 0;
+      went_ahead = true;
     }
   }
-  if (!offer(files, node, all, needed).empty()) {
+  const std::vector<File> latest = went_ahead ? own_files(release, held) : own;
+  const Files rest = files_for(release.fleet.is_relay(held.node), release.files, latest);
+  const std::set<std::string> left = went_ahead ? offer(files, held, after, rest, {}) : needed;
+  if (!left.empty() && !offer(files, held, after, rest, left).empty()) {
     throw Error("its files changed meanwhile; apply again");
-  }
-}
-
-// Does it for each exported node at once, and names those for which it failed.
-template <typename Nodes>
-bool on_each(const io::FleetFiles& files, const Nodes& nodes,
-             const std::function<void(const config::Node&)>& change) {
-  std::vector<std::pair<std::string, std::future<void>>> sends;
-  for (const config::Node& node : nodes) {
-    if (files.exported(node)) {
-      sends.emplace_back(node.name, std::async(std::launch::async, [&] { change(node); }));
-    }
-  }
-  bool all = true;
-  for (auto& [name, sent] : sends) {
-    try {
-      sent.get();
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "{} does not have the change: {}\n", name, error.what());
-      all = false;
-    }
-  }
-  return all;
-}
-
-template <typename Nodes>
-bool deliver_to(const io::FleetFiles& files, const Nodes& nodes, const std::vector<File>& list) {
-  return on_each(files, nodes, [&](const config::Node& node) { send(files, node, list); });
-}
-
-// A copy of the fleet file that nodes were last given.
-io::Path sent_path(const io::FleetFiles& files) { return files.resolve(".fleet.sent"); }
-
-std::vector<config::Node> running_nodes(const io::FleetFiles& files) {
-  try {
-    return files.fleet().nodes();
-  } catch (const Error&) {
-    if (!exists(sent_path(files))) {
-      throw;
-    }
-    return io::FleetFiles(sent_path(files)).fleet().nodes();
   }
 }
 
 }  // namespace
 
-Json ask(const io::FleetFiles& files, const config::Node& node, const Json& request) {
-  if (!files.exported(node)) {
-    throw Error("not set up; run `refractctl export {} FOLDER`", node.name);
+std::vector<File> gather(const FleetFiles& files, const config::Fleet& fleet,
+                         const Contents& changed) {
+  std::set<std::string> names{FleetFiles::key_file("backplane")};
+  for (const uint8_t id : fleet.keys) {
+    names.insert(FleetFiles::key_file(fmt::format("tag-{}", id)));
+    names.insert(FleetFiles::key_file(fmt::format("relay-{}", id)));
   }
-  return io::ask_node(node, files.key(io::FleetFiles::node_key(node)), request);
-}
-
-void export_node(const io::FleetFiles& files, std::string_view name, const io::Path& folder) {
-  const config::Fleet fleet = files.fleet();
-  const config::Node node = fleet.node(name);
-  const io::Path key = files.key_path(io::FleetFiles::node_key(node));
-  files.make_key(io::FleetFiles::node_key(node));
-  std::vector<File> list = files_for(files, fleet, fleet.is_relay(node));
-  list.push_back({"keys" / key.filename(), io::read_file(key)});
-  for (const File& file : list) {
-    io::write_file(folder / file.name, file.content, io::FleetFiles::access(file.name));
+  std::vector<std::string> optional{FleetFiles::kBundleName};
+  for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      names.insert(decoy.profile);
+      names.insert(decoy.earlier_profiles.begin(), decoy.earlier_profiles.end());
+      optional.push_back(record_name(decoy.name));
+    }
   }
+  for (const std::string& name : optional) {
+    if (changed.contains(name) ? changed.at(name).has_value() : exists(files.resolve(name))) {
+      names.insert(name);
+    }
+  }
+  std::vector<File> list;
+  list.reserve(names.size());
+  for (const std::string& name : names) {
+    list.push_back({name, changed.contains(name) ? changed.at(name).value()
+                                                 : io::read_file(files.resolve(name))});
+  }
+  return list;
 }
 
-bool deliver(const io::FleetFiles& files, const config::Fleet& fleet) {
-  io::write_file(sent_path(files), io::read_file(files.fleet_path()));
-  const bool taps = deliver_to(files, fleet.taps, files_for(files, fleet, false));
-  const bool relays = deliver_to(files, fleet.relays, files_for(files, fleet, true));
-  return taps && relays;
-}
-
-bool edit_on_nodes(const io::FleetFiles& files,
-                   const std::function<std::string(std::string_view)>& edit) {
-  return on_each(files, running_nodes(files), [&](const config::Node& node) {
-    const std::string held = ask(files, node, {{"show", "fleet"}}).at("text");
-    send(files, node, {{std::string(io::FleetFiles::kFleetName), edit(held)}});
-  });
+bool deliver(const FleetFiles& files, const Release& release) {
+  const config::Fleet& fleet = release.fleet;
+  const Visit send_all = [&](Holding& held) { send(files, release, held); };
+  std::vector<Holding> nodes = visit(files, {fleet.taps.begin(), fleet.taps.end()}, send_all);
+  std::ranges::move(visit(files, {fleet.relays.begin(), fleet.relays.end()}, send_all),
+                    std::back_inserter(nodes));
+  return report_failures(files, nodes);
 }
 
 void require_delivered(bool delivered) {
@@ -169,6 +148,62 @@ void require_delivered(bool delivered) {
         "the change is saved, but not every node has it; run `refractctl apply` when they are "
         "back");
   }
+}
+
+void send_switch(const FleetFiles& files, const Holding& held, const Switch& order) {
+  const File note{FleetFiles::kSwitchName, order.text()};
+  const File fleet{FleetFiles::kFleetName,
+                   with_handoffs(held.fleet_text, !order.stopped, "its fleet file")};
+  offer(files, held, {held.state}, {&note, &fleet}, {note.name, fleet.name});
+}
+
+bool report_failures(const FleetFiles& files, const std::vector<Holding>& nodes,
+                     std::string_view verdict) {
+  const auto has_key = [&](const Holding& held) { return files.exported(held.node); };
+  // A folder with no node key at all has not been given the backplane to speak on.
+  const bool may_ask = std::ranges::any_of(nodes, has_key);
+  std::vector<std::future<bool>> counts(nodes.size());
+  std::ranges::transform(nodes, counts.begin(), [&](const Holding& held) {
+    return std::async(std::launch::async, [&] {
+      return held.failure && (has_key(held) || (may_ask && io::takes_orders(held.node)));
+    });
+  });
+  bool all = true;
+  std::vector<std::string> keyless;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (counts[i].get()) {
+      fmt::print(stderr, "{} {}: {}\n", nodes[i].node.name, verdict, nodes[i].failure.value_or(""));
+      all = false;
+    } else if (nodes[i].failure) {
+      keyless.push_back(nodes[i].node.name);
+    }
+  }
+  if (!keyless.empty() && exists(files.bundle_path())) {
+    fmt::print("Left out, for want of a node key: {}.\n", absl::StrJoin(keyless, ", "));
+  }
+  return all;
+}
+
+void export_node(const FleetFiles& files, std::string_view name, const io::Path& folder) {
+  const config::Fleet fleet = files.fleet();
+  const config::Node node = fleet.node(name);
+  files.make_key(FleetFiles::node_key(node));
+  std::vector<File> own;
+  for (const std::string& file :
+       {FleetFiles::key_file(FleetFiles::node_key(node)), std::string(FleetFiles::kStateName),
+        std::string(FleetFiles::kSwitchName), std::string(FleetFiles::kFleetName)}) {
+    if (const auto content = files.read(file)) {
+      own.push_back({file, *content});
+    }
+  }
+  const std::vector<File> by_kind = gather(files, fleet);
+  const FleetFiles target(folder / FleetFiles::kFleetName);
+  std::vector<io::FileWrite> writes;
+  for (const File* file : files_for(fleet.is_relay(node), by_kind, own)) {
+    writes.push_back(target.to_write(file->name, file->content));
+  }
+  io::write_files(writes);
+  target.remove_retired_keys(fleet);
 }
 
 }  // namespace refract::ctl

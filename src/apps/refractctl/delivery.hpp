@@ -1,24 +1,52 @@
 #pragma once
 
-#include "io/station/control.hpp"
-#include "io/station/fleet_files.hpp"
+#include "apps/refractctl/holding.hpp"
 
 namespace refract::ctl {
 
-// Throws Error if the node was never exported or does not answer.
-io::Json ask(const io::FleetFiles& files, const config::Node& node, const io::Json& request);
+struct File {
+  std::string name;
+  std::string content;
+  std::string hash = io::content_hash(content);
+};
+
+// By name. Nothing stands for a file that is deleted.
+using Contents = std::map<std::string, std::optional<std::string>>;
+
+// A site has a record for as long as surveys look after it, listed or not.
+inline std::string record_name(std::string_view host) {
+  return fmt::format("surveys/{}.json", host);
+}
+
+// All that nodes are sent for this fleet, but for the fleet file: the keys, profiles, records of
+// surveys and bundle. Those in `changed` stand in for the folder's.
+std::vector<File> gather(const io::FleetFiles& files, const config::Fleet& fleet,
+                         const Contents& changed = {});
+
+// What has been checked, and is now sent.
+struct Release {
+  State state;
+  Switch last_switch;
+  std::string fleet_text;
+  config::Fleet fleet;
+  std::vector<File> files;
+};
+
+// Brings every node that takes orders up to date, taps first. Names those that it could not, and
+// then returns false.
+[[nodiscard]] bool deliver(const io::FleetFiles& files, const Release& release);
+// Throws Error if not.
+void require_delivered(bool delivered);
+
+// Stops or starts a node's handoffs in the fleet file that it has, and changes nothing else.
+void send_switch(const io::FleetFiles& files, const Holding& held, const Switch& order);
+
+// Names each node that failed to take an order, and returns whether there was none. A node that the
+// folder has no key for does not count, unless it turns out to take orders.
+[[nodiscard]] bool report_failures(const io::FleetFiles& files, const std::vector<Holding>& nodes,
+                                   std::string_view verdict = "does not have the change");
 
 // Writes all that one node needs, and no key that it does not, into `folder`.
 void export_node(const io::FleetFiles& files, std::string_view name, const io::Path& folder);
-
-// Brings every exported node up to date: taps first, since they have to know a new key before
-// relays hand out the bundle that uses it. Names the nodes that it could not, and then returns
-// false.
-[[nodiscard]] bool deliver(const io::FleetFiles& files, const config::Fleet& fleet);
-// Changes the fleet file that each node has, and nothing else. Returns as deliver() does.
-[[nodiscard]] bool edit_on_nodes(const io::FleetFiles& files,
-                                 const std::function<std::string(std::string_view)>& edit);
-// Throws Error if not.
-void require_delivered(bool delivered);
 
 }  // namespace refract::ctl

@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
       ->envname("REFRACT_FLEET")
       ->default_str("fleet.toml");
   ctl::add_station(app);
+  ctl::add_keys(app);
+  ctl::add_recover(app);
   ctl::add_nodes(app);
   ctl::add_decoys(app);
   ctl::add_decoy_check(app);

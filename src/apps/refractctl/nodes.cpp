@@ -9,6 +9,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -17,43 +18,54 @@ namespace {
 
 using config::FleetText;
 
-// Gaps stay empty, since a reused id would draw its old node's tokens and flows.
-unsigned next_id(const config::Fleet& fleet) {
-  unsigned id = 0;
-  for (const config::Node& node : fleet.nodes()) {
-    id = std::max<unsigned>(id, node.id);
+// A reused id would draw its old node's tokens and flows, so that waits until there is no other.
+unsigned next_id(const Change& change) {
+  std::set<unsigned> taken{0};
+  for (const config::Node& node : change.fleet.nodes()) {
+    taken.insert(node.id);
   }
-  return id + 1;
+  const unsigned next = std::max(*taken.rbegin(), change.last.last_id) + 1;
+  unsigned id = next <= config::kMaxNodeId ? next : 1;
+  while (taken.contains(id)) {
+    ++id;
+  }
+  return id;
+}
+
+std::string key_file_of(const std::string& name) {
+  return io::FleetFiles::key_file(io::FleetFiles::node_key({config::tidy(name)}));
 }
 
 // Each --some-option of `add` becomes the setting some_option.
 void add_node(const CLI::App& add, const std::string& kind) {
   const auto name = add.get_option("NAME")->as<std::string>();
-  const bool delivered =
-      try_change(fleet_files(add), [&](FleetText& text, const config::Fleet& fleet) {
-        std::vector<FleetText::Setting> settings{{"name", config::quoted_value(name)},
-                                                 {"id", std::to_string(next_id(fleet))}};
-        for (const CLI::Option* option : add.get_options()) {
-          if (option->nonpositional() && option->count() > 0) {
-            const std::string key = absl::StrReplaceAll(option->get_lnames().at(0), {{"-", "_"}});
-            const bool list = option->get_expected_max() > 1;
-            settings.emplace_back(key, list ? config::quoted_list(option->results())
-                                            : config::typed_value(option->results().at(0)));
-          }
-        }
-        text.add(kind, settings);
-      });
+  const bool delivered = try_change(fleet_files(add), [&](Change& change) {
+    std::vector<FleetText::Setting> settings{{"name", config::quoted_value(name)},
+                                             {"id", std::to_string(next_id(change))}};
+    for (const CLI::Option* option : add.get_options()) {
+      if (option->nonpositional() && option->count() > 0) {
+        const std::string key = absl::StrReplaceAll(option->get_lnames().at(0), {{"-", "_"}});
+        const bool list = option->get_expected_max() > 1;
+        settings.emplace_back(key, list ? config::quoted_list(option->results())
+                                        : config::typed_value(option->results().at(0)));
+      }
+    }
+    change.text.add(kind, settings);
+    // An earlier node of that name may have left its key, and may have been stolen.
+    change.files[key_file_of(name)] = std::nullopt;
+  });
   fmt::print("Added {0}. Next: `refractctl export {0} FOLDER`, and copy that to its machine.\n",
              name);
   require_delivered(delivered);
 }
 
 void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name) {
-  const io::Path key = files.key_path(io::FleetFiles::node_key(files.fleet().node(name)));
-  const bool delivered =
-      try_change(files, [&](FleetText& text, const config::Fleet&) { text.remove(kind, name); });
-  remove(key);
-  require_delivered(delivered);
+  const std::string leaving = files.fleet().node(name).name;
+  const auto edit = [&](Change& change) {
+    change.text.remove(kind, leaving);
+    change.files[key_file_of(leaving)] = std::nullopt;
+  };
+  require_delivered(try_change(files, edit, leaving));
 }
 
 // Returns the `add` command, for the options that only this kind has.
@@ -73,17 +85,22 @@ CLI::App* add_kind(CLI::App& app, const std::string& kind) {
 }
 
 bool set_draining(const io::FleetFiles& files, const std::string& name, bool draining) {
-  return try_change(files, [&](FleetText& text, const config::Fleet& fleet) {
-    text.set(fleet.node(name).name, {"draining", fmt::to_string(draining)});
+  return try_change(files, [&](Change& change) {
+    change.text.set(change.fleet.node(name).name, {"draining", fmt::to_string(draining)});
   });
 }
 
 void drain(const io::FleetFiles& files, const std::string& name, std::chrono::seconds wait) {
   const bool delivered = set_draining(files, name, true);
-  const config::Fleet fleet = files.fleet();
   const Instant deadline = io::now() + wait;
+  // While another command is under way, the folder and the node differ.
+  const auto ask_between_changes = [&] {
+    const FolderLock lock(files);
+    const Standard standard(files);
+    return ask_status(files, standard, standard.fleet.node(name));
+  };
   while (true) {
-    const NodeStatus status = ask_status(files, fleet, fleet.node(name));
+    const NodeStatus status = ask_between_changes();
     if (status.state != "draining") {
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
@@ -124,7 +141,10 @@ void add_nodes(CLI::App& app) {
   const CLI::Option* folder = exported->add_option("FOLDER")->required();
   exported->callback([=] {
     const io::FleetFiles files = fleet_files(*exported);
-    check_fleet(files, files.fleet());
+    const FolderLock lock(files);
+    const config::Fleet fleet = files.fleet();
+    check_fleet(files, fleet);
+    require_current(read_state(files), fleet, visit(files, fleet.nodes()));
     export_node(files, node->as<std::string>(), folder->as<std::string>());
   });
 

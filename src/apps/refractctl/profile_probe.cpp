@@ -44,7 +44,7 @@ void probe(const io::FleetFiles& files, const Options& options) {
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
   const Examiner examiner(files);
   examiner.require_consent(profile.host);
-  const auto address = options.address.empty() ? io::addresses_of(profile.host).front()
+  const auto address = options.address.empty() ? io::addresses_of(profile.host).to_check.front()
                                                : IpAddress::parse(config::tidy(options.address));
   if (!address) {
     throw Error("\"{}\" is not an address", options.address);

@@ -14,24 +14,40 @@ namespace {
 // Fewer would repeat so often that a censor needs no classifier.
 constexpr size_t kLeastVisits = 16;
 
-cover::Profile profile_of(const io::FleetFiles& files, const config::Decoy& decoy) {
-  if (!io::FleetFiles::inside(decoy.profile)) {
+// One of a decoy's profiles, as it is stored.
+struct Stored {
+  io::Path path;
+  std::string content;
+};
+
+Stored read_profile(const io::FleetFiles& files, const config::Decoy& decoy,
+                    const std::string& name) {
+  if (!io::FleetFiles::inside(name)) {
     throw Error("the profile of {} must lie in the fleet file's folder, or below it", decoy.name);
   }
-  return io::parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
-    cover::Profile profile = cover::Profile::parse(as_bytes(stored));
-    if (profile.host != decoy.name) {
-      throw Error("it was learned from {}, not from {}", profile.host, decoy.name);
-    }
-    return profile;
-  });
+  return {files.resolve(name), io::read_file(files.resolve(name))};
 }
 
-std::optional<config::Bundle> published(const io::FleetFiles& files) {
-  if (!exists(files.bundle_path())) {
-    return std::nullopt;
+cover::Profile parse_profile(const Stored& stored, const config::Decoy& decoy) try {
+  cover::Profile profile = cover::Profile::parse(as_bytes(stored.content));
+  if (profile.host != decoy.name) {
+    throw Error("it was learned from {}, not from {}", profile.host, decoy.name);
   }
-  return io::parse_file(files.bundle_path(), config::open_bundle);
+  return profile;
+} catch (const Error& error) {
+  throw Error("{}: {}", stored.path.string(), error.what());
+}
+
+// Stands for all that the verdict on a profile depends on. An earlier profile has no persona.
+std::string mark_of(const Stored& stored, const config::Decoy& decoy, std::string_view persona) {
+  const crypto::Key mark = crypto::derive(crypto::hash(as_bytes(stored.content)), "sound",
+                                          {as_bytes(decoy.name), as_bytes(persona)});
+  return to_hex(ByteView(mark).first(8));
+}
+
+crypto::Key public_half(const config::NodeKeys& keys, uint8_t id) {
+  return crypto::public_key(
+      std::ranges::find(keys.station, id, &config::StationKey::id)->private_key);
 }
 
 }  // namespace
@@ -64,15 +80,18 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
   return std::nullopt;
 }
 
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
-                           const config::Fleet& checked) {
-  std::ignore = files.key("backplane");
-  config::Bundle bundle{
-      .publisher = crypto::verifying_key(files.key("publisher")),
-      .station_key = fleet.keys.back(),
-      .tag_public = crypto::public_key(files.tap_keys(fleet).station.back().private_key),
-      .relay_public = crypto::public_key(files.relay_keys(fleet).station.back().private_key),
-      .persona = persona_of(files, fleet)};
+void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet) {
+  std::set<std::string> none;
+  check_fleet(files, fleet, fleet.keys.back(), none);
+}
+
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t key,
+                           std::set<std::string>& sound) {
+  config::Bundle bundle{.publisher = crypto::verifying_key(files.key("publisher")),
+                        .station_key = key,
+                        .tag_public = public_half(files.tap_keys(fleet), key),
+                        .relay_public = public_half(files.relay_keys(fleet), key),
+                        .persona = persona_of(files, fleet)};
   if (!fleet.roots.empty()) {
     bundle.roots = io::parse_file(files.resolve(fleet.roots), [](const std::string& pem) {
       if (pem.find("PRIVATE KEY") != std::string::npos) {
@@ -83,21 +102,27 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
     });
   }
   const tls::Persona persona = tls::load_persona(bundle.persona);
-  std::set<std::pair<std::string_view, std::string_view>> known;
-  for (const config::Decoy& decoy : checked.decoys) {
-    known.emplace(decoy.name, decoy.profile);
-  }
+  const std::set<std::string> known = std::exchange(sound, {});
+  const auto is_new = [&](const std::string& mark) {
+    sound.insert(mark);
+    return !known.contains(mark);
+  };
   for (const config::Decoy& decoy : fleet.decoys) {
-    const bool is_new =
-        fleet.persona != checked.persona || !known.contains({decoy.name, decoy.profile});
+    for (const std::string& name : decoy.earlier_profiles) {
+      if (const Stored earlier = read_profile(files, decoy, name);
+          is_new(mark_of(earlier, decoy, ""))) {
+        parse_profile(earlier, decoy);
+      }
+    }
+    const Stored stored = read_profile(files, decoy, decoy.profile);
+    const bool is_unjudged = is_new(mark_of(stored, decoy, bundle.persona));
     const bool is_starter = bundle.decoys.size() < config::kMaxStarters;
-    if (!is_new && !is_starter) {
+    if (!is_unjudged && !is_starter) {
       continue;
     }
-    const cover::Profile profile = profile_of(files, decoy);
-    if (const auto flaw = flaw_of(profile, persona); flaw && is_new) {
-      throw Error("{}: {} cannot be listed: {}", files.resolve(decoy.profile).string(), decoy.name,
-                  *flaw);
+    const cover::Profile profile = parse_profile(stored, decoy);
+    if (const auto flaw = flaw_of(profile, persona); flaw && is_unjudged) {
+      throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
     }
     if (is_starter) {
       bundle.decoys.push_back(
@@ -107,33 +132,45 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
   return bundle;
 }
 
-std::string sign_station(const io::FleetFiles& files, config::Bundle bundle,
-                         std::chrono::days life) {
-  bundle.issued = io::wall_now();
-  bundle.expires = bundle.issued + life;
-  // From the clock, so that serials keep rising even if bundle.txt is lost.
-  bundle.serial = std::max<uint64_t>(bundle.issued.time_since_epoch().count(),
-                                     published(files).value_or(config::Bundle{}).serial + 1);
-  return config::sign_bundle(bundle, files.key("publisher")) + "\n";
-}
-
-std::optional<std::string> renewed_bundle(const io::FleetFiles& files,
-                                          const config::Bundle& station) {
-  std::optional<config::Bundle> old = published(files);
-  if (!old || station.decoys.empty()) {
+std::optional<config::Bundle> published(const io::FleetFiles& files) {
+  if (!exists(files.bundle_path())) {
     return std::nullopt;
   }
-  const auto life = std::chrono::ceil<std::chrono::days>(old->expires - old->issued);
-  old->serial = 0;
-  old->issued = old->expires = {};
-  return *old == station ? std::nullopt : std::optional(sign_station(files, station, life));
+  return io::parse_file(files.bundle_path(), config::open_bundle);
 }
 
-void save_bundle(const io::FleetFiles& files, const std::optional<std::string>& text) {
-  if (text) {
-    io::write_file(files.bundle_path(), *text);
-    fmt::print("Signed a new {}.\n", files.bundle_path().string());
+std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state) {
+  const std::optional<config::Bundle> bundle = published(files);
+  if (bundle && bundle->serial >= state.serial) {
+    return bundle->station_key;
   }
+  return state.serial != 0 ? std::optional(state.bundle_key) : std::nullopt;
+}
+
+std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
+                                       config::Bundle station, const State& state,
+                                       std::optional<std::chrono::days> life) {
+  const std::optional<config::Bundle> old = published(files);
+  // A key is replaced only for users' sake.
+  const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1;
+  if (!has_users || station.decoys.empty()) {
+    return std::nullopt;
+  }
+  if (old && !life) {
+    station.serial = old->serial;
+    station.issued = old->issued;
+    station.expires = old->expires;
+    if (station == *old && old->serial >= state.serial) {
+      return std::nullopt;
+    }
+    life = std::chrono::ceil<std::chrono::days>(old->expires - old->issued);
+  }
+  station.issued = io::wall_now();
+  station.expires = station.issued + life.value_or(kBundleLife);
+  // From the clock, so that serials keep rising even if the last one is forgotten.
+  station.serial = std::max<uint64_t>(station.issued.time_since_epoch().count(),
+                                      std::max(old ? old->serial : 0, state.serial) + 1);
+  return config::sign_bundle(station, files.key("publisher")) + "\n";
 }
 
 }  // namespace refract::ctl

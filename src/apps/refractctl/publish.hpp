@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apps/refractctl/state.hpp"
 #include "config/bundle.hpp"
 #include "cover/profile.hpp"
 #include "io/station/fleet_files.hpp"
@@ -15,18 +16,22 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
 
 inline constexpr std::chrono::days kBundleLife{365};
 
-// Returns the station as a bundle with no serial and no dates. Throws Error if a file that the
-// fleet names is missing or bad. Profiles that `checked` names too are taken to be sound.
-config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet,
-                           const config::Fleet& checked = {});
+// Throws Error if a file that the fleet names is missing or bad.
+void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet);
+// The same, and returns the station as a bundle with that key, no serial and no dates. Profiles
+// whose marks are in `sound` are not judged again. It leaves the marks of this fleet's there.
+config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t key,
+                           std::set<std::string>& sound);
 
-// The text of the next bundle.txt, from such a description.
-std::string sign_station(const io::FleetFiles& files, config::Bundle bundle,
-                         std::chrono::days life);
-// The same, if there is a bundle already, and it no longer describes the station. A bundle with no
-// decoy would be of no use to anyone, so none is signed.
-std::optional<std::string> renewed_bundle(const io::FleetFiles& files,
-                                          const config::Bundle& station);
-void save_bundle(const io::FleetFiles& files, const std::optional<std::string>& text);
+std::optional<config::Bundle> published(const io::FleetFiles& files);
+// The station key of the newest bundle, even if that has been taken out of the folder.
+std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state);
+
+// The text of the next bundle.txt, if a `life` asks for one, or if users may have a bundle and the
+// folder's is missing or no longer describes the station. One with no decoy would be of no use to
+// anyone, so none is signed.
+std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
+                                       config::Bundle station, const State& state,
+                                       std::optional<std::chrono::days> life);
 
 }  // namespace refract::ctl

@@ -109,20 +109,20 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
 
 }  // namespace
 
-io::Path record_path(const io::FleetFiles& files, std::string_view host) {
-  return files.resolve("surveys") / fmt::format("{}.json", host);
-}
-
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
-                     const SurveyOptions& options, const std::optional<SiteRecord>& listed) {
+                     const SurveyOptions& options, const std::optional<SiteRecord>& listed,
+                     const std::vector<IpAddress>& listed_at) {
   examiner.require_consent(host);
+  io::Addresses addresses = io::addresses_of(host, listed_at);
+  std::ranges::sort(addresses.to_check);
   Surveyed found{
-      .addresses = io::addresses_of(host),
+      .addresses = addresses.to_check,
       .record = {options.port, options.cookie_bytes, io::wall_now().time_since_epoch() / 1s}};
+  std::ranges::copy(addresses.out_of_reach, std::back_inserter(found.addresses));
   // Resolvers shuffle their answers.
   std::ranges::sort(found.addresses);
   tls::Session session;
-  for (const IpAddress& address : found.addresses) {
+  for (const IpAddress& address : addresses.to_check) {
     const io::Probe probe = examiner.probe(host, {address, options.port});
     for (const Finding& finding : examiner.judge(probe, options.relay_ms)) {
       if (!finding.fine) {
@@ -132,7 +132,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     session = probe.session;
   }
 
-  const io::Site site = examiner.site(host, {found.addresses.back(), options.port});
+  const io::Site site = examiner.site(host, {addresses.to_check.back(), options.port});
   io::Crawler crawler(host, site.address, examiner.pem, pause_of(options) / 2);
   found.record.traits = fmt::format(
       "\"{}\" with {}, suite {:x} and group {:x}", crawler.get(crawler.front_page()).server,

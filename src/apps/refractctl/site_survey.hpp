@@ -20,9 +20,6 @@ struct SiteRecord {
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(SiteRecord, port, cookie_bytes, learned, traits, sizes)
 };
 
-// A site has a record for as long as surveys look after it, listed or not.
-io::Path record_path(const io::FleetFiles& files, std::string_view host);
-
 struct SurveyOptions {
   uint16_t port = 443;
   double relay_ms = 1;
@@ -44,6 +41,7 @@ struct Surveyed {
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
 // if it cannot be a decoy.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
-                     const SurveyOptions& options, const std::optional<SiteRecord>& listed);
+                     const SurveyOptions& options, const std::optional<SiteRecord>& listed,
+                     const std::vector<IpAddress>& listed_at);
 
 }  // namespace refract::ctl

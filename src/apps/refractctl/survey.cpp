@@ -4,9 +4,6 @@
 
 #include <future>
 
-#include "apps/refractctl/delivery.hpp"
-#include "io/station/daemon.hpp"
-
 namespace refract::ctl {
 namespace {
 
@@ -66,10 +63,48 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
   }
 }
 
+// How a node is behind the folder. One that is too old to name its files is judged by its fleet
+// file.
+std::optional<std::string> lag_of(const Standard& standard, const io::Json& reply, bool relay) {
+  const auto handoffs = standard.fleet_files.find(reply.at("fleet"));
+  if (handoffs == standard.fleet_files.end()) {
+    return "it runs another fleet file";
+  }
+  const Switch order = Switch::parse(reply.value("switch", ""));
+  if (handoffs->second && !standard.fleet.handoffs &&
+      (order <= standard.last_switch || !standard.last_switch.stopped)) {
+    return "it has not stopped";
+  }
+  if (order.stopped && order < standard.last_switch && !standard.last_switch.stopped) {
+    return "it has not started";
+  }
+  if (!reply.contains("in_force")) {
+    return std::nullopt;
+  }
+  if (const auto name = lacking(standard.hashes, reply.at("in_force"), relay)) {
+    return "it has another " + *name;
+  }
+  return reply.at("state") != standard.state.id ? std::optional("it missed a change")
+                                                : std::nullopt;
+}
+
 }  // namespace
 
-NodeStatus ask_status(const io::FleetFiles& files, const config::Fleet& fleet,
+Standard::Standard(const io::FleetFiles& files)
+    : fleet(files.fleet()),
+      state(read_state(files)),
+      last_switch(Switch::of(files)),
+      hashes(files.hashes()) {
+  fleet_files[hashes.at(io::FleetFiles::kFleetName)] = fleet.handoffs;
+  const std::string text = io::read_text(files.fleet_path());
+  for (const bool on : {false, true}) {
+    fleet_files[io::content_hash(with_handoffs(text, on))] = on;
+  }
+}
+
+NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
                       const config::Node& node) {
+  const config::Fleet& fleet = standard.fleet;
   const bool relay = fleet.is_relay(node);
   NodeStatus status{.name = node.name, .role = relay ? "relay" : "tap"};
   try {
@@ -77,15 +112,18 @@ NodeStatus ask_status(const io::FleetFiles& files, const config::Fleet& fleet,
     status.version = reply.at("version");
     read_metrics(reply.at("metrics"), status);
     const std::string health = reply.at("health");
-    if (reply.at("fleet") != io::content_hash(io::read_file(files.fleet_path()))) {
+    if (!standard.state.follows(reply.value("state", ""))) {
+      status.state = "ahead";
+      status.detail = "it holds a change that this folder has not seen; run `refractctl recover`";
+    } else if (const auto lag = lag_of(standard, reply, relay)) {
       status.state = "outdated";
-      status.detail = "it runs another fleet file; run `refractctl apply`";
+      status.detail = *lag + "; run `refractctl apply`";
     } else if (node.draining) {
       status.state = "draining";
     } else if (health != "ready\n") {
       status.state = "starting";
       status.detail = health.substr(0, health.find('\n'));
-    } else if (!fleet.handoffs) {
+    } else if (!standard.fleet_files.at(reply.at("fleet"))) {
       status.state = "stopped";
     } else {
       status.state = !relay && fleet.tap(node.name).observe_only ? "observing" : "ready";
@@ -98,11 +136,11 @@ NodeStatus ask_status(const io::FleetFiles& files, const config::Fleet& fleet,
 }
 
 std::vector<NodeStatus> survey(const io::FleetFiles& files) {
-  const config::Fleet fleet = files.fleet();
+  const Standard standard(files);
   std::vector<std::future<NodeStatus>> asked;
-  for (const config::Node& node : fleet.nodes()) {
+  for (const config::Node& node : standard.fleet.nodes()) {
     asked.push_back(
-        std::async(std::launch::async, ask_status, std::cref(files), std::cref(fleet), node));
+        std::async(std::launch::async, ask_status, std::cref(files), std::cref(standard), node));
   }
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });

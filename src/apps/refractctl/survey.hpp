@@ -3,8 +3,7 @@
 #include <map>
 #include <set>
 
-#include "io/station/control.hpp"
-#include "io/station/fleet_files.hpp"
+#include "apps/refractctl/holding.hpp"
 
 namespace refract::ctl {
 
@@ -12,7 +11,7 @@ struct NodeStatus {
   std::string name;
   // tap or relay.
   std::string role;
-  // ready, draining, observing, stopped, starting, outdated or down.
+  // ready, draining, observing, stopped, starting, outdated, ahead or down.
   std::string state;
   std::string detail;
   std::string version;
@@ -41,7 +40,19 @@ struct NodeStatus {
                                  handoffs, reasons)
 };
 
-NodeStatus ask_status(const io::FleetFiles& files, const config::Fleet& fleet,
+// The folder, as nodes are compared with it.
+struct Standard {
+  explicit Standard(const io::FleetFiles& files);
+
+  config::Fleet fleet;
+  State state;
+  Switch last_switch;
+  io::Hashes hashes;
+  // The hashes that a node's fleet file may have, and whether handoffs are then on.
+  std::map<std::string, bool> fleet_files;
+};
+
+NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
                       const config::Node& node);
 
 // Asks every node at once.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "config/bundle.hpp"
 #include "io/relay/heap.hpp"
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
@@ -51,7 +52,16 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     }
   }
   if (exists(files.bundle_path())) {
-    parse_file(files.bundle_path(), [&](const std::string& text) { settings->set_bundle(text); });
+    parse_file(files.bundle_path(), [&](const std::string& text) {
+      // A user who took it before the key is here could not come back.
+      const config::Bundle bundle = config::open_bundle(text);
+      const crypto::Key* key = settings->station_key(bundle.station_key);
+      if (key != nullptr && crypto::public_key(*key) == bundle.relay_public) {
+        settings->set_bundle(text);
+      } else {
+        spdlog::warn("hands out no bundle until it has that bundle's key {}", bundle.station_key);
+      }
+    });
   }
   return settings;
 }
@@ -62,6 +72,8 @@ Descriptor hold_control_port(const config::Relay& self) {
   const Endpoint port{self.address, self.port};
   const SocketAddress address = SocketAddress::of(port);
   Descriptor listener(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+  const int on = 1;
+  checked(setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on), "reuse a port");
   checked(bind(listener.get(), &address.any, address.size()), "listen on " + port.to_string());
   checked(listen(listener.get(), SOMAXCONN), "listen on " + port.to_string());
   return listener;
@@ -173,7 +185,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
-        return total(shards).taps_up == 0 ? std::optional("no tap answers") : std::nullopt;
+        return total(shards).taps_up == 0 ? "no tap answers" : daemon.trouble();
       });
   spdlog::info("{} runs {} shard(s) from port {} of {}", name, shards.size(), settings->self().port,
                settings->self().address.to_string());

@@ -66,7 +66,7 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   }
   httplib::Client client(node.address.to_string(), node.port);
   client.set_connection_timeout(2s);
-  client.set_read_timeout(request.contains("files") ? 30s : 2s);
+  client.set_read_timeout(request.contains("files") || request.contains("fetch") ? 30s : 2s);
   const httplib::Result result =
       client.Post("/control", {{kProof, length_proof(key, sealed.size())}}, sealed, kType);
   if (!result) {
@@ -80,6 +80,14 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
     throw Error("{}", reply->at("error").get<std::string>());
   }
   return *reply;
+}
+
+bool takes_orders(const config::Node& node) {
+  httplib::Client client(node.address.to_string(), node.port);
+  client.set_connection_timeout(2s);
+  client.set_read_timeout(2s);
+  const httplib::Result result = client.Post("/control", "?", kType);
+  return result && result->status == 403;
 }
 
 ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer) {

@@ -17,6 +17,9 @@ using Json = nlohmann::json;
 // Throws Error if the node cannot be reached, or with the node's own words if it refuses.
 Json ask_node(const config::Node& node, const crypto::Key& key, const Json& request);
 
+// Whether a control port answers there, under whatever key.
+bool takes_orders(const config::Node& node);
+
 class HttpServer;
 
 class ControlPort {

@@ -21,28 +21,14 @@ sigset_t awaited_signals() {
   return signals;
 }
 
-// A file and what it should hold, or nothing if it should not exist.
-using Version = std::pair<Path, std::optional<std::string>>;
-
-void put(const Version& version) {
-  const auto& [path, content] = version;
-  if (content) {
-    write_file(path, *content, FleetFiles::access(path));
-  } else {
-    remove(path);
-  }
-}
+constexpr Duration kReloadRetry = 2s;
 
 }  // namespace
-
-std::string content_hash(std::string_view content) {
-  return to_hex(crypto::hash(as_bytes(content)));
-}
 
 Daemon::Daemon(FleetFiles files)
     : files_(std::move(files)),
       seen_(stamps()),
-      applied_(content_hash(read_file(files_.fleet_path()))),
+      applied_(files_.hashes()),
       challenge_(to_hex(system_random().key())) {
   survive_broken_invariants();
   const sigset_t signals = awaited_signals();
@@ -57,10 +43,46 @@ Daemon::Stamps Daemon::stamps() const {
 
 void Daemon::reload() {
   seen_ = stamps();
-  const std::string hash = content_hash(read_file(files_.fleet_path()));
+  Hashes hashes = files_.hashes();
   reload_();
-  applied_ = hash;
+  applied_ = std::move(hashes);
+  failure_.store({});
   spdlog::info("applied {}", files_.fleet_path().string());
+}
+
+void Daemon::try_reload() try { reload(); } catch (const std::exception& error) {
+  const std::string cause = fmt::format("kept the old settings: {}", error.what());
+  if (trouble() != cause) {
+    spdlog::error("{}", cause);
+    failure_ = std::make_shared<const std::string>(cause);
+  }
+}
+
+std::optional<std::string> Daemon::trouble() const {
+  const auto failure = failure_.load();
+  return failure ? std::optional(*failure) : std::nullopt;
+}
+
+Json Daemon::answer(const config::Node& self, const Json& request) {
+  if (request.contains("show")) {
+    return {{"text", read_text(files_.fleet_path())}};
+  }
+  if (request.contains("fetch")) {
+    return fetch(request.at("fetch"));
+  }
+  return request.contains("files") ? apply(request) : status(self);
+}
+
+// Only what refractctl could have sent. The folder may be shared with other nodes or the operator.
+Json Daemon::fetch(const std::string& name) const {
+  const std::string file = Path(name).filename();
+  const bool is_withheld =
+      file.ends_with(".key") && (file.starts_with("node-") || file == "publisher.key");
+  const auto content = FleetFiles::inside(name) && !is_withheld ? files_.read(name) : std::nullopt;
+  if (!content) {
+    throw Error("it has no {} to give", name);
+  }
+  return {{"content", Json::binary(to_bytes(as_bytes(*content)))}};
 }
 
 Json Daemon::status(const config::Node& self) {
@@ -72,7 +94,10 @@ Json Daemon::status(const config::Node& self) {
   Json reply{
       {"version", REFRACT_VERSION}, {"health", page("/health")}, {"metrics", page("/metrics")}};
   const std::scoped_lock lock(mutex_);
-  reply["fleet"] = applied_;
+  reply["fleet"] = applied_[FleetFiles::kFleetName];
+  reply["in_force"] = applied_;
+  reply["state"] = files_.state_id();
+  reply["switch"] = files_.read(FleetFiles::kSwitchName).value_or("");
   reply["challenge"] = challenge_;
   return reply;
 }
@@ -82,33 +107,37 @@ Json Daemon::apply(const Json& request) {
   if (request.at("challenge") != challenge_) {
     throw Error("another change came first; apply again");
   }
-  std::vector<Version> before;
-  std::vector<Version> after;
+  const Json earlier = request.value("after", Json::array());
+  if (const std::string own = files_.state_id();
+      !own.empty() && std::find(earlier.begin(), earlier.end(), own) == earlier.end()) {
+    throw Error("it holds a change that this folder has not seen; run `refractctl recover`");
+  }
+  std::vector<FileWrite> before;
+  std::vector<FileWrite> after;
   Json needed = Json::array();
   for (const Json& file : request.at("files")) {
     const std::string name = file.at("name");
     if (!FleetFiles::inside(name)) {
       throw Error("{} lies outside the station's folder", name);
     }
-    const Path path = name == FleetFiles::kFleetName ? files_.fleet_path() : files_.resolve(name);
-    const auto held = exists(path) ? std::optional(read_file(path)) : std::nullopt;
+    const auto held = files_.read(name);
     if (held && file.at("hash") == content_hash(*held)) {
       continue;
     }
     if (file.contains("content")) {
-      before.emplace_back(path, held);
-      after.emplace_back(path, as_text(file.at("content").get_binary()));
+      before.insert(before.begin(), files_.to_write(name, held));
+      after.push_back(files_.to_write(name, std::string(as_text(file.at("content").get_binary()))));
     } else {
       needed.push_back(name);
     }
   }
   if (needed.empty()) {
     challenge_ = to_hex(system_random().key());
+    write_files(after);
     try {
-      std::ranges::for_each(after, put);
       reload();
     } catch (const std::exception&) {
-      std::for_each(before.rbegin(), before.rend(), put);
+      write_files(before);
       throw;
     }
     files_.remove_retired_keys(files_.fleet());
@@ -121,17 +150,13 @@ void Daemon::run(const config::Node& self, std::function<void()> reload_node) {
   std::optional<ControlPort> control;
   if (files_.exported(self)) {
     control.emplace(self, files_.key(FleetFiles::node_key(self)),
-                    [this, self](const Json& request) {
-                      if (request.contains("show")) {
-                        return Json{{"text", read_text(files_.fleet_path())}};
-                      }
-                      return request.contains("files") ? apply(request) : status(self);
-                    });
+                    [this, self](const Json& request) { return answer(self, request); });
   }
 
   const sigset_t signals = awaited_signals();
   constexpr timespec kPoll{.tv_nsec = 500'000'000};
   Stamps latest = stamps();
+  Instant retry;
   while (true) {
     const int signal = sigtimedwait(&signals, nullptr, &kPoll);
     if (signal == SIGINT || signal == SIGTERM) {
@@ -140,12 +165,10 @@ void Daemon::run(const config::Node& self, std::function<void()> reload_node) {
     // A file that is being copied can be valid and yet lack nodes, so it has to hold still first.
     const std::scoped_lock lock(mutex_);
     const Stamps before = std::exchange(latest, stamps());
-    if (signal == SIGHUP || (latest != seen_ && latest == before)) {
-      try {
-        reload();
-      } catch (const std::exception& error) {
-        spdlog::error("kept the old settings: {}", error.what());
-      }
+    const bool is_due = latest != seen_ || (trouble() && now() >= retry);
+    if (signal == SIGHUP || (is_due && latest == before)) {
+      try_reload();
+      retry = now() + kReloadRetry;
     }
   }
 }

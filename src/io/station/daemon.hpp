@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
@@ -17,29 +18,34 @@ class Daemon {
 
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
   // and about a second after a change to the fleet file or the bundle; never twice at once. If that
-  // throws, the cause is reported and the daemon goes on, so it must read everything before
-  // it changes anything.
+  // throws, the daemon goes on and calls it again every few seconds, so it must read everything
+  // before it changes anything.
   void run(const config::Node& self, std::function<void()> reload_node);
+
+  // Why the files in the folder are not in force. Any thread may ask.
+  [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   using Stamps = std::array<std::filesystem::file_time_type, 2>;
 
   [[nodiscard]] Stamps stamps() const;
   void reload();
+  void try_reload();
+  Json answer(const config::Node& self, const Json& request);
   Json status(const config::Node& self);
+  [[nodiscard]] Json fetch(const std::string& name) const;
   Json apply(const Json& request);
 
   FleetFiles files_;
   std::function<void()> reload_;
   std::mutex mutex_;
   Stamps seen_;
-  // The hash of the fleet file in force.
-  std::string applied_;
+  // The files in force.
+  Hashes applied_;
+  // Null unless the last reload failed. Not under the mutex, which a reload holds for long.
+  std::atomic<std::shared_ptr<const std::string>> failure_;
   // A change has to quote this, and renews it, so that a recorded one cannot be replayed.
   std::string challenge_;
 };
-
-// How refractctl and a node name a file's content.
-std::string content_hash(std::string_view content);
 
 }  // namespace refract::io

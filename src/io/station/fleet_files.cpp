@@ -1,5 +1,7 @@
 #include "io/station/fleet_files.hpp"
 
+#include <regex>
+
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -17,6 +19,10 @@ config::NodeKeys node_keys(const FleetFiles& files, const config::Fleet& fleet,
 
 }  // namespace
 
+std::string content_hash(std::string_view content) {
+  return to_hex(crypto::hash(as_bytes(content)));
+}
+
 config::Fleet FleetFiles::fleet() const {
   return config::parse_fleet(read_text(fleet_file_), fleet_file_.string());
 }
@@ -29,27 +35,67 @@ config::NodeKeys FleetFiles::relay_keys(const config::Fleet& fleet) const {
   return node_keys(*this, fleet, "relay");
 }
 
-Path FleetFiles::key_path(std::string_view name) const {
-  return resolve("keys") / fmt::format("{}.key", name);
-}
+std::string FleetFiles::new_key() { return to_hex(system_random().key()) + "\n"; }
 
 void FleetFiles::make_key(std::string_view name) const {
   if (!exists(key_path(name))) {
-    replace_key(name);
+    write_file(key_path(name), new_key(), Access::kPrivate);
   }
 }
 
-void FleetFiles::replace_key(std::string_view name) const {
-  write_file(key_path(name), to_hex(system_random().key()) + "\n", Access::kPrivate);
+void FleetFiles::make_station_key(uint8_t id) const {
+  make_key(fmt::format("tag-{}", id));
+  make_key(fmt::format("relay-{}", id));
+}
+
+void FleetFiles::remove_station_keys(const std::function<bool(unsigned)>& is_retired) const {
+  const std::regex pattern(R"((?:tag|relay)-(\d{1,3})\.key(?:\.\w{6})?)");
+  std::vector<FileWrite> removals;
+  for (const Path& path : std::filesystem::directory_iterator(resolve("keys"))) {
+    const std::string name = path.filename();
+    if (std::smatch id; std::regex_match(name, id, pattern) && is_retired(std::stoul(id[1]))) {
+      removals.push_back({path});
+    }
+  }
+  write_files(removals);
+}
+
+void FleetFiles::remove_station_key(uint8_t id) const {
+  remove_station_keys([&](unsigned found) { return found == id; });
 }
 
 void FleetFiles::remove_retired_keys(const config::Fleet& fleet) const {
-  for (unsigned id = 0; id <= UINT8_MAX; ++id) {
-    if (std::ranges::find(fleet.keys, id) == fleet.keys.end()) {
-      remove(key_path(fmt::format("tag-{}", id)));
-      remove(key_path(fmt::format("relay-{}", id)));
+  remove_station_keys([&](unsigned id) { return std::ranges::count(fleet.keys, id) == 0; });
+}
+
+std::string FleetFiles::state_id() const {
+  const std::string text = read(kStateName).value_or("");
+  const std::string id = text.substr(0, text.find('\n'));
+  return id.size() == kStateIdSize && from_hex(id) ? id : "";
+}
+
+Hashes FleetFiles::hashes() const {
+  std::vector<std::string> names{kFleetName, kBundleName, key_file("backplane")};
+  for (const uint8_t id : fleet().keys) {
+    names.push_back(key_file(fmt::format("tag-{}", id)));
+    names.push_back(key_file(fmt::format("relay-{}", id)));
+  }
+  Hashes found;
+  for (const std::string& name : names) {
+    if (const auto content = read(name)) {
+      found[name] = content_hash(*content);
     }
   }
+  return found;
+}
+
+std::optional<std::string> FleetFiles::read(std::string_view name) const {
+  return exists(path_of(name)) ? std::optional(read_file(path_of(name))) : std::nullopt;
+}
+
+FileWrite FleetFiles::to_write(std::string_view name, std::optional<std::string> content) const {
+  return {path_of(name), std::move(content),
+          name.ends_with(".key") ? Access::kPrivate : Access::kPublic};
 }
 
 crypto::Key FleetFiles::key(std::string_view name) const {

@@ -1,16 +1,31 @@
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "config/fleet.hpp"
 #include "config/keys.hpp"
 #include "io/system/files.hpp"
 
 namespace refract::io {
 
+// How refractctl and a node name a file's content.
+std::string content_hash(std::string_view content);
+
+// By a file's name in the folder.
+using Hashes = std::map<std::string, std::string, std::less<>>;
+
 // A station's folder: the fleet file, and beside it keys/, the profiles and bundle.txt. Every
 // reader throws Error, naming the file and the cause.
 class FleetFiles {
  public:
-  static constexpr std::string_view kFleetName = "fleet.toml";
+  static constexpr const char* kFleetName = "fleet.toml";
+  static constexpr const char* kBundleName = "bundle.txt";
+  // Which state of the station the folder holds. Its first line is that state's id.
+  static constexpr const char* kStateName = "state.txt";
+  static constexpr size_t kStateIdSize = 32;
+  // The last order to stop or to start.
+  static constexpr const char* kSwitchName = "switch.txt";
 
   explicit FleetFiles(Path fleet_file) : fleet_file_(std::move(fleet_file)) {}
 
@@ -20,22 +35,35 @@ class FleetFiles {
 
   // keys/NAME.key. A file that others can read is refused.
   [[nodiscard]] crypto::Key key(std::string_view name) const;
-  [[nodiscard]] Path key_path(std::string_view name) const;
+  [[nodiscard]] Path key_path(std::string_view name) const { return resolve(key_file(name)); }
+  static std::string key_file(std::string_view name) { return fmt::format("keys/{}.key", name); }
+  // The text of a key file that nobody has yet.
+  static std::string new_key();
   // Keeps one that exists: users may hold bundles that depend on it.
   void make_key(std::string_view name) const;
-  void replace_key(std::string_view name) const;
+  void make_station_key(uint8_t id) const;
 
   // The name of the key that refractctl shares with one node. `refractctl export` makes it.
   static std::string node_key(const config::Node& node) { return "node-" + node.name; }
   [[nodiscard]] bool exported(const config::Node& node) const {
     return exists(key_path(node_key(node)));
   }
-  // Deletes the station keys that the fleet no longer lists.
+  // Deletes both halves of a station key, and any draft of them that a killed program left.
+  void remove_station_key(uint8_t id) const;
+  // Those that the fleet no longer lists.
   void remove_retired_keys(const config::Fleet& fleet) const;
+
+  // Empty if the folder has no state, or a damaged one.
+  [[nodiscard]] std::string state_id() const;
+  // Of the fleet file, the bundle, the backplane key and the listed station keys, where they exist.
+  [[nodiscard]] Hashes hashes() const;
+  // A file by the name that it has in every folder. Nothing if it does not exist.
+  [[nodiscard]] std::optional<std::string> read(std::string_view name) const;
+  [[nodiscard]] FileWrite to_write(std::string_view name, std::optional<std::string> content) const;
 
   [[nodiscard]] const Path& fleet_path() const { return fleet_file_; }
   // The newest bundle, which relays hand to their clients. It may not exist yet.
-  [[nodiscard]] Path bundle_path() const { return resolve("bundle.txt"); }
+  [[nodiscard]] Path bundle_path() const { return resolve(kBundleName); }
   // A path as the fleet file gives it, such as a decoy's profile.
   [[nodiscard]] Path resolve(const Path& path) const { return fleet_file_.parent_path() / path; }
 
@@ -44,11 +72,12 @@ class FleetFiles {
     return path.is_relative() && std::ranges::count(path, Path("..")) == 0;
   }
 
-  static Access access(const Path& path) {
-    return path.extension() == ".key" ? Access::kPrivate : Access::kPublic;
-  }
-
  private:
+  [[nodiscard]] Path path_of(std::string_view name) const {
+    return name == kFleetName ? fleet_file_ : resolve(name);
+  }
+  void remove_station_keys(const std::function<bool(unsigned)>& is_retired) const;
+
   Path fleet_file_;
 };
 

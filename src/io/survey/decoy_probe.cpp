@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/survey/tls_link.hpp"
 #include "io/system/clock.hpp"
@@ -21,22 +22,58 @@ std::optional<std::string> early_end(TlsLink& link, Duration round_trip) {
   return "it ends the connection before any request. Does it want a client's certificate?";
 }
 
-}  // namespace
+// Connecting a UDP socket only looks its route up.
+bool has_route(const IpAddress& to) {
+  const SocketAddress address = SocketAddress::of({to, 443});
+  const Descriptor probe(socket(address.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return connect(probe.get(), &address.any, address.size()) == 0;
+}
 
-std::vector<IpAddress> addresses_of(const std::string& host) {
-  const addrinfo hints{.ai_flags = AI_ADDRCONFIG, .ai_socktype = SOCK_STREAM};
+// Returns getaddrinfo's error.
+int look_up(const std::string& host, int family, std::vector<IpAddress>& addresses) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    throw Error("cannot look up {}: {}", host, gai_strerror(error));
+    return error;
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
-  std::vector<IpAddress> addresses;
   for (; found != nullptr; found = found->ai_next) {
     SocketAddress address;
     std::memcpy(&address.v6, found->ai_addr, found->ai_addrlen);
     addresses.push_back(address.endpoint().address);
   }
-  return addresses;
+  return 0;
+}
+
+}  // namespace
+
+// Each family by itself, since a lookup of both succeeds if either does.
+Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed) {
+  Addresses all;
+  std::string cause;
+  for (const int family : {AF_INET6, AF_INET}) {
+    std::vector<IpAddress> before;
+    std::ranges::copy_if(listed, std::back_inserter(before), [&](const IpAddress& each) {
+      return each.is_v4() == (family == AF_INET);
+    });
+    std::vector<IpAddress> found;
+    if (const int error = look_up(host, family, found); error != 0) {
+      if (error != EAI_NONAME && error != EAI_NODATA && error != EAI_ADDRFAMILY) {
+        found = before;
+      }
+      cause = gai_strerror(error);
+    }
+    if (found.empty() || std::ranges::any_of(found, has_route)) {
+      std::ranges::copy(found, std::back_inserter(all.to_check));
+    } else {
+      std::ranges::copy(before, std::back_inserter(all.out_of_reach));
+      cause = "this machine has no route to it";
+    }
+  }
+  if (all.to_check.empty()) {
+    throw Error("cannot look up {}: {}", host, cause);
+  }
+  return all;
 }
 
 Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,

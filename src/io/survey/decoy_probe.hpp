@@ -22,8 +22,15 @@ struct Probe {
   std::optional<std::string> failure;
 };
 
-// By the system's resolver. Throws Error if the name has none.
-std::vector<IpAddress> addresses_of(const std::string& host);
+struct Addresses {
+  std::vector<IpAddress> to_check;
+  // The listed ones of a family that this machine has no route to.
+  std::vector<IpAddress> out_of_reach;
+};
+
+// By the system's resolver. Where it fails to answer for a family, the `listed` ones stand. Throws
+// Error if that leaves none to check.
+Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed = {});
 
 // Throws Error if the address takes no connection.
 Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,

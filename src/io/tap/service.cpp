@@ -33,7 +33,8 @@ config::Tap fixed_part(config::Tap tap) {
 
 }  // namespace
 
-TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_folder)
+TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_folder,
+                       Monitor::Trouble daemons_trouble)
     : files_(std::move(files)),
       self_(files_.fleet().tap(name)),
       devices_(devices_of(self_)),
@@ -63,7 +64,11 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   housekeeping_.emplace(maps_.tables(), devices_, socket_)
       .set_pass_link_state(self_.pass_link_state);
   monitor_.emplace(
-      self_.metrics, [this](Metrics& metrics) { collect(metrics); }, [this] { return trouble(); });
+      self_.metrics, [this](Metrics& metrics) { collect(metrics); },
+      [this, daemons_trouble = std::move(daemons_trouble)] {
+        const std::optional<std::string> own = trouble();
+        return own ? own : daemons_trouble();
+      });
 }
 
 Maps TapService::open_maps(const Path& pin_folder) {

@@ -12,7 +12,8 @@ namespace refract::io {
 // is one, and leaves it running when it goes.
 class TapService {
  public:
-  TapService(FleetFiles files, std::string_view name, const Path& pin_folder);
+  TapService(FleetFiles files, std::string_view name, const Path& pin_folder,
+             Monitor::Trouble daemons_trouble);
 
   // Throws Error, and changes nothing, if the files are bad.
   void reload();

@@ -1,0 +1,119 @@
+#include "apps/refractctl/holding.hpp"
+
+#include <future>
+
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+
+using io::FleetFiles;
+using io::Json;
+
+Json ask(const FleetFiles& files, const config::Node& node, const Json& request) {
+  if (!files.exported(node)) {
+    throw Error("not set up, or its node key is missing; run `refractctl export {} FOLDER`",
+                node.name);
+  }
+  return io::ask_node(node, files.key(FleetFiles::node_key(node)), request);
+}
+
+Holding look_at(const FleetFiles& files, const config::Node& node) {
+  // The challenge first, so that it is no newer than the text.
+  const Json reply = ask(files, node, Json::object());
+  Holding held{.node = node,
+               .challenge = reply.at("challenge"),
+               .state = reply.value("state", ""),
+               .last_switch = Switch::parse(reply.value("switch", "")),
+               .in_force = reply.value("in_force", io::Hashes()),
+               .fleet_text = ask(files, node, {{"show", "fleet"}}).at("text")};
+  try {
+    held.fleet = config::parse_fleet(held.fleet_text, FleetFiles::kFleetName);
+  } catch (const Error&) {
+    held.fleet.reset();
+  }
+  return held;
+}
+
+std::vector<Holding> visit(const FleetFiles& files, const std::vector<config::Node>& nodes,
+                           const Visit& then) {
+  const auto visit_one = [&](const config::Node& node) {
+    try {
+      Holding held = look_at(files, node);
+      if (then) {
+        then(held);
+      }
+      return held;
+    } catch (const std::exception& error) {
+      return Holding{node, error.what()};
+    }
+  };
+  std::vector<std::future<Holding>> asked(nodes.size());
+  std::ranges::transform(nodes, asked.begin(), [&](const config::Node& node) {
+    return std::async(std::launch::async, visit_one, node);
+  });
+  std::vector<Holding> all(nodes.size());
+  std::ranges::transform(asked, all.begin(), &std::future<Holding>::get);
+  return all;
+}
+
+std::vector<Holding> visit_all(const FleetFiles& files, const Visit& then) {
+  std::map<std::string, Holding> by_name;
+  std::set<std::tuple<std::string, IpAddress, uint16_t>> tried;
+  std::vector<config::Node> next;
+  const auto note = [&](const config::Fleet& fleet) {
+    for (const config::Node& node : fleet.nodes()) {
+      const auto known = by_name.find(node.name);
+      if ((known == by_name.end() || known->second.failure) &&
+          tried.emplace(node.name, node.address, node.port).second) {
+        next.push_back(node);
+      }
+    }
+  };
+  std::string damage;
+  for (const io::Path& path : {files.resolve(kSentName), files.fleet_path()}) {
+    try {
+      note(FleetFiles(path).fleet());
+      damage = "its fleet file lists none";
+    } catch (const Error& error) {
+      damage = error.what();
+    }
+  }
+  if (next.empty()) {
+    throw Error("this folder names no node: {}", damage);
+  }
+  while (!next.empty()) {
+    const std::vector<Holding> found = visit(files, std::exchange(next, {}), then);
+    for (const Holding& held : found) {
+      if (Holding& known = by_name.try_emplace(held.node.name, held).first->second; known.failure) {
+        known = held;
+      }
+    }
+    for (const Holding& held : found) {
+      note(held.fleet.value_or(config::Fleet()));
+    }
+  }
+  std::vector<Holding> all(by_name.size());
+  std::ranges::transform(by_name, all.begin(), [](auto& entry) { return std::move(entry.second); });
+  return all;
+}
+
+bool goes_to(bool relay, std::string_view name) {
+  const bool is_tags = name.starts_with("keys/tag-");
+  return relay ? !is_tags
+               : is_tags || name == FleetFiles::kFleetName ||
+                     name == FleetFiles::key_file("backplane");
+}
+
+std::optional<std::string> lacking(const io::Hashes& folder, const io::Hashes& in_force,
+                                   bool relay) {
+  for (const auto& [name, hash] : folder) {
+    const auto held = in_force.find(name);
+    if (name != FleetFiles::kFleetName && goes_to(relay, name) &&
+        (held == in_force.end() || held->second != hash)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,52 @@
+#pragma once
+
+// Asking nodes what they hold.
+
+#include "apps/refractctl/state.hpp"
+#include "io/station/control.hpp"
+
+namespace refract::ctl {
+
+// Throws Error if the folder has no key for the node, or it does not answer.
+io::Json ask(const io::FleetFiles& files, const config::Node& node, const io::Json& request);
+
+struct Holding {
+  config::Node node;
+  // Why it did not answer. The rest is then empty.
+  std::optional<std::string> failure;
+  // An order that quotes this is taken only if no other has come since.
+  std::string challenge;
+  std::string state;
+  Switch last_switch;
+  // Empty from a node that is too old to say.
+  io::Hashes in_force;
+  std::string fleet_text;
+  // Nothing if that text is damaged.
+  std::optional<config::Fleet> fleet;
+};
+
+// Throws as ask() does.
+Holding look_at(const io::FleetFiles& files, const config::Node& node);
+
+// Looks at all at once, and hands each answer to `then`, on a thread of its own. What that throws
+// becomes the node's failure.
+using Visit = std::function<void(Holding&)>;
+std::vector<Holding> visit(const io::FleetFiles& files, const std::vector<config::Node>& nodes,
+                           const Visit& then = {});
+
+// The same for a folder of any age and in any shape: every node that it lists or last listed, and
+// every node that one of those lists. A node that has moved is found at any of its addresses.
+std::vector<Holding> visit_all(const io::FleetFiles& files, const Visit& then = {});
+
+// A copy of the fleet file that nodes were last given.
+inline constexpr const char* kSentName = ".fleet.sent";
+
+// Whether a file of the state goes to relays, or to taps.
+bool goes_to(bool relay, std::string_view name);
+
+// The first of a folder's keys and bundle that a node of that kind should have in force, and has
+// not.
+std::optional<std::string> lacking(const io::Hashes& folder, const io::Hashes& in_force,
+                                   bool relay);
+
+}  // namespace refract::ctl

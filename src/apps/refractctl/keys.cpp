@@ -1,0 +1,128 @@
+// refractctl key
+
+#include "apps/refractctl/change.hpp"
+#include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/publish.hpp"
+#include "io/system/clock.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using io::FleetFiles;
+
+// Why a user who connects now might not end up with the newest key, as far as nodes can say.
+std::optional<std::string> unfinished(const FleetFiles& files, const Change& change) {
+  const uint8_t key = change.fleet.keys.back();
+  const std::optional<config::Bundle> bundle = published(files);
+  if (!bundle || bundle->station_key != key) {
+    return fmt::format("{} does not hold key {} yet", files.bundle_path().string(), key);
+  }
+  const io::Hashes hashes = files.hashes();
+  for (const Holding& held : change.nodes) {
+    if (!files.exported(held.node)) {
+      continue;
+    }
+    if (held.failure) {
+      return fmt::format("{} may lack key {}: {}", held.node.name, key, *held.failure);
+    }
+    if (held.in_force.empty()) {
+      return fmt::format("{} must be upgraded before it can say which keys it has", held.node.name);
+    }
+    if (const auto name = lacking(hashes, held.in_force, change.fleet.is_relay(held.node))) {
+      return fmt::format("{} does not have the newest {}", held.node.name, *name);
+    }
+  }
+  return std::nullopt;
+}
+
+void rotate(const FleetFiles& files) {
+  change_fleet(files, [&](Change& change) {
+    const std::vector<uint8_t>& keys = change.fleet.keys;
+    if (keys.size() == 1) {
+      const unsigned next = keys[0] % UINT8_MAX + 1;
+      files.make_station_key(next);
+      change.text.set("station", {"keys", fmt::format("[{}, {}]", keys[0], next)});
+    } else if (!unfinished(files, change)) {
+      throw Error(
+          "key {} is still live; run `refractctl key retire` first, once users have had time to "
+          "fetch key {}",
+          keys[0], keys[1]);
+    }
+  });
+  const std::vector<uint8_t> keys = files.fleet().keys;
+  fmt::print("Keys {0} and {1} are live. Clients get key {1} when they next connect.\n",
+             keys.front(), keys.back());
+}
+
+void require_replaced(const FleetFiles& files, const Change& change, bool copied) {
+  if (const auto cause = unfinished(files, change)) {
+    throw Error(
+        "nothing was changed: {}; run `refractctl apply`, and give users time to fetch the bundle",
+        *cause);
+  }
+  config::check_fresh(published(files).value(), io::wall_now());
+  for (const Holding& held : change.nodes) {
+    if (!copied && !files.exported(held.node)) {
+      throw Error(
+          "nothing was changed: {} has no node key, so it cannot be asked; add --copied if every "
+          "such node has had the new key and bundle for long enough",
+          held.node.name);
+    }
+  }
+}
+
+void retire(const FleetFiles& files, bool copied) {
+  unsigned old = 0;
+  change_fleet(files, [&](Change& change) {
+    const std::vector<uint8_t>& keys = change.fleet.keys;
+    if (keys.size() == 2) {
+      require_replaced(files, change, copied);
+      old = keys[0];
+      change.text.set("station", {"keys", fmt::format("[{}]", keys[1])});
+      change.retires = true;
+      return;
+    }
+    // One that was cut short has left the key here.
+    const auto left = std::ranges::find_if(change.last.retired, [&](uint8_t id) {
+      return exists(files.key_path(fmt::format("tag-{}", id))) ||
+             exists(files.key_path(fmt::format("relay-{}", id)));
+    });
+    if (left == change.last.retired.end()) {
+      throw Error("key {} is the only one; run `refractctl key rotate` first", keys[0]);
+    }
+    old = *left;
+  });
+  fmt::print("Key {} is deleted. Bundles that hold it no longer work.\n", old);
+}
+
+// Nodes with different keys cannot hear each other, so no handoff may be under way.
+void replace_backplane(const FleetFiles& files) {
+  change_fleet(files, [&](Change& change) {
+    const auto is_on = [](const Holding& held) { return held.fleet && held.fleet->handoffs; };
+    if (change.fleet.handoffs || std::ranges::any_of(change.nodes, is_on)) {
+      throw Error(
+          "handoffs are on; run `refractctl stop` first, and wait until no relay has a flow");
+    }
+    change.files[FleetFiles::key_file("backplane")] = FleetFiles::new_key();
+  });
+  fmt::print("Every node has the new key. Restart each, and then run `refractctl start`.\n");
+}
+
+}  // namespace
+
+void add_keys(CLI::App& app) {
+  CLI::App* key = app.add_subcommand("key", "Replace the station key or the backplane's")
+                      ->require_subcommand(1);
+  key->add_subcommand("rotate", "Add a new key beside the old one, and put it in the bundle")
+      ->callback([=] { rotate(fleet_files(*key)); });
+  key->add_subcommand("replace-backplane", "Give a stopped station a new backplane key")
+      ->callback([=] { replace_backplane(fleet_files(*key)); });
+  CLI::App* retiring = key->add_subcommand("retire", "Delete the old key");
+  const CLI::Option* copied =
+      retiring->add_flag("--copied")
+          ->description("The nodes that take no orders have the new key and bundle");
+  retiring->callback([=] { retire(fleet_files(*key), copied->count() > 0); });
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,221 @@
+// refractctl recover
+
+#include "apps/refractctl/change.hpp"
+#include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/publish.hpp"
+#include "config/section.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using io::FleetFiles;
+using Nodes = std::vector<Holding>;
+
+std::string fetch(const FleetFiles& files, const Holding& held, const std::string& name) {
+  return std::string(as_text(ask(files, held.node, {{"fetch", name}}).at("content").get_binary()));
+}
+
+// By the name of the first node that holds each.
+std::map<std::string, State> states_of(const FleetFiles& files, Nodes& nodes) {
+  std::map<std::string, State> states;
+  std::set<std::string> seen{""};
+  for (Holding& held : nodes) {
+    try {
+      if (!seen.contains(held.state)) {
+        states[held.node.name] = parse_state(files, fetch(files, held, FleetFiles::kStateName));
+        seen.insert(held.state);
+      }
+    } catch (const Error& error) {
+      held = {held.node, error.what()};
+    }
+  }
+  return states;
+}
+
+// Makes a state that follows another branch too, whose changes are given up.
+void override_with(State& chosen, const std::string& node, const State& other) {
+  const std::string key = FleetFiles::key_file(fmt::format("tag-{}", other.bundle_key));
+  const bool kept = chosen.files.contains(key) && other.files.contains(key) &&
+                    chosen.files.at(key) == other.files.at(key);
+  if (other.serial != 0 && !kept && !chosen.retired.contains(other.bundle_key)) {
+    throw Error("nothing was changed: that would lose key {}, which {} has given to users",
+                other.bundle_key, node);
+  }
+  for (const std::string& id : other.lineage()) {
+    if (!chosen.follows(id)) {
+      chosen.earlier.push_back(id);
+    }
+  }
+  chosen.serial = std::max(chosen.serial, other.serial);
+  chosen.last_id = std::max(chosen.last_id, other.last_id);
+}
+
+State choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
+  const std::map<std::string, State> states = states_of(files, nodes);
+  if (states.empty()) {
+    throw Error("no node that answers holds a state");
+  }
+  const auto follows_all = [&](const State& state) {
+    return std::ranges::all_of(states, [&](const auto& at) { return state.follows(at.second.id); });
+  };
+  // The folder may be the newest, and only have lost a file.
+  try {
+    if (State own = read_state(files); follows_all(own)) {
+      return own;
+    }
+  } catch (const Error& error) {
+    fmt::print("This folder's {} cannot be used.\n", FleetFiles::kStateName);
+  }
+  for (const auto& [node, state] : states) {
+    if (follows_all(state)) {
+      return state;
+    }
+  }
+  const auto named = std::ranges::find_if(
+      nodes, [&](const Holding& held) { return held.node.name == from && !held.state.empty(); });
+  if (named == nodes.end()) {
+    std::string groups;
+    for (const auto& [node, state] : states) {
+      groups += fmt::format("\n  {} node(s) such as {}, after {} changes",
+                            std::ranges::count(nodes, state.id, &Holding::state), node,
+                            state.earlier.size() + 1);
+    }
+    throw Error("the nodes were changed from different folders; choose one with --from NODE:{}",
+                groups);
+  }
+  State chosen = parse_state(files, fetch(files, *named, FleetFiles::kStateName));
+  for (const auto& [node, state] : states) {
+    if (!chosen.follows(state.id)) {
+      override_with(chosen, node, state);
+    }
+  }
+  chosen.advance(files);
+  return chosen;
+}
+
+// A file of the state, from the folder if it is right there, or else from any node that has it.
+std::string find_file(const FleetFiles& files, const Nodes& nodes, const std::string& name,
+                      const std::string& hash) {
+  std::optional<std::string> found;
+  const auto consider = [&](const std::function<std::string()>& read) {
+    try {
+      std::string content = read();
+      const bool is_fleet = name == FleetFiles::kFleetName;
+      if (io::content_hash(is_fleet ? with_handoffs(content, true) : content) == hash) {
+        found = std::move(content);
+      }
+    } catch (const Error&) {
+      found.reset();
+    }
+  };
+  consider([&] { return files.read(name).value_or(""); });
+  for (const Holding& held : nodes) {
+    if (!found && !held.failure) {
+      consider([&] { return fetch(files, held, name); });
+    }
+  }
+  if (!found) {
+    throw Error("nothing was changed: no node that answers has the newest {}", name);
+  }
+  return *found;
+}
+
+// Nodes get neither file, but the bundle has what was in them.
+void add_from_bundle(const FleetFiles& files, const config::Fleet& fleet, Contents& wanted) {
+  if (!wanted.contains(FleetFiles::kBundleName)) {
+    return;
+  }
+  const config::Bundle bundle = config::open_bundle(wanted.at(FleetFiles::kBundleName).value());
+  if (bundle.persona.starts_with('{') && tls::builtin_persona(fleet.persona) == nullptr) {
+    wanted[fleet.persona] = bundle.persona;
+  }
+  if (!fleet.roots.empty() && !bundle.roots.empty() &&
+      (FleetFiles::inside(fleet.roots) || !exists(files.resolve(fleet.roots)))) {
+    wanted[fleet.roots] = bundle.roots;
+  }
+}
+
+// What an older folder has, and would bring back: a removed node's key, which its thief has too,
+// and the record of a site that the surveys no longer look after.
+void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nodes& nodes,
+                  Contents& wanted) {
+  const std::vector<config::Node> listed = fleet.nodes();
+  for (const Holding& held : nodes) {
+    const auto now = std::ranges::find(listed, held.node.name, &config::Node::name);
+    if (now == listed.end() || (held.failure && now->id != held.node.id)) {
+      wanted[FleetFiles::key_file(FleetFiles::node_key(held.node))] = std::nullopt;
+    }
+  }
+  std::error_code none;
+  for (const io::Path& record :
+       std::filesystem::directory_iterator(files.resolve(record_name("")).parent_path(), none)) {
+    wanted.try_emplace(record_name(record.stem().string()));
+  }
+}
+
+void recover(const FleetFiles& files, const std::string& from) {
+  const FolderLock lock(files);
+  std::ignore = files.key("publisher");
+  Nodes nodes = visit_all(files);
+  const State state = choose_state(files, nodes, from);
+  Contents wanted;
+  for (const auto& [name, hash] : state.files) {
+    wanted[name] = find_file(files, nodes, name, hash);
+  }
+  std::string text = wanted.at(FleetFiles::kFleetName).value();
+  const config::Fleet fleet = config::parse_fleet(text, FleetFiles::kFleetName);
+  add_from_bundle(files, fleet, wanted);
+  add_removals(files, fleet, nodes, wanted);
+
+  const std::vector<config::Node> listed = fleet.nodes();
+  std::erase_if(nodes, [&](const Holding& held) {
+    return std::ranges::count(listed, held.node.name, &config::Node::name) == 0;
+  });
+  Switch order = Switch::of(files);
+  for (const Holding& held : nodes) {
+    order = std::max(order, held.last_switch);
+  }
+  if (fleet.handoffs == order.stopped) {
+    text = with_handoffs(text, !order.stopped);
+  }
+  wanted[FleetFiles::kFleetName] = wanted[kSentName] = text;
+  if (order != Switch()) {
+    wanted[FleetFiles::kSwitchName] = order.text();
+  }
+
+  std::vector<io::FileWrite> writes;
+  if (const auto old = files.read(FleetFiles::kFleetName); old && old != text) {
+    writes.push_back({files.fleet_path().string() + ".old", old});
+    fmt::print("The fleet file that was here is now {}.\n", writes.back().path.string());
+  }
+  for (const auto& [name, content] : wanted) {
+    if (files.read(name) != content) {
+      writes.push_back(files.to_write(name, content));
+    }
+  }
+  // Last, so that the folder stays behind, and sends nothing, until it has the rest.
+  writes.push_back(files.to_write(FleetFiles::kStateName, state.text()));
+  io::write_files(writes);
+  for (const uint8_t id : state.retired) {
+    files.remove_station_key(id);
+  }
+  fmt::print("This folder has the newest state: {} taps, {} relays, {} decoys, station key {}.\n",
+             fleet.taps.size(), fleet.relays.size(), fleet.decoys.size(), fleet.keys.back());
+  if (!report_failures(files, nodes, "was not asked")) {
+    throw Error("a node that was not asked may hold a newer one; if so, `status` will say");
+  }
+}
+
+}  // namespace
+
+void add_recover(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "recover", "Fetch the fleet file, keys, profiles and bundle back from the nodes");
+  const CLI::Option* from =
+      command->add_option("--from", "Whose state wins, if nodes were changed from two folders")
+          ->type_name("NODE");
+  command->callback([=] { recover(fleet_files(*command), config::tidy(from->as<std::string>())); });
+}
+
+}  // namespace refract::ctl

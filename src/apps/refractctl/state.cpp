@@ -1,0 +1,97 @@
+#include "apps/refractctl/state.hpp"
+
+#include <sstream>
+
+#include "config/fleet_text.hpp"
+#include "io/system/clock.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using io::FleetFiles;
+
+// A node that has missed more changes than this has to be exported again.
+constexpr size_t kMostEarlier = 20'000;
+
+std::string id_of(const crypto::Key& publisher, std::string_view body) {
+  return to_hex(crypto::derive(publisher, "state", {as_bytes(body)}))
+      .substr(0, FleetFiles::kStateIdSize);
+}
+
+std::string body_of(const State& state) { return nlohmann::json(state).dump(1) + "\n"; }
+
+}  // namespace
+
+bool State::follows(std::string_view other) const {
+  return other.empty() || other == id || std::ranges::count(earlier, other) > 0;
+}
+
+std::vector<std::string> State::lineage() const {
+  std::vector<std::string> ids = earlier;
+  if (!id.empty()) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+void State::advance(const FleetFiles& folder) {
+  earlier = lineage();
+  earlier.erase(earlier.begin(), earlier.end() - std::min(earlier.size(), kMostEarlier));
+  id = id_of(folder.key("publisher"), body_of(*this));
+}
+
+std::string State::text() const { return id + "\n" + body_of(*this); }
+
+State parse_state(const FleetFiles& files, std::string_view text) {
+  const std::string_view id = text.substr(0, FleetFiles::kStateIdSize);
+  const std::string_view body = text.substr(std::min(text.size(), id.size() + 1));
+  if (!crypto::same_bytes(as_bytes(id), as_bytes(id_of(files.key("publisher"), body)))) {
+    throw Error("{} is damaged, or belongs to another publisher key", FleetFiles::kStateName);
+  }
+  auto state = nlohmann::json::parse(body).get<State>();
+  state.id = id;
+  return state;
+}
+
+State read_state(const FleetFiles& files) {
+  const auto text = files.read(FleetFiles::kStateName);
+  if (!text) {
+    return {};
+  }
+  // A missing key is another matter than a damaged state.
+  std::ignore = files.key("publisher");
+  try {
+    return parse_state(files, *text);
+  } catch (const Error& error) {
+    throw Error("{}; run `refractctl recover`, or delete it if no node takes orders", error.what());
+  }
+}
+
+Switch Switch::parse(std::string_view text) {
+  std::istringstream words{std::string(text)};
+  std::string verb;
+  uint64_t serial = 0;
+  const bool whole = words >> serial >> verb && (verb == "stopped" || verb == "started");
+  return whole ? Switch{serial, verb == "stopped"} : Switch{};
+}
+
+Switch Switch::of(const FleetFiles& files) {
+  return parse(files.read(FleetFiles::kSwitchName).value_or(""));
+}
+
+Switch Switch::then(bool stop) const {
+  return {std::max<uint64_t>(serial + 1, io::wall_now().time_since_epoch() / 1s), stop};
+}
+
+std::string Switch::text() const {
+  return fmt::format("{} {}\n", serial, stopped ? "stopped" : "started");
+}
+
+std::string with_handoffs(std::string_view fleet, bool on, const std::string& file) {
+  config::FleetText text(fleet, file);
+  text.set("station", {"handoffs", fmt::to_string(on)});
+  return text.text();
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,70 @@
+#pragma once
+
+// What keeps an older folder from overwriting a newer one. docs/formats.md has the two files.
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "io/station/fleet_files.hpp"
+
+namespace refract::ctl {
+
+// Everything that was checked and sent at one time. A node takes only a state that follows its own.
+// A counter would not do, since a restored folder overtakes it.
+struct State {
+  // Made from the rest under the publisher's key, so no node can make one up. Empty for none.
+  std::string id;
+  // The states that it descends from, oldest first.
+  std::vector<std::string> earlier;
+  // Whatever any node is sent. The fleet file's hash is that of its text with handoffs on.
+  io::Hashes files;
+  // The live station keys, and those that `key retire` has deleted.
+  std::vector<uint8_t> keys;
+  std::set<uint8_t> retired;
+  // Of the newest bundle; 0 before the first.
+  uint64_t serial = 0;
+  uint8_t bundle_key = 0;
+  // The highest id that a node has had.
+  unsigned last_id = 0;
+  // Marks of the profiles that have passed their checks.
+  std::set<std::string> sound;
+
+  // Whether it is that state, or descends from it. Every state descends from none.
+  [[nodiscard]] bool follows(std::string_view other) const;
+  // Every id that it follows.
+  [[nodiscard]] std::vector<std::string> lineage() const;
+  // Makes it a child of what it was.
+  void advance(const io::FleetFiles& folder);
+  [[nodiscard]] std::string text() const;
+
+  bool operator==(const State&) const = default;
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(State, earlier, files, keys, retired, serial, bundle_key, last_id,
+                                 sound)
+};
+
+// Throws Error if the text is damaged, or was not made with this folder's publisher key.
+State parse_state(const io::FleetFiles& files, std::string_view text);
+// The folder's own, which has no id before the first change.
+State read_state(const io::FleetFiles& files);
+
+// An order to stop or to start. It is no part of a state, so that a folder of any age can give one.
+struct Switch {
+  // From the clock, but always above that of the order that it replaces. 0 if there was none.
+  uint64_t serial = 0;
+  bool stopped = false;
+
+  // Damage reads as no order.
+  static Switch parse(std::string_view text);
+  static Switch of(const io::FleetFiles& files);
+  [[nodiscard]] Switch then(bool stop) const;
+  [[nodiscard]] std::string text() const;
+
+  // The later order is the greater.
+  auto operator<=>(const Switch&) const = default;
+};
+
+// A fleet file's text, with only that setting changed.
+std::string with_handoffs(std::string_view fleet, bool on,
+                          const std::string& file = io::FleetFiles::kFleetName);
+
+}  // namespace refract::ctl
