@@ -7,6 +7,8 @@ namespace {
 
 // However often its relays are in doubt, the client asks for no more tunnels than this allows.
 constexpr Duration kSeekAgain = 400ms;
+// Leaving a visit early is rare in ordinary use, so those under way may pass the allowance by this.
+constexpr uint64_t kOverdraft = 2'000'000;
 
 // With the headers of its packets, and of those that acknowledge them.
 constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
@@ -18,7 +20,7 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
     : decoys_(random),
       flows_({host, random, *this}),
       diagnosis_(host),
-      errands_(std::move(bundle), std::move(options.system_roots), host, decoys_, flows_),
+      errands_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, diagnosis_, random}, options.scheduler, now) {
   decoys_.restore(options.learned);
   decoys_.review(now);
@@ -118,9 +120,15 @@ void Client::handle_timer(Instant now) {
 void Client::plan(Instant now) {
   if (spent_ >= allowance_) {
     streams_.fail_all(tunnel::Ending::kOverLimit);
+    if (spent_ - allowance_ >= kOverdraft) {
+      for (const SocketId socket : flows_.sockets()) {
+        with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
+      }
+    }
     planner_.stop();
     return;
   }
+  flows_.set_budget(allowance_ - spent_);
   flows_.report_breaks(now);
   decoys_.review(now);
   sessions_.review(now);

@@ -7,8 +7,6 @@ namespace refract::client {
 
 struct Options {
   Scheduler scheduler;
-  // PEM, for a bundle that brings no roots of its own.
-  std::string system_roots;
   // What poll_learned() last gave in an earlier run, if anything.
   Bytes learned;
 };
@@ -65,7 +63,7 @@ class Client : private Flow::Listener {
   // About what its flows have put on the wire, both ways, with their packets' headers.
   [[nodiscard]] uint64_t spent() const { return spent_; }
   // Once spent() has come to this, streams fail and no flow starts. Those under way play to their
-  // end.
+  // end, unless that takes it 2 MB further.
   void set_allowance(uint64_t bytes, Instant now);
 
   [[nodiscard]] Status status() const { return diagnosis_.status(); }

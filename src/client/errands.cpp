@@ -1,5 +1,6 @@
 #include "client/errands.hpp"
 
+#include "client/refresh.hpp"
 #include "wire/error.hpp"
 
 namespace refract::client {
@@ -14,9 +15,8 @@ constexpr size_t kMostSilencedReaders = 128;
 
 }  // namespace
 
-Errands::Errands(config::Bundle bundle, std::string system_roots, Host& host, WorkingSet& decoys,
-                 Flows& flows)
-    : system_roots_(std::move(system_roots)), host_(host), decoys_(decoys), flows_(flows) {
+Errands::Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows)
+    : host_(host), decoys_(decoys), flows_(flows) {
   adopt(std::move(bundle));
 }
 
@@ -24,7 +24,7 @@ Errands::Errands(config::Bundle bundle, std::string system_roots, Host& host, Wo
 void Errands::adopt(config::Bundle bundle) {
   auto station = std::make_shared<const Station>(Station{
       bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
-      tls::TrustStore(bundle.roots.empty() ? system_roots_ : bundle.roots)});
+      tls::TrustStore(bundle.roots.empty() ? host_.system_roots() : bundle.roots)});
   decoys_.adopt(bundle.decoys);
   flows_.set_station(std::move(station));
   bundle_ = std::move(bundle);
@@ -112,9 +112,10 @@ bool Errands::refresh_bundle(std::string_view text) {
     if (offered.serial == bundle_.serial) {
       return false;
     }
-    adopt(std::move(offered));
-  } catch (const Error&) {
+    adopt(no_worse_than(bundle_, std::move(offered)));
+  } catch (const Error& error) {
     // A relay has no say over the publisher's word: the bundle in use stays.
+    host_.bundle_refused(error.what());
     return false;
   }
   host_.bundle_refreshed(text);

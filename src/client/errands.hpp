@@ -10,8 +10,7 @@ namespace refract::client {
 class Errands {
  public:
   // Gives the bundle to `decoys` and `flows`. Throws Error if it is of no use.
-  Errands(config::Bundle bundle, std::string system_roots, Host& host, WorkingSet& decoys,
-          Flows& flows);
+  Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows);
 
   [[nodiscard]] const config::Bundle& bundle() const { return bundle_; }
 
@@ -23,7 +22,6 @@ class Errands {
   void adopt(config::Bundle bundle);
   bool refresh_bundle(std::string_view text);
 
-  std::string system_roots_;
   Host& host_;
   WorkingSet& decoys_;
   Flows& flows_;

@@ -23,6 +23,8 @@ constexpr Duration kReaction = 2ms;
 constexpr Duration kPatience = 30s;
 // A flow that is this late is left out of forecasts, as it may have been frozen.
 constexpr Duration kLate = 700ms;
+// A real decoy's files may have grown. It may send twice what the visit has, and this much more.
+constexpr uint64_t kGrowth = 1'000'000;
 
 crypto::Offer::Keys offer_keys(const tls::RecordCipher& cipher) {
   return {cipher.keys().key, cipher.keys().iv};
@@ -164,7 +166,22 @@ void Flow::handle_data(ByteView bytes, Instant now) {
       decoy_->awaited(card_.timeline.end_of(position().server - 1), true);
     }
   }
+  if (visitor_ && !proved_ && received_ > 2 * card_.timeline.wire_bytes() + kGrowth) {
+    visitor_->leave(now);
+  }
   play(now);
+}
+
+void Flow::leave(Instant now) {
+  if (visitor_) {
+    visitor_->leave(now);
+    play(now);
+  }
+}
+
+uint64_t Flow::unspent() const {
+  const auto whole = static_cast<uint64_t>(card_.timeline.wire_bytes());
+  return whole - std::min(whole, sent_ + received_);
 }
 
 void Flow::handle_drained(Instant now) {

@@ -78,6 +78,8 @@ class Flow {
   // Its work has thrown.
   void handle_failure(Instant now) { end(true, now); }
   [[nodiscard]] Instant next_timer() const;
+  // Closes as its persona does when the user cancels.
+  void leave(Instant now);
   // Tells the decoy, once, that the server's next record has not come.
   void report_break();
   // Lets another address race its SYN, and ends the flow if that one has won. Reports a
@@ -107,6 +109,8 @@ class Flow {
   [[nodiscard]] const Addresses::Try& tried() const { return try_; }
   [[nodiscard]] const std::shared_ptr<Session>& session() const { return session_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
+  // About what the rest of its visit will put on the wire.
+  [[nodiscard]] uint64_t unspent() const;
   [[nodiscard]] Instant started() const { return started_; }
 
  private:

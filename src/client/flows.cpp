@@ -61,6 +61,7 @@ bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
 void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,
                   Instant now) {
   const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(), now);
+  last_started_ = now;
   if (session) {
     session->last_started = now;
   }
@@ -125,6 +126,14 @@ void Flows::report_breaks(Instant now) {
   absl::erase_if(flows_, [](const auto& entry) { return entry.second->ended(); });
 }
 
+std::vector<SocketId> Flows::sockets() const {
+  std::vector<SocketId> all;
+  for (const auto& [socket, flow] : flows_) {
+    all.push_back(socket);
+  }
+  return all;
+}
+
 bool Flows::relay_speaks(Instant now) const {
   return std::ranges::any_of(flows_, [&](const auto& entry) {
     return entry.second->proved() && entry.second->useful(now);
@@ -166,17 +175,20 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
   const Instant rested = desperate ? std::max(now, first_rested) : now;
   absl::btree_map<const Decoy*, Load> loads;
   ptrdiff_t useful = 0;
+  uint64_t unspent = 0;
   for (const auto& [socket, flow] : flows_) {
     Load& load = loads[&flow->decoy()];
     const int in_use = flow->useful(now) ? 1 : 0;
     useful += in_use;
+    unspent += flow->unspent();
     load.useful += in_use;
     ++load.open;
     load.handshakes += flow->in_handshake() ? 1 : 0;
     load.shaking |= flow->in_handshake() && now - flow->started() < 3 * flow->decoy().round_trip();
     load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
-  Decoys decoys = flows_.size() < kMostFlows && useful < kMostUsefulFlows ? all : Decoys();
+  const bool has_room = flows_.size() < kMostFlows && useful < kMostUsefulFlows && unspent < budget_;
+  Decoys decoys = has_room ? all : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {
     const Load& load = loads[decoy.get()];
     const bool queues = !decoy->is_counted_on() &&

@@ -33,8 +33,12 @@ class Flows {
   // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
   [[nodiscard]] Instant next_timer() const { return next_timer_; }
   void report_breaks(Instant now);
+  [[nodiscard]] std::vector<SocketId> sockets() const;
+  // No flow starts while those under way will spend this much.
+  void set_budget(uint64_t bytes) { budget_ = bytes; }
 
   [[nodiscard]] size_t size() const { return flows_.size(); }
+  [[nodiscard]] Instant last_started() const { return last_started_; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
   // As in Timeline, of all its flows and in order.
@@ -59,6 +63,8 @@ class Flows {
   cover::PerSide<Instant> trials_until_;
   SocketId next_socket_ = 1;
   Instant next_timer_ = kNever;
+  Instant last_started_{};
+  uint64_t budget_ = UINT64_MAX;
 };
 
 }  // namespace refract::client

@@ -57,12 +57,15 @@ class Host {
   virtual void close(SocketId socket, bool reset, const FlowReport& report) = 0;
 
   virtual WallTime wall_time() = 0;
+  // PEM, for a bundle that brings no roots of its own. May throw Error.
+  virtual std::string system_roots() { return {}; }
   // How late the machine's timers typically fire.
   virtual Duration reaction_time() { return 0s; }
   // As a profile's yardstick, for this machine.
   virtual Duration yardstick() { return 0s; }
 
   virtual void status_changed(Status /*status*/) {}
+  virtual void bundle_refused(std::string_view /*cause*/) {}
   // Worth keeping for the next run. Both have been checked.
   virtual void bundle_refreshed(std::string_view /*text*/) {}
   virtual void profile_received(const config::Bundle::Decoy& /*decoy*/, ByteView /*stored*/) {}

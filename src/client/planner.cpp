@@ -79,15 +79,27 @@ void Planner::plan(Instant now) {
     seek(now);
     replan_by(now + kBusyTick);
   }
-  for (const auto& session : parts_.sessions.all()) {
+  // With a long spacing, tunnels take turns.
+  std::vector sessions(parts_.sessions.all().begin(), parts_.sessions.all().end());
+  std::ranges::stable_sort(sessions, {}, &Session::last_started);
+  for (const auto& session : sessions) {
     serve(session, now);
   }
+}
+
+// If it is too soon, plans again when it is not.
+bool Planner::may_start(Instant now) {
+  const Instant next = parts_.flows.last_started() + scheduler_.spacing;
+  if (now < next) {
+    replan_by(next);
+  }
+  return now >= next;
 }
 
 // Parallel tries would each make a tunnel of their own, so a second starts only if the first is
 // slow, and they thin out for as long as none is taken over.
 void Planner::seek(Instant now) {
-  if (now < next_seek_) {
+  if (now < next_seek_ || !may_start(now)) {
     return;
   }
   const Decoys decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);
@@ -106,7 +118,9 @@ void Planner::seek(Instant now) {
       !decoy->has_worked() && parts_.decoys.is_searching()
           ? std::chrono::round<Duration>(decoy->round_trip() * 6 * hope * hope) + kBusyTick
           : decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
-  next_seek_ = now + std::max(pause, parts_.sessions.pause(now)) +
+  // Every other turn is left to the tunnels that are in doubt.
+  const Duration turn = parts_.sessions.all().empty() ? 0ns : 2 * scheduler_.spacing;
+  next_seek_ = now + std::max({pause, parts_.sessions.pause(now), turn}) +
                Duration(parts_.random.below(pause.count() / 4));
 }
 
@@ -131,13 +145,13 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   const Needs needs = needs_of(*session, now);
   replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact) ||
-      now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now))) {
+      now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now)) ||
+      !may_start(now)) {
     return;
   }
   if (const auto pick = choose(*session, needs, now); pick && !parts_.flows.is_busy(*pick->decoy)) {
     parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
-    session->stagger = std::max(scheduler_.spacing,
-                                pick->decoy->horizon() == UINT64_MAX ? Duration{} : kBrokenStagger);
+    session->stagger = pick->decoy->horizon() == UINT64_MAX ? Duration{} : kBrokenStagger;
     replan_by(now + scheduler_.spacing);
   }
 }

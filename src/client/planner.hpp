@@ -38,6 +38,7 @@ class Planner {
     bool contact = false;
   };
 
+  bool may_start(Instant now);
   void seek(Instant now);
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;

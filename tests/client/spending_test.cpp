@@ -127,5 +127,59 @@ TEST_F(ClientTest, ListensWithinABudgetWhenOnlyLargeVisitsWork) {
   EXPECT_TRUE(echoes(id, "still here"));
 }
 
+uint64_t on_the_wire(const World& world) { return world.up.bytes + world.down.bytes; }
+
+TEST(Client, AFastDownloadStopsNearItsAllowance) {
+  constexpr uint64_t kAllowance = 20'000'000;
+  for (const size_t largest : {1'000'000, 20'000'000}) {
+    World world({site({.download = largest}), sites()[kCalls]});
+    world.down.bits_per_second = 100e6;
+    world.client().set_allowance(kAllowance, world.now());
+    world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+      tunnel->write(event.stream, Bytes(tunnel->writable(event.stream)));
+    };
+    world.application = [&](const Event& event) {
+      while (const size_t size = world.client().peek(event.stream).size()) {
+        world.client().consume(event.stream, size);
+      }
+    };
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(2min);
+    EXPECT_EQ(world.client().ending(id), Ending::kOverLimit);
+    EXPECT_NEAR(on_the_wire(world), kAllowance + 1e6, 3e6) << largest;
+  }
+}
+
+TEST(Client, LeavesAPlainVisitWhoseAnswerHasGrown) {
+  Site grown = site({.download = 100'000});
+  grown.route = Route::kUntapped;
+  grown.answer_size = 30'000'000;
+  World world({grown});
+  ASSERT_TRUE(world.run(1s, [&] { return world.sites[0].flows == 1; }));
+  world.sites[0].route = Route::kBlocked;
+  world.run(1min);
+  EXPECT_THAT(world.outcomes, testing::ElementsAre(Outcome::kFallback));
+  EXPECT_LT(on_the_wire(world), 4'000'000);
+}
+
+TEST(Client, KeepsItsSpacingWhileItSeeksOrReplacesATunnel) {
+  World world(sites(), 1, {.spacing = 2s});
+  std::ranges::for_each(world.sites, [](Site& each) { each.route = Route::kUntapped; });
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  world.run(5s);
+  std::ranges::for_each(world.sites, [](Site& each) { each.route = Route::kTapped; });
+  for (int relay = 0; relay < 3; ++relay) {
+    world.client().open({"blocked.example", 443}, world.now());
+    world.run(20s);
+    EXPECT_GE(world.tunnels(), 1);
+    world.kill_relay(1s);
+    world.run(10s);
+  }
+  ASSERT_GE(world.dial_times.size(), 10);
+  for (size_t index = 1; index < world.dial_times.size(); ++index) {
+    EXPECT_GE(world.dial_times[index] - world.dial_times[index - 1], 2s) << index;
+  }
+}
+
 }  // namespace
 }  // namespace refract::client

@@ -78,5 +78,45 @@ TEST_F(StateFolderTest, TheDaysBytesCountAcrossRunsAndEndAtMidnight) {
   EXPECT_EQ(second.allowance(), 1350);
 }
 
+TEST_F(StateFolderTest, ARefreshLastsAsLongAsAnyBundleBeforeIt) {
+  const auto lasting = [&](uint64_t serial, int days) {
+    config::Bundle made = config::open_bundle(bundle(serial));
+    made.expires = kToday + 24h * days;
+    return sign_bundle(made, crypto::Key{1});
+  };
+  admitting(lasting(5, 100))();
+  state_.save_refreshed(lasting(6, 1));
+  EXPECT_EQ(admitting(lasting(5, 100), kToday + 24h * 50)().serial, 6);
+
+  for (const auto& [serial, days] : {std::pair{7, 300}, {8, 200}, {9, 2}}) {
+    state_.save_refreshed(lasting(serial, days));
+  }
+  EXPECT_EQ(admitting(lasting(5, 100), kToday + 24h * 250)().serial, 9);
+  EXPECT_THROW(admitting(lasting(5, 100), kToday + 24h * 301)(), Error);
+  state_.save_refreshed(lasting(10, 400));
+  EXPECT_TRUE(is_empty(path_ / "earlier"));
+}
+
+TEST_F(StateFolderTest, ADamagedRefreshIsLeftOut) {
+  admitting(bundle(5))();
+  write_file(path_ / "refreshed.bundle", bundle(6).substr(0, 100));
+  EXPECT_EQ(admitting(bundle(5))().serial, 5);
+}
+
+TEST_F(StateFolderTest, ServesOneClientAtATime) {
+  const Path other = path_ / "other";
+  {
+    const StateFolder first(other);
+    EXPECT_THAT([&] { StateFolder second(other); }, ThrowsMessage<Error>(HasSubstr("--state")));
+  }
+  EXPECT_NO_THROW(StateFolder{other});
+}
+
+TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {
+  Spending spending("2027-01-05 700", 1000);
+  spending.update("2027-01-05", 900);
+  EXPECT_EQ(spending.allowance(), 300);
+}
+
 }  // namespace
 }  // namespace refract::io

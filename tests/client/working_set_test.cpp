@@ -220,5 +220,119 @@ TEST(Candidates, DamagedMemoryIsNoObstacle) {
   }
 }
 
+// As a bundle has them, and every tenth works.
+std::vector<Site> sparse_bundle(uint64_t user) {
+  std::vector<Site> sites = catalogue();
+  sites.resize(config::kMaxStarters);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    sites[index].route = (index + user) % 10 == 0 ? Route::kTapped : Route::kUntapped;
+  }
+  return sites;
+}
+
+// A program sends 2 KB twice a second. Returns the longest wait for an echo after a fault that lasts
+// for `span`; an hour if the stream fails.
+Duration longest_stall_after(World& world, Duration span, const std::function<void()>& begin,
+                             const std::function<void()>& end = [] {}) {
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    while (const size_t size = tunnel->peek(event.stream).size()) {
+      tunnel->write(event.stream, tunnel->peek(event.stream));
+      tunnel->consume(event.stream, size);
+    }
+  };
+  Client& client = world.client();
+  const StreamId id = client.open({"blocked.example", 443}, world.now());
+  Instant heard = world.now();
+  Duration longest{};
+  const auto talk = [&](Duration time) {
+    for (const Instant until = world.now() + time; world.now() < until && !client.ending(id);) {
+      client.write(id, Bytes(std::min<size_t>(2000, client.writable(id))), world.now());
+      world.run(500ms);
+      for (; !client.peek(id).empty(); heard = world.now()) {
+        client.consume(id, client.peek(id).size());
+      }
+      longest = std::max(longest, world.now() - heard);
+    }
+  };
+  world.run(5s);
+  talk(15s);
+  begin();
+  talk(span);
+  end();
+  heard = world.now();
+  longest = {};
+  talk(60s);
+  return client.ending(id) ? 1h : longest;
+}
+
+TEST(WorkingSet, AStreamOutlivesAnOutageOfTheUsersNetwork) {
+  for (uint64_t user = 0; user < 8; ++user) {
+    World world(sparse_bundle(user), user);
+    ASSERT_TRUE(loads_page(world, 15s));
+    const Duration span = 8s + 9s * (user % 4);
+    EXPECT_LE(longest_stall_after(world, span, [&] { world.lose_network(span, user < 4); }), 8s)
+        << user;
+  }
+}
+
+TEST(WorkingSet, AStreamOutlivesAStationThatTakesNoFlowForAWhile) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(sparse_bundle(user), user);
+    ASSERT_TRUE(loads_page(world, 15s));
+    const auto refuse = [&](double share) {
+      return [&, share] {
+        world.lose_network(0s, false);
+        std::ranges::for_each(world.sites, [&](Site& site) { site.refused = share; });
+      };
+    };
+    EXPECT_LE(longest_stall_after(world, 8s + 9s * user, refuse(1), refuse(0)), 8s) << user;
+  }
+}
+
+TEST(WorkingSet, AnOutageCostsNoWorkingDecoyInThisRunOrTheNext) {
+  for (uint64_t user = 0; user < 12; ++user) {
+    World world(sparse_bundle(user), user);
+    ASSERT_TRUE(loads_page(world, 15s));
+    const Duration span = user % 4 < 2 ? 45s : 10min;
+    const Instant back = world.now() + span;
+    world.lose_network(span, user % 2 == 0);
+    while (world.now() < back) {
+      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+      world.run(std::min<Duration>(5s, back - world.now()));
+      world.client().close(id, tunnel::Ending::kReset, world.now());
+    }
+    if (user % 3 == 1) {
+      world.client().handle_network_change(world.now());
+    } else if (user % 3 == 2) {
+      world.restart_client();
+    }
+    EXPECT_TRUE(loads_page(world, 8s)) << user;
+  }
+}
+
+TEST(WorkingSet, AnotherNetworkIsSearchedAnew) {
+  World world(sparse_bundle(0));
+  std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kUntapped; });
+  loads_page(world, 10s);
+  loads_page(world, 10s);
+  ASSERT_EQ(world.client().status(), Status::kNoStation);
+  world.sites[40].route = Route::kTapped;
+  world.client().handle_network_change(world.now());
+  EXPECT_TRUE(loads_page(world, 10s));
+}
+
+TEST(WorkingSet, ReplacesMembersThatTheCensorBlocks) {
+  for (const Route blocked : {Route::kBlocked, Route::kSilent}) {
+    World world(catalogue());
+    ASSERT_TRUE(loads_page(world, 10s));
+    for (Site& site : world.sites) {
+      site.route = site.flows > 0 ? blocked : Route::kTapped;
+    }
+    world.lose_network(0s, false);
+    EXPECT_TRUE(loads_page(world, 20s));
+    EXPECT_TRUE(loads_page(world, 5s));
+  }
+}
+
 }  // namespace
 }  // namespace refract::client

@@ -1,5 +1,7 @@
 #include "client/world.hpp"
 
+#include <fmt/format.h>
+
 #include "cover/summary.hpp"
 #include "crypto/elligator.hpp"
 #include "crypto/offer.hpp"
@@ -187,7 +189,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     site_.heard += as_text(plain->content);
     if (offer || as_text(plain->content).ends_with("\r\n\r\n")) {
       tls_.outbox().send(tls::ContentType::kApplicationData,
-                         as_bytes("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi"));
+                         as_bytes(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
+                                              site_.answer_size,
+                                              std::string(site_.answer_size, 'x'))));
       write(tls_.outbox().take());
     }
   }
@@ -389,6 +393,15 @@ void World::pause_relay(Duration span) {
   left_ = now();
 }
 
+void World::lose_network(Duration span, bool route_is_gone) {
+  for (const auto& [socket, far] : std::exchange(far_ends_, {})) {
+    far->orphan();
+    far->up->frozen = far->down->frozen = true;
+  }
+  offline_until_ = now() + span;
+  route_is_gone_ = route_is_gone;
+}
+
 uint16_t World::chosen_relay() const { return now() < left_ + kUnnoticed ? relay_ - 1 : relay_; }
 
 void World::tell_client(tunnel::MessageType type, ByteView body) {
@@ -441,6 +454,13 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
   const size_t site = decoy.address.bytes.back();
   dialled += decoy.address.is_v4() ? 1 : 0;
   sites[site].ipv6_dials += decoy.address.is_v4() ? 0 : 1;
+  dial_times.push_back(now());
+  if (now() < offline_until_) {
+    if (route_is_gone_) {
+      agenda.at(now(), [this, socket] { client_->handle_closed(socket, now()); });
+    }
+    return;
+  }
   if (decoy.address.is_v4() ? sites[site].route == Site::Route::kSilent
                             : sites[site].ipv6 == Site::Ipv6::kSilent) {
     return;
@@ -498,6 +518,8 @@ bool World::send(SocketId socket, ByteView bytes) {
 void World::close(SocketId socket, bool /*reset*/, const FlowReport& report) {
   if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {
     outcomes.push_back(report.outcome);
+    // The client's kernel answers further bytes with a reset.
+    found->second->down->frozen |= found->second->down->queued() > 0;
     found->second->up->close();
     found->second->up->pump();
   }

@@ -32,6 +32,9 @@ struct Site {
   // The share of its flows that stay plain: it answers too soon, or the relay is overloaded.
   double refused = 0;
 
+  // The body of each answer that the decoy itself gives.
+  size_t answer_size = 2;
+
   // What has happened to it.
   size_t flows = 0;
   size_t ipv6_dials = 0;
@@ -61,6 +64,9 @@ class World : private Host {
   void pause_relay(Duration span);
   // The same, and it comes back without its tunnels.
   void kill_relay(Duration dead_for = 1h);
+  // The user's own link carries nothing for `span`. Flows under way are lost. New ones fail at once
+  // if the route is gone too, and otherwise get no answer.
+  void lose_network(Duration span, bool route_is_gone);
   // As a relay says it.
   void tell_client(tunnel::MessageType type, ByteView body);
   [[nodiscard]] size_t tunnels() const { return tunnels_.size(); }
@@ -83,6 +89,10 @@ class World : private Host {
 
   std::vector<Outcome> outcomes;
   std::vector<std::string> refreshed;
+  std::vector<std::string> bundle_refusals;
+  std::string machine_roots;
+  // When each connection was dialled.
+  std::vector<Instant> dial_times;
   size_t profiles_received = 0;
   // Of profiles, starters and listings.
   size_t fetched_bytes = 0;
@@ -99,6 +109,8 @@ class World : private Host {
   void close(SocketId socket, bool reset, const FlowReport& report) override;
   WallTime wall_time() override;
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
+  void bundle_refused(std::string_view cause) override { bundle_refusals.emplace_back(cause); }
+  std::string system_roots() override { return machine_roots; }
   void profile_received(const config::Bundle::Decoy& decoy, ByteView stored) override;
 
   void serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay);
@@ -116,6 +128,8 @@ class World : private Host {
   uint16_t relay_ = 1;
   Instant left_{};
   Instant away_until_{};
+  Instant offline_until_{};
+  bool route_is_gone_ = false;
   std::map<uint64_t, std::shared_ptr<tunnel::Tunnel>> tunnels_;
   std::map<SocketId, std::shared_ptr<FarEnd>> far_ends_;
   std::optional<Client> client_;

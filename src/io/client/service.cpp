@@ -89,8 +89,7 @@ class Service : private client::Host {
         password_(settings.password),
         spending_(state.read(Note::kSpent), settings.daily_cap),
         core_(bundle,
-              {settings.scheduler, bundle.roots.empty() ? system_roots() : "",
-               to_bytes(as_bytes(state.read(Note::kDecoys)))},
+              {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys)))},
               *this, random_, now()) {
     std::vector<config::Bundle::Decoy> in_use;
     for (const auto& decoy : core_.decoys()) {
@@ -201,10 +200,15 @@ class Service : private client::Host {
   }
 
   WallTime wall_time() override { return wall_now(); }
+  std::string system_roots() override { return io::system_roots(); }
   Duration yardstick() override { return yardstick_.read(); }
   Duration reaction_time() override { return loop_.lateness(); }
 
   void status_changed(Status status) override { spdlog::info("{}", describe(status)); }
+
+  void bundle_refused(std::string_view cause) override {
+    spdlog::warn("a relay sent a bundle that cannot be used, so the present one stays: {}", cause);
+  }
 
   void bundle_refreshed(std::string_view text) override {
     spdlog::info("received a newer bundle");

@@ -36,7 +36,7 @@ void Spending::update(const std::string& today, uint64_t spent) {
 }
 
 uint64_t Spending::allowance() const {
-  return cap_ ? run_ + *cap_ - std::min(*cap_, today_) : UINT64_MAX;
+  return cap_ ? run_ + *cap_ - std::min(run_ + *cap_, today_) : UINT64_MAX;
 }
 
 std::string Spending::describe() const {

@@ -1,10 +1,15 @@
 #include "io/client/state_folder.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <cstdlib>
+#include <cstring>
 #include <set>
 
+#include "client/refresh.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -12,6 +17,7 @@ namespace {
 
 constexpr const char* kGiven = "given.bundle";
 constexpr const char* kRefreshed = "refreshed.bundle";
+constexpr const char* kEarlier = "earlier";
 constexpr const char* kProfiles = "profiles";
 
 const char* name_of(StateFolder::Note note) {
@@ -25,11 +31,49 @@ std::optional<config::Bundle> stored_bundle(const Path& path) {
   try {
     return config::open_bundle(read_file(path, config::kMaxBundleText));
   } catch (const Error& error) {
-    throw Error("{} is damaged ({}); delete it to go on", path.string(), error.what());
+    throw Error("{} is damaged ({}), and can be deleted", path.string(), error.what());
   }
 }
 
+// The publisher's bundles that came through the tunnel, newest first.
+std::vector<std::pair<Path, config::Bundle>> refreshed_bundles(const Path& folder,
+                                                               const crypto::Key& publisher) {
+  std::error_code ignored;
+  std::vector<Path> paths{std::filesystem::directory_iterator(folder / kEarlier, ignored), {}};
+  paths.push_back(folder / kRefreshed);
+  std::vector<std::pair<Path, config::Bundle>> bundles;
+  for (const Path& path : paths) {
+    try {
+      if (auto bundle = stored_bundle(path); bundle && bundle->publisher == publisher) {
+        bundles.emplace_back(path, std::move(*bundle));
+      }
+    } catch (const Error& error) {
+      spdlog::warn("{}. It is left out", error.what());
+    }
+  }
+  std::ranges::sort(bundles, std::greater(), [](const auto& each) { return each.second.serial; });
+  return bundles;
+}
+
 }  // namespace
+
+StateFolder::StateFolder(Path path) : path_(std::move(path)) {
+  std::error_code error;
+  create_directories(path_, error);
+  lock_ = open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (lock_ < 0) {
+    throw Error("cannot open {}: {}", path_.string(), error ? error.message() : strerror(errno));
+  }
+  if (flock(lock_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    close(lock_);
+    throw Error(
+        "another refract-client is using {}. Stop that one, or give this one a folder of its own "
+        "with --state",
+        path_.string());
+  }
+}
+
+StateFolder::~StateFolder() { close(lock_); }
 
 Path StateFolder::default_path() {
   if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0') {
@@ -53,10 +97,13 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now) const {
     }
   }
   // The user's own copy stays as it was when a refresh arrives, and must go on working.
-  const auto refreshed = stored_bundle(path_ / kRefreshed);
-  const bool superseded =
-      refreshed && refreshed->publisher == offered.publisher && refreshed->serial > offered.serial;
-  const config::Bundle& newest = superseded ? *refreshed : offered;
+  config::Bundle newest = offered;
+  for (auto refreshed = refreshed_bundles(path_, offered.publisher); !refreshed.empty();
+       refreshed.pop_back()) {
+    if (const config::Bundle& next = refreshed.back().second; next.serial > newest.serial) {
+      newest = client::no_worse_than(newest, next);
+    }
+  }
   config::check_fresh(newest, now);
   if (given != offered) {
     write_file(path_ / kGiven, text, Access::kPrivate);
@@ -69,6 +116,16 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now) const {
 bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }
 
 void StateFolder::save_refreshed(std::string_view text) const {
+  config::Bundle newest = config::open_bundle(text);
+  for (const auto& [path, older] : refreshed_bundles(path_, newest.publisher)) {
+    const config::Bundle before = std::exchange(newest, client::no_worse_than(older, newest));
+    const Path kept = path_ / kEarlier / fmt::format("{}.bundle", older.serial);
+    if (newest == before) {
+      std::filesystem::remove(kept);
+    } else if (path != kept) {
+      write_file(kept, read_file(path), Access::kPrivate);
+    }
+  }
   write_file(path_ / kRefreshed, text, Access::kPrivate);
 }
 

@@ -12,7 +12,11 @@ namespace refract::io {
 // has visited.
 class StateFolder {
  public:
-  explicit StateFolder(Path path) : path_(std::move(path)) {}
+  // Throws Error if another client has it: the cap and the spacing hold only within one process.
+  explicit StateFolder(Path path);
+  StateFolder(const StateFolder&) = delete;
+  StateFolder& operator=(const StateFolder&) = delete;
+  ~StateFolder();
   // $XDG_STATE_HOME/refract, or ~/.local/state/refract.
   static Path default_path();
 
@@ -21,6 +25,7 @@ class StateFolder {
   // given before, or has expired.
   [[nodiscard]] config::Bundle admit(std::string_view text, WallTime now) const;
   [[nodiscard]] bool has_publisher() const;
+  // Earlier ones are kept for as long as they have something that it lacks.
   void save_refreshed(std::string_view text) const;
 
   // Largest first, since unpacking one takes room on top of those before it. Deletes those of
@@ -38,6 +43,7 @@ class StateFolder {
   [[nodiscard]] Path profile_path(const config::Bundle::Decoy& decoy) const;
 
   Path path_;
+  int lock_ = -1;
 };
 
 }  // namespace refract::io

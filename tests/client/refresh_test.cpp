@@ -1,0 +1,49 @@
+// A bundle that comes through the tunnel leaves the user no worse off.
+
+#include "client/echo_client.hpp"
+
+namespace refract::client {
+namespace {
+
+class RefreshTest : public ClientTest {
+ protected:
+  void refresh() {
+    ASSERT_TRUE(echoes(open(), "before"));
+    ++next_.serial;
+    world_.tell_client(tunnel::MessageType::kBundle,
+                       as_bytes(sign_bundle(next_, world_.publisher)));
+    world_.run(30s);
+  }
+
+  config::Bundle next_ = world_.bundle;
+};
+
+TEST_F(RefreshTest, MayGoBackToTheSystemsRoots) {
+  world_.machine_roots = std::exchange(next_.roots, {});
+  refresh();
+  EXPECT_EQ(world_.refreshed.size(), 1);
+  EXPECT_TRUE(echoes(open(), std::string(100'000, 'x'), 30s));
+}
+
+TEST_F(RefreshTest, OneThatCannotBeUsedIsNamed) {
+  next_.persona = "lynx";
+  refresh();
+  EXPECT_THAT(world_.refreshed, testing::IsEmpty());
+  EXPECT_THAT(world_.bundle_refusals, testing::ElementsAre(testing::HasSubstr("lynx")));
+}
+
+TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {
+  for (config::Bundle::Decoy& decoy : next_.decoys) {
+    std::erase_if(decoy.addresses, [](const IpAddress& address) { return address.is_v4(); });
+  }
+  refresh();
+  ASSERT_EQ(world_.refreshed.size(), 1);
+  world_.kill_relay(0s);
+  world_.run(1min);
+  const StreamId id = open();
+  ASSERT_TRUE(programs_[id].ready);
+  EXPECT_TRUE(echoes(id, "after"));
+}
+
+}  // namespace
+}  // namespace refract::client
