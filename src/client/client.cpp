@@ -68,7 +68,15 @@ void Client::set_allowance(uint64_t bytes, Instant now) {
   }
 }
 
+void Client::handle_answer(Instant now) {
+  if (decoys_.handle_answer(now)) {
+    planner_.seek_by(now);
+    planner_.replan_by(now);
+  }
+}
+
 void Client::handle_connected(SocketId socket, Instant now) {
+  handle_answer(now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_connected(now); });
 }
 
@@ -88,6 +96,7 @@ Duration Client::draw_wake_up(SocketId socket) {
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
+  handle_answer(now);
   carried(flows_.link.down, bytes.size(), now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });
 }
@@ -101,7 +110,7 @@ void Client::handle_closed(SocketId socket, Instant now) {
 }
 
 void Client::handle_network_change(Instant now) {
-  decoys_.forget_network();
+  decoys_.search_anew();
   sessions_.handle_network_change(now);
   diagnosis_.handle_network_change();
   planner_.seek_by(now);
@@ -177,7 +186,7 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
   flow.decoy().succeeded();
   flow.decoy().raced(true, flow.started(), now);
   flow.decoy().addresses().met_station(flow.tried().address);
-  decoys_.met_station(flow.tried().address);
+  decoys_.met_station(flow.tried().address, now);
   errands_.expect_tickets(std::move(reader));
   sessions_.handle_proof(now);
   diagnosis_.handle_proof();
@@ -202,6 +211,9 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   if (!refused || flow.session()->doubted == kNever) {
     const auto verdict = answered ? decoy.addresses().met_no_station(flow.tried())
                                   : decoy.addresses().broke_down(flow.tried());
+    if (verdict == kDown && setback == Flow::Setback::kUnreachable) {
+      decoys_.handle_unreachable(now);
+    }
     if (verdict == kNoStation) {
       decoy.failed(flow.started(), now);
     } else if (verdict == kDown) {

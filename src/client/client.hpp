@@ -73,6 +73,7 @@ class Client : private Flow::Listener {
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
   void plan(Instant now);
+  void handle_answer(Instant now);
   void carried(LinkMeter& way, size_t bytes, Instant now);
   void handle_proof(Flow& flow, SilencedReader reader, Instant now) override;
   void handle_setback(Flow& flow, Flow::Setback setback, Instant now) override;

@@ -105,6 +105,13 @@ void Decoy::pardon() {
   rests_until_ = Instant::min();
 }
 
+void Decoy::wake(Instant now) {
+  pardon();
+  breakdowns_ = std::min(breakdowns_, 1U);
+  last_breakdown_ = now;
+  down_until_ = Instant::min();
+}
+
 void Decoy::forget_network() {
   pardon();
   breakdowns_ = 0;

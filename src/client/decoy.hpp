@@ -54,6 +54,8 @@ class Decoy {
   void broke_down(Instant started, Instant now);
   // Its failures may have been a dead relay's, or the station's.
   void pardon();
+  // The user's network is back. The decoy may be tried at once, but is down until it has answered.
+  void wake(Instant now);
   // After a change of network, or a sleep.
   void forget_network();
 
@@ -63,6 +65,7 @@ class Decoy {
   [[nodiscard]] bool has_worked() const { return worked_; }
   [[nodiscard]] bool is_counted_on() const { return worked_ || (likely_ && !only_failed()); }
   [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
+  [[nodiscard]] Instant last_failure() const { return std::max(last_failure_, last_breakdown_); }
   [[nodiscard]] Instant rests_until() const { return std::max(rests_until_, down_until_); }
 
   // The number of the last flow to it, among all the client's flows.

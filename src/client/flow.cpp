@@ -176,6 +176,9 @@ void Flow::leave(Instant now) {
   if (visitor_) {
     visitor_->leave(now);
     play(now);
+  } else {
+    set_back_ = true;
+    end(false, now);
   }
 }
 

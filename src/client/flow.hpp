@@ -93,6 +93,7 @@ class Flow {
   }
   // Neither taken over nor given up yet.
   [[nodiscard]] bool undecided() const { return !proved_ && !set_back_; }
+  [[nodiscard]] bool connected() const { return connected_; }
   [[nodiscard]] bool in_handshake() const { return !visitor_; }
   // It carries frames, or may yet.
   [[nodiscard]] bool useful(Instant now) const;

@@ -13,6 +13,8 @@ constexpr size_t kMostFlows = 240;
 constexpr ptrdiff_t kMostFlowsToDecoy = 64;
 // As in browsers. It bounds what a server that has stalled is asked for.
 constexpr ptrdiff_t kMostHandshakes = 6;
+// The kernel repeats an older SYN too seldom to notice that the network is back, so it gives way.
+constexpr Duration kStaleSyn = 4s;
 // A flow that is undecided for longer does not hold up the next to its decoy.
 constexpr Duration kTrial = 3s;
 // A try that fails is still a whole visit, so tries start no faster than the link carries them.
@@ -122,6 +124,9 @@ void Flows::report_breaks(Instant now) {
       flow->report_break();
     }
     flow->race(now);
+    if (!flow->connected() && now - flow->started() > kStaleSyn && is_busy(flow->decoy())) {
+      flow->leave(now);
+    }
   }
   absl::erase_if(flows_, [](const auto& entry) { return entry.second->ended(); });
 }
@@ -187,7 +192,8 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     load.shaking |= flow->in_handshake() && now - flow->started() < 3 * flow->decoy().round_trip();
     load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
-  const bool has_room = flows_.size() < kMostFlows && useful < kMostUsefulFlows && unspent < budget_;
+  const bool has_room =
+      flows_.size() < kMostFlows && useful < kMostUsefulFlows && unspent < budget_;
   Decoys decoys = has_room ? all : Decoys();
   std::erase_if(decoys, [&](const auto& decoy) {
     const Load& load = loads[decoy.get()];

@@ -39,6 +39,7 @@ class Flows {
 
   [[nodiscard]] size_t size() const { return flows_.size(); }
   [[nodiscard]] Instant last_started() const { return last_started_; }
+  [[nodiscard]] SocketId last_socket() const { return next_socket_ - 1; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
   // As in Timeline, of all its flows and in order.

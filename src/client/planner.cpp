@@ -11,6 +11,8 @@ constexpr Duration kBusyTick = 20ms;
 constexpr Duration kIdleTick = 250ms;
 // A doubted relay is tried this often, until taps would have said by now that it is gone.
 constexpr Duration kProbeInterval = 400ms;
+// Then less often, but not while streams wait for it: they have only kLongestStall.
+constexpr Duration kLongestProbeInterval = 1s;
 // When no station answers, every so many tries use the bundle's own visits.
 constexpr unsigned kStarterEvery = 4;
 // The first tunnel is sought unasked, so that the user learns at once whether there is a station.
@@ -39,9 +41,12 @@ constexpr Duration kTurnInterval = 1s;
 constexpr Duration kChatStagger = 700ms;
 
 Duration stagger(const Session& session, Instant now) {
-  return session.doubted == kNever
-             ? session.stagger
-             : kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
+  if (session.doubted == kNever) {
+    return session.stagger;
+  }
+  const Duration pause =
+      kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
+  return session.streams.empty() ? pause : std::min(pause, kLongestProbeInterval);
 }
 
 std::optional<Pick> next_in_turn(const Decoys& decoys) {
@@ -161,7 +166,14 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const Decoys decoys = parts_.flows.playable(
       parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
   if (session.doubted != kNever) {
-    return choose_probe(now - session.doubted, decoys);
+    // Decoys on trial are never at rest, and mostly lead to no station. They get every other turn.
+    Decoys known = parts_.decoys.decoys();
+    std::erase_if(known, [](const auto& each) { return !each->has_worked() || each->is_down(); });
+    const bool their_turn = known.empty() || std::ranges::any_of(known, [&](const auto& each) {
+                              return each->last_flow == parts_.flows.last_socket();
+                            });
+    return choose_probe(now - session.doubted,
+                        their_turn ? decoys : parts_.flows.playable(known, true, now));
   }
   std::optional<Pick> pick;
   if (now - kLongestDebt > session.owing) {

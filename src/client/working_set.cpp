@@ -61,7 +61,8 @@ void WorkingSet::drop_unlisted() {
 void WorkingSet::restore(ByteView stored) { candidates_.restore(stored); }
 
 std::optional<Bytes> WorkingSet::poll_learned() {
-  return std::exchange(learned_, false) ? std::optional(candidates_.store()) : std::nullopt;
+  return unreached_.empty() && std::exchange(learned_, false) ? std::optional(candidates_.store())
+                                                              : std::nullopt;
 }
 
 const Decoy* WorkingSet::use_profile(ByteView stored) {
@@ -156,7 +157,14 @@ bool WorkingSet::is_proven(const Decoy& member) const {
   return candidate.round_trip && candidate.failures == 0 && !member.only_failed();
 }
 
-// The last of its kind stays, and rests as long as it must.
+// Its best has worked, and is not failing now.
+bool WorkingSet::is_sound(const Group& group, Instant now) const {
+  return !group.members.empty() && is_proven(*group.members.front()) &&
+         group.members.front()->rests_until() < now + kLongRest;
+}
+
+// The last of its kind stays, and rests as long as it must. So does one that has worked, until
+// another has worked since it failed: before that, the network or the station may be at fault.
 void WorkingSet::drop_failing(Kind kind, Instant now) {
   Group& group = group_of(kind);
   for (const auto& member : Decoys(group.members)) {
@@ -169,6 +177,12 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
       continue;
     }
     Candidate& candidate = candidate_of(*member);
+    if (candidate.round_trip && candidate.failures == 0 && station_met_ < member->last_failure()) {
+      continue;
+    }
+    if (outage_.is_suspected()) {
+      ++unreached_[member->name()];
+    }
     ++candidate.failures;
     candidate.failed = now;
     if (!candidate.round_trip && !candidate.in_bundle) {
@@ -201,7 +215,8 @@ void WorkingSet::keep_nearest(Group& group) {
       learned_ |= !std::exchange(candidate.is_best, true);
       continue;
     }
-    const bool wins = !is_proven(*best) || is_nearer(member->round_trip(), best->round_trip());
+    const bool wins =
+        !is_proven(*best) || best->is_down() || is_nearer(member->round_trip(), best->round_trip());
     if (wins) {
       std::iter_swap(group.members.begin(), std::ranges::find(group.members, member));
     }
@@ -218,7 +233,7 @@ void WorkingSet::fill(Kind kind, Instant now) {
   if (!group.members.empty() && now < group.next_admission) {
     return;
   }
-  if (!group.members.empty() && is_proven(*group.members.front())) {
+  if (is_sound(group, now)) {
     if (group.members.size() == 1 && group.members.front()->works()) {
       if (Candidate* next =
               candidates_.challenger(kind, group.members.front()->round_trip(), now)) {
@@ -327,7 +342,26 @@ bool WorkingSet::is_searching() const {
   });
 }
 
-void WorkingSet::met_station(const IpAddress& address) {
+bool WorkingSet::handle_answer(Instant now) {
+  const auto unreached = std::exchange(unreached_, {});
+  if (!outage_.handle_answer(now)) {
+    return false;
+  }
+  for (const auto& [name, failures] : unreached) {
+    if (const auto found = candidates_.by_name().find(name); found != candidates_.by_name().end()) {
+      found->second.failures -= std::min(found->second.failures, failures);
+      found->second.failed = Instant::min();
+    }
+  }
+  for (Group& group : groups_) {
+    std::ranges::for_each(group.members, [&](const auto& member) { member->wake(now); });
+    group.resume_trials();
+  }
+  return true;
+}
+
+void WorkingSet::met_station(const IpAddress& address, Instant now) {
+  station_met_ = now;
   station_met_at_ = address;
   for (const auto& decoy : offered_) {
     decoy->addresses().follow(address);
@@ -346,10 +380,21 @@ void WorkingSet::forget_failures() { std::ranges::for_each(offered_, &Decoy::par
 
 void WorkingSet::forget_network() {
   std::ranges::for_each(offered_, &Decoy::forget_network);
-  for (Group& group : groups_) {
-    group.failures = std::min<unsigned>(group.failures, kMostTrials);
-    group.next_admission = Instant::min();
+  std::ranges::for_each(groups_, &Group::resume_trials);
+}
+
+void WorkingSet::search_anew() {
+  forget_network();
+  for (auto& [name, candidate] : candidates_.by_name()) {
+    candidate.failures = 0;
+    candidate.failed = Instant::min();
   }
+  learned_ = true;
+}
+
+void WorkingSet::Group::resume_trials() {
+  failures = std::min<unsigned>(failures, kMostTrials);
+  next_admission = Instant::min();
 }
 
 }  // namespace refract::client

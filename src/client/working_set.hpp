@@ -2,6 +2,7 @@
 
 #include "client/candidates.hpp"
 #include "client/decoy.hpp"
+#include "client/outage.hpp"
 
 namespace refract::client {
 
@@ -46,7 +47,11 @@ class WorkingSet {
   [[nodiscard]] bool is_searching() const;
 
   // Others are tried by that address family first.
-  void met_station(const IpAddress& address);
+  void met_station(const IpAddress& address, Instant now);
+  // An outage of the user's own network is held against no decoy. handle_answer() is for anything
+  // that comes from a decoy, and returns whether it ends an outage.
+  void handle_unreachable(Instant now) { outage_.handle_unreachable(now); }
+  bool handle_answer(Instant now);
   // The station has refused a flow, so no decoy's record is clean until it has won again.
   void handle_refusal();
   // Decoys that used to work have more likely failed for want of a relay than by their own fault.
@@ -55,6 +60,8 @@ class WorkingSet {
   void forget_failures();
   // As in Decoy.
   void forget_network();
+  // The same for those that are no members too, since their routes may all have changed.
+  void search_anew();
 
  private:
   struct Group {
@@ -64,6 +71,8 @@ class WorkingSet {
     unsigned failures = 0;
     Instant next_admission = Instant::min();
     size_t visits_since_challenge = 0;
+
+    void resume_trials();
   };
 
   // A station that lists no more decoys than there are kinds has none to spare.
@@ -71,6 +80,7 @@ class WorkingSet {
   Group& group_of(Kind kind) { return groups_[static_cast<size_t>(kind)]; }
   Candidate& candidate_of(const Decoy& member) { return candidates_.by_name().at(member.name()); }
   [[nodiscard]] bool is_proven(const Decoy& member) const;
+  [[nodiscard]] bool is_sound(const Group& group, Instant now) const;
   [[nodiscard]] bool has_untried(Kind kind) const;
   void drop_unlisted();
   void drop_failing(Kind kind, Instant now);
@@ -85,6 +95,10 @@ class WorkingSet {
   Decoys offered_;
   std::vector<std::string> wanted_;
   std::optional<IpAddress> station_met_at_;
+  Instant station_met_ = Instant::min();
+  Outage outage_;
+  // How often each was dropped while an outage was suspected.
+  std::map<std::string, unsigned> unreached_;
   bool learned_ = false;
 };
 

@@ -135,16 +135,18 @@ TEST(Client, AFastDownloadStopsNearItsAllowance) {
     World world({site({.download = largest}), sites()[kCalls]});
     world.down.bits_per_second = 100e6;
     world.client().set_allowance(kAllowance, world.now());
-    world.destination = [](const auto& tunnel, const tunnel::Event& event) {
-      tunnel->write(event.stream, Bytes(tunnel->writable(event.stream)));
-    };
-    world.application = [&](const Event& event) {
-      while (const size_t size = world.client().peek(event.stream).size()) {
-        world.client().consume(event.stream, size);
-      }
+    std::function<void()> send = [] {};
+    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+      send = [=] { tunnel->write(event.stream, Bytes(tunnel->writable(event.stream))); };
     };
     const StreamId id = world.client().open({"blocked.example", 443}, world.now());
-    world.run(2min);
+    world.run(2min, [&] {
+      send();
+      while (const size_t size = world.client().peek(id).size()) {
+        world.client().consume(id, size);
+      }
+      return false;
+    });
     EXPECT_EQ(world.client().ending(id), Ending::kOverLimit);
     EXPECT_NEAR(on_the_wire(world), kAllowance + 1e6, 3e6) << largest;
   }

@@ -230,10 +230,11 @@ std::vector<Site> sparse_bundle(uint64_t user) {
   return sites;
 }
 
-// A program sends 2 KB twice a second. Returns the longest wait for an echo after a fault that lasts
-// for `span`; an hour if the stream fails.
-Duration longest_stall_after(World& world, Duration span, const std::function<void()>& begin,
-                             const std::function<void()>& end = [] {}) {
+// A program sends 2 KB twice a second. Returns the longest wait for an echo after a fault that
+// lasts for `span`; an hour if the stream fails.
+Duration longest_stall_after(
+    World& world, Duration span, const std::function<void()>& begin,
+    const std::function<void()>& end = [] {}) {
   world.destination = [](const auto& tunnel, const tunnel::Event& event) {
     while (const size_t size = tunnel->peek(event.stream).size()) {
       tunnel->write(event.stream, tunnel->peek(event.stream));
@@ -285,7 +286,7 @@ TEST(WorkingSet, AStreamOutlivesAStationThatTakesNoFlowForAWhile) {
         std::ranges::for_each(world.sites, [&](Site& site) { site.refused = share; });
       };
     };
-    EXPECT_LE(longest_stall_after(world, 8s + 9s * user, refuse(1), refuse(0)), 8s) << user;
+    EXPECT_LE(longest_stall_after(world, 10s + 10s * user, refuse(1), refuse(0)), 4s) << user;
   }
 }
 

@@ -122,9 +122,12 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     }
   }
 
+  // The client's kernel resets a server that goes on sending.
+  void abandon() { reset_after_ = delivered_ + kSendBuffer; }
+
   void delivered(size_t bytes) {
     delivered_ += bytes;
-    down->frozen = delivered_ > site_.freeze_after;
+    down->frozen = delivered_ > std::min(site_.freeze_after, reset_after_);
     if (lane_) {
       lane_->delivered(delivered_);
     }
@@ -188,10 +191,10 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     }
     site_.heard += as_text(plain->content);
     if (offer || as_text(plain->content).ends_with("\r\n\r\n")) {
-      tls_.outbox().send(tls::ContentType::kApplicationData,
-                         as_bytes(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
-                                              site_.answer_size,
-                                              std::string(site_.answer_size, 'x'))));
+      tls_.outbox().send(
+          tls::ContentType::kApplicationData,
+          as_bytes(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", site_.answer_size,
+                               std::string(site_.answer_size, 'x'))));
       write(tls_.outbox().take());
     }
   }
@@ -280,6 +283,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   uint64_t received_ = 0;
   uint64_t sent_ = 0;
   uint64_t delivered_ = 0;
+  uint64_t reset_after_ = UINT64_MAX;
   bool orphaned_ = false;
   bool rehomed_ = false;
 };
@@ -518,8 +522,7 @@ bool World::send(SocketId socket, ByteView bytes) {
 void World::close(SocketId socket, bool /*reset*/, const FlowReport& report) {
   if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {
     outcomes.push_back(report.outcome);
-    // The client's kernel answers further bytes with a reset.
-    found->second->down->frozen |= found->second->down->queued() > 0;
+    found->second->abandon();
     found->second->up->close();
     found->second->up->pump();
   }

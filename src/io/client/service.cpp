@@ -88,9 +88,8 @@ class Service : private client::Host {
       : state_(state),
         password_(settings.password),
         spending_(state.read(Note::kSpent), settings.daily_cap),
-        core_(bundle,
-              {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys)))},
-              *this, random_, now()) {
+        core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys)))}, *this,
+              random_, now()) {
     std::vector<config::Bundle::Decoy> in_use;
     for (const auto& decoy : core_.decoys()) {
       in_use.push_back(decoy->listing());

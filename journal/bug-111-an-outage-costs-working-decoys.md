@@ -1,0 +1,16 @@
+# Bug 111: an outage cost users their working decoys
+
+**Found** by an independent tester (a model) that tested the client.
+
+**Showed** after 45 s offline with a program that kept trying: 21 of 30 users had no page within 10 s of the network's return, and some were still slow after a restart.
+
+**Cause.** Every failure to connect counted against its decoy, and was stored. No decoy was then untried, so the search took its slow pace. A change of address
+cleared only the members' rests.
+
+**Fix.** Working decoys stay, as for bug 110. Failures that come while nothing at all is heard are provisional and are not stored. The first answer takes them back if they
+have gone on for 1.5 s, and confirms them otherwise: after a blocked decoy the next one answers at once. A change of network clears every decoy's failures.
+
+**Left.** In the client's model the first page now comes as soon as a new user's. In the lab, after a change of address, it takes 4 to 5 s (once 9.6) against 1 to 2 s.
+A guess that cleared decoys were trusted too much was wrong: keeping the old hope for them changed nothing. Not traced further.
+
+**Tests.** `WorkingSet.AnOutageCostsNoWorkingDecoyInThisRunOrTheNext` and `AnotherNetworkIsSearchedAnew`.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/time.hpp"
+
+namespace refract::client {
+
+// Tells, once it is over, whether a run of failures to connect was the user's own network's. A
+// decoy that is blocked fails too, but then the next one answers at once.
+class Outage {
+ public:
+  void handle_unreachable(Instant now) { since_ = std::min(since_, now); }
+  // Some decoy has been heard from. Returns whether that ends an outage.
+  bool handle_answer(Instant now) { return std::exchange(since_, kNever) < now - kShortest; }
+  // Nothing has been heard since a connection failed.
+  [[nodiscard]] bool is_suspected() const { return since_ != kNever; }
+
+ private:
+  static constexpr Duration kShortest = 1500ms;
+
+  Instant since_ = kNever;
+};
+
+}  // namespace refract::client
