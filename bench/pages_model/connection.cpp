@@ -189,8 +189,6 @@ Dialer proxied(World& world) {
   world.destination = [dialled](const auto& tunnel, const tunnel::Event& event) {
     if (const auto connection = dialled->at(tunnel->destination(event.stream).port - 1).lock()) {
       connection->serve_origin(tunnel, event);
-    } else {
-      tunnel->close(event.stream, tunnel::Ending::kReset);
     }
   };
   return [&world, dialled](const std::string& host) {

@@ -35,6 +35,9 @@ class Driver::Socket : public relay::Socket {
   [[nodiscard]] State state() const override { return state_; }
   [[nodiscard]] bool readable() const override { return unread_ > 0 || (at_end_ && !ended_); }
   [[nodiscard]] bool ended() const override { return ended_; }
+  [[nodiscard]] bool has_finished() const override { return at_end_; }
+  [[nodiscard]] bool broken() const override { return false; }
+  [[nodiscard]] size_t undelivered() const override { return 0; }
 
   size_t read(MutableBytes room) override {
     room = room.first(std::min(room.size(), unread_));

@@ -38,6 +38,9 @@ class Origin::Socket : public relay::Socket {
   [[nodiscard]] State state() const override { return state_; }
   [[nodiscard]] bool readable() const override { return available_ > 0 || (at_end_ && !ended_); }
   [[nodiscard]] bool ended() const override { return ended_; }
+  [[nodiscard]] bool has_finished() const override { return at_end_; }
+  [[nodiscard]] bool broken() const override { return broken_; }
+  [[nodiscard]] size_t undelivered() const override { return 0; }
 
   size_t read(MutableBytes room) override {
     room = room.first(std::min(room.size(), available_));
@@ -84,7 +87,7 @@ class Origin::Socket : public relay::Socket {
       const size_t left = transfer_.down.size - transfer_.down.sent;
       available_ = std::min<size_t>(left, available_ + 1 + dice.below(64'000));
       at_end_ = available_ == left && !transfer_.doomed;
-      state_ = left == 0 && transfer_.doomed ? State::kReset : state_;
+      broken_ = left == 0 && transfer_.doomed;
     }
     relay_.call([weak = std::weak_ptr(listener_)](Instant now) {
       if (const auto listener = weak.lock()) {
@@ -105,6 +108,7 @@ class Origin::Socket : public relay::Socket {
   bool waiting_ = false;
   bool at_end_ = false;
   bool ended_ = false;
+  bool broken_ = false;
 };
 
 Transfer& Origin::plan(unsigned user) {

@@ -173,6 +173,16 @@ void Client::finish(StreamId id, Instant now) {
   planner_.replan_by(now + 2ms);
 }
 
+std::optional<tunnel::Ending> Client::advance(StreamId id, tunnel::StreamEnd& end,
+                                              tunnel::Connection& program, Instant now) {
+  const bool owed = streams_.owes_frames(id);
+  const auto ending = streams_.advance(id, end, program, now);
+  if (!owed && streams_.owes_frames(id)) {
+    planner_.replan_by(now + 2ms);
+  }
+  return ending;
+}
+
 void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
   streams_.close(id, ending);
   planner_.replan_by(now + 2ms);

@@ -58,6 +58,9 @@ class Client : private Flow::Listener {
     return streams_.ending(id);
   }
   void close(StreamId id, tunnel::Ending ending, Instant now);
+  // For a stream that is ready and has a real connection, in place of finish() and ending().
+  std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
+                                        tunnel::Connection& program, Instant now);
   std::optional<Event> poll_event() { return streams_.poll_event(); }
 
   // About what its flows have put on the wire, both ways, with their packets' headers.

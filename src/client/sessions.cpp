@@ -29,10 +29,10 @@ bool shows_life(const Flow& flow, const Session& session) {
 // Giving a tunnel up loses bytes that its relay has acknowledged. Unless another relay says that it
 // is gone, a dead relay cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
-  return session.streams.empty()
-             ? std::min(session.doubted, session.unsettled_since) < now - kLongestStall ||
-                   session.last_heard() < now - kLongestIdle
-             : std::max(session.last_heard(), session.in_use_since) < now - kLongestStall;
+  return session.tunnel->settled()
+             ? session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle
+             : std::min(std::max(session.last_heard(), session.in_use_since),
+                        session.unsettled_since) < now - kLongestStall;
 }
 
 }  // namespace
@@ -115,9 +115,10 @@ void Sessions::wake_decoys_if_mute(Session& session, Instant now) {
   const tunnel::Tunnel& tunnel = *session.tunnel;
   const uint64_t sent = tunnel.counters().sent + tunnel.counters().resent;
   const bool moved = std::exchange(session.sent_before, sent) != sent;
-  session.unsettled_since = moved || tunnel.settled() || !session.streams.empty()
-                                ? kNever
-                                : std::min(session.unsettled_since, now);
+  session.unsettled_since =
+      moved || tunnel.settled() || !session.streams.empty() || !tunnel.has_more_to_tell()
+          ? kNever
+          : std::min(session.unsettled_since, now);
   if (moved || tunnel.unsent() == 0 || session.seems_dead()) {
     session.mute_since = kNever;
   } else if (session.mute_since == kNever) {

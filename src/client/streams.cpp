@@ -50,10 +50,15 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
     Stream& stream = streams_.at(id);
     if (session && !session->tunnel->has_room()) {
       full_at_ = now;
-      return;
+      if (now - std::max(stream.opened, placed_at_) < kLongestStall) {
+        return;
+      }
+      fail(id, tunnel::Ending::kOverLimit);
+      continue;
     }
     stream.opened = std::max(stream.opened, full_at_);
     if (session && !session->tunnel->is_congested()) {
+      placed_at_ = now;
       events_.push_back({Event::Kind::kReady, id});
       assign(id, session, *session->tunnel->open(stream.destination), now);
     } else if (now - stream.opened >= kLongestWait) {
@@ -123,7 +128,7 @@ bool Streams::any_talking(const Session* session) const {
 
 size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
-  return stream.session && !stream.failure ? stream.session->tunnel->writable(stream.id) : 0;
+  return stream.session ? stream.session->tunnel->writable(stream.id) : 0;
 }
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
@@ -158,6 +163,15 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
     return peek(id).empty() ? stream.failure : std::nullopt;
   }
   return stream.session ? stream.session->tunnel->ending(stream.id) : std::nullopt;
+}
+
+std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
+                                               tunnel::Connection& program, Instant now) {
+  Stream& stream = streams_.at(id);
+  tunnel::Tunnel& tunnel = *stream.session->tunnel;
+  const auto ending = end.advance(tunnel, stream.id, program, stream.failure.has_value(), now);
+  stream.finished = tunnel.finished(stream.id);
+  return ending;
 }
 
 void Streams::close(StreamId id, tunnel::Ending ending) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/session.hpp"
+#include "tunnel/stream_end.hpp"
 
 namespace refract::client {
 
@@ -34,6 +35,12 @@ class Streams {
   [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;
   void close(StreamId id, tunnel::Ending ending);
   std::optional<Event> poll_event();
+  // As StreamEnd::advance(), for a stream that has a tunnel.
+  std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
+                                        tunnel::Connection& program, Instant now);
+  [[nodiscard]] bool owes_frames(StreamId id) const {
+    return streams_.at(id).session->tunnel->owes_frames();
+  }
 
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
@@ -74,8 +81,9 @@ class Streams {
 
   absl::btree_map<StreamId, Stream> streams_;
   std::deque<StreamId> waiting_;
-  // When a stream last found the tunnel full. Such a wait has no limit.
+  // When a stream last found the tunnel full, and when one last got a place.
   Instant full_at_ = Instant::min();
+  Instant placed_at_ = Instant::min();
   std::deque<Event> events_;
   StreamId next_ = 1;
 };

@@ -43,7 +43,6 @@ Dialer::State Dialer::advance(Instant now) {
       try_next(State::kUnreachable, now);
       break;
     case Socket::State::kOpen:
-    case Socket::State::kReset:
       state_ = State::kOpen;
       wake_at(kNever);
       break;

@@ -7,51 +7,26 @@
 #include <span>
 #include <string_view>
 
+#include "tunnel/connection.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
 namespace refract::relay {
 
-// A TCP connection to a destination. Destroying it resets the connection, and so does the death
-// of the process: only close() lets the destination see a clean end.
-class Socket {
+// A TCP connection to a destination.
+class Socket : public virtual tunnel::Connection {
  public:
-  enum class State : uint8_t { kConnecting, kOpen, kRefused, kUnreachable, kReset };
+  enum class State : uint8_t { kConnecting, kOpen, kRefused, kUnreachable };
 
   class Listener {
    public:
     virtual ~Listener() = default;
-    // The state has changed, or a read or write that fell short may now go on. The listener may
+    // The connection has news, or a read or write that fell short may now go on. The listener may
     // destroy the socket.
     virtual void handle_socket(Instant now) = 0;
   };
 
-  virtual ~Socket() = default;
   [[nodiscard]] virtual State state() const = 0;
-  // Whether read() could return anything, or find the end or a reset.
-  [[nodiscard]] virtual bool readable() const = 0;
-  // The destination has closed its side, and everything it sent has been read.
-  [[nodiscard]] virtual bool ended() const = 0;
-
-  // None blocks; each returns the number of bytes moved.
-  virtual size_t read(MutableBytes room) = 0;
-  // Fills one room after the other.
-  virtual size_t scatter(std::span<const MutableBytes> rooms) {
-    size_t total = 0;
-    for (const MutableBytes room : rooms) {
-      const size_t count = readable() ? read(room) : 0;
-      total += count;
-      if (count < room.size()) {
-        break;
-      }
-    }
-    return total;
-  }
-  virtual size_t write(ByteView data) = 0;
-  // Sends FIN after all that was written.
-  virtual void finish() = 0;
-  // Lets what was written reach the destination after the socket is destroyed.
-  virtual void close() = 0;
 };
 
 // A name being resolved. Destroying it cancels the answer.

@@ -3,11 +3,13 @@
 namespace refract::relay {
 namespace {
 
-// A client that sleeps or changes networks finds its streams again within this time.
+// A client takes an idle tunnel for alive for 120 s.
 constexpr Duration kIdleLife = 150s;
 // Each probe for a dead relay makes a tunnel on another, which its client never uses.
 // But a client whose first bytes were lost on the way goes on trying for 45 s.
 constexpr Duration kUnusedLife = 50s;
+// A client gives up its streams after 45 s without a word from the relay.
+constexpr Duration kLongestDesertion = 50s;
 constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
@@ -35,6 +37,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       started_(now),
       counted_(context.stats.tunnels),
       buffered_(context.stats.buffered, 0),
+      counted_streams_(context.stats.streams, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(now + kUnusedLife);
@@ -45,6 +48,7 @@ void Session::poke(Instant now) {
     return;
   }
   buffered_.set(tunnel_->buffered() + tunnel_->granted());
+  count_streams(now);
   if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
     queued_ = true;
     context_.sessions.enqueue(shared_from_this(), now);
@@ -76,6 +80,7 @@ void Session::serve(Instant now) {
     wake_by(rate_.paid_until());
   }
   account();
+  count_streams(now);
   queued_ = false;
   if (moves) {
     // Moving may have raised new events, and may have left streams for the next turn.
@@ -83,14 +88,31 @@ void Session::serve(Instant now) {
   }
 }
 
+Instant Session::desertion() const {
+  return std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
+}
+
+// Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
+void Session::count_streams(Instant now) {
+  counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
+}
+
 void Session::handle_timer(Instant now) {
   const Duration life = tunnel_->counters().received > 0 ? kIdleLife : kUnusedLife;
   const Instant expiry = std::max(started_, tunnel_->last_heard()) + life;
-  if (expiry <= now && tunnel_->flow_count() == 0) {
+  if (expiry <= now && tunnel_->flow_count() == 0 && streams_.empty()) {
     end();
     return;
   }
-  wake_at(expiry > now ? expiry : now + life);
+  wake_at(deserted(now) ? now + kLongestDesertion : desertion());
+  if (expiry > now) {
+    wake_by(expiry);
+  }
+  if (deserted(now)) {
+    for (const auto& [id, stream] : streams_) {
+      poke(*stream, now);
+    }
+  }
   if (tunnel_->worn()) {
     send_away();
   }
@@ -219,6 +241,7 @@ void Session::account() {
 
 void Session::end() {
   buffered_.set(0);
+  counted_streams_.set(0);
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

@@ -18,6 +18,9 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // It has been dropped, and its flows should carry only padding.
   [[nodiscard]] bool ended() const { return !counted_; }
 
+  // The client has been out of touch for longer than it keeps a stream.
+  [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
+
   // Tells the client to open its new streams elsewhere.
   void send_away() { owe({tunnel::MessageType::kGoAway}); }
 
@@ -41,6 +44,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
     std::shared_ptr<const void> keeps_body;
   };
 
+  [[nodiscard]] Instant desertion() const;
+  void count_streams(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
@@ -57,6 +62,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   Instant started_;
   std::optional<Counted> counted_;
   Counted buffered_;
+  Counted counted_streams_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;

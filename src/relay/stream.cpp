@@ -26,11 +26,11 @@ Ending ending_of(Dialer::State failure) {
 }  // namespace
 
 Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
-    : context_(context),
+    : Timed(context.timers),
+      context_(context),
       session_(session),
       tunnel_(*session.tunnel()),
-      id_(id),
-      counted_(context.stats.streams) {}
+      id_(id) {}
 
 void Stream::handle_socket(Instant now) { session_.poke(*this, now); }
 
@@ -39,25 +39,26 @@ size_t Stream::move(Instant now) {
   if (!socket_) {
     dial(now);
   }
-  if (closed_) {
+  if (!socket_) {
     return 0;
   }
-  const size_t uploaded = socket_ ? upload() : 0;
-  const size_t downloaded = socket_ ? download(now) : 0;
+  const size_t uploaded = upload();
+  const size_t downloaded = download(now);
   if (uploaded >= kMaxUpload) {
     session_.poke(*this, now);
   }
-  if (tunnel_.ending(id_).value_or(Ending::kFinished) != Ending::kFinished ||
-      (socket_ && socket_->state() == Socket::State::kReset)) {
-    close(Ending::kReset);
-  } else if (uploaded_ && downloaded_) {
-    socket_->close();
-    close(Ending::kFinished);
+  if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
+    close(*ending);
   }
+  wake_at(end_.next_look());
   return uploaded + downloaded;
 }
 
 void Stream::dial(Instant now) {
+  if (tunnel_.ending(id_).value_or(Ending::kFinished) != Ending::kFinished) {
+    close(Ending::kReset);
+    return;
+  }
   if (!dialer_) {
     const tunnel::Destination& to = tunnel_.destination(id_);
     Socket::Listener& listener = *this;
@@ -84,10 +85,6 @@ size_t Stream::upload() {
       break;
     }
   }
-  if (!uploaded_ && tunnel_.ending(id_) == Ending::kFinished) {
-    uploaded_ = true;
-    socket_->finish();
-  }
   return moved;
 }
 
@@ -98,9 +95,6 @@ size_t Stream::download(Instant now) {
   }
   const size_t count =
       tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });
-  if (socket_->ended() && !std::exchange(downloaded_, true)) {
-    tunnel_.finish(id_);
-  }
   if (socket_->readable()) {
     session_.poke(*this, now);
   }

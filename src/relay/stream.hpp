@@ -2,13 +2,13 @@
 
 #include "relay/context.hpp"
 #include "relay/dialer.hpp"
-#include "tunnel/tunnel.hpp"
+#include "tunnel/stream_end.hpp"
 
 namespace refract::relay {
 
 // Joins one stream of a tunnel to its destination. It holds no bytes itself: what the socket will
 // not take stays in the tunnel, whose credit then stops the client, and the other way round.
-class Stream final : private Socket::Listener {
+class Stream final : private Socket::Listener, private Timed {
  public:
   Stream(Context& context, Session& session, tunnel::StreamId id);
 
@@ -21,6 +21,7 @@ class Stream final : private Socket::Listener {
 
  private:
   void handle_socket(Instant now) override;
+  void handle_timer(Instant now) override { handle_socket(now); }
   void dial(Instant now);
   size_t upload();
   size_t download(Instant now);
@@ -30,13 +31,11 @@ class Stream final : private Socket::Listener {
   Session& session_;
   tunnel::Tunnel& tunnel_;
   tunnel::StreamId id_;
-  Counted counted_;
   // First neither, then the one, then the other.
   std::unique_ptr<Dialer> dialer_;
   std::unique_ptr<Socket> socket_;
+  tunnel::StreamEnd end_;
   bool ready_ = false;
-  bool uploaded_ = false;
-  bool downloaded_ = false;
   bool closed_ = false;
 };
 

@@ -17,8 +17,9 @@ struct Frame {
     kAck = 1,
     // The peer may send stream `id` up to `offset`.
     kCredit = 2,
-    // The relay has reached the destination.
-    kConfirm = 3,
+    // `offset` is a set of Notice bits. From the relay, any notice also says that it has reached
+    // the destination.
+    kNotice = 3,
     // The stream ends at `offset`. After an error its sender also reads no more.
     kEnd = 4,
     // The stream has been written up to `offset`.
@@ -27,6 +28,17 @@ struct Frame {
     kData = 6,
     // As kAck, and no more of that flow will be read.
     kLastAck = 7,
+  };
+
+  enum Notice : uint8_t {
+    // On the control stream: its sender gives the other notices. Version 0.3.0 does not.
+    kGivesNotices = 1,
+    // Every byte up to the clean end has reached its reader's TCP.
+    kDelivered = 2,
+    // Its sender reads no more, and an error will follow the bytes that it still has to send.
+    kFailing = 4,
+    // Its sender is done with a stream that ended cleanly. An error says that by itself.
+    kClosed = 8,
   };
 
   Type type = Type::kPadding;

@@ -24,6 +24,10 @@ class Incoming {
     return consumed_ == extent_ ? ending_ : std::nullopt;
   }
 
+  [[nodiscard]] uint64_t consumed() const { return consumed_; }
+  // Every byte is here, and so is a clean end.
+  [[nodiscard]] bool whole() const { return ending_ == Ending::kFinished && received_ == extent_; }
+
   // Credit runs one window past what is consumed, and past that only as far as the peer has
   // announced bytes. So an idle stream holds none of the tunnel's budget. Returns the new credit if
   // it is worth a frame.

@@ -46,7 +46,7 @@ void Lane::greet(const Greeting& greeting) {
 
 void Lane::delivered(uint64_t offset) {
   if (tunnel_) {
-    tunnel_->delivered(id_, offset);
+    tunnel_->reached(id_, offset);
   }
 }
 

@@ -91,7 +91,8 @@ void Tunnel::pack(FlowId flow, uint64_t end, MutableBytes room, Instant now) {
 
 // Trims `frame` to what the peer may still lack.
 bool Tunnel::needed(Frame& frame) {
-  if (frame.type == Frame::Type::kEnd) {
+  if (frame.type == Frame::Type::kEnd ||
+      (frame.type == Frame::Type::kNotice && (frame.offset & Frame::kClosed) != 0)) {
     return true;
   }
   const Stream* stream = find(frame.id);

@@ -26,11 +26,11 @@ Bytes encode(const Destination& destination) {
 
 Tunnel::Tunnel(Role role, const Secret& secret, const Limits& limits)
     : role_(role), secret_(secret), limits_(limits) {
-  create(kControlStream);
+  notify(kControlStream, create(kControlStream), Frame::kGivesNotices);
 }
 
 std::optional<StreamId> Tunnel::open(const Destination& destination) {
-  if (stream_count() >= limits_.streams || !destination.valid()) {
+  if (!has_room() || !destination.valid()) {
     return std::nullopt;
   }
   const StreamId id = used_.first_missing();
@@ -43,7 +43,7 @@ std::optional<StreamId> Tunnel::open(const Destination& destination) {
 
 const Destination& Tunnel::destination(StreamId id) const { return at(id).destination; }
 
-void Tunnel::confirm(StreamId id) { owe({.type = Frame::Type::kConfirm, .id = id}); }
+void Tunnel::confirm(StreamId id) { owe({.type = Frame::Type::kNotice, .id = id}); }
 
 size_t Tunnel::writable(StreamId id) {
   const size_t room = room_for(at(id));
@@ -80,7 +80,12 @@ void Tunnel::note_written(StreamId id, Stream& stream, size_t count) {
 void Tunnel::finish(StreamId id) {
   Stream& stream = at(id);
   stream.finished = true;
-  owe({.type = Frame::Type::kEnd, .id = id, .offset = stream.outgoing.written()});
+  send_end(id, stream, Ending::kFinished);
+}
+
+bool Tunnel::delivered(StreamId id) const {
+  return has_receipt(id) ||
+         (!peer_gives_notices() && finished(id) && unacknowledged(id) == 0 && !failing(id));
 }
 
 ByteView Tunnel::peek(StreamId id) const { return at(id).incoming.peek(); }
@@ -101,10 +106,10 @@ void Tunnel::close(StreamId id, Ending ending) {
     ending = Ending::kReset;
   }
   if (ending != Ending::kFinished || !stream.finished) {
-    owe({.type = Frame::Type::kEnd,
-         .ending = ending,
-         .id = id,
-         .offset = stream.outgoing.written()});
+    send_end(id, stream, ending);
+  }
+  if (ending == Ending::kFinished) {
+    notify(id, stream, Frame::kDelivered | Frame::kClosed);
   }
   stream.closed = true;
   granted_ -= stream.incoming.extra_credit();
@@ -125,9 +130,9 @@ std::optional<Bytes> Tunnel::withdraw(StreamId id) {
   due_.erase({Frame::Type::kExtent, id});
   // The relay still learns that the id is spent, or its record of ids would keep a gap.
   due_[{Frame::Type::kEnd, id}] = {.type = Frame::Type::kEnd, .ending = Ending::kReset, .id = id};
-  stream.closed = true;
   blocked_.erase(id);
-  retire(id, stream);
+  unannounced_.erase(id);
+  streams_.erase(id);
   return written;
 }
 
@@ -195,6 +200,11 @@ uint64_t Tunnel::unsent() const {
   return total;
 }
 
+bool Tunnel::has_more_to_tell() const {
+  return unsent() > 0 ||
+         std::ranges::any_of(streams_, [](const auto& entry) { return entry.second->untold != 0; });
+}
+
 uint64_t Tunnel::longest_backlog() const {
   uint64_t longest = 0;
   for (const auto& [id, stream] : streams_) {
@@ -251,16 +261,33 @@ void Tunnel::grant(StreamId id, Stream& stream) {
 }
 
 void Tunnel::owe(const Frame& frame) {
-  if (frame.type == Frame::Type::kEnd) {
-    ends_under_way_.insert(frame.id);
-  }
   Frame& due = due_.try_emplace({frame.type, frame.id}, frame).first->second;
-  due.offset = std::max(due.offset, frame.offset);
+  due.offset = frame.type == Frame::Type::kNotice ? due.offset | frame.offset
+                                                  : std::max(due.offset, frame.offset);
   due.ending = std::max(due.ending, frame.ending);
 }
 
+void Tunnel::notify(StreamId id, Stream& stream, uint8_t notices) {
+  if (const uint8_t news = notices & ~stream.said; news != 0) {
+    stream.said |= news;
+    stream.untold |= news;
+    owe({.type = Frame::Type::kNotice, .id = id, .offset = news});
+  }
+}
+
+void Tunnel::send_end(StreamId id, Stream& stream, Ending ending) {
+  stream.untold |= ending == Ending::kFinished ? kCleanEnd : kErrorEnd;
+  owe({.type = Frame::Type::kEnd, .ending = ending, .id = id, .offset = stream.outgoing.written()});
+}
+
+// Only the client can start a flow. So it stays until the relay is done with the stream and knows
+// that the client is, whereas the relay's answer to that may never be acknowledged.
 void Tunnel::retire(StreamId id, Stream& stream) {
-  if (stream.closed && stream.outgoing.held() == 0) {
+  const bool told = stream.untold == 0;
+  const bool peer_is_done = (stream.heard & Frame::kClosed) != 0;
+  const bool known = role_ == Role::kRelay ? told || peer_is_done
+                                           : told && (peer_is_done || !peer_gives_notices());
+  if (stream.closed && stream.outgoing.held() == 0 && known) {
     unannounced_.erase(id);
     streams_.erase(id);
   }

@@ -23,7 +23,7 @@ struct Event {
     kOpened,
     // At the client: the relay reached the destination.
     kConfirmed,
-    // peek() or ending() has something new.
+    // peek(), ending(), failing() or delivered() has something new.
     kReadable,
     // writable() was 0 and no longer is.
     kWritable,
@@ -48,7 +48,7 @@ class Tunnel {
   [[nodiscard]] const Destination& destination(StreamId id) const;
   void confirm(StreamId id);
 
-  // How much write() takes now. It stays 0 once the peer has aborted.
+  // How much write() takes now. It stays 0 once the peer is failing.
   size_t writable(StreamId id);
   void write(StreamId id, ByteView bytes);
   // Writes what `source` puts into the room for up to `most` bytes, and returns that count.
@@ -61,6 +61,20 @@ class Tunnel {
   void consume(StreamId id, size_t count);
   // Set once every incoming byte is consumed. kFinished can still turn into an error.
   [[nodiscard]] std::optional<Ending> ending(StreamId id) const;
+
+  // What StreamEnd needs to know and to say.
+  [[nodiscard]] bool finished(StreamId id) const { return at(id).finished; }
+  [[nodiscard]] size_t unacknowledged(StreamId id) const { return at(id).outgoing.held(); }
+  [[nodiscard]] uint64_t consumed(StreamId id) const { return at(id).incoming.consumed(); }
+  [[nodiscard]] bool received_whole(StreamId id) const { return at(id).incoming.whole(); }
+  // The peer's end is an error, though bytes may still come before it.
+  [[nodiscard]] bool failing(StreamId id) const { return has_heard(id, Frame::kFailing); }
+  // All that was written before finish() has reached its reader.
+  [[nodiscard]] bool has_receipt(StreamId id) const { return has_heard(id, Frame::kDelivered); }
+  // The same, or has reached a peer that gives no receipts.
+  [[nodiscard]] bool delivered(StreamId id) const;
+  void announce_failure(StreamId id) { notify(id, at(id), Frame::kFailing); }
+  void give_receipt(StreamId id) { notify(id, at(id), Frame::kDelivered); }
 
   // Gives up the id. What was written is still delivered, and then `ending`. Use kFinished only
   // when both directions are complete.
@@ -84,19 +98,17 @@ class Tunnel {
 
   // The peer broke the protocol. Abort every stream and drop the tunnel.
   [[nodiscard]] bool broken() const { return broken_; }
-  // Streams that hold any state, also closed ones whose last bytes are still on their way.
+  // A stream counts until its bytes have arrived and both ends know how it ended.
   [[nodiscard]] size_t stream_count() const { return streams_.size() - 1; }
-  // Whether the peer too has room for another: it counts a stream until it has heard of its end.
-  [[nodiscard]] bool has_room() const {
-    const size_t ending =
-        std::ranges::count_if(ends_under_way_, [&](StreamId id) { return !streams_.contains(id); });
-    return stream_count() + ending < limits_.streams;
-  }
-  // No stream is left, and the peer knows how each one ended.
-  [[nodiscard]] bool settled() const { return stream_count() == 0 && ends_under_way_.empty(); }
+  [[nodiscard]] bool has_room() const { return stream_count() < limits_.streams; }
+  [[nodiscard]] bool settled() const { return stream_count() == 0; }
+  // Bytes that have credit, or a stream's end, have yet to reach the peer.
+  [[nodiscard]] bool has_more_to_tell() const;
   [[nodiscard]] size_t flow_count() const { return ledger_.live_flows(); }
   // When the peer's last record arrived.
   [[nodiscard]] Instant last_heard() const { return last_heard_; }
+  // That, or about when its TCP last took one of ours.
+  [[nodiscard]] Instant last_contact() const { return std::max(last_heard_, last_reached_); }
 
   struct Counters {
     // Stream bytes sent for the first time, and sent again.
@@ -141,7 +153,10 @@ class Tunnel {
   [[nodiscard]] bool worn() const { return past_flows_.size() >= kMostFlowsEver / 16; }
   bool add_flow(FlowId flow);
   void remove_flow(FlowId flow);
-  void delivered(FlowId flow, uint64_t end) { ledger_.delivered(flow, end); }
+  void reached(FlowId flow, uint64_t end) {
+    last_reached_ = now_;
+    ledger_.delivered(flow, end);
+  }
   void note(FlowId flow, Footprint& footprint) {
     footprint.add(this);
     ledger_.note(flow, footprint);
@@ -165,6 +180,10 @@ class Tunnel {
     bool closed = false;
     bool confirmed = false;
     bool finished = false;
+    // Sets of notices and ends: the peer's, ours, and those of ours that it has not acknowledged.
+    uint8_t heard = 0;
+    uint8_t said = 0;
+    uint8_t untold = 0;
     // A frame about it has been put into a record.
     bool mentioned = false;
     // It is in one of the two queues, and a kReadable for it is in events_.
@@ -176,6 +195,9 @@ class Tunnel {
   struct Record;
 
   static constexpr size_t kMostFlowsEver = 1 << 20;
+  // Beside the bits of Frame::Notice.
+  static constexpr uint8_t kCleanEnd = 64;
+  static constexpr uint8_t kErrorEnd = 128;
 
   // tunnel.cpp
   Stream* find(StreamId id);
@@ -187,6 +209,14 @@ class Tunnel {
   void grant(StreamId id, Stream& stream);
   void owe(const Frame& frame);
   void note_written(StreamId id, Stream& stream, size_t count);
+  [[nodiscard]] bool has_heard(StreamId id, uint8_t what) const {
+    return (at(id).heard & what) != 0;
+  }
+  [[nodiscard]] bool peer_gives_notices() const {
+    return has_heard(kControlStream, Frame::kGivesNotices);
+  }
+  void notify(StreamId id, Stream& stream, uint8_t notices);
+  void send_end(StreamId id, Stream& stream, Ending ending);
   void retire(StreamId id, Stream& stream);
 
   // packing.cpp
@@ -207,8 +237,11 @@ class Tunnel {
   // unpacking.cpp
   Stream* find_or_accept(StreamId id);
   void handle_ack(const Frame& ack, Instant now);
+  void handle_arrival(const Frame& frame, Stream& stream);
+  bool handle_last_words(const Frame& frame, Stream& stream);
   void handle_stream_frame(const Frame& frame, ByteView data);
   void handle_progress(StreamId id, Stream& stream);
+  void signal(StreamId id, Stream& stream);
   void wake_writers();
 
   Role role_;
@@ -233,7 +266,6 @@ class Tunnel {
   size_t sent_in_turn_ = 0;
   absl::btree_set<StreamId> unannounced_;
   absl::btree_set<StreamId> blocked_;
-  absl::btree_set<StreamId> ends_under_way_;
   Queue<Event> events_;
   Bytes message_;
 
@@ -244,6 +276,7 @@ class Tunnel {
   // Of the last expire().
   Instant now_{};
   Instant last_heard_{};
+  Instant last_reached_{};
   Instant trusted_until_{};
   bool has_control_bytes_ = false;
   bool broken_ = false;

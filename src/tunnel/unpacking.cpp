@@ -31,17 +31,41 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
 
 void Tunnel::handle_ack(const Frame& ack, Instant now) {
   ledger_.acknowledge(static_cast<FlowId>(ack.id), ack.offset, now, [this](const Frame& frame) {
-    Stream* stream = frame.type == Frame::Type::kData ? find(frame.id) : nullptr;
-    if (stream != nullptr) {
-      buffered_ -= stream->outgoing.acknowledge(frame.offset, frame.offset + frame.length);
-      retire(frame.id, *stream);
-    } else if (frame.type == Frame::Type::kEnd) {
-      ends_under_way_.erase(frame.id);
+    if (Stream* stream = find(frame.id)) {
+      handle_arrival(frame, *stream);
     }
   });
   if (ack.type == Frame::Type::kLastAck) {
     ledger_.write_off(static_cast<FlowId>(ack.id), [this](const Frame& frame) { lose(frame); });
   }
+}
+
+void Tunnel::handle_arrival(const Frame& frame, Stream& stream) {
+  if (frame.type == Frame::Type::kData) {
+    buffered_ -= stream.outgoing.acknowledge(frame.offset, frame.offset + frame.length);
+  } else if (frame.type == Frame::Type::kNotice) {
+    stream.untold &= ~frame.offset;
+  } else if (frame.type == Frame::Type::kEnd) {
+    stream.untold &= frame.ending == Ending::kFinished ? ~kCleanEnd : 0;
+  }
+  if (stream.finished && stream.incoming.ending() && delivered(frame.id)) {
+    signal(frame.id, stream);
+  }
+  retire(frame.id, stream);
+}
+
+// Returns whether the frame says anything new about how the stream ends.
+bool Tunnel::handle_last_words(const Frame& frame, Stream& stream) {
+  const uint8_t before = stream.heard;
+  if (frame.type == Frame::Type::kNotice) {
+    stream.heard |= frame.offset;
+  } else if (frame.type == Frame::Type::kEnd && frame.ending != Ending::kFinished) {
+    stream.heard |= Frame::kFailing | Frame::kClosed;
+  }
+  if ((stream.heard & (Frame::kFailing | Frame::kDelivered)) != 0) {
+    buffered_ -= stream.outgoing.abandon();
+  }
+  return stream.heard != before;
 }
 
 Tunnel::Stream* Tunnel::find_or_accept(StreamId id) {
@@ -50,7 +74,7 @@ Tunnel::Stream* Tunnel::find_or_accept(StreamId id) {
     return stream;
   }
   broken_ |= used_.range_count() + due_.size() > kSlackPerStream * (limits_.streams + 64);
-  if (stream_count() < limits_.streams) {
+  if (has_room()) {
     return &create(id);
   }
   used_.add(id, id + 1);
@@ -68,9 +92,7 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
     schedule(frame.id, *stream);
     return;
   }
-  if (frame.type == Frame::Type::kEnd && frame.ending != Ending::kFinished) {
-    buffered_ -= stream->outgoing.abandon();
-  }
+  const bool has_news = handle_last_words(frame, *stream);
   if (stream->closed) {
     retire(frame.id, *stream);
     return;
@@ -100,6 +122,9 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
     stream->confirmed = true;
     events_.push_back({Event::Kind::kConfirmed, frame.id});
   }
+  if (has_news && stream->opened) {
+    signal(frame.id, *stream);
+  }
   handle_progress(frame.id, *stream);
 }
 
@@ -110,8 +135,7 @@ void Tunnel::handle_progress(StreamId id, Stream& stream) {
     const Destination destination{std::string(as_text(in.prefixed(1))), in.u16()};
     if (!in.ok()) {
       if (stream.incoming.ending()) {
-        stream.closed = true;
-        retire(id, stream);
+        close(id, Ending::kReset);
       }
       return;
     }
@@ -124,8 +148,13 @@ void Tunnel::handle_progress(StreamId id, Stream& stream) {
     stream.opened = true;
     events_.push_back({Event::Kind::kOpened, id});
   }
-  if (!stream.signalled && (!stream.incoming.peek().empty() || stream.incoming.ending())) {
-    stream.signalled = true;
+  if (!stream.incoming.peek().empty() || stream.incoming.ending()) {
+    signal(id, stream);
+  }
+}
+
+void Tunnel::signal(StreamId id, Stream& stream) {
+  if (!std::exchange(stream.signalled, true)) {
     events_.push_back({Event::Kind::kReadable, id});
   }
 }

@@ -66,13 +66,42 @@ TEST_F(ClientTest, DeliversWhatAProgramWroteBeforeItClosed) {
 TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
   std::vector<StreamId> ids(600);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
-  world_.run(100s);
+  world_.run(kLongestStall - 10s);
   EXPECT_FALSE(programs_[ids.back()].ready);
   for (const StreamId id : std::span(ids).first(100)) {
     client_.close(id, Ending::kReset, world_.now());
   }
   ASSERT_TRUE(world_.run(20s, [&] { return programs_[ids.back()].ready; }));
   EXPECT_TRUE(echoes(ids.back(), "at last"));
+}
+
+TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
+  for (size_t count = 0; count < Session::kLimits.streams; ++count) {
+    client_.open({"blocked.example", 443}, world_.now());
+  }
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
+  world_.run(kLongestStall + 1s);
+  EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
+}
+
+TEST_F(ClientTest, KeepsATunnelWhoseRelayHasNoRoomYetForAClosedStream) {
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    if (!std::exchange(relay, tunnel)) {
+      tunnel->finish(event.stream);
+    }
+  };
+  const StreamId id = open();
+  ASSERT_TRUE(world_.run(10s, [&] { return programs_[id].ending.has_value(); }));
+  client_.write(id, Bytes(5'000'000, 'x'), world_.now());
+  client_.close(id, Ending::kFinished, world_.now());
+  world_.run(5min);
+  size_t arrived = 0;
+  EXPECT_TRUE(world_.run(10min, [&] {
+    arrived += drain(*relay, 1).size();
+    return relay->ending(1) == Ending::kFinished;
+  }));
+  EXPECT_EQ(arrived, 5'000'000);
 }
 
 TEST_F(ClientTest, NoneOfThreeTunnelsWorthOfWaitingStreamsIsRefused) {
@@ -85,8 +114,8 @@ TEST_F(ClientTest, NoneOfThreeTunnelsWorthOfWaitingStreamsIsRefused) {
   std::vector<StreamId> ids(1500);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   for (size_t first = 0; first < ids.size(); first += 500) {
-    // Longer than any stream may wait for a relay.
-    world_.run(60s);
+    // Twice this is longer than any stream may wait for a relay.
+    world_.run(kLongestStall - 10s);
     for (const StreamId id : std::span(ids).subspan(first, 500)) {
       ASSERT_TRUE(programs_[id].ready && !programs_[id].ending) << id;
     }

@@ -37,8 +37,8 @@ class ClientTest : public testing::Test {
       const Bytes bytes = drain(*tunnel, event.stream);
       delivered_ += as_text(bytes);
       tunnel->write(event.stream, bytes);
-      if (const auto ending = tunnel->ending(event.stream)) {
-        tunnel->close(event.stream, *ending);
+      if (tunnel->ending(event.stream) == Ending::kFinished) {
+        tunnel->close(event.stream, Ending::kFinished);
       }
     };
     world_.application = [this](const Event& event) {

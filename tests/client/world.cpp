@@ -417,7 +417,15 @@ void World::tell_client(tunnel::MessageType type, ByteView body) {
 void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay) {
   using tunnel::MessageType;
   while (const auto event = tunnel->poll_event()) {
+    const tunnel::StreamId id = event->stream;
+    const bool failing = tunnel->failing(id);
     destination(tunnel, *event);
+    while (failing && !tunnel->peek(id).empty()) {
+      tunnel->consume(id, tunnel->peek(id).size());
+    }
+    if (failing && tunnel->ending(id)) {
+      tunnel->close(id, tunnel::Ending::kReset);
+    }
   }
   while (const auto message = tunnel->poll_message()) {
     answer(*tunnel, *message);

@@ -83,7 +83,8 @@ class World : private Host {
   bool next_send_throws = false;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;
-  // The user's programs, and the relay's side of their streams.
+  // The user's programs, and the relay's side of their streams, which are closed for it if they
+  // fail.
   std::function<void(const Event&)> application = [](const Event&) {};
   std::function<void(const std::shared_ptr<tunnel::Tunnel>&, const tunnel::Event&)> destination;
 

@@ -1,6 +1,7 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 
 #include "io_relay/loopback.hpp"
 
@@ -26,7 +27,7 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
     EXPECT_TRUE(poll_until(poller, [&] {
       ByteArray<4> room;
       text += as_text(ByteView(room).first(ours->readable() ? ours->read(room) : 0));
-      return ours->ended() || ours->state() == State::kReset;
+      return ours->ended() || (ours->broken() && !ours->readable());
     }));
     return text;
   }
@@ -62,7 +63,7 @@ TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {
   send(theirs.get(), "an answer", 9, 0);
   theirs = Descriptor();
   EXPECT_EQ(read_to_the_end(), "an answer");
-  EXPECT_EQ(ours->state(), State::kOpen);
+  EXPECT_FALSE(ours->broken());
 }
 
 TEST_F(TcpSocketTest, ResetsUnlessClosed) {
@@ -90,7 +91,44 @@ TEST_F(TcpSocketTest, NoticesAResetAfterTheDestinationsFin) {
   shutdown(theirs.get(), SHUT_WR);
   read_to_the_end();
   reset_theirs();
-  EXPECT_TRUE(poll_until(poller, [&] { return ours->state() == State::kReset; }));
+  EXPECT_TRUE(poll_until(poller, [&] { return ours->broken(); }));
+}
+
+TEST_F(TcpSocketTest, AFinCountsThoughAResetFollowsBeforeEitherIsSeen) {
+  establish();
+  send(theirs.get(), "whole", 5, 0);
+  shutdown(theirs.get(), SHUT_WR);
+  reset_theirs();
+  ASSERT_TRUE(poll_until(poller, [&] { return ours->broken(); }));
+  EXPECT_EQ(read_to_the_end(), "whole");
+  EXPECT_TRUE(ours->ended());
+}
+
+TEST_F(TcpSocketTest, ReadsWhatIsBehindAnUrgentByte) {
+  establish();
+  const int on = 1;
+  setsockopt(theirs.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+  send(theirs.get(), "output!", 7, MSG_OOB);
+  send(theirs.get(), "prompt", 6, 0);
+  setsockopt(theirs.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  std::string text;
+  poll_until(poller, [&] {
+    ByteArray<64> room;
+    text += as_text(ByteView(room).first(ours->readable() ? ours->read(room) : 0));
+    return text.ends_with("prompt");
+  });
+  EXPECT_EQ(text, "outputprompt");
+}
+
+TEST_F(TcpSocketTest, CountsWhatItsDestinationHasNotTakenButNoFin) {
+  establish();
+  while (ours->write(Bytes(1 << 16)) > 0) {
+  }
+  ours->finish();
+  EXPECT_GT(ours->undelivered(), 0);
+  while (their_read() > 0) {
+  }
+  EXPECT_TRUE(poll_until(poller, [&] { return ours->undelivered() == 0; }));
 }
 
 }  // namespace

@@ -18,7 +18,10 @@ class FakeEgress final : public Egress {
     Bytes received;
     size_t room = SIZE_MAX;
     Bytes unread;
+    // Of `received`, what is still in the relay's kernel.
+    size_t undelivered = 0;
     bool sent_fin = false;
+    bool sent_reset = false;
     bool got_fin = false;
     bool closed_cleanly = false;
 
@@ -72,13 +75,14 @@ class FakeEgress final : public Egress {
     explicit FakeSocket(Peer& far_end) : peer(far_end) {}
     ~FakeSocket() override { peer.listener = nullptr; }
 
-    [[nodiscard]] State state() const override {
-      return peer.state == State::kReset && !peer.unread.empty() ? State::kOpen : peer.state;
-    }
+    [[nodiscard]] State state() const override { return peer.state; }
     [[nodiscard]] bool readable() const override {
       return !peer.unread.empty() || (peer.sent_fin && !saw_fin);
     }
     [[nodiscard]] bool ended() const override { return saw_fin; }
+    [[nodiscard]] bool has_finished() const override { return peer.sent_fin; }
+    [[nodiscard]] bool broken() const override { return peer.sent_reset; }
+    [[nodiscard]] size_t undelivered() const override { return peer.undelivered; }
 
     size_t read(MutableBytes room) override {
       const auto count = std::min(std::ssize(room), std::ssize(peer.unread));
@@ -88,7 +92,7 @@ class FakeEgress final : public Egress {
       return count;
     }
     size_t write(ByteView data) override {
-      data = data.first(std::min(data.size(), peer.room));
+      data = data.first(peer.sent_reset ? 0 : std::min(data.size(), peer.room));
       append(peer.received, data);
       peer.room -= data.size();
       return data.size();

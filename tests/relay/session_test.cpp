@@ -45,6 +45,13 @@ struct SessionTest : testing::Test, backplane::Sink {
     }
   }
 
+  // With no word from the client.
+  void wait(Duration span) {
+    for (const Instant end = now + span; now < end; now += 10ms) {
+      serve();
+    }
+  }
+
   FakeEgress::Peer& connect() {
     id = client->open({"198.18.0.1", 443}).value();
     exchange();
@@ -109,6 +116,8 @@ TEST_F(SessionTest, AnAnswerStillComesAfterTheClientsHalfClose) {
   exchange(10);
   EXPECT_EQ(read(), answer);
   EXPECT_EQ(client->ending(id), Ending::kFinished);
+  client->close(id, Ending::kFinished);
+  exchange();
   EXPECT_TRUE(peer.closed_cleanly);
   EXPECT_EQ(context.stats.streams, 0);
   EXPECT_EQ(context.stats.useful_bytes, 100'008);
@@ -123,6 +132,8 @@ TEST_F(SessionTest, AnUploadGoesOnAfterTheDestinationsHalfCloseAndWaitsForItsRoo
   client->finish(id);
   exchange(5);
   EXPECT_EQ(client->ending(id), Ending::kFinished);
+  client->give_receipt(id);
+  exchange();
   EXPECT_FALSE(peer.got_fin);
 
   peer.room = SIZE_MAX;
@@ -135,7 +146,8 @@ TEST_F(SessionTest, AnUploadGoesOnAfterTheDestinationsHalfCloseAndWaitsForItsRoo
 TEST_F(SessionTest, AResetReachesTheClientAsAnErrorAfterTheBytesBeforeIt) {
   FakeEgress::Peer& peer = connect();
   const Bytes prefix = peer.unread = noise(100'000);
-  peer.become(Socket::State::kReset, now);
+  peer.sent_reset = true;
+  peer.become(Socket::State::kOpen, now);
   exchange(10);
   EXPECT_EQ(read(), prefix);
   EXPECT_EQ(client->ending(id), Ending::kReset);
@@ -203,14 +215,79 @@ TEST_F(SessionTest, KeepsToTheTunnelsRate) {
 TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   const FakeEgress::Peer& peer = connect();
   far.detach();
-  now += 100s;
-  serve();
-  EXPECT_FALSE(session->ended());
-  now += 100s;
-  serve();
+  wait(46s);
+  EXPECT_FALSE(peer.got_reset());
+  wait(5s);
   EXPECT_TRUE(peer.got_reset());
+  EXPECT_EQ(context.stats.streams, 0);
+  wait(80s);
+  EXPECT_FALSE(session->ended());
+  wait(20s);
   EXPECT_EQ(context.sessions.find(1), nullptr);
   EXPECT_EQ(context.stats.tunnels + context.stats.streams + context.stats.buffered, 0);
+}
+
+TEST_F(SessionTest, AFinishedUploadOutlastsItsClientAndAnyStall) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 0;
+  const Bytes upload = noise(30'000);
+  client->write(id, upload);
+  client->finish(id);
+  exchange(5);
+  far.detach();
+  wait(10min);
+  EXPECT_EQ(context.stats.streams, 1);
+  peer.room = SIZE_MAX;
+  peer.become(Socket::State::kOpen, now);
+  serve();
+  EXPECT_EQ(peer.received, upload);
+  EXPECT_TRUE(peer.got_fin);
+  wait(1min);
+  EXPECT_TRUE(session->ended());
+}
+
+TEST_F(SessionTest, AStreamIsCountedUntilItsClientHasItsBytes) {
+  FakeEgress::Peer& peer = connect();
+  client->finish(id);
+  peer.unread = noise(100'000);
+  peer.sent_fin = true;
+  peer.become(Socket::State::kOpen, now);
+  exchange(20);
+  EXPECT_EQ(context.stats.streams, 1);
+  read();
+  client->close(id, Ending::kFinished);
+  exchange(1);
+  EXPECT_EQ(context.stats.streams, 0);
+}
+
+TEST_F(SessionTest, AStreamIsCountedUntilItsDestinationHasItsBytes) {
+  FakeEgress::Peer& peer = connect();
+  peer.sent_fin = true;
+  peer.undelivered = 6;
+  client->write(id, as_bytes("upload"));
+  client->finish(id);
+  exchange(5);
+  client->close(id, Ending::kFinished);
+  exchange();
+  wait(10min);
+  EXPECT_EQ(context.stats.streams, 1);
+  peer.undelivered = 0;
+  wait(2s);
+  EXPECT_EQ(context.stats.streams, 0);
+  EXPECT_TRUE(peer.closed_cleanly);
+}
+
+TEST_F(SessionTest, AnAbortedStreamKeepsItsPlaceAtTheClientWhileItHasOneAtTheRelay) {
+  exchange(1);
+  id = client->open({"198.18.0.1", 443}).value();
+  client->write(id, as_bytes("early"));
+  client->close(id, Ending::kReset);
+  exchange();
+  EXPECT_EQ(client->stream_count(), 1);
+  egress.peers.back().become(Socket::State::kRefused, now);
+  exchange();
+  EXPECT_TRUE(client->settled());
+  EXPECT_EQ(context.stats.streams, 0);
 }
 
 TEST_F(SessionTest, ABundleThatIsPublishedLaterIsSentUnasked) {

@@ -95,6 +95,7 @@ TEST_F(TunnelTest, ALateCopyDoesNotReopenAStream) {
   exchange(1);
   EXPECT_EQ(as_text(read_all(relay_, id)), "pay once");
   relay_.close(id, Ending::kReset);
+  exchange(2);
   events(relay_);
 
   slow->up.deliver();

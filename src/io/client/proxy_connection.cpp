@@ -13,6 +13,8 @@ using tunnel::Ending;
 
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
+// A socket that is not being read is asked this often whether its program has gone.
+constexpr Duration kLookInterval = 1s;
 
 // Answering before the relay has connected lets a program's first bytes travel with the open, and
 // saves a round trip. The price is that a failure shows as a reset. So it is done for web clients,
@@ -29,202 +31,165 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
                                  std::function<void()> ended)
     : loop_(loop),
       socket_(std::move(socket)),
-      deadline_(socket_.get_executor()),
+      program_(socket_.native_handle()),
+      timer_(socket_.get_executor()),
+      handshake_deadline_(now() + kHandshakeTimeout),
       handshake_(password),
       ended_(std::move(ended)) {}
 
-void ProxyConnection::start() {
-  std::error_code ignored;
-  socket_.set_option(Socket::linger(true, 0), ignored);
-  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  // A phone may leave the network without a word.
-  socket_.set_option(Socket::keep_alive(true), ignored);
-  socket_.non_blocking(true, ignored);
-  deadline_.expires_after(kHandshakeTimeout);
-  deadline_.async_wait([this, self = shared_from_this()](std::error_code cancelled) {
-    if (!cancelled && !stream_) {
-      end(Ending::kReset);
-    }
-  });
-  shake_hands();
+void ProxyConnection::handle_event(Kind kind) {
+  if (kind == Kind::kReady) {
+    ready_ = true;
+    loop_.core().write(*stream_, handshake_.take_early_data(), now());
+  }
+  const bool answers = kind == Kind::kConfirmed || (handshake_.forwarder() == nullptr &&
+                                                    answers_early(kind, handshake_.destination()));
+  if (answers && !std::exchange(answered_, true)) {
+    program_.queue(handshake_.reply(std::nullopt));
+  }
+  turn();
 }
 
-void ProxyConnection::await(Socket::wait_type what, bool& waiting,
-                            void (ProxyConnection::*then)()) {
-  if (std::exchange(waiting, true)) {
-    return;
+void ProxyConnection::turn() {
+  program_.refresh();
+  if (!stream_) {
+    shake_hands();
+  } else if (const auto failure = answered_ ? std::nullopt : loop_.core().ending(*stream_)) {
+    refuse(handshake_.reply(failure));
+  } else if (ready_) {
+    carry();
+  } else if (program_.broken()) {
+    end(Ending::kReset);
   }
-  socket_.async_wait(what, [this, self = shared_from_this(), &waiting, then](std::error_code) {
-    waiting = false;
-    if (socket_.is_open()) {
-      (this->*then)();
-      loop_.settle();
-    }
-  });
+  if (socket_.is_open()) {
+    await_news();
+  }
 }
 
 void ProxyConnection::shake_hands() {
-  std::error_code error;
-  const MutableBytes buffer = loop_.scratch();
-  const size_t size = socket_.read_some(asio::buffer(buffer.data(), kHandshakeRead), error);
-  if (error && error != asio::error::would_block) {
-    end(Ending::kReset);
-    return;
-  }
-  handshake_.handle_input(buffer.first(size));
+  const MutableBytes buffer = loop_.scratch().first(kHandshakeRead);
+  handshake_.handle_input(buffer.first(program_.read(buffer)));
   const Bytes output = handshake_.poll_output();
   if (handshake_.state() == State::kFailed) {
     spdlog::warn("refused a program's request: {}", handshake_.error());
     refuse(output);
     return;
   }
-  if (!say(output)) {
-    return;
-  }
-  if (handshake_.state() == State::kReading) {
-    await(Socket::wait_read, awaiting_input_, &ProxyConnection::shake_hands);
-    return;
-  }
-  deadline_.cancel();
-  stream_ = loop_.core().open(handshake_.destination(), now());
-  loop_.adopt(*stream_, shared_from_this());
-}
-
-void ProxyConnection::handle_event(Kind kind) {
-  if (kind == Kind::kReady) {
-    loop_.core().write(*stream_, handshake_.take_early_data(), now());
-  }
-  const bool answers = kind == Kind::kConfirmed || (handshake_.forwarder() == nullptr &&
-                                                    answers_early(kind, handshake_.destination()));
-  if (answers && !std::exchange(answered_, true) && !say(handshake_.reply(std::nullopt))) {
-    return;
-  }
-  if (kind == Kind::kReady || kind == Kind::kWritable) {
-    upload();
-  } else if (kind == Kind::kReadable && answered_) {
-    download();
-  } else if (kind == Kind::kReadable) {
-    refuse(handshake_.reply(loop_.core().ending(*stream_).value_or(Ending::kReset)));
-  }
-}
-
-// The socket's buffer is empty, so these few bytes fit. A reset is reported only once: if this call
-// got it and went on, the next read would show a clean end.
-bool ProxyConnection::say(const Bytes& reply) {
-  std::error_code error;
-  write(reply, error);
-  if (error) {
+  program_.queue(output);
+  if (handshake_.state() == State::kDone && !program_.broken()) {
+    stream_ = loop_.core().open(handshake_.destination(), now());
+    loop_.adopt(*stream_, shared_from_this());
+  } else if (program_.ended() || program_.broken() || now() >= handshake_deadline_) {
     end(Ending::kReset);
   }
-  return !error;
 }
 
-void ProxyConnection::refuse(ByteView reply) {
-  std::error_code ignored;
-  write(reply, ignored);
-  // Unread input would turn the close into a reset, which could overtake the reply.
-  socket_.read_some(asio::buffer(loop_.scratch().data(), loop_.scratch().size()), ignored);
-  socket_.set_option(Socket::linger(false, 0), ignored);
-  end(Ending::kReset);
+void ProxyConnection::carry() {
+  upload();
+  if (answered_) {
+    download();
+  }
+  const client::HttpForwarder* http = handshake_.forwarder();
+  if (http != nullptr && !http->error().empty() && !std::exchange(malformed_, true)) {
+    spdlog::warn("reset a connection: {}", http->error());
+    end_.cut();
+  }
+  if (const auto ending = loop_.core().advance(*stream_, end_, program_, now())) {
+    end(*ending);
+  }
 }
 
 void ProxyConnection::upload() {
   client::Client& core = loop_.core();
-  const size_t room = uploaded_ ? 0 : std::min(core.writable(*stream_), loop_.scratch().size());
+  const size_t room = program_.readable() ? core.writable(*stream_) : 0;
   if (room == 0) {
     return;
   }
-  std::error_code error;
-  const size_t size = socket_.read_some(asio::buffer(loop_.scratch().data(), room), error);
-  if (error == asio::error::eof) {
-    uploaded_ = true;
-    core.finish(*stream_, now());
-    end_if_complete();
-  } else if (error && error != asio::error::would_block) {
-    end(Ending::kReset);
-  } else {
-    const ByteView bytes = loop_.scratch().first(size);
-    client::HttpForwarder* http = handshake_.forwarder();
+  const MutableBytes buffer = loop_.scratch().first(std::min(room, loop_.scratch().size()));
+  const ByteView bytes = buffer.first(program_.read(buffer));
+  if (client::HttpForwarder* http = handshake_.forwarder(); !bytes.empty()) {
     core.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
-    if (!end_if_malformed()) {
-      await(Socket::wait_read, awaiting_input_, &ProxyConnection::upload);
-    }
   }
-}
-
-size_t ProxyConnection::write(ByteView bytes, std::error_code& error) {
-  return socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
-}
-
-void ProxyConnection::pass_answer(client::HttpForwarder& http, std::error_code& error) {
-  client::Client& core = loop_.core();
-  while (!error) {
-    if (!answer_.empty()) {
-      answer_.erase(answer_.begin(),
-                    answer_.begin() + static_cast<ptrdiff_t>(write(answer_, error)));
-    } else if (const ByteView bytes = core.peek(*stream_); !bytes.empty()) {
-      answer_ = http.read_answer(bytes);
-      core.consume(*stream_, bytes.size());
-    } else {
-      answer_ = core.ending(*stream_) == Ending::kFinished ? http.read_end() : Bytes();
-      if (answer_.empty()) {
-        return;
-      }
-    }
-  }
-}
-
-bool ProxyConnection::end_if_malformed() {
-  const client::HttpForwarder* http = handshake_.forwarder();
-  const bool malformed = http != nullptr && !http->error().empty();
-  if (malformed) {
-    spdlog::warn("reset a connection: {}", http->error());
-    end(Ending::kReset);
-  }
-  return malformed;
 }
 
 void ProxyConnection::download() {
   client::Client& core = loop_.core();
-  std::error_code error;
   client::HttpForwarder* http = handshake_.forwarder();
-  if (http != nullptr) {
-    pass_answer(*http, error);
+  for (ByteView bytes; !program_.has_queue() && !(bytes = core.peek(*stream_)).empty();) {
+    if (http != nullptr) {
+      program_.queue(http->read_answer(bytes));
+    }
+    const size_t taken = http != nullptr ? bytes.size() : program_.write(bytes);
+    core.consume(*stream_, taken);
+    if (taken < bytes.size()) {
+      return;
+    }
   }
-  while (!error && !core.peek(*stream_).empty()) {
-    core.consume(*stream_, write(core.peek(*stream_), error));
+  if (http != nullptr && core.ending(*stream_) == Ending::kFinished) {
+    program_.queue(http->read_end());
   }
-  if (error == asio::error::would_block) {
-    await(Socket::wait_write, awaiting_room_, &ProxyConnection::download);
-    return;
-  }
-  if (end_if_malformed()) {
-    return;
-  }
-  const auto ending = error ? Ending::kReset : core.ending(*stream_);
-  if (ending == Ending::kFinished) {
-    downloaded_ = true;
-    socket_.shutdown(Socket::shutdown_send, error);
-    end_if_complete();
-  } else if (ending) {
-    end(Ending::kReset);
-  } else if (http != nullptr && http->has_answered()) {
-    socket_.shutdown(Socket::shutdown_send, error);
+  if (http != nullptr && http->has_answered() && http->error().empty()) {
+    program_.finish();
   }
 }
 
-void ProxyConnection::end_if_complete() {
-  if (uploaded_ && downloaded_) {
-    std::error_code ignored;
-    socket_.set_option(Socket::linger(false, 0), ignored);
-    end(Ending::kFinished);
+void ProxyConnection::await_news() {
+  client::Client& core = loop_.core();
+  const bool may_bring_more = program_.readable() || (!program_.ended() && !program_.broken());
+  const bool reads = !stream_ || (ready_ && may_bring_more && core.writable(*stream_) > 0);
+  if (reads) {
+    await(Socket::wait_read, awaiting_input_);
   }
+  if (!program_.broken() && (program_.has_queue() || (answered_ && !core.peek(*stream_).empty()))) {
+    await(Socket::wait_write, awaiting_room_);
+  }
+  wake_by(stream_ ? end_.next_look() : handshake_deadline_);
+  if (!reads) {
+    wake_by(now() + kLookInterval);
+  }
+}
+
+void ProxyConnection::await(Socket::wait_type what, bool& waiting) {
+  if (std::exchange(waiting, true)) {
+    return;
+  }
+  socket_.async_wait(what, [this, self = shared_from_this(), &waiting](std::error_code) {
+    waiting = false;
+    if (socket_.is_open()) {
+      turn();
+      loop_.settle();
+    }
+  });
+}
+
+void ProxyConnection::wake_by(Instant deadline) {
+  if (deadline >= armed_) {
+    return;
+  }
+  armed_ = deadline;
+  timer_.expires_at(deadline);
+  timer_.async_wait([this, self = shared_from_this()](std::error_code cancelled) {
+    if (!cancelled && socket_.is_open()) {
+      armed_ = kNever;
+      turn();
+      loop_.settle();
+    }
+  });
+}
+
+// The socket's buffer is empty, so these few bytes fit.
+void ProxyConnection::refuse(ByteView reply) {
+  program_.queue(reply);
+  // Unread input would turn the close into a reset, which could overtake the reply.
+  program_.read(loop_.scratch());
+  program_.close();
+  end(Ending::kReset);
 }
 
 void ProxyConnection::end(Ending ending) {
   std::error_code ignored;
   socket_.close(ignored);
-  deadline_.cancel();
+  timer_.cancel();
   if (stream_) {
     loop_.core().close(*stream_, ending, now());
     loop_.release(*stream_);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "io/system/tcp_stream.hpp"
+
+namespace refract::io {
+
+// The proxy's socket to a program. What the proxy makes up itself has no place in the tunnel to
+// wait in, so it waits here, ahead of all else.
+class ProgramSocket final : public TcpStream {
+ public:
+  using TcpStream::TcpStream;
+
+  // Asks the kernel for news, and sends what waits.
+  void refresh();
+  void queue(ByteView bytes);
+  [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
+
+  [[nodiscard]] size_t undelivered() const override {
+    return queue_.size() + TcpStream::undelivered();
+  }
+  size_t write(ByteView data) override { return has_queue() ? 0 : TcpStream::write(data); }
+  void finish() override;
+  void close() override;
+
+ private:
+  void flush();
+
+  Bytes queue_;
+  bool finishing_ = false;
+  bool closing_ = false;
+  bool probing_ = false;
+};
+
+}  // namespace refract::io

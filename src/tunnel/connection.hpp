@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+
+#include "wire/bytes.hpp"
+
+namespace refract::tunnel {
+
+// The TCP connection at one end of a stream: to a program at the client, and to a destination at
+// the relay. Destroying it resets it, and so does the death of the process, unless close() was
+// called. No call blocks.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Whether read() could return anything, or find the end.
+  [[nodiscard]] virtual bool readable() const = 0;
+  // The other side's FIN has arrived, perhaps behind bytes that are still to be read.
+  [[nodiscard]] virtual bool has_finished() const = 0;
+  // It has, and all of them have been read.
+  [[nodiscard]] virtual bool ended() const = 0;
+  // It was reset or timed out, and takes no more. What arrived before can still be read.
+  [[nodiscard]] virtual bool broken() const = 0;
+  // Bytes that were written, and that the other side's TCP has not acknowledged. Nothing signals a
+  // change.
+  [[nodiscard]] virtual size_t undelivered() const = 0;
+
+  // Each returns the number of bytes moved.
+  virtual size_t read(MutableBytes room) = 0;
+  // Fills one room after the other.
+  virtual size_t scatter(std::span<const MutableBytes> rooms) {
+    size_t total = 0;
+    for (const MutableBytes room : rooms) {
+      const size_t count = readable() ? read(room) : 0;
+      total += count;
+      if (count < room.size()) {
+        break;
+      }
+    }
+    return total;
+  }
+  virtual size_t write(ByteView data) = 0;
+  // Sends FIN after all that was written.
+  virtual void finish() = 0;
+  // Lets what was written, and the FIN, arrive even after the connection is destroyed.
+  virtual void close() = 0;
+};
+
+}  // namespace refract::tunnel

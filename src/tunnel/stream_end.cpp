@@ -1,0 +1,94 @@
+#include "tunnel/stream_end.hpp"
+
+#include <utility>
+
+namespace refract::tunnel {
+namespace {
+
+// A reader's progress has to be asked for. The longer it has made none, the more seldom.
+constexpr Duration kSoonestLook = 5ms;
+constexpr Duration kLatestLook = 1s;
+
+}  // namespace
+
+std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection& connection,
+                                         bool lost, Instant now) {
+  const Parts parts{tunnel, id, connection};
+  next_look_ = kNever;
+  const bool in_doubt =
+      tunnel.unacknowledged(id) > 0 || (connection.has_finished() && !tunnel.delivered(id));
+  cut_ |= lost && (in_doubt || !tunnel.received_whole(id) || tunnel.failing(id));
+
+  bool over = false;
+  if (connection.broken() &&
+      (!connection.has_finished() || !tunnel.peek(id).empty() || connection.undelivered() > 0)) {
+    over = cut_ || lost || pass_own_error(parts);
+  } else if (cut_ || tunnel.failing(id)) {
+    over = connection.broken() || pass_peers_error(parts, now);
+  } else if (pass_clean_end(parts, now)) {
+    if (complete_) {
+      return Ending::kFinished;
+    }
+    over = lost;
+  } else {
+    // It has gone, and lost nothing. Said any sooner, that would hurry the reader of its bytes.
+    over = connection.broken() && tunnel.has_receipt(id);
+  }
+  return over ? std::optional(Ending::kReset) : std::nullopt;
+}
+
+// The bytes that came before it may have no room yet. Their reader's end decides how long to wait.
+bool StreamEnd::pass_own_error(const Parts& parts) {
+  if (!parts.connection.readable() || parts.tunnel.failing(parts.id)) {
+    return true;
+  }
+  parts.tunnel.announce_failure(parts.id);
+  return false;
+}
+
+bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
+  if (!std::exchange(failing_, true)) {
+    progressed_ = kNever;
+  }
+  if (awaits_reader(parts, now)) {
+    return now - progressed_ >= kPatience;
+  }
+  return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
+}
+
+bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {
+  auto& [tunnel, id, connection] = parts;
+  if (connection.ended() && !tunnel.finished(id)) {
+    tunnel.finish(id);
+  }
+  if (tunnel.ending(id) != Ending::kFinished) {
+    return false;
+  }
+  const bool answered = tunnel.delivered(id);
+  if ((answered || !connection.has_finished()) && !std::exchange(passed_fin_, true)) {
+    connection.finish();
+  }
+  if (answered && !std::exchange(complete_, true)) {
+    connection.close();
+  }
+  if (awaits_reader(parts, now)) {
+    return false;
+  }
+  tunnel.give_receipt(id);
+  return passed_fin_;
+}
+
+bool StreamEnd::awaits_reader(const Parts& parts, Instant now) {
+  const std::pair progress{parts.tunnel.consumed(parts.id), parts.connection.undelivered()};
+  if (progress.second == 0 && parts.tunnel.peek(parts.id).empty()) {
+    progressed_ = kNever;
+    return false;
+  }
+  if (std::exchange(progress_, progress) != progress || progressed_ == kNever) {
+    progressed_ = now;
+  }
+  next_look_ = now + std::clamp((now - progressed_) / 2, kSoonestLook, kLatestLook);
+  return true;
+}
+
+}  // namespace refract::tunnel

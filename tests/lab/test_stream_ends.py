@@ -1,0 +1,208 @@
+"""How streams end: through the proxy as over a direct connection, and however the client stops."""
+
+import fcntl
+import random
+import signal
+import socket
+import struct
+import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from lab import fleet, session, station
+from lab.plan import Options
+
+PORT = 8000
+PATIENCE = 120
+SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGKILL]
+
+
+@pytest.fixture(scope="module")
+def lab():
+    with session.running("ends", Options(taps=1, relays=1, clients=1)) as running:
+        with running.inside("client0"):
+            # A closed program's socket is forgotten after this many seconds, in place of 60.
+            Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text("2")
+        yield running
+
+
+def connect(lab, proxy_port=station.PROXY_PORT):
+    """A program's socket and its destination's. With no proxy, they are joined directly."""
+    with lab.inside("origin"):
+        listener = socket.create_server(("", PORT))
+    with listener:
+        listener.settimeout(PATIENCE)
+        if proxy_port is None:
+            with lab.inside("abroad"):
+                program = socket.create_connection((lab.plan.origin.ipv4, PORT), PATIENCE)
+        else:
+            with lab.inside("client0"):
+                program = socket.create_connection(("127.0.0.1", proxy_port), PATIENCE)
+            program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
+            assert b"".join(program.recv(1) for _ in range(12))[3] == 0
+        destination = listener.accept()[0]
+    destination.settimeout(PATIENCE)
+    return program, destination
+
+
+def read(link, most=float("inf"), pause=0):
+    """The bytes, and what stopped them."""
+    data = bytearray()
+    try:
+        while len(data) < most:
+            if not (more := link.recv(min(most - len(data), 30_000))):
+                return bytes(data), "end"
+            data += more
+            time.sleep(pause)
+    except ConnectionError:
+        return bytes(data), "error"
+    return bytes(data), "enough"
+
+
+def await_acknowledgement(link):
+    deadline = time.monotonic() + PATIENCE
+    while struct.unpack("i", fcntl.ioctl(link, termios.TIOCOUTQ, bytes(4)))[0]:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def flood(link):
+    with suppress(ConnectionError):
+        while True:
+            link.sendall(bytes(100_000))
+    return "error"
+
+
+def await_error(link):
+    deadline = time.monotonic() + PATIENCE
+    while time.monotonic() < deadline:
+        if link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            return "error"
+        time.sleep(0.1)
+    return "silence"
+
+
+def reset(link):
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    link.close()
+
+
+@dataclass
+class Story:
+    """The leaver ends the stream once its TCP has seen all its bytes acknowledged, so a direct
+    connection is sure to deliver them. The stayer has words of its own, and then reads."""
+
+    seed: int
+    program_leaves: bool
+    leaves_by: str
+    stayer_speaks: str
+    stayer_reads: str
+
+    @staticmethod
+    def draw(seed):
+        dice = random.Random(seed)
+        leaves_by = dice.choice(["half-close", "close", "reset", "close with unread input"])
+        clean = leaves_by in ("half-close", "close")
+        speaks = ["first"] + ["and half-closes"] * (leaves_by != "close with unread input") \
+            + ["last"] * (leaves_by == "half-close")
+        reads = ["at once", "slowly", "after a stall"] + ["never"] * (not clean)
+        return Story(seed, dice.random() < 0.5, leaves_by, dice.choice(speaks), dice.choice(reads))
+
+    def words(self):
+        dice = random.Random(self.seed)
+        return dice.randbytes(dice.choice([0, 700, 300_000, 600_000])), \
+            dice.randbytes(dice.randint(1, 9000))
+
+    def leave(self, link):
+        mine, theirs = self.words()
+        heard = None
+        if self.leaves_by == "close with unread input":
+            link.recv(1, socket.MSG_PEEK)
+        elif self.stayer_speaks != "last":
+            heard = read(link, len(theirs) + (self.stayer_speaks == "and half-closes"))
+        if self.stayer_reads == "never":
+            link.settimeout(3)
+            with suppress(TimeoutError):
+                link.sendall(bytes(20_000_000))
+        else:
+            link.sendall(mine)
+            await_acknowledgement(link)
+        if self.leaves_by == "half-close":
+            link.shutdown(socket.SHUT_WR)
+            heard = heard, read(link)
+        reset(link) if self.leaves_by == "reset" else link.close()
+        return heard
+
+    def stay(self, link):
+        words = self.words()[1]
+        with link:
+            if self.stayer_speaks != "last":
+                link.sendall(words)
+            if self.stayer_speaks == "and half-closes":
+                link.shutdown(socket.SHUT_WR)
+            if self.stayer_reads == "never":
+                return flood(link) if self.stayer_speaks == "first" else await_error(link)
+            if self.stayer_reads == "after a stall":
+                # An error waits for 30 s, and a clean end for ever.
+                time.sleep(35 if self.leaves_by in ("half-close", "close") else 5)
+            heard = read(link, pause=0.2 * (self.stayer_reads == "slowly"))
+            if self.stayer_speaks == "last":
+                link.sendall(words)
+            return heard
+
+
+@pytest.fixture(scope="module")
+def stopped(lab, tmp_path_factory):
+    """For each signal, both ends of a download whose client it stopped."""
+    ends = {}
+    for port, how in enumerate(SIGNALS, 1090):
+        lab.spawn("client0", how.name, [
+            "prlimit", "--core=0", *fleet.client(lab), "--state", tmp_path_factory.mktemp("state"),
+            "--listen", f"127.0.0.1:{port}"])
+        lab.wait_for("client0", how.name, lambda: lab.listening("client0", port))
+        program, destination = ends[how] = connect(lab, port)
+        destination.sendall(b"the start")
+        assert read(program, 3) == (b"the", "enough")
+        lab.stop("client0", how.name, how)
+    yield ends
+    for pair in ends.values():
+        for link in pair:
+            link.close()
+
+
+@pytest.mark.parametrize("how", SIGNALS, ids=lambda how: how.name)
+def test_a_stopped_client_is_an_error_for_the_program(stopped, how):
+    assert read(stopped[how][0])[1] == "error"
+
+
+def test_random_streams_end_as_they_do_directly(lab):
+    stories = [Story.draw(seed) for seed in range(48)]
+    ways = (None, station.PROXY_PORT)
+    links = [(story, connect(lab, port)) for story in stories for port in ways]
+    with ThreadPoolExecutor(2 * len(links)) as pool:
+        plays = [(pool.submit(story.leave, ends[not story.program_leaves]),
+                  pool.submit(story.stay, ends[story.program_leaves])) for story, ends in links]
+    seen = [[end.exception() or end.result() for end in play] for play in plays]
+    assert [story for story, direct, proxied in zip(stories, seen[::2], seen[1::2])
+            if direct != proxied] == []
+    for story, (_, heard) in zip(stories, seen[::2]):
+        assert heard == "error" or heard[0] == story.words()[0], "the direct one is a sound judge"
+
+
+def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
+    program, destination = connect(lab)
+    with program:
+        program.sendall(b"request")
+    with destination:
+        assert read(destination) == (b"request", "end")
+        assert await_error(destination) == "error"
+
+
+@pytest.mark.parametrize("how", SIGNALS, ids=lambda how: how.name)
+def test_a_stopped_client_is_an_error_for_the_destination(stopped, how):
+    assert read(stopped[how][1]) == (b"", "error")

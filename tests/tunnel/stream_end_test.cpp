@@ -1,0 +1,220 @@
+#include "tunnel/stream_end.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tunnel/pair.hpp"
+
+namespace refract::tunnel {
+namespace {
+
+// A program or a destination, with the kernel's buffers between it and its end of the tunnel.
+struct Outsider final : Connection {
+  static constexpr size_t kSendBuffer = 50'000;
+
+  [[nodiscard]] bool readable() const override { return unread > 0 || (sent_fin && !saw_fin); }
+  [[nodiscard]] bool has_finished() const override { return sent_fin; }
+  [[nodiscard]] bool ended() const override { return saw_fin; }
+  [[nodiscard]] bool broken() const override { return sent_reset; }
+  [[nodiscard]] size_t undelivered() const override { return queued; }
+
+  size_t read(MutableBytes room) override {
+    saw_fin = unread == 0 && sent_fin;
+    const size_t count = std::min(room.size(), unread);
+    unread -= count;
+    return count;
+  }
+  size_t write(ByteView data) override {
+    const size_t count = sent_reset ? 0 : std::min(data.size(), kSendBuffer - queued);
+    queued += count;
+    return count;
+  }
+  void finish() override { got_fin = true; }
+  void close() override {}
+
+  void take() {
+    const size_t count = sent_reset ? 0 : std::min(queued, appetite);
+    queued -= count;
+    got += count;
+  }
+
+  // Bytes for each step of the test.
+  size_t appetite = kSendBuffer;
+  size_t unread = 0;
+  size_t queued = 0;
+  size_t got = 0;
+  bool sent_fin = false;
+  bool saw_fin = false;
+  bool sent_reset = false;
+  bool got_fin = false;
+};
+
+struct End {
+  void step(Instant now) {
+    if (ending) {
+      return;
+    }
+    outsider.take();
+    while (const size_t count = outsider.write(tunnel.peek(id))) {
+      tunnel.consume(id, count);
+    }
+    if (const size_t room = outsider.readable() ? tunnel.writable(id) : 0) {
+      tunnel.write(id, room, [&](auto rooms) { return outsider.scatter(rooms); });
+    }
+    ending = rule.advance(tunnel, id, outsider, lost, now);
+    if (ending) {
+      tunnel.close(id, *ending);
+    }
+  }
+
+  Tunnel& tunnel;
+  StreamId id = 1;
+  Outsider outsider;
+  StreamEnd rule;
+  bool lost = false;
+  std::optional<Ending> ending;
+};
+
+// Every case holds whichever end is the sender's.
+class StreamEndTest : public testing::TestWithParam<Role> {
+ protected:
+  static constexpr Limits kLimits{.send_budget = 200'000, .receive_budget = 200'000};
+  // More than the tunnel holds, and less.
+  static constexpr size_t kMuch = 1'000'000;
+  static constexpr size_t kLittle = 80'000;
+
+  StreamEndTest() {
+    pair_.client->open(kSomewhere);
+    flow_->up.carry(100);
+  }
+
+  void run(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
+      if (!sender_.lost && !reader_.lost) {
+        flow_->up.carry(16'000, now_);
+        flow_->down.carry(16'000, now_);
+      }
+      client_.step(now_);
+      relay_.step(now_);
+    }
+  }
+
+  [[nodiscard]] bool settled() const { return pair_.client->settled() && pair_.relay->settled(); }
+
+  Instant now_{1s};
+  Pair pair_{kLimits, kLimits};
+  std::unique_ptr<TestFlow> flow_ = pair_.flow();
+  End client_{*pair_.client};
+  End relay_{*pair_.relay};
+  End& sender_ = GetParam() == Role::kClient ? client_ : relay_;
+  End& reader_ = GetParam() == Role::kClient ? relay_ : client_;
+  Outsider& from_ = sender_.outsider;
+  Outsider& to_ = reader_.outsider;
+};
+
+INSTANTIATE_TEST_SUITE_P(Both, StreamEndTest, testing::Values(Role::kClient, Role::kRelay));
+
+TEST_P(StreamEndTest, WhoHasFinishedSeesTheEndOnlyOnceItsBytesAreDelivered) {
+  from_.unread = 1000;
+  from_.sent_fin = to_.sent_fin = true;
+  to_.appetite = 0;
+  run(5min);
+  EXPECT_FALSE(from_.got_fin);
+  to_.appetite = 1000;
+  run(1s);
+  EXPECT_EQ(to_.got, 1000);
+  EXPECT_TRUE(from_.got_fin && to_.got_fin);
+  EXPECT_EQ(sender_.ending, Ending::kFinished);
+  EXPECT_EQ(reader_.ending, Ending::kFinished);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, WhoIsStillSendingGetsTheFinAtOnce) {
+  from_.unread = kMuch;
+  to_.sent_fin = true;
+  to_.appetite = 0;
+  run(1s);
+  EXPECT_TRUE(from_.got_fin);
+}
+
+TEST_P(StreamEndTest, WhoWaitsForTheEndGetsAnErrorIfTheTunnelIsLostFirst) {
+  from_.unread = 1000;
+  from_.sent_fin = to_.sent_fin = true;
+  to_.appetite = 0;
+  run(5s);
+  sender_.lost = true;
+  run(1s);
+  EXPECT_FALSE(from_.got_fin);
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, AnErrorWaitsForEveryByteOfASlowReader) {
+  from_.unread = kMuch;
+  from_.sent_reset = true;
+  to_.appetite = 200;
+  run(10min);
+  EXPECT_EQ(to_.got, kMuch);
+  EXPECT_FALSE(to_.got_fin);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, AnErrorGetsPastAStreamThatIsFullBothWays) {
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(1min);
+  from_.sent_reset = true;
+  run(StreamEnd::kPatience - 1s);
+  EXPECT_EQ(reader_.ending, std::nullopt);
+  run(2s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, ASenderThatFinishedAndWentHurriesNoReader) {
+  from_.unread = kMuch;
+  from_.sent_fin = from_.sent_reset = true;
+  to_.appetite = 0;
+  run(10min);
+  to_.appetite = kMuch;
+  run(20s);
+  EXPECT_EQ(to_.got, kMuch);
+  EXPECT_TRUE(to_.got_fin);
+  EXPECT_TRUE(settled()) << "though the reader never closed";
+}
+
+TEST_P(StreamEndTest, WhatIsSentToOneThatWentIsAnError) {
+  from_.unread = kMuch;
+  from_.sent_fin = from_.sent_reset = true;
+  to_.appetite = 0;
+  to_.unread = 1;
+  run(StreamEnd::kPatience + 1s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_FALSE(to_.got_fin);
+}
+
+TEST_P(StreamEndTest, AWholeStreamOutlastsItsTunnel) {
+  from_.unread = kLittle;
+  from_.sent_fin = true;
+  to_.appetite = 0;
+  run(5s);
+  reader_.lost = true;
+  run(10min);
+  to_.appetite = kLittle;
+  run(1s);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_TRUE(to_.got_fin && reader_.ending);
+}
+
+TEST_P(StreamEndTest, ALostTunnelsErrorFollowsItsBytes) {
+  from_.unread = kLittle;
+  to_.appetite = 100;
+  run(5s);
+  reader_.lost = true;
+  run(2min);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_FALSE(to_.got_fin);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+}  // namespace
+}  // namespace refract::tunnel
