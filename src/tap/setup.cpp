@@ -41,6 +41,22 @@ std::vector<bool> deal_relays(const config::Fleet& fleet, const config::Tap& sel
   return dealt;
 }
 
+// A relay keeps its shards until it restarts, so those that ping along with its first one stay.
+unsigned running_shards(Shared& shared, const config::Relay& relay) {
+  constexpr Duration kLongestLag = 5s;
+  const uint32_t first = shared.find_peer({relay.id, 0});
+  unsigned count = relay.shards;
+  for (uint16_t shard = relay.shards; first != Shared::kNoPeer && shard < config::kMaxShards;
+       ++shard) {
+    const uint32_t index = shared.find_peer({relay.id, shard});
+    const Instant heard = index != Shared::kNoPeer ? shared.peer(index).heard : Instant();
+    if (heard != Instant() && shared.peer(first).heard - heard < kLongestLag) {
+      count = shard + 1;
+    }
+  }
+  return count;
+}
+
 void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
   std::bitset<kMaxPeers> listed;
   std::vector<uint16_t> taps;
@@ -57,7 +73,8 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   const std::vector<bool> dealt = deal_relays(fleet, self);
   for (size_t index = 0; index < fleet.relays.size(); ++index) {
     const config::Relay& relay = fleet.relays[index];
-    for (unsigned shard = 0; shard < relay.shards; ++shard) {
+    const unsigned shards = running_shards(shared, relay);
+    for (unsigned shard = 0; shard < shards; ++shard) {
       listed.set(relays.emplace_back(place_peer(shared, relay, shard, false)));
       shared.peer(relays.back()).is_dealt = dealt[index];
     }

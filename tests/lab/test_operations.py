@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab import labels, session, station, traffic
+from lab import labels, links, session, station, traffic
 from lab.plan import Options
 from lab.promises import record, trial
 from lab.runtime import ROOT, in_parallel, wait_until
@@ -124,6 +124,10 @@ def test_the_backplane_key_can_be_replaced(running):
     running.ctl("stop")
     running.ctl("key", "replace-backplane")
     assert len(keys()) == 1 and keys() != old
+    time.sleep(2)
+    # They still hear each other.
+    assert {(node["state"], node["detail"]) for node in running.nodes().values()} == {
+        ("stopped", "a change waits for its restart")}
     in_parallel(running.start, running.lab.plan.nodes)
     running.ctl("start")
     # The client's tunnel went with its relay, and the first stream may have been sent into it.
@@ -150,6 +154,49 @@ def test_a_change_that_waits_for_a_restart_holds_up_no_other(running):
     running.ctl("resume", relay.name)
     assert "runs 2 shard(s)" in running.lab.log(relay, station.JOB).read_text()
     assert running.states() == {"ready"} and running.fetch()
+
+
+def test_taps_keep_a_relays_shards_until_it_restarts(running):
+    relay, tap = running.lab.plan.relays[1], running.lab.plan.taps[0]
+
+    def heard():
+        return station.metrics(running.lab, tap)["refract_tap_relays_up"]
+
+    running.ctl("set", relay.name, "shards", 3)
+    others = heard() - 1
+    running.start(relay)
+    wait_until(lambda: heard() == others + 3, "the new shards")
+    running.ctl("set", relay.name, "shards", 1)
+    time.sleep(2)
+    assert heard() == others + 3 and running.states() == {"ready"}
+    running.start(relay)
+
+
+def test_a_node_in_use_is_not_moved(running):
+    for key, value in (("port", 7400), ("id", 99)):
+        assert "refractctl drain relay0" in running.ctl("set", "relay0", key, value, ok=False)
+    assert running.states() == {"ready"}
+
+
+def test_a_taps_drain_ends_while_the_other_works_and_harms_nothing(running):
+    lab = running.lab
+    in_parallel(running.start, lab.plan.clients)
+    with record.watching(lab), record.streaming(lab, 2, 3):
+        time.sleep(2)
+        with links.changing(lab) as conditions:
+            conditions.avoided = ["tap0"]
+        running.ctl("drain", "tap0", "--wait", 150)
+        lab.stop("tap0", station.JOB)
+        lab.output("tap0", [running.bin / "refract-tap", "--fleet",
+                            running.folder / "tap0/fleet.toml", "--name", "tap0", "--detach",
+                            "--pin-dir", station.state_dir(lab, lab.plan.taps[0])])
+        running.start(lab.plan.taps[0])
+        running.ctl("resume", "tap0")
+        with links.changing(lab) as conditions:
+            conditions.avoided = []
+        time.sleep(2)
+    verdict = trial.judge(lab, [])
+    assert verdict.violations == {} and verdict.counts["streams"] > 5
 
 
 def test_a_node_obeys_only_its_own_key(running):

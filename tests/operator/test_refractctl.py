@@ -1,5 +1,6 @@
 """refractctl on files alone. tests/lab/test_operations.py has it with running nodes."""
 
+import configparser
 import fcntl
 import itertools
 import json
@@ -354,6 +355,22 @@ def test_whatever_sends_the_fleet_file_waits_its_turn(ctl, tmp_path, words):
         waits = command.poll() is None
         os.close(folder)
     assert waits
+
+
+@pytest.mark.parametrize("kind", ["tap", "relay"])
+def test_systemd_never_gives_up_on_a_node(kind):
+    unit = configparser.ConfigParser(interpolation=None, strict=False)
+    unit.read(ROOT / f"packaging/systemd/refract-{kind}@.service")
+    assert unit["Service"]["Restart"] == "always"
+    assert unit["Unit"].get("StartLimitIntervalSec") == "0"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 45: no bundle can reach the clients of a station with no decoy")
+def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed):
+    ctl("decoy", "opt-out", "files.example")
+    ctl("decoy", "opt-out", "news.example")
+    assert "news.example" not in ctl("bundle", "show", "bundle.txt")
 
 
 def test_alert_rules_pass_promtool():

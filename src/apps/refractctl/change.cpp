@@ -50,6 +50,36 @@ void note_keys(const FleetFiles& files, const Change& change, Release& release) 
   }
 }
 
+// Its peers would look for a node at its new place at once, and it moves only when it restarts.
+void require_drained_to_move(const FleetFiles& files, const Change& change,
+                             const config::Fleet& fleet) {
+  const auto place = [](const config::Node& node) {
+    return std::tuple(node.id, node.address, node.port);
+  };
+  std::map<std::string, config::Node> wanted;
+  for (const config::Node& node : fleet.nodes()) {
+    wanted[node.name] = node;
+  }
+  std::map<std::string, config::Node> moved;
+  for (const Holding& held : change.nodes) {
+    for (const config::Node& was : held.fleet ? held.fleet->nodes() : std::vector<config::Node>()) {
+      if (const auto now = wanted.find(was.name);
+          now != wanted.end() && place(now->second) != place(was)) {
+        moved[was.name] = was;
+      }
+    }
+  }
+  for (const auto& [name, was] : moved) {
+    const Holding held = visit(files, {was}).front();
+    const config::Node own = held.fleet ? held.fleet->node(name) : wanted.at(name);
+    if (place(own) != place(wanted.at(name)) && !own.draining) {
+      throw Error(
+          "{0} is in use; run `refractctl drain {0}` before it gets a new id, address or port",
+          name);
+    }
+  }
+}
+
 struct Prepared {
   Release release;
   std::vector<io::FileWrite> writes;
@@ -66,6 +96,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   Release& release = next.release;
   State& state = release.state;
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
+  require_drained_to_move(files, change, fleet);
   if (fleet.handoffs == release.last_switch.stopped) {
     // False is an order to stop, unless the nodes have been started since it was written.
     if (!fleet.handoffs && !Switch::of(files).stopped) {

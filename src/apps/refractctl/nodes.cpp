@@ -104,13 +104,14 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
     if (status.state != "draining") {
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
-    if (status.flows + status.streams == 0) {
+    const uint64_t flows = status.gated.value_or(status.flows);
+    if (flows + status.streams == 0) {
       fmt::print("{} is idle, and can be stopped.\n", name);
       require_delivered(delivered);
       return;
     }
     if (io::now() > deadline) {
-      throw Error("{} is draining, and still has {} flows and {} streams", name, status.flows,
+      throw Error("{} is draining, and still has {} flows and {} streams", name, flows,
                   status.streams);
     }
     std::this_thread::sleep_for(250ms);

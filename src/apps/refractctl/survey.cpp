@@ -39,6 +39,8 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.decoys[label(line, "decoy")].second = static_cast<uint64_t>(value);
     } else if (name == "tap_silent" && value > 0) {
       status.silent_taps.insert(label(line, "tap"));
+    } else if (name == "gated_flows") {
+      status.gated = static_cast<uint64_t>(value);
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {
@@ -127,6 +129,9 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
       status.state = "stopped";
     } else {
       status.state = !relay && fleet.tap(node.name).observe_only ? "observing" : "ready";
+    }
+    if (status.detail.empty() && reply.value("awaits_restart", false)) {
+      status.detail = "a change waits for its restart";
     }
   } catch (const std::exception& error) {
     status.state = "down";

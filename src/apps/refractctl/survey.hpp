@@ -16,6 +16,8 @@ struct NodeStatus {
   std::string detail;
   std::string version;
   uint64_t flows = 0;
+  // Of a tap that starts no handoff: the flows that would die with it.
+  std::optional<uint64_t> gated;
   // A tap's totals.
   uint64_t packets = 0;
   uint64_t tags = 0;

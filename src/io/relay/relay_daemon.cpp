@@ -17,8 +17,8 @@ namespace {
 using Shards = std::vector<std::unique_ptr<ShardThread>>;
 
 // What only a restart can change waits for one. Refusing the file would refuse every later change
-// with it, the drain that precedes a restart among them.
-void keep_identity(const relay::Settings& running, config::Fleet& fleet, config::NodeKeys& keys) {
+// with it, the drain that precedes a restart among them. Returns whether any does.
+bool keep_identity(const relay::Settings& running, config::Fleet& fleet, config::NodeKeys& keys) {
   const auto identity = [](auto& self) {
     return std::tie(self.id, self.address, self.port, self.shards, self.metrics);
   };
@@ -29,16 +29,15 @@ void keep_identity(const relay::Settings& running, config::Fleet& fleet, config:
                  old.name);
     identity(*std::ranges::find(fleet.relays, old.name, &config::Relay::name)) = identity(old);
     keys.backplane = running.backplane_key();
+    return true;
   }
+  return false;
 }
 
 std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name,
-                                               const relay::Settings* running = nullptr) {
-  config::Fleet fleet = files.fleet();
-  config::NodeKeys keys = files.relay_keys(fleet);
-  if (running != nullptr) {
-    keep_identity(*running, fleet, keys);
-  }
+                                               const config::Fleet& fleet,
+                                               const config::NodeKeys& keys,
+                                               const relay::Settings* running) {
   auto settings = std::make_shared<relay::Settings>(fleet, name, keys);
   const relay::Catalogue* known = running != nullptr ? &running->catalogue() : nullptr;
   for (const config::Decoy& decoy : fleet.decoys) {
@@ -64,6 +63,11 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     });
   }
   return settings;
+}
+
+std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name) {
+  const config::Fleet fleet = files.fleet();
+  return read_settings(files, name, fleet, files.relay_keys(fleet), nullptr);
 }
 
 // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So a
@@ -192,10 +196,14 @@ void run_relay(const FleetFiles& files, const std::string& name) {
 
   const config::Node self = settings->self();
   daemon.run(self, [&] {
-    published = settings = read_settings(files, name, settings.get());
+    config::Fleet fleet = files.fleet();
+    config::NodeKeys keys = files.relay_keys(fleet);
+    const bool waits = keep_identity(*settings, fleet, keys);
+    published = settings = read_settings(files, name, fleet, keys, settings.get());
     for (const auto& shard : shards) {
       shard->reload(settings);
     }
+    return waits;
   });
 }
 

@@ -44,7 +44,7 @@ Daemon::Stamps Daemon::stamps() const {
 void Daemon::reload() {
   seen_ = stamps();
   Hashes hashes = files_.hashes();
-  reload_();
+  awaits_restart_ = reload_();
   applied_ = std::move(hashes);
   failure_.store({});
   spdlog::info("applied {}", files_.fleet_path().string());
@@ -96,6 +96,7 @@ Json Daemon::status(const config::Node& self) {
   const std::scoped_lock lock(mutex_);
   reply["fleet"] = applied_[FleetFiles::kFleetName];
   reply["in_force"] = applied_;
+  reply["awaits_restart"] = awaits_restart_;
   reply["state"] = files_.state_id();
   reply["switch"] = files_.read(FleetFiles::kSwitchName).value_or("");
   reply["challenge"] = challenge_;
@@ -145,7 +146,7 @@ Json Daemon::apply(const Json& request) {
   return {{"needed", needed}};
 }
 
-void Daemon::run(const config::Node& self, std::function<void()> reload_node) {
+void Daemon::run(const config::Node& self, std::function<bool()> reload_node) {
   reload_ = std::move(reload_node);
   std::optional<ControlPort> control;
   if (files_.exported(self)) {

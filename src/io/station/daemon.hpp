@@ -19,8 +19,8 @@ class Daemon {
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
   // and about a second after a change to the fleet file or the bundle; never twice at once. If that
   // throws, the daemon goes on and calls it again every few seconds, so it must read everything
-  // before it changes anything.
-  void run(const config::Node& self, std::function<void()> reload_node);
+  // before it changes anything. It returns whether a setting waits for a restart.
+  void run(const config::Node& self, std::function<bool()> reload_node);
 
   // Why the files in the folder are not in force. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;
@@ -37,11 +37,12 @@ class Daemon {
   Json apply(const Json& request);
 
   FleetFiles files_;
-  std::function<void()> reload_;
+  std::function<bool()> reload_;
   std::mutex mutex_;
   Stamps seen_;
   // The files in force.
   Hashes applied_;
+  bool awaits_restart_ = false;
   // Null unless the last reload failed. Not under the mutex, which a reload holds for long.
   std::atomic<std::shared_ptr<const std::string>> failure_;
   // A change has to quote this, and renews it, so that a recorded one cannot be replayed.

@@ -43,6 +43,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       maps_(open_maps(pin_folder)) {
   const config::Fleet fleet = files_.fleet();
   const config::NodeKeys keys = files_.tap_keys(fleet);
+  backplane_key_ = keys.backplane;
   tap::Shared& shared = maps_.shared();
   const Programs programs(maps_);
   static_assert(config::kMaxCheckers <= tap::kRings);
@@ -94,12 +95,15 @@ Maps TapService::open_maps(const Path& pin_folder) {
   return maps;
 }
 
-void TapService::reload() {
+bool TapService::reload() {
   const config::Fleet fleet = files_.fleet();
-  const config::NodeKeys keys = files_.tap_keys(fleet);
+  config::NodeKeys keys = files_.tap_keys(fleet);
   config::Tap self = fleet.tap(self_.name);
-  if (fixed_part(self) != fixed_part(self_)) {
-    spdlog::warn("{}'s new addresses, interfaces or sizes apply at its next start", self_.name);
+  const bool waits = fixed_part(self) != fixed_part(self_) || keys.backplane != backplane_key_;
+  if (waits) {
+    spdlog::warn("{}'s new addresses, interfaces, sizes or backplane key apply at its next start",
+                 self_.name);
+    keys.backplane = backplane_key_;
     self.address = self_.address;
     self.port = self_.port;
     self.id = self_.id;
@@ -109,6 +113,7 @@ void TapService::reload() {
   for (CheckerThread& checker : checkers_) {
     checker.set_keys(keys);
   }
+  return waits;
 }
 
 void TapService::collect(Metrics& metrics) const {
@@ -116,6 +121,17 @@ void TapService::collect(Metrics& metrics) const {
   std::ranges::transform(checkers_, checkers.begin(), &CheckerThread::counts);
   report_tap(maps_.counters(), checkers, housekeeping_->counts(),
              devices_[0].drops() + devices_[1].drops(), metrics);
+  // A drain cannot wait for the census, which is seconds behind. No new flow adds to this count.
+  if (!raw::peek(maps_.shared().starts_handoffs)) {
+    uint64_t gated = 0;
+    tap::visit_live(maps_.tables(), now(), [&](const tap::Entry& entry) {
+      const tap::Phase phase = entry.state().phase;
+      const bool is_open = phase == tap::Phase::kWatched || phase == tap::Phase::kOwned;
+      gated += is_open && entry.gate == self_.id ? 1 : 0;
+    });
+    metrics.gauge("refract_tap_gated_flows", "While it starts no handoff: the flows gated here.",
+                  gated);
+  }
 }
 
 std::optional<std::string> TapService::trouble() const {

@@ -15,8 +15,9 @@ class TapService {
   TapService(FleetFiles files, std::string_view name, const Path& pin_folder,
              Monitor::Trouble daemons_trouble);
 
-  // Throws Error, and changes nothing, if the files are bad.
-  void reload();
+  // Throws Error, and changes nothing, if the files are bad. Returns whether a setting waits for a
+  // restart.
+  bool reload();
 
  private:
   Maps open_maps(const Path& pin_folder);
@@ -25,6 +26,7 @@ class TapService {
 
   FleetFiles files_;
   config::Tap self_;
+  crypto::Key backplane_key_{};
   Devices devices_;
   Descriptor lock_;
   Descriptor socket_;
