@@ -20,7 +20,7 @@ struct Asker final : relay::Lookup::Listener {
 };
 
 // Its name server gives one IPv4 address for names that start with "known", and nothing else. It
-// may answer AAAA with an error, or not at all.
+// may answer AAAA with an error, or not at all. It ignores names that start with "dead".
 struct ResolverTest : testing::Test {
   ResolverTest() { resolver.set_servers({local_endpoint(server.get())}); }
 
@@ -37,7 +37,7 @@ struct ResolverTest : testing::Test {
     const bool known = as_text(question).substr(1).starts_with("known");
     const bool answers = known && Reader(question.last(4)).u16() == 1;
     ports.insert(from.endpoint().port);
-    if (known && !answers && !aaaa_code) {
+    if ((known && !answers && !aaaa_code) || as_text(question).substr(1).starts_with("dead")) {
       return;
     }
     Writer reply;
@@ -122,6 +122,24 @@ TEST_F(ResolverTest, NewServersAreAskedThoughTheOldOnesStillOweAnswers) {
   Asker asker;
   asker.lookup = resolver.resolve("known.example", asker);
   EXPECT_EQ(wait_for(asker), std::vector{address});
+}
+
+TEST_F(ResolverTest, AbandonedLookupsMakeRoomForThoseThatAreWanted) {
+  // No timer runs meanwhile, so the table stays full.
+  Asker earlier;
+  earlier.lookup = resolver.resolve("known.test", earlier);
+  serve();
+  serve();
+  for (int number = 0; number < 40'000; ++number) {
+    Asker gone;
+    resolver.resolve("dead" + std::to_string(number), gone);
+    serve();
+    serve();
+  }
+  Asker later;
+  later.lookup = resolver.resolve("known.example", later);
+  EXPECT_EQ(wait_for(later), std::vector{address});
+  EXPECT_EQ(wait_for(earlier), std::vector{address});
 }
 
 TEST_F(ResolverTest, AnUnknownNameGetsAnEmptyAnswer) {

@@ -1,5 +1,6 @@
 #include "io/relay/resolver.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_join.h>
 
 #include "io/station/socket_address.hpp"
@@ -8,7 +9,9 @@
 namespace refract::io {
 namespace {
 
-constexpr size_t kMaxNames = 1 << 14;
+constexpr size_t kMostQueries = 1 << 14;
+// Beyond so many, answers are not kept.
+constexpr size_t kMostNames = 2 * kMostQueries;
 // Long enough for one page's connections, and too short to tell a user much about the others.
 constexpr Duration kAnswerLife = 5s;
 constexpr Duration kTick = 250ms;
@@ -145,31 +148,68 @@ Resolver::Channel& Resolver::free_channel() {
 std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
                                                  relay::Lookup::Listener& listener) {
   const std::string key(name);
-  if (names_.size() >= kMaxNames && !names_.contains(key)) {
-    return std::make_unique<Waiter>(listener, answered_);
-  }
   Name& entry = names_[key];
   if (entry.expires <= now()) {
+    if (queries_.size() >= kMostQueries && !drop_unwanted()) {
+      return std::make_unique<Waiter>(listener, answered_);
+    }
     try {
-      queries_.push_back({*this, free_channel(), &entry});
+      queries_.push_back({*this, free_channel(), key, &entry});
     } catch (const Error&) {
       // Out of descriptors, most likely.
       return std::make_unique<Waiter>(listener, answered_);
     }
-    Query& query = queries_.back();
-    ++query.channel.queries;
+    ++queries_.back().channel.queries;
     entry.expires = kNever;
-    for (const int family : {AF_INET, AF_INET6}) {
-      const ares_addrinfo_hints hints{
-          .ai_flags = ARES_AI_NOSORT, .ai_family = family, .ai_socktype = SOCK_STREAM};
-      ares_getaddrinfo(query.channel.get(), key.c_str(), nullptr, &hints, handle_answer, &query);
-    }
+    ask(queries_.back());
   }
   auto waiter = std::make_unique<Waiter>(listener, entry.waiters);
   if (entry.expires != kNever) {
     waiter->answer(entry.addresses, answered_);
   }
   return waiter;
+}
+
+void Resolver::ask(Query& query) {
+  query.addresses.clear();
+  query.open = 2;
+  query.due = kNever;
+  for (const int family : {AF_INET, AF_INET6}) {
+    const ares_addrinfo_hints hints{
+        .ai_flags = ARES_AI_NOSORT, .ai_family = family, .ai_socktype = SOCK_STREAM};
+    ares_getaddrinfo(query.channel.get(), query.text.c_str(), nullptr, &hints, handle_answer,
+                     &query);
+  }
+}
+
+// Queries whose streams have gone are bounded by no tunnel's limit, so they must not keep others
+// out. c-ares cancels only a whole channel, whose other queries are then asked again.
+bool Resolver::drop_unwanted() {
+  absl::flat_hash_map<Channel*, size_t> unwanted;
+  for (const Query& query : queries_) {
+    unwanted[&query.channel] += query.is_wanted() ? 0 : 1;
+  }
+  const auto [channel, count] =
+      *std::ranges::max_element(unwanted, {}, [](const auto& each) { return each.second; });
+  if (2 * count < channel->queries) {
+    return false;
+  }
+  ares_cancel(channel->get());
+  std::erase_if(queries_, [&](Query& query) {
+    if (&query.channel != channel) {
+      return false;
+    }
+    if (query.is_wanted()) {
+      ask(query);
+      return false;
+    }
+    if (query.name != nullptr) {
+      query.name->expires = Instant();
+    }
+    --channel->queries;
+    return true;
+  });
+  return true;
 }
 
 void Resolver::handle_answer(void* query, int status, int /*timeouts*/, ares_addrinfo* answer) {
@@ -193,7 +233,7 @@ void Resolver::finish_queries(Instant now) {
     }
     Name& name = *std::exchange(query.name, nullptr);
     name.addresses = query.addresses;
-    name.expires = now + (name.addresses.empty() ? 0s : kAnswerLife);
+    name.expires = now + (name.addresses.empty() || names_.size() > kMostNames ? 0s : kAnswerLife);
     while (!name.waiters.empty()) {
       name.waiters.front()->answer(name.addresses, answered_);
     }

@@ -42,14 +42,20 @@ class Resolver final {
   struct Query {
     Resolver& resolver;
     Channel& channel;
+    std::string text;
     // Null once it has been answered.
     Name* name;
     std::vector<IpAddress> addresses;
-    int open = 2;
+    int open = 0;
     // When to answer with what there is.
     Instant due = kNever;
+
+    [[nodiscard]] bool is_wanted() const { return name != nullptr && !name->waiters.empty(); }
   };
 
+  static void ask(Query& query);
+  // False if most queries are wanted.
+  bool drop_unwanted();
   static void handle_answer(void* query, int status, int timeouts, ares_addrinfo* answer);
   Channel& free_channel();
   void finish_queries(Instant now);
