@@ -94,7 +94,8 @@ def _kept(site: Host, recording: Path, version: str) -> Path:
     profile = recording / f"{site.name}-{version}.profile"
     if not profile.exists():
         draft = profile.with_suffix(".draft")
-        run(learning(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft))
+        run(["unshare", "--net",
+             *learning(site, recording.glob("*.pcap"), recording.glob("*.keys"), draft)])
         for stale in recording.glob(f"{site.name}-*.profile"):
             stale.unlink()
         draft.rename(profile)

@@ -347,8 +347,9 @@ MutableBytes Voice::reserve_packet(size_t size) {
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
   const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
-  // Without a gate, which has left the fleet, the connection will time out.
-  if (gate_ == nullptr || !late) {
+  // Without a gate, which has left the fleet, the connection will time out. Once it has ended, no
+  // successor needs a lost packet.
+  if (gate_ == nullptr || (!late && ending_)) {
     return context_.sessions.scratch().first(size);
   }
   if (packet_.empty()) {
@@ -356,17 +357,18 @@ MutableBytes Voice::reserve_packet(size_t size) {
   }
   seal_packet();
   // A shard that is late sends all that is due at once, and a held packet must still be overtaken.
-  packet_due_ = *late > 0ns ? std::max(due_, now_) + *late : due_;
+  packet_is_lost_ = !late;
+  packet_due_ = late > 0ns ? std::max(due_, now_) + *late : due_;
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
 void Voice::seal_packet() {
   if (!packet_.empty()) {
-    if (timer_) {
+    if (timer_ && !packet_is_lost_) {
       timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
     }
-    context_.port.seal(*gate_, backplane::Kind::kEmit, notices_.emit_number(),
-                       std::exchange(packet_, {}), now_);
+    const uint32_t number = notices_.emit_number() + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
+    context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
   }
 }
 

@@ -149,6 +149,7 @@ class Voice final : private tcp::Host {
   // The packet that the connection is writing, which is sealed before anything else is sent.
   MutableBytes packet_;
   Instant packet_due_;
+  bool packet_is_lost_ = false;
   Tap* gate_ = nullptr;
   tcp::Connection connection_;
 };

@@ -152,11 +152,33 @@ TEST(Voice, PlaysNoLossOnATryAfterALongBackoff) {
       rig.take(Kind::kEmit);
       talk.from_client({}, tcp::kSyn, Kind::kDiverted);
       rig.wait(20ms);
-      answered[pause] += rig.take(Kind::kEmit).empty() ? 0 : 1;
+      answered[pause] += std::ranges::any_of(rig.take(Kind::kEmit), [&](const Rig::Sent& sent) {
+        return sent.header.number == backplane::emit_number(talk.flow, 1);
+      });
     }
   }
   EXPECT_LT(answered[1s], kFlows);
   EXPECT_EQ(answered[10s], kFlows);
+}
+
+TEST(Voice, ShowsItsGateThePacketsThatItPlaysAsLost) {
+  size_t lost = 0;
+  for (int seed = 1; seed <= 30; ++seed) {
+    Rig rig(small_fleet(), seed);
+    Conversation talk(rig);
+    talk.roughness = {.loss = UINT16_MAX};
+    talk.offer_in_time();
+    talk.answer_claim(Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    rig.wait(20ms);
+    std::optional<tcp::Seq> next;
+    for (const Rig::Sent& sent : rig.take(Kind::kEmit)) {
+      const tcp::Segment segment = tcp::parse_segment(sent.body).value();
+      EXPECT_EQ(segment.seq, std::exchange(next, segment.end()).value_or(segment.seq));
+      lost += sent.header.number == backplane::emit_number(talk.flow, 1) + backplane::kPlayedLoss;
+    }
+  }
+  EXPECT_GT(lost, 0);
 }
 
 TEST_F(VoiceTest, AStalledOwnerTakesTheAcknowledgementThatATapCouldNotSend) {

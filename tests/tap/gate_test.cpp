@@ -207,6 +207,19 @@ TEST_P(Path, OnlyTheOwnerRecallsEmittedPacketsAndOnlyUntilTheyAreOverwritten) {
   expect_carried(other, Kind::kRecalled, flow.down(1999, 0));
 }
 
+TEST_P(Path, APlayedLossReachesTheArchiveAndNotTheClient) {
+  own_at_gate();
+  emit(relay, 1, flow.down(1000, 1000));
+  const uint32_t number = emit_number(flow.id, 1) + kPlayedLoss;
+  EXPECT_THAT(tell(relay, Kind::kEmit, number, flow.down(2000, 1000)).to_client, IsEmpty());
+  EXPECT_THAT(relay.inbox, IsEmpty());
+  ASSERT_EQ(claim(other, 0, 2), Status::kOk);
+  Bytes blank = flow.down(2000, 0);
+  blank.resize(kMaxPacket);
+  tell(other, Kind::kRecall, 0, blank);
+  expect_carried(other, Kind::kRecalled, flow.down(2000, 1000));
+}
+
 TEST_P(Path, EmitsNothingForAFlowThatIsNotOwned) {
   EXPECT_THAT(emit(relay, 1, flow.down(0, 10)).to_client, IsEmpty());
   watch_at_gate();

@@ -35,12 +35,17 @@ inline void emit(Exchange& exchange, uint32_t at) {
   if (entry->emits && leaves_gap(host, *entry)) {
     return;
   }
-  if (!admit(host, *entry, exchange.sender, exchange.scratch.header.number, exchange.now)) {
+  const uint32_t number = exchange.scratch.header.number;
+  const uint32_t loss = (number - backplane::emit_number(entry->flow, 0)) & backplane::kPlayedLoss;
+  if (!admit(host, *entry, exchange.sender, number - loss, exchange.now)) {
     return note_deposed(exchange, entry);
   }
-  exchange.scratch.counters.add(Count::kEmitted);
   exchange.peer().heard = exchange.now;
   archive(host, *entry, at);
+  if (loss != 0) {
+    return;
+  }
+  exchange.scratch.counters.add(Count::kEmitted);
   const uint32_t start = at - entry->link.size;
   if (host.store<LinkHeader::kMaxSize>(start, &entry->link, entry->link.size)) {
     Cuts& cuts = exchange.scratch.emits.cuts;

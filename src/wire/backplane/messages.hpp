@@ -100,6 +100,10 @@ constexpr uint32_t emit_number(const FlowId& flow, uint16_t epoch) {
   return flow.client_isn + epoch;
 }
 
+// Added to that for a packet that the owner plays as lost. The gate records and archives it, since
+// a successor may have to send its bytes, and then drops it.
+inline constexpr uint32_t kPlayedLoss = 1U << 31;
+
 // When a Reset is due, on the tap's clock, in about milliseconds.
 constexpr uint32_t reset_number(Instant due) { return due.time_since_epoch().count() >> 20; }
 
