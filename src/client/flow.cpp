@@ -284,7 +284,7 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
     if (visitor_->fell_back()) {
       set_back(Setback::kNotTakenOver, now);
     }
-  } else if (tls_->state() == tls::Client::State::kEstablished) {
+  } else if (tls_->state() == tls::Client::State::kEstablished && !is_misprofiled_) {
     begin_visit(now);
   } else if (!output_.empty() && held_until_ == kNever) {
     held_until_ = now + work_on(cover::Flight::kSecondHello, card_, context_);
@@ -295,6 +295,11 @@ void Flow::begin_visit(Instant now) {
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
   held_until_ = now + work_on(flight, card_, context_);
+  is_misprofiled_ =
+      (tls_->session().protocol == "h2") != (card_.profile->protocol == cover::Protocol::kHttp2);
+  if (is_misprofiled_) {
+    return;
+  }
   card_.seed =
       card_.seed.with_resumed(tls_->session().resumed).with_round_trip(decoy_->round_trip());
   cover::Visit visit = draw(*card_.profile, card_.seed);
@@ -359,6 +364,13 @@ void Flow::play(Instant now) {
   }
   held_until_ = kNever;
   flush();
+  if (is_misprofiled_) {
+    // As a browser does with a connection that it turns out not to need.
+    tls_->close();
+    collect_tls_output();
+    flush();
+    end(false, now);
+  }
   while (visitor_ && !blocked_ && !ended_) {
     const bool awaited = server_waits();
     const auto write = visitor_->poll(now + head_start_);

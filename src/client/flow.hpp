@@ -171,6 +171,8 @@ class Flow {
   // How many of the last records that it wrote were full.
   size_t full_records_ = 0;
   bool connected_ = false;
+  // The decoy has chosen another version of HTTP than its profile's, so no visit can be played.
+  bool is_misprofiled_ = false;
   bool proved_ = false;
   bool set_back_ = false;
   bool overdue_ = false;

@@ -32,6 +32,8 @@ struct Session {
   }
   [[nodiscard]] Instant last_heard() const { return std::max(greeted, tunnel->last_heard()); }
 
+  // A record has opened under its key, which only a relay can have.
+  [[nodiscard]] bool is_proved() const { return tunnel->last_heard() >= greeted; }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
   [[nodiscard]] bool has_movable_streams() const { return tunnel->can_withdraw(); }
@@ -70,6 +72,8 @@ struct Session {
   // Its relay has said that it does not know it.
   bool forgotten = false;
   bool lost = false;
+  // The tunnel that its greeting said was gone.
+  std::weak_ptr<Session> replaces;
 
   absl::btree_map<tunnel::StreamId, StreamId> streams;
   DemandModel demand{nullptr};

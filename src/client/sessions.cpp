@@ -50,9 +50,11 @@ bool Sessions::wants_another(Instant now) const {
 void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now) {
   // Another relay answers only if the flow's tap takes the tunnel's own for gone. If that was heard
   // lately, it has lost that one tap and no more.
-  if (const auto& asked = flow.session()) {
-    asked->forgotten |=
-        asked->home() == session->home() || now - asked->last_heard() > kLongestAbsence;
+  if (const auto& asked = flow.session();
+      asked && (asked->home() == session->home() || now - asked->last_heard() > kLongestAbsence)) {
+    // A tap can make a greeting too, so for now it only raises a doubt.
+    doubt(*asked, now);
+    session->replaces = asked;
   }
   decoys_.pardon();
   session->demand = DemandModel(history_);
@@ -130,6 +132,11 @@ void Sessions::wake_decoys_if_mute(Session& session, Instant now) {
 }
 
 void Sessions::review(Instant now) {
+  for (const auto& session : sessions_) {
+    if (const auto old = session->replaces.lock(); old && session->is_proved()) {
+      old->forgotten = true;
+    }
+  }
   const auto preferred = current();
   if (preferred) {
     seek_until_ = now;

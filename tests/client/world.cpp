@@ -57,7 +57,10 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
         hosted_(*world.hosted_[site]),
         address_(address),
         tls_(hosted_.credentials,
-             {.protocol = hosted_.full.protocol == cover::Protocol::kHttp2 ? "h2" : "http/1.1"},
+             {.protocol =
+                  (hosted_.full.protocol == cover::Protocol::kHttp2) != site_.has_changed_protocol
+                      ? "h2"
+                      : "http/1.1"},
              world.random_) {}
 
   void receive(ByteView bytes) {
@@ -210,7 +213,10 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
       return false;
     }
     lane_.emplace(tunnel::Role::kRelay, verdict_.secret);
-    const bool posing = world_.tap_poses_as_relay && verdict_.kind == crypto::Verdict::Kind::kToken;
+    const bool is_token = verdict_.kind == crypto::Verdict::Kind::kToken;
+    const bool forges = !is_token && world_.greetings_to_forge > 0;
+    world_.greetings_to_forge -= forges ? 1 : 0;
+    const bool posing = forges || (world_.tap_poses_as_relay && is_token);
     const auto tunnel = posing ? pose() : known != world_.tunnels_.end() ? known->second : greet();
     lane_->attach(tunnel);
     tunnel_ = tunnel;

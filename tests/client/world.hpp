@@ -31,6 +31,8 @@ struct Site {
   Ipv6 ipv6 = Ipv6::kNone;
   // The share of its flows that stay plain: it answers too soon, or the relay is overloaded.
   double refused = 0;
+  // It now speaks the other version of HTTP than its profile's.
+  bool has_changed_protocol = false;
 
   // The body of each answer that the decoy itself gives.
   size_t answer_size = 2;
@@ -83,6 +85,8 @@ class World : private Host {
   bool next_send_throws = false;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;
+  // It also knows a public-key tag's secret. It greets so many, with a key that is no relay's.
+  size_t greetings_to_forge = 0;
   // The user's programs, and the relay's side of their streams, which are closed for it if they
   // fail.
   std::function<void(const Event&)> application = [](const Event&) {};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/system/clock.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -51,6 +52,12 @@ void ProxyConnection::handle_event(Kind kind) {
 }
 
 void ProxyConnection::turn() {
+  if (!completes([this] { advance(); }) && socket_.is_open()) {
+    end(Ending::kReset);
+  }
+}
+
+void ProxyConnection::advance() {
   program_.refresh();
   if (!stream_) {
     shake_hands();

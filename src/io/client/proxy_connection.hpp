@@ -18,8 +18,9 @@ class ProxyConnection : public Loop::StreamOwner,
  private:
   void handle_event(client::Event::Kind kind) override;
 
-  // Does all that can be done now, and waits for more.
+  // Does all that can be done now, and waits for more. An exception resets this connection alone.
   void turn();
+  void advance();
   void shake_hands();
   void carry();
   void upload();
