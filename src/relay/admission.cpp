@@ -13,6 +13,8 @@ constexpr double kFullForHeavyUsers = 0.9;
 // Buffers shrink as memory fills, and that slows everyone. So new users are refused well before.
 constexpr double kMemoryForNewTunnels = 0.5;
 constexpr double kFullForBuffers = 0.75;
+// Only flows can empty buffers and end streams, so they may always have this much.
+constexpr double kMemoryKeptForFlows = 0.1;
 // A new tunnel's load shows within about this time.
 constexpr Duration kSettlingTime = 2s;
 // A few tunnels say little about one's cost in time, since each wakes the shard for itself alone.
@@ -100,7 +102,8 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (stats_.flows >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows) {
     return Outcome::kFlowLimit;
   }
-  if (memory(settings) >= 1) {
+  if (memory(settings) >= 1 &&
+      part(stats_.reserved_by_flows(), memory_limit(settings)) >= kMemoryKeptForFlows) {
     return Outcome::kMemoryLimit;
   }
   if (flows_to(settings, decoy) >= settings.share(known->listed.max_flows)) {

@@ -27,12 +27,17 @@ Histogram& Histogram::operator+=(const Histogram& other) {
 
 // A stream may always hold 32 KB each way. The other sizes are measured, and rounded up.
 size_t Stats::reserved() const {
+  constexpr size_t kPerTunnel = 8 << 10;
+  constexpr size_t kPerStream = 34 << 10;
+  constexpr size_t kSendBuffer = 32 << 10;
+  return reserved_by_flows() + tunnels * kPerTunnel + streams * kPerStream +
+         std::max(streams * kSendBuffer, buffered);
+}
+
+size_t Stats::reserved_by_flows() const {
   constexpr size_t kPerFlow = 14 << 10;
   constexpr size_t kPerEntry = 2 << 10;
-  constexpr size_t kPerTunnel = 8 << 10;
-  constexpr size_t kPerStream = 66 << 10;
-  return flows * kPerFlow + entries * kPerEntry + tunnels * kPerTunnel + streams * kPerStream +
-         buffered + in_flight;
+  return flows * kPerFlow + entries * kPerEntry + in_flight;
 }
 
 Stats& Stats::operator+=(const Stats& other) {

@@ -132,6 +132,7 @@ struct Stats {
 
   // What all of the above may take without asking again, in bytes.
   [[nodiscard]] size_t reserved() const;
+  [[nodiscard]] size_t reserved_by_flows() const;
 
   void count(Outcome outcome) { ++outcomes[static_cast<size_t>(outcome)]; }
   [[nodiscard]] uint64_t operator[](Outcome outcome) const {

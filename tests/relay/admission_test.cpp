@@ -111,5 +111,19 @@ TEST_F(AdmissionTest, ACrowdIsLetInOnlyAsFarAsItWouldFitOnceItsLoadShows) {
   EXPECT_NEAR(let_in_a_crowd(), 200, 3);
 }
 
+TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {
+  while (admission.has_room_for_stream(*settings, 100)) {
+    ++stats.streams;
+  }
+  stats.buffered = stats.streams * (32 << 10);
+  EXPECT_TRUE(admission.has_room_for_stream(*settings, 1));
+}
+
+// Only flows can empty buffers and end streams.
+TEST_F(AdmissionTest, FullBuffersDoNotShutOutEveryFlow) {
+  stats.buffered = size_t{settings->self().max_megabytes} << 21;
+  EXPECT_EQ(refusals(), (Refusals{Outcome::kMemoryLimit, Outcome::kMemoryLimit}));
+}
+
 }  // namespace
 }  // namespace refract::relay
