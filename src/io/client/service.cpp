@@ -3,9 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/post.hpp>
 #include <asio/signal_set.hpp>
-#include <asio/thread_pool.hpp>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -13,6 +11,7 @@
 
 #include "io/client/decoy_socket.hpp"
 #include "io/client/proxy_connection.hpp"
+#include "io/client/saver.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
@@ -104,7 +103,6 @@ class Service : private client::Host {
       }
     }
   }
-  ~Service() override { disk_.join(); }
 
   Endpoint listen(const Endpoint& address) {
     try {
@@ -137,12 +135,15 @@ class Service : private client::Host {
   }
 
   void take_notes() {
+    saver_.retry();
     if (auto learned = core_.poll_learned()) {
-      save([this, learned = std::move(*learned)] { state_.save(Note::kDecoys, as_text(learned)); });
+      saver_.save("decoys", [this, learned = std::move(*learned)] {
+        state_.save(Note::kDecoys, as_text(learned));
+      });
     }
     spending_.update(local_date(), core_.spent());
     if (std::exchange(saved_spending_, spending_.store()) != spending_.store()) {
-      save([this, text = saved_spending_] { state_.save(Note::kSpent, text); });
+      saver_.save("spent", [this, text = saved_spending_] { state_.save(Note::kSpent, text); });
     }
   }
 
@@ -211,22 +212,12 @@ class Service : private client::Host {
 
   void bundle_refreshed(std::string_view text) override {
     spdlog::info("received a newer bundle");
-    save([this, text = std::string(text)] { state_.save_refreshed(text); });
+    saver_.save("bundle", [this, text = std::string(text)] { state_.save_refreshed(text); });
   }
 
   void profile_received(const config::Bundle::Decoy& decoy, ByteView stored) override {
-    save([this, decoy, stored = to_bytes(stored)] { state_.save_profile(decoy, stored); });
-  }
-
-  // On another thread, since a slow disk would show in the timing of flows.
-  void save(std::function<void()> write) {
-    asio::post(disk_, [write = std::move(write)] {
-      try {
-        write();
-      } catch (const std::exception& error) {
-        spdlog::warn("{}", error.what());
-      }
-    });
+    saver_.save("profile " + decoy.name,
+                [this, decoy, stored = to_bytes(stored)] { state_.save_profile(decoy, stored); });
   }
 
   const StateFolder& state_;
@@ -236,7 +227,7 @@ class Service : private client::Host {
   size_t most_connections_ = most_connections();
   size_t connections_ = 0;
   asio::io_context io_{1};
-  asio::thread_pool disk_{1};
+  Saver saver_;
   crypto::Random random_ = system_random();
   client::Client core_;
   Loop loop_{io_, core_};
