@@ -260,28 +260,42 @@ def test_bad_arguments_name_their_cause(lab: Lab, tmp_path: Path) -> None:
 LEAKY_PAGE = """<link rel="dns-prefetch" href="//site1.blocked.example"><script>
 const peer = new RTCPeerConnection({iceServers: [{urls: "stun:ORIGIN:8478"}]});
 peer.createDataChannel("");
-peer.setLocalDescription();
+peer.setLocalDescription().then(async () => {
+  const other = new RTCPeerConnection();
+  await other.setRemoteDescription(peer.localDescription);
+  await other.setLocalDescription();
+  await peer.setRemoteDescription(other.localDescription);
+  await peer.addIceCandidate({sdpMid: "0", candidate:
+    "candidate:1 1 udp 2122260223 0b1f6c52-7d3e-4a89-9c44-5e21d7a3f680.local 8479 typ host"});
+});
 new WebTransport("https://ORIGIN:8443/").ready.catch(() => {});
 </script><script src="https://blocked.example/bytes/200000/slow"></script>
 <iframe src="https://blocked.example/many/3"></iframe>"""
 
 
 def test_the_documented_browser_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -> None:
-    """The censor counts every packet toward the origin, which also serves its names."""
+    """Counts every packet toward the origin, which also serves its names, and every datagram."""
     manual = (ROOT / "docs" / "client.md").read_text()
     documented = re.findall(r"^ +(--.*?)(?: \\)?$", manual.replace('"', ""), re.M)
     page = tmp_path / "page.html"
     page.write_text(LEAKY_PAGE.replace("ORIGIN", lab.plan.origin.ipv4))
+    lab.output("client0", ["nft", "-f", "-"], """table inet watch { counter datagrams { }
+        chain out { type filter hook output priority 0
+                    oif eth0 meta l4proto udp counter name datagrams; }; }""")
+
+    def count() -> int:
+        own = lab.output("client0", "nft list counter inet watch datagrams".split())
+        return censor.blocked_packets(lab) + int(re.findall(r"packets (\d+)", own)[0])
 
     def leaked(flags: list[str]) -> int:
-        before = censor.blocked_packets(lab)
+        before = count()
         lab.run("client0", [
             "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--no-first-run",
             "--disable-background-networking", "--disable-component-update",
             f"--user-data-dir={tmp_path / str(len(flags))}", "--ignore-certificate-errors", *flags,
             "--dump-dom", page.as_uri(),
         ], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, timeout=120, check=True)
-        return censor.blocked_packets(lab) - before
+        return count() - before
 
     assert leaked(documented[:1]) > 0, "with the proxy setting alone the page does leak"
     assert leaked(documented) == 0
