@@ -3,11 +3,13 @@
 namespace refract::relay {
 namespace {
 
-constexpr size_t kMaxAddresses = 6;
+constexpr ptrdiff_t kMostOfAFamily = 6;
 constexpr Duration kLookupTimeout = 10s;
 // Long enough for one lost SYN.
-constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kHeadStart = 2s;
 constexpr Duration kLastAttemptTimeout = 20s;
+// With the lookup, that is less than a client waits.
+constexpr Duration kLongestDial = 30s;
 
 }  // namespace
 
@@ -30,22 +32,22 @@ void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
 }
 
 Dialer::State Dialer::advance(Instant now) {
-  if (state_ != State::kDialing || !socket_) {
+  if (state_ != State::kDialing) {
     return state_;
   }
-  switch (socket_->state()) {
-    case Socket::State::kConnecting:
-      break;
-    case Socket::State::kRefused:
-      try_next(State::kRefused, now);
-      break;
-    case Socket::State::kUnreachable:
-      try_next(State::kUnreachable, now);
-      break;
-    case Socket::State::kOpen:
-      state_ = State::kOpen;
-      wake_at(kNever);
-      break;
+  const size_t failed = std::erase_if(attempts_, [&](const auto& socket) {
+    refused_ |= socket->state() == Socket::State::kRefused;
+    return socket->state() == Socket::State::kRefused ||
+           socket->state() == Socket::State::kUnreachable;
+  });
+  if (const auto open = std::ranges::find_if(
+          attempts_,
+          [](const auto& socket) { return socket->state() != Socket::State::kConnecting; });
+      open != attempts_.end()) {
+    socket_ = std::move(*open);
+    finish(State::kOpen);
+  } else if (failed > 0) {
+    try_next(now);
   }
   return state_;
 }
@@ -57,42 +59,55 @@ void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now)
 }
 
 void Dialer::handle_timer(Instant now) {
-  if (socket_ && socket_->state() != Socket::State::kConnecting) {
-    // It has its answer, and a busy shard has not yet come round to it.
-    advance(now);
-  } else {
-    const State failure = lookup_ ? State::kUnknownName : State::kUnreachable;
+  if (lookup_) {
     lookup_.reset();
-    try_next(failure, now);
+    finish(State::kUnknownName);
+  } else if (const Instant before = last_started_;
+             advance(now) == State::kDialing && last_started_ == before) {
+    // A busy shard may not yet have come round to an answer, so that was looked for first.
+    try_next(now);
   }
   listener_.handle_socket(now);
 }
 
 void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   for (const IpAddress& address : addresses) {
-    if (untried_.size() < kMaxAddresses && policy_.permits({address, port_}) &&
+    if (std::ranges::count(untried_, address.is_v4(), &IpAddress::is_v4) < kMostOfAFamily &&
+        policy_.permits({address, port_}) &&
         (policy_.permits_own(address) || !egress_.is_own(address))) {
       untried_.insert(untried_.begin(), address);
     }
   }
-  const State failure = addresses.empty()  ? State::kUnknownName
-                        : untried_.empty() ? State::kForbidden
-                                           : State::kUnreachable;
-  try_next(failure, now);
+  if (untried_.empty()) {
+    finish(addresses.empty() ? State::kUnknownName : State::kForbidden);
+  } else {
+    give_up_at_ = now + kLongestDial;
+    try_next(now);
+  }
 }
 
-void Dialer::try_next(State failure, Instant now) {
-  socket_.reset();
-  while (!socket_ && !untried_.empty()) {
-    socket_ = egress_.connect({untried_.back(), port_}, listener_);
-    untried_.pop_back();
+// Earlier attempts go on, since a later address may be of a family that leads nowhere from here.
+void Dialer::try_next(Instant now) {
+  for (bool started = false; !started && !untried_.empty(); untried_.pop_back()) {
+    if (auto socket = egress_.connect({untried_.back(), port_}, listener_)) {
+      attempts_.push_back(std::move(socket));
+      last_started_ = now;
+      started = true;
+    }
   }
-  if (socket_) {
-    wake_at(now + (untried_.empty() ? kLastAttemptTimeout : kAttemptTimeout));
+  const Instant deadline =
+      std::min(give_up_at_, last_started_ + (untried_.empty() ? kLastAttemptTimeout : kHeadStart));
+  if (attempts_.empty() || deadline <= now) {
+    finish(refused_ ? State::kRefused : State::kUnreachable);
   } else {
-    state_ = failure;
-    wake_at(kNever);
+    wake_at(deadline);
   }
+}
+
+void Dialer::finish(State state) {
+  state_ = state;
+  attempts_.clear();
+  wake_at(kNever);
 }
 
 }  // namespace refract::relay

@@ -10,7 +10,7 @@
 namespace refract::relay {
 
 // Turns a user's host and port into an open socket: resolves the name, drops the addresses that
-// the policy forbids, and tries the rest in turn.
+// the policy forbids, and tries the rest, each a little after the last.
 class Dialer final : private Lookup::Listener, private Timed {
  public:
   enum class State : uint8_t { kDialing, kOpen, kForbidden, kUnknownName, kRefused, kUnreachable };
@@ -28,7 +28,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_timer(Instant now) override;
   void choose(std::span<const IpAddress> addresses, Instant now);
-  void try_next(State failure, Instant now);
+  void try_next(Instant now);
+  void finish(State state);
 
   Egress& egress_;
   const EgressPolicy& policy_;
@@ -38,6 +39,10 @@ class Dialer final : private Lookup::Listener, private Timed {
   std::unique_ptr<Lookup> lookup_;
   // Last first.
   std::vector<IpAddress> untried_;
+  std::vector<std::unique_ptr<Socket>> attempts_;
+  Instant last_started_;
+  Instant give_up_at_;
+  bool refused_ = false;
   std::unique_ptr<Socket> socket_;
 };
 

@@ -11,8 +11,11 @@ std::vector<Prefix> prefixes(std::initializer_list<std::string_view> texts) {
   return parsed;
 }
 
+// IPv4 is stored as a part of IPv6, but whoever writes "::/0" does not mean it.
 bool any_contains(const std::vector<Prefix>& list, const IpAddress& address) {
-  return std::ranges::any_of(list, [&](const Prefix& prefix) { return prefix.contains(address); });
+  return std::ranges::any_of(list, [&](const Prefix& prefix) {
+    return prefix.address.is_v4() == address.is_v4() && prefix.contains(address);
+  });
 }
 
 bool is_public(const IpAddress& address) {

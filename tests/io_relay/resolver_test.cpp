@@ -20,7 +20,8 @@ struct Asker final : relay::Lookup::Listener {
 };
 
 // Its name server gives one IPv4 address for names that start with "known", and nothing else. It
-// may answer AAAA with an error, or not at all. It ignores names that start with "dead".
+// may answer AAAA with an address, with an error, or not at all. It ignores names that start with
+// "dead".
 struct ResolverTest : testing::Test {
   ResolverTest() { resolver.set_servers({local_endpoint(server.get())}); }
 
@@ -35,7 +36,11 @@ struct ResolverTest : testing::Test {
     ++questions;
     const ByteView question = ByteView(room).first(count).subspan(12);
     const bool known = as_text(question).substr(1).starts_with("known");
-    const bool answers = known && Reader(question.last(4)).u16() == 1;
+    const uint16_t type = Reader(question.last(4)).u16();
+    const bool answers = known && (type == 1 || ipv6);
+    if (type == 1 && lost_a_questions-- > 0) {
+      return;
+    }
     ports.insert(from.endpoint().port);
     if ((known && !answers && !aaaa_code) || as_text(question).substr(1).starts_with("dead")) {
       return;
@@ -50,7 +55,7 @@ struct ResolverTest : testing::Test {
         .u32(0);
     reply.bytes(question);
     if (answers) {
-      reply.u16(0xc00c).u16(1).u16(1).u32(60).prefixed(2, address.raw());
+      reply.u16(0xc00c).u16(type).u16(1).u32(60).prefixed(2, (type == 1 ? address : *ipv6).raw());
     }
     sendto(server.get(), reply.view().data(), reply.size(), 0, &from.any, size);
   }
@@ -69,6 +74,8 @@ struct ResolverTest : testing::Test {
   int questions = 0;
   std::set<uint16_t> ports;
   std::optional<int> aaaa_code = 0;
+  std::optional<IpAddress> ipv6;
+  int lost_a_questions = 0;
   Poller poller;
   Resolver resolver{poller};
 };
@@ -153,6 +160,14 @@ TEST_F(ResolverTest, NeverAnswersFromInsideTheCall) {
   asker.lookup = resolver.resolve(std::string(100, 'x') + ".example", asker);
   EXPECT_FALSE(asker.answer);
   EXPECT_TRUE(wait_for(asker).empty());
+}
+
+TEST_F(ResolverTest, AnIpv4AddressThatComesLateIsNotLost) {
+  ipv6 = IpAddress::parse("2001:db8::7");
+  lost_a_questions = 2;
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  EXPECT_EQ(wait_for(asker), (std::vector{address, *ipv6}));
 }
 
 }  // namespace

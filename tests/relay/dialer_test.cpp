@@ -102,5 +102,45 @@ TEST_F(DialerTest, GivesUpOnASilentResolver) {
   EXPECT_EQ(egress.queries[0].listener, nullptr);
 }
 
+TEST(EgressPolicy, AnIpv6PrefixCoversNoIpv4Address) {
+  const Prefix all_of_ipv6 = *Prefix::parse("::/0");
+  EXPECT_FALSE(EgressPolicy({all_of_ipv6}, {}, {}).permits(at("10.0.0.1")));
+  EXPECT_TRUE(EgressPolicy({all_of_ipv6}, {}, {}).permits(at("fd00::1")));
+  EXPECT_TRUE(EgressPolicy({}, {all_of_ipv6}, {}).permits(at("172.32.0.1")));
+  EXPECT_FALSE(EgressPolicy({}, {all_of_ipv6}, {}).permits(at("2600::1")));
+}
+
+TEST_F(DialerTest, ASlowAddressIsNotGivenUpForOneThatFails) {
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "2600::1"}, now);
+  timers.run(now + 2s);
+  egress.peers.at(1).become(Socket::State::kUnreachable, now + 2s);
+  timers.run(now + 19s);
+  ASSERT_EQ(state, State::kDialing);
+  egress.peers[0].become(Socket::State::kOpen, now + 19s);
+  EXPECT_EQ(state, State::kOpen);
+}
+
+TEST_F(DialerTest, AFamilyThatLeadsNowhereCrowdsTheOtherNotOut) {
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "198.18.0.2", "198.18.0.3", "198.18.0.4", "198.18.0.5",
+                            "198.18.0.6", "198.18.0.7", "2600::1"},
+                           now);
+  for (size_t index = 0; state == State::kDialing; ++index) {
+    FakeEgress::Peer& peer = egress.peers.at(index);
+    peer.become(peer.endpoint.address.is_v4() ? Socket::State::kUnreachable : Socket::State::kOpen,
+                now);
+  }
+  EXPECT_EQ(state, State::kOpen);
+}
+
+TEST_F(DialerTest, ARefusalSaysMoreThanAnotherAddressThatIsOutOfReach) {
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "2600::1"}, now);
+  egress.peers[0].become(Socket::State::kRefused, now);
+  egress.peers.at(1).become(Socket::State::kUnreachable, now);
+  EXPECT_EQ(state, State::kRefused);
+}
+
 }  // namespace
 }  // namespace refract::relay

@@ -15,9 +15,10 @@ constexpr size_t kMostNames = 2 * kMostQueries;
 // Long enough for one page's connections, and too short to tell a user much about the others.
 constexpr Duration kAnswerLife = 5s;
 constexpr Duration kTick = 250ms;
-// How long one family's addresses wait for the other's. IPv4 is dialled first, so it gets a retry.
+// How long one family's addresses wait for the other's. A relay may reach only IPv4, so that gets
+// all of its tries.
 constexpr Duration kWaitForIpv6 = 50ms;
-constexpr Duration kWaitForIpv4 = 1500ms;
+constexpr Duration kWaitForIpv4 = 8s;
 constexpr size_t kMostChannels = 64;
 
 void check(int status) {
