@@ -46,7 +46,7 @@ MUTANTS = [
     Mutant("A: a reset is sent at once", "relay/stragglers.cpp",
            "now) + least +", "now) +", "wipe-tap"),
     Mutant("D: a wiped tap is ready at once", "tap/roll_call.cpp",
-           "counts.awaited == 0 && now - alone_at_ >= length(counts.taps_up, now)", "true",
+           "counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall", "true",
            "wipe-tap"),
     Mutant("12: a tap's clock is taken for ours", "relay/flow.cpp",
            "tap.to_local(message.header.time);", "message.header.time;", "none"),

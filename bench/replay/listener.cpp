@@ -21,14 +21,14 @@ Listener::Listener(const config::Fleet& fleet, const crypto::Key& backplane_key)
   io::checked(setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer, sizeof buffer),
               "size a buffer");
   const config::Tap& tap = fleet.taps.at(0);
-  port_.set_taps(std::array{relay::Port::Listed{tap.id, {tap.address, tap.port}}});
+  port_.set_taps(std::array{relay::Port::Listed::of(tap)});
   tap_ = port_.find(tap.id);
 }
 
 void Listener::step() {
   if (io::now() >= next_ping_) {
     next_ping_ = io::now() + kPingInterval;
-    tap_->caught_up = tap_->channel.boot;
+    tap_->caught_up = tap_->mark();
     port_.ping_due(0, true, io::now());
   }
   sink_.flush();

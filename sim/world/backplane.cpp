@@ -82,7 +82,6 @@ void note_owner(Judge& judge, const backplane::Message& message) {
       reply->epoch != 0) {
     Connection& connection = *subject_of(judge, message);
     connection.told.insert(message.header.from.node);
-    // A relay may have had it in custody.
     connection.forgotten = false;
   }
 }

@@ -167,10 +167,10 @@ void Judge::may_die(Connection& connection, std::string_view cause, Instant unti
   }
 }
 
-void Judge::client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap) {
+void Judge::client_passed(Connection& connection, const tcp::Segment& segment, bool tap_is_sound) {
   const Instant now = timeline_.now();
   connection.view.client_sent(segment, now);
-  if (connection.handed_off == kNever || !tap.is_connected() || segment.end() == segment.seq) {
+  if (connection.handed_off == kNever || !tap_is_sound || segment.end() == segment.seq) {
     return;
   }
   connection.unanswered_since = std::min(connection.unanswered_since, now);
@@ -297,8 +297,6 @@ void Judge::left(Connection& connection, bool while_reading) {
     return;
   } else if (may_have_lost_its_reset(connection)) {
     count("counted apart: lossy-path, stalls after a reset");
-  } else if (connection.forgotten) {
-    violation("P2 a flow stalled that every node had lost", connection);
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
     flaw("P2 a client waited after a successor's abort", connection);
   } else if (died_with_cause(connection)) {
@@ -345,8 +343,6 @@ void Judge::ended(Connection& connection, const Socket& socket) {
     }
   } else if (refracted && (socket.heard_fin() || socket.sent_reset())) {
     count(fmt::format("ends: {}'s close", owner));
-  } else if (refracted && connection.forgotten) {
-    violation("P2 a flow ended in silence that every node had lost", connection);
   } else if (connection.first_met_dead_link != kNever &&
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {

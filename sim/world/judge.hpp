@@ -144,8 +144,8 @@ class Judge {
   void cut_off(Connection& connection, Instant until);
   // A clause of the fault model lets the flow die of a fault that lasts until then.
   void may_die(Connection& connection, std::string_view cause, Instant until);
-  // A ready tap has got a packet.
-  void client_passed(Connection& connection, const tcp::Segment& segment, const TapNode& tap);
+  // A tap has got a packet. A sound one is ready, and on the backplane.
+  void client_passed(Connection& connection, const tcp::Segment& segment, bool tap_is_sound);
   // A packet has left the last tap on its way to the client. The first of these sees every one.
   void server_passed(Connection& connection, const tcp::Segment& segment, Duration round_trip);
   void decoy_heard(Connection& connection, const tcp::Segment& segment);

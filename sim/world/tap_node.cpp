@@ -44,20 +44,26 @@ void TapNode::boot() {
   settle();
 }
 
+bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
+
+bool TapNode::has_link() const { return has_caught_up() || (core_ && !ports_went_down_); }
+
 void TapNode::handle_packet(Side from, ByteView packet) {
   const Side onward = from == Side::kClient ? Side::kDecoy : Side::kClient;
   const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
   Connection* connection = world_.judge.find(*segment, from == Side::kClient);
-  if (!core_ || !core_->ready()) {
-    // Its link is down.
+  // An old socket's packet may be its answer to the newest connection's SYN.
+  const auto note_loss = [&] {
     if (connection != nullptr) {
-      // An old socket's packet may be its answer to the newest connection's SYN.
       world_.judge.met_dead_link(world_.judge.newest(connection->id.key));
     }
-    return;
+  };
+  if (!has_link()) {
+    return note_loss();
   }
+  const bool may_hold_back = !has_caught_up();
   if (connection != nullptr && from == Side::kClient) {
-    world_.judge.client_passed(*connection, *segment, *this);
+    world_.judge.client_passed(*connection, *segment, is_connected() && !may_hold_back);
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
@@ -68,14 +74,16 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   } else if (plant == Plant::kLossyTap && world_.dice.chance(0.1)) {
     forwarded_.clear();
   }
-  if (connection != nullptr && !connection->tagged && forwarded_ != std::vector{unchanged}) {
+  if (may_hold_back && forwarded_.empty()) {
+    note_loss();
+  } else if (connection != nullptr && !connection->tagged && forwarded_ != std::vector{unchanged}) {
     world_.judge.withheld(*connection, *segment);
   }
   settle();
 }
 
 bool TapNode::lets_through(Side from, ByteView packet) {
-  if (!core_ || !core_->ready()) {
+  if (!has_caught_up()) {
     return true;
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
@@ -86,7 +94,7 @@ bool TapNode::lets_through(Side from, ByteView packet) {
 }
 
 void TapNode::note_arrival(const backplane::Message& message) {
-  if (message.header.kind == Kind::kEmit && (!core_ || !core_->ready())) {
+  if (message.header.kind == Kind::kEmit && !has_link()) {
     if (Connection* connection = subject_of(world_.judge, message)) {
       world_.judge.met_dead_link(*connection);
     }
@@ -156,6 +164,7 @@ void TapNode::settle() {
   if (!core_) {
     return alarm_.set(kNever);
   }
+  ports_went_down_ &= !core_->has_daemon() || !core_->housekeeping_counts().ends_darkness;
   const auto epochs = std::exchange(emitting_, {});
   for (const auto& [toward, packet] : std::exchange(forwarded_, {})) {
     const auto asked = epochs.find(packet);
@@ -191,6 +200,7 @@ void TapNode::cut(Duration lasting) {
 }
 
 void TapNode::lose_power(Duration lasting) {
+  ports_went_down_ = true;
   forget_claims();
   settle();
   world_.timeline.after(1s, [this] { world_.network->avoid(number_); });
@@ -201,6 +211,7 @@ void TapNode::wipe() {
   if (!core_) {
     return;
   }
+  ports_went_down_ = !has_link();
   // A machine takes longer to start than any datagram stays in flight.
   deaf_until = std::max(deaf_until, world_.now() + 10ms);
   forget_claims();
@@ -229,7 +240,7 @@ void TapNode::list_silenced(absl::flat_hash_set<const Connection*>& connections)
 }
 
 void TapNode::conclude() {
-  if (core_ && !core_->ready() && world_.now() > booted_ + 2 * backplane::kLongestRollCall) {
+  if (core_ && !core_->ready() && world_.now() > booted_ + backplane::kLongLinger + 30s) {
     world_.judge.violation("P3 a tap never became ready",
                            fmt::format("node {} waits for node {}", 1 + number_,
                                        core_->housekeeping_counts().awaited));

@@ -36,6 +36,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void frame(Side toward, ByteView frame) override;
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
+  [[nodiscard]] bool has_caught_up() const;
+  [[nodiscard]] bool has_link() const;
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void forget_claims();
@@ -45,6 +47,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   unsigned number_;
   std::optional<tap::SoftTap> core_;
   Alarm alarm_;
+  // They then stay down while it catches up. A wipe leaves them up.
+  bool ports_went_down_ = true;
   Instant booted_;
   Instant paused_until_;
 

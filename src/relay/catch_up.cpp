@@ -31,6 +31,10 @@ bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instan
   if (lost_at_ <= now && !context.has_just_woken(now) && !std::exchange(is_lost_, true)) {
     give_up_flows_at(tap, false, flows, now);
   }
+  if (const std::pair asked(tap.mark(), context.port.roster()); asked != asked_) {
+    asked_ = asked;
+    behind_ = true;
+  }
   if (silent || boot_ == 0) {
     behind_ = true;
     return false;
@@ -45,7 +49,7 @@ bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instan
   });
   for (; !untold_.empty() && unanswered_.size() < kWindow; untold_.pop_back()) {
     if (Flow* flow = flows.find(untold_.back())) {
-      flow->remind(tap, tap.caught_up != boot_, now);
+      flow->remind(tap, tap.caught_up != tap.mark(), now);
       unanswered_.push_back(untold_.back());
     }
   }
@@ -53,7 +57,7 @@ bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instan
     return true;
   }
   untold_.shrink_to_fit();
-  tap.caught_up = boot_;
+  tap.caught_up = tap.mark();
   return false;
 }
 

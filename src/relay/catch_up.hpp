@@ -6,8 +6,9 @@
 
 namespace refract::relay {
 
-// Tells one tap of all our flows again after it has been silent or has started empty (rule D), a
-// window of them at a time so that its answers are not lost in a flood.
+// Tells one tap of all our flows again after it has been silent, has started empty or has been
+// given other clients (rule D), a window of them at a time so that its answers are not lost in a
+// flood.
 class CatchUp {
  public:
   // Call before anything else is sent to a tap that has answered.
@@ -20,6 +21,8 @@ class CatchUp {
 
  private:
   uint64_t boot_ = 0;
+  // The tap's mark, and our roster.
+  std::pair<uint64_t, uint16_t> asked_;
   bool behind_ = true;
   // When the flows of which this silent tap is the gate are given up.
   Instant lost_at_ = kNever;

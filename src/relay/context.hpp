@@ -50,10 +50,14 @@ struct Context {
   [[nodiscard]] bool is_silent(const Tap* tap, Instant now) const {
     return tap == nullptr || (!tap->is_live(now) && !has_just_woken(now));
   }
-  // Whether a tap that can carry the client's packets is silent, so that no flow can be claimed.
+  // Whether the tap must know of the client's flows.
+  [[nodiscard]] bool counts_on(const config::Tap& tap, const IpAddress& client) {
+    return tap.carries(client) && !port.find(tap.id)->is_newcomer;
+  }
+  // Whether such a tap is silent, so that no flow can be claimed.
   [[nodiscard]] bool lacks_a_tap_for(const IpAddress& client, Instant now) {
     return std::ranges::any_of(settings->fleet().taps, [&](const config::Tap& tap) {
-      return tap.carries(client) && is_silent(port.find(tap.id), now);
+      return counts_on(tap, client) && is_silent(port.find(tap.id), now);
     });
   }
 };

@@ -23,12 +23,6 @@ bool answers(const backplane::ClaimReply& reply, const backplane::Claim& claim) 
          !(reply.status == Status::kTaken && reply.epoch != 0 && reply.epoch + 1 == claim.epoch);
 }
 
-bool all_taps_have_caught_up(Context& context, Instant now) {
-  return std::ranges::all_of(context.port.taps(), [&](const auto& each) {
-    return each.second.is_live(now) && each.second.pings.ready();
-  });
-}
-
 }  // namespace
 
 Flow::Flow(Context& context, Table& table, const FlowId& id)
@@ -57,16 +51,6 @@ void Flow::adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, I
   notices_.claim(
       {.flow = orphan.flow, .epoch = static_cast<uint16_t>(orphan.epoch + 1), .path = orphan.path},
       kNever, now);
-  schedule(now);
-}
-
-void Flow::keep_copy(const backplane::Restore& copy, size_t& gauge, Instant at, Instant now) {
-  live_.reset();
-  on_decoy_.reset();
-  state_ = KeepingCopy{.counted = std::make_unique<Counted>(gauge),
-                       .deadline = now + 2 * backplane::kCustodyInterval,
-                       .lease_ends = at + copy.lease};
-  notices_.pass_on(copy, at, now);
   schedule(now);
 }
 
@@ -137,8 +121,8 @@ void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant n
 }
 
 void Flow::remind(const Tap& tap, bool restarted, Instant now) {
-  const bool is_due = !is<TimeWait, Released, KeepingCopy>() || notices_.awaits(tap.id) ||
-                      (restarted && notices_.epoch() != 0);
+  const bool is_due =
+      !is<TimeWait, Released>() || notices_.awaits(tap.id) || (restarted && notices_.epoch() != 0);
   if (is_due && !is<Forgotten>()) {
     notices_.remind(tap, now);
     decide(now);
@@ -253,6 +237,10 @@ void Flow::handle_stray(ByteView packet, const Tap& tap, Instant now) {
 
 void Flow::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at,
                               Instant now) {
+  // Once the claim is out, a tap that has no room must be asked again.
+  if (is<Claiming>() && reply.status == Status::kFull) {
+    return;
+  }
   if (notices_.acknowledge(Kind::kWatch, tap.id) && is_following()) {
     handoff()->handle_watch_reply(reply, tap, at);
     notices_.set_gate(handoff()->gate());
@@ -313,8 +301,8 @@ void Flow::handle_reply(Kind kind, const backplane::Reply& reply, const Tap& tap
              reply.epoch > notices_.epoch()) {
     // Or we would one day tell a wiped tap that a successor's flow has ended.
     forget();
-  } else if (reply.status != Status::kFull) {
-    notices_.acknowledge(kind == Kind::kReleaseReply ? Kind::kRelease : Kind::kRestore, tap.id);
+  } else if (kind == Kind::kReleaseReply && reply.status != Status::kFull) {
+    notices_.acknowledge(Kind::kRelease, tap.id);
   }
 }
 
@@ -421,7 +409,7 @@ void Flow::close(Instant now) {
 void Flow::release(Instant now) {
   const bool was_won = notices_.epoch() != 0;
   state_ = Released{.remember_until = was_won ? kNever : now,
-                    .deadline = now + (was_won ? backplane::kOwnLease : backplane::kWatchLease)};
+                    .deadline = was_won ? notices_.surely_over(now) : now + backplane::kWatchLease};
   live_.reset();
   on_decoy_.reset();
   notices_.release(false, Remains::kSocket, now);
@@ -448,10 +436,7 @@ void Flow::expire(Instant now) {
     close(now);
   } else if (const auto* time_wait = std::get_if<TimeWait>(&state_)) {
     state_ = Released{.remember_until = time_wait->is_unsure ? kNever : now,
-                      .deadline = now + backplane::kOwnLease - backplane::kTimeWait};
-  } else if (auto* copy = std::get_if<KeepingCopy>(&state_);
-             copy != nullptr && now < copy->lease_ends && !all_taps_have_caught_up(context_, now)) {
-    copy->deadline = now + backplane::kCustodyInterval;
+                      .deadline = notices_.surely_over(now - backplane::kTimeWait)};
   } else {
     // An open claim is never released, so the decoy stays silenced if it has won.
     if (is<Claiming, Adopting>()) {
@@ -463,6 +448,9 @@ void Flow::expire(Instant now) {
 
 void Flow::handle_timer(Instant now) {
   take_acks();
+  if (is<Speaking>() && notices_.outlives_an_entry(now)) {
+    handle_refusal(0, now);
+  }
   if (!is<Forgotten>()) {
     notices_.handle_timer(now);
   }

@@ -26,11 +26,10 @@ class Flow final : private Timed {
 
   Flow(Context& context, Table& table, const FlowId& id);
 
-  // One of these three starts it. `at` is when the tap described its entry.
+  // One of these two starts it. `at` is when the tap described its entry.
   void follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret, const Tap& up_tap,
               Instant now);
   void adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
-  void keep_copy(const backplane::Restore& copy, size_t& gauge, Instant at, Instant now);
 
   // Takes a packet that can wait for the flow's next turn.
   bool put_off(const backplane::Message& message, const Tap& tap, Instant now);
@@ -38,7 +37,7 @@ class Flow final : private Timed {
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
   // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
   bool takes_straggler(Instant now);
-  // The tap is back, or has started empty.
+  // The tap is back, or asks to be told of every flow.
   void remind(const Tap& tap, bool restarted, Instant now);
   // The tap has started empty, or been silent for kGateSilence.
   void handle_lost_tap(const Tap& tap, bool restarted, Instant now);
@@ -48,14 +47,13 @@ class Flow final : private Timed {
   void prefetch() const override;
 
   [[nodiscard]] const Notices& notices() const { return notices_; }
-  // The epoch that we claim, own, have owned or have a copy of.
+  // The epoch that we claim, own or have owned.
   [[nodiscard]] uint16_t epoch() const {
     return notices_.claim() != nullptr ? notices_.claim()->epoch : notices_.epoch();
   }
   [[nodiscard]] bool is_following() const { return is<Following, Claiming>(); }
   // Whether the client depends on us for this connection, or may.
   [[nodiscard]] bool is_ours() const { return is<Claiming, Adopting, Asking, Speaking>(); }
-  [[nodiscard]] bool is_copy() const { return is<KeepingCopy>(); }
 
  private:
   // Nothing has been done to the connection.
@@ -95,13 +93,6 @@ class Flow final : private Timed {
     Instant remember_until;
     // When no tap can have an entry left.
     Instant deadline;
-  };
-  // Another relay's flow, in custody for taps that are wiped (rule E).
-  struct KeepingCopy {
-    std::unique_ptr<Counted> counted;
-    // It is put off while a tap is away.
-    Instant deadline;
-    Instant lease_ends;
   };
   struct Forgotten {};
 
@@ -155,8 +146,7 @@ class Flow final : private Timed {
   std::optional<Counted> on_decoy_;
   Notices notices_;
   std::vector<HeldPacket> held_;
-  std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released,
-               KeepingCopy>
+  std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
       state_;
 };
 

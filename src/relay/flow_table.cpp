@@ -10,7 +10,6 @@ using backplane::Kind;
 
 constexpr size_t kMaxEarly = 128;
 constexpr Duration kEarlyLife = 100ms;
-constexpr size_t kMostCopies = 4096;
 
 // A new hello on the ports of a flow that is over. Its segments may overtake its Tagged.
 bool is_of_a_later_connection(const backplane::Message& message, const Flow& flow) {
@@ -81,10 +80,6 @@ void FlowTable::handle_message(const backplane::Message& message, Tap& tap, Inst
     if (const auto orphan = message.as<backplane::Orphan>()) {
       handle_orphan(*orphan, tap, at, now);
     }
-  } else if (kind == Kind::kRestore) {
-    if (const auto copy = message.as<backplane::Restore>()) {
-      handle_copy(*copy, at, now);
-    }
   } else if (const auto id = message.as<FlowId>()) {
     // Every reply starts with its flow. A refused Emit is known by its number.
     Flow* flow = find(id->key);
@@ -120,7 +115,7 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   }
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
-  } else if (flow != nullptr && !flow->is_copy() && !is_of_a_later_connection(message, *flow)) {
+  } else if (flow != nullptr && !is_of_a_later_connection(message, *flow)) {
     deliver(*flow, message, tap, now);
   } else if (key && message.header.kind == Kind::kDiverted &&
              message.header.number == backplane::kInDoubt) {
@@ -197,15 +192,6 @@ void FlowTable::handle_orphan(const backplane::Orphan& orphan, const Tap& gate, 
   if (!is_known && orphan.epoch < UINT16_MAX &&
       context_.admission.has_room_for_orphan(*context_.settings)) {
     replace(orphan.flow).adopt(orphan, gate, at, now);
-  }
-}
-
-// A flow of our own on those ports knows as much, or is of more use.
-void FlowTable::handle_copy(const backplane::Restore& copy, Instant at, Instant now) {
-  Flow* old = find(copy.flow.key);
-  if (old == nullptr ? copies_ < kMostCopies : old->is_copy() && !is_later(*old, copy, at)) {
-    const bool is_same = old != nullptr && old->notices().flow() == copy.flow;
-    (is_same ? *old : replace(copy.flow)).keep_copy(copy, copies_, at, now);
   }
 }
 

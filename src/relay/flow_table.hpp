@@ -34,14 +34,11 @@ class FlowTable final : private Flow::Table {
   void seek_gate(const backplane::Message& stray, const FlowKey& key, Instant now);
   void handle_tagged(const backplane::Message& message, Tap& tap, Instant now);
   void handle_orphan(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
-  void handle_copy(const backplane::Restore& copy, Instant at, Instant now);
   bool is_second_copy(const backplane::Message& message, const Tap& tap);
   void handle_packet(const backplane::Message& message, Tap& tap, Instant now);
   Flow& replace(const FlowId& id);
 
   Context& context_;
-  // How many of the flows are copies in custody.
-  size_t copies_ = 0;
   absl::flat_hash_map<FlowKey, std::unique_ptr<Flow>> flows_;
   Stragglers stragglers_{context_};
   std::deque<Early> early_;

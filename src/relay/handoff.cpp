@@ -37,8 +37,11 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
 }
 
 void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at) {
+  first_watched_at_ = std::min(first_watched_at_, at);
   watched_at_ = std::max(watched_at_, at);
-  if (reply.status != backplane::Status::kOk) {
+  if (reply.status == backplane::Status::kOutdated) {
+    failure_ = Outcome::kFleetDiffers;
+  } else if (reply.status != backplane::Status::kOk) {
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
     follow(reply.syn_ack, tap);
@@ -112,6 +115,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (failure_) {
     return *failure_;
   }
+  if (context_.port.roster() != roster_) {
+    return Outcome::kFleetDiffers;
+  }
   // Rule 1. A tap that has not stored the watch would take the flow for an ordinary one.
   if (notices.settled(now) && !notices.is_known_to_all()) {
     return Outcome::kTapSilent;
@@ -148,7 +154,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return follower_->is_orderly() ? Outcome::kDecoyAnswered : Outcome::kOddSegments;
   }
   // Rule 1. A reply that is still on its way may yet show that its tap was in time.
-  if (watched_at_ >= finished_at()) {
+  if (watched_at_ >= std::min(finished_at(), first_watched_at_ + backplane::kWatchSpread)) {
     return Outcome::kWatchLate;
   }
   if (!notices.settled(now) || copies_.count() < passed_ || !follower_->can_take_over()) {

@@ -67,7 +67,10 @@ class Handoff {
   backplane::Passed syn_;
   Route route_;
   std::optional<Outcome> failure_;
-  // When the last tap took the watch.
+  // Under which the watch was sent.
+  uint16_t roster_ = context_.port.roster();
+  // When the first and the last tap took the watch.
+  Instant first_watched_at_ = kNever;
   Instant watched_at_ = Instant::min();
 
   std::optional<tcp::Follower> follower_;

@@ -53,23 +53,8 @@ void Notices::disown(Instant now) {
   }
 }
 
-void Notices::pass_on(const backplane::Restore& copy, Instant at, Instant now) {
-  if (copy_ && std::pair(copy_->first.closed, epoch_) >= std::pair(copy.closed, copy.epoch)) {
-    return;
-  }
-  copy_ = std::make_unique<std::pair<backplane::Restore, Instant>>(copy, at + copy.lease);
-  born_ = copy.age.born(at);
-  epoch_ = copy.epoch;
-  notice_ = Kind::kRestore;
-  for (const auto& [id, tap] : context_.port.taps()) {
-    if (tap.is_live(now) && !tap.pings.ready()) {
-      remind(tap, now);
-    }
-  }
-}
-
 bool Notices::concerns(const config::Tap& tap) const {
-  return tap.id == gate_ || tap.carries(flow_.key.client.address);
+  return tap.id == gate_ || context_.counts_on(tap, flow_.key.client.address);
 }
 
 void Notices::announce(Kind notice, Instant now) {
@@ -166,6 +151,10 @@ bool Notices::settled(Instant now) const {
       waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
 }
 
+bool Notices::outlives_an_entry(Instant now) const {
+  return renew_at_ <= now && now - born_ >= backplane::kOldestUnrenewed && !is_known_to_all();
+}
+
 bool Notices::owed() const {
   return std::ranges::any_of(waiting_, [&](uint16_t id) {
     const Tap* tap = context_.port.find(id);
@@ -187,11 +176,6 @@ void Notices::send_notice(Tap& tap, Instant now) {
                              .path = path_,
                              .next_seq = won_at_},
               now);
-  } else if (notice_ == Kind::kRestore) {
-    auto& [copy, expires] = *copy_;
-    copy.age = age(now);
-    copy.lease = expires - now;
-    port.send(tap, copy, now);
   } else {
     release_.age = age(now);
     // A silent tap may still hear. It cannot ask again, and would keep its entry.

@@ -27,8 +27,6 @@ class Notices {
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
   // Tells the taps, once, that they need not wait for us.
   void disown(Instant now);
-  // Keeps a tap's copy of its entry, which was made at `at`, for the taps that start empty.
-  void pass_on(const backplane::Restore& copy, Instant at, Instant now);
 
   // Takes a tap's reply to the notice of that kind. True if it was awaited.
   bool acknowledge(backplane::Kind notice, uint16_t tap);
@@ -44,6 +42,10 @@ class Notices {
   [[nodiscard]] backplane::Age age(Instant now) const {
     return backplane::Age::of(born_, std::max(born_, now));
   }
+  // By then no end of the flow can still speak, whatever it has missed.
+  [[nodiscard]] Instant surely_over(Instant now) const {
+    return std::max(born_ + backplane::kLongLinger, now + backplane::kOwnLease);
+  }
   [[nodiscard]] uint16_t gate() const { return gate_; }
   // The open claim, if there is one.
   [[nodiscard]] const backplane::Claim* claim() const { return claim_.get(); }
@@ -55,6 +57,8 @@ class Notices {
   [[nodiscard]] bool is_known_to_all() const;
   // Every tap that is not silent has.
   [[nodiscard]] bool settled(Instant now) const;
+  // The owner notice is due again, a tap has yet to answer the last, and its entry will lapse.
+  [[nodiscard]] bool outlives_an_entry(Instant now) const;
   // A tap that may have an entry for the flow has not, silent or not.
   [[nodiscard]] bool owed() const;
 
@@ -86,8 +90,6 @@ class Notices {
   Instant renew_at_ = kNever;
   std::unique_ptr<backplane::Claim> claim_;
   backplane::Release release_;
-  // A copy, and when its entry expires.
-  std::unique_ptr<std::pair<backplane::Restore, Instant>> copy_;
 };
 
 }  // namespace refract::relay

@@ -43,13 +43,30 @@ bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
 
 void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
+  const bool is_running = !taps_.empty();
   std::erase_if(taps_, [&](const auto& known) {
     return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
   });
   for (const Listed& listed : taps) {
     Tap& tap = taps_[listed.id];
+    tap.is_newcomer |= is_running && tap.id == 0;
     tap.id = listed.id;
     tap.endpoint = listed.endpoint;
+    tap.roster_part = listed.roster_part;
+  }
+  review_roster();
+}
+
+// What a tap was told under another roster may lack flows.
+void Port::review_roster() {
+  uint16_t roster = 0;
+  for (const auto& [id, tap] : taps_) {
+    roster += tap.is_newcomer ? 0 : tap.roster_part;
+  }
+  if (std::exchange(roster_, roster) != roster) {
+    for (auto& [id, tap] : taps_) {
+      tap.caught_up = 0;
+    }
   }
 }
 
@@ -99,6 +116,8 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .accepting = static_cast<uint8_t>(accepting_),
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
                   .unheard = static_cast<uint8_t>(!tap.is_live(now)),
+                  .memory = tenure_.describe(now),
+                  .roster = roster_,
                   .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
@@ -193,6 +212,15 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   }
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
   tap.losses.note_pong(pong->echo);
+  tap.generation = pong->generation;
+  if (std::exchange(tap.is_newcomer, false)) {
+    review_roster();
+  }
+  if (pong->ready != 0 && !tap.pings.ready()) {
+    tenure_.note_ready_tap(!restarted, std::ranges::all_of(taps_, [](const auto& each) {
+      return each.second.channel.boot != 0;
+    }));
+  }
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {
     // The tap can send us nothing but pongs until a ping has named its boot.

@@ -3,8 +3,10 @@
 #include <map>
 #include <span>
 
+#include "config/route_groups.hpp"
 #include "relay/loss_meter.hpp"
 #include "relay/ping_schedule.hpp"
+#include "relay/tenure.hpp"
 #include "wire/backplane/sink.hpp"
 
 namespace refract::relay {
@@ -31,8 +33,12 @@ class Port {
     Ways quickest_before;
     Instant measured = Instant::min();
     unsigned samples = 0;
-    // The boot that has acknowledged all of this shard's flows. The shard sets it, and a tap that
-    // started empty does not forward until then.
+    uint32_t generation = 0;
+    uint16_t roster_part = 0;
+    // It was listed while we ran, and has yet to answer. It will not be ready before it has caught
+    // up, so no flow waits for it.
+    bool is_newcomer = false;
+    // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
     uint64_t caught_up = 0;
     // No ping may overtake one that is held, whose pong would then look stale.
     Instant ping_leaves = backplane::kAtOnce;
@@ -42,6 +48,7 @@ class Port {
     size_t room_before = 0;
     Instant tried = Instant::min();
 
+    [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
     [[nodiscard]] bool is_live(Instant now) const { return now < pings.live_until(); }
     // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
     [[nodiscard]] bool is_lossy() const;
@@ -53,6 +60,11 @@ class Port {
   struct Listed {
     uint16_t id = 0;
     Endpoint endpoint;
+    uint16_t roster_part = 0;
+
+    static Listed of(const config::Tap& tap) {
+      return {tap.id, {tap.address, tap.port}, config::roster_part(tap)};
+    }
   };
 
   Port(const backplane::Identity& self, backplane::Sink& sink) : self_(self), sink_(sink) {}
@@ -61,6 +73,7 @@ class Port {
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
   [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
   [[nodiscard]] Tap* find(uint16_t id);
+  [[nodiscard]] uint16_t roster() const { return roster_; }
 
   // No tap is lossy until further pings are lost.
   void overlook_losses();
@@ -98,6 +111,7 @@ class Port {
 
  private:
   void send_padded(Tap& tap, backplane::Kind kind, ByteView body, size_t size, Instant now);
+  void review_roster();
   void measure_room(Tap& tap, Instant now);
   bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
   void answer_ping_request(const backplane::Message& message, Instant now);
@@ -107,6 +121,8 @@ class Port {
   std::map<uint16_t, Tap> taps_;
   std::map<uint16_t, size_t> claims_;
   Duration turn_ = backplane::kPingInterval;
+  uint16_t roster_ = 0;
+  Tenure tenure_;
   uint32_t load_ = 0;
   bool accepting_ = false;
 };

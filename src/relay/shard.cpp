@@ -1,5 +1,7 @@
 #include "relay/shard.hpp"
 
+#include "wire/backplane/load.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -47,7 +49,7 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
 void Shard::list_taps() {
   std::vector<Port::Listed> listed;
   for (const config::Tap& tap : context_.settings->fleet().taps) {
-    listed.push_back({tap.id, {tap.address, tap.port}});
+    listed.push_back(Port::Listed::of(tap));
   }
   size_t shards = 0;
   for (const config::Relay& relay : context_.settings->fleet().relays) {
@@ -177,15 +179,19 @@ void Shard::ping(Instant now) {
   }
   context_.admission.review(settings, now);
   stats.load = context_.admission.load(settings);
+  stats.taps_up = 0;
   stats.silent_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
-    if (!tap.is_live(now)) {
+    stats.taps_up += tap.is_live(now) ? 1 : 0;
+    if (!tap.is_newcomer && (!tap.is_live(now) || tap.pings.latency() > backplane::kSilence)) {
       stats.silent_taps.insert(id);
     }
   }
-  stats.taps_up = context_.port.taps().size() - stats.silent_taps.size();
   const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
-  context_.port.ping_due(context_.admission.rank(settings), accepting, now);
+  auto rank = backplane::Load::unpack(context_.admission.rank(settings));
+  // A shard that lacks a tap refuses flows, and so would look the idlest to the other taps.
+  rank.step = stats.silent_taps.empty() ? rank.step : backplane::Load::kSteps;
+  context_.port.ping_due(rank.pack(), accepting, now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;
 }

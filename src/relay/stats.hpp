@@ -23,6 +23,7 @@ enum class Outcome : uint8_t {
   kSourceLimit,
   kDecoyLimit,
   kTapSilent,
+  kFleetDiffers,
   kNoGate,
   kManyGates,
   kWatchRefused,
@@ -62,6 +63,7 @@ inline constexpr auto kOutcomeNames = std::to_array<OutcomeName>({
     {"refused", "source_limit"},
     {"refused", "decoy_limit"},
     {"refused", "tap_silent"},
+    {"refused", "fleet_differs"},
     {"refused", "no_gate"},
     {"refused", "many_gates"},
     {"refused", "watch_refused"},
@@ -127,7 +129,7 @@ struct Stats {
   // Of several shards, the least and the greatest.
   size_t taps_up = 0;
   double load = 0;
-  // By id: the taps that any shard does not hear.
+  // By id: the taps that any shard does not hear, or hears too late for its claims.
   std::set<uint16_t> silent_taps;
 
   // What all of the above may take without asking again, in bytes.

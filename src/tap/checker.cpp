@@ -127,7 +127,7 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
   }
   const bool from_token = verdict.kind == crypto::Verdict::Kind::kToken;
   ++(from_token ? counts_.tokens : counts_.tags);
-  if (!shared_.starts_handoffs || !shared_.ready || now - hello.time > kDeadline) {
+  if (!shared_.starts_handoffs || now - hello.time > kDeadline) {
     ++counts_.withheld;
     return;
   }

@@ -27,8 +27,10 @@ bool Copies::review_taps(Instant now) {
       changed = true;
       const Instant away_since = in_touch ? kNever : tap.channel.last_echo;
       receiver = {.boot = tap.channel.boot,
-                  .caught_up = receiver.caught_up,
+                  .told = receiver.told,
                   .in_touch = in_touch,
+                  .list_at = receiver.boot == tap.channel.boot ? receiver.list_at
+                                                               : now + backplane::kWatchSpread,
                   .away_since = std::min(receiver.away_since, away_since)};
     }
   }
@@ -40,36 +42,37 @@ bool Copies::review_taps(Instant now) {
 void Copies::send(Instant now) {
   constexpr Duration kStep = 1ms;
   next_step_ = kNever;
-  for (const uint16_t place : tables_.shared->taps.view()) {
-    Peer& tap = tables_.shared->peer(place);
+  Shared& shared = *tables_.shared;
+  for (const uint16_t place : shared.taps.view()) {
+    Peer& tap = shared.peer(place);
     Receiver& receiver = taps_[place];
-    const bool is_empty = receiver.caught_up != receiver.boot && !tap.ready;
-    if (!receiver.in_touch) {
+    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed()};
+    const bool lacks_all = !tap.ready && receiver.told != wanted;
+    if (!receiver.in_touch || !tap.overlaps || next_step_ != kNever || now < receiver.list_at ||
+        (!lacks_all && receiver.away_since == kNever)) {
       continue;
     }
-    if (is_empty || receiver.away_since != kNever) {
-      if (next_step_ != kNever) {
-        continue;
-      }
-      if (!receiver.is_listed) {
-        list_entries(receiver, is_empty, now);
-      }
-      if (!advance(receiver, tap, now)) {
-        next_step_ = now + kStep;
-        continue;
-      }
+    const Told telling = lacks_all ? wanted : receiver.told;
+    if (!receiver.is_listed || receiver.telling != telling) {
+      receiver.telling = telling;
+      list_entries(receiver, lacks_all, now);
     }
-    receiver = {.boot = receiver.boot, .caught_up = receiver.boot, .in_touch = true};
+    if (advance(receiver, tap, now)) {
+      receiver = {.boot = receiver.boot, .told = telling, .in_touch = true};
+    } else {
+      next_step_ = now + kStep;
+    }
   }
 }
 
-void Copies::list_entries(Receiver& receiver, bool is_empty, Instant now) {
+void Copies::list_entries(Receiver& receiver, bool lacks_all, Instant now) {
   receiver.is_listed = true;
+  receiver.untold.clear();
   visit_live(tables_, now, [&](const Entry& entry) {
     const bool may_be_news =
         entry.state().phase == Phase::kOwned ||
         (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since);
-    if (is_empty || (may_be_news && has_lost_its_relay(*tables_.shared, entry, now))) {
+    if (lacks_all || (may_be_news && has_lost_its_relay(*tables_.shared, entry, now))) {
       receiver.untold.push_back(&entry);
     }
   });
@@ -97,66 +100,6 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
     }
   }
   return unanswered.empty();
-}
-
-void Custody::count_sound_taps(Instant now) {
-  sound_ = std::ranges::count_if(shared_.taps.view(), [&](uint16_t place) {
-    return shared_.peer(place).ready && is_in_touch(shared_, shared_.peer(place), now);
-  });
-}
-
-bool Custody::is_at_risk(const Entry& entry, Instant now) const {
-  constexpr size_t kEnoughOthers = 2;
-  const size_t others = shared_.taps.view().size();
-  if (sound_ >= std::clamp<size_t>(others, 1, kEnoughOthers) || !entry.is_live(now) ||
-      !entry.used) {
-    return false;
-  }
-  if (entry.state().phase == Phase::kOwned) {
-    // The last tap's daemon may not be there when the owner dies.
-    return has_lost_its_relay(shared_, entry, now) || sound_ == 0;
-  }
-  // A closed entry lasts longer only if one end may still be trying.
-  return now + backplane::kLinger < entry.expires && has_lost_its_relay(shared_, entry, now);
-}
-
-void Custody::note(const Entry& entry, Instant now) {
-  if (is_at_risk(entry, now)) {
-    // The decoy of a closed flow has mostly been reset, so owned flows go first.
-    due_.try_emplace(&entry, entry.state().phase == Phase::kOwned ? Instant::min() : now);
-  }
-}
-
-void Custody::send(Instant now) {
-  constexpr ptrdiff_t kMostAtATick = 16;
-  std::erase_if(due_, [&](const auto& each) { return !is_at_risk(*each.first, now); });
-  std::vector<std::pair<const Entry*, Instant>> first(std::min(kMostAtATick, std::ssize(due_)));
-  const auto time = [](const auto& each) { return each.second; };
-  std::ranges::partial_sort_copy(due_, first, {}, time, time);
-  for (const auto& [entry, due] : first) {
-    if (due <= now && entrust(*entry, now)) {
-      due_[entry] = now + backplane::kCustodyInterval;
-    }
-  }
-}
-
-bool Custody::entrust(const Entry& entry, Instant now) {
-  constexpr size_t kCustodians = 2;
-  const auto shards = shared_.relays.view();
-  size_t sent = 0;
-  uint16_t last_node = 0;
-  // A copy beside its owner would die with it.
-  const uint16_t owner =
-      has_lost_its_relay(shared_, entry, now) ? 0 : shared_.peer(entry.state().owner).id.node;
-  for (size_t i = 0; i < shards.size() && sent < kCustodians; ++i) {
-    Peer& shard = shared_.peer(shards[(entry.flow.client_isn + i) % shards.size()]);
-    if (shard.is_prompt(now) && shard.id.node != owner &&
-        std::exchange(last_node, shard.id.node) != shard.id.node) {
-      send_copy(courier_, shared_, shard, entry, now);
-      ++sent;
-    }
-  }
-  return sent > 0;
 }
 
 }  // namespace refract::tap

@@ -7,11 +7,21 @@
 
 namespace refract::tap {
 
-// Gives a tap that has started empty all our entries, and one that was away those which no relay is
+// Gives a tap that is not ready all our entries, and one that was away those which no relay is
 // left to tell it (rule D). Each answer makes room for the next entry, so a slow backplane slows it
 // down, and gets no more to carry.
 class Copies {
  public:
+  // What a tap has been given, as our pings say it.
+  struct Told {
+    uint64_t mark = 0;
+    uint16_t roster = 0;
+    // We knew every live flow when we began.
+    bool is_whole = false;
+
+    bool operator==(const Told&) const = default;
+  };
+
   Copies(const Tables& tables, Courier& courier) : tables_(tables), courier_(courier) {}
 
   // Returns whether a tap has started empty, gone or come back.
@@ -19,8 +29,7 @@ class Copies {
   void send(Instant now);
   [[nodiscard]] Instant next_timer() const { return next_step_; }
 
-  // The boot of the tap at that place which has all that it needs from us.
-  [[nodiscard]] uint64_t caught_up(uint16_t place) { return taps_[place].caught_up; }
+  [[nodiscard]] Told told(uint16_t place) { return taps_[place].told; }
 
  private:
   struct Sent {
@@ -30,8 +39,11 @@ class Copies {
   };
   struct Receiver {
     uint64_t boot = 0;
-    uint64_t caught_up = 0;
+    Told told;
+    // What the entries in `untold` will add up to, if they are all.
+    Told telling;
     bool in_touch = false;
+    Instant list_at;
     // It may have missed the flows that began since then.
     Instant away_since = kNever;
     bool is_listed = false;
@@ -39,7 +51,7 @@ class Copies {
     std::vector<Sent> unanswered;
   };
 
-  void list_entries(Receiver& receiver, bool is_empty, Instant now);
+  void list_entries(Receiver& receiver, bool lacks_all, Instant now);
   // Returns whether all have been acknowledged.
   bool advance(Receiver& receiver, Peer& tap, Instant now);
 
@@ -48,30 +60,6 @@ class Copies {
   // By place in Shared::peers.
   std::map<uint16_t, Receiver> taps_;
   Instant next_step_ = kNever;
-};
-
-// While so few taps are sound that all might lose their memory at once, has relays keep copies of
-// the flows that have lost their own relay, or that only this tap has (rule E). Congestion also
-// makes taps look away, so its rate is fixed and low.
-class Custody {
- public:
-  Custody(Shared& shared, Courier& courier) : shared_(shared), courier_(courier) {}
-
-  void count_sound_taps(Instant now);
-  void note(const Entry& entry, Instant now);
-  void send(Instant now);
-
- private:
-  [[nodiscard]] bool is_at_risk(const Entry& entry, Instant now) const;
-  // False if no relay is there to take it.
-  bool entrust(const Entry& entry, Instant now);
-
-  Shared& shared_;
-  Courier& courier_;
-  // Other taps that are ready and in touch.
-  size_t sound_ = 0;
-  // When each is next sent.
-  std::map<const Entry*, Instant> due_;
 };
 
 }  // namespace refract::tap

@@ -1,15 +1,16 @@
 #include "tap/housekeeping.hpp"
 
 #include "tap/relay_choice.hpp"
+#include "tap/setup.hpp"
 
 namespace refract::tap {
 
 void Housekeeping::handle_timer(Instant now) {
-  const bool was_ready = shared_.ready;
+  const bool was_informed = shared_.is_informed();
+  review_roster(shared_);
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
-  custody_.count_sound_taps(now);
   const bool shard_was_lost = review_shards(now);
-  if (copies_.review_taps(now) || shard_was_lost || was_ready != shared_.ready) {
+  if (copies_.review_taps(now) || shard_was_lost || was_informed != shared_.is_informed()) {
     visit_live(tables_, now, [&](Entry& entry) { note(entry, now); });
   }
   copies_.send(now);
@@ -20,7 +21,6 @@ void Housekeeping::handle_timer(Instant now) {
     take_census(now);
     sample_budget_.renew(now);
     choose_spare(now);
-    custody_.send(now);
     inquiries_.send(roll_call_.alone_at(), now);
   }
   if (is_tick || shard_was_lost) {
@@ -46,7 +46,6 @@ bool Housekeeping::review_shards(Instant now) {
 
 void Housekeeping::note(Entry& entry, Instant now) {
   review_owner(shared_, entry, now);
-  custody_.note(entry, now);
   inquiries_.note(entry, now);
   orphans_.note(entry, now);
 }

@@ -43,7 +43,6 @@ class Housekeeping {
   Courier courier_;
   RollCall roll_call_;
   Copies copies_{tables_, courier_};
-  Custody custody_{shared_, courier_};
   Inquiries inquiries_{shared_, courier_};
   Orphans orphans_{shared_, courier_};
   SampleBudget sample_budget_{shared_.sampling};

@@ -1,37 +1,97 @@
 #include "tap/roll_call.hpp"
 
 namespace refract::tap {
+namespace {
+
+using backplane::Ping;
+
+// What the shards, or the taps that share clients with this one, have said.
+struct Answers {
+  // By node: one that has not told us its flows, one of those that still may, and one that has but
+  // lacks some itself.
+  uint16_t missing = 0;
+  uint16_t busy = 0;
+  uint16_t forgetful = 0;
+  bool all_agree = true;
+  bool any_served = false;
+  // A tap that knows every flow that could cross ours has told us.
+  bool has_witness = false;
+};
+
+Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now) {
+  Answers answers;
+  for (const uint16_t place : peers.view()) {
+    const Peer& peer = shared.peer(place);
+    if (peer.is_tap && (!peer.overlaps || peer.is_newcomer)) {
+      continue;
+    }
+    const bool agrees = peer.heard != Instant{} && raw::peek(peer.roster) == shared.roster;
+    const uint8_t memory = raw::peek(peer.memory);
+    answers.all_agree &= agrees;
+    answers.any_served |= (memory & Ping::kHasServed) != 0;
+    if (!agrees || raw::peek(peer.caught_up) != mark) {
+      answers.missing = peer.id.node;
+      answers.busy = agrees && peer.is_live(now) ? peer.id.node : answers.busy;
+    } else if ((memory & Ping::kWhole) == 0) {
+      answers.forgetful = peer.id.node;
+    } else {
+      answers.has_witness |= peer.covers;
+    }
+  }
+  return answers;
+}
+
+// A node that may know of a flow which we do not, or 0. Every claim waits for all taps' watches, so
+// one witness stands for all the nodes that are missing.
+uint16_t awaited(const Answers& taps, const Answers& shards, bool has_served) {
+  if (const uint16_t busy = std::max(taps.busy, shards.busy); busy != 0 || taps.has_witness) {
+    return busy;
+  }
+  if (const uint16_t missing = std::max(taps.missing, shards.missing); missing != 0) {
+    return missing;
+  }
+  return has_served ? shards.forgetful : 0;
+}
+
+}  // namespace
 
 RollCall::Counts RollCall::count(Instant now) {
   Counts counts;
-  const auto is_live = [&](uint16_t place) {
-    const Peer& peer = shared_.peer(place);
-    if (peer.is_live(now) && !shared_.ready && peer.caught_up != shared_.self.boot) {
-      counts.awaited = peer.id.node;
-    }
-    return peer.is_live(now);
-  };
+  const auto is_live = [&](uint16_t place) { return shared_.peer(place).is_live(now); };
   counts.taps_up = std::ranges::count_if(shared_.taps.view(), is_live);
   counts.relays_up = std::ranges::count_if(shared_.relays.view(), is_live);
-  // A fleet's only tap must not keep its link down just because no relay runs.
   if (counts.taps_up + counts.relays_up == 0 && !shared_.taps.view().empty()) {
     alone_at_ = now;
   }
-  if (!shared_.ready && counts.awaited == 0 && now - alone_at_ >= length(counts.taps_up, now)) {
-    raw::poke(shared_.ready, true);
+  if (!shared_.is_informed()) {
+    review(counts, now);
   }
   return counts;
 }
 
-Duration RollCall::length(uint64_t taps_up, Instant now) const {
-  const auto taps = shared_.taps.view();
-  const auto remembers = [&](uint16_t place) {
-    const Peer& tap = shared_.peer(place);
-    return tap.is_live(now) && tap.ready;
-  };
-  return taps_up == taps.size()                 ? backplane::kRollCall
-         : std::ranges::any_of(taps, remembers) ? backplane::kLongRollCall
-                                                : backplane::kLongestRollCall;
+void RollCall::review(Counts& counts, Instant now) {
+  if (const uint32_t generation = raw::peek(shared_.generation); generation != generation_) {
+    generation_ = generation;
+    counted_on_since_ = kNever;
+  }
+  const uint64_t mark = shared_.self.boot + generation_;
+  const Answers taps = gather(shared_, shared_.taps, mark, now);
+  const Answers shards = gather(shared_, shared_.relays, mark, now);
+  // A claim takes a shard and a tap of one roster, so either kind can enforce ours.
+  if (taps.all_agree || shards.all_agree) {
+    counted_on_since_ = std::min(counted_on_since_, now);
+  }
+  has_served_ |= shards.any_served;
+  counts.awaited = awaited(taps, shards, has_served_);
+  const bool one_is_missing = taps.missing != 0 || shards.missing != 0;
+  counts.ends_darkness =
+      taps.busy == 0 && shards.busy == 0 &&
+      now - alone_at_ >= (one_is_missing ? backplane::kLongestDarkness : backplane::kRollCall);
+  if ((counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall) ||
+      counted_on_since_ <= now - backplane::kLongLinger) {
+    raw::poke(shared_.informed_generation, generation_);
+    raw::poke(shared_.ready, true);
+  }
 }
 
 // The first few taps in the list are our neighbours, and the others take turns.
@@ -40,26 +100,27 @@ void RollCall::ping(Copies& copies, Instant now) {
   const Duration turn = ping_round(shared_);
   for (size_t i = 0; i < taps.size(); ++i) {
     Peer& tap = shared_.peer(taps[i]);
-    const uint64_t caught_up = copies.caught_up(taps[i]);
-    const bool rests = i >= kNeighbours && shared_.ready && tap.ready;
+    const Copies::Told told = copies.told(taps[i]);
+    const bool rests = i >= kNeighbours && shared_.is_informed() && tap.ready;
     if (i < kNeighbours) {
       watch_neighbour(neighbours_[i], tap, now);
     }
     const uint64_t seed = shared_.self.boot * tap.id.node;
     // A ping is repeated for a while, but not for good: the backplane may be congested.
-    if (!rests || caught_up != tap.channel.boot ||
-        backplane::is_new_turn(std::max(tap.channel.last_echo, now - backplane::kSilence), now,
-                               turn, seed)) {
+    if (!rests || backplane::is_new_turn(std::max(tap.channel.last_echo, now - backplane::kSilence),
+                                         now, turn, seed)) {
       const Duration patience = backplane::kSilence + (i < kNeighbours ? 0ms : turn);
       courier_.send(tap,
-                    backplane::Ping{.boot = shared_.self.boot,
-                                    .floor = tap.channel.window.highest(),
-                                    .caught_up = caught_up,
-                                    .patience_ms = static_cast<uint16_t>(patience / 1ms)},
+                    Ping{.boot = shared_.self.boot,
+                         .floor = tap.channel.window.highest(),
+                         .caught_up = told.roster == shared_.roster ? told.mark : 0,
+                         .memory = told.is_whole ? Ping::kWhole : uint8_t{0},
+                         .roster = shared_.roster,
+                         .patience_ms = static_cast<uint16_t>(patience / 1ms)},
                     now);
     }
   }
-  if (!shared_.ready) {
+  if (!shared_.is_informed()) {
     ask_for_pings(shared_.self.id.node, now);
   }
 }

@@ -4,15 +4,17 @@
 
 namespace refract::tap {
 
-// Pings the other taps, counts who is heard, and decides when a tap that started empty has been
-// told enough to forward.
+// Pings the other taps, counts who is heard, and decides when a tap that started empty, or has been
+// given other clients, knows every live flow (rule D).
 class RollCall {
  public:
   struct Counts {
     uint64_t relays_up = 0;  // shards
     uint64_t taps_up = 0;
-    // A node that has yet to bring this tap up to date, or 0.
+    // A node that may know of a flow which this tap does not, or 0.
     uint16_t awaited = 0;
+    // The tap is not ready, and will not be soon. It holds back less with its link up.
+    bool ends_darkness = false;
   };
 
   RollCall(Shared& shared, Courier& courier, Instant now)
@@ -33,13 +35,18 @@ class RollCall {
     Instant next_request = Instant::min();
   };
 
-  [[nodiscard]] Duration length(uint64_t taps_up, Instant now) const;
+  void review(Counts& counts, Instant now);
   void watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now);
   void ask_for_pings(uint16_t tap, Instant now);
 
   Shared& shared_;
   Courier& courier_;
   Instant alone_at_;
+  // A shard has said that the station has been in service.
+  bool has_served_ = false;
+  uint32_t generation_ = 0;
+  // Since then no flow can have been claimed without this tap's watch.
+  Instant counted_on_since_ = kNever;
   std::array<Neighbour, kNeighbours> neighbours_;
 };
 

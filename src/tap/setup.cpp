@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "config/route_groups.hpp"
 #include "crypto/envelope.hpp"
 #include "wire/error.hpp"
 
@@ -64,6 +65,13 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   for (const config::Tap& tap : fleet.taps) {
     if (tap.id != self.id) {
       listed.set(taps.emplace_back(place_peer(shared, tap, 0, true)));
+      Peer& peer = shared.peer(taps.back());
+      peer.overlaps = overlap(tap, self);
+      peer.covers = covers(tap, self);
+      peer.roster_part = roster_part(tap);
+      if (!peer.listed) {
+        peer.is_newcomer = shared.generation != 0;
+      }
     }
   }
   // As a ring, from the tap after this one.
@@ -104,10 +112,10 @@ void list_decoys(Shared& shared, const config::Fleet& fleet) {
 
 Geometry Geometry::for_flows(unsigned max_flows) {
   // Half full, one bucket in two thousand has no room.
-  const uint32_t flow_buckets = std::max(2 * max_flows / Bucket::kWays, 8U);
+  const uint32_t home = std::max(2 * max_flows / Bucket::kWays, 8U);
   // With the default size, six seconds of a link's SYNs and SYN-ACKs, and three quarters of a
   // second of its 5 Gbit/s from relays.
-  return {flow_buckets, std::max(flow_buckets / 8, std::min(flow_buckets, 1024U)),
+  return {home + home / 4, std::max(home / 8, std::min(home, 1024U)),
           std::max(max_flows / 4, 2048U), std::clamp(max_flows / 4096, 4U, 256U)};
 }
 
@@ -115,6 +123,7 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
                  Instant now) {
   shared.layout_version = kLayoutVersion;
   shared.flow_buckets = geometry.flow_buckets;
+  shared.home_buckets = geometry.flow_buckets - geometry.flow_buckets / 5;
   shared.handshake_buckets = geometry.handshake_buckets;
   shared.archive_size = geometry.archive_size;
   shared.queues = geometry.queues;
@@ -127,13 +136,28 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
 void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
                  const crypto::Key& backplane_key) {
   list_peers(shared, fleet, self);
+  const uint16_t part = roster_part(self);
+  const bool has_new_clients = shared.generation == 0 || shared.roster_part != part;
+  shared.roster_part = part;
+  review_roster(shared);
+  if (has_new_clients) {
+    raw::fence();
+    raw::poke(shared.generation, shared.generation + 1);
+  }
   list_decoys(shared, fleet);
   shared.self.key = crypto::backplane_mac_key(backplane_key);
   shared.address = in_network_order(self.address);
   shared.port = self.port;
-  shared.observe_only = self.observe_only;
   shared.starts_handoffs = fleet.handoffs && !self.draining && !self.observe_only;
-  shared.ready |= self.observe_only;
+}
+
+void review_roster(Shared& shared) {
+  uint16_t roster = shared.roster_part;
+  for (const uint16_t place : shared.taps.view()) {
+    const Peer& tap = shared.peer(place);
+    roster += raw::peek(tap.is_newcomer) ? 0 : tap.roster_part;
+  }
+  raw::poke(shared.roster, roster);
 }
 
 HeapTables::HeapTables(Geometry geometry)

@@ -28,6 +28,9 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
 void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
                  const crypto::Key& backplane_key);
 
+// A tap that was added to the fleet counts from when it has been heard.
+void review_roster(Shared& shared);
+
 // A tap's memory on the heap.
 class HeapTables {
  public:

@@ -43,11 +43,12 @@ class SoftTap {
   void kill_daemon() { daemon_.reset(); }
   void start_daemon(Instant now);
 
-  [[nodiscard]] bool ready() const { return tables().shared->ready; }
+  [[nodiscard]] bool ready() const { return tables().shared->is_informed(); }
   [[nodiscard]] const Tables& tables() const { return memory_.get(); }
   [[nodiscard]] const Counters& counters() const { return path_.counters(); }
   // These need a daemon.
   [[nodiscard]] const CheckerCounts& checker_counts() const { return daemon_->checker.counts(); }
+  [[nodiscard]] bool has_daemon() const { return daemon_ != nullptr; }
   [[nodiscard]] const HousekeepingCounts& housekeeping_counts() const {
     return daemon_->housekeeping.counts();
   }

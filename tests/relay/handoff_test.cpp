@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/conversation.hpp"
+#include "wire/backplane/load.hpp"
 
 namespace refract::relay {
 namespace {
@@ -98,6 +99,60 @@ TEST_F(HandoffTest, Rule1NeitherARemovedTapNorOneOfAnotherGroupIsWaitedFor) {
     flow.from_client(flow.request());
     EXPECT_EQ(own.take<Claim>().size(), 1);
   }
+}
+
+TEST_F(HandoffTest, Rule1ATapThatIsAddedIsWaitedForOnceItHasAnswered) {
+  config::Fleet fleet = small_fleet();
+  fleet.taps.emplace_back(fleet.taps.back()).id = 4;
+  rig.silent = {4};
+  rig.reload(fleet);
+  rig.wait(1s);
+  talk.offer_in_time();
+  EXPECT_EQ(rig.take<Claim>().size(), 1);
+  talk.answer_claim(Status::kOk);
+  rig.silent = {};
+  rig.wait(100ms);
+  EXPECT_EQ(rig.take(Kind::kOwn).back().header.to.node, 4);
+  Conversation(rig, 2).offer_in_time();
+  EXPECT_TRUE(rig.take<Claim>().empty());
+}
+
+TEST_F(HandoffTest, Rule1AFlowIsClaimedOnlyUnderTheRosterOfItsWatch) {
+  watch_from({1, 2, 3});
+  config::Fleet fleet = small_fleet();
+  fleet.taps.back().clients = {Prefix::parse("0.0.0.0/0").value()};
+  rig.reload(fleet);
+  talk.handshake();
+  expect_plain(Outcome::kFleetDiffers);
+}
+
+TEST_F(HandoffTest, RuleDATapThatIsGivenOtherClientsIsToldOfEveryFlowAgain) {
+  talk.offer_in_time();
+  talk.answer_claim(Status::kOk);
+  talk.acknowledge(Kind::kOwnReply, 1);
+  rig.take(Kind::kOwn);
+  rig.generations[3] = 1;
+  rig.wait(100ms);
+  EXPECT_EQ(rig.take(Kind::kOwn).at(0).header.to.node, 3);
+  EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3) + 1);
+  talk.acknowledge(Kind::kOwnReply, 1);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.last_ping[3].caught_up, rig.boot(3) + 1);
+}
+
+TEST_F(HandoffTest, RuleDAWipedTapWithNoRoomForAnOpenClaimsWatchIsAskedAgain) {
+  talk.offer_in_time();
+  rig.wipe(3);
+  rig.wait(50ms);
+  rig.send(3, backplane::WatchReply{.flow = talk.flow, .status = Status::kFull});
+  rig.wait(100ms);
+  EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3));
+}
+
+TEST_F(HandoffTest, AShardThatLacksATapDoesNotLookIdle) {
+  rig.silent = {3};
+  rig.wait(200ms);
+  EXPECT_EQ(backplane::Load::unpack(rig.last_ping[1].load).step, backplane::Load::kSteps);
 }
 
 TEST_F(HandoffTest, ASilentTapIsSentTheReleaseSeveralTimes) {
@@ -331,61 +386,6 @@ TEST_F(HandoffTest, RuleCAClaimThatAWipedGateMayHaveGrantedIsForgotten) {
   EXPECT_EQ(rig.take<backplane::Disowned>().size(), 3) << "so that the taps inquire at once";
 }
 
-TEST_F(HandoffTest, RuleEACopyInCustodyIsGivenOnlyToWipedTapsAndKeptWhileOneIsAway) {
-  const auto told = [&] {
-    rig.wait(200ms);
-    std::set<uint16_t> taps;
-    for (const Rig::Sent& sent : rig.take(Kind::kRestore)) {
-      taps.insert(sent.header.to.node);
-      if (!rig.silent.contains(sent.header.to.node)) {
-        rig.send(sent.header.to.node, backplane::Reply{.flow = talk.flow}, Kind::kRestoreReply);
-      }
-    }
-    return taps;
-  };
-  rig.silent = {Conversation::kGate};
-  rig.wait(1s);
-  rig.send(1, backplane::Restore{
-                  .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate});
-  EXPECT_TRUE(told().empty());
-  rig.wait(30s);
-  rig.wipe(1);
-  EXPECT_EQ(told(), std::set<uint16_t>{1});
-  rig.silent = {};
-  rig.wipe(Conversation::kGate);
-  EXPECT_EQ(told(), std::set<uint16_t>{Conversation::kGate});
-  rig.wait(backplane::kCustodyInterval);
-  rig.wipe(1);
-  EXPECT_TRUE(told().empty());
-}
-
-TEST_F(HandoffTest, CopiesInCustodyAreHandedBackAtThePaceOfTheAnswers) {
-  constexpr uint16_t kFlows = 1000;
-  rig.silent = {Conversation::kGate};
-  rig.wait(1s);
-  backplane::Restore copy{
-      .flow = talk.flow, .lease = 100s, .epoch = 1, .gate = Conversation::kGate};
-  for (uint16_t port = 0; port < kFlows; ++port) {
-    copy.flow.key.client.port = port;
-    rig.send(1, copy);
-  }
-  rig.wipe(3);
-  const auto flows_told = [&](bool answers) {
-    std::set<uint16_t> ports;
-    for (const Instant end = rig.now + 2s; rig.now < end; rig.wait(1ms)) {
-      for (const backplane::Restore& sent : rig.take<backplane::Restore>()) {
-        ports.insert(sent.flow.key.client.port);
-        if (answers) {
-          rig.send(3, backplane::Reply{.flow = sent.flow}, Kind::kRestoreReply);
-        }
-      }
-    }
-    return ports.size();
-  };
-  EXPECT_LE(flows_told(false), 128);
-  EXPECT_EQ(flows_told(true), kFlows);
-}
-
 TEST_F(HandoffTest, ASuccessorKeepsClaimingThroughItsGatesOutage) {
   rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
   rig.silent = {Conversation::kGate};
@@ -475,24 +475,6 @@ TEST_F(HandoffTest, RuleAAStragglerDrawsOneResetWhenTheDecoysWouldCome) {
             (tcp::Header{.seq = {77}, .flags = tcp::kRst, .ttl = 57}));
   rig.wait(10s);
   EXPECT_TRUE(rig.take(Kind::kReset).empty());
-}
-
-TEST_F(HandoffTest, AWipedTapHasNotCaughtUpUntilItHasWhatIsInCustody) {
-  rig.send(1, backplane::Restore{.flow = talk.flow, .lease = 100s, .epoch = 1, .gate = 1});
-  rig.wipe(3);
-  rig.wait(500ms);
-  EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3));
-  rig.send(3, backplane::Reply{.flow = talk.flow}, Kind::kRestoreReply);
-  rig.wait(50ms);
-  EXPECT_EQ(rig.last_ping[3].caught_up, rig.boot(3));
-}
-
-TEST_F(HandoffTest, AStaleCopyDoesNotReopenAFlowInCustody) {
-  rig.send(1, backplane::Restore{.flow = talk.flow, .lease = 10s, .epoch = 1, .closed = 1});
-  rig.send(2, backplane::Restore{.flow = talk.flow, .lease = 100s, .epoch = 1});
-  rig.wipe(3);
-  rig.wait(50ms);
-  EXPECT_EQ(rig.take<backplane::Restore>().at(0).closed, 1);
 }
 
 TEST_F(HandoffTest, AGateThatMissesAPingGetsTwo) {

@@ -85,6 +85,7 @@ class Rig : private backplane::Sink {
   Duration queued_for{};
   FakeEgress egress;
   std::set<uint16_t> silent;
+  std::map<uint16_t, uint32_t> generations;
   std::map<uint16_t, backplane::Ping> last_ping;
   // Up to which length the last Emits for each tap could have been joined.
   std::map<uint16_t, size_t> room;
@@ -124,7 +125,10 @@ class Rig : private backplane::Sink {
       } else if (const uint16_t tap = sent.header.to.node; !silent.contains(tap)) {
         last_ping[tap] = backplane::Message{sent.header, sent.body}.as<backplane::Ping>().value();
         channels_[tap].learn(last_ping[tap].boot, 0);
-        send(tap, backplane::Pong{.boot = boot(tap), .echo = sent.header.time, .ready = 1});
+        send(tap, backplane::Pong{.boot = boot(tap),
+                                  .echo = sent.header.time,
+                                  .ready = 1,
+                                  .generation = generations[tap]});
       } else {
         ++unanswered_pings;
       }

@@ -277,7 +277,7 @@ TEST_F(Fleet, AStrayOfADeadWatcherGoesToAnotherRelay) {
   EXPECT_EQ(received(Kind::kStray).size(), 1);
 }
 
-TEST_F(Fleet, AWipedTapWaitsForLiveRelaysOnly) {
+TEST_F(Fleet, AWipedTapWithAWitnessWaitsForLiveRelaysOnly) {
   lagging = 12;
   wipe(1);
   run(3 * kRollCall);
@@ -310,7 +310,7 @@ TEST_F(Fleet, AGateMissesAnOwnerAtOnceThoughItWasResting) {
   EXPECT_EQ(taps[2]->housekeeping_counts().orphans, 1);
 }
 
-TEST_F(Fleet, NeighboursHaveADeadTapLeftOutBeforeItsTurn) {
+TEST_F(Fleet, NeighboursHaveADeadTapNoticedBeforeItsTurn) {
   enlarge_fleet();
   taps.erase(3);
   run(kSilence + 3 * kPingInterval);

@@ -24,7 +24,7 @@ struct Effects {
 // A data path whose memory is all zeros.
 class DataPath {
  public:
-  static constexpr Geometry kGeometry{8, 8, 200, 1};
+  static constexpr Geometry kGeometry{10, 8, 200, 1};
 
   virtual ~DataPath() = default;
   [[nodiscard]] virtual const Tables& tables() const = 0;

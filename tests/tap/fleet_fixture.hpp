@@ -47,7 +47,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
         }
         if (taps.contains(id) && !silent.contains(id)) {
           taps[id]->handle_datagram(bytes, now);
-        } else if (relays.contains(id)) {
+        } else if (relays.contains(id) &&
+                   !(silent.contains(id) && header.kind == Kind::kPingRequest)) {
           relays[id]->receive(bytes, now);
         }
       }
@@ -61,7 +62,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (auto& [id, relay] : relays) {
         for (auto& [tap_id, tap] : relay->port.taps()) {
-          tap.caught_up = id == lagging ? 0 : tap.channel.boot;
+          tap.caught_up = id == lagging ? 0 : tap.mark();
         }
         if (now.time_since_epoch() % kPingInterval == 0ms && !silent.contains(id)) {
           relay->port.ping_due(loads[id], true, now);
@@ -124,9 +125,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   void enlarge_fleet() {
     std::vector<Port::Listed> listed(100);
     for (uint16_t i = 0; i < 100; ++i) {
-      listed[i] = i < 3
-                      ? Port::Listed{fleet.taps[i].id, {fleet.taps[i].address, fleet.taps[i].port}}
-                      : Port::Listed{static_cast<uint16_t>(100 + i)};
+      listed[i] =
+          i < 3 ? Port::Listed::of(fleet.taps[i]) : Port::Listed{static_cast<uint16_t>(100 + i)};
     }
     for (auto& [id, relay] : relays) {
       relay->port.set_taps(listed, 1000);

@@ -342,7 +342,7 @@ TEST_P(Path, AnEarlierFlowsGatePassesNoStrayOfALaterConnection) {
 
 TEST_P(Path, TheGatePassesNoStrayOfAnOwnedFlowThatHasExpired) {
   own_at_gate();
-  age(2 * kOwnLease);
+  age(kLongLinger);
   EXPECT_THAT(tell(relay, Kind::kStray, 0, flow.down(1000, 100)).to_client, IsEmpty());
 }
 
@@ -484,11 +484,17 @@ TEST_P(Path, AFullTableRefusesWatchesAndEvictsNothing) {
     ++more.key.client.port;
     taken += ask<WatchReply>(relay, Watch{more}).status == Status::kOk ? 1 : 0;
   }
+  EXPECT_EQ(taken, shared().home_buckets * Bucket::kWays);
+  // Flows that have been claimed also get the spare buckets.
+  for (int i = 0; i < 500; ++i) {
+    ++more.key.client.port;
+    taken += ask(relay, Release{more, 1}).status == Status::kOk ? 1 : 0;
+  }
   EXPECT_EQ(taken, path->tables().flows.size());
   ++more.key.client.port;
   EXPECT_EQ(ask(relay, Release{more, 1}).status, Status::kFull);
   expect_reset(flow, from_decoy(flow.down(1000, 100)));
-  age(kOwnLease);
+  age(kLongLinger);
   EXPECT_EQ(ask<WatchReply>(relay, Watch{more}).status, Status::kOk);
 }
 
@@ -503,12 +509,70 @@ TEST_P(Path, ADrainingTapIsNoNewGateButKeepsOthersPromises) {
   expect_reset(flow, from_decoy(flow.down(0, 100)));
 }
 
-TEST_P(Path, AnObserverTouchesNothing) {
+TEST_P(Path, AnObserverIsNoGateButStoresWatchesAndSilencesOwnedFlows) {
   self().observe_only = true;
   reconfigure();
-  ask(relay, Own{flow.id, 1, 2});
+  from_decoy(flow.syn_ack());
+  EXPECT_EQ(ask<WatchReply>(relay, Watch{flow.id}).status, Status::kFull);
   EXPECT_TRUE(passes(Side::kDecoy, flow.down(0, 100)));
-  EXPECT_TRUE(passes(Side::kClient, flow.up(600, {})));
+  ++flow.id.key.client.port;
+  EXPECT_EQ(ask<WatchReply>(relay, Watch{flow.id}).status, Status::kOk);
+  EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+  EXPECT_EQ(ask(relay, Own{flow.id, 1, 2}).status, Status::kOk);
+  expect_reset(flow, from_decoy(flow.down(0, 100)));
+}
+
+TEST_P(Path, AnEntryThatNobodyRenewsLastsForAsLongAsTheFlowCanSpeak) {
+  own_at_gate();
+  const Connection at_gate = flow;
+  ++flow.id.key.client.port;
+  const Connection owned = flow;
+  ask(relay, Own{flow.id, 1, 2});
+  ++flow.id.key.client.port;
+  const Connection watched = flow;
+  ask<WatchReply>(relay, Watch{flow.id});
+  age(kLongLinger - 5s);
+  for (const Connection& each : {at_gate, owned, watched}) {
+    flow = each;
+    EXPECT_FALSE(passes(Side::kDecoy, flow.down(1000, 100)));
+  }
+}
+
+TEST_P(Path, EachTryOfAClientKeepsItsOwnedEntry) {
+  own_at_gate();
+  for (int tries = 0; tries < 5; ++tries) {
+    EXPECT_FALSE(passes(Side::kClient, flow.up(600, Bytes(10)))) << tries;
+    age(100s);
+    shared().shards_heard = {};
+  }
+}
+
+TEST_P(Path, ACopyDoesNotOverrideTheOwnersOwnWord) {
+  ask(relay, Own{flow.id, 1, 2});
+  ask(other, Restore{.flow = flow.id,
+                     .owner_boot = MockRelay::kBoot + 2,
+                     .lease = 100s,
+                     .owner = {relay.id},
+                     .epoch = 1,
+                     .gate = 2});
+  for (int tries = 0; tries < 3; ++tries) {
+    age(kOrphanLife);
+    relay.inbox.clear();
+    from_client(flow.up(600, Bytes(10)));
+    EXPECT_EQ(take(relay).header.kind, Kind::kDiverted);
+  }
+}
+
+TEST_P(Path, UntilReadyItServesTheConnectionsThatItHasSeenBegin) {
+  shared().ready = false;
+  EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+  EXPECT_TRUE(passes(Side::kDecoy, flow.syn_ack()));
+  EXPECT_TRUE(passes(Side::kDecoy, flow.down(0, 100)));
+  flow.id.client_isn -= 100'000'000;
+  EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100))) << "an earlier one on its ports";
+  ++flow.id.key.client.port;
+  own_at_gate();
+  EXPECT_EQ(emit(relay, 1, flow.down(1000, 10)).to_client.size(), 1);
 }
 
 TEST_P(Path, ADatagramCountsOnceAndOnlyUnaltered) {

@@ -1,4 +1,4 @@
-// How flows outlast taps that are wiped or cut off, and no longer (rules B to E).
+// How flows outlast taps that are wiped or cut off, and no longer (rules B to D).
 
 #include "tap/fleet_fixture.hpp"
 #include "tap/path/forward.hpp"
@@ -66,21 +66,6 @@ TEST_F(Fleet, ATapThatHearsNoRelayClosesNoFlow) {
   EXPECT_THAT(received(Kind::kStraggler), IsEmpty());
 }
 
-TEST_F(Fleet, RelaysAreEntrustedWithAnOrphanOnlyWhileFewTapsAreSound) {
-  hand_off();
-  silent = {kFirstRelay};
-  run(1s);
-  EXPECT_THAT(received(Kind::kRestore), IsEmpty());
-  silent.insert(2);
-  run(1s);
-  std::set<uint16_t> custodians;
-  for (const MockRelay::Received& entrusted : received(Kind::kRestore)) {
-    EXPECT_EQ(entrusted.as<Restore>().flow, flow.id);
-    custodians.insert(entrusted.header.to.node);
-  }
-  EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
-}
-
 TEST_F(Fleet, AFlowThatHasHadNoOwnerForSecondsIsOfferedOnlyToBeReleased) {
   hand_off();
   run(100ms);
@@ -92,53 +77,6 @@ TEST_F(Fleet, AFlowThatHasHadNoOwnerForSecondsIsOfferedOnlyToBeReleased) {
   silent = {kFirstRelay};
   run(3s);
   EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 1);
-}
-
-TEST_F(Fleet, AStationsOnlyTapAlwaysUsesCustody) {
-  fleet.taps.resize(1);
-  taps[1]->set_fleet(fleet);
-  tell(kFirstRelay, {1},
-       Release{.flow = flow.id, .epoch = 1, .remains = Release::Remains::kSocket});
-  silent = {kFirstRelay};
-  run(2s);
-  EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().closed, 1);
-}
-
-TEST_F(Fleet, AStationsOnlyTapEntrustsOwnedFlowsToOtherRelaysThanTheirOwner) {
-  fleet.taps.resize(1);
-  taps[1]->set_fleet(fleet);
-  tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
-  run(2s);
-  std::set<uint16_t> custodians;
-  for (const MockRelay::Received& entrusted : received(Kind::kRestore)) {
-    custodians.insert(entrusted.header.to.node);
-  }
-  EXPECT_THAT(custodians, testing::ElementsAre(12, 13));
-}
-
-TEST_F(Fleet, TheLastTapEntrustsEveryOwnedFlow) {
-  hand_off();
-  taps.erase(1);
-  taps.erase(3);
-  run(1s);
-  EXPECT_EQ(received(Kind::kRestore).at(0).as<Restore>().flow, flow.id);
-}
-
-TEST_F(Fleet, CustodyAddsLittleLoadHoweverManyFlowsAreAtRisk) {
-  for (int i = 0; i < 100; ++i) {
-    ++flow.id.key.client.port;
-    tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
-  }
-  silent = {kFirstRelay, 2};
-  std::set<uint16_t> ports;
-  for (const Instant end = now + 2s; now < end; run(kPingInterval)) {
-    const Received at_a_tick = received(Kind::kRestore);
-    ASSERT_LE(at_a_tick.size(), 32);
-    for (const MockRelay::Received& copy : at_a_tick) {
-      ports.insert(copy.as<Restore>().flow.key.client.port);
-    }
-  }
-  EXPECT_EQ(ports.size(), 100);
 }
 
 TEST_F(Fleet, AWatchWhoseRelayDiedEndsAsItsGateSays) {
@@ -174,6 +112,9 @@ TEST_F(Fleet, AGrantThatOutlivedItsGateAndItsRelaySilencesTheDecoyOnlyIfItWasUse
     if (used) {
       tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 2});
     }
+    if (!used) {
+      tell(kFirstRelay, {1, 3}, Disowned{flow.id});
+    }
     silent = {kFirstRelay};
     // Each passes on what it knows, before it is wiped in turn.
     for (const uint16_t tap : {2, 1, 3}) {
@@ -185,6 +126,36 @@ TEST_F(Fleet, AGrantThatOutlivedItsGateAndItsRelaySilencesTheDecoyOnlyIfItWasUse
       EXPECT_EQ(pass(tap, Side::kDecoy, flow.down(0, 100)), !used);
     }
   }
+}
+
+TEST_F(Fleet, AWatchIsHeldIfItsRelayMayHaveSpokenThroughAGateThatWasWiped) {
+  for (const bool restarts : {false, true}) {
+    ++flow.id.key.client.port;
+    silent = {};
+    run(kSilence);
+    pass(2, Side::kDecoy, flow.syn_ack());
+    tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
+    run(20ms);
+    tell(kFirstRelay, {2}, Claim{flow.id});
+    tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 2});
+    wipe(2);
+    if (restarts) {
+      relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 79);
+      run(kSilence);
+      tell(kFirstRelay, {1, 2, 3}, Disowned{flow.id});
+    } else {
+      silent = {kFirstRelay};
+    }
+    run(2 * kWatchLease);
+    EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  }
+}
+
+TEST_F(Fleet, AWatchWithNoGateEndsWithoutItsRelay) {
+  tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
+  silent = {kFirstRelay};
+  run(kOldestSyn + 1s);
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
 TEST_F(Fleet, AWatchThatItsRelayHasDisownedIsSettledAtOnce) {
@@ -200,7 +171,7 @@ TEST_F(Fleet, AWipedTapThatHearsNobodyWaits) {
   hand_off();
   silent = {3};
   wipe(3);
-  run(2 * kLongRollCall);
+  run(10s);
   EXPECT_FALSE(taps[3]->ready());
   silent = {};
   run(kRollCall + 1s);
@@ -208,13 +179,11 @@ TEST_F(Fleet, AWipedTapThatHearsNobodyWaits) {
   EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
-TEST_F(Fleet, AWipedTapWaitsLongerForASilentTapAndThenAsksTheOthers) {
+TEST_F(Fleet, OneReadyTapStandsForAllTheNodesThatAreMissing) {
   hand_off();
-  silent = {2};
+  silent = {2, kFirstRelay};
   wipe(3);
-  run(kLongRollCall / 2);
-  EXPECT_FALSE(taps[3]->ready());
-  run(kLongRollCall);
+  run(2 * kRollCall);
   EXPECT_TRUE(taps[3]->ready());
   EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
@@ -225,7 +194,7 @@ TEST_F(Fleet, WipedTapsDoNotTakeEachOthersWordWhileAnotherIsSilent) {
   taps[2]->kill_daemon();
   wipe(1);
   wipe(3);
-  run(2 * kLongRollCall);
+  run(10s);
   EXPECT_FALSE(taps[3]->ready());
   silent = {};
   taps[2]->start_daemon(now);

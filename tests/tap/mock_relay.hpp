@@ -28,9 +28,18 @@ class MockRelay : public backplane::Sink {
 
   MockRelay(uint16_t node, std::span<const config::Tap> taps, uint64_t boot = kBoot)
       : id(node), port({crypto::backplane_mac_key(tap_keys().backplane), boot, {node}}, *this) {
+    list(taps);
+  }
+
+  // It has the roster of the whole `fleet`, however few of its taps it talks to.
+  void list(std::span<const config::Tap> taps, const config::Fleet& fleet = small_fleet()) {
     std::vector<refract::relay::Port::Listed> listed;
     for (const config::Tap& tap : taps) {
-      listed.push_back({tap.id, {tap.address, tap.port}});
+      listed.push_back(refract::relay::Port::Listed::of(tap));
+    }
+    for (const config::Tap& tap : fleet.taps) {
+      const bool is_listed = std::ranges::count(taps, tap.id, &config::Tap::id) > 0;
+      listed.front().roster_part += is_listed ? 0 : roster_part(tap);
     }
     port.set_taps(listed);
   }

@@ -21,6 +21,7 @@ class Path : public testing::TestWithParam<std::string> {
     start_empty(shared(), self(), DataPath::kGeometry, random, path->now());
     reconfigure();
     shared().ready = true;
+    shared().informed_generation = shared().generation;
     greet(relay);
     greet(other);
   }

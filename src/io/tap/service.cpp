@@ -135,12 +135,14 @@ void TapService::collect(Metrics& metrics) const {
 }
 
 std::optional<std::string> TapService::trouble() const {
-  if (raw::peek(maps_.shared().ready)) {
+  if (maps_.shared().is_informed()) {
     return std::nullopt;
   }
   const uint16_t awaited = housekeeping_->counts().awaited;
-  return awaited == 0 ? "listening for the other nodes"
-                      : fmt::format("catching up with the node whose id is {}", awaited);
+  return awaited == 0
+             ? "listening for the other nodes"
+             : fmt::format("waiting for the node whose id is {}, which may know of live flows",
+                           awaited);
 }
 
 }  // namespace refract::io

@@ -75,14 +75,15 @@ void HousekeepingThread::run(const std::stop_token& stop) {
   }
 }
 
-// Ports that were down stay down until the tap has caught up, so that no route uses it before.
+// Ports that were down stay down while the tap catches up, so that no route uses it before.
 void HousekeepingThread::tend_link(Instant now) {
   try {
     if (link_) {
       link_->update(pass_link_state_, now);
-    } else if (raw::peek(shared_.ready)) {
+    } else if (raw::peek(shared_.ready) || housekeeping_.counts().ends_darkness) {
       link_.emplace(devices_, now);
-      spdlog::info("ready");
+      spdlog::info(shared_.ready ? "ready"
+                                 : "not ready, but forwarding all save old connections to decoys");
     }
     link_failed_ = false;
   } catch (const Error& error) {

@@ -108,8 +108,8 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   host.scratch.counters.add(Count::kDiverted);
   const bool is_ours = belongs(entry, layout);
-  if (entry.doubt == Instant{} && (!is_ours || raises_doubt(entry, layout))) {
-    entry.doubt = now;
+  if (entry.doubt == Instant{} ? !is_ours || raises_doubt(entry, layout) : is_ours) {
+    entry.doubt = entry.doubt == Instant{} ? now : entry.doubt;
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {

@@ -11,9 +11,25 @@ namespace refract::tap {
 // Before a handoff a client sends little, and after it the decoy hears nothing more.
 inline constexpr uint32_t kMostBeforeHandoff = 128 << 10;
 
+// Whether the tap has seen the decoy accept the connection in scratch. That cannot have been taken
+// over without its watch. `client_seq` is a number of the client's.
+inline bool began_here(Host& host, uint32_t client_seq) {
+  constexpr uint32_t kMostSent = 16 << 20;
+  const FlowId& flow = host.scratch.layout.flow;
+  const Handshake* syn_ack = find_handshake(host, flow, hash_of(host, flow), Side::kDecoy);
+  return syn_ack != nullptr && client_seq - syn_ack->flow.client_isn < kMostSent;
+}
+
 // Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
-inline bool holds_back(Host& host) {
-  if (host.shared.ready || !host.shared.decoys.contains(host.scratch.layout.flow.key.decoy)) {
+// The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
+inline bool holds_back(Host& host, bool is_quote = false) {
+  const Layout& layout = host.scratch.layout;
+  if (host.shared.ready || !host.shared.decoys.contains(layout.flow.key.decoy) ||
+      layout.has(Layout::kSyn)) {
+    return false;
+  }
+  if ((is_quote || layout.has(Layout::kAck)) &&
+      began_here(host, is_quote ? layout.seq : layout.ack)) {
     return false;
   }
   host.scratch.counters.add(Count::kNotReady);
@@ -74,7 +90,7 @@ inline Verdict forward_error(Host& host) {
   const Instant now = host.now();
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
   if (entry == nullptr || !entry->is_live(now)) {
-    return holds_back(host) ? Verdict::kDrop : Verdict::kToClient;
+    return holds_back(host, true) ? Verdict::kDrop : Verdict::kToClient;
   }
   // Only the gate knows that no claim has won.
   const Phase phase = entry->state().phase;

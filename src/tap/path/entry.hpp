@@ -134,11 +134,14 @@ static_assert(sizeof(Entry) == 512 && sizeof(Handshake) == 192);
 // One cache line of a table's index. A lookup that misses, as nearly all do, reads nothing else.
 struct alignas(64) Bucket {
   static constexpr uint32_t kWays = 28;
+  // In `turn`: a flow of this bucket has been put in a spare one.
+  static constexpr uint64_t kHasSpilled = uint64_t{1} << 63;
 
   std::array<uint16_t, kWays> marks{};  // 0 for a way that was never used
   // Counts up to pick the next way to use. For flows, its lowest bit is a lock on making entries.
   uint64_t turn = 0;
 
+  [[nodiscard]] bool has_spilled() const { return (raw::peek(turn) & kHasSpilled) != 0; }
   [[nodiscard]] bool may_hold(uint16_t mark) const {
     constexpr uint64_t kOnes = 0x0001'0001'0001'0001;
     uint64_t zeros = 0;

@@ -115,11 +115,10 @@ inline uint32_t authenticate(Host& host, uint32_t at) {
   return sender;
 }
 
-// Fills scratch.layout from the decoy's packet at `at` in the frame. Before it is ready, a tap
-// takes none.
+// Fills scratch.layout from the decoy's packet at `at` in the frame.
 inline bool locate_carried(Host& host, uint32_t at) {
   Scratch& scratch = host.scratch;
-  return host.shared.ready && load_head(host, at, scratch.header.size) &&
+  return load_head(host, at, scratch.header.size) &&
          locate_packet(scratch.head, 0, Side::kDecoy, scratch.layout);
 }
 

@@ -9,9 +9,13 @@ namespace refract::tap {
 
 using backplane::Status;
 
+// At least `least`, and until no end of the flow can speak that has missed its reset.
+inline Duration lease_from(Instant born, Duration least, Instant now) {
+  return Duration(std::max((born + backplane::kLongLinger - now).count(), least.count()));
+}
+
 inline Duration long_linger(Instant born, Instant now) {
-  constexpr int64_t kLeast = backplane::kLongestBackoff.count();
-  return Duration(std::max((born + backplane::kLongLinger - now).count(), +kLeast));
+  return lease_from(born, backplane::kLongestBackoff, now);
 }
 
 // Whether a flow may go from one state to the other, and if not, why. Phase and epoch only rise.
@@ -86,19 +90,17 @@ inline Duration lease_of(const Host& host, const Entry& entry, const Notice& not
   }
   if (notice.state.phase == Phase::kWatched) {
     // Time alone does not show that no claim won, unless there is no other tap to have granted one.
-    return host.shared.taps.count == 0 ? backplane::kWatchLease : backplane::kOwnLease;
+    return host.shared.taps.count == 0 ? backplane::kWatchLease : lease_from(entry.born, 0s, now);
   }
   if (notice.state.phase != Phase::kClosed) {
-    return notice.lease;
+    return notice.state.silences() ? lease_from(entry.born, notice.lease, now) : notice.lease;
   }
   const Duration longest = long_linger(entry.born, now);
   const Duration lease = entry.gate == host.shared.self.id.node && !entry.decoy_was_reset
                              ? longest
                              : std::clamp(notice.lease, linger_of(entry), longest);
   // Or an entry that is copied from tap to tap, as they are wiped in turn, would live for ever.
-  return notice.is_copy
-             ? std::min(lease, std::max(notice.lease, entry.born + backplane::kLongLinger - now))
-             : lease;
+  return notice.is_copy ? std::min(lease, lease_from(entry.born, notice.lease, now)) : lease;
 }
 
 // Whether a live entry stays, against a notice of another connection on the same ports. A watch
@@ -128,7 +130,7 @@ struct Outcome {
 
 // kMoved means that the tap was busy with this flow, and the request should go unanswered.
 inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
-  BucketLock lock(host, hash);
+  FlowLock lock(host, hash);
   if (!lock.held()) {
     return {Status::kMoved};
   }
@@ -158,16 +160,16 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
   } else {
     const bool ends =
         notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
-    if (host.shared.observe_only) {
-      return {};
-    }
     if (entry != nullptr && entry->is_live(now) && outranks(*entry, notice, now)) {
       return {ends ? Status::kOk : Status::kTaken};
     }
     if (has_seen_end(host, entry, notice, hash, now)) {
       return {ends ? Status::kOk : Status::kUnknown};
     }
-    entry = entry != nullptr ? entry : lock.take_free_entry(now);
+    // A new flow can stay plain, but one that may have been claimed must find room.
+    const bool may_spill = notice.state.silences() || notice.is_copy ||
+                           (!ends && notice.age.born(now) < host.shared.started);
+    entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
     if (entry == nullptr) {
       host.scratch.counters.add(Count::kTableFull);
       return {notice.state.phase == Phase::kReleased ? Status::kOk : Status::kFull};
@@ -180,7 +182,10 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     }
   }
   learn_gate(host, *entry, notice);
-  entry->owner_boot = notice.owner_boot;
+  // A copy may be older than the owner's own word.
+  if (!is_held || is_news || entry->owner_boot == 0) {
+    entry->owner_boot = notice.owner_boot;
+  }
   if (notice.state.silences()) {
     entry->used = true;
     entry->path = notice.path;
@@ -217,11 +222,15 @@ inline bool end_watch(Entry& entry) {
   return is_watched && raw::swap_if(entry.state_word, word, state.word());
 }
 
-// Ends a watch that its relay has not. If all the taps have answered and none knows, the gate has
-// lost its memory, and any grant that it made was never used.
+// Ends a watch that its relay has not. If all the taps have answered and none knows, none was its
+// gate. But one that was wiped may have been, and only the relay can say that it never spoke there.
 inline void hear_inquiry(Host& host, Entry& entry, const backplane::Inquiry& reply, Instant now) {
-  const BucketLock lock(host, hash_of(host, entry.flow));
-  if (!lock.held() || entry.gate == host.shared.self.id.node) {
+  const FlowLock lock(host, hash_of(host, entry.flow));
+  const bool one_forgot =
+      reply.answer == backplane::Inquiry::Answer::kForgot || entry.born < host.shared.started;
+  if (!lock.held() || entry.gate == host.shared.self.id.node ||
+      (one_forgot && reply.answer != backplane::Inquiry::Answer::kPlain &&
+       !is_disowned(host.shared, entry))) {
     return;
   }
   entry.blanks = entry.round == reply.round ? entry.blanks + 1 : 1;
@@ -293,7 +302,7 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   }
   entry.emits = true;
   entry.path = claim.path;
-  entry.expires = now + backplane::kOwnLease;
+  entry.expires = now + lease_from(entry.born, backplane::kOwnLease, now);
   entry.doubt = Instant{};
   entry.orphaned = 0;
   entry.owner_boot = host.shared.peer(claimant).channel.boot;

@@ -12,6 +12,11 @@ inline bool has_restarted_relay(Shared& shared, const Entry& entry) {
   return boot != 0 && entry.owner_boot != 0 && static_cast<uint32_t>(boot) != entry.owner_boot;
 }
 
+// By the very process that had the flow, which would know if it had spoken.
+inline bool is_disowned(Shared& shared, const Entry& entry) {
+  return entry.owner_boot == static_cast<uint32_t>(~shared.peer(entry.state().owner).channel.boot);
+}
+
 inline bool has_lost_its_relay(Shared& shared, const Entry& entry, Instant now) {
   return !shared.peer(entry.state().owner).is_live(now) || has_restarted_relay(shared, entry);
 }

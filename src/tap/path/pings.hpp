@@ -32,6 +32,10 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.accepting = ping.accepting != 0;
     from.lossy = ping.lossy != 0;
     from.caught_up = ping.caught_up;
+    raw::fence();
+    from.memory = ping.memory;
+    from.roster = ping.roster;
+    from.is_newcomer = false;
     from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
     from.heard = exchange.now;
     if (!from.is_tap && ping.unheard == 0) {
@@ -43,7 +47,8 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.boot = shared.self.boot;
   pong.floor = from.channel.window.highest();
   pong.echo = echo;
-  pong.ready = shared.ready;
+  pong.generation = raw::peek(shared.generation);
+  pong.ready = pong.generation == shared.informed_generation;
 }
 
 inline void hear_pong(Exchange& exchange) {
@@ -51,6 +56,7 @@ inline void hear_pong(Exchange& exchange) {
   const auto& pong = exchange.request<backplane::Pong>();
   if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
     from.ready = pong.ready != 0;
+    from.generation = pong.generation;
   }
 }
 

@@ -105,7 +105,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   // A tap that starts no handoffs still takes the watches that keep other gates' promises.
   const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
   // A copy of a watch may be older than the watch's end.
-  const bool ignores = notice.is_copy && shared.ready && !notice.state.silences();
+  const bool ignores = notice.is_copy && shared.is_informed() && !notice.state.silences();
   const Phase asked = notice.state.phase;
   Outcome outcome = declines  ? Outcome{Status::kFull}
                     : ignores ? Outcome{}
@@ -113,6 +113,11 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   // This is the gate that it names, and has lost the flow.
   if (outcome.status == Status::kOk && notice.state.phase != asked) {
     outcome.status = Status::kUnknown;
+  }
+  // Rule 1. One of the two may not know of a tap that the flow could cross.
+  if (outcome.status == Status::kOk && kind == Kind::kWatch &&
+      exchange.peer().roster != shared.roster) {
+    outcome.status = Status::kOutdated;
   }
   // Rule 2. The SYN-ACK may have passed here before this tap was wiped.
   if (outcome.status == Status::kOk && kind == Kind::kWatch &&
@@ -154,7 +159,10 @@ inline bool answer_inquiry(Exchange& exchange, Entry* entry) {
     body.answer = backplane::Inquiry::Answer::kPlain;
     return true;
   }
-  // A tap that is ready has heard from the relays.
+  const Instant born = knows ? entry->born : exchange.now - backplane::kLongLinger;
+  if (born < exchange.host.shared.started) {
+    body.answer = backplane::Inquiry::Answer::kForgot;
+  }
   return exchange.host.shared.ready && !is_gate;
 }
 
@@ -201,7 +209,9 @@ inline void hear_restore_reply(Exchange& exchange, Entry& entry) {
 inline void hear_disowned(Exchange& exchange, Entry* entry) {
   if (entry != nullptr && entry->state().owner == exchange.sender &&
       (!entry->state().silences() || entry->doubt != Instant{})) {
-    entry->owner_boot = ~exchange.peer().channel.boot;
+    if (!has_restarted_relay(exchange.host.shared, *entry)) {
+      entry->owner_boot = ~exchange.peer().channel.boot;
+    }
     review_owner(exchange.host.shared, *entry, exchange.now);
   }
 }

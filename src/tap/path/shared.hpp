@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 18;
+inline constexpr uint32_t kLayoutVersion = 19;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -34,6 +34,12 @@ struct alignas(64) Peer {
   bool is_tap = false;
   // A shard of the relays that are dealt to this tap's route group.
   bool is_dealt = false;
+  // A tap that some of our clients can cross, and one that all of them can.
+  bool overlaps = false;
+  bool covers = false;
+  // A tap that was listed while we ran, until the data path has heard it.
+  bool is_newcomer = false;
+  uint16_t roster_part = 0;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
 
@@ -43,6 +49,9 @@ struct alignas(64) Peer {
   bool accepting = false;
   bool lossy = false;
   bool ready = false;
+  uint8_t memory = 0;
+  uint16_t roster = 0;
+  uint32_t generation = 0;
   // One more than the index of its Queue, or 0.
   uint32_t queue = 0;
   // The next hop's Ethernet address and then ours.
@@ -129,6 +138,8 @@ struct Shared {
   // Fixed when the tap starts empty.
   uint32_t layout_version = 0;
   uint32_t flow_buckets = 0;
+  // The first of those. The rest take the entries that find these full.
+  uint32_t home_buckets = 0;
   uint32_t handshake_buckets = 0;
   uint32_t archive_size = 0;
   uint32_t queues = 0;
@@ -139,13 +150,19 @@ struct Shared {
 
   uint32_t address = 0;  // in network order
   uint16_t port = 0;
-  // Until it has caught up, the tap cannot know which decoy packets may pass.
+  // Until it has first caught up, the tap cannot know which decoy packets may pass.
   bool ready = false;
-  bool observe_only = false;
-  // False while it drains, and while the fleet has stopped handoffs.
+  // False while it drains or only observes, and while the fleet has stopped handoffs.
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
   uint16_t longest_frame = 0;
+
+  // config/route_groups.hpp
+  uint16_t roster = 0;
+  uint16_t roster_part = 0;
+  // Rises when the tap is given other clients. It has caught up under the second.
+  uint32_t generation = 0;
+  uint32_t informed_generation = 0;
 
   uint32_t checkers = 0;
   // A checker sets its flag before it sleeps. Whoever next copies it a hello clears it, and wakes
@@ -180,6 +197,11 @@ struct Shared {
   // client between which fragments have passed.
   Recent<1024> silenced_packets;
   Recent<16384> fragmented_paths;
+
+  // Whether it knows every live flow that could cross it.
+  [[nodiscard]] bool is_informed() const {
+    return raw::peek(informed_generation) == raw::peek(generation);
+  }
 
   [[nodiscard]] Peer& peer(uint32_t index) {
     return peers[raw::opaque(uint64_t{index}) % kMaxPeers];

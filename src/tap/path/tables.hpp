@@ -1,6 +1,10 @@
 #pragma once
 
 // The flow table and the handshake cache. Both are set-associative and never grow.
+//
+// A new watch needs room in its flow's home bucket. Flows that a wiped tap is told of fall
+// differently among its buckets, so some would find none: those go to a fifth of the table that is
+// kept spare.
 
 #include "tap/path/host.hpp"
 
@@ -59,16 +63,28 @@ auto search(const Bucket* bucket, uint32_t index, Hash hash, Get get) -> decltyp
   return nullptr;
 }
 
+inline uint32_t spare_bucket(const Shared& shared, Hash hash) {
+  const Hash other{hash.value << 32};
+  return shared.home_buckets + other.among(shared.flow_buckets - shared.home_buckets);
+}
+
 // The one entry with these addresses and ports. It may have expired, or be another connection's.
 inline Entry* find_entry(Host& host, const FlowId& flow, Hash hash) {
   if (!host.shared.decoys_used.contains(flow.key.decoy)) {
     return nullptr;
   }
-  const uint32_t index = hash.among(host.shared.flow_buckets);
-  return search(host.flow_bucket(index), index, hash, [&](uint32_t at) {
+  const auto get = [&](uint32_t at) {
     Entry* entry = host.flow(at);
     return entry != nullptr && same_key(entry->flow, flow) ? entry : nullptr;
-  });
+  };
+  const uint32_t home = hash.among(host.shared.home_buckets);
+  const Bucket* bucket = host.flow_bucket(home);
+  Entry* entry = search(bucket, home, hash, get);
+  if (entry != nullptr || bucket == nullptr || !bucket->has_spilled()) {
+    return entry;
+  }
+  const uint32_t spare = spare_bucket(host.shared, hash);
+  return search(host.flow_bucket(spare), spare, hash, get);
 }
 
 inline bool holds(const Entry* entry, const FlowId& flow, Instant now) {
@@ -85,43 +101,73 @@ inline uint16_t& mark_at(Bucket& bucket, uint64_t way) {
 // a message that finds it taken is dropped, and repeated by its sender.
 class BucketLock {
  public:
-  BucketLock(Host& host, Hash hash)
-      : host_(host), hash_(hash), index_(hash.among(host.shared.flow_buckets)) {
-    Bucket* bucket = host.flow_bucket(index_);
-    if (bucket != nullptr) {
-      turn_ = raw::peek(bucket->turn) & ~uint64_t{1};
-      bucket_ = raw::swap_if(bucket->turn, turn_, turn_ | 1) ? bucket : nullptr;
-    }
-  }
+  BucketLock() = default;
   BucketLock(const BucketLock&) = delete;
   ~BucketLock() {
     if (bucket_ != nullptr) {
-      raw::swap_if(bucket_->turn, turn_ | 1, turn_ + 2);
+      raw::fetch_add(bucket_->turn, 1);
     }
   }
 
-  [[nodiscard]] bool held() const { return bucket_ != nullptr; }
-
-  // An expired entry that now bears the hash's mark, or null if all are live.
-  Entry* take_free_entry(Instant now) {
-#pragma GCC unroll 1
-    for (uint32_t i = 0; i < Bucket::kWays; ++i) {
-      const uint64_t way = (turn_ / 2 + i) % Bucket::kWays;
-      Entry* entry = host_.flow(index_ * Bucket::kWays + way);
-      if (entry != nullptr && !entry->is_live(now)) {
-        raw::poke(mark_at(*bucket_, way), hash_.mark());
-        return entry;
-      }
+  bool take(Host& host, uint32_t index) {
+    Bucket* bucket = bucket_ == nullptr ? host.flow_bucket(index) : nullptr;
+    if (bucket != nullptr) {
+      const uint64_t turn = raw::peek(bucket->turn) & ~uint64_t{1};
+      bucket_ = raw::swap_if(bucket->turn, turn, turn | 1) ? bucket : nullptr;
     }
-    return nullptr;
+    return bucket_ != nullptr;
+  }
+
+  // Null unless it is held.
+  [[nodiscard]] Bucket* bucket() const { return bucket_; }
+
+ private:
+  Bucket* bucket_ = nullptr;
+};
+
+// An expired entry of a locked bucket that now bears the hash's mark, or null if all are live.
+inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, Instant now) {
+#pragma GCC unroll 1
+  for (uint32_t i = 0; i < Bucket::kWays; ++i) {
+    const uint64_t way = (raw::peek(bucket.turn) / 2 + i) % Bucket::kWays;
+    Entry* entry = host.flow(index * Bucket::kWays + way);
+    if (entry != nullptr && !entry->is_live(now)) {
+      raw::poke(mark_at(bucket, way), hash.mark());
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+// Holds every bucket in which a flow's entry may lie.
+class FlowLock {
+ public:
+  FlowLock(Host& host, Hash hash)
+      : host_(host),
+        hash_(hash),
+        held_(home_.take(host, home()) &&
+              (!home_.bucket()->has_spilled() || spare_.take(host, spare()))) {}
+
+  [[nodiscard]] bool held() const { return held_; }
+
+  Entry* take_free_entry(bool may_spill, Instant now) {
+    Entry* entry = take_free_way(host_, *home_.bucket(), home(), hash_, now);
+    if (entry != nullptr || !may_spill || !spare_.take(host_, spare())) {
+      return entry;
+    }
+    raw::poke(home_.bucket()->turn, home_.bucket()->turn | Bucket::kHasSpilled);
+    return take_free_way(host_, *spare_.bucket(), spare(), hash_, now);
   }
 
  private:
+  [[nodiscard]] uint32_t home() const { return hash_.among(host_.shared.home_buckets); }
+  [[nodiscard]] uint32_t spare() const { return spare_bucket(host_.shared, hash_); }
+
   Host& host_;
   Hash hash_;
-  uint32_t index_;
-  uint64_t turn_ = 0;
-  Bucket* bucket_ = nullptr;
+  BucketLock home_;
+  BucketLock spare_;
+  bool held_;
 };
 
 template <typename Wanted>

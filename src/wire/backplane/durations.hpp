@@ -24,21 +24,26 @@ inline bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t s
 // Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
 // and a client that has backed off so far has few tries left.
 inline constexpr Duration kOldestSyn = 5s;
+// Every tap must have stored the watch within this. A tap waits as long before it lists its entries
+// for a wiped one, so it has every watch that the other had stored.
+inline constexpr Duration kWatchSpread = 2 * kSilence;
 // A relay waits so long for the offer, and a gate for the first claim.
 inline constexpr Duration kOfferTimeout = 4s;
 inline constexpr Duration kClaimWindow = 5s;
 // A relay that reads the answer later than this asks again: the grant may have died with its gate,
 // and to use it would end a flow that has gone on as plain.
 inline constexpr Duration kStaleGrant = 1s;
-// At the gate. Any other tap keeps a watch until it hears how that ended, for kOwnLease at most.
+// At the gate. Any other tap keeps a watch until it hears how that ended, until kLongLinger.
 inline constexpr Duration kWatchLease = 10s;
 inline constexpr Duration kInquiryInterval = 250ms;
 // A released watch stops a late Watch for longer than any request stays in flight.
 inline constexpr Duration kTombstone = 2s;
 
-// Owned flows. A tap forgets one this long after the last Claim or Own.
+// Owned flows. A tap keeps one for this long after the last Claim or Own, and until kLongLinger.
 inline constexpr Duration kOwnLease = 120s;
 inline constexpr Duration kOwnRenewal = 40s;
+// An owner gives up a flow of this age if a tap has missed a whole renewal.
+inline constexpr Duration kOldestUnrenewed = 140s;
 // An owner gives up its flows at a gate that has been silent for so long.
 inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
@@ -72,13 +77,8 @@ inline constexpr Duration kSequenceWrap = 274s;
 
 // A tap that starts empty. Once it hears anyone, it listens for so long to learn who is alive.
 inline constexpr Duration kRollCall = 3 * kSilence;
-// It waits so long for a silent tap, which may be the only one that knows of some flow.
-inline constexpr Duration kLongRollCall = 5s;
-// And so long if every tap that it hears has just started too.
-inline constexpr Duration kLongestRollCall = 30s;
-// While few taps are sound, they send relays copies of their entries this often, since
-// relays die too.
-inline constexpr Duration kCustodyInterval = 500ms;
+// It keeps its link down for so long at most for a node that is missing.
+inline constexpr Duration kLongestDarkness = 30s;
 
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");
@@ -96,7 +96,8 @@ static_assert(kTimeWait <= kLinger, "an entry outlasts its owner's TIME-WAIT");
 static_assert(kOwnLease < kLongestBackoff && kLongestBackoff < kLongLinger &&
                   kLongLinger < kSequenceWrap,
               "an entry outlasts a pause of either end, but not its sequence numbers");
-static_assert(kSilence < kRollCall && kRollCall < kLongRollCall && kLongRollCall < kLongestRollCall,
-              "a wiped tap hears every live peer before it forwards");
+static_assert(kOldestUnrenewed + 2 * kOwnRenewal < kLongLinger,
+              "a flow ends well before a tap that is not told of it forgets it, or stops waiting");
+static_assert(kSilence < kRollCall, "a wiped tap hears every live peer before it forwards");
 
 }  // namespace refract::backplane

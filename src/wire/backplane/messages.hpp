@@ -150,27 +150,34 @@ struct DecoyPath {
 
 enum class Status : uint8_t {
   kOk,
-  kUnknown,  // No entry for this connection, or it has been released, or this is not its gate.
-  kTaken,    // Another relay watches the flow, or holds this epoch or a later one.
-  kFull,     // No room for an entry now.
-  kMoved,    // The count of decoy packets differs.
-  kOwned,    // A Release at epoch 0 came after the claim had won. The decoy stays silenced.
+  kUnknown,   // No entry for this connection, or it has been released, or this is not its gate.
+  kTaken,     // Another relay watches the flow, or holds this epoch or a later one.
+  kFull,      // No room for an entry now.
+  kMoved,     // The count of decoy packets differs.
+  kOwned,     // A Release at epoch 0 came after the claim had won. The decoy stays silenced.
+  kOutdated,  // The relay and the tap have different rosters, so the flow may lack a tap's watch.
 };
 
 // Every shard and every tap's daemon pings every tap, most of them only in turn.
 struct Ping {
   static constexpr Kind kKind = Kind::kPing;
+  // In `memory`. No flow that the sender has lost, or has yet to learn of, can still be alive.
+  static constexpr uint8_t kWhole = 1;
+  // The sender, a shard, has heard a tap that was ready. So this is not the station's first start.
+  static constexpr uint8_t kHasServed = 2;
 
   uint64_t boot = 0;
   uint64_t floor = 0;  // the highest counter that the sender has accepted from the receiver
-  // The receiver's boot, once it has acknowledged every flow that the sender knows.
+  // The receiver's boot plus its generation, once it has acknowledged every flow that the sender
+  // knows.
   uint64_t caught_up = 0;
   uint32_t round_trip_us = 0;
   uint32_t load = 0;      // only compared with other shards'
   uint8_t accepting = 0;  // new tunnels
   uint8_t lossy = 0;      // so the tap's daemon should send what a handoff needs a second time
   uint8_t unheard = 0;    // the receiver is silent, and so is sent no notices
-  ByteArray<3> unused{};
+  uint8_t memory = 0;
+  uint16_t roster = 0;  // config/route_groups.hpp
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
 };
@@ -181,8 +188,10 @@ struct Pong {
   uint64_t boot = 0;
   uint64_t floor = 0;
   Instant echo;       // the ping's time
-  uint8_t ready = 0;  // has caught up, and forwards
-  ByteArray<7> unused{};
+  uint8_t ready = 0;  // knows every live flow that could cross it
+  ByteArray<3> unused{};
+  // Rises when its clients change, and asks to be told of all flows again.
+  uint32_t generation = 0;
 };
 
 // How long ago a connection began. Of two on the same ports, a tap keeps the younger.
@@ -305,7 +314,7 @@ struct Release {
   uint32_t unused = 0;
 };
 
-// A copy of an entry: for a tap that has started empty or may have missed it, or for custody.
+// A copy of an entry: for a tap that has started empty or may have missed it.
 struct Restore {
   static constexpr Kind kKind = Kind::kRestore;
 
@@ -341,7 +350,8 @@ struct Inquiry {
   uint16_t asked = 0;
   enum class Answer : uint16_t {
     kNothing,
-    kPlain,  // No claim has won, or can.
+    kPlain,   // No claim has won, or can.
+    kForgot,  // Nothing, but it may have started empty since the flow began.
   } answer{};
 };
 

@@ -1,0 +1,43 @@
+#include "config/route_groups.hpp"
+
+#include <algorithm>
+
+#include "crypto/key.hpp"
+
+namespace refract::config {
+namespace {
+
+bool carries_all_of(const Tap& tap, const Prefix& wanted) {
+  return tap.clients.empty() || std::ranges::any_of(tap.clients, [&](const Prefix& prefix) {
+           return prefix.bits <= wanted.bits && prefix.contains(wanted.address);
+         });
+}
+
+bool carries_a_prefix_of(const Tap& tap, const Tap& other) {
+  return std::ranges::any_of(other.clients,
+                             [&](const Prefix& prefix) { return carries_all_of(tap, prefix); });
+}
+
+}  // namespace
+
+bool covers(const Tap& tap, const Tap& other) {
+  return other.clients.empty() ? tap.clients.empty()
+                               : std::ranges::all_of(other.clients, [&](const Prefix& prefix) {
+                                   return carries_all_of(tap, prefix);
+                                 });
+}
+
+bool overlap(const Tap& a, const Tap& b) {
+  return a.clients.empty() || carries_a_prefix_of(a, b) || carries_a_prefix_of(b, a);
+}
+
+uint16_t roster_part(const Tap& tap) {
+  Writer text;
+  text.u16(tap.id);
+  for (const Prefix& prefix : tap.clients) {
+    text.bytes(prefix.address.bytes).u8(prefix.bits);
+  }
+  return Reader(crypto::derive({}, "roster", {text.take()})).u16();
+}
+
+}  // namespace refract::config

@@ -1,0 +1,195 @@
+// A tap is ready only when it knows every live flow that could cross it (rule D).
+
+#include "known_bug.hpp"
+#include "tap/fleet_fixture.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+class Readiness : public Fleet {
+ protected:
+  void reload_relays() {
+    for (auto& [id, relay] : relays) {
+      relay->list(fleet.taps, fleet);
+    }
+  }
+
+  void reload_taps() {
+    for (auto& [id, tap] : taps) {
+      tap->set_fleet(fleet);
+    }
+  }
+
+  void reload() {
+    reload_taps();
+    reload_relays();
+    run(2 * kRollCall);
+  }
+
+  void keep_taps(size_t count) {
+    fleet.taps.resize(count);
+    std::erase_if(taps, [&](const auto& tap) { return tap.first > count; });
+    reload();
+  }
+
+  void restart_relay(uint16_t id) {
+    relays[id] = std::make_unique<MockRelay>(id, fleet.taps, random.u64() | 1);
+    relays[id]->list(fleet.taps, fleet);
+  }
+
+  Status watch(uint16_t tap) {
+    ++flow.id.key.client.port;
+    tell(kFirstRelay, {tap}, Watch{flow.id});
+    return received(Kind::kWatchReply).at(0).as<WatchReply>().status;
+  }
+
+  const std::vector<Prefix> others_{Prefix::parse("203.0.113.0/24").value()};
+};
+
+TEST_F(Readiness, ATapThatIsGivenMoreClientsLearnsTheirFlowsAndForwardsMeanwhile) {
+  fleet.taps[2].clients = others_;
+  reload();
+  tell(kFirstRelay, {1, 2}, Own{.flow = flow.id, .gate = 9});
+  fleet.taps[2].clients = {};
+  taps[3]->set_fleet(fleet);
+  run(2 * kRollCall);
+  EXPECT_FALSE(taps[3]->ready()) << "the others still leave it out";
+  ++flow.id.key.client.port;
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  --flow.id.key.client.port;
+  reload();
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Readiness, ATapOfOtherClientsIsNoWitnessAndIsNotWaitedFor) {
+  fleet.taps[0].clients = fleet.taps[1].clients = others_;
+  fleet.taps[2].clients = {Prefix::parse("192.0.2.0/24").value()};
+  reload();
+  silent = {2, kFirstRelay};
+  wipe(3);
+  run(10s);
+  EXPECT_FALSE(taps[3]->ready());
+  silent = {2};
+  run(kRollCall);
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Readiness, ARelayThatHasMissedANewTapIsRefusedOnceThatRuns) {
+  keep_taps(2);
+  fleet = small_fleet();
+  reload_taps();
+  run(1s);
+  EXPECT_EQ(watch(1), Status::kOk) << "a tap that has never run holds nobody up";
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))) << "it has been given that watch";
+  EXPECT_EQ(watch(1), Status::kOutdated);
+  reload_relays();
+  run(kRollCall);
+  EXPECT_EQ(watch(1), Status::kOk);
+}
+
+TEST_F(Readiness, AStationsOnlyTapWaitsForASilentRelay) {
+  keep_taps(1);
+  silent = {kFirstRelay};
+  wipe(1);
+  run(1min);
+  EXPECT_FALSE(taps[1]->ready());
+  EXPECT_EQ(taps[1]->housekeeping_counts().awaited, kFirstRelay);
+  silent = {};
+  run(kRollCall);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(Readiness, WithNoWitnessTheFlowsOfADeadOrRestartedRelayAreWaitedOut) {
+  keep_taps(1);
+  for (const bool restarts : {true, false}) {
+    if (restarts) {
+      restart_relay(kFirstRelay);
+    } else {
+      silent = {kFirstRelay};
+    }
+    wipe(1);
+    run(1s);
+    EXPECT_EQ(taps[1]->housekeeping_counts().ends_darkness, restarts);
+    run(kLongestDarkness);
+    EXPECT_TRUE(taps[1]->housekeeping_counts().ends_darkness);
+    run(kLongLinger - kLongestDarkness - 2s);
+    EXPECT_FALSE(taps[1]->ready());
+    run(2s);
+    EXPECT_TRUE(taps[1]->ready());
+  }
+}
+
+TEST_F(Readiness, AFlowOutlivesTheWipeOfEveryNodeAtOnce) {
+  keep_taps(1);
+  tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 9});
+  for (uint16_t i = 0; i < 3; ++i) {
+    restart_relay(kFirstRelay + i);
+  }
+  wipe(1);
+  run(2 * kRollCall);
+  KNOWN_BUG(3, { EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100))); });
+}
+
+TEST_F(Readiness, ATapThatHasNotCaughtUpIsNoWitness) {
+  tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 9});
+  silent = {2, kFirstRelay};
+  wipe(1);
+  wipe(3);
+  run(1min);
+  EXPECT_FALSE(taps[1]->ready() || taps[3]->ready());
+  silent = {kFirstRelay};
+  run(1s);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Readiness, AWitnessPassesOnAWatchThatWasStillOnItsWay) {
+  tell(kFirstRelay, {3}, Watch{flow.id});
+  silent = {kFirstRelay};
+  wipe(3);
+  run(kWatchSpread - kPingInterval);
+  tell(kFirstRelay, {1, 2}, Watch{flow.id});
+  run(kRollCall);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Readiness, TimeProvesNothingWhileATapAndARelayMayNotKnowOfThisOne) {
+  silent = {2, kFirstRelay};
+  wipe(1);
+  wipe(3);
+  run(kLongLinger + 1min);
+  EXPECT_FALSE(taps[3]->ready());
+}
+
+TEST_F(Readiness, ATapThatRestartsAmongFullTablesTakesEveryFlow) {
+  for (config::Tap& tap : fleet.taps) {
+    tap.max_flows = 100;
+    wipe(tap.id);
+  }
+  run(2 * kRollCall);
+  std::vector<FlowId> owned;
+  for (int i = 0; i < 2000; ++i) {
+    if (watch(1) == Status::kOk) {
+      tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 9});
+      owned.push_back(flow.id);
+    }
+  }
+  ASSERT_EQ(owned.size(), 8 * Bucket::kWays);
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_TRUE(taps[3]->ready());
+  ++flow.id.key.client.port;
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  for (const FlowId& id : owned) {
+    flow.id = id;
+    ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  }
+}
+
+}  // namespace
+}  // namespace refract::tap::test
