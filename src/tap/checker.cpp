@@ -156,16 +156,15 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
 }
 
 // A tunnel's flow goes to its shard, and to none while that may only be paused. Once it is gone
-// another takes the flow, and its greeting tells the client. No relay can greet a token.
+// or unlisted another takes the flow, and its greeting tells the client. No relay can greet a
+// token.
 Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
   if (verdict.home.relay != 0) {
     const uint32_t index = shared_.find_peer({verdict.home.relay, verdict.home.shard});
     Peer& home = shared_.peer(index);
-    if (index == Shared::kNoPeer || home.is_tap) {
-      return nullptr;
-    }
-    if (verdict.kind == crypto::Verdict::Kind::kToken || !is_gone(shared_, home, now)) {
-      return home.is_live(now) ? &home : nullptr;
+    const bool listed = index != Shared::kNoPeer && !home.is_tap;
+    if (verdict.kind == crypto::Verdict::Kind::kToken || (listed && !is_gone(shared_, home, now))) {
+      return listed && home.is_live(now) ? &home : nullptr;
     }
   }
   return choose_relay(shared_, Reader(crypto::derive(verdict.secret, "relay choice")).u64(), now);

@@ -111,11 +111,19 @@ TEST_F(Fleet, ATunnelsFlowGoesHomeOrNowhere) {
   EXPECT_EQ(received(Kind::kTagged).at(0).header.to.node, 12);
   silent = {12};
   run(kSilence);
-  for (const crypto::Home home : {crypto::Home{12}, {11, 1}, {2}, {99}}) {
-    say_hello(tag(home));
-  }
+  say_hello(tag({12}));
   run(1ms);
   EXPECT_THAT(received(Kind::kTagged), IsEmpty());
+}
+
+TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsNotListed) {
+  for (const crypto::Home home : {crypto::Home{11, 1}, {2}, {99}}) {
+    say_hello(tag(home));
+    run(1ms);
+    const auto tagged = received(Kind::kTagged);
+    ASSERT_EQ(tagged.size(), 1);
+    EXPECT_GE(tagged[0].header.to.node, 11);
+  }
 }
 
 TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
