@@ -3,11 +3,9 @@
 //
 //   UNIX_TIME ADDRESS join NUMBER      starts the user's client
 //   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
-//   UNIX_TIME ADDRESS insist NUMBER    the same, and once more if that fails
 //   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
 //
-// Each load ends with a line of JSON. A first try that is repeated is of the kind `retried`, and
-// any other load through the client is a `page`.
+// Each load ends with a line of JSON.
 
 #include <fstream>
 #include <iostream>
@@ -58,7 +56,6 @@ class Crowd {
     std::string kind;
     uint64_t page;
     double start;
-    bool may_retry;
   };
   struct Visit {
     std::optional<Load> load;
@@ -82,7 +79,7 @@ class Crowd {
     std::string verb;
     uint64_t number = 0;
     if (!(std::istringstream(line) >> at >> address >> verb >> number) ||
-        (verb != "join" && verb != "page" && verb != "insist" && verb != "direct")) {
+        (verb != "join" && verb != "page" && verb != "direct")) {
       throw Error("'{}' is not an order", line);
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
@@ -90,7 +87,7 @@ class Crowd {
         users_.try_emplace(user, memory_, kernel_, user);
       } else {
         load(verb == "direct" ? direct_dial(user) : std::bind_front(&User::dial, &users_.at(user)),
-             {verb == "direct" ? verb : "page", number, at, verb == "insist"});
+             {verb, number, at});
       }
     });
   }
@@ -107,8 +104,7 @@ class Crowd {
     const auto visit = visits_.emplace(visits_.end());
     const auto report = [=, this, &timeline](std::string_view error) {
       const double seconds = kernel_.calendar(timeline.now()) - order.start;
-      const bool retries = order.may_retry && !error.empty() && seconds < settings_.patience / 2;
-      const nlohmann::json line{{"kind", retries ? "retried" : order.kind},
+      const nlohmann::json line{{"kind", order.kind},
                                 {"page", order.page},
                                 {"start", order.start},
                                 {"seconds", seconds},
@@ -116,12 +112,7 @@ class Crowd {
                                 {"error", error}};
       std::cout << line << '\n' << std::flush;
       visit->alarm->set(kNever);
-      timeline.after({}, [=, this] {
-        visits_.erase(visit);
-        if (retries) {
-          load(dial, {order.kind, order.page, order.start, false});
-        }
-      });
+      timeline.after({}, [=, this] { visits_.erase(visit); });
     };
     visit->alarm.emplace(timeline, [report] { report("timed out"); });
     visit->alarm->set(kernel_.at_calendar(order.start + settings_.patience));

@@ -67,13 +67,11 @@ def crowd(trial: Trial) -> list[Figure]:
 
 
 def kill(trial: Trial) -> list[Figure]:
-    """One relay in eight dies while users browse, and stays dead. A failed page is loaded again."""
+    """One relay in eight dies while users browse, and stays dead."""
     direct = _direct_pages(trial)
     halfway = statistics.mean(trial.args.reading) * trial.args.pages / 2
     for relay in trial.lab.plan.relays[::8]:
         threading.Timer(halfway, faults.kill, (trial.lab, relay)).start()
-    ours = _proxied_pages(trial, "--reloads", 1)
+    ours = _proxied_pages(trial)
     return [_load_time("with a relay killed, p99", ours, direct, 0.99, 5),
-            _failed("with a relay killed, failed", ours, direct, None),
-            Figure("with a relay killed, reloaded", sum(line["reloads"] for line in lines(ours)),
-                   f"of {len(lines(ours))}")]
+            _failed("with a relay killed, failed", ours, direct, None)]

@@ -74,9 +74,13 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
     if (event.kind == tunnel::Event::Kind::kOpened) {
       tunnel_ = tunnel;
       far_id_ = event.stream;
-      connected_ = world_.now() + kOriginRoundTrip;
+      world_.agenda.at(world_.now() + kOriginRoundTrip, [weak = weak_from_this()] {
+        if (const auto self = weak.lock()) {
+          self->tunnel_->confirm(self->far_id_);
+        }
+      });
     }
-    arrived_up(drain(*tunnel, far_id_));
+    arrived_up(drain(*tunnel, event.stream));
   }
 
  private:
@@ -98,8 +102,7 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   }
 
   void next_round() {
-    const Instant at = std::max(world_.now(), connected_) + kOriginRoundTrip;
-    world_.agenda.at(at, [weak = weak_from_this()] {
+    world_.agenda.at(world_.now() + kOriginRoundTrip, [weak = weak_from_this()] {
       if (const auto self = weak.lock()) {
         self->deliver_round();
       }
@@ -120,7 +123,6 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
   client::StreamId id_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   tunnel::StreamId far_id_ = 0;
-  Instant connected_;
   size_t unsent_up_ = 0;
   size_t unsent_down_ = 0;
   size_t window_ = 14'400;
@@ -131,17 +133,6 @@ class Proxied : public Connection, public std::enable_shared_from_this<Proxied> 
 void Connection::ask(size_t request, size_t answer, std::function<void()> done) {
   asked_.push_back({request, answer, std::move(done)});
   send_up(request);
-}
-
-void Connection::await_proxy(std::function<void()> then) {
-  accepted_ = std::move(then);
-  ask(1, 1, [this] { accept(); });
-}
-
-void Connection::accept() {
-  if (accepted_) {
-    std::exchange(accepted_, nullptr)();
-  }
 }
 
 void Connection::push(size_t bytes, std::function<void()> done) {
@@ -179,12 +170,9 @@ Dialer direct(World& world, Duration round_trip, crypto::Random& random) {
 // The relay's side finds a connection by its destination's port.
 Dialer proxied(World& world) {
   const auto dialled = std::make_shared<std::vector<std::weak_ptr<Proxied>>>();
+  world.connects_at_once = false;
   world.application = [dialled](const client::Event& event) {
-    const auto connection = dialled->at(event.stream - 1).lock();
-    if (event.kind == client::Event::Kind::kOverdue) {
-      connection->accept();
-    }
-    connection->serve_user();
+    dialled->at(event.stream - 1).lock()->serve_user();
   };
   world.destination = [dialled](const auto& tunnel, const tunnel::Event& event) {
     if (const auto connection = dialled->at(tunnel->destination(event.stream).port - 1).lock()) {

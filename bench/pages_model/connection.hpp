@@ -16,9 +16,6 @@ class Connection {
   // `done` is not called if the connection fails.
   void ask(size_t request, size_t answer, std::function<void()> done);
   void push(size_t bytes, std::function<void()> done);
-  // For a program that writes only once the proxy has answered: after one exchange, or at accept().
-  void await_proxy(std::function<void()> then);
-  void accept();
 
  protected:
   virtual void send_up(size_t bytes) = 0;
@@ -35,7 +32,6 @@ class Connection {
 
   std::deque<Exchange> asked_;
   std::deque<Exchange> answered_;
-  std::function<void()> accepted_;
 };
 
 // A connection ends when it is dropped.

@@ -235,7 +235,7 @@ User::Lines User::chat(web::Dice dice) {
 
 std::shared_ptr<Connection> User::call(size_t up, size_t down, const std::function<void()>& done) {
   auto connection = dial_(web::kOrigin);
-  connection->await_proxy([=, &self = *connection] { self.ask(up, down, done); });
+  connection->ask(up, down, done);
   return connection;
 }
 

@@ -101,7 +101,7 @@ def _be_a_crowd(lab: Lab, users: list[int], load: Load, start: float) -> None:
     people.order("join", joins + newcomers)
     people.order("direct", joins)
     people.order("page", newcomers)
-    people.order("insist", zip(cycle(regulars), _arrivals(load, load.rates, draw)))
+    people.order("page", zip(cycle(regulars), _arrivals(load, load.rates, draw)))
     _sleep_until(start + load.seconds + crowds.PATIENCE_SECONDS + 1)
     people.loads("page")
     lab.stop(origin, "streams", grace=streams.GRACE_SECONDS + streams.PATIENCE_SECONDS)

@@ -1,8 +1,6 @@
 """What the crowds got and what it cost, for each phase of a run."""
 
-import math
 from collections import Counter
-from dataclasses import replace
 from pathlib import Path
 from statistics import mean
 
@@ -72,12 +70,7 @@ class Phases:
                           for kind in ("relay", "tap", "crowd")}
         loads = crowds.read_loads(results.rglob("abroad.crowd*.log"))
         self._direct = {load.page: load.seconds for load in loads if load.kind == "direct"}
-        self._retried = [load for load in loads if load.kind == "retried"]
-        crash = min((fault.start_ns / 1e9 for fault in faults
-                     if fault.crashes and fault.host.startswith("relay")), default=math.inf)
-        failed = {(load.page, load.start): load.error for load in self._retried if load.end < crash}
-        pages = [replace(load, error=failed.get((load.page, load.start), load.error))
-                 for load in loads if load.kind == "page"]
+        pages = [load for load in loads if load.kind == "page"]
         self._pages = [load for load in pages if load.page in self._direct]
         self._newcomers = [load for load in pages if load.page not in self._direct]
         self._first = min(load.start for load in self._pages)
@@ -86,13 +79,13 @@ class Phases:
 
     def _row(self, since: float, until: float) -> dict[str, float]:
         length = until - since
-        begun, retried, new = ([load for load in loads if since <= load.start < until]
-                               for loads in (self._pages, self._retried, self._newcomers))
+        begun, new = ([load for load in loads if since <= load.start < until]
+                      for loads in (self._pages, self._newcomers))
         ended = [load for load in self._pages if since <= load.end < until and not load.error]
         row = {"from s": since - self._first, "offered": len(begun) / length,
                "pages/s": len(ended) / length,
                "Gbit/s": sum(load.bytes for load in ended) * 8e-9 / length,
-               "retried": len(retried), "failed": sum(bool(load.error) for load in begun),
+               "failed": sum(bool(load.error) for load in begun),
                "new/s": len(new) / length, "served": sum(not load.error for load in new) / length}
         for name, share in (("median", 0.5), ("p99", 0.99)):
             row[name] = quantile([load.wait for load in begun], share)

@@ -87,7 +87,6 @@ void add_user_commands(CLI::App& app) {
   command->add_option("--seconds", options.seconds, "Start no page after this long");
   command->add_option("--pages", options.pages, "Stop after this many");
   command->add_option("--reading", options.reading, "Least and most seconds between pages");
-  command->add_option("--reloads", options.reloads, "Of a page that fails, within its time");
 
   add("download", "Download one file", download)->add_option("--bytes", options.bytes);
   add("upload", "Upload one file", upload)->add_option("--bytes", options.bytes);

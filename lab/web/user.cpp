@@ -39,19 +39,14 @@ void browse(const UserOptions& options) {
   for (size_t index = 0; index < options.pages; ++index) {
     const Plan page = draw_page(options.seed, dice);
     const Instant began = now();
-    for (size_t reloads = 0;; ++reloads) {
+    {
       Browser browser(options.browser);
       const Outcome outcome = browser.play(page);
-      if (!outcome.error.empty() && reloads < options.reloads) {
-        continue;
-      }
       report(outcome, began,
              {{"kind", "page"},
               {"user", options.user},
               {"index", index},
-              {"reloads", reloads},
               {"connections", browser.connections().size()}});
-      break;
     }
     const Instant next = now() + dice.seconds(options.reading.first, options.reading.second);
     if (next >= end || index + 1 == options.pages) {

@@ -15,7 +15,6 @@ struct UserOptions {
   double seconds = 60;
   size_t pages = SIZE_MAX;
   std::pair<double, double> reading = {5, 60};
-  size_t reloads = 0;  // Of a page that has failed.
   double interval = 5;
   size_t bytes = 10'000'000;
   double bits_per_second = 1.5e6;

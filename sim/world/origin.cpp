@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRoundTrip = 20ms;
 // A client may give a stream to a relay that it has not yet found to be dead.
 constexpr Duration kUnnoticed = 10s;
+// A client refuses a stream for which it has found no tunnel in 10 s.
+constexpr Duration kLongestSearch = 11s;
 
 uint8_t byte_of(const Transfer& transfer, size_t offset) {
   return static_cast<uint8_t>((transfer.number + 1) * (offset + 1) * 0x9e3779b1 >> 24);
@@ -54,6 +56,9 @@ class Origin::Socket : public relay::Socket {
   size_t write(ByteView data) override {
     data = data.first(std::min(data.size(), room_));
     room_ -= data.size();
+    if (!data.empty() && !std::exchange(carries_, true)) {
+      origin_.begin(transfer_, relay_);
+    }
     origin_.consume(transfer_, transfer_.up, data);
     if (origin_.world_.scenario.plant == Plant::kRepeatedUpload) {
       origin_.consume(transfer_, transfer_.up, data);
@@ -67,7 +72,7 @@ class Origin::Socket : public relay::Socket {
 
  private:
   void judge_clean_end() {
-    if (!transfer_.up.whole()) {
+    if (!carries_ || !transfer_.up.whole()) {
       origin_.violation("P2 the destination saw a cut stream end cleanly", transfer_);
     }
   }
@@ -83,7 +88,7 @@ class Origin::Socket : public relay::Socket {
     waiting_ = false;
     room_ = 1 + dice.below(32'000);
     state_ = State::kOpen;
-    if (transfer_.up.whole()) {
+    if (carries_ && transfer_.up.whole()) {
       const size_t left = transfer_.down.size - transfer_.down.sent;
       available_ = std::min<size_t>(left, available_ + 1 + dice.below(64'000));
       at_end_ = available_ == left && !transfer_.doomed;
@@ -106,6 +111,8 @@ class Origin::Socket : public relay::Socket {
   size_t room_ = 0;
   size_t available_ = 0;
   bool waiting_ = false;
+  // A stream that moves to another relay leaves a connection behind that gets no byte.
+  bool carries_ = false;
   bool at_end_ = false;
   bool ended_ = false;
   bool broken_ = false;
@@ -124,10 +131,17 @@ Transfer& Origin::plan(unsigned user) {
 std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
-  if (std::exchange(transfer.relay, &relay) != nullptr) {
-    violation("P2 a stream reached its destination twice", transfer);
+  if (transfer.up.arrived == 0) {
+    transfer.relay = &relay;
   }
   return std::make_unique<Socket>(*this, transfer, relay, listener);
+}
+
+void Origin::begin(Transfer& transfer, const RelayNode& relay) {
+  if (transfer.up.arrived > 0) {
+    violation("P2 a stream reached its destination twice", transfer);
+  }
+  transfer.relay = &relay;
 }
 
 void Origin::produce(const Transfer& transfer, Transfer::Direction& direction, MutableBytes room) {
@@ -156,7 +170,7 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
     world_.judge.count("streams: whole");
   } else if (transfer.doomed && transfer.up.whole()) {
     world_.judge.count("streams: reset by the destination");
-  } else if (transfer.up.sent == 0) {
+  } else if (transfer.up.sent == 0 && world_.now() - transfer.opened < kLongestSearch) {
     world_.judge.count("streams: found no tunnel");
     if (world_.scenario.faults.empty()) {
       violation("P4 a stream found no tunnel, with no fault", transfer);

@@ -48,6 +48,7 @@ class Origin {
  private:
   class Socket;
 
+  void begin(Transfer& transfer, const RelayNode& relay);
   [[nodiscard]] bool excused(const Transfer& transfer) const;
   void violation(const std::string& kind, const Transfer& transfer);
 

@@ -47,7 +47,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
       errands_.handle_message(*session, *message, now);
     }
     if (session->tunnel->broken()) {
-      sessions_.lose(*session);
+      sessions_.lose(*session, now);
     }
     if (streams_.any_waiting()) {
       streams_.place_waiting(sessions_.current(), now);
@@ -111,7 +111,6 @@ void Client::handle_closed(SocketId socket, Instant now) {
 
 void Client::handle_network_change(Instant now) {
   decoys_.search_anew();
-  sessions_.handle_network_change(now);
   diagnosis_.handle_network_change();
   planner_.seek_by(now);
   planner_.replan_by(now);
@@ -156,7 +155,7 @@ StreamId Client::open(const tunnel::Destination& destination, Instant now) {
     streams_.fail_all(tunnel::Ending::kOverLimit);
     return id;
   }
-  // Bytes that are sent early to a relay that has forgotten the tunnel cost their stream.
+  // A tunnel that has been idle for too long would only cost the stream time.
   sessions_.review(now);
   streams_.place_waiting(sessions_.current(), now);
   planner_.replan_by(now + 1ms);

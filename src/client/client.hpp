@@ -47,7 +47,8 @@ class Client : private Flow::Listener {
     return std::min(planner_.next_timer(), flows_.next_timer());
   }
 
-  // Streams, as in tunnel::Tunnel. Every open() needs its close().
+  // Streams, as in tunnel::Tunnel, but nothing is written before kReady. Every open() needs its
+  // close().
   StreamId open(const tunnel::Destination& destination, Instant now);
   size_t writable(StreamId id) { return streams_.writable(id); }
   void write(StreamId id, ByteView bytes, Instant now);

@@ -36,7 +36,6 @@ struct Session {
   [[nodiscard]] bool is_proved() const { return tunnel->last_heard() >= greeted; }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
-  [[nodiscard]] bool has_movable_streams() const { return tunnel->can_withdraw(); }
 
   static constexpr tunnel::Limits kLimits{.send_budget = 8 << 20, .receive_budget = 16 << 20};
 

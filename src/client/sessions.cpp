@@ -43,8 +43,7 @@ std::shared_ptr<Session> Sessions::current() const {
 }
 
 bool Sessions::wants_another(Instant now) const {
-  return streams_.any_waiting() || now < seek_until_ ||
-         std::ranges::any_of(sessions_, &Session::has_movable_streams);
+  return now < seek_until_ || streams_.any_unanswered();
 }
 
 void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now) {
@@ -58,7 +57,6 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
   }
   decoys_.pardon();
   session->demand = DemandModel(history_);
-  session->tunnel->trust_until(kNever);
   if (std::ranges::any_of(sessions_, &Session::seems_dead)) {
     session->hurries_until = now + kHaste;
   }
@@ -72,7 +70,6 @@ void Sessions::handle_word(const Flow& flow, Instant now) {
       back_off_.refused(kFalseAlarm, std::min(now, session.doubted + kLastWords));
     }
     session.doubted = kNever;
-    session.tunnel->trust_until(kNever);
   }
 }
 
@@ -104,7 +101,6 @@ void Sessions::doubt(Session& session, Instant now) {
   if (session.doubted == kNever && !session.lost) {
     session.doubted = now;
     session.last_started = {};
-    session.tunnel->trust_until(now);
     if (!session.streams.empty()) {
       seek_until_ = now + kSeekInDoubt;
     }
@@ -141,29 +137,24 @@ void Sessions::review(Instant now) {
   if (preferred) {
     seek_until_ = now;
   }
-  if (preferred && sessions_.size() > 1 && now - preferred->last_heard() < kLongestSilence) {
-    streams_.move_unsent(preferred, now);
-  }
   for (const auto& session : sessions_) {
+    if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
+      streams_.recall(*session, now);
+    }
     wake_decoys_if_mute(*session, now);
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
     if (unused || session->forgotten || given_up(*session, now)) {
-      lose(*session);
+      lose(*session, now);
     }
   }
   std::erase_if(sessions_, &Session::lost);
 }
 
-void Sessions::handle_network_change(Instant now) {
-  for (const auto& session : sessions_) {
-    session->tunnel->trust_until(now);
-  }
-}
-
-void Sessions::lose(Session& session) {
+void Sessions::lose(Session& session, Instant now) {
   if (!std::exchange(session.lost, true)) {
+    streams_.recall(session, now);
     streams_.fail_all(session);
   }
 }

@@ -31,10 +31,7 @@ class Sessions {
   // A decoy that has worked has answered a tunnel's flow itself.
   void handle_refusal(const Flow& flow, Instant now);
 
-  // Nothing is sent early until each relay has been heard again.
-  void handle_network_change(Instant now);
-
-  void lose(Session& session);
+  void lose(Session& session, Instant now);
   void review(Instant now);
 
  private:

@@ -8,7 +8,7 @@ constexpr Duration kLongestWait = 10s;
 Event::Kind translate(tunnel::Event::Kind kind) {
   switch (kind) {
     case tunnel::Event::Kind::kConfirmed:
-      return Event::Kind::kConfirmed;
+      return Event::Kind::kReady;
     case tunnel::Event::Kind::kWritable:
       return Event::Kind::kWritable;
     default:
@@ -20,7 +20,7 @@ Event::Kind translate(tunnel::Event::Kind kind) {
 
 StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = next_++;
-  streams_[id] = {destination, now};
+  streams_[id] = {destination, now, now};
   if (!destination.valid()) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
@@ -39,9 +39,6 @@ void Streams::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::St
   }
   to->streams[within] = id;
   to->demand.opened_stream(stream.destination.host, *to->tunnel, now);
-  if (now < to->hurries_until) {
-    events_.push_back({Event::Kind::kOverdue, id});
-  }
 }
 
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
@@ -50,7 +47,7 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
     Stream& stream = streams_.at(id);
     if (session && !session->tunnel->has_room()) {
       full_at_ = now;
-      if (now - std::max(stream.opened, placed_at_) < kLongestStall) {
+      if (now - std::max(stream.queued, placed_at_) < kLongestStall) {
         return;
       }
       fail(id, tunnel::Ending::kOverLimit);
@@ -59,9 +56,8 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
     stream.opened = std::max(stream.opened, full_at_);
     if (session && !session->tunnel->is_congested()) {
       placed_at_ = now;
-      events_.push_back({Event::Kind::kReady, id});
       assign(id, session, *session->tunnel->open(stream.destination), now);
-    } else if (now - stream.opened >= kLongestWait) {
+    } else if (now - std::max(stream.opened, stream.queued) >= kLongestWait) {
       fail(id, tunnel::Ending::kTunnelLost);
     } else {
       return;
@@ -72,32 +68,28 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
 void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
-    if (stream.session && !stream.confirmed && !stream.failure &&
-        now - stream.opened > kLongestStall) {
+    if (stream.session && !stream.ready && !stream.failure && now - stream.opened > kLongestStall) {
       fail(id, tunnel::Ending::kTunnelLost);
     }
   }
 }
 
-// A stream that a doubted relay has never heard of can start afresh, and nothing is sent twice.
-void Streams::move_unsent(const std::shared_ptr<Session>& to, Instant now) {
-  for (auto& [id, stream] : streams_) {
-    if (!stream.session || stream.session->takes_streams() || !to->tunnel->has_room()) {
-      continue;
+// Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
+// and no byte twice.
+void Streams::recall(Session& session, Instant now) {
+  std::vector<StreamId> recalled;
+  absl::erase_if(session.streams, [&](const auto& entry) {
+    Stream& stream = streams_.at(entry.second);
+    if (stream.ready || ending(entry.second) || now - stream.opened >= kLongestStall) {
+      return false;
     }
-    const auto written =
-        stream.failure ? std::nullopt : stream.session->tunnel->withdraw(stream.id);
-    if (!written) {
-      continue;
-    }
-    stream.session->streams.erase(stream.id);
-    assign(id, to, *to->tunnel->open(stream.destination), now);
-    to->tunnel->write(stream.id, *written);
-    if (stream.finished) {
-      to->tunnel->finish(stream.id);
-    }
-    events_.push_back({Event::Kind::kWritable, id});
-  }
+    session.tunnel->close(stream.id, tunnel::Ending::kReset);
+    stream.session = nullptr;
+    stream.queued = now;
+    recalled.push_back(entry.second);
+    return true;
+  });
+  waiting_.insert(waiting_.begin(), recalled.begin(), recalled.end());
 }
 
 void Streams::fail(StreamId id, tunnel::Ending ending) {
@@ -120,6 +112,11 @@ void Streams::fail_all(tunnel::Ending ending) {
   }
 }
 
+bool Streams::any_unanswered() const {
+  return std::ranges::any_of(
+      streams_, [](const auto& entry) { return !entry.second.ready && !entry.second.failure; });
+}
+
 bool Streams::any_talking(const Session* session) const {
   return std::ranges::any_of(streams_, [&](const auto& entry) {
     return entry.second.session.get() == session && entry.second.talking();
@@ -128,7 +125,7 @@ bool Streams::any_talking(const Session* session) const {
 
 size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
-  return stream.session ? stream.session->tunnel->writable(stream.id) : 0;
+  return stream.ready ? stream.session->tunnel->writable(stream.id) : 0;
 }
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
@@ -188,7 +185,7 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
 void Streams::collect_events(Session& session) {
   while (const auto event = session.tunnel->poll_event()) {
     const StreamId id = session.streams.at(event->stream);
-    streams_.at(id).confirmed |= event->kind != tunnel::Event::Kind::kWritable;
+    streams_.at(id).ready |= event->kind == tunnel::Event::Kind::kConfirmed;
     events_.push_back({translate(event->kind), id});
   }
 }

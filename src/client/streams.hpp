@@ -7,13 +7,9 @@ namespace refract::client {
 
 struct Event {
   enum class Kind : uint8_t {
-    // A tunnel carries the stream, which can now be written to.
+    // The relay has reached the destination, and the stream can now be written to.
     kReady,
-    // A crash has kept it waiting. Its program had better not wait for kConfirmed too.
-    kOverdue,
-    // The relay has reached the destination.
-    kConfirmed,
-    // peek() or ending() has something new. A stream that finds no tunnel gets only this.
+    // peek() or ending() has something new. A stream that is refused gets only this.
     kReadable,
     kWritable,
   };
@@ -22,7 +18,8 @@ struct Event {
   StreamId stream = 0;
 };
 
-// Applications' streams: each waits for a tunnel, and then lives and dies with it.
+// Applications' streams. Each waits for a tunnel, and may move to another until a relay has reached
+// its destination. Only then does it carry bytes, and it lives and dies with that tunnel.
 class Streams {
  public:
   // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
@@ -44,13 +41,15 @@ class Streams {
 
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
-  void move_unsent(const std::shared_ptr<Session>& to, Instant now);
+  // Has that tunnel's streams that are not yet ready wait for another.
+  void recall(Session& session, Instant now);
   void fail_unanswered(Instant now);
   void fail_all(const Session& session);
   void fail_all(tunnel::Ending ending);
   void collect_events(Session& session);
 
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
+  [[nodiscard]] bool any_unanswered() const;
   // Whether one of that tunnel's has more to say or to hear. Null stands for those that wait.
   [[nodiscard]] bool any_talking(const Session* session) const;
 
@@ -59,10 +58,12 @@ class Streams {
     tunnel::Destination destination;
     // Not counting its wait for room in a full tunnel.
     Instant opened;
+    // When it last began to wait for a tunnel.
+    Instant queued;
     // Null while it waits for a tunnel.
     std::shared_ptr<Session> session;
     tunnel::StreamId id = 0;
-    bool confirmed = false;
+    bool ready = false;
     bool finished = false;
     // Written since anything was last read. Nothing before the first read.
     std::optional<uint64_t> unanswered;

@@ -134,9 +134,7 @@ uint16_t Lane::length_mask(uint64_t end) const {
 
 // The nonce is that of the record's last byte, at which no record starts.
 void Lane::seal_early(uint64_t end, MutableBytes body, Instant now) {
-  // The relay may be dead, and a stream that has been sent cannot move to another.
-  if (!tunnel_ || body.size() <= kEarlyOverhead ||
-      (tunnel_->can_withdraw() && now >= tunnel_->trusted_until())) {
+  if (!tunnel_ || body.size() <= kEarlyOverhead) {
     return;
   }
   const MutableBytes frames = body.first(body.size() - kEarlyOverhead);

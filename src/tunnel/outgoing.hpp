@@ -48,6 +48,9 @@ class Outgoing {
   [[nodiscard]] size_t sendable() const {
     return abandoned_ ? 0 : std::min(written_, credit_) - sent_;
   }
+  // Held bytes that credit does not cover, and credit that no byte has used.
+  [[nodiscard]] size_t uncovered() const { return unsent() - sendable(); }
+  [[nodiscard]] size_t spare_credit() const { return credit_ - std::min(credit_, written_); }
   [[nodiscard]] uint64_t first_unacknowledged(uint64_t from) const {
     return acknowledged_.first_missing(from);
   }

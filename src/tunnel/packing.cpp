@@ -138,10 +138,7 @@ bool Tunnel::put(Record& record, Frame& frame) {
   part.length = std::min<size_t>(frame.length, record.out.remaining() - header);
   part.write(record.out);
   ledger_.sent(record.flow, record.end, part, record.now);
-  Stream* stream = find(part.id);
-  if (stream != nullptr) {
-    stream->mentioned = true;
-  }
+  const Stream* stream = find(part.id);
   if (stream != nullptr && part.type == Frame::Type::kData) {
     const Outgoing& outgoing = stream->outgoing;
     outgoing.copy(part.offset, record.out.reserve(part.length));

@@ -73,6 +73,7 @@ size_t Tunnel::write(StreamId id, size_t most, StreamBuffer::Source source) {
 
 void Tunnel::note_written(StreamId id, Stream& stream, size_t count) {
   buffered_ += count;
+  recount(stream);
   unannounced_.insert(id);
   schedule(id, stream);
 }
@@ -116,30 +117,6 @@ void Tunnel::close(StreamId id, Ending ending) {
   stream.incoming.abandon();
   blocked_.erase(id);
   retire(id, stream);
-}
-
-std::optional<Bytes> Tunnel::withdraw(StreamId id) {
-  Stream& stream = at(id);
-  if (stream.mentioned) {
-    return std::nullopt;
-  }
-  const size_t header = encode(stream.destination).size();
-  Bytes written(stream.outgoing.written() - header);
-  stream.outgoing.copy(header, written);
-  buffered_ -= stream.outgoing.abandon();
-  due_.erase({Frame::Type::kExtent, id});
-  // The relay still learns that the id is spent, or its record of ids would keep a gap.
-  due_[{Frame::Type::kEnd, id}] = {.type = Frame::Type::kEnd, .ending = Ending::kReset, .id = id};
-  blocked_.erase(id);
-  unannounced_.erase(id);
-  streams_.erase(id);
-  return written;
-}
-
-bool Tunnel::can_withdraw() const {
-  return std::ranges::any_of(streams_, [](const auto& entry) {
-    return entry.first != kControlStream && !entry.second->mentioned;
-  });
 }
 
 std::optional<Event> Tunnel::poll_event() {
@@ -231,15 +208,24 @@ Tunnel::Stream& Tunnel::create(StreamId id) {
   return *streams_.emplace(id, std::make_unique<Stream>(role_)).first->second;
 }
 
-// A stream may hold as much of the budget as is left over, so one alone gets half of it.
+// A stream may hold as much of the budget as is left over, so one alone gets half of it. Bytes
+// beyond their credit stay for as long as their reader likes, so they share half of the budget in
+// the same way, and the rest is always there for bytes that can be sent.
 size_t Tunnel::room_for(const Stream& stream) const {
   if (stream.outgoing.abandoned()) {
     return 0;
   }
   const size_t held = stream.outgoing.held();
   const size_t left = minus(limits_.send_budget, buffered_);
-  const size_t room = std::max(minus(kAllowance, held), minus(left, held) / 2);
+  const size_t beyond = minus(minus(limits_.send_budget / 2, uncovered_), stream.uncovered) / 2;
+  const size_t shared = std::min(minus(left, held) / 2, stream.outgoing.spare_credit() + beyond);
+  const size_t room = std::max(minus(kAllowance, held), shared);
   return room < kAllowance / 4 ? 0 : room;
+}
+
+void Tunnel::recount(Stream& stream) {
+  uncovered_ -= std::exchange(stream.uncovered, stream.outgoing.uncovered());
+  uncovered_ += stream.uncovered;
 }
 
 void Tunnel::schedule(StreamId id, Stream& stream) {

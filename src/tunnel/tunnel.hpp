@@ -80,14 +80,6 @@ class Tunnel {
   // when both directions are complete.
   void close(StreamId id, Ending ending);
 
-  // At the client: closes a stream of which the relay cannot have heard, and returns what had been
-  // written to it. Nothing, and no effect, if any of it has been sent.
-  std::optional<Bytes> withdraw(StreamId id);
-  [[nodiscard]] bool can_withdraw() const;
-  // Until then the relay is taken to be alive, and such streams do not wait for a flow's proof.
-  void trust_until(Instant end) { trusted_until_ = end; }
-  [[nodiscard]] Instant trusted_until() const { return trusted_until_; }
-
   std::optional<Event> poll_event();
   // False if neither poll_event() nor poll_message() has anything, and the tunnel is not broken.
   [[nodiscard]] bool has_news() const { return !events_.empty() || has_control_bytes_ || broken_; }
@@ -122,6 +114,7 @@ class Tunnel {
 
   // Replaces Limits::send_budget for what streams write from now on.
   void set_send_budget(size_t bytes) { limits_.send_budget = bytes; }
+  void set_stream_limit(size_t count) { limits_.streams = count; }
   void set_receive_budget(size_t bytes) { limits_.receive_budget = bytes; }
   // Written and not yet acknowledged.
   [[nodiscard]] size_t buffered() const { return buffered_; }
@@ -184,8 +177,8 @@ class Tunnel {
     uint8_t heard = 0;
     uint8_t said = 0;
     uint8_t untold = 0;
-    // A frame about it has been put into a record.
-    bool mentioned = false;
+    // Its part of uncovered_.
+    size_t uncovered = 0;
     // It is in one of the two queues, and a kReadable for it is in events_.
     bool queued = false;
     bool signalled = false;
@@ -205,6 +198,7 @@ class Tunnel {
   [[nodiscard]] const Stream& at(StreamId id) const { return *streams_.at(id); }
   Stream& create(StreamId id);
   [[nodiscard]] size_t room_for(const Stream& stream) const;
+  void recount(Stream& stream);
   void schedule(StreamId id, Stream& stream);
   void grant(StreamId id, Stream& stream);
   void owe(const Frame& frame);
@@ -272,12 +266,13 @@ class Tunnel {
   // What is spent of the two budgets.
   size_t buffered_ = 0;
   size_t granted_ = 0;
+  // The part of buffered_ that waits for credit.
+  size_t uncovered_ = 0;
   Counters counters_;
   // Of the last expire().
   Instant now_{};
   Instant last_heard_{};
   Instant last_reached_{};
-  Instant trusted_until_{};
   bool has_control_bytes_ = false;
   bool broken_ = false;
 };

@@ -13,6 +13,7 @@ constexpr size_t kSlackPerStream = 16;
 void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
   last_heard_ = now;
   const size_t buffered = buffered_;
+  bool credited = false;
   for (Reader in(frames); !in.empty() && !broken_;) {
     const auto frame = Frame::read(in);
     if (!frame) {
@@ -22,9 +23,10 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
     } else if (frame->type != Frame::Type::kPadding) {
       handle_stream_frame(*frame, in.bytes(frame->length));
       ledger_.received(flow, end);
+      credited |= frame->type == Frame::Type::kCredit;
     }
   }
-  if (buffered_ < buffered) {
+  if (buffered_ < buffered || credited) {
     wake_writers();
   }
 }
@@ -64,6 +66,7 @@ bool Tunnel::handle_last_words(const Frame& frame, Stream& stream) {
   }
   if ((stream.heard & (Frame::kFailing | Frame::kDelivered)) != 0) {
     buffered_ -= stream.outgoing.abandon();
+    recount(stream);
   }
   return stream.heard != before;
 }
@@ -89,6 +92,7 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
   }
   if (frame.type == Frame::Type::kCredit) {
     stream->outgoing.allow(frame.offset);
+    recount(*stream);
     schedule(frame.id, *stream);
     return;
   }

@@ -105,12 +105,6 @@ TEST_F(ClientTest, KeepsATunnelWhoseRelayHasNoRoomYetForAClosedStream) {
 }
 
 TEST_F(ClientTest, NoneOfThreeTunnelsWorthOfWaitingStreamsIsRefused) {
-  world_.destination = [echo = world_.destination](const auto& tunnel, const tunnel::Event& event) {
-    if (event.kind == tunnel::Event::Kind::kOpened) {
-      tunnel->confirm(event.stream);
-    }
-    echo(tunnel, event);
-  };
   std::vector<StreamId> ids(1500);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   for (size_t first = 0; first < ids.size(); first += 500) {
@@ -146,22 +140,34 @@ TEST_F(ClientTest, TheEndOfItsLastStreamReachesTheRelay) {
 TEST_F(ClientTest, AStreamThatIsNeverAnsweredFails) {
   const StreamId old = open();
   ASSERT_TRUE(echoes(old, "before"));
-  world_.destination = [](const auto&, const tunnel::Event&) {};
-  const StreamId id = open();
+  world_.connects_at_once = false;
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
   EXPECT_TRUE(world_.run(46s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
   EXPECT_EQ(programs_[old].ending, std::nullopt);
 }
 
-TEST_F(ClientTest, ANewStreamsFirstBytesRideBeforeTheRelaysProof) {
+TEST_F(ClientTest, ANewStreamsDestinationRidesBeforeTheRelaysProof) {
   ASSERT_TRUE(echoes(open(), std::string(100'000, 'x'), 60s));
   client_.close(1, Ending::kReset, world_.now());
   world_.run(60s);
   ASSERT_EQ(client_.flow_count(), 0);
-  delivered_.clear();
-  const StreamId id = client_.open({"other.example", 443}, world_.now());
-  client_.write(id, as_bytes("early"), world_.now());
+  std::string asked;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    asked = tunnel->destination(event.stream).host;
+  };
+  client_.open({"other.example", 443}, world_.now());
   EXPECT_TRUE(
-      world_.run(world_.sites[kCalls].round_trip * 3, [&] { return delivered_ == "early"; }));
+      world_.run(world_.sites[kCalls].round_trip * 3, [&] { return asked == "other.example"; }));
+}
+
+TEST_F(ClientTest, AStreamThatItsDestinationRefusesIsNeverReady) {
+  world_.connects_at_once = false;
+  world_.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    tunnel->close(event.stream, Ending::kRefused);
+  };
+  const StreamId id = open();
+  EXPECT_FALSE(programs_[id].ready);
+  EXPECT_EQ(programs_[id].ending, Ending::kRefused);
 }
 
 TEST_F(ClientTest, TakesOnlyANewerBundleFromItsPublisher) {

@@ -27,7 +27,6 @@ class ClientTest : public testing::Test {
  protected:
   struct Program {
     bool ready = false;
-    bool overdue = false;
     std::string heard;
     std::optional<Ending> ending;
   };
@@ -44,7 +43,6 @@ class ClientTest : public testing::Test {
     world_.application = [this](const Event& event) {
       Program& program = programs_[event.stream];
       program.ready |= event.kind == Event::Kind::kReady;
-      program.overdue |= event.kind == Event::Kind::kOverdue;
       program.heard += as_text(drain(client_, event.stream));
       program.ending = client_.ending(event.stream);
     };

@@ -12,7 +12,7 @@ TEST_F(ClientTest, ADeadRelaysStreamsFailAndNewOnesWork) {
   world_.kill_relay();
   const Instant deadline = world_.now() + 5s;
   const StreamId fresh = open();
-  EXPECT_TRUE(echoes(fresh, "after", 3s) || programs_[fresh].heard.empty());
+  EXPECT_TRUE(echoes(fresh, "after", 3s));
   EXPECT_TRUE(
       world_.run(deadline - world_.now(), [&] { return programs_[old].ending.has_value(); }));
   EXPECT_EQ(programs_[old].ending, Ending::kTunnelLost);
@@ -47,20 +47,6 @@ TEST_F(ClientTest, ABusyUserHasAnotherTunnelBeforeItAsks) {
   ASSERT_TRUE(echoes(open(), "before"));
   world_.kill_relay();
   EXPECT_TRUE(world_.run(2s, [&] { return world_.tunnels() == 1; }));
-}
-
-TEST_F(ClientTest, OnlyStreamsThatACrashHeldUpAreOverdue) {
-  const StreamId before = open();
-  ASSERT_TRUE(echoes(before, "before"));
-  world_.kill_relay();
-  ASSERT_TRUE(world_.run(2s, [&] { return world_.tunnels() == 1; }));
-  const StreamId held = client_.open({"blocked.example", 22}, world_.now());
-  EXPECT_TRUE(world_.run(3s, [&] { return programs_[held].overdue; }));
-  EXPECT_TRUE(echoes(held, "held"));
-  world_.run(2s);
-  const StreamId later = open();
-  EXPECT_TRUE(echoes(later, "later"));
-  EXPECT_FALSE(programs_[before].overdue || programs_[later].overdue);
 }
 
 TEST_F(ClientTest, StreamsOutlivePausesOfTheirRelay) {
@@ -101,16 +87,28 @@ TEST_F(ClientTest, StreamsOutliveTapsThatTakeNothingOverForAWhile) {
   EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
 
-TEST_F(ClientTest, BytesSentEarlyToADeadRelayAreNeverSentAgain) {
-  ASSERT_TRUE(echoes(open(), std::string(100'000, 'x'), 60s));
-  client_.close(1, Ending::kReset, world_.now());
-  world_.run(60s);
+TEST_F(ClientTest, AnIdleUsersNextStreamWorksThoughItsRelayHasDiedOrRestarted) {
+  for (const Duration away : {Duration(1s), Duration(1h)}) {
+    const StreamId old = open();
+    ASSERT_TRUE(echoes(old, std::string(100'000, 'x'), 60s));
+    client_.close(old, Ending::kReset, world_.now());
+    world_.run(60s);
+    world_.kill_relay(away);
+    world_.run(10s);
+    delivered_.clear();
+    const StreamId id = open();
+    ASSERT_TRUE(programs_[id].ready);
+    EXPECT_TRUE(echoes(id, "once"));
+    EXPECT_EQ(delivered_, "once");
+    client_.close(id, Ending::kReset, world_.now());
+  }
+}
+
+TEST_F(ClientTest, BytesSentToADeadRelayAreNeverSentAgain) {
+  const StreamId id = open();
   world_.kill_relay();
-  world_.run(10s);
-  delivered_.clear();
-  const StreamId id = client_.open({"other.example", 443}, world_.now());
   client_.write(id, as_bytes("once"), world_.now());
-  EXPECT_TRUE(world_.run(1s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
   EXPECT_TRUE(echoes(open(), "again"));
   EXPECT_EQ(delivered_, "again");
 }
@@ -121,8 +119,9 @@ TEST_F(ClientTest, AfterASleepAStreamThatADeadRelayNeverSawMovesOn) {
   world_.run(30s);
   world_.kill_relay();
   client_.handle_network_change(world_.now());
-  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
-  EXPECT_TRUE(echoes(id, "once", 4s));
+  const Instant deadline = world_.now() + 4s;
+  const StreamId id = open();
+  EXPECT_TRUE(echoes(id, "once", deadline - world_.now()));
   EXPECT_EQ(delivered_, "once");
 }
 

@@ -18,9 +18,12 @@ TEST(Client, TriesItsOnlyDecoyWithRoomUpwardAgainOnceItsFlowsAreNoLongerCut) {
     tunnel->consume(event.stream, tunnel->peek(event.stream).size());
   };
   world.sites[1].freeze_after = 2500;
-  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
-  ASSERT_TRUE(world.run(5s, [&] { return world.client().writable(id) > 0; }));
-  world.client().write(id, Bytes(6000), world.now());
+  world.application = [&](const Event& event) {
+    if (event.kind == Event::Kind::kReady) {
+      world.client().write(event.stream, Bytes(6000), world.now());
+    }
+  };
+  world.client().open({"blocked.example", 443}, world.now());
   world.run(15s);
   ASSERT_LT(arrived, 6000);
   EXPECT_LT(world.sites[0].flows, 100) << "they have no room for it";

@@ -425,6 +425,9 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
   while (const auto event = tunnel->poll_event()) {
     const tunnel::StreamId id = event->stream;
     const bool failing = tunnel->failing(id);
+    if (event->kind == tunnel::Event::Kind::kOpened && connects_at_once && !failing) {
+      tunnel->confirm(id);
+    }
     destination(tunnel, *event);
     while (failing && !tunnel->peek(id).empty()) {
       tunnel->consume(id, tunnel->peek(id).size());

@@ -82,6 +82,8 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
+  // Otherwise `destination` confirms streams, if it likes.
+  bool connects_at_once = true;
   bool next_send_throws = false;
   // A tap knows every token's secret. This one answers them itself, with a tunnel of its own.
   bool tap_poses_as_relay = false;

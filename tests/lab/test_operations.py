@@ -130,8 +130,7 @@ def test_the_backplane_key_can_be_replaced(running):
         ("stopped", "a change waits for its restart")}
     in_parallel(running.start, running.lab.plan.nodes)
     running.ctl("start")
-    # The client's tunnel went with its relay, and the first stream may have been sent into it.
-    assert running.fetch() or running.fetch()
+    assert running.fetch()
 
 
 def test_a_node_that_missed_a_change_shows_it_and_catches_up(running):

@@ -180,6 +180,15 @@ def test_a_stopped_client_is_an_error_for_the_program(stopped, how):
     assert read(stopped[how][0])[1] == "error"
 
 
+@pytest.mark.parametrize("port", [80, 443])
+def test_a_web_site_that_cannot_be_reached_is_no_success(lab, port):
+    with lab.inside("client0"):
+        program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+    with program:
+        program.sendall(b"CONNECT nowhere.invalid:%d HTTP/1.1\r\n\r\n" % port)
+        assert read(program)[0].startswith(b"HTTP/1.1 502 ")
+
+
 def test_random_streams_end_as_they_do_directly(lab):
     stories = [Story.draw(seed) for seed in range(48)]
     ways = (None, station.PROXY_PORT)

@@ -82,9 +82,6 @@ TEST_F(LaneTest, FramesRideInTheBodyWithWhichARequestEnds) {
   flow_.relay.attach(pair.relay);
   const StreamId id = *pair.client->open(kSomewhere);
   Bytes http(300, 'h');
-  flow_.client.seal_early(500, http, {});
-  EXPECT_EQ(http, Bytes(300, 'h')) << "the stream may yet have to move to another relay";
-  flow_.relay.open_early(500, http, {});
   flow_.up.carry(200);
   pair.client->write(id, as_bytes("early"));
   flow_.client.seal_early(1000, MutableBytes(http).last(100), {});
@@ -97,22 +94,6 @@ TEST_F(LaneTest, FramesRideInTheBodyWithWhichARequestEnds) {
   flow_.relay.open_early(1001, http, {});
   EXPECT_EQ(as_text(pair.relay->peek(id)), "");
   flow_.relay.open_early(1000, http, {});
-  EXPECT_EQ(as_text(pair.relay->peek(id)), "early");
-}
-
-TEST_F(LaneTest, ANewStreamRidesEarlyWhileTheRelayIsTrusted) {
-  Pair pair;
-  flow_.client.attach(pair.client);
-  flow_.relay.attach(pair.relay);
-  pair.client->trust_until(Instant(1s));
-  const StreamId id = *pair.client->open(kSomewhere);
-  pair.client->write(id, as_bytes("early"));
-  Bytes body(100, 'h');
-  flow_.client.seal_early(500, body, Instant(1s));
-  EXPECT_TRUE(pair.client->can_withdraw());
-  flow_.client.seal_early(500, body, Instant(999ms));
-  flow_.relay.open_early(500, body, {});
-  EXPECT_FALSE(pair.client->can_withdraw());
   EXPECT_EQ(as_text(pair.relay->peek(id)), "early");
 }
 

@@ -177,17 +177,6 @@ TEST_F(TunnelTest, ARecordThatTheDecoysTicketDisplacedIsNotAcknowledged) {
   EXPECT_EQ(read_all(client_, id).size(), 500);
 }
 
-TEST_F(TunnelTest, OnlyAStreamThatWasNeverSentCanBeWithdrawn) {
-  EXPECT_EQ(client_.withdraw(open()), std::nullopt);
-  const StreamId id = *client_.open(kSomewhere);
-  client_.write(id, as_bytes("elsewhere"));
-  client_.finish(id);
-  EXPECT_EQ(client_.withdraw(id), to_bytes(as_bytes("elsewhere")));
-  exchange(1);
-  EXPECT_THAT(events(relay_), IsEmpty());
-  EXPECT_EQ(relay_.stream_count(), 1);
-}
-
 TEST_F(TunnelTest, SmallStreamsGoAheadOfBulk) {
   const StreamId bulk = open();
   const StreamId chat = open();
@@ -315,6 +304,26 @@ TEST_F(TunnelTest, MessagesArriveWholeAndInOrder) {
   }
   EXPECT_TRUE(heard == (std::vector{empty, large}));
   EXPECT_FALSE(client_.send_message(MessageType::kWantProfile, Bytes(2000)));
+}
+
+TEST(StuckStreams, LeaveAnotherItsWholeWindow) {
+  Pair pair({.send_budget = 8 << 20}, {.receive_budget = 16 << 20});
+  const auto flow = pair.flow();
+  const auto open = [&] {
+    const StreamId id = *pair.client->open(kSomewhere);
+    flow->up.carry(1000);
+    return id;
+  };
+  for (int count = 0; count < 16; ++count) {
+    const StreamId stuck = open();
+    for (int record = 0; record < 1000; ++record) {
+      pair.relay->write(stuck, Bytes(pair.relay->writable(stuck)));
+      flow->down.carry(16'000);
+      flow->up.carry(100);
+    }
+  }
+  EXPECT_GE(pair.relay->writable(open()), initial_window(Role::kClient));
+  EXPECT_LE(pair.relay->buffered(), 8 << 20);
 }
 
 TEST(TunnelViolation, BreaksTheTunnel) {

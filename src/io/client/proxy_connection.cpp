@@ -17,15 +17,6 @@ constexpr size_t kHandshakeRead = 4096;
 // A socket that is not being read is asked this often whether its program has gone.
 constexpr Duration kLookInterval = 1s;
 
-// Answering before the relay has connected lets a program's first bytes travel with the open, and
-// saves a round trip. The price is that a failure shows as a reset. So it is done for web clients,
-// which speak first, and after a crash. A program that gives an address may have others to try.
-bool answers_early(Kind kind, const tunnel::Destination& destination) {
-  const bool web = destination.port == 443 || destination.port == 80;
-  return (kind == Kind::kOverdue || (kind == Kind::kReady && web)) &&
-         !IpAddress::parse(destination.host);
-}
-
 }  // namespace
 
 ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& password,
@@ -41,12 +32,8 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
 void ProxyConnection::handle_event(Kind kind) {
   if (kind == Kind::kReady) {
     ready_ = true;
-    loop_.core().write(*stream_, handshake_.take_early_data(), now());
-  }
-  const bool answers = kind == Kind::kConfirmed || (handshake_.forwarder() == nullptr &&
-                                                    answers_early(kind, handshake_.destination()));
-  if (answers && !std::exchange(answered_, true)) {
     program_.queue(handshake_.reply(std::nullopt));
+    loop_.core().write(*stream_, handshake_.take_early_data(), now());
   }
   turn();
 }
@@ -61,10 +48,10 @@ void ProxyConnection::advance() {
   program_.refresh();
   if (!stream_) {
     shake_hands();
-  } else if (const auto failure = answered_ ? std::nullopt : loop_.core().ending(*stream_)) {
-    refuse(handshake_.reply(failure));
   } else if (ready_) {
     carry();
+  } else if (const auto failure = loop_.core().ending(*stream_)) {
+    refuse(handshake_.reply(failure));
   } else if (program_.broken()) {
     end(Ending::kReset);
   }
@@ -93,9 +80,7 @@ void ProxyConnection::shake_hands() {
 
 void ProxyConnection::carry() {
   upload();
-  if (answered_) {
-    download();
-  }
+  download();
   const client::HttpForwarder* http = handshake_.forwarder();
   if (http != nullptr && !http->error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http->error());
@@ -143,11 +128,11 @@ void ProxyConnection::download() {
 void ProxyConnection::await_news() {
   client::Client& core = loop_.core();
   const bool may_bring_more = program_.readable() || (!program_.ended() && !program_.broken());
-  const bool reads = !stream_ || (ready_ && may_bring_more && core.writable(*stream_) > 0);
+  const bool reads = !stream_ || (may_bring_more && core.writable(*stream_) > 0);
   if (reads) {
     await(Socket::wait_read, awaiting_input_);
   }
-  if (!program_.broken() && (program_.has_queue() || (answered_ && !core.peek(*stream_).empty()))) {
+  if (!program_.broken() && (program_.has_queue() || (ready_ && !core.peek(*stream_).empty()))) {
     await(Socket::wait_write, awaiting_room_);
   }
   wake_by(stream_ ? end_.next_look() : handshake_deadline_);

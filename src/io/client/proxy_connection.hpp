@@ -42,7 +42,6 @@ class ProxyConnection : public Loop::StreamOwner,
   std::optional<client::StreamId> stream_;
   tunnel::StreamEnd end_;
   bool ready_ = false;
-  bool answered_ = false;
   bool malformed_ = false;
   bool awaiting_input_ = false;
   bool awaiting_room_ = false;
