@@ -14,6 +14,8 @@ constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
 constexpr size_t kStreamsPerTurn = 4;
+// The streams that wait share what the rate limit allows in this time, so none waits much longer.
+constexpr Duration kRound = 250ms;
 constexpr size_t kTokensPerRequest = 32;
 constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
@@ -212,21 +214,24 @@ Bytes Session::issue_tokens() {
 }
 
 void Session::move_streams(Instant now) {
+  const int64_t kilobits = context_.settings->fleet().limits.kilobits_per_second_per_tunnel;
+  const size_t round = kRound * kilobits / Duration(8ms);
+  const size_t share = std::max<size_t>(round / ready_.size(), 1);
+  const size_t most = std::min(round, kBytesPerTurn);
   size_t moved = 0;
   size_t turns = 0;
-  for (; turns < std::min(ready_.size(), kStreamsPerTurn) && moved < kBytesPerTurn; ++turns) {
+  for (; turns < std::min(ready_.size(), kStreamsPerTurn) && moved < most; ++turns) {
     const auto found = streams_.find(ready_[turns]);
     if (found == streams_.end()) {
       continue;
     }
-    moved += found->second->move(now);
+    moved += found->second->move(share, now);
     if (found->second->closed()) {
       streams_.erase(found);
     }
   }
   ready_.erase(ready_.begin(), ready_.begin() + turns);
   context_.stats.useful_bytes += moved;
-  const int64_t kilobits = context_.settings->fleet().limits.kilobits_per_second_per_tunnel;
   rate_.spend(static_cast<int64_t>(moved) * Duration(8ms) / kilobits, kBurst, now);
 }
 
@@ -235,6 +240,7 @@ void Session::account() {
   buffered_.set(tunnel_->buffered() + tunnel_->granted());
   const tunnel::Limits most = limits_of(context_.settings->fleet().limits);
   const size_t share = context_.admission.spare_memory(*context_.settings) / 8;
+  tunnel_->set_stream_limit(most.streams);
   tunnel_->set_send_budget(std::min(most.send_budget, share));
   tunnel_->set_receive_budget(std::min(most.receive_budget, share));
 }

@@ -30,7 +30,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // A flow has opened or filled records, so streams may be able to move.
   void poke(Instant now);
   void poke(Stream& stream, Instant now);
-  // Counts the tunnel's buffers, and sets its budgets by what the shard has left.
+  // Counts the tunnel's buffers, and sets its limits by the settings and by what the shard has
+  // left.
   void account();
   // One turn, for the shard's queue.
   void serve(Instant now);

@@ -21,6 +21,12 @@ void Sessions::send_away() {
   }
 }
 
+void Sessions::account() {
+  for (const auto& [id, session] : table_) {
+    session->account();
+  }
+}
+
 void Sessions::announce_bundle(Instant now) {
   for (const auto& [id, session] : table_) {
     session->review_at(now += 5ms);

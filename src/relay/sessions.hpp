@@ -22,6 +22,8 @@ class Sessions {
   void add(std::shared_ptr<Session> session);
   void remove(uint64_t tunnel) { table_.erase(tunnel); }
   void send_away();
+  // Applies changed limits.
+  void account();
   // Has each client sent the newer bundle, a few at a time.
   void announce_bundle(Instant now);
 

@@ -43,6 +43,7 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
   }
   context_.settings = std::move(settings);
   context_.policy = context_.settings->egress_policy();
+  context_.sessions.account();
   list_taps();
 }
 

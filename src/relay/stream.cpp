@@ -7,8 +7,7 @@ namespace {
 
 using tunnel::Ending;
 
-constexpr size_t kMaxUpload = 64 << 10;
-constexpr size_t kMaxDownload = 64 << 10;
+constexpr size_t kLongestTurn = 64 << 10;
 
 Ending ending_of(Dialer::State failure) {
   switch (failure) {
@@ -34,7 +33,7 @@ Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
 
 void Stream::handle_socket(Instant now) { session_.poke(*this, now); }
 
-size_t Stream::move(Instant now) {
+size_t Stream::move(size_t most, Instant now) {
   ready_ = false;
   if (!socket_) {
     dial(now);
@@ -42,9 +41,10 @@ size_t Stream::move(Instant now) {
   if (!socket_) {
     return 0;
   }
-  const size_t uploaded = upload();
-  const size_t downloaded = download(now);
-  if (uploaded >= kMaxUpload) {
+  most = std::min(most, kLongestTurn);
+  const size_t uploaded = upload(most);
+  const size_t downloaded = download(most, now);
+  if (uploaded == most) {
     session_.poke(*this, now);
   }
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
@@ -75,9 +75,10 @@ void Stream::dial(Instant now) {
   }
 }
 
-size_t Stream::upload() {
+size_t Stream::upload(size_t most) {
   size_t moved = 0;
-  for (ByteView data; moved < kMaxUpload && !(data = tunnel_.peek(id_)).empty();) {
+  for (ByteView data; moved < most && !(data = tunnel_.peek(id_)).empty();) {
+    data = data.first(std::min(data.size(), most - moved));
     const size_t taken = socket_->write(data);
     tunnel_.consume(id_, taken);
     moved += taken;
@@ -88,8 +89,8 @@ size_t Stream::upload() {
   return moved;
 }
 
-size_t Stream::download(Instant now) {
-  const size_t room = socket_->readable() ? std::min(tunnel_.writable(id_), kMaxDownload) : 0;
+size_t Stream::download(size_t most, Instant now) {
+  const size_t room = socket_->readable() ? std::min(tunnel_.writable(id_), most) : 0;
   if (room == 0) {
     return 0;
   }

@@ -15,16 +15,16 @@ class Stream final : private Socket::Listener, private Timed {
   [[nodiscard]] tunnel::StreamId id() const { return id_; }
   // False if it is waiting for its turn already.
   bool mark_ready() { return !std::exchange(ready_, true); }
-  // Does what can be done now, and returns the bytes that it moved.
-  size_t move(Instant now);
+  // Does what can be done now, with at most `most` bytes each way, and returns the bytes moved.
+  size_t move(size_t most, Instant now);
   [[nodiscard]] bool closed() const { return closed_; }
 
  private:
   void handle_socket(Instant now) override;
   void handle_timer(Instant now) override { handle_socket(now); }
   void dial(Instant now);
-  size_t upload();
-  size_t download(Instant now);
+  size_t upload(size_t most);
+  size_t download(size_t most, Instant now);
   void close(tunnel::Ending ending);
 
   Context& context_;

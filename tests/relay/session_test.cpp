@@ -212,6 +212,51 @@ TEST_F(SessionTest, KeepsToTheTunnelsRate) {
   EXPECT_NEAR(context.stats.useful_bytes, 500'000, 80'000);
 }
 
+TEST_F(SessionTest, UnderTheRateLimitANewStreamIsServedBesideManyDownloads) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.kilobits_per_second_per_tunnel = 512;
+  context.settings = settings_of(fleet);
+  const auto run = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 10ms) {
+      exchange(1);
+    }
+  };
+  for (int count = 0; count < 32; ++count) {
+    connect();
+  }
+  for (FakeEgress::Peer& peer : egress.peers) {
+    peer.unread.resize(200'000);
+    peer.become(Socket::State::kOpen, now);
+  }
+  run(1s);
+  id = client->open({"198.18.0.1", 443}).value();
+  run(1s);
+  ASSERT_EQ(egress.peers.size(), 33);
+  egress.peers.back().unread = to_bytes(as_bytes("hello"));
+  egress.peers.back().become(Socket::State::kOpen, now);
+  run(1s);
+  EXPECT_EQ(as_text(read()), "hello");
+}
+
+TEST_F(SessionTest, ARaisedLimitOnStreamsReachesALiveTunnel) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  context.sessions.remove(1);
+  session = std::make_shared<Session>(context, 1, secret, now);
+  context.sessions.add(session);
+  far.detach();
+  far.attach(session->tunnel());
+  exchange();
+  context.settings = settings_of(small_fleet());
+  context.sessions.account();
+  for (int count = 0; count < 100; ++count) {
+    client->open({"198.18.0.1", 443});
+  }
+  exchange();
+  EXPECT_EQ(egress.peers.size(), 100);
+}
+
 TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   const FakeEgress::Peer& peer = connect();
   far.detach();
