@@ -12,9 +12,15 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct Cards : testing::Test {
+  Cards() {
+    for (Card& card : cards) {
+      card.queues = 16;
+    }
+  }
+
   HostCheck checked() {
     HostCheck host;
-    check_cards(cards, host);
+    check_cards(cards, 16, host);
     return host;
   }
 
@@ -73,6 +79,43 @@ TEST_F(Cards, AnInterfaceWithoutXdpIsNamed) {
 TEST_F(Cards, AnAddressThatWouldGoDeafIsNamed) {
   cards[1].has_address = cards[2].has_address = true;
   EXPECT_THAT(checked().cautions(), ElementsAre(HasSubstr("east has an address")));
+}
+
+TEST_F(Cards, ADriverThatNeedsAQueueForEachProcessorIsRefusedWithFewer) {
+  for (Card& card : cards) {
+    card.queues = 8;
+  }
+  cards[2].driver = "i40e";
+  EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("ethtool -L west combined 16"),
+                                              HasSubstr("ethtool -L back combined 16")));
+}
+
+TEST_F(Cards, ADriverThatTakesNoRedirectedFramesIsRefused) {
+  for (const char* driver : {"ixgbevf", "mlx4_en", "nfp"}) {
+    cards[1].driver = driver;
+    EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("cannot send frames")));
+  }
+}
+
+TEST_F(Cards, NoPortGetsAnMtuAtWhichItsDriverRefusesXdp) {
+  for (const char* driver : {"i40e", "ice", "igb", "ixgbe"}) {
+    cards[0].driver = cards[1].driver = cards[2].driver = driver;
+    cards[2].mtu = 3400;
+    EXPECT_EQ(link_mtu(cards), 3046);
+    EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("runs XDP with 3046 at most")));
+    cards[2].mtu = 3046;
+    EXPECT_THAT(checked().faults(), IsEmpty());
+  }
+  cards[0].driver = "igc";
+  EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("west allows an MTU of 1500")));
+}
+
+TEST_F(Cards, APortThatKeepsItsLinkWhenItIsDownIsKnown) {
+  EXPECT_FALSE(keeps_link_when_down(cards[0]));
+  for (const bool is_set : {false, true}) {
+    cards[0].private_flags = {{"link-down-on-close", is_set}};
+    EXPECT_EQ(keeps_link_when_down(cards[0]), !is_set);
+  }
 }
 
 TEST(Card, IsReadFromTheKernel) {

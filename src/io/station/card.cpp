@@ -31,17 +31,32 @@ int ask(const std::string& interface, unsigned long question, void* data = nullp
 
 Words ethtool(const std::string& interface, Words request) {
   request.resize(3 + kMostOffloads * ETH_GSTRING_LEN / 4);
-  checked(ask(interface, SIOCETHTOOL, request.data()), "reach the offloads of " + interface);
+  checked(ask(interface, SIOCETHTOOL, request.data()), "reach the driver of " + interface);
   return request;
 }
 
-std::vector<std::string> offload_names(const std::string& interface) {
-  const Words answer = ethtool(interface, {ETHTOOL_GSTRINGS, ETH_SS_FEATURES});
+std::vector<std::string> names_of(const std::string& interface, ethtool_stringset set) {
+  const Words answer = ethtool(interface, {ETHTOOL_GSTRINGS, set});
   std::vector<std::string> names(answer[2]);
   for (size_t i = 0; i < names.size(); ++i) {
     names[i] = reinterpret_cast<const char*>(&answer[3 + i * ETH_GSTRING_LEN / 4]);
   }
   return names;
+}
+
+void read_driver(Card& card) {
+  const auto driver = raw::load<ethtool_drvinfo>(ethtool(card.name, {ETHTOOL_GDRVINFO}).data());
+  card.driver = driver.driver;
+  if (driver.n_priv_flags > 0) {
+    const uint32_t set = ethtool(card.name, {ETHTOOL_GPFLAGS})[1];
+    for (size_t i = 0; const std::string& flag : names_of(card.name, ETH_SS_PRIV_FLAGS)) {
+      card.private_flags[flag] = (set >> i++ % 32 & 1) != 0;
+    }
+  }
+  ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
+  if (ask(card.name, SIOCETHTOOL, &channels) == 0) {
+    card.queues = channels.combined_count + channels.tx_count;
+  }
 }
 
 // Only netlink tells the largest.
@@ -62,21 +77,21 @@ Card Card::of(const std::string& name) {
   Card card{.name = name, .has_address = ask(name, SIOCGIFADDR) == 0};
   const Words states = ethtool(name, {ETHTOOL_GFEATURES, kMostOffloads / 32});
   const auto* blocks = reinterpret_cast<const ethtool_get_features_block*>(&states[2]);
-  for (size_t i = 0; const std::string& offload : offload_names(name)) {
+  for (size_t i = 0; const std::string& offload : names_of(name, ETH_SS_FEATURES)) {
     const uint32_t bit = 1U << i % 32;
     const ethtool_get_features_block& block = blocks[i++ / 32];
     card.offloads[offload] = {(block.active & bit) != 0, (block.available & bit) == 0};
   }
   // Loopback has no driver.
   if (!card.offload("loopback").on) {
-    card.driver = reinterpret_cast<const char*>(&ethtool(name, {ETHTOOL_GDRVINFO})[1]);
+    read_driver(card);
   }
   read_mtus(card);
   return card;
 }
 
 void turn_off(const std::string& interface, std::string_view offload) {
-  const std::vector<std::string> names = offload_names(interface);
+  const std::vector<std::string> names = names_of(interface, ETH_SS_FEATURES);
   const size_t index = std::ranges::find(names, offload) - names.begin();
   const auto blocks = static_cast<uint32_t>((names.size() + 31) / 32);
   // Each block is the bits to change, and their new values.
@@ -84,6 +99,12 @@ void turn_off(const std::string& interface, std::string_view offload) {
   request.resize(2 + 2 * blocks);
   request.at(2 + index / 32 * 2) = 1U << index % 32;
   ethtool(interface, request);
+}
+
+void set_private_flag(const std::string& interface, std::string_view flag) {
+  const std::vector<std::string> names = names_of(interface, ETH_SS_PRIV_FLAGS);
+  const uint32_t bit = 1U << (std::ranges::find(names, flag) - names.begin());
+  ethtool(interface, {ETHTOOL_SPFLAGS, ethtool(interface, {ETHTOOL_GPFLAGS})[1] | bit});
 }
 
 }  // namespace refract::io

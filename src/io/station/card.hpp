@@ -20,6 +20,10 @@ struct Card {
   bool has_address = false;
   // By the kernel's names, which `ethtool -K` takes too.
   std::map<std::string, Offload, std::less<>> offloads;
+  // The driver's own switches, as in `ethtool --show-priv-flags`.
+  std::map<std::string, bool, std::less<>> private_flags;
+  // For sending. 0 if the driver does not tell.
+  size_t queues = 0;
 
   // Throws Error if there is no such interface.
   static Card of(const std::string& name);
@@ -31,5 +35,6 @@ struct Card {
 };
 
 void turn_off(const std::string& interface, std::string_view offload);
+void set_private_flag(const std::string& interface, std::string_view flag);
 
 }  // namespace refract::io

@@ -12,14 +12,31 @@ constexpr std::array kHarmfulOffloads{"rx-lro", "rx-gro-hw", "rx-vlan-hw-parse",
 constexpr std::array kDriversWithoutXdp{
     "802.1Q VLAN Support", "bridge", "dummy", "ipvlan", "macvlan", "openvswitch", "team"};
 constexpr std::array kDriversWithXdp{
-    "atlantic",  "bnxt_en", "bonding", "ena",   "gve",     "hv_netvsc", "i40e",
-    "ice",       "igb",     "igc",     "ixgbe", "ixgbevf", "mana",      "mlx4_en",
-    "mlx5_core", "nfp",     "qede",    "sfc",   "tun",     "veth",      "virtio_net"};
+    "atlantic", "bnxt_en", "bonding",   "ena",  "hv_netvsc", "i40e", "ice",  "igb",       "igc",
+    "ixgbe",    "mana",    "mlx5_core", "qede", "sfc",       "tun",  "veth", "virtio_net"};
+// They run XDP, but have no ndo_xdp_xmit.
+constexpr std::array kDriversWithoutRedirect{"ixgbevf", "mlx4_en", "nfp"};
+// Their ndo_xdp_xmit sends by the queue with the processor's number, and fails if there is none.
+constexpr std::array kDriversWithQueuePerProcessor{"i40e", "mlx5_core"};
+// Of i40e and ice.
+constexpr std::string_view kLinkDownOnClose = "link-down-on-close";
+
+// Intel's drivers take less with XDP than they report.
+size_t largest_xdp_mtu(const Card& card) {
+  constexpr std::array kWithBuffersOf3K{"i40e", "ice", "igb", "ixgbe"};
+  const size_t limit = card.driver == "igc"                                    ? 1500
+                       : std::ranges::count(kWithBuffersOf3K, card.driver) > 0 ? 3046
+                                                                               : SIZE_MAX;
+  return std::min(card.largest_mtu, limit);
+}
 
 void check_driver(const Card& card, HostCheck& host) {
   if (std::ranges::count(kDriversWithoutXdp, card.driver) > 0) {
     host.lacks(
         fmt::format("{} ({}) has no native XDP: name a card's own port", card.name, card.driver));
+  } else if (std::ranges::count(kDriversWithoutRedirect, card.driver) > 0) {
+    host.lacks(
+        fmt::format("{} ({}) cannot send frames that XDP redirects to it", card.name, card.driver));
   } else if (std::ranges::count(kDriversWithXdp, card.driver) == 0) {
     host.caution(fmt::format("{} has the driver {}, which is not known to have native XDP",
                              card.name, card.driver));
@@ -28,6 +45,20 @@ void check_driver(const Card& card, HostCheck& host) {
         fmt::format("{} goes down briefly whenever the tap's daemon starts, since "
                     "bnxt_en closes a port to swap its program: route traffic off first",
                     card.name));
+  }
+}
+
+void check_limits(const Card& card, size_t processors, HostCheck& host) {
+  if (std::ranges::count(kDriversWithQueuePerProcessor, card.driver) > 0 &&
+      card.queues < processors) {
+    host.lacks(fmt::format(
+        "{0} has {1} queues, and {2} drops the frames of any processor beyond them: run `ethtool "
+        "-L {0} combined {3}`, or take processors {1} to {4} offline",
+        card.name, card.queues, card.driver, processors, processors - 1));
+  }
+  if (card.mtu > largest_xdp_mtu(card)) {
+    host.lacks(fmt::format("{} has MTU {}, and {} runs XDP with {} at most", card.name, card.mtu,
+                           card.driver, largest_xdp_mtu(card)));
   }
 }
 
@@ -45,9 +76,9 @@ void check_mtus(const Card& client, const Card& decoy, const Card& backplane, Ho
                            client.mtu, decoy.name, decoy.mtu));
   }
   for (const Card* port : {&client, &decoy}) {
-    if (port->largest_mtu < kLeastLinkMtu) {
+    if (largest_xdp_mtu(*port) < kLeastLinkMtu) {
       host.lacks(fmt::format("{} allows an MTU of {}, and full packets under MPLS labels need {}",
-                             port->name, port->largest_mtu, kLeastLinkMtu));
+                             port->name, largest_xdp_mtu(*port), kLeastLinkMtu));
     }
   }
   if (const size_t least = std::max(backplane::kLeastMtu, client.mtu); backplane.mtu < least) {
@@ -58,7 +89,8 @@ void check_mtus(const Card& client, const Card& decoy, const Card& backplane, Ho
 
 }  // namespace
 
-void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck& host) {
+void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, size_t processors,
+                 HostCheck& host) {
   check_mtus(cards[0], cards[1], cards[2], host);
   for (size_t i = 0; i < cards.size(); ++i) {
     const Card& card = cards[i];
@@ -69,6 +101,7 @@ void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck&
       }
     }
     check_driver(card, host);
+    check_limits(card, processors, host);
     if (is_link(i) && card.has_address) {
       host.caution(
           fmt::format("{} has an address, and this host will hear nothing at it: a tap forwards "
@@ -78,12 +111,17 @@ void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck&
   }
 }
 
+bool keeps_link_when_down(const Card& card) {
+  const auto flag = card.private_flags.find(kLinkDownOnClose);
+  return flag != card.private_flags.end() && !flag->second;
+}
+
 size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards) {
   const auto& [client, decoy, backplane] = cards;
   const bool are_alike = client.driver == backplane.driver && decoy.driver == backplane.driver;
   const size_t of_use = (are_alike ? backplane::kMaxJoined : backplane::kMaxDatagram) + 28;
-  return std::max(client.mtu,
-                  std::min({of_use, backplane.mtu, client.largest_mtu, decoy.largest_mtu}));
+  return std::max(client.mtu, std::min({of_use, backplane.mtu, largest_xdp_mtu(client),
+                                        largest_xdp_mtu(decoy)}));
 }
 
 void set_up_cards(const Devices& devices) {
@@ -100,6 +138,9 @@ void set_up_cards(const Devices& devices) {
     if (is_link(i)) {
       if (card.mtu < link_mtu(cards)) {
         device.set_mtu(link_mtu(cards));
+      }
+      if (keeps_link_when_down(card)) {
+        set_private_flag(card.name, kLinkDownOnClose);
       }
       device.take_every_frame();
     }

@@ -17,7 +17,12 @@ inline constexpr size_t kLeastLinkMtu = 1600;
 size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards);
 
 // Names what set_up_cards() cannot put right. The cards are in the order of tap::Interface.
-void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, HostCheck& host);
+// `processors` is one more than the highest number of any that is online.
+void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, size_t processors,
+                 HostCheck& host);
+
+// Whether the far end would still see a link after this port has been taken down.
+bool keeps_link_when_down(const Card& card);
 
 // Makes the cards hand XDP every frame as it was on the wire.
 void set_up_cards(const Devices& devices);

@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
+#include "io/system/files.hpp"
 #include "io/tap/cards.hpp"
 
 namespace refract::io {
@@ -33,6 +34,12 @@ void check_pin_folder(const Path& folder, HostCheck& host) {
   }
 }
 
+// The list is like "0-7,12-15".
+size_t count_processors() {
+  const std::string online = read_file("/sys/devices/system/cpu/online");
+  return std::stoul(online.substr(online.find_last_of(",-") + 1)) + 1;
+}
+
 void check_interfaces(const config::Tap& tap, HostCheck& host) {
   const Devices devices = devices_of(tap);
   bool all_exist = true;
@@ -45,7 +52,7 @@ void check_interfaces(const config::Tap& tap, HostCheck& host) {
   if (all_exist) {
     check_cards({Card::of(tap.client_interface), Card::of(tap.decoy_interface),
                  Card::of(tap.backplane_interface)},
-                host);
+                count_processors(), host);
   }
 }
 
