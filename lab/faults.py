@@ -6,7 +6,7 @@ import signal
 import time
 from typing import Callable
 
-from lab import links, station
+from lab import links, station, wiring
 from lab.errors import LabError
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST
 from lab.plan import Host
@@ -94,6 +94,26 @@ def heal(lab: Lab, host: Host) -> None:
         _admit(lab, host)
 
 
+def _set_cable(lab: Lab, host: Host, state: str) -> None:
+    if host not in lab.plan.taps:
+        raise LabError(f"{host.name} is not a tap")
+    lab.output(wiring.INTERNET, ["ip", "link", "set", wiring.west_port(host.name), state])
+
+
+def unplug(lab: Lab, host: Host) -> None:
+    """A tap's link loses its carrier, and routes go around it. Its backplane stays."""
+    _set_cable(lab, host, "down")
+    with links.changing(lab) as conditions:
+        conditions.avoided = sorted({*conditions.avoided, host.name})
+
+
+def plug(lab: Lab, host: Host) -> None:
+    _set_cable(lab, host, "up")
+    wait_until(lambda: "LOWER_UP" in lab.output(host, ["ip", "link", "show", TAP_EAST]),
+               f"{host.name}'s link")
+    _admit(lab, host)
+
+
 def reroute(lab: Lab) -> None:
     with links.changing(lab) as conditions:
         conditions.reroutes += 1
@@ -101,7 +121,7 @@ def reroute(lab: Lab) -> None:
 
 FAULTS: dict[str, Callable[[Lab, Host], None]] = {
     "kill": kill, "pause": pause, "resume": resume, "restart": restart, "wipe": wipe, "cut": cut,
-    "heal": heal,
+    "heal": heal, "unplug": unplug, "plug": plug,
 }
 
 

@@ -5,13 +5,13 @@ namespace {
 
 constexpr size_t kWindow = 128;
 
+}  // namespace
+
 void give_up_flows_at(const Tap& gate, bool restarted, FlowTable& flows, Instant now) {
   for (const FlowKey& key : flows.keys()) {
     flows.find(key)->handle_lost_tap(gate, restarted, now);
   }
 }
-
-}  // namespace
 
 void CatchUp::handle_pong(const Tap& tap, FlowTable& flows, Instant now) {
   lost_at_ = kNever;

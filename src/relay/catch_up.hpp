@@ -6,6 +6,9 @@
 
 namespace refract::relay {
 
+// Rule B. `restarted` means that the gate will never answer an open claim.
+void give_up_flows_at(const Tap& gate, bool restarted, FlowTable& flows, Instant now);
+
 // Tells one tap of all our flows again after it has been silent, has started empty or has been
 // given other clients (rule D), a window of them at a time so that its answers are not lost in a
 // flood.

@@ -170,7 +170,10 @@ bool Flow::takes_straggler(Instant now) {
   } else if (auto* adopting = std::get_if<Adopting>(&state_)) {
     adopting->is_over = true;
   }
-  return is<TimeWait>();
+  // A client that goes on so long after its RST does not hear the gate. That RST was then a second
+  // tap's, which takes us for the decoy.
+  constexpr Duration kHeardWithin = 1s;
+  return is<TimeWait>() && !(voice()->was_reset() && voice()->closed_at() + kHeardWithin < now);
 }
 
 void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Instant now) {
@@ -396,6 +399,7 @@ void Flow::give_up(Outcome outcome, Instant now) {
 // Our TCP has ended the connection.
 void Flow::close(Instant now) {
   const Remains remains = voice()->remains_of_client();
+  notices_.note_client_end(voice()->client_end().value_or(tcp::Seq{}).value);
   state_ = TimeWait{.voice = std::move(std::get<Speaking>(state_).voice),
                     .deadline = now + backplane::kTimeWait,
                     .is_unsure = remains == Remains::kSocket};

@@ -41,7 +41,8 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
               .epoch = epoch_,
               .remains = decoy_is_gone ? of_client : backplane::Release::Remains::kSocket,
               .time_wait = static_cast<uint8_t>(time_wait),
-              .path = path_};
+              .path = path_,
+              .client_end = release_.client_end};
   announce(Kind::kRelease, now);
 }
 

@@ -24,6 +24,7 @@ class Notices {
   // The open claim has won.
   void own(const backplane::ClaimReply& won, Instant now);
   void note_silenced_data() { decoy_retries_ = true; }
+  void note_client_end(uint32_t seq) { release_.client_end = seq; }
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
   // Tells the taps, once, that they need not wait for us.
   void disown(Instant now);

@@ -29,6 +29,9 @@ DecoyPath path_of(const tcp::Distance& distance, uint8_t ttl) {
 // RFC 9293 section 3.10.7.1
 void Stragglers::answer(const backplane::Message& straggler, const Tap& tap, Instant now) {
   const auto segment = tcp::parse_segment(straggler.body);
+  if (segment) {
+    tell_gate(*segment, tap, now);
+  }
   if (!segment || segment->has(tcp::kRst | tcp::kSyn) || resets_.size() >= kMostWaiting) {
     return;
   }
@@ -48,6 +51,19 @@ void Stragglers::answer(const backplane::Message& straggler, const Tap& tap, Ins
   resets_.emplace(passes_at - context_.departures.to_gate(tap),
                   Reset{tap.id, tcp::to_packet({reset, key.decoy, key.client})});
   schedule();
+}
+
+// The tap may have closed the flow because it does not hear the owner, while the gate still does.
+// Nothing may follow the RST, and we do not know which tap the gate is.
+void Stragglers::tell_gate(tcp::Segment segment, const Tap& closer, Instant now) {
+  segment.payload = {};
+  const Bytes headers = tcp::to_packet(segment);
+  for (const config::Tap& listed : context_.settings->fleet().taps) {
+    if (listed.id != closer.id && listed.carries(segment.source.address)) {
+      context_.port.send(*context_.port.find(listed.id), backplane::Kind::kStraggler, 0, headers,
+                         now);
+    }
+  }
 }
 
 void Stragglers::handle_timer(Instant now) {

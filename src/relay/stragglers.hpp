@@ -22,6 +22,7 @@ class Stragglers final : private Timed {
     Bytes packet;
   };
 
+  void tell_gate(tcp::Segment segment, const Tap& closer, Instant now);
   void handle_timer(Instant now) override;
   void schedule();
 

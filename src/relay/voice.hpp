@@ -77,6 +77,8 @@ class Voice final : private tcp::Host {
   void note(Footprint& for_packets, Footprint& for_records);
 
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
+  [[nodiscard]] std::optional<tcp::Seq> client_end() const { return connection_.client_end(); }
+  [[nodiscard]] bool was_reset() const { return ending_ == tcp::Ending::kReset; }
   // When the last packet of the connection's close has left; kNever while it is open.
   [[nodiscard]] Instant closed_at() const { return closed_at_; }
 

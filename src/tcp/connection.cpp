@@ -99,6 +99,9 @@ class Connection::Impl {
   [[nodiscard]] bool is_gone() const { return socket().is_gone() && !has_waiting_packets(); }
   [[nodiscard]] bool has_waiting_packets() const { return outbox_.next_timer() != kNever; }
   [[nodiscard]] Instant time() const { return replica_.clock.now(); }
+  [[nodiscard]] std::optional<Seq> client_end() const {
+    return socket().has_client_fin() ? std::optional(socket().next_from_client()) : std::nullopt;
+  }
   [[nodiscard]] size_t unfilled() const {
     return uncalled_ + outbox_.announced() - outbox_.filled();
   }
@@ -306,6 +309,7 @@ Instant Connection::next_timer() const { return impl_->next_timer(); }
 bool Connection::is_gone() const { return impl_->is_gone(); }
 bool Connection::has_waiting_packets() const { return impl_->has_waiting_packets(); }
 Instant Connection::time() const { return impl_->time(); }
+std::optional<Seq> Connection::client_end() const { return impl_->client_end(); }
 size_t Connection::unfilled() const { return impl_->unfilled(); }
 size_t Connection::unacknowledged() const { return impl_->unacknowledged(); }
 

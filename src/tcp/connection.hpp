@@ -87,6 +87,8 @@ class Connection {
   // After ended(): nothing is left to send and TIME-WAIT is over. From then on the connection
   // answers as a port with no socket does, and can be dropped.
   [[nodiscard]] bool is_gone() const;
+  // Past the client's FIN, once that has come.
+  [[nodiscard]] std::optional<Seq> client_end() const;
 
   // Packets wait out the distance, and may yet ask the host for their bytes.
   [[nodiscard]] bool has_waiting_packets() const;

@@ -101,7 +101,7 @@ int64_t Socket::acceptable_offset() const {
 
 Header Socket::plain_header(int64_t offset, uint8_t flags) const {
   Header header{.seq = own_seq(offset),
-                .ack = client_seq(receiver_.received() + stub_has_fin_),
+                .ack = next_from_client(),
                 .flags = flags,
                 .ttl = terms_.ttl,
                 .traffic_class = terms_.traffic_class,

@@ -79,6 +79,10 @@ class Socket final : private Transmitter {
   // The offset of the last byte that the client marked as urgent. The server's reads skip it.
   [[nodiscard]] int64_t urgent_offset() const { return urgent_offset_; }
   [[nodiscard]] bool has_client_fin() const { return receiver_.has_fin() || stub_has_fin_; }
+  // What we acknowledge.
+  [[nodiscard]] Seq next_from_client() const {
+    return client_seq(receiver_.received() + stub_has_fin_);
+  }
   [[nodiscard]] bool is_gone() const { return state_ == State::kClosed; }
   [[nodiscard]] std::optional<Ending> ending() const { return ending_; }
   [[nodiscard]] int64_t client_offset(Seq seq) const {

@@ -225,6 +225,49 @@ TEST_P(Path, AStaleOwnedEntryPassesAConnectionThatBeganOnAnotherLink) {
   EXPECT_FALSE(ask<OwnReply>(relay, Own{Connection().id, 1, 2}).client.known);
 }
 
+// Linux starts it 65,537 beyond the old one's end. With SYN cookies the decoy's numbers lie
+// anywhere.
+TEST_P(Path, AConnectionThatTakesThePortsFromTimeWaitPassesWhereverItBegan) {
+  for (const bool began_here : {false, true}) {
+    ++flow.id.key.client.port;
+    const uint32_t end = flow.id.client_isn + 3000;
+    ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 5000});
+    ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}, .client_end = end});
+    expect_client_reset(flow.packet(Side::kClient, tcp::kAck | tcp::kFin, 2998, 5000));
+    Connection next = flow;
+    next.id.client_isn = end + 65'537;
+    if (began_here) {
+      EXPECT_TRUE(passes(Side::kClient, next.syn()));
+      EXPECT_TRUE(passes(Side::kDecoy, next.syn_ack()));
+    }
+    EXPECT_TRUE(passes(Side::kClient, next.up(0, Bytes(10))));
+    EXPECT_TRUE(passes(Side::kDecoy, next.down(0, 10)));
+    EXPECT_FALSE(passes(Side::kDecoy, flow.down(5000, 10))) << "the old socket";
+  }
+}
+
+TEST_P(Path, AGateClosesAFlowWhoseClientAnotherTapHasReset) {
+  own_at_gate();
+  const Bytes data = flow.down(1000, 100);
+  tell(other, Kind::kStraggler, 0, flow.packet(Side::kClient, tcp::kAck, 50'000'000, 50'000'000));
+  EXPECT_EQ(emit(relay, 1, data).to_client.size(), 1) << "that was another connection's";
+  tell(other, Kind::kStraggler, 0, flow.up(600, {}));
+  EXPECT_THAT(emit(relay, 1, data).to_client, IsEmpty());
+  EXPECT_FALSE(passes(Side::kDecoy, data));
+}
+
+TEST_P(Path, WithoutADaemonADeadOwnersStragglersGoToARelayThatPings) {
+  ask(relay, Own{flow.id, 1, 2});
+  ask(relay, Release{flow.id, 1});
+  shared().spare_relay = shared().find_peer({kFirstRelay});
+  shared().peer(shared().spare_relay).heard -= 2s;
+  path->wait(2 * kPingInterval);
+  greet(other);
+  other.inbox.clear();
+  from_client(flow.up(600, Bytes(10)));
+  EXPECT_EQ(take(other).header.kind, Kind::kStraggler);
+}
+
 TEST_P(Path, AStaleWatchDoesNotTakeALaterConnectionForItsClient) {
   const FlowId old = flow.id;
   ask<WatchReply>(relay, Watch{old});

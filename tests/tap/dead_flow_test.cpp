@@ -31,6 +31,16 @@ TEST_F(DeadFlow, AWipedTapLearnsSinceWhenTheOwnerHasBeenGone) {
   EXPECT_TRUE(is_answered_at(3));
 }
 
+TEST_F(DeadFlow, AWipedTapLearnsWhereTheClientsFinLay) {
+  const uint32_t end = flow.id.client_isn + 3000;
+  tell(kFirstRelay, {1, 2, 3}, Release{.flow = flow.id, .epoch = 1, .client_end = end});
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_TRUE(is_answered_at(3));
+  flow.id.client_isn = end + 65'537;
+  EXPECT_FALSE(is_answered_at(3));
+}
+
 TEST_F(DeadFlow, AnOwnerWhoseBootATapNeverKnewHasNotRestarted) {
   tell(kFirstRelay + 1, {3},
        Restore{.flow = flow.id, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});

@@ -38,8 +38,8 @@ LinkState::LinkState(const Devices& devices, Instant now)
     : devices_(devices), up_{devices[0].is_up(), devices[1].is_up()}, ports_(up_, now) {}
 
 void LinkState::update(bool pass_state, Instant now) {
-  const PortPair::Flags wanted =
-      ports_.update({devices_[0].has_carrier(), devices_[1].has_carrier()}, pass_state, now);
+  carrier_ = {devices_[0].has_carrier(), devices_[1].has_carrier()};
+  const PortPair::Flags wanted = ports_.update(carrier_, pass_state, now);
   for (const size_t port : {0, 1}) {
     if (wanted[port] == up_[port]) {
       continue;

@@ -32,9 +32,12 @@ class LinkState {
   LinkState(const Devices& devices, Instant now);
 
   void update(bool pass_state, Instant now);
+  // As of the last update.
+  [[nodiscard]] bool reaches_clients() const { return carrier_[0]; }
 
  private:
   const Devices& devices_;
+  PortPair::Flags carrier_{};
   PortPair::Flags up_;
   PortPair ports_;
 };

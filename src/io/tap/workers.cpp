@@ -58,6 +58,7 @@ HousekeepingThread::HousekeepingThread(const tap::Tables& tables, const Devices&
       sink_(socket),
       housekeeping_(tables, sink_, now()),
       liveness_(*tables.shared, prober_, now()),
+      link_watch_(*tables.shared),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void HousekeepingThread::run(const std::stop_token& stop) {
@@ -80,6 +81,7 @@ void HousekeepingThread::tend_link(Instant now) {
   try {
     if (link_) {
       link_->update(pass_link_state_, now);
+      link_watch_.update(link_->reaches_clients(), now);
     } else if (raw::peek(shared_.ready) || housekeeping_.counts().ends_darkness) {
       link_.emplace(devices_, now);
       spdlog::info(shared_.ready ? "ready"

@@ -11,6 +11,7 @@
 #include "io/tap/tcp_prober.hpp"
 #include "tap/checker.hpp"
 #include "tap/housekeeping.hpp"
+#include "tap/link_watch.hpp"
 
 namespace refract::io {
 
@@ -89,6 +90,7 @@ class HousekeepingThread {
   TcpProber prober_;
   tap::Liveness liveness_;
   std::optional<LinkState> link_;
+  tap::LinkWatch link_watch_;
   bool link_failed_ = false;
   std::atomic<bool> pass_link_state_ = false;
   Posted<tap::HousekeepingCounts> counts_;

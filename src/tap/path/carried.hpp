@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages that carry a packet in the decoy's name, other than Emits.
+// The messages that carry a packet, other than Emits.
 
 #include "tap/path/archive.hpp"
 #include "tap/path/exchange.hpp"
@@ -43,6 +43,9 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
                            exchange.scratch.header.number) > 0) {
     return Verdict::kDrop;
   }
+  if (exchange.is_gate_of(entry)) {
+    renew_link(exchange.host, entry, exchange.now);
+  }
   entry.emits = false;
   exchange.scratch.counters.add(Count::kResets);
   return unwrap(exchange.host, entry) ? Verdict::kToClient : Verdict::kDrop;
@@ -67,13 +70,14 @@ inline Verdict answer_recall(Host& host, const Entry& entry) {
 inline Verdict handle_carried(Exchange& exchange) {
   Host& host = exchange.host;
   Layout& layout = exchange.scratch.layout;
-  if (!locate_carried(host, kBodyOffset)) {
+  const Kind kind = exchange.scratch.header.kind;
+  if (!locate_carried(host, kBodyOffset, kind == Kind::kStraggler ? Side::kClient : Side::kDecoy)) {
     return Verdict::kDrop;
   }
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
   const bool is_gate = entry != nullptr && exchange.is_gate_of(*entry);
   const bool is_live_gate = is_gate && entry->is_live(exchange.now);
-  switch (exchange.scratch.header.kind) {
+  switch (kind) {
     case Kind::kStray:
       return is_gate && takes_stray(*entry, layout, exchange.now) && unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy
@@ -83,6 +87,12 @@ inline Verdict handle_carried(Exchange& exchange) {
                                                                      : Verdict::kDrop;
     case Kind::kReset:
       return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;
+    case Kind::kStraggler:
+      // Another tap has closed the flow, and its client is about to be reset.
+      if (is_live_gate && belongs(*entry, layout)) {
+        close_owned(*entry, raw::peek(entry->state_word));
+      }
+      return Verdict::kDrop;
     default:
       return Verdict::kDrop;
   }

@@ -16,6 +16,12 @@ inline bool follows(const backplane::ClientProgress& client, const Layout& layou
          (!layout.has(Layout::kAck) || layout.ack - client.ack + (1U << 18) < 1U << 26);
 }
 
+// Whether one of the client's numbers is of a connection that took the ports out of TIME-WAIT.
+// Linux starts that just over a window beyond the old one's FIN, whatever the clock.
+inline bool is_past_end(const Entry& entry, uint32_t number) {
+  return entry.client_end != 0 && seq_before(entry.client_end + UINT16_MAX, number);
+}
+
 // Whether a segment is of the entry's connection. A route may bring a flow to this tap at any
 // point, and so it may a later connection whose SYN took another link. Both numbers of that one
 // have moved on with the clock (RFC 6528), while a transfer moves only one far.
@@ -25,7 +31,7 @@ inline bool belongs(const Entry& entry, const Layout& layout) {
   const bool is_near = layout.seq - entry.flow.client_isn < kMostUnseen ||
                        (entry.next_seq != 0 && layout.has(Layout::kAck) &&
                         layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
-  return !layout.has(Layout::kSyn) && !entry.superseded &&
+  return !layout.has(Layout::kSyn) && !entry.superseded && !is_past_end(entry, layout.seq) &&
          (follows(entry.client, layout) || (may_guess && is_near));
 }
 

@@ -29,11 +29,15 @@ inline void emit(Exchange& exchange, uint32_t at) {
   Host& host = exchange.host;
   const Layout& layout = exchange.scratch.layout;
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
-  if (entry == nullptr || !exchange.is_gate_of(*entry) || !entry->is_live(exchange.now)) {
+  if (entry == nullptr || !exchange.is_gate_of(*entry) || !entry->is_live(exchange.now) ||
+      has_lost_link(host.shared, exchange.now)) {
     return note_deposed(exchange, nullptr);
   }
   if (entry->emits && leaves_gap(host, *entry)) {
     return;
+  }
+  if (tries_again(*entry, layout, exchange.now)) {
+    renew_link(host, *entry, exchange.now);
   }
   const uint32_t number = exchange.scratch.header.number;
   const uint32_t loss = (number - backplane::emit_number(entry->flow, 0)) & backplane::kPlayedLoss;
@@ -66,7 +70,7 @@ inline bool emit_next(Host& host) {
   Exchange exchange{host, scratch, static_cast<uint16_t>(sender), scratch.emits.now};
   if (!exchange.peer().channel.is_fresh(host.shared.self, scratch.header)) {
     scratch.counters.add(Count::kReplayed);
-  } else if (locate_carried(host, at)) {
+  } else if (locate_carried(host, at, Side::kDecoy)) {
     emit(exchange, at);
   }
   return scratch.emits.next < host.size();

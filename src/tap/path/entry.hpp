@@ -99,6 +99,8 @@ struct alignas(64) Entry {
   bool continued = false;
   // The flow's age when it lost its relay, in the units of pauses, or 0.
   uint16_t orphaned = 0;
+  // Past the client's FIN, if a closed flow's owner had that, or else 0.
+  uint32_t client_end = 0;
   LinkHeader link;
   backplane::Passed last;
   backplane::Will will;

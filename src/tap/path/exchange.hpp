@@ -115,11 +115,11 @@ inline uint32_t authenticate(Host& host, uint32_t at) {
   return sender;
 }
 
-// Fills scratch.layout from the decoy's packet at `at` in the frame.
-inline bool locate_carried(Host& host, uint32_t at) {
+// Fills scratch.layout from the packet at `at` in the frame.
+inline bool locate_carried(Host& host, uint32_t at, Side side) {
   Scratch& scratch = host.scratch;
   return load_head(host, at, scratch.header.size) &&
-         locate_packet(scratch.head, 0, Side::kDecoy, scratch.layout);
+         locate_packet(scratch.head, 0, side, scratch.layout);
 }
 
 }  // namespace refract::tap

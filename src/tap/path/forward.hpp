@@ -66,7 +66,8 @@ inline bool could_be_of(const Entry& entry, const Layout& layout) {
   // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
   const bool is_far =
       entry.next_seq != 0 && entry.next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
-  return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff && !(entry.superseded && is_far);
+  return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff &&
+         !is_past_end(entry, layout.ack) && !(entry.superseded && is_far);
 }
 
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
@@ -229,6 +230,9 @@ template <typename Unusual>
 Verdict forward_from_decoy(Host& host, Unusual unusual) {
   const Layout& layout = host.scratch.layout;
   if (locate_whole_frame(host, Side::kDecoy) && !layout.is_fragment) {
+    if (layout.has(Layout::kSyn)) {
+      note_next_hop(host);
+    }
     return forward_located(host, Side::kDecoy);
   }
   const bool may_be_of_a_flow = layout.is_fragment || layout.has_extensions ||

@@ -58,7 +58,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.gate = 0;
   entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
       entry.continued = false;
-  entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = 0;
+  entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = entry.orphaned = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
@@ -190,6 +190,7 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry->used = true;
     entry->path = notice.path;
     entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
+    entry->client_end = entry->client_end != 0 ? entry->client_end : notice.client_end;
     // A copy of a closed entry may be of this very TIME-WAIT.
     entry->emits &=
         notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
@@ -257,6 +258,7 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
   to.age = backplane::Age::of(entry.born, now);
   to.path = entry.path;
   to.next_seq = entry.next_seq;
+  to.client_end = entry.client_end;
 }
 
 inline Status judge_claim(FlowState old, const backplane::Claim& claim, uint16_t claimant,

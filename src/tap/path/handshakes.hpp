@@ -4,7 +4,7 @@
 // SYN-ACK, and copies the hello. None of it can change where the packet goes.
 
 #include "tap/path/hello_start.hpp"
-#include "tap/path/tables.hpp"
+#include "tap/path/next_hops.hpp"
 
 namespace refract::tap {
 
@@ -39,9 +39,7 @@ inline void note_syn(Host& host, Hash hash, Side side) {
   }
   record_headers(host.scratch, host.now(), handshake->packet);
   handshake->packet.copies += handshake->packet.copies < UINT8_MAX ? 1 : 0;
-  raw::copy<sizeof handshake->link>(&handshake->link, &host.scratch.head);
-  handshake->link.ttl = frame::ttl_of(host.scratch.head, layout);
-  handshake->link.size = layout.ip;
+  read_link_header(host.scratch, handshake->link);
 }
 
 // The size of the hello that starts in this segment, if it could bear a tag, or else 1. It is 0 if

@@ -40,6 +40,9 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.heard = exchange.now;
     if (!from.is_tap && ping.unheard == 0) {
       note_shard_heard(shared, exchange.now);
+      if (!shared.peer(shared.spare_relay).is_prompt(exchange.now)) {
+        shared.spare_relay = exchange.sender;
+      }
     }
   }
   const Instant echo = exchange.scratch.header.time;

@@ -44,6 +44,7 @@ inline void read_release(const backplane::Release& release, Notice& notice) {
   notice.age = release.age;
   notice.path = release.path;
   notice.time_wait = release.time_wait != 0;
+  notice.client_end = release.client_end;
 }
 
 inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& notice) {
@@ -57,6 +58,7 @@ inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& no
   notice.age = copy.age;
   notice.path = copy.path;
   notice.next_seq = copy.next_seq;
+  notice.client_end = copy.client_end;
   notice.orphaned = copy.orphaned;
   notice.is_copy = true;
 }

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 19;
+inline constexpr uint32_t kLayoutVersion = 20;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -131,7 +131,16 @@ struct alignas(64) Sampling {
   int32_t left = 0;
 };
 
+// The link header that last led to a network of clients, for which some flow has asked.
+struct NextHop {
+  uint64_t wanted = 0;
+  uint64_t known = 0;
+  Instant seen;
+  LinkHeader link;
+};
+
 struct Shared {
+  static constexpr uint32_t kNextHops = 8192;
   static constexpr uint32_t kPeerProbes = 32;
   static constexpr uint32_t kNoPeer = kMaxPeers;
 
@@ -156,6 +165,8 @@ struct Shared {
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
   uint16_t longest_frame = 0;
+  // Until then no owner is heard (link_watch.hpp).
+  Instant link_lost_until;
 
   // config/route_groups.hpp
   uint16_t roster = 0;
@@ -180,7 +191,8 @@ struct Shared {
 
   uint32_t queues_given = 0;
 
-  // A live shard, to look for the gate of a flow whose watcher has died.
+  // A live shard, to stand in for a dead one. The daemon picks a near one, and without a daemon any
+  // that pings replaces one that has fallen silent.
   uint16_t spare_relay = 0;
 
   Sampling sampling;
@@ -197,6 +209,9 @@ struct Shared {
   // client between which fragments have passed.
   Recent<1024> silenced_packets;
   Recent<16384> fragmented_paths;
+  // Those that SYN-ACKs for the client's side have lately had.
+  Recent<1024> link_headers;
+  std::array<NextHop, kNextHops> next_hops{};
 
   // Whether it knows every live flow that could cross it.
   [[nodiscard]] bool is_informed() const {
@@ -282,6 +297,7 @@ struct Notice {
   backplane::Age age;
   backplane::DecoyPath path;
   uint32_t next_seq = 0;
+  uint32_t client_end = 0;
   uint16_t gate = 0;
   uint16_t orphaned = 0;
   bool is_copy = false;

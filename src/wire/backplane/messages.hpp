@@ -52,7 +52,7 @@ enum class Kind : uint8_t {
             // an emitted one that holds its first byte. `number` is 0, or where to go on.
   kRecalled,   // That packet. Or the blank, and in `number` where to go on, unless it is gone.
   kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
-               // DecoyPath.
+               // DecoyPath. That relay shows it to the other taps, so that the gate closes too.
   kReset,  // The answer of a relay that has no TCP for the flow, through the same tap. `number` is
            // reset_number().
 
@@ -311,7 +311,8 @@ struct Release {
   uint8_t time_wait = 0;
   Age age;
   DecoyPath path;
-  uint32_t unused = 0;
+  // Past the client's FIN, or 0. It tells the flow's packets from those of the next on its ports.
+  uint32_t client_end = 0;
 };
 
 // A copy of an entry: for a tap that has started empty or may have missed it.
@@ -319,7 +320,8 @@ struct Restore {
   static constexpr Kind kKind = Kind::kRestore;
 
   FlowId flow;
-  uint64_t owner_boot = 0;
+  uint32_t owner_boot = 0;  // its low half
+  uint32_t client_end = 0;
   Duration lease{};
   PeerId owner;
   uint16_t epoch = 0;  // 0 for a watched flow

@@ -1,0 +1,18 @@
+# Bug 88: a route that moved into two taps in series left the flow unanswered
+
+**Found by** an independent tester (a model) that tested the taps and the handoff.
+
+**How it showed.** A live flow's way back came to cross a second tap after its gate. 23 of 24 refracted flows went unanswered for 11 to 20 s.
+
+**Cause.** The second tap takes the owner's packets for the decoy's, and turns each into a RST. The owner takes that for the client's, and closes. A capture showed why the silence was so long: for 10 s the owner answered
+each try of the client with a RST through the gate, which the second tap silenced too. Only then did rule A answer, through the client's own tap.
+
+**Fix.** When a client goes on for more than a second after its supposed RST, the owner leaves the answer to rule A. The flow then ends once, as after a reboot.
+
+It cannot go on. The owner's packets are made to equal the decoy's, so the second tap cannot pass the one and silence the other.
+
+**What is left.** If the client's packets cross only the gate, and only the way back crosses both, that RST is silenced too, and the client waits until it gives up.
+
+**Cost.** None.
+
+**Test.** `DeadFlowTest.AClientThatDoesNotHearTheGateIsResetByItsOwnTap`. On the real programs 25 of 25 flows were answered within 2.4 s.

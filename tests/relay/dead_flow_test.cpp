@@ -1,0 +1,88 @@
+// A flow whose packets can no longer reach its client ends once, and as after a reboot.
+
+#include <gmock/gmock.h>
+
+#include "known_bug.hpp"
+#include "relay/conversation.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+using testing::IsEmpty;
+
+struct DeadFlowTest : testing::Test {
+  DeadFlowTest() {
+    talk.offer_in_time();
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    rig.wait(20ms);
+    talk.hear(rig);
+  }
+
+  Rig rig;
+  Conversation talk{rig};
+};
+
+TEST_F(DeadFlowTest, ARelayThatResetsAClientFirstTellsTheOtherTaps) {
+  Rig other(small_fleet(), 2);
+  const FlowKey& key = talk.flow.key;
+  const tcp::Segment segment{{.seq = {5}, .ack = {77}, .flags = tcp::kAck}, key.client, key.decoy};
+  other.send(1, Kind::kStraggler, tcp::to_packet(segment),
+             std::bit_cast<uint32_t>(path_of({.delay = 20ms}, 57)));
+  std::vector<uint16_t> told;
+  for (const Rig::Sent& sent : other.take(Kind::kStraggler)) {
+    told.push_back(sent.header.to.node);
+    EXPECT_EQ(sent.body, tcp::to_packet(segment));
+  }
+  EXPECT_THAT(told, testing::ElementsAre(2, 3));
+  EXPECT_THAT(other.take(Kind::kReset), IsEmpty());
+}
+
+// A second tap in series turns each of the owner's packets into a RST.
+TEST_F(DeadFlowTest, AClientThatDoesNotHearTheGateIsResetByItsOwnTap) {
+  talk.from_client({}, tcp::kRst, Kind::kDiverted);
+  rig.wait(300ms);
+  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  rig.wait(1s);
+  EXPECT_THAT(rig.take(Kind::kReset), IsEmpty()) << "the gate comes first";
+  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
+}
+
+// Both ends have backed off, and the client's next try may be 20 s away.
+TEST_F(DeadFlowTest, AClientWhoseTapWasCutOffHearsSomethingWhenThatIsBack) {
+  talk.from_client({});
+  rig.wait(100ms);
+  const Bytes packet = talk.client_packet(tcp::kAck);
+  const tcp::Header last = tcp::parse_segment(packet).value();
+  rig.silent = {1};
+  rig.wait(10s);
+  rig.take(Kind::kEmit);
+  rig.silent = {};
+  rig.wait(300ms);
+  rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 1},
+                                  {.advanced = rig.now - 9s,
+                                   .seq_end = (last.seq + 100).value,
+                                   .ack = last.ack.value,
+                                   .known = 1,
+                                   .window = last.window}});
+  rig.wait(2s);
+  KNOWN_BUG(4, { EXPECT_FALSE(rig.take(Kind::kEmit).empty()); });
+}
+
+TEST_F(DeadFlowTest, EveryReleaseSaysWhereTheClientsFinLay) {
+  talk.from_client({}, tcp::kAck | tcp::kFin);
+  rig.wait(20ms);
+  const tcp::Seq end = tcp::parse_segment(talk.hear(rig).back()).value().ack;
+  talk.from_client({});
+  rig.wait(20ms);
+  EXPECT_EQ(rig.take<backplane::Release>().at(0).client_end, end.value);
+  rig.wipe(Conversation::kGate);
+  rig.wait(50ms);
+  EXPECT_EQ(rig.take<backplane::Release>().back().client_end, end.value);
+}
+
+}  // namespace
+}  // namespace refract::relay

@@ -1,0 +1,119 @@
+// A gate whose link fails, or comes to lead to another next hop.
+
+#include "tap/link_watch.hpp"
+#include "tap/path_fixture.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+class ChangingLink : public Path {
+ protected:
+  void own_behind(const Connection& connection) {
+    flow = connection;
+    own_at_gate();
+    emit(relay, 1, data());
+  }
+
+  [[nodiscard]] Bytes data() const { return flow.down(1000, 100); }
+
+  // The frame in which the owner's next try leaves.
+  Bytes try_again() {
+    for (Entry& entry : path->tables().flows) {
+      entry.last.time -= 200ms;
+    }
+    return emit(relay, 1, data()).to_client.at(0);
+  }
+
+  // An unlisted server's, for the client's neighbour.
+  void pass_syn_ack(Connection other) {
+    ++other.id.key.client.address.bytes.back();
+    ++other.id.key.decoy.address.bytes.back();
+    send(Interface::kDecoy, other.frame(Side::kDecoy, other.syn_ack()));
+  }
+
+  void let_old_headers_lapse() { shared().link_headers = {}; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Both, ChangingLink, testing::Values("native", "kernel"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(ChangingLink, AStalledFlowTakesTheHeaderThatNowLeadsToItsNetwork) {
+  for (Connection moved : {Connection(), Connection::ipv6()}) {
+    const std::string type = moved.id.key.client.address.is_v4() ? "0800" : "86dd";
+    own_behind(moved);
+    for (const std::string& shim : {"8100 0007" + type, "8100 0008" + type,
+                                    std::string("8847 00001040 00002040 00003040 00004140")}) {
+      try_again();
+      moved.shim = hex(shim);
+      let_old_headers_lapse();
+      pass_syn_ack(moved);
+      EXPECT_EQ(try_again(), moved.frame(Side::kDecoy, data())) << shim;
+    }
+  }
+}
+
+TEST_P(ChangingLink, SoDoesTheResetOfAClosedFlow) {
+  own_behind(flow);
+  ask(relay, Release{flow.id, 1});
+  const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 0, 0);
+  send_reset(reset);
+  flow.shim = hex("8100 0007 0800");
+  let_old_headers_lapse();
+  pass_syn_ack(flow);
+  EXPECT_THAT(send_reset(reset).to_client, ElementsAre(flow.frame(Side::kDecoy, reset)));
+}
+
+TEST_P(ChangingLink, AFlowKeepsAHeaderThatIsStillInUse) {
+  const Instant start = path->now();
+  own_behind(flow);
+  const Bytes usual = try_again();
+  Connection other = flow;
+  other.shim = hex("8100 0007 0800");
+  pass_syn_ack(other);
+  const Entry& entry = *std::ranges::find(path->tables().flows, flow.id, &Entry::flow);
+  const uint64_t header = hash_of_link(shared(), entry.link);
+  EXPECT_TRUE(shared().link_headers.has(header, start)) << "its own SYN-ACK had it";
+  // The kernel's clock goes on.
+  shared().link_headers.keep(header, kNever);
+  EXPECT_EQ(try_again(), usual);
+}
+
+TEST_P(ChangingLink, AnotherNetworksHeaderIsNotTaken) {
+  own_behind(flow);
+  const Bytes usual = try_again();
+  Connection other = flow;
+  other.shim = hex("8100 0007 0800");
+  ++other.id.key.client.address.bytes[14];
+  let_old_headers_lapse();
+  pass_syn_ack(other);
+  EXPECT_EQ(try_again(), usual);
+}
+
+TEST_P(ChangingLink, AGateWhoseLinkStaysDownDeposesItsOwners) {
+  own_behind(flow);
+  LinkWatch link(shared());
+  // Far ahead of the data path's clock, which goes on in the kernel.
+  const Instant now = path->now() + 1h;
+  link.update(false, now);
+  link.update(false, now + LinkWatch::kLongestLoss / 2);
+  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+  link.update(false, now + LinkWatch::kLongestLoss);
+  relay.inbox.clear();
+  EXPECT_THAT(emit(relay, 1, data()).to_client, IsEmpty());
+  const MockRelay::Received answer = take(relay);
+  EXPECT_EQ(answer.header.kind, Kind::kDeposed);
+  EXPECT_EQ(answer.as<Reply>().epoch, 0) << "so the owner releases the flow";
+  link.update(true, now + 2 * LinkWatch::kLongestLoss);
+  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+}
+
+TEST_P(ChangingLink, ADeadDaemonsWordOfALostLinkLapses) {
+  own_behind(flow);
+  LinkWatch link(shared());
+  link.update(false, path->now() - 4 * LinkWatch::kLongestLoss);
+  link.update(false, path->now() - 2 * LinkWatch::kLongestLoss);
+  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+}
+
+}  // namespace
+}  // namespace refract::tap::test
