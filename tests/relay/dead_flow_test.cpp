@@ -24,6 +24,18 @@ struct DeadFlowTest : testing::Test {
   Conversation talk{rig};
 };
 
+TEST_F(DeadFlowTest, ItIsReleasedWhenItsGateLeavesTheFleet) {
+  config::Fleet fleet = small_fleet();
+  fleet.taps.pop_back();
+  rig.reload(fleet);
+  ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty()) << "that was another tap";
+  std::erase_if(fleet.taps, [](const config::Tap& tap) { return tap.id == Conversation::kGate; });
+  rig.reload(fleet);
+  const auto releases = rig.take<backplane::Release>();
+  ASSERT_FALSE(releases.empty());
+  EXPECT_EQ(releases[0].epoch, 1);
+}
+
 TEST_F(DeadFlowTest, ARelayThatResetsAClientFirstTellsTheOtherTaps) {
   Rig other(small_fleet(), 2);
   const FlowKey& key = talk.flow.key;
