@@ -41,6 +41,11 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
   if (settings->bundle_serial() > context_.settings->bundle_serial()) {
     context_.sessions.announce_bundle(now);
   }
+  for (const auto& [id, tap] : context_.port.taps()) {
+    if (std::ranges::count(settings->fleet().taps, id, &config::Tap::id) == 0) {
+      give_up_flows_at(tap, true, flows_, now);
+    }
+  }
   context_.settings = std::move(settings);
   context_.policy = context_.settings->egress_policy();
   context_.sessions.account();
