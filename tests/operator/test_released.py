@@ -7,13 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from lab.runtime import BIN
+from lab.runtime import BIN, wait_until
 from stored_day import on_day
 
 # Of each: its publisher, and how many relays and decoys it has.
 RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
-            "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3)}
-STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00"}
+            "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3),
+            "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3)}
+STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
+             "0.3.0": "2027-01-06 12:00:00"}
 
 
 def sealed(release, *command):
@@ -26,7 +28,7 @@ def sealed(release, *command):
 def stored(request, tmp_path):
     folder = tmp_path / request.param
     shutil.copytree(Path(__file__).with_name("released") / request.param, folder)
-    for key in folder.glob("station/keys/*"):
+    for key in folder.glob("*/keys/*"):
         key.chmod(0o600)
     return folder
 
@@ -80,3 +82,51 @@ def test_a_bundle_signed_today_has_the_same_publisher_and_starters(stored):
     start_client(stored / "station/bundle.txt", stored / "client")
     assert len(before) == RELEASES[stored.name][2]
     assert contents(stored / "client/profiles") == before
+
+
+# One host for a tap and a relay, with the addresses and ports that the stored fleet file names.
+HOST = """
+    ip link set lo up
+    for port in west east backplane; do
+        ip link add $port mtu 3400 type veth peer name $port-peer mtu 3400
+        ethtool -K $port-peer gro on
+        ip link set $port up
+        ip link set $port-peer up
+    done
+    ip address add 198.19.129.1/24 dev backplane
+    ip address add 198.19.128.1/24 dev backplane
+    mkdir pins
+    mount -t bpf bpf pins
+    "$0/refract-tap" --fleet tap0/fleet.toml --name tap0 --pin-dir pins/tap0 &
+    tap=$!
+    "$0/refract-relay" --fleet relay0/fleet.toml --name relay0 &
+    relay=$!
+    echo
+    read -r _ || kill $tap $relay
+    wait
+"""
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_exported_nodes_start_and_take_orders(stored):
+    with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=stored,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as host:
+        assert host.stdout.readline()
+
+        def order(*words):
+            return subprocess.run(
+                ["nsenter", f"--net=/proc/{host.pid}/ns/net", *on_day(STORED_AT[stored.name]),
+                 BIN / "refractctl", *words], cwd=stored / "station", capture_output=True,
+                text=True)
+
+        def answering():
+            nodes = json.loads(order("status", "--json").stdout)["nodes"]
+            return {node["name"] for node in nodes if node["state"] not in ("down", "outdated")}
+
+        wait_until(lambda: answering() == {"tap0", "relay0"}, "the nodes")
+        order("tap", "remove", "tap1")
+        for words in (["relay", "remove", "relay1"], ["stop"], ["start"], ["key", "retire"]):
+            done = order(*words)
+            assert done.returncode == 0, done.stderr
+        assert answering() == {"tap0", "relay0"}
+    assert {key.name for key in stored.glob("*/keys/*-[12].key")} == {"tag-2.key", "relay-2.key"}
