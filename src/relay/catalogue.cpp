@@ -70,7 +70,9 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
                      old != nullptr ? old->use : std::make_shared<Use>()});
   by_name_[decoy.name] = index;
   for (const IpAddress& address : decoy.addresses) {
-    by_address_[{address, decoy.port}] = index;
+    // A flow is admitted before its site is known, so the lowest limit holds for a shared address.
+    size_t& known = by_address_.try_emplace({address, decoy.port}, index).first->second;
+    known = decoy.max_flows < decoys_[known].listed.max_flows ? index : known;
   }
   if (index >= config::kMaxStarters) {
     const crypto::Key place = crypto::hash(as_bytes(decoy.name));

@@ -32,6 +32,11 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
   syn_.time = up_tap.to_local(syn_.time);
   if (const Catalogue::Decoy* decoy = context.settings->catalogue().at(tagged.flow.key.decoy)) {
     use_ = decoy->use;
+  }
+}
+
+Handoff::~Handoff() {
+  if (use_ && !is_counted_) {
     ++use_->followed;
   }
 }
@@ -211,6 +216,10 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   if (!profile_ || decoy == nullptr) {
     return Outcome::kUnknownProfile;
   }
+  // Sites may share an address, and only the offer tells them apart.
+  const Catalogue::Decoy* named = settings.catalogue().named(profile_->host);
+  use_ = (named != nullptr ? named : decoy)->use;
+  use_->followed += std::exchange(is_counted_, true) ? 0 : 1;
   session_ = context_.sessions.find(offer.tunnel);
   if ((session_ && !session_->tunnel()->can_add_flow(tunnel::flow_id(tag_secret_))) ||
       (!from_token_ && !context_.sessions.spent_tags().spend(tag_secret_))) {

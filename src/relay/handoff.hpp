@@ -32,6 +32,8 @@ class Handoff {
 
   Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
           const Tap& up_tap);
+  Handoff(const Handoff&) = delete;
+  ~Handoff();
 
   // A tap's first answer to the watch, given at `at`.
   void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at);
@@ -88,6 +90,7 @@ class Handoff {
   std::optional<Preamble> preamble_;
   std::shared_ptr<const cover::Profile> profile_;
   std::shared_ptr<Catalogue::Use> use_;
+  bool is_counted_ = false;
   std::shared_ptr<Session> session_;
   crypto::Key station_key_{};
   std::optional<Counted> promised_tunnel_;
