@@ -21,6 +21,19 @@ constexpr std::string_view kUserAgent =
     "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 "
     "Safari/537.36";
 
+// A page's scripts may send anything, and the site has agreed to nothing. So an extension blocks
+// all but GET.
+constexpr std::string_view kFilterManifest = R"({
+  "name": "GET only", "version": "1", "manifest_version": 3,
+  "permissions": ["declarativeNetRequest"],
+  "declarative_net_request": {"rule_resources": [{"id": "get", "enabled": true, "path": "rules.json"}]}
+})";
+constexpr std::string_view kFilterRules = R"([
+  {"id": 1, "action": {"type": "block"}, "condition": {"excludedRequestMethods": ["get"]}},
+  {"id": 2, "action": {"type": "block"},
+   "condition": {"excludedRequestMethods": ["get"], "resourceTypes": ["main_frame"]}}
+])";
+
 std::string program_of(const tls::Persona& persona) {
   if (persona.name != "chromium" && persona.name != "libcurl") {
     throw Error(
@@ -74,6 +87,7 @@ Command chromium_visit(const Site& site, const Browsing::Habits& habits, const P
       "--password-store=basic",
       "--disk-cache-dir=/dev/null",
       "--user-data-dir=" + (folder / "browser").string(),
+      "--load-extension=" + (folder / "filter").string(),
       fmt::format("--user-agent={}", kUserAgent),
       fmt::format("--host-resolver-rules=MAP {} {}", site.host, site.address.to_string())};
   if (!habits.roots.empty()) {
@@ -105,9 +119,14 @@ void Browsing::check_host(const tls::Persona& persona) {
 Browsing::Browsing(const Site& site, const Habits& habits) {
   const bool browser = program_of(site.persona) == "chromium";
   write_file(folder_.path / "roots.pem", habits.roots);
+  const Path filter = folder_.path / "filter";
+  write_file(filter / "manifest.json", kFilterManifest);
+  write_file(filter / "rules.json", kFilterRules);
   const Recorder recorder(site.address, capture());
   if (geteuid() == 0) {
-    checked(chown(folder_.path.c_str(), kNobody, kNobody), "hand over a temporary folder");
+    for (const Path& folder : {filter, folder_.path}) {
+      checked(chown(folder.c_str(), kNobody, kNobody), "hand over a temporary folder");
+    }
   }
   crypto::Random random = system_random();
   if (browser) {

@@ -117,6 +117,36 @@ Crawler::Crawler(const std::string& host, const Endpoint& address, const std::st
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TIMEOUT, 30L);
   set(CURLOPT_WRITEFUNCTION, keep);
+  read_robots();
+}
+
+// RFC 9309, 2.3.1: redirects count, a missing file closes nothing, and a server's error closes all.
+void Crawler::read_robots() {
+  constexpr int kRedirects = 5;
+  Answer robots = get(front_page_ + "robots.txt");
+  for (int i = 0; i < kRedirects && !robots.redirect.empty(); ++i) {
+    if (!robots.redirect.starts_with(front_page_)) {
+      throw Error("its robots.txt redirects to {}", robots.redirect);
+    }
+    robots = get(robots.redirect);
+  }
+  if (robots.status >= 500) {
+    throw Error("its robots.txt answers with status {}", robots.status);
+  }
+  closed_ = closed_paths(robots.status / 100 == 2 ? robots.body : "");
+  if (!is_open(front_page_)) {
+    throw Error("its robots.txt asks robots to stay away");
+  }
+}
+
+bool Crawler::is_open(const std::string& url) const {
+  return url.starts_with(front_page_) &&
+         std::ranges::none_of(closed_, [&](const std::string& rule) {
+           const std::string pattern = absl::StrReplaceAll(
+               rule.ends_with('$') ? rule.substr(0, rule.size() - 1) : rule + "*",
+               {{"?", "\\?"}, {"[", "\\["}});
+           return fnmatch(pattern.c_str(), url.c_str() + front_page_.size() - 1, 0) == 0;
+         });
 }
 
 Crawler::Answer Crawler::get(const std::string& url) {
@@ -143,20 +173,6 @@ Crawler::Answer Crawler::get(const std::string& url) {
 }
 
 std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
-  const Answer robots = get(front_page_ + "robots.txt");
-  const std::vector<std::string> closed = closed_paths(robots.status == 200 ? robots.body : "");
-  const auto is_open = [&](const std::string& url) {
-    return url.starts_with(front_page_) &&
-           std::ranges::none_of(closed, [&](const std::string& rule) {
-             const std::string pattern = absl::StrReplaceAll(
-                 rule.ends_with('$') ? rule.substr(0, rule.size() - 1) : rule + "*",
-                 {{"?", "\\?"}, {"[", "\\["}});
-             return fnmatch(pattern.c_str(), url.c_str() + front_page_.size() - 1, 0) == 0;
-           });
-  };
-  if (!is_open(front_page_)) {
-    throw Error("its robots.txt asks robots to stay away");
-  }
   std::deque<std::string> queue{front_page_};
   std::set<std::string> seen{front_page_};
   const auto enqueue = [&](const std::string& url) {

@@ -28,7 +28,7 @@ class Crawler {
     std::vector<std::string> objects;
   };
 
-  // `roots` is PEM.
+  // `roots` is PEM. Reads robots.txt, and throws Error unless that leaves the front page open.
   Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
           Duration pause);
 
@@ -36,6 +36,8 @@ class Crawler {
   std::vector<Page> find_pages(size_t most);
   Answer get(const std::string& url);
 
+  // On this site, and not closed to robots.
+  [[nodiscard]] bool is_open(const std::string& url) const;
   [[nodiscard]] const std::string& front_page() const { return front_page_; }
   // Those that the site has set, as a Cookie field's value.
   [[nodiscard]] std::string cookies() const;
@@ -43,7 +45,10 @@ class Crawler {
  private:
   using List = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
+  void read_robots();
+
   std::string front_page_;
+  std::vector<std::string> closed_;
   Duration pause_;
   List route_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
