@@ -7,12 +7,13 @@ import shutil
 import signal
 import subprocess
 import tomllib
+from contextlib import contextmanager
 
 import pytest
 
 from lab import network, session
 from lab.plan import Options
-from lab.runtime import BIN
+from lab.runtime import BIN, run, wait_until
 
 OPTIONS = Options(relays=1, clients=1, decoys=("docs",), catalogue=4, product=False)
 QUICK = ["--visits", 20, "--pause", 0, "--seconds", 1]
@@ -42,6 +43,37 @@ class Operator:
         """No name server answers the operator, so with `dns` a name that has no address fails."""
         self.hosts.with_name("nsswitch.conf").write_text(f"passwd: files\nhosts: {sources}\n")
         self.hosts.with_name("resolv.conf").write_text("nameserver 127.0.0.1\n")
+
+    @contextmanager
+    def serving(self, settings, log):
+        """Adds to the server's settings for a while, and logs each request's method and path."""
+        config = self.lab.dir / "sites/docs/nginx.conf"
+        stock = config.read_text()
+
+        def load(text):
+            old = set(self.workers())
+            config.write_text(text)
+            os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
+            wait_until(lambda: not old & set(self.workers()), "the server's reload")
+
+        log.write_text("")
+        load(re.sub(r"(root /\S+;)", lambda root: f"{root[1]} {settings}", stock).replace(
+            "access_log off;", f"log_format ours '$request_method $uri'; access_log {log} ours;"))
+        try:
+            yield
+        finally:
+            load(stock)
+
+    def workers(self):
+        server = self.lab.pid("docs", "server")
+        return run(["ps", "--ppid", server, "-o", "pid="]).split()
+
+    def copy(self, folder):
+        return Operator(self.lab, shutil.copytree(self.folder, folder / "copy"))
+
+    def outdate(self, name):
+        record = self.folder / f"surveys/{name}.json"
+        record.write_text(json.dumps(json.loads(record.read_text()) | {"traits": "others"}))
 
     def serve(self, name, root):
         config = self.lab.dir / "sites/docs/nginx.conf"
@@ -107,12 +139,11 @@ def test_a_site_that_was_unlisted_comes_back_as_it_was(operator):
 
 
 def test_a_survey_leaves_alone_what_was_changed_meanwhile(operator, tmp_path):
-    other = Operator(operator.lab, shutil.copytree(operator.folder, tmp_path / "copy"))
+    other = operator.copy(tmp_path)
     removed, added = other.names[:2]
     profile = other.folder / other.listed()[added]["profile"]
     for name in (removed, added):
-        record = other.folder / f"surveys/{name}.json"
-        record.write_text(json.dumps(json.loads(record.read_text()) | {"traits": "others"}))
+        other.outdate(name)
     command = other.lab.command("operator", [BIN / "refractctl", "decoy", "survey", *QUICK])
     with subprocess.Popen(command, cwd=other.folder, stdout=subprocess.PIPE, text=True) as survey:
         assert "Surveying" in survey.stdout.readline()
@@ -126,6 +157,53 @@ def test_a_survey_leaves_alone_what_was_changed_meanwhile(operator, tmp_path):
         survey.communicate()
     assert other.listed() == ordered
     assert {path.stem for path in other.folder.glob("surveys/*")} == set(other.names[2:])
+
+
+def test_a_site_stays_listed_when_our_own_visits_fail(operator, tmp_path, monkeypatch):
+    other, before = operator.copy(tmp_path), operator.listed()
+    other.outdate(other.names[0])
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+    assert "left as they were" in other.ctl("decoy", "survey", *QUICK, ok=False)
+    assert other.listed() == before
+
+
+def test_no_site_is_unlisted_that_no_survey_would_list_again(operator, tmp_path):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    decoy = other.listed()[name]
+    other.ctl("decoy", "add", name, "--address", *decoy["addresses"], "--profile", decoy["profile"])
+    other.resolve(name, other.lab.plan.origin.ipv4)
+    other.ctl("decoy", "survey", *other.names, *QUICK, ok=False)
+    other.resolve(name, *decoy["addresses"])
+    assert name in other.listed()
+
+
+def test_the_daily_survey_keeps_each_sites_options(operator, tmp_path):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    other.outdate(name)
+    assert "20 visits" in other.ctl("decoy", "survey")
+
+
+@pytest.mark.parametrize("robots", ["return 301 /closed;", "return 503;", "rewrite ^ /closed;"])
+def test_every_survey_obeys_robots_txt(operator, tmp_path, robots):
+    other, log = operator.copy(tmp_path), tmp_path / "log"
+    with other.serving(f"location = /robots.txt {{ {robots} }} location = /closed "
+                       r'{ return 200 "User-agent: *\nDisallow: /\n"; }', log):
+        assert "its robots.txt" in other.ctl("decoy", "survey", *QUICK, ok=False)
+    assert set(log.read_text().splitlines()) <= {"GET /robots.txt", "GET /closed"}
+
+
+def test_a_pages_scripts_send_only_get(operator, tmp_path):
+    fresh, log = Operator(operator.lab, tmp_path), tmp_path / "log"
+    fresh.ctl("init")
+    fresh.ctl("set", "station", "roots", fresh.lab.ca_file)
+    page = ("<script>fetch('/post', {method: 'POST', body: 'x'}); navigator.sendBeacon('/beacon');"
+            "fetch('/get')</script><img src=/none>")
+    with fresh.serving("rewrite ^/$ /page; location = /page "
+                       f'{{ default_type text/html; return 200 "{page}"; }}', log):
+        fresh.lab.run("operator", [BIN / "refractctl", "decoy", "survey", fresh.names[0], *QUICK],
+                      cwd=tmp_path)
+    requests = log.read_text().splitlines()
+    assert "GET /get" in requests and {line.split()[0] for line in requests} == {"GET"}
 
 
 def test_a_later_survey_changes_only_what_has_changed(operator):

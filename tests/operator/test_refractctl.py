@@ -50,6 +50,12 @@ def listed(ctl, learned):
     ctl("bundle")
 
 
+def padded(profile, blocks):
+    """Another sound profile: it has empty blocks after zlib's header, which ends at byte 23."""
+    stored = profile.read_bytes()
+    return stored[:23] + b"\0\0\0\xff\xff" * blocks + stored[23:]
+
+
 def files(folder):
     return {str(path.relative_to(folder)): path.read_bytes()
             for path in folder.rglob("*") if path.is_file()}
@@ -215,23 +221,61 @@ def test_a_site_that_opts_out_leaves_the_bundle_for_good(ctl, listed, learned):
                               learned["news"], ok=False)
 
 
-def test_a_relay_still_reads_a_profile_that_was_replaced(ctl, listed, learned, tmp_path):
-    def news():
-        return tomllib.loads((tmp_path / "fleet.toml").read_text())["decoy"][0]
+@pytest.mark.parametrize("words", [
+    ["apply"], ["decoy", "add", "news.example", "--address=192.0.2.1", "--profile", "own.profile"]])
+def test_a_relay_still_reads_a_profile_that_was_replaced(ctl, listed, learned, tmp_path, words):
+    def earlier():
+        news = tomllib.loads((tmp_path / "fleet.toml").read_text())["decoy"][0]
+        return [tmp_path / name for name in news.get("earlier_profiles", [])]
+
+    def learn(blocks):
+        (tmp_path / "own.profile").write_bytes(padded(learned["news"], blocks))
+        return (tmp_path / "own.profile").read_bytes()
 
     def check():
         return subprocess.run([BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml", "--name",
                                "relay0", "--check"], capture_output=True, text=True)
 
-    old = news()["profile"]
-    (tmp_path / old).rename(tmp_path / "old.profile")
-    fleet = tmp_path / "fleet.toml"
-    fleet.write_text(fleet.read_text().replace(old, "old.profile"))
-    ctl("decoy", "add", "news.example", "--address=192.0.2.1", "--profile", learned["news"])
-    assert news()["earlier_profiles"] == ["old.profile"]
+    first, second = learned["news"].read_bytes(), learn(1)
+    ctl("set", "news.example", "profile", "own.profile")
+    assert [path.read_bytes() for path in earlier()] == [first]
+    learn(2)
+    ctl(*words)
+    assert [path.read_bytes() for path in earlier()] == [second, first]
     assert check().returncode == 0
-    (tmp_path / "old.profile").write_text("cut short")
-    assert "old.profile" in check().stderr and "old.profile" in ctl("check", ok=False)
+    earlier()[1].write_text("cut short")
+    assert earlier()[1].name in check().stderr and earlier()[1].name in ctl("check", ok=False)
+
+
+def test_a_profile_that_no_client_could_be_sent_is_refused(ctl, learned, tmp_path):
+    (tmp_path / "large").write_bytes(padded(learned["news"], 1_700_000))
+    assert "fewer visits" in ctl("decoy", "add", "news.example", "--address=192.0.2.1",
+                                 "--profile", "large", ok=False)
+
+
+def test_init_leaves_a_station_that_has_lost_its_fleet_file_alone(ctl, tmp_path):
+    (tmp_path / "fleet.toml").unlink()
+    assert ".fleet.sent" in ctl("init", ok=False)
+
+
+def test_a_clock_that_is_far_behind_signs_no_expired_bundle(ctl, tmp_path, learned):
+    ctl("decoy", "add", "news.example", "--address=192.0.2.1", "--profile", learned["news"])
+    signed = [subprocess.run(["unshare", "--net", *on_day(day), BIN / "refractctl", "bundle"],
+                             cwd=tmp_path, capture_output=True, text=True)
+              for day in ("2027-01-01 00:00:00", "2025-01-01 00:00:00")]
+    assert signed[0].returncode == 0 and "clock" in signed[1].stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 42: all nodes share one backplane key")
+def test_a_stolen_tap_has_no_key_that_two_other_nodes_speak_under(ctl, listed, tmp_path):
+    ctl(*(word.replace("tap0", "tap1").replace("0.2", "0.4") for word in TAP))
+    keys = []
+    for node in ("tap0", "tap1", "relay0"):
+        ctl("export", node, node)
+        keys.append(set(files(tmp_path / node / "keys").values()))
+        (tmp_path / f"keys/node-{node}.key").unlink()
+    assert not set.intersection(*keys)
 
 
 def test_a_new_profile_leaves_a_decoy_on_its_port(ctl, learned, tmp_path):

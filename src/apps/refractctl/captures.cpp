@@ -22,6 +22,14 @@ struct Opened {
   std::optional<io::CaptureFile::Frame> frame;
 };
 
+bool uses_only_get(const cover::Transcript& transcript) {
+  return std::ranges::all_of(transcript.events.client, [](const cover::Event& event) {
+    return std::ranges::all_of(event.pieces, [](const cover::Piece& piece) {
+      return !piece.head || piece.head->method == "GET";
+    });
+  });
+}
+
 // One capture, which rotation may have cut into several files. Its interfaces may each have seen
 // whole connections, as when the captures of both ends were merged, or each only one direction.
 class Series {
@@ -54,16 +62,23 @@ class Series {
     }
   }
 
-  void teach(cover::Learner& learner) {
+  void teach(cover::Learner& learner, bool only_get) {
+    const auto add = [&](cover::Dissector::Result result) {
+      if (const size_t count =
+              only_get ? std::erase_if(result.transcripts, std::not_fn(uses_only_get)) : 0) {
+        result.skipped["used another method than GET"] += count;
+      }
+      learner.add(std::move(result));
+    };
     bool taught = false;
     for (auto& [interface, dissector] : apart_) {
       if (cover::Dissector::Result result = dissector.finish(); !result.transcripts.empty()) {
-        learner.add(std::move(result));
+        add(std::move(result));
         taught = true;
       }
     }
     if (!taught) {
-      learner.add(together_.finish());
+      add(together_.finish());
     }
   }
 
@@ -78,7 +93,7 @@ class Series {
 }  // namespace
 
 cover::Learner::Result learn_from(const std::string& host, const std::vector<std::string>& captures,
-                                  const std::vector<std::string>& key_logs) {
+                                  const std::vector<std::string>& key_logs, bool only_get) {
   cover::KeyLog keys;
   size_t secrets = 0;
   for (const std::string& path : key_logs) {
@@ -104,7 +119,7 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
   }
   cover::Learner learner(host);
   for (; !all.empty(); all.pop_front()) {
-    all.front().teach(learner);
+    all.front().teach(learner, only_get);
   }
   try {
     cover::Learner::Result result = std::move(learner).finish();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
 
@@ -30,10 +31,7 @@ std::vector<uint8_t> live_keys(const FleetFiles& files, const State& last) {
 void note_keys(const FleetFiles& files, const Change& change, Release& release) {
   State& state = release.state;
   for (const uint8_t id : live_keys(files, change.last)) {
-    // A rotation that was cut short before its bundle has given its key to nobody.
-    const bool is_unused =
-        change.last.keys.size() == 2 && id == change.last.keys[1] && id != change.last.bundle_key;
-    if (!lists(release.fleet.keys, id) && !is_unused) {
+    if (!lists(release.fleet.keys, id)) {
       if (!change.retires) {
         throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
       }
@@ -92,9 +90,13 @@ struct Prepared {
 // locked out.
 Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
   const std::string name = files.fleet_path().string();
-  Prepared next{{change.last, change.last_switch(files), change.text.text()}};
+  Prepared next{{change.last, change.last_switch(files)}};
   Release& release = next.release;
   State& state = release.state;
+  config::FleetText text = change.text;
+  Contents changed = change.files;
+  keep_replaced_profiles(files, text, state, changed);
+  release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
   require_drained_to_move(files, change, fleet);
   if (fleet.handoffs == release.last_switch.stopped) {
@@ -113,7 +115,6 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   const uint8_t key = nodes_have_keys || !lists(fleet.keys, given) ? fleet.keys.back() : given;
   next.holds_back = key != fleet.keys.back();
   const config::Bundle station = check_fleet(files, fleet, key, state.sound);
-  Contents changed = change.files;
   if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
     changed[FleetFiles::kBundleName] = bundle;
     next.signs = true;
@@ -140,16 +141,15 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
     state.advance(files);
   }
 
-  // Cut short anywhere, this leaves a folder that the next command checks and sends. The state
-  // comes first, so that it knows of every bundle, and the bundle last, after the key that it
-  // names.
+  // Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
+  // comes after the state, so that the state knows of every bundle.
   const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
     if (files.read(file) != content) {
       next.writes.push_back(files.to_write(file, content));
     }
   };
-  write(FleetFiles::kStateName, state.text());
   write(FleetFiles::kFleetName, release.fleet_text);
+  write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
     write(FleetFiles::kSwitchName, release.last_switch.text());
   }

@@ -24,6 +24,8 @@ struct Options : SurveyOptions {
   std::vector<std::string> hosts;
   std::string file;
   size_t at_once = 16;
+  // The long names of those that the command line has.
+  std::set<std::string> given;
 };
 
 struct Job {
@@ -33,6 +35,8 @@ struct Job {
   std::optional<std::string> record;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
+  // It passed the checks, but could not be learned.
+  bool visits_failed = false;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
   [[nodiscard]] bool moved() const {
@@ -44,7 +48,7 @@ struct Job {
     std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
     return texts;
   }
-  [[nodiscard]] bool failed() const { return listed() && !found; }
+  [[nodiscard]] bool failed() const { return listed() && !found && !visits_failed; }
 };
 
 Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
@@ -131,15 +135,25 @@ void report(const Job& job, std::string_view verdict, const std::string& detail)
   std::fflush(stdout);
 }
 
-void run(Job& job, const Examiner& examiner, SurveyOptions options, bool by_name) try {
+// A survey of every site looks at each as it was looked at before, unless it is told otherwise.
+SurveyOptions options_for(const SiteRecord& record, const Options& options) {
+  const auto pick = [&](const char* name, auto field) {
+    return options.given.contains(name) ? options.*field : record.*field;
+  };
+  return {record.port,
+          pick("relay-ms", &SurveyOptions::relay_ms),
+          pick("visits", &SurveyOptions::visits),
+          pick("pause", &SurveyOptions::pause),
+          record.cookie_bytes,
+          pick("seconds", &SurveyOptions::timeout_seconds)};
+}
+
+void run(Job& job, const Examiner& examiner, const Options& given, bool by_name) try {
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
   }
-  if (!by_name) {
-    options.port = record.value().port;
-    options.cookie_bytes = record.value().cookie_bytes;
-  }
+  const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
   job.found = survey_site(examiner, job.host, options, job.table ? record : std::nullopt,
                           job.table.value_or(config::Decoy()).addresses);
   const bool learned = !job.found->profile.empty();
@@ -155,6 +169,7 @@ void run(Job& job, const Examiner& examiner, SurveyOptions options, bool by_name
                          : "unchanged",
          move + job.found->news);
 } catch (const std::exception& error) {
+  job.visits_failed = dynamic_cast<const VisitsFailed*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
@@ -164,13 +179,16 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_
     report(job, "skipped", "another command changed it meanwhile");
     return false;
   }
-  if (job.failed() && may_unlist) {
+  // Without a record, no later survey would list it again.
+  if (job.failed() && job.record && may_unlist) {
     change.text.set(job.host, {"unlisted", "true"});
     report(job, "unlisted", "");
   } else if (job.found && (!job.listed() || job.moved() || !job.found->profile.empty())) {
     list_decoy(files, change,
                {job.host, job.addresses(), std::string(as_text(job.found->profile)),
                 std::to_string(job.found->record.port)});
+  }
+  if (job.found) {
     change.files[record_name(job.host)] =
         nlohmann::json(job.found->record)
             .dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -230,6 +248,9 @@ void survey(const io::FleetFiles& files, const Options& options) {
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
         "one, run `refractctl decoy remove`");
   }
+  if (const size_t count = std::ranges::count(jobs, true, &Job::visits_failed); count > 0) {
+    throw Error("the visits to {} site(s) failed, so they are left as they were", count);
+  }
   if (by_name && working < jobs.size()) {
     throw Error("{} of {} sites cannot be decoys", jobs.size() - working, jobs.size());
   }
@@ -268,7 +289,12 @@ void add_decoy_survey(CLI::App& app) {
                    "The longest of a server's timeouts to wait for")
       ->check(CLI::Range(1, 3600));
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
-  command->callback([=] { survey(fleet_files(*command), *options); });
+  command->callback([=] {
+    for (const CLI::Option* option : command->parse_order()) {
+      options->given.insert(option->get_single_name());
+    }
+    survey(fleet_files(*command), *options);
+  });
 }
 
 }  // namespace refract::ctl

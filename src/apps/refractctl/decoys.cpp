@@ -9,6 +9,7 @@
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
@@ -26,15 +27,6 @@ struct Listing {
   // Empty leaves a listed decoy's port as it is.
   std::string port;
 };
-
-std::vector<std::string> profiles_before(const std::string& newest, const config::Decoy& decoy) {
-  constexpr size_t kKept = 3;
-  std::vector<std::string> earlier = decoy.earlier_profiles;
-  earlier.insert(earlier.begin(), decoy.profile);
-  std::erase(earlier, newest);
-  earlier.resize(std::min(earlier.size(), kKept));
-  return earlier;
-}
 
 // A site that is listed or removed by hand is no longer the surveys' to change.
 void forget_survey(Change& change, std::string_view host) {
@@ -131,15 +123,11 @@ void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& dec
                                            {"addresses", config::quoted_list(decoy.addresses)}};
   if (!decoy.profile.empty()) {
     // Named by content, so that a refused change overwrites no profile in use.
-    const crypto::Key hash = crypto::hash(as_bytes(decoy.profile));
-    const std::string path = fmt::format("profiles/{}.profile", to_hex(ByteView(hash).first(8)));
+    const std::string path = archive_name(io::content_hash(decoy.profile));
     io::write_file(files.resolve(path), decoy.profile);
     settings.emplace_back("profile", config::quoted_value(path));
     if (old == nullptr || old->profile != path) {
       settings.emplace_back("learned", std::to_string(io::wall_now().time_since_epoch() / 1s));
-    }
-    if (old != nullptr) {
-      settings.emplace_back("earlier_profiles", config::quoted_list(profiles_before(path, *old)));
     }
   }
   if (!decoy.port.empty()) {

@@ -127,6 +127,9 @@ std::vector<File> gather(const FleetFiles& files, const config::Fleet& fleet,
   std::vector<File> list;
   list.reserve(names.size());
   for (const std::string& name : names) {
+    if (!FleetFiles::inside(name)) {
+      throw Error("{} must lie in the fleet file's folder, or below it", name);
+    }
     list.push_back({name, changed.contains(name) ? changed.at(name).value()
                                                  : io::read_file(files.resolve(name))});
   }

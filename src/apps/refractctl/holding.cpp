@@ -9,6 +9,17 @@ namespace refract::ctl {
 using io::FleetFiles;
 using io::Json;
 
+namespace {
+
+bool has_node_keys(const FleetFiles& files) {
+  std::error_code none;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(files.resolve("keys"), none),
+      [](const io::Path& key) { return key.filename().string().starts_with("node-"); });
+}
+
+}  // namespace
+
 Json ask(const FleetFiles& files, const config::Node& node, const Json& request) {
   if (!files.exported(node)) {
     throw Error("not set up, or its node key is missing; run `refractctl export {} FOLDER`",
@@ -69,17 +80,17 @@ std::vector<Holding> visit_all(const FleetFiles& files, const Visit& then) {
       }
     }
   };
-  std::string damage;
+  std::optional<std::string> damage;
   for (const io::Path& path : {files.resolve(kSentName), files.fleet_path()}) {
     try {
       note(FleetFiles(path).fleet());
-      damage = "its fleet file lists none";
+      damage.reset();
     } catch (const Error& error) {
       damage = error.what();
     }
   }
-  if (next.empty()) {
-    throw Error("this folder names no node: {}", damage);
+  if (next.empty() && (damage || has_node_keys(files))) {
+    throw Error("this folder names no node: {}", damage.value_or("its fleet file has lost them"));
   }
   while (!next.empty()) {
     const std::vector<Holding> found = visit(files, std::exchange(next, {}), then);

@@ -76,14 +76,15 @@ void retire(const FleetFiles& files, bool copied) {
   unsigned old = 0;
   change_fleet(files, [&](Change& change) {
     const std::vector<uint8_t>& keys = change.fleet.keys;
-    if (keys.size() == 2) {
+    // One that was cut short has left the key in the state, or else its files here.
+    const std::vector<uint8_t>& live = keys.size() == 2 ? keys : change.last.keys;
+    if (live.size() == 2 && live[1] == keys.back()) {
       require_replaced(files, change, copied);
-      old = keys[0];
-      change.text.set("station", {"keys", fmt::format("[{}]", keys[1])});
+      old = live[0];
+      change.text.set("station", {"keys", fmt::format("[{}]", live[1])});
       change.retires = true;
       return;
     }
-    // One that was cut short has left the key here.
     const auto left = std::ranges::find_if(change.last.retired, [&](uint8_t id) {
       return exists(files.key_path(fmt::format("tag-{}", id))) ||
              exists(files.key_path(fmt::format("relay-{}", id)));

@@ -11,8 +11,8 @@
 namespace refract::ctl {
 namespace {
 
-// Fewer would repeat so often that a censor needs no classifier.
-constexpr size_t kLeastVisits = 16;
+// A relay sends it whole, as one message of a tunnel.
+constexpr size_t kLargestProfile = 8'000'000;
 
 // One of a decoy's profiles, as it is stored.
 struct Stored {
@@ -121,8 +121,12 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
       continue;
     }
     const cover::Profile profile = parse_profile(stored, decoy);
-    if (const auto flaw = flaw_of(profile, persona); flaw && is_unjudged) {
+    if (const auto flaw = is_unjudged ? flaw_of(profile, persona) : std::nullopt) {
       throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
+    }
+    if (stored.content.size() > kLargestProfile) {
+      throw Error("{}: a client takes no profile of over {} MB; learn {} from fewer visits",
+                  stored.path.string(), kLargestProfile / 1'000'000, decoy.name);
     }
     if (is_starter) {
       bundle.decoys.push_back(
@@ -167,6 +171,10 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
   }
   station.issued = io::wall_now();
   station.expires = station.issued + life.value_or(kBundleLife);
+  if (old && station.expires < old->issued) {
+    throw Error(
+        "a bundle signed now would expire before the last was signed; check this machine's clock");
+  }
   // From the clock, so that serials keep rising even if the last one is forgotten.
   station.serial = std::max<uint64_t>(station.issued.time_since_epoch().count(),
                                       std::max(old ? old->serial : 0, state.serial) + 1);

@@ -11,6 +11,9 @@ namespace refract::ctl {
 // As a bundle gives it: a built-in name, or JSON.
 std::string persona_of(const io::FleetFiles& files, const config::Fleet& fleet);
 
+// Fewer would repeat so often that a censor needs no classifier.
+inline constexpr size_t kLeastVisits = 16;
+
 // Why clients with this persona must not play a profile.
 std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Persona& persona);
 

@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
 #include "wire/error.hpp"
@@ -110,6 +111,9 @@ std::string find_file(const FleetFiles& files, const Nodes& nodes, const std::st
     }
   };
   consider([&] { return files.read(name).value_or(""); });
+  if (!found && name == FleetFiles::kFleetName) {
+    consider([&] { return files.read(kSentName).value_or(""); });
+  }
   for (const Holding& held : nodes) {
     if (!found && !held.failure) {
       consider([&] { return fetch(files, held, name); });
@@ -159,9 +163,16 @@ void recover(const FleetFiles& files, const std::string& from) {
   std::ignore = files.key("publisher");
   Nodes nodes = visit_all(files);
   const State state = choose_state(files, nodes, from);
+  std::set<std::string> profiles;
+  for (const auto& [host, hash] : state.profiles) {
+    profiles.insert(hash);
+  }
   Contents wanted;
   for (const auto& [name, hash] : state.files) {
     wanted[name] = find_file(files, nodes, name, hash);
+    if (profiles.contains(hash)) {
+      wanted[archive_name(hash)] = wanted[name];
+    }
   }
   std::string text = wanted.at(FleetFiles::kFleetName).value();
   const config::Fleet fleet = config::parse_fleet(text, FleetFiles::kFleetName);

@@ -31,6 +31,9 @@ std::optional<std::string> change_in(io::Crawler& crawler, const SiteRecord& was
   }
   // Pages that are made on demand are never quite the same.
   const size_t changed = std::ranges::count_if(was.sizes, [&](const auto& page) {
+    if (!crawler.is_open(page.first)) {
+      return true;
+    }
     const io::Crawler::Answer answer = crawler.get(page.first);
     const auto [least, most] = std::minmax({answer.body.size(), page.second});
     return answer.status != 200 || most - least > most / 5;
@@ -64,11 +67,22 @@ std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options
   return cookies;
 }
 
-cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing& browsing,
-                                    bool own_roots) try {
-  return learn_from(site.host, {browsing.capture()}, {browsing.key_log()});
-} catch (const Error& error) {
-  throw Error(
+// Most of what can fail here is ours: the browser, the capture, or the room for it.
+cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Habits& habits) try {
+  const io::Browsing browsing(site, habits);
+  if (!exists(browsing.key_log())) {
+    throw Error("its program made no connection");
+  }
+  cover::Learner::Result learned =
+      learn_from(site.host, {browsing.capture()}, {browsing.key_log()}, true);
+  if (learned.visits < kLeastVisits) {
+    throw Error("only {} of them could be used, and a profile needs {}", learned.visits,
+                kLeastVisits);
+  }
+  return learned;
+} catch (const std::exception& error) {
+  const bool own_roots = site.persona.name == "chromium" && habits.roots.empty();
+  throw VisitsFailed(
       "the visits as {} failed{}: {}", site.persona.name,
       own_roots
           ? ", perhaps since it trusts other roots than this machine (see the setting `roots`)"
@@ -88,13 +102,8 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
         "many with --cookie-bytes",
         habits.cookies.size(), cover::kOfferRoom);
   }
-  const io::Browsing browsing(site, habits);
+  const cover::Learner::Result learned = learn_visits(site, habits);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
-  if (!exists(browsing.key_log())) {
-    throw Error("the program of the persona {} made no connection to it", site.persona.name);
-  }
-  const cover::Learner::Result learned =
-      learn_visits(site, browsing, site.persona.name == "chromium" && habits.roots.empty());
   if (!learned.warnings.empty()) {
     throw Error("{}", learned.warnings.front());
   }
@@ -115,9 +124,8 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   examiner.require_consent(host);
   io::Addresses addresses = io::addresses_of(host, listed_at);
   std::ranges::sort(addresses.to_check);
-  Surveyed found{
-      .addresses = addresses.to_check,
-      .record = {options.port, options.cookie_bytes, io::wall_now().time_since_epoch() / 1s}};
+  Surveyed found{.addresses = addresses.to_check,
+                 .record = {options, io::wall_now().time_since_epoch() / 1s}};
   std::ranges::copy(addresses.out_of_reach, std::back_inserter(found.addresses));
   // Resolvers shuffle their answers.
   std::ranges::sort(found.addresses);
@@ -141,7 +149,9 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   if (listed) {
     const auto change = change_in(crawler, *listed, found.record);
     if (!change) {
-      return {found.addresses, *listed};
+      found.record = *listed;
+      static_cast<SurveyOptions&>(found.record) = options;
+      return found;
     }
     found.news = *change + "; ";
   }

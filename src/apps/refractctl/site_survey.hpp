@@ -6,20 +6,6 @@
 
 namespace refract::ctl {
 
-// What a site was like when it was last learned.
-struct SiteRecord {
-  uint16_t port = 443;
-  size_t cookie_bytes = 0;
-  // In seconds since 1970.
-  int64_t learned = 0;
-  // Its server's software and choices.
-  std::string traits;
-  // Of a few pages, by URL.
-  std::map<std::string, size_t> sizes;
-
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(SiteRecord, port, cookie_bytes, learned, traits, sizes)
-};
-
 struct SurveyOptions {
   uint16_t port = 443;
   double relay_ms = 1;
@@ -27,6 +13,24 @@ struct SurveyOptions {
   double pause = 2;
   size_t cookie_bytes = 0;
   unsigned timeout_seconds = 330;
+};
+
+// How a site is surveyed, and what it was like when it was last learned.
+struct SiteRecord : SurveyOptions {
+  // In seconds since 1970.
+  int64_t learned = 0;
+  // Its server's software and choices.
+  std::string traits;
+  // Of a few pages, by URL.
+  std::map<std::string, size_t> sizes;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
+                                              cookie_bytes, timeout_seconds, learned, traits, sizes)
+};
+
+// It says nothing against the site.
+struct VisitsFailed : Error {
+  using Error::Error;
 };
 
 struct Surveyed {

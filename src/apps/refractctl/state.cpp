@@ -21,6 +21,14 @@ std::string id_of(const crypto::Key& publisher, std::string_view body) {
 
 std::string body_of(const State& state) { return nlohmann::json(state).dump(1) + "\n"; }
 
+State decode(std::string_view text) try {
+  auto state = nlohmann::json::parse(text.substr(FleetFiles::kStateIdSize)).get<State>();
+  state.id = text.substr(0, FleetFiles::kStateIdSize);
+  return state;
+} catch (const std::exception&) {
+  throw Error("{} is damaged", FleetFiles::kStateName);
+}
+
 }  // namespace
 
 bool State::follows(std::string_view other) const {
@@ -49,9 +57,7 @@ State parse_state(const FleetFiles& files, std::string_view text) {
   if (!crypto::same_bytes(as_bytes(id), as_bytes(id_of(files.key("publisher"), body)))) {
     throw Error("{} is damaged, or belongs to another publisher key", FleetFiles::kStateName);
   }
-  auto state = nlohmann::json::parse(body).get<State>();
-  state.id = id;
-  return state;
+  return decode(text);
 }
 
 State read_state(const FleetFiles& files) {
@@ -68,12 +74,18 @@ State read_state(const FleetFiles& files) {
   }
 }
 
+State read_unchecked_state(const FleetFiles& files) {
+  const auto text = files.read(FleetFiles::kStateName);
+  return text ? decode(*text) : State();
+}
+
 Switch Switch::parse(std::string_view text) {
   std::istringstream words{std::string(text)};
   std::string verb;
   uint64_t serial = 0;
   const bool whole = words >> serial >> verb && (verb == "stopped" || verb == "started");
-  return whole ? Switch{serial, verb == "stopped"} : Switch{};
+  // No node may claim a serial that cannot be outdone.
+  return whole && serial < INT64_MAX ? Switch{serial, verb == "stopped"} : Switch{};
 }
 
 Switch Switch::of(const FleetFiles& files) {

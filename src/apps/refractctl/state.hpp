@@ -18,6 +18,8 @@ struct State {
   std::vector<std::string> earlier;
   // Whatever any node is sent. The fleet file's hash is that of its text with handoffs on.
   io::Hashes files;
+  // Of each decoy's profile, by host name.
+  io::Hashes profiles;
   // The live station keys, and those that `key retire` has deleted.
   std::vector<uint8_t> keys;
   std::set<uint8_t> retired;
@@ -38,14 +40,16 @@ struct State {
   [[nodiscard]] std::string text() const;
 
   bool operator==(const State&) const = default;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(State, earlier, files, keys, retired, serial, bundle_key, last_id,
-                                 sound)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(State, earlier, files, profiles, keys, retired, serial, bundle_key,
+                                 last_id, sound)
 };
 
 // Throws Error if the text is damaged, or was not made with this folder's publisher key.
 State parse_state(const io::FleetFiles& files, std::string_view text);
 // The folder's own, which has no id before the first change.
 State read_state(const io::FleetFiles& files);
+// The same without the publisher key, and so only for show.
+State read_unchecked_state(const io::FleetFiles& files);
 
 // An order to stop or to start. It is no part of a state, so that a folder of any age can give one.
 struct Switch {

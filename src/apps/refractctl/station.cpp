@@ -22,6 +22,10 @@ void init(const io::FleetFiles& files) {
   if (exists(files.fleet_path())) {
     throw Error("{} exists already", files.fleet_path().string());
   }
+  if (exists(files.resolve(kSentName))) {
+    throw Error("a station was here, and only {} is gone; copy {} to it",
+                files.fleet_path().string(), files.resolve(kSentName).string());
+  }
   files.make_key("publisher");
   files.make_key("backplane");
   files.make_station_key(1);

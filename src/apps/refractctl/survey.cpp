@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "wire/error.hpp"
+
 namespace refract::ctl {
 namespace {
 
@@ -94,7 +96,7 @@ std::optional<std::string> lag_of(const Standard& standard, const io::Json& repl
 
 Standard::Standard(const io::FleetFiles& files)
     : fleet(files.fleet()),
-      state(read_state(files)),
+      state(read_unchecked_state(files)),
       last_switch(Switch::of(files)),
       hashes(files.hashes()) {
   fleet_files[hashes.at(io::FleetFiles::kFleetName)] = fleet.handoffs;
@@ -112,6 +114,10 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
   try {
     const io::Json reply = ask(files, node, io::Json::object());
     status.version = reply.at("version");
+    // No count at all must not pass for no flows.
+    if (reply.at("metrics").get<std::string>().empty()) {
+      throw Error("it cannot read its own metrics");
+    }
     read_metrics(reply.at("metrics"), status);
     const std::string health = reply.at("health");
     if (!standard.state.follows(reply.value("state", ""))) {

@@ -8,6 +8,7 @@
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
 #include "io/station/daemon.hpp"
+#include "io/station/host_check.hpp"
 #include "io/station/monitor.hpp"
 #include "io/system/program.hpp"
 
@@ -63,6 +64,18 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
     });
   }
   return settings;
+}
+
+// With a source address that the host lacks, every stream from it would fail. One that is in use
+// already is not judged again, so that its loss holds up no other change.
+void check_egress(const config::Relay& self, const std::vector<IpAddress>& in_use) {
+  HostCheck host;
+  for (const IpAddress& address : self.egress_addresses) {
+    if (std::ranges::count(in_use, address) == 0) {
+      host.need_address(address);
+    }
+  }
+  host.finish(self.name);
 }
 
 std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name) {
@@ -165,6 +178,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   use_huge_pages();
   Daemon daemon(files);
   std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
+  check_egress(settings->self(), {});
   // For the monitor's threads.
   std::atomic<std::shared_ptr<const relay::Settings>> published = settings;
   // Every stream takes a descriptor.
@@ -198,6 +212,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   daemon.run(self, [&] {
     config::Fleet fleet = files.fleet();
     config::NodeKeys keys = files.relay_keys(fleet);
+    check_egress(fleet.relay(name), settings->self().egress_addresses);
     const bool waits = keep_identity(*settings, fleet, keys);
     published = settings = read_settings(files, name, fleet, keys, settings.get());
     for (const auto& shard : shards) {

@@ -1,0 +1,19 @@
+#pragma once
+
+// A user who was away knows only a decoy's older profiles, so none is lost by the way.
+
+#include "apps/refractctl/delivery.hpp"
+#include "config/fleet_text.hpp"
+
+namespace refract::ctl {
+
+// Where the folder keeps the profile that has this hash, whatever else it is called.
+std::string archive_name(std::string_view hash);
+
+// However a decoy's profile has been replaced since `state`, even within its file, this lists the
+// old one in `text` as an earlier one. It notes the present profiles in `state`, and adds to
+// `files` those that the folder has not archived yet.
+void keep_replaced_profiles(const io::FleetFiles& folder, config::FleetText& text, State& state,
+                            Contents& files);
+
+}  // namespace refract::ctl

@@ -1,0 +1,80 @@
+"""Settings that a host or another node may not be ready for."""
+
+import json
+import select
+import socket
+from contextlib import suppress
+
+import pytest
+
+from lab import session, station
+from lab.errors import LabError
+from lab.plan import Options
+from lab.runtime import BIN, wait_until
+from operated import Station
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory):
+    options = Options(taps=1, relays=1, clients=1, decoys=("news", "files"))
+    with session.running("changes", options) as lab:
+        ours = Station(lab, tmp_path_factory.mktemp("station"))
+        ours.set_up()
+        ours.take_over()
+        yield ours
+
+
+def test_a_relay_refuses_an_egress_address_that_its_host_lacks(running):
+    said = running.ctl("set", "relay0", "egress_addresses", "192.0.2.9", ok=False)
+    assert "no interface has the address 192.0.2.9" in said and running.fetch()
+    running.ctl("set", "relay0", "egress_addresses", "[]")
+
+
+def test_decoys_at_one_address_are_counted_apart(running):
+    news, files = (running.lab.plan.host(name).addresses for name in ("news", "files"))
+
+    def won():
+        return {row["name"]: row["won"]
+                for row in json.loads(running.ctl("status", "--json"))["decoys"]}
+
+    # No client gets as far as an offer with the other site at this address.
+    running.ctl("set", "files.example", "addresses", json.dumps(news))
+    running.ctl("set", "files.example", "max_flows", 999)
+    running.start(running.lab.plan.relays[0])
+    running.start(running.lab.plan.clients[0])
+    assert running.fetch()
+    counted = won()
+    running.ctl("set", "files.example", "addresses", json.dumps(files))
+    assert counted["news.example"] > 0 and counted["files.example"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 43: a relay cannot know an address that a NAT holds for it")
+def test_users_cannot_reach_the_relays_host_through_a_nat(running):
+    lab, relay, public = running.lab, running.lab.plan.relays[0], "198.19.252.1"
+    # The lab's ranges stand in for public ones.
+    allowed = [*lab.plan.origin.addresses, "198.19.252.0/24"]
+    running.ctl("set", "egress", "allow", json.dumps(allowed))
+    lab.output(relay, ["nft", "-f", "-"], f"""table ip public {{ chain out {{
+        type nat hook output priority -100; ip daddr {public} dnat to {relay.ipv4}; }}; }}""")
+    with lab.inside(relay):
+        server = socket.create_server(("0.0.0.0", 8000))
+    with server:
+        lab.run("client0", ["curl", "-s", "-m", 10, "-x", station.PROXY, f"http://{public}:8000/"])
+        assert not select.select([server], [], [], 0)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 103: a tap that starts empty knows only the fleet file's shards")
+def test_an_empty_tap_hears_the_shards_that_a_relay_keeps_until_it_restarts(running):
+    lab, tap = running.lab, running.lab.plan.taps[0]
+    running.ctl("set", "relay0", "shards", 2)
+    running.start(lab.plan.relays[0])
+    running.ctl("set", "relay0", "shards", 1)
+    lab.stop(tap, station.JOB)
+    lab.output(tap, [BIN / "refract-tap", "--fleet", running.folder / "tap0/fleet.toml", "--name",
+                     "tap0", "--pin-dir", station.state_dir(lab, tap), "--detach"])
+    running.start(tap)
+    with suppress(LabError):
+        wait_until(lambda: station.metrics(lab, tap)["refract_tap_relays_up"] == 2, "both", 5)
+    assert station.metrics(lab, tap)["refract_tap_relays_up"] == 2
