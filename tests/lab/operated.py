@@ -28,7 +28,7 @@ class Station:
     def won(self):
         return sum(node["handoffs"].get("won", 0) for node in self.nodes().values())
 
-    def start(self, host):
+    def start(self, host, wait=True):
         state = station.state_dir(self.lab, host)
         node = ["--fleet", self.folder / host.name / "fleet.toml", "--name", host.name]
         if host in self.lab.plan.taps:
@@ -41,7 +41,8 @@ class Station:
                        fleet.refractctl(self.lab, "bundle", "show", self.first_bundle).split()[1]]
         self.lab.stop(host, station.JOB)
         self.lab.spawn(host, station.JOB, command)
-        station.wait_ready(self.lab, host)
+        if wait:
+            station.wait_ready(self.lab, host)
 
     def set_up(self):
         plan = self.lab.plan

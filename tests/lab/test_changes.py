@@ -74,7 +74,9 @@ def test_an_empty_tap_hears_the_shards_that_a_relay_keeps_until_it_restarts(runn
     lab.stop(tap, station.JOB)
     lab.output(tap, [BIN / "refract-tap", "--fleet", running.folder / "tap0/fleet.toml", "--name",
                      "tap0", "--pin-dir", station.state_dir(lab, tap), "--detach"])
-    running.start(tap)
+    # Alone, and with a relay that has just restarted, it is not ready for minutes.
+    running.start(tap, wait=False)
+    wait_until(lambda: station.metrics(lab, tap).get("refract_tap_relays_up"), "a shard")
     with suppress(LabError):
         wait_until(lambda: station.metrics(lab, tap)["refract_tap_relays_up"] == 2, "both", 5)
     assert station.metrics(lab, tap)["refract_tap_relays_up"] == 2
