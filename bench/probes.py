@@ -6,27 +6,14 @@ from collections import Counter
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from scipy.stats import fisher_exact
-
 from bench.report import Figure, parser, report
 from lab import links, session
 from lab.plan import Options
 from lab.probes import trial
 from lab.probes.catalogue import PATH_PROBES, PROBES
 
-# About a hundred reactions are compared, so one run in a hundred raises a false alarm.
-SIGNIFICANCE = 1e-4
 # For a gate to have counted the first holes.
 LEARNING_SECONDS = 20
-
-
-def differs(reactions: trial.Reactions) -> bool:
-    classes = (reactions.ordinary, reactions.refracted)
-    if all(each.total() >= 3 for each in classes) and not classes[0].keys() & classes[1].keys():
-        return True
-    tables = ([[each[reaction], each.total() - each[reaction]] for each in classes]
-              for reaction in classes[0] | classes[1])
-    return any(fisher_exact(table)[1] < SIGNIFICANCE for table in tables)
 
 
 def describe(reactions: Counter[str]) -> str:
@@ -54,11 +41,11 @@ def main() -> bool:
                 time.sleep(LEARNING_SECONDS)
                 found |= trial.run(lab, rough, args.seconds)
     for name, reactions in found.items():
-        print(name + ("   DIFFERS" if differs(reactions) else ""))
+        print(name + ("   DIFFERS" if reactions.differ() else ""))
         print(f"  ordinary   {describe(reactions.ordinary)}")
         print(f"  refracted  {describe(reactions.refracted)}")
     compared = [name for name, each in found.items() if each.ordinary and each.refracted]
-    different = [name for name in compared if differs(found[name])]
+    different = [name for name in compared if found[name].differ()]
     figures = [
         Figure("probes tried on both classes", len({name.split(" (")[0] for name in compared}),
                at_least=len(probes)),

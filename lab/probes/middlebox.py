@@ -1,12 +1,14 @@
 """Carries one client's packets across the censor, and probes each of its flows once.
 
-Usage, on the censor's host: middlebox CLIENT_INTERFACE CLIENT_ADDRESS SECONDS PROBE...
+Usage, on the censor's host: middlebox CLIENT_INTERFACE CLIENT_ADDRESS PROBE...
 It prints one JSON line for each probe. The kernel must not forward that client meanwhile.
+After SIGUSR1 it finishes the probes that it has begun, and ends.
 """
 
 import asyncio
 import json
 import random
+import signal
 import socket
 import sys
 import time
@@ -37,12 +39,14 @@ class Middlebox:
         self._flows: dict[FlowKey, Puppet] = {}
         self._tasks = asyncio.TaskGroup()
 
-    async def run(self, seconds: float) -> None:
+    async def run(self) -> None:
+        enough = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, enough.set)
         async with self._tasks:
             for port in (self._inside, self._outside):
                 asyncio.get_running_loop().add_reader(port, self._carry, port)
             print("{}", flush=True)
-            await asyncio.sleep(seconds)
+            await enough.wait()
             self._probes = []
 
     def _carry(self, port: socket.socket) -> None:
@@ -80,4 +84,4 @@ class Middlebox:
 
 
 if __name__ == "__main__":
-    asyncio.run(Middlebox(sys.argv[1], sys.argv[2], sys.argv[4:]).run(float(sys.argv[3])))
+    asyncio.run(Middlebox(sys.argv[1], sys.argv[2], sys.argv[3:]).run())

@@ -1,12 +1,16 @@
 """Probes a running lab's flows, and sorts the reactions by what each flow really was."""
 
 import json
+import os
 import shutil
+import signal
 import sys
 import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+
+from scipy.stats import fisher_exact
 
 from lab import labels, profiles, session, station, traffic
 from lab.pcap import FlowKey
@@ -15,8 +19,11 @@ from lab.probes.catalogue import RECORD_PROBES, SILENCE_PROBES, SILENCE_SECONDS
 from lab.probes.handshake import HANDSHAKE_PROBES
 from lab.runtime import BIN, ROOT, Lab, in_parallel, lab_name, wait_until
 
+# About a hundred reactions are compared, so one run in a hundred raises a false alarm.
+_SIGNIFICANCE = 1e-4
 _VISITS_PER_CLIENT = 3  # a second
 _FLOWS_END_WITHIN_SECONDS = 8
+_LONGEST_OVERTIME_SECONDS = 120
 
 
 @dataclass
@@ -24,17 +31,30 @@ class Reactions:
     ordinary: Counter[str] = field(default_factory=Counter)
     refracted: Counter[str] = field(default_factory=Counter)
 
+    @property
+    def samples(self) -> int:
+        """Of the class that has fewer."""
+        return min(self.ordinary.total(), self.refracted.total())
+
+    def differ(self) -> bool:
+        classes = (self.ordinary, self.refracted)
+        if self.samples >= 3 and not self.ordinary.keys() & self.refracted.keys():
+            return True
+        tables = ([[each[reaction], each.total() - each[reaction]] for each in classes]
+                  for reaction in self.ordinary | self.refracted)
+        return any(fisher_exact(table)[1] < _SIGNIFICANCE for table in tables)
+
 
 def _job(client: str) -> str:
     return f"probes-{client}"
 
 
-def _start_middleboxes(lab: Lab, probes: list[str], seconds: float) -> None:
+def _start_middleboxes(lab: Lab, probes: list[str]) -> None:
     censor = lab.plan.censor
     for client in lab.plan.clients:
         lab.spawn(censor, _job(client.name), [
             sys.executable, "-m", "lab.probes.middlebox", client.name, client.addresses[0],
-            seconds, *probes], {"PYTHONPATH": str(ROOT)})
+            *probes], {"PYTHONPATH": str(ROOT)})
     for client in lab.plan.clients:
         lab.wait_for(censor, _job(client.name), lab.log(censor, _job(client.name)).read_text)
     lab.output(censor, ["nft", "-f", "-"], """
@@ -62,16 +82,39 @@ def browse(lab: Lab, seconds: float) -> None:
                                      user, "--seconds", seconds, "--reading", 0, 1])
 
 
-def run(lab: Lab, probes: list[str], seconds: float,
-        wind_down: float = _FLOWS_END_WITHIN_SECONDS) -> dict[str, Reactions]:
-    """Keyed by the probe's name, and by the decoy's too where the server's program reacts."""
-    censor, clients = lab.plan.censor, lab.plan.clients
-    _start_middleboxes(lab, probes, seconds)
-    traffic.start_ordinary(lab, _VISITS_PER_CLIENT * len(clients), lab.plan.seed)
-    browse(lab, seconds)
-    wait_until(lambda: not any(lab.pid(censor, _job(client.name)) for client in clients),
-               "the probes to end", seconds + SILENCE_SECONDS + 60)
+def _end_middleboxes(lab: Lab) -> None:
+    censor, jobs = lab.plan.censor, [_job(client.name) for client in lab.plan.clients]
+    for job in jobs:
+        lab.check_running(censor, job)
+        if pid := lab.pid(censor, job):
+            os.kill(pid, signal.SIGUSR1)
+    wait_until(lambda: not any(lab.pid(censor, job) for job in jobs), "the probes to end",
+               SILENCE_SECONDS + 60)
     lab.output(censor, "nft delete table inet probes".split())
+
+
+def _await_samples(lab: Lab, probes: int, least: int) -> None:
+    def has_enough() -> bool:
+        time.sleep(0.5)
+        return sum(each.samples >= least for each in _sort(lab).values()) >= probes
+
+    wait_until(has_enough, f"{least} samples of each probe", _LONGEST_OVERTIME_SECONDS)
+
+
+def run(lab: Lab, probes: list[str], seconds: float, least: int = 0,
+        wind_down: float = _FLOWS_END_WITHIN_SECONDS) -> dict[str, Reactions]:
+    """Keyed by the probe's name, and by the decoy's too where the server's program reacts.
+
+    Probes are drawn at random, so it goes on until each has met `least` flows of either class.
+    """
+    _start_middleboxes(lab, probes)
+    traffic.start_ordinary(lab, _VISITS_PER_CLIENT * len(lab.plan.clients), lab.plan.seed)
+    browse(lab, seconds + _LONGEST_OVERTIME_SECONDS * bool(least))
+    time.sleep(seconds)
+    if least:
+        _await_samples(lab, len(set(probes)), least)
+    _end_middleboxes(lab)
+    in_parallel(lambda client: lab.stop(client, "browse"), lab.plan.clients)
     traffic.stop_ordinary(lab)
     time.sleep(wind_down)
     return _sort(lab)
@@ -84,7 +127,7 @@ def _sort(lab: Lab) -> dict[str, Reactions]:
     found: dict[str, Reactions] = defaultdict(Reactions)
     for client in lab.plan.clients:
         ordinary = {visit.get("client_port") for visit in traffic.visits_made(lab, client.name)}
-        for line in lab.log(lab.plan.censor, _job(client.name)).read_text().splitlines()[1:]:
+        for line in lab.log(lab.plan.censor, _job(client.name)).read_text().split("\n")[1:-1]:
             result = json.loads(line)
             flow, name = FlowKey(*result["flow"]), result["probe"]
             name += f" ({decoys[flow.decoy_ip]})" if name in RECORD_PROBES | SILENCE_PROBES else ""

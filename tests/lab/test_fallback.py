@@ -57,7 +57,7 @@ def test_the_decoy_is_visited_and_the_application_refused(trouble: Callable[[Lab
         logged = list(map(json.loads, station.flow_log(lab, client).read_text().splitlines()))
         assert censor.blocked_packets(lab) == 0
     judge_flows(recorded, verdict)
-    assert verdict.violations == {} and verdict.counts["handoffs"] == 0
+    assert verdict.violations == {} and verdict.tells == {} and verdict.counts["handoffs"] == 0
     assert {(flow["outcome"], flow["answered"]) for flow in logged} == {("fallback", True)}
     closed = [flow for flow in recorded.flows if "server_fin" in flow["events"]]
     assert max(flow["server_acknowledged"] for flow in closed) > 20_000, "no file was fetched"

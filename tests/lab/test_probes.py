@@ -12,12 +12,11 @@ from lab.probes.handshake import HANDSHAKE_PROBES
 def test_probes_draw_the_same_reaction_from_both_classes() -> None:
     probes = [*SEGMENT_PROBES, "forged record"]
     with session.running("probes", Options(relays=1, decoys=("news",), routes="split")) as lab:
-        found = trial.run(lab, probes, 25)
-    compared = {name: each for name, each in found.items()
-                if min(each.ordinary.total(), each.refracted.total()) >= 3}
-    assert len(compared) > len(probes) / 2
-    assert {name: each for name, each in compared.items()
-            if not each.ordinary.keys() & each.refracted.keys()} == {}
+        found = trial.run(lab, probes, 25, least=8)
+    assert len(found) == len(probes)
+    for name, each in found.items():
+        assert each.ordinary.most_common(1)[0][0] == each.refracted.most_common(1)[0][0], name
+        assert not each.differ(), (name, each)
 
 
 def test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores(tmp_path: Path) -> None:
@@ -33,10 +32,10 @@ def test_an_altered_raced_or_replayed_handshake_gets_what_it_gets_without_a_tag(
     probes = [*HANDSHAKE_PROBES, *["untouched handshake"] * 4]
     options = Options(relays=1, decoys=("news",), routes="split")
     with session.running("handshakes", options) as lab:
-        found = trial.run(lab, probes, 12)
+        found = trial.run(lab, probes, 12, least=5)
         counted = station.metrics(lab, lab.plan.relays[0])
     compared = [name for name, each in found.items() if each.ordinary and each.refracted]
-    assert len(compared) > len(HANDSHAKE_PROBES) / 2
+    assert len(compared) == len(HANDSHAKE_PROBES)
     for name, each in found.items():
         # With an altered hello the client cannot read the answer, and is the first to hang up.
         goes_on = name in ("untouched handshake", "altered hello", "altered session id")

@@ -1,5 +1,6 @@
 """refract-client as its user meets it: the proxy's manners, its errors, and a browser's leaks."""
 
+import math
 import os
 import pty
 import re
@@ -312,7 +313,7 @@ def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
         hosts.write(f"127.0.1.1 {socket.gethostname()}\n")
     lab.spawn("origin", "site", [sys.executable, "-m", "http.server", "-d", tmp_path, PORT + 3])
 
-    def leaked(settings: list[str]) -> int:
+    def leaks_after(settings: list[str], patience: float) -> float:
         profile = tmp_path / str(len(settings))
         profile.mkdir()
         (profile / "user.js").write_text("\n".join(settings))
@@ -322,10 +323,15 @@ def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
                                          profile, page.as_uri()], {"HOME": str(profile)})
         lab.wait_for("client0", "firefox", lambda: "GET /page.js" in log.read_text(), 120)
         # Its own requests fail meanwhile, and it is then that it goes around the proxy.
-        time.sleep(8)
+        began = time.monotonic()
+        while time.monotonic() < began + patience and censor.blocked_packets(lab) == before:
+            time.sleep(0.2)
+        took = time.monotonic() - began
         lab.stop("client0", "firefox")
-        return censor.blocked_packets(lab) - before
+        return took if censor.blocked_packets(lab) > before else math.inf
 
     dialog = [line for line in documented if re.search("proxy.(type|socks)|peerconn", line)]
-    assert leaked(documented) == 0
-    assert leaked(dialog) > 0, "with the settings of its dialog alone it does leak"
+    # The control shows how long a leak takes on this machine.
+    control = leaks_after(dialog, 120)
+    assert control < math.inf, "with the settings of its dialog alone it does leak"
+    assert leaks_after(documented, 8 + 2 * control) == math.inf

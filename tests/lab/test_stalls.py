@@ -3,13 +3,15 @@
 import threading
 import time
 
+import pytest
+
 from lab import faults, links, session, station
 from lab.plan import Options
 from lab.promises import trial
 from lab.wiring import BACKPLANE
 
-# Of the links' histogram of lateness: over 16 ms.
-SILENCE_BUCKET = 15
+# Of the links' histogram of lateness: over 32 ms, which there and back is a relay's 60 ms.
+SILENCE_BUCKET = 16
 
 
 def test_stalls_move_no_flow() -> None:
@@ -45,6 +47,9 @@ def test_stalls_move_no_flow() -> None:
         won = sum(station.outcomes(lab, relay)["won"] for relay in lab.plan.relays)
     assert verdict.violations == {} and verdict.counts["stream_bytes"] > 0
     assert won > 10
+    assert verdict.tells.keys() <= {"too_soon", "header_break"}, verdict.tells  # bugs 26 and 25
     # A backplane that stands still on a busy machine is a cut. It excuses that turn and the next.
-    assert [turn for turn in range(1, len(moved))
-            if moved[turn] > moved[turn - 1] and late[turn] == late[max(turn - 2, 0)]] == []
+    judged = [turn for turn in range(1, len(moved)) if late[turn] == late[max(turn - 2, 0)]]
+    assert [turn for turn in judged if moved[turn] > moved[turn - 1]] == []
+    if len(judged) < len(moved) / 2:
+        pytest.skip("the lab's backplane stood still in most turns")

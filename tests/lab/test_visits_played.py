@@ -9,9 +9,9 @@ from lab.runtime import lab_name
 
 BROWSE = {"activity": "browse", "amount": 20}
 CHAT = {"activity": "talk", "amount": 20, "interval_ms": 5000}
-# It takes thousands of visits to tell 0.05 from chance. Users with all five decoys make too few to
-# some, so there are also users whose routes leave them without one, and users who chat.
-GROUPS = ((160, "", BROWSE), (40, "app", BROWSE), (80, "news", BROWSE), (100, "", CHAT))
+# Chance alone adds about 1 / sqrt(visits) to a distance, so each decoy gets 7,000 or so. Users with
+# all five make too few to some, so there are also users who lack one, and users who chat.
+GROUPS = ((160, "", BROWSE), (140, "app", BROWSE), (80, "news", BROWSE), (300, "", CHAT))
 
 
 def test_the_visits_of_users_first_pages_keep_each_decoys_distribution() -> None:
@@ -27,7 +27,7 @@ def test_the_visits_of_users_first_pages_keep_each_decoys_distribution() -> None
     for index, name in enumerate(learned):
         played, blind = ([visit for answer in answers for visit in answer["visits"][index][how]]
                          for how in ("played", "blind"))
-        assert len(played) > 1500, name
+        assert len(played) > 3000, name
         for measure, ours, theirs in zip(("size", "duration", "scenes"), zip(*played), zip(*blind)):
             distances[name, measure] = round(ks_2samp(ours, theirs).statistic, 3)
     print(distances)
