@@ -42,5 +42,32 @@ TEST_P(Path, AResetHasTheLabelThatLeadsToTheDecoy) {
   KNOWN_BUG(35, { EXPECT_EQ(to_bytes(ByteView(reset).subspan(12, 6)), upward.shim); });
 }
 
+TEST_P(Path, ASuccessorGoesOnWithTheLatestFlowLabel) {
+  flow = Connection::ipv6();
+  own_at_gate();
+  const Bytes packet = flow.down(1000, 0);
+  const tcp::Segment earlier = tcp::parse_segment(packet).value();
+  tcp::Segment later = earlier;
+  later.flow_label = earlier.flow_label + 1;
+  later.timestamps->value += 2;
+  emit(relay, 1, to_packet(later));
+  emit(relay, 1, packet);
+  const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
+  const uint32_t inherited = tcp::parse_segment(won.last.view()).value().flow_label;
+  KNOWN_BUG(30, { EXPECT_EQ(inherited, later.flow_label); });
+}
+
+TEST_P(Path, AHelloIsCheckedThoughAFloodOfSynsCameBeforeIt) {
+  const Bytes hello = hello_with({});
+  from_client(flow.syn());
+  ASSERT_EQ(from_client(flow.up(0, hello)).hellos.size(), 1);
+  ++flow.id.key.client.port;
+  const Connection user = flow;
+  for (int syn = 0; syn < 600; ++syn, ++flow.id.key.client.port) {
+    from_client(flow.syn());
+  }
+  KNOWN_BUG(39, { EXPECT_EQ(from_client(user.up(0, hello)).hellos.size(), 1); });
+}
+
 }  // namespace
 }  // namespace refract::tap::test
