@@ -49,8 +49,7 @@ def main() -> int:
     seeds = [f"{run.part} {run.seed}" for run in runs]
     found = figures.of(runs)
     passed = all(figure.met for figure in found if not figure.name.startswith(figures.GOAL))
-    report("promises", runs[0].seed, found, seeds=seeds, passed=passed)
-    return 0 if passed else 1
+    return 0 if report("promises", runs[0].seed, found, seeds=seeds, passed=passed) else 1
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import json
 import shlex
 import subprocess
+import sys
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -91,13 +92,14 @@ def hunt(mutant: Mutant, seed: int) -> tuple[int, list[str]]:
     return MOST_RUNS + 1, []
 
 
-def main() -> None:
+def main() -> bool:
     seed = parser(__doc__).parse_args().seed
     results = in_parallel(lambda mutant: hunt(mutant, seed), MUTANTS, threads=6)
-    report("rules", seed, [Figure(mutant.name, runs, "runs to catch", at_most=MOST_RUNS)
-                           for mutant, (runs, _) in zip(MUTANTS, results)],
-           caught_by={mutant.name: kinds for mutant, (_, kinds) in zip(MUTANTS, results)})
+    figures = [Figure(mutant.name, runs, "runs to catch", at_most=MOST_RUNS)
+               for mutant, (runs, _) in zip(MUTANTS, results)]
+    return report("rules", seed, figures,
+                  caught_by={mutant.name: kinds for mutant, (_, kinds) in zip(MUTANTS, results)})
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(0 if main() else 1)

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 from bench.report import Figure, parser, report
@@ -39,7 +40,6 @@ def _marks_of_loss(title: str, counts: Counts) -> list[Figure]:
 
 
 def figures_of(title: str, counts: Counts) -> list[Figure]:
-    flows = max(counts.get("flows: tagged", 0), 1)
     ends = section(counts, "ends")
     aborted, closed = ends.get("successor's reset", 0), ends.get("successor's close", 0)
     return [
@@ -53,26 +53,27 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
           for name, count in section(counts, "deaths").items()),
         *_marks_of_loss(title, counts),
         *(Figure(f"{title}: {name}", count) for name, count in section(counts, "flaw").items()),
-        Figure(f"{title}: flawed flows", 1e4 * counts.get("flows: flawed", 0) / flows,
-               "in 10,000", at_most=1),
+        Figure(f"{title}: flawed flows", counts.get("flows: flawed", 0), at_most=0),
         Figure(f"{title}: violations", sum(section(counts, "violation").values()), at_most=0),
     ]
 
 
-def main() -> None:
+def main() -> bool:
     arguments = parser(__doc__)
     arguments.add_argument("--minutes", type=int, default=1, help="for each half")
     arguments.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    arguments.add_argument("--handoffs", type=int, default=1,
+                           help="the fewest that pass; a release wants 10000000")
     options = arguments.parse_args()
     common = ("--seed", options.seed * 10**6, "--runs", 10**6, "--minutes", options.minutes,
               "--jobs", options.jobs)
     halves = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common)}
     handoffs = sum(counts.get("handoffs", 0) for counts in halves.values())
-    report("sim", options.seed, [
+    return report("sim", options.seed, [
         *(figure for title, counts in halves.items() for figure in figures_of(title, counts)),
-        Figure("handoffs", handoffs, at_least=10**7),
+        Figure("handoffs", handoffs, at_least=options.handoffs),
     ], counts=halves)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(0 if main() else 1)

@@ -3,12 +3,13 @@
 import json
 import statistics
 import subprocess
+import sys
 
 from bench.report import Figure, parser, report
 from lab.runtime import BIN
 
 
-def main() -> None:
+def main() -> bool:
     arguments = parser(__doc__)
     arguments.add_argument("--tags", type=int, default=1_000_000, help="to test for uniformity")
     options = arguments.parse_args()
@@ -16,7 +17,7 @@ def main() -> None:
         [BIN / "tag-rates", str(options.seed), str(options.tags)]))
     rate = {name: statistics.median(rounds) for name, rounds in result["rates"].items()}
     sodium = rate["libsodium"]
-    report("tags", options.seed, [
+    return report("tags", options.seed, [
         Figure("checks, batches of 32", rate["full"], "/s", sodium, ratio_at_least=10),
         Figure("checks, worst round", min(result["rates"]["full"]), "/s", sodium),
         Figure("checks, batches of 8", rate["eight"], "/s", sodium),
@@ -30,4 +31,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(0 if main() else 1)

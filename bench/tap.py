@@ -191,7 +191,7 @@ class Bench:
         self.judge("full table")
 
 
-def main() -> None:
+def main() -> bool:
     cores = len(os.sched_getaffinity(0))
     arguments = parser(__doc__)
     arguments.add_argument("--trace", default="standard", help="or a pcap or pcapng file")
@@ -208,8 +208,8 @@ def main() -> None:
         bench.capacity()
         for part in sorted(options.only, key=PARTS.index):
             getattr(bench, part)()
-    report("tap", options.seed, bench.figures, lanes=options.lanes, runs=bench.runs)
+    return report("tap", options.seed, bench.figures, lanes=options.lanes, runs=bench.runs)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(0 if main() else 1)

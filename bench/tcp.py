@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 
 from bench.report import Figure, parser, report
 from lab.runtime import BIN
@@ -48,13 +49,14 @@ def rates() -> list[Figure]:
     ]
 
 
-def main() -> None:
+def main() -> bool:
     arguments = parser(__doc__)
     arguments.add_argument("--count", type=int, default=100, help="conversations on each link")
     options = arguments.parse_args()
     surveys = [survey(link, options.seed, options.count) for link in LINKS]
-    report("tcp", options.seed, [scripts(), *surveys, *rates()], kernel=os.uname().release)
+    return report("tcp", options.seed, [scripts(), *surveys, *rates()],
+                  kernel=os.uname().release)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(0 if main() else 1)

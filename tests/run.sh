@@ -25,6 +25,8 @@ units() {
   awk '/^\[  PASSED  \]/ { count += $4 } END { print count " GoogleTest cases passed" }' \
     build/sanitize/Testing/Temporary/LastTest.log
   echo "$(grep -c '^expected failure' build/sanitize/Testing/Temporary/LastTest.log) failed as expected"
+  # The sanitizer keeps what is freed, so the heap's test needs the release build.
+  build/bin/io_relay_test --gtest_filter='Heap.*' --gtest_brief=1
 }
 
 # The real programs, most of them in labs. A lab wants about eight cores to itself.

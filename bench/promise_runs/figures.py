@@ -8,10 +8,10 @@ from scipy.stats import beta, fisher_exact
 
 from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import Figure
-from lab.promises.verdict import ALLOWED, OTHERS, RARE, TELLS, VIOLATIONS
+from lab.promises.verdict import ALLOWED, OTHERS, TELLS, VIOLATIONS
 
 _HANDOFFS_PER_CHECK = 50_000
-# Starts the name of a figure whose target is no part of the bar for passing.
+# Starts the name of a figure whose target is a time or a rate, which P1 to P4 do not name.
 GOAL = "goal, "
 _MARKS = {"ip_id_skip": "skipped IP IDs", "flow_label_change": "changed their flow label"}
 
@@ -49,8 +49,7 @@ def _totals(runs: list[Run]) -> list[Figure]:
         Figure("faults", counts["faults"]),
         *(Figure(f"the links' lateness in the worst lab, {which}",
                  1e3 * max(_samples(runs, f"lateness_{which}")), "ms") for which in ("p99", "max")),
-        *(Figure(title, counts[what], at_most=0) for what, title in VIOLATIONS.items()
-          if what not in RARE),
+        *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
         Figure("real decoys' flows that the judge says no decoy could have sent",
                counts["tells_of_real_decoys"], at_most=0),
         bound("handoffs", "leak", "rewrite", "old_epoch", "died_without_cause", "unanswered"),
@@ -65,16 +64,9 @@ def _totals(runs: list[Run]) -> list[Figure]:
     ]
 
 
-def _rare(title: str, counts: Counter[str], lone: bool) -> list[Figure]:
-    """A flow with two kinds of flaw counts twice."""
-    flaws = sum(counts[what] for what in RARE)
-    return [
-        *(Figure(f"{title}: {(VIOLATIONS | TELLS)[what]}", counts[what]) for what in RARE
-          if counts[what]),
-        Figure(f"{title}: gaps, impossible packets and refused flows with no page",
-               1e4 * flaws / (counts["handoffs"] + counts["fallbacks"]), "in 10,000 flows",
-               at_most=0 if lone else 1),
-    ]
+def _broken(title: str, counts: Counter[str]) -> list[Figure]:
+    return [Figure(f"{title}: {text}", counts[what], at_most=0)
+            for what, text in (VIOLATIONS | TELLS).items() if counts[what]]
 
 
 def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
@@ -142,6 +134,7 @@ def _dips(runs: list[Run]) -> list[Figure]:
         Figure("dip: users with no decoy that could carry a page",
                _counts(runs)["users_unable_to_browse"]),
         Figure("dip: pages that failed", len(failures)),
+        Figure("dip: pages that failed before it", _counts(runs)["failures_before_dip"], at_most=0),
         Figure("dip: last failure after its end", max([0, *failures]), "s", at_most=10),
         Figure("dip: median page after it, and before", after, "s", before),
         Figure("dip: flows that changed hands", _counts(runs)["moved"]),
@@ -165,6 +158,9 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
+    if part == "busy-profiles":
+        return [Figure(f"{part}: streams refused or unfinished, though a decoy had room",
+                       counts["streams_unserved"], at_most=0)]
     return _dips(runs) if part == "dip" else []
 
 
@@ -174,7 +170,7 @@ def of(runs: list[Run]) -> list[Figure]:
         if own := [run for run in runs if run.part == part]:
             counts = _counts(own)
             figures += [Figure(f"{part}: handoffs", counts["handoffs"]),
-                        *_rare(part, counts, lone=part != OVERLAPPING),
+                        *_broken(part, counts),
                         *_cost(part, counts, binding=part in ("taps", "loss-1")),
                         *_own_figures(part, own)]
     return figures

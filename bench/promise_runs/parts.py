@@ -11,7 +11,7 @@ from lab import links, routes, session, station, throttle, traffic
 from lab.plan import Options
 from lab.promises import record, schedule, trial
 from lab.promises.schedule import Fault
-from lab.promises.verdict import Verdict
+from lab.promises.verdict import OTHERS, Verdict
 from lab.runtime import Lab, wait_until
 from lab.wiring import BACKPLANE, INTERNET
 
@@ -37,6 +37,9 @@ class Run:
 def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False) -> Verdict:
     verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=_SETTLE_SECONDS,
                         traced=True)
+    able = {client.name for client in routes.able_to_browse(lab.plan)}
+    verdict.counts["streams_unserved"] = sum(app["client"] in able for what in OTHERS
+                                             for app, *_ in verdict.cases[what])
     verdict.counts["faults"] = len(faults)
     verdict.counts["faults_at_steps"] = sum(bool(each.step) for each in faults)
     verdict.cases["stalls"] = [(each.end_ns - each.start_ns) / 1e9 for each in faults
@@ -63,6 +66,10 @@ def _stalls(lab: Lab, seconds: float) -> Verdict:
 
 def _taps(lab: Lab, seconds: float) -> Verdict:
     return _under(schedule.lone_tap_faults(lab.plan, lab.plan.seed, seconds), lab)
+
+
+def _paused_clients(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.paused_clients(lab.plan, lab.plan.seed, seconds), lab)
 
 
 def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
@@ -102,6 +109,9 @@ def _dip(lab: Lab, seconds: float) -> Verdict:
     loads, verdict = crowd.loads(lab, able), trial.judge(lab, [])
     verdict.counts["users_unable_to_browse"] = len(clients) - len(able)
     verdict.counts["pages"] = len(loads)
+    verdict.counts["failures_before_dip"] = sum(
+        not load["ok"] and load["start_ns"] + (load["seconds"] + _DIP) * 1e9 < ended
+        for load in loads)
     verdict.cases["pages_after_dip"] = [load["seconds"] for load in loads
                                         if load["start_ns"] > ended]
     verdict.cases["pages_before_dip"] = [load["seconds"] for load in loads
@@ -127,6 +137,7 @@ PARTS = {
     "absences": Part(_absences, 150, _LAB),
     "stalls": Part(_stalls, 180, _LAB),
     "taps": Part(_taps, 260, _LAB),
+    "one-tap": Part(_paused_clients, 60, replace(_LAB, taps=1)),
     "loss-1": Part(partial(_lossy, 0.01), 150, _LAB),
     "loss-2": Part(partial(_lossy, 0.02), 150, _LAB),
     "busy-profiles": Part(partial(_lossy, 0), 180, replace(_LAB, busy_profiles=True)),

@@ -53,8 +53,7 @@ def _judge(args: argparse.Namespace) -> bool:
     found = [*load.figures(), *figures.promises(verdict),
              Figure("datagrams lost between machines", verdict.counts["datagrams_lost"]),
              Figure("flows that miss a packet for that", verdict.counts["lost_between_machines"])]
-    report("spread", machines.each_edge.seed, found)
-    return not verdict.violations and not verdict.tells
+    return report("spread", machines.each_edge.seed, found)
 
 
 def main() -> int:

@@ -10,7 +10,7 @@ from lab.errors import LabError
 from lab.network import BLOCKED_NAME
 from lab.plan import Plan
 from lab.promises.history import History
-from lab.promises.judge_flows import judge_flows
+from lab.promises.judge_flows import TAMPERING, judge_flows
 from lab.promises.judge_streams import judge_streams
 from lab.promises.record import Record, Row, rows
 from lab.promises.schedule import Fault
@@ -52,8 +52,11 @@ def _with_cuts(history: Changes, faults: list[Fault]) -> Changes:
     ]
 
 
-def _met_a_dark_link(plan: Plan, flow: Row, faults: list[Fault]) -> bool:
-    """A tap without power takes its link down until the routes avoid it."""
+def met_a_dark_link(plan: Plan, flow: Row, faults: list[Fault]) -> bool:
+    """A tap without power takes its link down until the routes avoid it. It only loses packets."""
+    harms = TAMPERING & flow["events"].keys()
+    if not harms or not all(harm.startswith("missing_") for harm in harms):
+        return False
     hosts = plan.by_address
     taps = route(plan, Conditions(), hosts[flow["client_ip"]], hosts[flow["decoy_ip"]])
     return any(fault.kind == "wipe" and fault.host in (*taps.up, *taps.down)
@@ -89,7 +92,7 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
         judge_flows(record, verdict)
         routes = History(record)
         for flow in verdict.cases["harmed"][harmed_before:]:
-            if _met_a_dark_link(plan, flow, faults):
+            if met_a_dark_link(plan, flow, faults):
                 verdict.move(flow, "harmed", "not_hidden_harmed")
             elif losses.explain_harm(edge, flow, routes):
                 verdict.move(flow, "harmed", "lost_between_machines")

@@ -31,17 +31,22 @@ def _relays_in_use(claims: list[Step], start: int, end: int) -> set[str]:
     return {won.receiver for won in claims if last - _NOTICED < won.time_ns < end}
 
 
-def _crashed_under(ends: list[Row], crashes: list[Fault], claims: list[Step]) -> bool:
-    """A stream that never reached the origin went to a relay that had the client's flows."""
+def _crashed_under(ends: list[Row], crashes: list[Fault], claims: list[Step],
+                   nameless: list[Row]) -> bool:
+    """A proxy takes bytes only once a relay has connected. So if the origin never read a stream's
+    name, it had a nameless connection meanwhile, from a relay that had the client's flows."""
     start, end = ends[0]["start_ns"], min(each["end_ns"] for each in ends if not _whole(each))
     if len(ends) > 1:
         return any(fault.host == ends[1]["relay"] and start < fault.end_ns and fault.start_ns < end
                    for fault in crashes)
-    return any(fault.host in _relays_in_use(claims, min(start, fault.start_ns), fault.end_ns)
+    callers = {each["relay"] for each in nameless if start < each["start_ns"] < end + SECOND}
+    return any(fault.host in callers
+               and fault.host in _relays_in_use(claims, min(start, fault.start_ns), fault.end_ns)
                for fault in crashes if start < fault.end_ns + _NOTICED and fault.start_ns < end)
 
 
-def _kind(ends: list[Row], crashes: list[Fault], claims: list[Step]) -> str | None:
+def _kind(ends: list[Row], crashes: list[Fault], claims: list[Step],
+          nameless: list[Row]) -> str | None:
     app, *arrivals = ends
     if len(arrivals) > 1 or any(not e["intact"] or e["received"] > e["expected"] for e in ends):
         return "corrupt"
@@ -53,7 +58,7 @@ def _kind(ends: list[Row], crashes: list[Fault], claims: list[Step]) -> str | No
         return "streams_unfinished"
     if any(end["end"] in ("timeout", "stopped") for end in ends):
         return "silent_cut"
-    if _crashed_under(ends, crashes, claims):
+    if _crashed_under(ends, crashes, claims, nameless):
         return "streams_cut_by_crash"
     return "streams_refused" if app["end"] == "refused" and not arrivals else "lost"
 
@@ -81,11 +86,11 @@ def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None
 
 
 def _judge_client(client: str, streams: list[list[Row]], crashes: list[Fault], claims: list[Step],
-                  verdict: Verdict) -> None:
+                  nameless: list[Row], verdict: Verdict) -> None:
     for ends in streams:
         verdict.counts["streams"] += 1
         verdict.counts["stream_bytes"] += sum(end["received"] for end in ends)
-        if kind := _kind(ends, crashes, claims):
+        if kind := _kind(ends, crashes, claims, nameless):
             verdict.note(kind, [{**ends[0], "client": client}, *ends[1:]])
         if kind == "streams_cut_by_crash" and len(ends) > 1 and not _whole(ends[0]):
             _time_error(ends, crashes, verdict)
@@ -106,12 +111,13 @@ def judge_streams(record: Record, verdict: Verdict) -> None:
     for handoff in record.handoffs.values():
         if 1 in handoff.owners:
             claims[handoff.flow.client_ip].append(handoff.owners[1])
-    for end in arrivals.pop(-1, []):  # cut before it could say which stream it was
+    nameless = arrivals.pop(-1, [])  # cut before they could say which stream they were
+    for end in nameless:
         if end["end"] == "eof":
             verdict.note("clean_cut", [end])
     for client, apps in record.apps.items():
         address = client_host(int(client.removeprefix("client"))).addresses[0]
         streams = [[app, *arrivals.pop(app["id"], [])] for app in apps]
-        _judge_client(client, streams, crashes, claims[address], verdict)
+        _judge_client(client, streams, crashes, claims[address], nameless, verdict)
     for unsent in arrivals.values():
         verdict.note("corrupt", unsent)

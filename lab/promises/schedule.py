@@ -97,6 +97,13 @@ def stalls(plan: Plan, seed: int, seconds: float) -> list[Fault]:
             for index in range(int(seconds / _STALL_GAP_SECONDS))]
 
 
+def paused_clients(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """The clients take turns, one each second."""
+    dice = random.Random(seed)
+    return [Fault(index, "pause", plan.clients[index % len(plan.clients)].name,
+                  dice.uniform(0.02, _ABSENCE_SECONDS)) for index in range(int(seconds))]
+
+
 def lone_tap_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     """Each round has every fault of a tap once, with a brief and a long cut and wipe."""
     dice, faults = random.Random(seed), []

@@ -32,8 +32,6 @@ TELLS = {
     "header_break": "flows whose headers no one socket would send",
     "first_packets_lost": "handoffs with a gap where a fault lost their first packets",
 }
-# Where faults overlap these only have to be rare. Under a lone fault there may be none.
-RARE = ("gap", "broken_fallback", *TELLS)
 # What looks like a violation, and is let off on further evidence by a clause of the fault model.
 ALLOWED = {
     "died_with_gate": "gate-wiped: flows that died",

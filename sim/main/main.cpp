@@ -25,7 +25,6 @@ struct Options {
   unsigned minutes = 60;
   unsigned jobs = 1;
   bool singly = false;
-  bool flaws = false;
   bool json = false;
 };
 
@@ -54,8 +53,7 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--trace", scenario.trace,
                  "Print faults, and the packets of the flow with this number");
   app.add_flag("--singly", options.singly, "Each run has faults of one kind, chosen by its seed");
-  app.add_flag("--lone", scenario.lone, "Faults never overlap, and a flaw fails the run");
-  app.add_flag("--flaws", options.flaws, "Print the first flaws of each run, as violations are");
+  app.add_flag("--lone", scenario.lone, "Faults never overlap");
   app.add_flag("--idle", scenario.idle, "Users only open their tunnels");
   app.add_flag("--lingering", scenario.lingering, "Flows stay open, so that many are at once");
   app.add_flag("--json", options.json, "Print the counts as one line of JSON");
@@ -94,10 +92,8 @@ void run(const Options& options) {
         scenario.faults = {first.faults[scenario.seed % first.faults.size()]};
       }
       Report report = simulate(scenario);
+      std::ranges::copy(report.flaws, std::back_inserter(report.violations));
       const bool failed = !report.violations.empty();
-      if (options.flaws) {
-        std::ranges::copy(report.flaws, std::back_inserter(report.violations));
-      }
       const std::scoped_lock lock(mutex);
       for (const std::string& violation : report.violations) {
         fmt::print(stderr, "seed {}: {}\n", scenario.seed, violation);

@@ -184,11 +184,12 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
 
 bool Origin::excused(const Transfer& transfer) const {
   if (transfer.relay != nullptr) {
-    return transfer.relay->failed_since(transfer.opened - kUnnoticed);
+    return transfer.relay->failed_since(transfer.opened);
   }
-  return std::ranges::any_of(world_.relays, [&](const auto& relay) {
-    return relay->failed_since(transfer.opened - kUnnoticed);
-  });
+  // It was only refused late, and nothing shows which relay it had waited for.
+  return transfer.up.sent == 0 && std::ranges::any_of(world_.relays, [&](const auto& relay) {
+           return relay->failed_since(transfer.opened - kUnnoticed);
+         });
 }
 
 void Origin::conclude() {

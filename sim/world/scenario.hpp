@@ -66,7 +66,7 @@ struct Scenario {
   // Empty for none. The mean gap is between the starts of two faults.
   std::vector<Fault> faults;
   Duration fault_gap = 400ms;
-  // No fault begins until the fleet has got over the last. A flaw then fails the run.
+  // No fault begins until the fleet has got over the last.
   bool lone = false;
   // The most that a client's link, a decoy's, and the backplane lose.
   double loss = 0.02;
@@ -80,7 +80,7 @@ struct Report {
   std::map<std::string, uint64_t> counts;
   // The first few of each kind.
   std::vector<std::string> violations;
-  // Likewise. Where faults overlap, these only have to be rare.
+  // Likewise. Under lone faults they are among the violations.
   std::vector<std::string> flaws;
   // Of every packet that reached a client.
   uint64_t digest = 0;

@@ -348,6 +348,7 @@ WHOLE = {"id": 1, "peer": PLAN.relays[0].ipv4, "start_ns": 10 * S, "end_ns": 15 
          "first_byte_ns": 11 * S, "last_byte_ns": 14 * S,
          "expected": 9, "received": 9, "intact": True, "end": "eof"}
 CUT = {**WHOLE, "received": 5, "end": "error"}
+NAMELESS = {**CUT, "id": -1, "start_ns": 11 * S}
 
 
 @pytest.mark.parametrize("app, origin, fault, expected", [
@@ -366,7 +367,11 @@ CUT = {**WHOLE, "received": 5, "end": "error"}
      ["silent_cut"]),
     (CUT, [{**CUT, "end": "timeout"}], "kill relay0", ["silent_cut"]),
     (WHOLE, [WHOLE, {**WHOLE, "id": 2}], "", ["corrupt"]),
-    (CUT, [], "kill relay0", []),
+    (CUT, [], "kill relay0", ["lost"]),
+    (CUT, [NAMELESS], "kill relay0", []),
+    (CUT, [{**NAMELESS, "start_ns": 9 * S}], "kill relay0", ["lost"]),
+    (CUT, [{**NAMELESS, "peer": PLAN.relays[1].ipv4}], "kill relay0", ["lost"]),
+    (CUT, [{**NAMELESS, "peer": PLAN.relays[1].ipv4}], "kill relay1", ["lost"]),
     (CUT, [], "kill relay1", ["lost"]),
     (WHOLE, [CUT], "wipe tap0", ["lost"]),
 ])
