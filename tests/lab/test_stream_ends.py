@@ -189,6 +189,18 @@ def test_a_web_site_that_cannot_be_reached_is_no_success(lab, port):
         assert read(program)[0].startswith(b"HTTP/1.1 502 ")
 
 
+@pytest.mark.parametrize("site, status", [(b"blocked.example:8001", b"502"),
+                                          (b"blocked.example:25", b"403"), (b"", b"400")])
+def test_a_refused_upload_gets_its_status(lab, site, status):
+    with lab.inside("client0"):
+        program = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+    with program:
+        program.sendall(b"PUT http://%s/ HTTP/1.1\r\nContent-Length: 40000000\r\n\r\n" % site
+                        + bytes(40_000_000))
+        answer, ending = read(program)
+    assert (answer.split()[1], ending) == (status, "end")
+
+
 def test_random_streams_end_as_they_do_directly(lab):
     stories = [Story.draw(seed) for seed in range(48)]
     ways = (None, station.PROXY_PORT)

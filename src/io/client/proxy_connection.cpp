@@ -13,6 +13,8 @@ using State = client::ProxyHandshake::State;
 using tunnel::Ending;
 
 constexpr Duration kHandshakeTimeout = 30s;
+// A refused program may want to send its whole request before it reads the reply.
+constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
 // A socket that is not being read is asked this often whether its program has gone.
 constexpr Duration kLookInterval = 1s;
@@ -25,7 +27,7 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
       socket_(std::move(socket)),
       program_(socket_.native_handle()),
       timer_(socket_.get_executor()),
-      handshake_deadline_(now() + kHandshakeTimeout),
+      deadline_(now() + kHandshakeTimeout),
       handshake_(password),
       ended_(std::move(ended)) {}
 
@@ -46,7 +48,9 @@ void ProxyConnection::turn() {
 
 void ProxyConnection::advance() {
   program_.refresh();
-  if (!stream_) {
+  if (refused_) {
+    discard();
+  } else if (!stream_) {
     shake_hands();
   } else if (ready_) {
     carry();
@@ -73,7 +77,7 @@ void ProxyConnection::shake_hands() {
   if (handshake_.state() == State::kDone && !program_.broken()) {
     stream_ = loop_.core().open(handshake_.destination(), now());
     loop_.adopt(*stream_, shared_from_this());
-  } else if (program_.ended() || program_.broken() || now() >= handshake_deadline_) {
+  } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
   }
 }
@@ -135,7 +139,7 @@ void ProxyConnection::await_news() {
   if (!program_.broken() && (program_.has_queue() || (ready_ && !core.peek(*stream_).empty()))) {
     await(Socket::wait_write, awaiting_room_);
   }
-  wake_by(stream_ ? end_.next_look() : handshake_deadline_);
+  wake_by(stream_ ? end_.next_look() : deadline_);
   if (!reads) {
     wake_by(now() + kLookInterval);
   }
@@ -169,23 +173,36 @@ void ProxyConnection::wake_by(Instant deadline) {
   });
 }
 
-// The socket's buffer is empty, so these few bytes fit.
 void ProxyConnection::refuse(ByteView reply) {
+  release(Ending::kReset);
+  refused_ = true;
+  deadline_ = now() + kRefusalTimeout;
   program_.queue(reply);
-  // Unread input would turn the close into a reset, which could overtake the reply.
-  program_.read(loop_.scratch());
+  program_.finish();
   program_.close();
-  end(Ending::kReset);
+  discard();
+}
+
+// Unread input would turn the close into a reset, which could overtake the reply.
+void ProxyConnection::discard() {
+  program_.read(loop_.scratch());
+  if (program_.ended() || program_.broken() || now() >= deadline_) {
+    end(Ending::kReset);
+  }
+}
+
+void ProxyConnection::release(Ending ending) {
+  if (const auto stream = std::exchange(stream_, std::nullopt)) {
+    loop_.core().close(*stream, ending, now());
+    loop_.release(*stream);
+  }
 }
 
 void ProxyConnection::end(Ending ending) {
   std::error_code ignored;
   socket_.close(ignored);
   timer_.cancel();
-  if (stream_) {
-    loop_.core().close(*stream_, ending, now());
-    loop_.release(*stream_);
-  }
+  release(ending);
   if (const auto ended = std::exchange(ended_, nullptr)) {
     ended();
   }

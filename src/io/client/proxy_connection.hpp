@@ -29,6 +29,8 @@ class ProxyConnection : public Loop::StreamOwner,
   void await(Socket::wait_type what, bool& waiting);
   void wake_by(Instant deadline);
   void refuse(ByteView reply);
+  void discard();
+  void release(tunnel::Ending ending);
   void end(tunnel::Ending ending);
 
   Loop& loop_;
@@ -36,12 +38,14 @@ class ProxyConnection : public Loop::StreamOwner,
   ProgramSocket program_;
   asio::steady_timer timer_;
   Instant armed_ = kNever;
-  Instant handshake_deadline_;
+  // While there is no stream.
+  Instant deadline_;
   client::ProxyHandshake handshake_;
   std::function<void()> ended_;
   std::optional<client::StreamId> stream_;
   tunnel::StreamEnd end_;
   bool ready_ = false;
+  bool refused_ = false;
   bool malformed_ = false;
   bool awaiting_input_ = false;
   bool awaiting_room_ = false;
