@@ -1,6 +1,7 @@
 // A relay that dies, pauses or drains.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 #include "wire/absence.hpp"
 
 namespace refract::client {
@@ -34,6 +35,19 @@ TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
   world_.run(60s);
   world_.kill_relay();
   EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+}
+
+TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {
+  World world({site({.download = 1'500'000})});
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(2min);
+  ASSERT_GT(world.client().writable(id), 0);
+  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() > 0; }));
+  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
+  world.kill_relay(1s);
+  KNOWN_BUG(72,
+            { EXPECT_TRUE(world.run(5s, [&] { return world.client().ending(id).has_value(); })); });
 }
 
 TEST_F(ClientTest, StreamsFailAsSoonAsARestartedRelayHasForgottenThem) {
