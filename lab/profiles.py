@@ -1,6 +1,7 @@
 """Decoy profiles, which refractctl learns from ordinary visits made in a lab of their own.
 
 Recordings are kept until the visitor or the servers change, and profiles until refractctl does.
+The decoys' profiles are also probed, with so short a wait that their timers stay the defaults.
 """
 
 import hashlib
@@ -25,6 +26,7 @@ _VISITS_PER_SECOND = 0.7
 # To each decoy in all: as much as the visitors of a measured lab make.
 _MOST_VISITS_PER_SECOND = 14
 _CATALOGUE_VISITS = 64
+_PROBE_SECONDS = 1
 _HEAD_SIZE = 21  # of a stored profile
 _CLIENTS_PER_CORE = 5
 _VISITS_PER_CLIENT, _MOST_CLIENTS, _MOST_BROWSING_CLIENTS = 6, 48, 4
@@ -102,6 +104,26 @@ def _kept(site: Host, recording: Path, version: str) -> Path:
     return profile
 
 
+def probe(lab: Lab, profiles: dict[str, Path], seconds: int) -> None:
+    """Adds to each decoy's profile what the lab's server does with odd records and silence."""
+    in_parallel(lambda decoy: lab.output("client0", [
+        BIN / "refractctl", "profile", "probe", profiles[decoy.name], "--address", decoy.ipv4,
+        "--seconds", seconds]), lab.plan.decoys)
+
+
+def _probed(lab_name: str, options: Options, unprobed: dict[str, Path]) -> dict[str, Path]:
+    paths = {name: path.with_suffix(".probed.profile") for name, path in unprobed.items()}
+    if drafts := {name: Path(shutil.copy(unprobed[name], path.with_suffix(".draft")))
+                  for name, path in paths.items() if not path.exists()}:
+        with lifecycle.cleaned_up(f"{lab_name[:32]}-probe"):
+            probe(lifecycle.start_network(f"{lab_name[:32]}-probe", Options(
+                clients=1, seed=SEED, decoys=tuple(drafts), get_only=options.get_only,
+                product=False)), drafts, _PROBE_SECONDS)
+    for name, draft in drafts.items():
+        draft.rename(paths[name])
+    return paths
+
+
 def _renamed(profile: Path, twin: Host, site: Host) -> Path:
     """A site's profile, from that of its twin, whose name is as long."""
     copy = profile.with_name(profile.name.replace(twin.name, site.name))
@@ -141,5 +163,5 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
             _record(lab_name, replace(options, decoys=missing, catalogue=0), visits, folder)
         version = _digest([BIN / "refractctl"])
         paths = in_parallel(lambda decoy: _kept(decoy, folder / decoy.name, version), plan.decoys)
-        further = _of_catalogue(lab_name, plan, folder, version)
-    return dict(zip(options.decoys, paths)) | further
+        probed = _probed(lab_name, options, dict(zip(options.decoys, paths)))
+        return probed | _of_catalogue(lab_name, plan, folder, version)

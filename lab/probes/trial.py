@@ -17,7 +17,7 @@ from lab.pcap import FlowKey
 from lab.plan import Options
 from lab.probes.catalogue import RECORD_PROBES, SILENCE_PROBES, SILENCE_SECONDS
 from lab.probes.handshake import HANDSHAKE_PROBES
-from lab.runtime import BIN, ROOT, Lab, in_parallel, lab_name, wait_until
+from lab.runtime import ROOT, Lab, lab_name, wait_until
 
 # About a hundred reactions are compared, so one run in a hundred raises a false alarm.
 _SIGNIFICANCE = 1e-4
@@ -64,15 +64,12 @@ def _start_middleboxes(lab: Lab, probes: list[str]) -> None:
     """)
 
 
-def probed_profiles(options: Options, folder: Path,
-                    seconds: int = SILENCE_SECONDS) -> dict[str, Path]:
-    """Copies of the lab's profiles, to which `refractctl profile probe` has added."""
+def probed_profiles(options: Options, folder: Path) -> dict[str, Path]:
+    """Copies of the lab's profiles, probed for long enough to find the servers' timers."""
     paths = {name: Path(shutil.copy(path, folder / f"{name}.profile"))
              for name, path in profiles.learned(lab_name(), options).items()}
     with session.running("limits", replace(options, product=False, clients=1)) as lab:
-        in_parallel(lambda decoy: lab.output("client0", [
-            BIN / "refractctl", "profile", "probe", paths[decoy.name], "--address", decoy.ipv4,
-            "--seconds", seconds]), lab.plan.decoys)
+        profiles.probe(lab, paths, SILENCE_SECONDS)
     return paths
 
 

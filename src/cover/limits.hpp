@@ -65,6 +65,9 @@ struct Limits {
     return odd[static_cast<size_t>(oddity)];
   }
 
+  // No probe gives exactly the defaults.
+  [[nodiscard]] bool is_probed() const { return *this != Limits{}; }
+
   bool operator==(const Limits&) const = default;
 };
 

@@ -1,7 +1,5 @@
 """A probe draws from a relay a reaction that the decoy's own kernel gives too."""
 
-from pathlib import Path
-
 from lab import session, station
 from lab.plan import Options
 from lab.probes import trial
@@ -19,9 +17,9 @@ def test_probes_draw_the_same_reaction_from_both_classes() -> None:
         assert not each.differ(), (name, each)
 
 
-def test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores(tmp_path: Path) -> None:
+def test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores() -> None:
     options = Options(relays=1, decoys=("app",), routes="split")
-    with session.running("odd", options, trial.probed_profiles(options, tmp_path, 1)) as lab:
+    with session.running("odd", options) as lab:
         found = trial.run(lab, ["late ChangeCipherSpec"], 5, wind_down=35)
     reactions = found["late ChangeCipherSpec (app)"]
     for each in (reactions.ordinary, reactions.refracted):

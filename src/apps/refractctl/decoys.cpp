@@ -11,6 +11,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/unprobed.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -42,6 +43,7 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
       }
       list_decoy(files, change,
                  {config::tidy(listing.host), listing.addresses, profile, listing.port});
+      require_probed(files, change.fleet, config::tidy(listing.host), listing.profile);
       forget_survey(change, listing.host);
     }
   });

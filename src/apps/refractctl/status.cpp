@@ -3,6 +3,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/status_page.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "apps/refractctl/unprobed.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -102,6 +103,7 @@ void add_status(CLI::App& app) {
       print_decoys(use_of_decoys(files, survey(files)));
     } else {
       print_table(survey(files));
+      warn_of_unprobed(files, files.fleet());
     }
   });
 }

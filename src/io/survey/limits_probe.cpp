@@ -76,22 +76,23 @@ void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visi
   }
 }
 
-cover::Timeout probe_timeout(const Site& site, const cover::Profile& profile,
-                             const cover::Visit& visit, size_t steps, Duration patience) {
+// Nothing if the timer outlasts `patience`.
+std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profile& profile,
+                                            const cover::Visit& visit, size_t steps,
+                                            Duration patience) {
   TlsLink link(site);
   establish(link, site);
   play(link, profile, visit, steps);
   Instant silent_since = now();
   std::vector<Heard> heard = listen(link, patience);
   if (link.end() == TlsLink::End::kNone) {
-    return {
-        static_cast<uint32_t>(std::min<int64_t>(3 * patience / 1ms, cover::Limits::kLongestMs))};
+    return std::nullopt;
   }
   const auto last = std::ranges::upper_bound(heard, now() - kLongestParting, {}, &Heard::at);
   silent_since = last == heard.begin() ? silent_since : (last - 1)->at;
   const Instant gave_up = last == heard.end() ? now() : last->at;
-  return {static_cast<uint32_t>((gave_up - silent_since) / 1ms),
-          parting_of(link, {last, heard.end()})};
+  return cover::Timeout{static_cast<uint32_t>((gave_up - silent_since) / 1ms),
+                        parting_of(link, {last, heard.end()})};
 }
 
 cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,
@@ -136,16 +137,23 @@ cover::Limits probe_limits(const Site& site, const cover::Profile& profile, Dura
                       [&, steps] { return probe_timeout(site, profile, visit, steps, patience); });
   };
   const auto body = std::ranges::find(visit.parts, cover::Part::Kind::kBody, &cover::Part::kind);
-  std::future<cover::Timeout> idle = time(visit.ending.client);
-  std::future<cover::Timeout> unfinished =
-      body == visit.parts.end() ? std::future<cover::Timeout>() : time(body->step);
+  auto idle = time(visit.ending.client);
+  auto unfinished = body == visit.parts.end() ? decltype(idle)() : time(body->step);
+  // A short wait says little, and must not make a relay hang up sooner than servers do.
+  const auto beyond_patience = [&](const cover::Timeout& usual) {
+    return cover::Timeout{static_cast<uint32_t>(
+        std::clamp<int64_t>(3 * patience / 1ms, usual.ms, cover::Limits::kLongestMs))};
+  };
 
   cover::Limits limits;
   for (size_t odd = 0; odd < cover::kOddities; ++odd) {
     limits.odd[odd] = probe_tolerance(site, profile, visit, static_cast<cover::Oddity>(odd));
   }
-  limits.idle = idle.get();
-  limits.unfinished = unfinished.valid() ? unfinished.get() : limits.idle;
+  limits.idle = idle.get().value_or(beyond_patience(limits.idle));
+  limits.unfinished = unfinished.valid()
+                          ? unfinished.get().value_or(beyond_patience(limits.unfinished))
+                          : limits.idle;
+  limits.idle.ms += limits.is_probed() ? 0 : 1;
   return limits;
 }
 

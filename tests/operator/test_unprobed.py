@@ -1,0 +1,45 @@
+"""A profile that was never probed is not newly listed, and one that is listed is named."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from lab import profiles
+from lab.plan import Options
+from lab.runtime import BIN, lab_name
+
+ADD = ("decoy", "add", "news.example", "--address=192.0.2.1", "--profile")
+
+
+@pytest.fixture
+def ctl(tmp_path):
+    def run(*words, ok=True):
+        done = subprocess.run(["unshare", "--net", BIN / "refractctl", *words], cwd=tmp_path,
+                              capture_output=True, text=True)
+        assert done.returncode == (0 if ok else 1), done.stderr
+        return done.stderr
+
+    probed = profiles.learned(f"{lab_name()}-ctl", Options(decoys=("news",)))["news"]
+    shutil.copy(probed, tmp_path / "probed")
+    shutil.copy(str(probed).replace(".probed.", "."), tmp_path / "unprobed")
+    run("init")
+    run("set", "station", "persona", "libcurl")
+    return run
+
+
+def test_it_is_refused(ctl, tmp_path):
+    assert "profile probe unprobed" in ctl(*ADD, "unprobed", ok=False)
+    assert "news.example" not in (tmp_path / "fleet.toml").read_text()
+    ctl(*ADD, "probed")
+    assert "never probed" not in ctl("check")
+    assert "never probed" in ctl(*ADD, "unprobed", ok=False)
+
+
+def test_one_that_is_listed_keeps_working_and_is_named(ctl, tmp_path):
+    with (tmp_path / "fleet.toml").open("a") as fleet:
+        fleet.write('[[decoy]]\nname = "news.example"\naddresses = ["192.0.2.9"]\n'
+                    'profile = "unprobed"\n')
+    ctl(*ADD, "unprobed")
+    for command in ("check", "apply", "status"):
+        assert "never probed, so a censor can tell their flows: news.example" in ctl(command)
