@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace refract::sim {
 namespace {
@@ -133,8 +134,8 @@ bool ServerView::follows_in_ip_id(uint16_t ip_id) {
   }
   const int step = ip_ids_seen_++ == 0 ? 1 : static_cast<int16_t>(ip_id - highest_ip_id_);
   if (step > 0) {
-    highest_ip_id_ = ip_id;
-    ip_id_span_ += step;
+    // A count that wraps passes 0, which is left out above.
+    ip_id_span_ += step - (ip_id < std::exchange(highest_ip_id_, ip_id) ? 1 : 0);
   }
   const auto has_it = [&](const Passed& each) { return each.header.ip_id == ip_id; };
   const auto overtook = [&](const Passed& each) {

@@ -74,6 +74,13 @@ TEST_F(ServerViewTest, AnIpIdMayBeSkippedButNotUsedAgain) {
   EXPECT_THAT(send(from_socket(kAck, 104)), HasSubstr("IP ID"));
 }
 
+TEST_F(ServerViewTest, AnIpIdThatWrapsSkipsNone) {
+  while (ip_id_ != 2) {
+    ASSERT_EQ(send(from_socket(kAck, 104)), "");
+  }
+  EXPECT_FALSE(view_.skipped_ip_ids());
+}
+
 TEST_F(ServerViewTest, NoFlowLabelComesBack) {
   tcp::Segment relabelled = from_socket(kAck, 104);
   relabelled.flow_label = 5;
