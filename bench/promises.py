@@ -13,14 +13,19 @@ from bench.promise_runs import figures, parts
 from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import parser, report
 
-_WHOLE_CHECK = [*PARTS, *[OVERLAPPING] * 2, *["dip"] * 4]
+# A part's place gives its seed, so a new one goes at the end.
+_WHOLE_CHECK = [OVERLAPPING, "crashes", "absences", "stalls", "taps", "loss-1", "loss-2",
+                "busy-profiles", "dip", *[OVERLAPPING] * 2, *["dip"] * 4, "one-tap"]
+_FAILED_BEFORE = {329965: OVERLAPPING, 550217: OVERLAPPING, 550226: OVERLAPPING,
+                  694813: OVERLAPPING, 978635: "taps", 425243: "stalls", 267178: "dip"}
 
 
 def _run(args: Namespace) -> list[Run]:
     """Each lab has its own seed, cores and process, so that none delays another's faults."""
     share = len(os.sched_getaffinity(0)) // args.labs
+    fresh = dict(enumerate(args.part or _WHOLE_CHECK, args.seed))
     return side_by_side([(share, partial(parts.run, part, seed, args.clients, args.seconds))
-                         for seed, part in enumerate(args.part or _WHOLE_CHECK, args.seed)])
+                         for seed, part in (_FAILED_BEFORE if args.again else fresh).items()])
 
 
 def _load(paths: list[Path]) -> list[Run]:
@@ -32,6 +37,8 @@ def main() -> int:
     arguments = parser(__doc__)
     arguments.add_argument("--part", nargs="+", choices=PARTS,
                            help="each runs with the next seed; by default a whole check")
+    arguments.add_argument("--again", action="store_true",
+                           help="in place of new seeds, the parts and seeds that have failed")
     arguments.add_argument("--seconds", type=float, help="of each part, in place of its own")
     arguments.add_argument("--clients", type=int, default=12)
     arguments.add_argument("--labs", type=int, default=1, metavar="N",

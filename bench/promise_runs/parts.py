@@ -137,7 +137,7 @@ PARTS = {
     "absences": Part(_absences, 150, _LAB),
     "stalls": Part(_stalls, 180, _LAB),
     "taps": Part(_taps, 260, _LAB),
-    "one-tap": Part(_paused_clients, 60, replace(_LAB, taps=1)),
+    "one-tap": Part(_paused_clients, 60, replace(_LAB, taps=1, routes="symmetric")),
     "loss-1": Part(partial(_lossy, 0.01), 150, _LAB),
     "loss-2": Part(partial(_lossy, 0.02), 150, _LAB),
     "busy-profiles": Part(partial(_lossy, 0), 180, replace(_LAB, busy_profiles=True)),
