@@ -127,8 +127,8 @@ std::optional<Outcome> Admission::check_shortage(const Settings& settings) const
   return lag_ > kTolerableLag ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
-std::optional<Outcome> Admission::check_tunnel(const Settings& settings) const {
-  if (settings.self().draining) {
+std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool replaces_one) const {
+  if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
   if (stats_.tunnels + promised_tunnels_ >= settings.share(settings.self().max_tunnels)) {

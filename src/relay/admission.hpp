@@ -34,7 +34,10 @@ class Admission {
   [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy);
   [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings,
                                                   size_t flows_of_tunnel) const;
-  [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings) const;
+  // A draining shard still greets a client whose tunnel it has forgotten, who cannot otherwise
+  // know.
+  [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
+                                                    bool replaces_one = false) const;
   // Counts a new tunnel against its source, unless that is over its limit.
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);

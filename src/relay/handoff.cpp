@@ -238,7 +238,7 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   }
   station_key_ = *station_key;
   Admission& admission = context_.admission;
-  if (const auto refusal = admission.check_tunnel(settings)) {
+  if (const auto refusal = admission.check_tunnel(settings, offer.tunnel != 0)) {
     return refusal;
   }
   promised_tunnel_.emplace(admission.promised_tunnels());

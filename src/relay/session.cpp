@@ -43,6 +43,9 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(now + kUnusedLife);
+  if (context.settings->self().draining) {
+    send_away();
+  }
 }
 
 void Session::poke(Instant now) {
