@@ -39,12 +39,16 @@ void Errands::expect_tickets(SilencedReader reader) {
 
 void Errands::ask(Session& session, Instant now) {
   tunnel::Tunnel& tunnel = *session.tunnel;
+  const bool refreshes = now >= session.next_refresh;
+  if (refreshes) {
+    session.next_refresh = now + kRefreshInterval;
+    tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
+  }
+  // Relays answer in order, and always give tokens. So those show that no bundle is still to come.
   if (session.tokens.size() < kFewTokens && !std::exchange(session.tokens_asked, true)) {
     tunnel.send_message(MessageType::kWantTokens, {});
   }
-  if (now >= session.next_refresh) {
-    session.next_refresh = now + kRefreshInterval;
-    tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
+  if (refreshes) {
     // A move drops the listings, and the new part of a small catalogue may be the same again.
     const uint64_t place = decoys_.place();
     if (std::exchange(catalogue_place_, place) != place) {
@@ -73,6 +77,7 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
         session.tokens.push_back({in.array<16>(), in.array<32>()});
       }
       session.tokens_asked = message.body.empty();
+      session.errands_answered = true;
       break;
     case MessageType::kProfile:
       if (const Decoy* decoy = decoys_.use_profile(message.body)) {

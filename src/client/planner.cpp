@@ -136,9 +136,10 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
   const bool awaited = preferred.get() == &session && parts_.streams.any_waiting();
   // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
   const bool in_use = now - session.last_unsettled < kLongestStall;
-  return {.room = awaited || (in_use && !session.demand.quiet(*session.tunnel, now)),
-          .contact =
-              awaited || !session.tunnel->settled() || (session.doubted != kNever && !preferred)};
+  return {
+      .room = awaited || (in_use && !session.demand.quiet(*session.tunnel, now)),
+      .contact = awaited || !session.tunnel->settled() || (session.doubted != kNever && !preferred),
+      .answer = preferred.get() == &session && in_use && !session.errands_answered};
 }
 
 void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
@@ -148,8 +149,8 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     session->last_unsettled = now;
   }
   const Needs needs = needs_of(*session, now);
-  replan_by(now + (needs.room ? kBusyTick : needs.contact ? kIdleTick : 10s));
-  if ((!needs.room && !needs.contact) ||
+  replan_by(now + (needs.room ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
+  if ((!needs.room && !needs.contact && !needs.answer) ||
       now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now)) ||
       !may_start(now)) {
     return;
@@ -184,6 +185,8 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     pick = next_in_turn(decoys);
   } else if (needs.room) {
     pick = scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
+  } else if (needs.answer && !supply.speaking && now - session.last_started > kTurnInterval) {
+    pick = next_in_turn(decoys);
   }
   if (pick) {
     // A round trip is measured well only while the link is not yet busy.

@@ -36,6 +36,9 @@ class Planner {
     bool room = false;
     // The relay must be able to speak.
     bool contact = false;
+    // The relay has yet to say whether there is a newer bundle. A user who misses one is locked
+    // out.
+    bool answer = false;
   };
 
   bool may_start(Instant now);

@@ -82,6 +82,8 @@ struct Session {
   // A public-key tag has been passed over, as happens in a flood of hellos.
   bool flooded = false;
   bool tokens_asked = false;
+  // The relay has answered its first requests, that for a newer bundle among them.
+  bool errands_answered = false;
   Instant next_refresh{};
   // Since the last refresh.
   std::set<std::weak_ptr<Decoy>, std::owner_less<>> profiles_asked;

@@ -45,5 +45,21 @@ TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {
   EXPECT_TRUE(echoes(id, "after"));
 }
 
+TEST(Refresh, IsFetchedWithNoStreamThoughTheFirstVisitHasNoRoomToAsk) {
+  for (uint64_t user = 0; user < 12; ++user) {
+    World world({site({.host = "photos.example", .upload = 5000, .download = 300, .calls = 1}),
+                 site({.host = "files.example", .download = 1'000'000})},
+                user);
+    config::Bundle next = world.bundle;
+    ++next.serial;
+    world.newest_bundle = sign_bundle(next, world.publisher);
+    world.run(kLongestStall + 10s);
+    EXPECT_EQ(world.refreshed.size(), 1) << user;
+    const size_t flows = world.dialled;
+    world.run(1h);
+    EXPECT_EQ(world.dialled, flows);
+  }
+}
+
 }  // namespace
 }  // namespace refract::client

@@ -455,6 +455,9 @@ void World::answer(tunnel::Tunnel& tunnel, const tunnel::Message& message) {
     fetched_bytes += body.size();
     tunnel.send_message(type, body);
   };
+  if (message.type == MessageType::kWantBundle && !newest_bundle.empty()) {
+    send(MessageType::kBundle, as_bytes(newest_bundle));
+  }
   if (message.type == MessageType::kWantCatalogue && !listings_.empty()) {
     send(MessageType::kCatalogue, config::write_listings(listings_));
   }

@@ -80,6 +80,8 @@ class World : private Host {
   config::Bundle bundle;
   crypto::Key publisher{9};
   std::chrono::seconds clock_error{};
+  // What relays answer a request for a bundle with, if anything.
+  std::string newest_bundle;
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
   // Otherwise `destination` confirms streams, if it likes.
