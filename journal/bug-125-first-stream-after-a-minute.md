@@ -9,4 +9,4 @@
 **Fix.** None of its own. Since bug 126 the client speaks on every tunnel that it keeps, and since bug 20 a stream that no relay has confirmed moves to another tunnel.
 The tester's script now fails 0 of 40 first pages.
 
-**Tests.** Those of bugs 126 and 20.
+**Tests.** That of bug 126, and `ClientTest.AnIdleUsersNextStreamWorksThoughItsRelayHasDiedOrRestarted`.

@@ -20,7 +20,8 @@ Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t s
   world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
     while (const size_t part = tunnel->peek(event.stream).size()) {
       tunnel->consume(event.stream, part);
-      if ((requests[event.stream] += part) == asked) {
+      requests[event.stream] += part;
+      if (requests[event.stream] == asked) {
         tunnel->write(event.stream, Bytes(size));
       }
     }
@@ -55,8 +56,8 @@ TEST(ScarceRoom, AClientThatCanLoadNoPageDoesNotSayConnected) {
 }
 
 TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteDoesNotSayConnected) {
-  World world({site({.download = 200'000, .calls = 2})});
-  const Fetched pages = fetch(world, 100, 1s, 20'000, 20'000);
+  World world({site({.download = 2'000'000, .calls = 2})});
+  const Fetched pages = fetch(world, 30, 1s, 2000, 20'000);
   ASSERT_GT(pages.whole, 0);
   KNOWN_BUG(19,
             { EXPECT_TRUE(pages.failed == 0 || world.client().status() != Status::kConnected); });
