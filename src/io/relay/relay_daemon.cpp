@@ -9,6 +9,7 @@
 #include "io/relay/shard_thread.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/host_check.hpp"
+#include "io/station/http_server.hpp"
 #include "io/station/monitor.hpp"
 #include "io/system/program.hpp"
 
@@ -81,19 +82,6 @@ void check_egress(const config::Relay& self, const std::vector<IpAddress>& in_us
 std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name) {
   const config::Fleet fleet = files.fleet();
   return read_settings(files, name, fleet, files.relay_keys(fleet), nullptr);
-}
-
-// Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So a
-// relay that takes no orders listens there too, and accepts nothing.
-Descriptor hold_control_port(const config::Relay& self) {
-  const Endpoint port{self.address, self.port};
-  const SocketAddress address = SocketAddress::of(port);
-  Descriptor listener(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
-  const int on = 1;
-  checked(setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on), "reuse a port");
-  checked(bind(listener.get(), &address.any, address.size()), "listen on " + port.to_string());
-  checked(listen(listener.get(), SOMAXCONN), "listen on " + port.to_string());
-  return listener;
 }
 
 void check_priority() {
@@ -188,9 +176,15 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   for (unsigned index = 0; index < settings->self().shards; ++index) {
     shards.push_back(std::make_unique<ShardThread>(settings, index));
   }
-  const Descriptor control_port =
-      files.exported(settings->self()) ? Descriptor() : hold_control_port(settings->self());
   drop_privileges({});
+  // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So
+  // a relay that takes no orders listens there too, and turns callers away: they would fill the
+  // kernel's queue.
+  std::optional<HttpServer> control_port;
+  if (!files.exported(settings->self())) {
+    control_port.emplace(Endpoint{settings->self().address, settings->self().port},
+                         HttpServer::Routes{});
+  }
   for (const auto& shard : shards) {
     shard->start();
   }

@@ -72,6 +72,9 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   if (!result) {
     throw Error("no answer from {}", Endpoint{node.address, node.port}.to_string());
   }
+  if (result->status == 404) {
+    throw Error("it runs without a node key, and takes no orders");
+  }
   const std::optional<Json> reply = open(reply_key(key, sealed), result->body);
   if (!reply) {
     throw Error("it has another node key; export its folder again");
