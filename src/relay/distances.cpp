@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxRoutes = 1 << 14;
 constexpr size_t kEnoughErrors = 32;
 constexpr unsigned kStraysOfANewPath = 8;
+// For jitter, and for the error between two taps' clocks.
+constexpr Duration kSlack = 3ms;
 constexpr Duration kStrayMargin = 200us;
 // How far a lone sample may lie above the least round trip of a quiet path.
 constexpr Duration kLoneSampleMargin = 600us;
@@ -54,9 +56,11 @@ std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
 bool FirstTrips::allow(Duration round_trip) const {
   // Both trips may have lost a packet, but Linux waits a second to repeat a SYN-ACK.
   constexpr Duration kLongest = 900ms;
-  // For jitter, and for the error between two taps' clocks.
-  constexpr Duration kSlack = 3ms;
   return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
+}
+
+bool FirstTrips::exceed(Duration round_trip) const {
+  return std::min(syn, hello) > round_trip + kSlack;
 }
 
 void Distances::add(const Route& route, Duration round_trip) {

@@ -58,6 +58,9 @@ struct FirstTrips {
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
   [[nodiscard]] bool allow(Duration round_trip) const;
+  // Whether both took clearly longer than that. Then it may be of another path, and a flow that was
+  // answered by it would be quicker than its own path can be.
+  [[nodiscard]] bool exceed(Duration round_trip) const;
 };
 
 // Learns each route's round trip and each decoy's jitter from many handshakes. A flow that took its

@@ -92,7 +92,8 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
                             context_.departures.step(gate), calibration_->offset());
   // Our own way to the gate is not the route's fault.
   if (!trips || !distance ||
-      (distance->delay > 0s && !trips->allow(distance->delay + distance->to_gate))) {
+      (distance->delay > 0s && !trips->allow(distance->delay + distance->to_gate)) ||
+      trips->exceed(distance->delay + distance->to_gate + 2 * distance->jitter)) {
     return Outcome::kUnknownDistance;
   }
   distance_ = *distance;

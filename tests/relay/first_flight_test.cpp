@@ -46,6 +46,26 @@ TEST(FirstFlight, ARouteThatHasBecomeShorterIsNotPlayedAtItsOldLength) {
   EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 1);
 }
 
+TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
+  Rig rig;
+  uint32_t number = 0;
+  while (number < 20) {
+    Conversation(rig, number++).offer_in_time();
+  }
+  size_t claimed = 0;
+  while (number < 40) {
+    Conversation talk(rig, number++, 15ms);
+    talk.offer_in_time();
+    for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
+      if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
+        EXPECT_GT(will->round_trip, 14ms);
+        ++claimed;
+      }
+    }
+  }
+  EXPECT_GE(claimed, 12);
+}
+
 TEST(FirstFlight, ASynProxysFlowStaysPlain) {
   const auto rewrite = [](backplane::Passed& syn_ack, const auto& change) {
     tcp::Segment segment = tcp::parse_segment(syn_ack.view()).value();

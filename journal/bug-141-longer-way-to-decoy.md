@@ -1,0 +1,16 @@
+# Bug 141: after a decoy's way grew longer, flows were answered too soon
+
+**Found** by an independent tester (a model) that tested the core.
+
+**Showed** when the way from the taps to the decoy went from 5 to 25 ms. Half of the next 90 flows were answered up to 40 ms sooner than their own handshake allowed, and one such flow convicts its user.
+
+**Cause.** A flow is played at its route's median round trip, which moves only after eight strays in a row. The relay refused a flow whose own trips were shorter than that, but not one whose trips were longer,
+since loss and queues lengthen a trip too.
+
+**Fix.** A flow stays plain if both of its trips, the SYN's and the hello's, exceed the route's longest by over 3 ms. Its sample still counts towards the new path. That also covers two paths of different length to one address,
+where eight in a row may never come. To play the flow at its own trip would repeat one sample's error in every packet.
+
+**Cost.** Seven plain flows for each shard and route after such a change, and any flow that met a queue twice. In the simulator `unknown_distance` stayed at 35 of about 52,000 flows. A way that grows by less than 3 ms is
+still played at its old length for up to seven flows, and a flow that is under way keeps its distance.
+
+**Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength`.
