@@ -91,7 +91,7 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   Tap& tap = *context_.port.find(message->header.from.node);
   // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
   if (message->header.kind < backplane::Kind::kTagged) {
-    socket_lag_ = now - tap.to_local(message->header.time) - tap.round_trip / 2;
+    backlog_.note(tap.id, now - tap.to_local(message->header.time) - tap.round_trip / 2, now);
   }
   if (message->header.kind == backplane::Kind::kCollected) {
     flows_.prefetch(*message);
@@ -177,7 +177,7 @@ void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
   const Duration lag = std::max(
-      std::exchange(socket_lag_, {}),
+      backlog_.take(now),
       now - std::min(ping_at_, std::min(context_.timers.next(), now) + Departures::kLongestLead));
   context_.admission.add_lag(lag, backplane::kPingInterval);
   if (lag > backplane::kPingInterval) {

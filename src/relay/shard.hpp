@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "relay/backlog.hpp"
 #include "relay/catch_up.hpp"
 #include "relay/collector.hpp"
 #include "relay/context.hpp"
@@ -50,8 +51,7 @@ class Shard {
   Collector collector_{context_.port, context_.timers};
   std::map<uint16_t, CatchUp> catch_ups_;
   Instant ping_at_;
-  // How long the last datagram waited to be read.
-  Duration socket_lag_{};
+  Backlog backlog_;
   Instant catch_up_at_ = kNever;
 };
 

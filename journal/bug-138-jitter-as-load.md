@@ -1,0 +1,14 @@
+# Bug 138: jitter on one tap's link made idle relays report full load
+
+**Found** by an independent tester (a model) that tested the core.
+
+**Showed** when what one tap sent waited 0 to 15 ms. That tap was in another route group and carried nothing, yet no new user got in anywhere.
+
+**Cause.** A shard took the age of the last datagram of each tick for the wait in its own socket, and the slow tap's was mostly the last.
+
+**Fix.** The wait is the least among the latest datagrams of the taps heard in the last 80 ms: the shard's own delay is in all of them. The least of one tick would not do,
+since an idle shard of a large fleet hears one tap a tick. The kernel's receive time would be exact for the socket, but blind to a queue on the relay's own link, which is its load too.
+
+**Cost.** A wait that comes and goes reads lower than before; late timers still show it. A shard that hears only one tap cannot tell that tap's jitter from its own link's.
+
+**Tests.** `Backlog.TheJitterOfSomeTapsLinksIsNoLoad`. The other two of that suite hold that a real wait still counts.
