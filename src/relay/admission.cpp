@@ -52,6 +52,9 @@ void Admission::add_lag(Duration lag, Duration lasting) {
 
 void Admission::review(const Settings& settings, Instant now) {
   newcomers_ *= std::max(0.0, 1 - (now - std::exchange(reviewed_at_, now)) / (1.0 * kSettlingTime));
+  const uint64_t misses =
+      stats_[Outcome::kUnknownKey] + stats_[Outcome::kUnknownProfile] + unknown_decoys_;
+  settings.misses().add(misses - std::exchange(misses_added_, misses), now);
   const auto shortage = check_shortage(settings);
   if (shortage && stats_.tunnels > 0) {
     shortage_ = shortage;
@@ -86,13 +89,15 @@ uint32_t Admission::rank(const Settings& settings) const {
   const size_t most = settings.share(settings.self().max_tunnels);
   const uint64_t tunnels =
       uint64_t{Load::kAllTunnels} * std::min<size_t>(stats_.tunnels, most) / most;
-  return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels)}
+  return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels),
+              settings.misses().digits(reviewed_at_)}
       .pack();
 }
 
 std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy) {
   const Catalogue::Decoy* known = settings.catalogue().at(decoy);
   const size_t max_flows = settings.share(settings.self().max_flows);
+  unknown_decoys_ += known == nullptr ? 1 : 0;
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
   }

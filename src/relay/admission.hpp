@@ -67,6 +67,9 @@ class Admission {
   // Tunnels so new that their load has yet to show. It decays.
   double newcomers_ = 0;
   Instant reviewed_at_;
+  // Counts of flows since the shard started.
+  uint64_t unknown_decoys_ = 0;
+  uint64_t misses_added_ = 0;
   // Why it has lately refused its own users' flows.
   std::optional<Outcome> shortage_;
   Instant short_until_;

@@ -6,6 +6,7 @@
 #include "config/keys.hpp"
 #include "relay/catalogue.hpp"
 #include "relay/egress_policy.hpp"
+#include "relay/misses.hpp"
 
 namespace refract::relay {
 
@@ -34,6 +35,8 @@ class Settings {
 
   // Null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
+  // All shards add to them, and new settings start with none.
+  [[nodiscard]] Misses& misses() const { return misses_; }
 
  private:
   config::Fleet fleet_;
@@ -42,6 +45,7 @@ class Settings {
   Catalogue catalogue_;
   std::string bundle_;
   uint64_t bundle_serial_ = 0;
+  mutable Misses misses_;
 };
 
 }  // namespace refract::relay

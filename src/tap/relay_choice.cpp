@@ -9,6 +9,8 @@
 namespace refract::tap {
 namespace {
 
+using backplane::Load;
+
 constexpr size_t kSample = 6;
 
 // A relay that is passed over stays idle while the others fill, so only a clearly longer way
@@ -19,7 +21,6 @@ bool is_about_as_near(const Peer& shard, uint64_t nearest_us) {
 }
 
 bool is_clearly_busier(const Peer& shard, const Peer& other) {
-  using backplane::Load;
   constexpr uint32_t kFewTunnels = Load::kAllTunnels / 1000;
   const Load own = Load::unpack(shard.load);
   const Load others = Load::unpack(other.load);
@@ -58,7 +59,8 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
       continue;
     }
     if (first != nullptr) {
-      return sample[i]->load < first->load ? sample[i] : first;
+      const bool is_idler = Load::unpack(sample[i]->load).is_less_than(Load::unpack(first->load));
+      return is_idler ? sample[i] : first;
     }
     first = sample[i];
   }
@@ -68,7 +70,18 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
 }  // namespace
 
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
-  const auto accepts = [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); };
+  const auto is_open = [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); };
+  uint32_t fewest_misses = UINT32_MAX;
+  for (const uint16_t place : shared.relays.view()) {
+    if (const Peer& peer = shared.peer(place); is_open(peer)) {
+      fewest_misses = std::min(fewest_misses, Load::unpack(peer.load).misses);
+    }
+  }
+  // A relay that has missed a change refuses everyone, and so stays the idlest. Clients that are
+  // out of date are refused by all relays alike.
+  const auto accepts = [&](const Peer& peer) {
+    return is_open(peer) && Load::unpack(peer.load).misses <= fewest_misses + 1;
+  };
   Peer* any = choose(shared, draw, accepts);
   Peer* dealt =
       choose(shared, draw, [&](const Peer& peer) { return peer.is_dealt && accepts(peer); });

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/rig.hpp"
+#include "wire/backplane/load.hpp"
 
 namespace refract::relay {
 namespace {
@@ -123,6 +124,27 @@ TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {
 TEST_F(AdmissionTest, FullBuffersDoNotShutOutEveryFlow) {
   stats.buffered = size_t{settings->self().max_megabytes} << 21;
   EXPECT_EQ(refusals(), (Refusals{Outcome::kMemoryLimit, Outcome::kMemoryLimit}));
+}
+
+TEST_F(AdmissionTest, EveryShardTellsOfTheFlowsThatAskedItsRelayForWhatItLacks) {
+  const Stats idle;
+  Admission other_shard{idle, random};
+  const auto misses = [&] {
+    admission.review(*settings, now);
+    other_shard.review(*settings, now);
+    return backplane::Load::unpack(other_shard.rank(*settings)).misses;
+  };
+  EXPECT_EQ(misses(), 0);
+  for (int i = 0; i < 3; ++i) {
+    stats.count(Outcome::kUnknownKey);
+    stats.count(Outcome::kUnknownProfile);
+    EXPECT_EQ(admission.check_flow(*settings, {address("198.18.4.2"), 443}), Outcome::kStopped);
+  }
+  EXPECT_EQ(misses(), 4);
+  now += 1min;
+  EXPECT_EQ(misses(), 2);
+  settings = settings_of(small_fleet());
+  EXPECT_EQ(misses(), 0);
 }
 
 }  // namespace

@@ -95,5 +95,29 @@ TEST_F(RouteGroups, OneWhoseRelaysAreBusyFarOrFullUsesOthers) {
   }
 }
 
+TEST_F(RouteGroups, ARelayThatIsOutOfDateDrawsNobodyThoughItIsIdleAndNear) {
+  for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+    change(relay, [&](Peer& shard) {
+      shard.load =
+          relay == kRelays ? Load{.step = 5, .misses = 1}.pack() : Load{.misses = 3}.pack();
+      shard.round_trip_us = relay == kRelays ? 5000 : 100;
+    });
+  }
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(open_tunnel(0), kRelays);
+  }
+}
+
+TEST_F(RouteGroups, ClientsThatAreOutOfDateChangeNoChoice) {
+  for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+    change(relay, [&](Peer& shard) {
+      shard.load = Load{.misses = group_of(relay) == 0 ? 8U : 7U}.pack();
+    });
+  }
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_EQ(group_of(open_tunnel(0)), 0);
+  }
+}
+
 }  // namespace
 }  // namespace refract::tap

@@ -11,15 +11,22 @@ struct Load {
   static constexpr uint32_t kSteps = 8;
   static constexpr uint32_t kAllTunnels = 1 << 24;
 
-  static Load unpack(uint32_t packed) { return {packed / kAllTunnels, packed % kAllTunnels}; }
+  static Load unpack(uint32_t packed) {
+    return {packed >> 24 & 15, packed % kAllTunnels, packed >> 28};
+  }
   [[nodiscard]] uint32_t pack() const {
-    return step * kAllTunnels + std::min(tunnels, kAllTunnels - 1);
+    return std::min(misses, 15U) << 28 | step << 24 | std::min(tunnels, kAllTunnels - 1);
+  }
+  [[nodiscard]] bool is_less_than(const Load& other) const {
+    return step != other.step ? step < other.step : tunnels < other.tunnels;
   }
 
   // Of the scarcest of time, flows, tunnels and memory.
   uint32_t step = 0;
   // Its limit is kAllTunnels.
   uint32_t tunnels = 0;
+  // The binary digits in the count of flows that lately asked its relay for what that lacks.
+  uint32_t misses = 0;
 };
 
 }  // namespace refract::backplane
