@@ -8,7 +8,6 @@ using namespace backplane;
 
 namespace {
 
-constexpr size_t kShardsHeardInATick = 4;
 // One slow pong must not set a tap's clock offset.
 constexpr unsigned kFirstPongs = 4;
 constexpr unsigned kMostUnanswered = kSilence / kPingInterval;
@@ -16,11 +15,6 @@ constexpr unsigned kMostUnanswered = kSilence / kPingInterval;
 constexpr Duration kClockInterval = 250ms;
 
 }  // namespace
-
-Duration turn_interval(size_t taps, size_t shards) {
-  const size_t ticks = std::max<size_t>(1, std::min(taps, shards / kShardsHeardInATick));
-  return kPingInterval * static_cast<int64_t>(ticks);
-}
 
 void PingSchedule::note_sent(Kind kind, Instant now) {
   if (!carries_packet(kind)) {
@@ -57,6 +51,7 @@ void PingSchedule::note_deafness(Duration span, Instant now) {
 
 uint16_t PingSchedule::note_ping(bool is_gate, Duration turn, Instant now) {
   pinged_ = now;
+  said_unheard_ = now >= live_until();
   unanswered_ = std::min(unanswered_ + 1, kMostUnanswered);
   const bool rests = !is_gate && turn > kPingInterval;
   resting_since_ = rests ? std::min(resting_since_, now) : kNever;
@@ -69,7 +64,7 @@ bool PingSchedule::is_due(bool is_gate, Duration turn, uint64_t seed, Instant no
     return is_new_turn(pinged_, now, turn, seed);
   }
   const Instant just_now = now - kPingInterval / 2;
-  if (asked_ <= just_now || !ready_ || pongs_ < kFirstPongs ||
+  if (asked_ <= just_now || said_unheard_ || !ready_ || pongs_ < kFirstPongs ||
       (carried_ > echo_ && echo_ + kClockInterval <= now)) {
     return true;
   }

@@ -8,10 +8,6 @@
 
 namespace refract::relay {
 
-// The time between two turns of a tap. Up to seven shards ping every tap at every tick, so that a
-// tap always hears several shards in a tick, and can tell one's death from a stall of its own.
-Duration turn_interval(size_t taps, size_t shards);
-
 class PingSchedule {
  public:
   void note_sent(backplane::Kind kind, Instant now);
@@ -38,6 +34,8 @@ class PingSchedule {
 
  private:
   bool ready_ = false;
+  // The last ping did, and so the tap takes us for silent until the next.
+  bool said_unheard_ = false;
   unsigned pongs_ = 0;
   unsigned unanswered_ = 0;
   Instant heard_ = Instant::min();

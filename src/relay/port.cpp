@@ -194,7 +194,7 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
 
 void Port::answer_ping_request(const Message& message, Instant now) {
   Tap* tap = find(message.as<PingRequest>().value_or(PingRequest{}).tap);
-  if (tap != nullptr && tap->pings.last_ping() + kPingInterval <= now) {
+  if (tap != nullptr && tap->pings.last_ping() + kPingInterval / 2 <= now) {
     ping(*tap, now);
   }
 }
@@ -224,6 +224,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {
     // The tap can send us nothing but pongs until a ping has named its boot.
+    tap.pings.note_heard(Kind::kPong, now);
     ping(tap, now);
   }
   return true;

@@ -1,5 +1,6 @@
 #include "tap/housekeeping.hpp"
 
+#include "tap/lull.hpp"
 #include "tap/relay_choice.hpp"
 #include "tap/setup.hpp"
 
@@ -18,6 +19,7 @@ void Housekeeping::handle_timer(Instant now) {
   if (is_tick) {
     next_tick_ = now + backplane::kPingInterval;
     roll_call_.ping(copies_, now);
+    ask_for_pings_in_a_lull(shared_, courier_, now);
     take_census(now);
     sample_budget_.renew(now);
     choose_spare(now);

@@ -15,8 +15,8 @@ void Orphans::note(Entry& entry, Instant now) {
   }
 }
 
-// A tap that lost sight of nearly all shards at once is itself the one that was away. The first
-// shard to be heard again must not be given the flows of all the others.
+// A tap that has lost sight of nearly all shards, and hears none of the rest, is itself the one
+// that is away. The first shard to be heard again must not be given the flows of all the others.
 bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
   constexpr Duration kCalm = 1s;
   constexpr Duration kMemory = 30s;
@@ -24,7 +24,7 @@ bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
     most_up_ = shards_up;
     most_up_at_ = now;
   }
-  if (most_up_ > 1 && 4 * shards_up < most_up_) {
+  if (most_up_ > 1 && 4 * shards_up < most_up_ && !hears_relays(shared_, now)) {
     calm_at_ = now + kCalm;
   }
   return now < calm_at_;

@@ -42,7 +42,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
         const uint16_t id = to.address.bytes[15];
         Header header;
         std::memcpy(&header, bytes.data(), sizeof header);
-        if (header.from.node == mute) {
+        if (header.from.node == mute || header.to.node == deaf) {
           continue;
         }
         if (taps.contains(id) && !silent.contains(id)) {
@@ -135,6 +135,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   }
 
   uint16_t mute = 0;
+  uint16_t deaf = 0;
   config::Fleet fleet = small_fleet();
   crypto::Random random{1};
   Instant now{1h};

@@ -29,7 +29,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     reverse_ethernet(from.ethernet.data(), exchange.scratch.outer.data());
     from.round_trip_us = ping.round_trip_us;
     from.load = ping.load;
-    from.accepting = ping.accepting != 0;
+    from.accepting = ping.accepting != 0 && ping.unheard == 0;
     from.lossy = ping.lossy != 0;
     from.caught_up = ping.caught_up;
     raw::fence();
@@ -37,7 +37,10 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.roster = ping.roster;
     from.is_newcomer = false;
     from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
-    from.heard = exchange.now;
+    // A shard that does not hear us can serve no flow of ours, so it is as good as silent.
+    if (ping.unheard == 0) {
+      from.heard = exchange.now;
+    }
     if (!from.is_tap && ping.unheard == 0) {
       note_shard_heard(shared, exchange.now);
       if (!shared.peer(shared.spare_relay).is_prompt(exchange.now)) {

@@ -2,6 +2,8 @@
 
 // The durations on which taps and relays must agree, and the orders among them that safety needs.
 
+#include <algorithm>
+
 #include "wire/time.hpp"
 
 namespace refract::backplane {
@@ -12,6 +14,14 @@ inline constexpr Duration kPingInterval = 15ms;
 inline constexpr Duration kSilence = 80ms;
 // A gate gives up on an owner sooner, so that the successor speaks before the client resends.
 inline constexpr Duration kOwnerSilence = 60ms;
+
+// The time between two turns of a tap. Up to seven shards ping every tap at every tick, so that a
+// tap always hears several shards in a tick, and can tell one's death from a stall of its own.
+inline Duration turn_interval(size_t taps, size_t shards) {
+  constexpr size_t kShardsHeardInATick = 4;
+  const size_t ticks = std::max<size_t>(1, std::min(taps, shards / kShardsHeardInATick));
+  return kPingInterval * static_cast<int64_t>(ticks);
+}
 
 // Nodes that ping each other in turn: whether one has begun since `last`. `seed` spreads the turns
 // of different pairs.

@@ -1,0 +1,88 @@
+// What a tap makes of a relay that does not hear it, and of the few that outlive a large one.
+
+#include "tap/fleet_fixture.hpp"
+#include "tap/relay_choice.hpp"
+#include "wire/absence.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+class OddRelay : public Fleet {
+ protected:
+  Shared& shared(uint16_t tap) { return *taps[tap]->tables().shared; }
+
+  // The relay that gets a tagged flow, or 0.
+  uint16_t taker(crypto::Home home = {}) {
+    say_hello(tag(home));
+    run(1ms);
+    const Received tagged = received(Kind::kTagged);
+    return tagged.empty() ? 0 : tagged[0].header.to.node;
+  }
+};
+
+TEST_F(OddRelay, ADeafOneGetsNoNewTunnelThoughItIsTheIdlest) {
+  loads[12] = loads[13] = 200;
+  deaf = kFirstRelay;
+  run(kSilence + 2 * kPingInterval);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_NE(choose_relay(shared(1), random.u64(), now)->id.node, deaf);
+  }
+}
+
+TEST_F(OddRelay, ADeafOneLosesItsFlowsAndThenItsTunnels) {
+  hand_off();
+  deaf = kFirstRelay;
+  run(2 * kSilence + kOwnerSilence);
+  EXPECT_THAT(received(Kind::kOrphan), testing::Not(IsEmpty()));
+  run(kLongestAbsence - 2 * kSilence - kOwnerSilence);
+  EXPECT_EQ(taker({kFirstRelay}), 0);
+  run(kRelayGone - kLongestAbsence + 2 * kSilence);
+  EXPECT_THAT(taker({kFirstRelay}), testing::AnyOf(12, 13));
+}
+
+TEST_F(OddRelay, OneThatHearsAgainSaysSoBeforeItsTurn) {
+  enlarge_fleet();
+  deaf = kFirstRelay;
+  run(2 * relays[deaf]->port.turn());
+  deaf = 0;
+  while (!relays[kFirstRelay]->port.find(1)->is_live(now)) {
+    run(1ms);
+  }
+  run(kPingInterval);
+  EXPECT_EQ(taker({kFirstRelay}), kFirstRelay);
+}
+
+TEST_F(OddRelay, TheLastOneSucceedsMostOfTheFleetsShardsAtOnce) {
+  for (const uint16_t id : {14, 15}) {
+    config::Relay& listed = fleet.relays.emplace_back(fleet.relays.front());
+    listed.id = listed.address.bytes[15] = id;
+    relays[id] = std::make_unique<MockRelay>(id, fleet.taps);
+  }
+  taps[2]->set_fleet(fleet);
+  run(kSilence);
+  hand_off();
+  // A gate misses an owner sooner than the others. Here it misses them all at once.
+  silent = {12, 13, 14};
+  run(2 * kPingInterval);
+  silent.insert(kFirstRelay);
+  run(kOwnerSilence + 2 * kPingInterval);
+  EXPECT_THAT(received(Kind::kOrphan), testing::Not(IsEmpty()));
+}
+
+TEST_F(OddRelay, AFewThatTakeTurnsForManyLeaveNoGap) {
+  fleet.relays.front().shards = 64;
+  for (auto& [id, tap] : taps) {
+    tap->set_fleet(fleet);
+  }
+  enlarge_fleet();
+  run(2 * relays[kFirstRelay]->port.turn());
+  hand_off();
+  silent = {11, 12};
+  run(kOwnerSilence + 2 * kPingInterval);
+  EXPECT_THAT(received(Kind::kOrphan), testing::Not(IsEmpty()));
+  run(kRelayGone);
+  EXPECT_EQ(taker({kFirstRelay}), 13);
+}
+
+}  // namespace
+}  // namespace refract::tap::test
