@@ -10,6 +10,9 @@
 The early answers are gone, and with them the tunnel's trust, the withdrawal of written bytes, and the retries. A draining relay keeps the streams that it has been asked for:
 moving them would dial a destination twice with no fault at all.
 
+At first a stream that had left its tunnel waited only 10 s for another, as a new one does. It now keeps its 45 s. That was a wrong guess at why the simulator's seed 102 failed: there the judge
+blamed the relay that had dialled last, and not the one that had died. Until a stream's first byte arrives, it now looks at every relay that dialled for it.
+
 **Cost.** A round trip through the tunnel for each connection. If a doubted relay lives, a destination may see one more connection, which brings no byte. In the model, with 120 users on mixed routes and seed 2000:
 
 | | Before | After |

@@ -132,7 +132,7 @@ std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
   if (transfer.up.arrived == 0) {
-    transfer.relay = &relay;
+    transfer.relays.push_back(&relay);
   }
   return std::make_unique<Socket>(*this, transfer, relay, listener);
 }
@@ -141,7 +141,7 @@ void Origin::begin(Transfer& transfer, const RelayNode& relay) {
   if (transfer.up.arrived > 0) {
     violation("P2 a stream reached its destination twice", transfer);
   }
-  transfer.relay = &relay;
+  transfer.relays = {&relay};
 }
 
 void Origin::produce(const Transfer& transfer, Transfer::Direction& direction, MutableBytes room) {
@@ -183,13 +183,11 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
 }
 
 bool Origin::excused(const Transfer& transfer) const {
-  if (transfer.relay != nullptr) {
-    return transfer.relay->failed_since(transfer.opened);
-  }
-  // It was only refused late, and nothing shows which relay it had waited for.
-  return transfer.up.sent == 0 && std::ranges::any_of(world_.relays, [&](const auto& relay) {
-           return relay->failed_since(transfer.opened - kUnnoticed);
-         });
+  const auto failed = [&](const auto& relay) {
+    return relay->failed_since(transfer.opened - kUnnoticed);
+  };
+  return transfer.relays.empty() ? std::ranges::any_of(world_.relays, failed)
+                                 : std::ranges::any_of(transfer.relays, failed);
 }
 
 void Origin::conclude() {

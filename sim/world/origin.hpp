@@ -22,7 +22,8 @@ struct Transfer {
   Direction down;
   // The origin resets the connection in place of its FIN.
   bool doomed = false;
-  const RelayNode* relay = nullptr;
+  // The one that brought its bytes, and until there are any, all that have dialled for it.
+  std::vector<const RelayNode*> relays;
   bool ended = false;
 };
 

@@ -47,7 +47,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
       errands_.handle_message(*session, *message, now);
     }
     if (session->tunnel->broken()) {
-      sessions_.lose(*session, now);
+      sessions_.lose(*session);
     }
     if (streams_.any_waiting()) {
       streams_.place_waiting(sessions_.current(), now);
@@ -142,6 +142,7 @@ void Client::plan(Instant now) {
   sessions_.review(now);
   const auto session = sessions_.current();
   streams_.place_waiting(session, now);
+  streams_.fail_waiting(session.get(), now);
   streams_.fail_unanswered(now);
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);

@@ -139,22 +139,22 @@ void Sessions::review(Instant now) {
   }
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
-      streams_.recall(*session, now);
+      streams_.recall(*session);
     }
     wake_decoys_if_mute(*session, now);
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
     if (unused || session->forgotten || given_up(*session, now)) {
-      lose(*session, now);
+      lose(*session);
     }
   }
   std::erase_if(sessions_, &Session::lost);
 }
 
-void Sessions::lose(Session& session, Instant now) {
+void Sessions::lose(Session& session) {
   if (!std::exchange(session.lost, true)) {
-    streams_.recall(session, now);
+    streams_.recall(session);
     streams_.fail_all(session);
   }
 }

@@ -31,7 +31,7 @@ class Sessions {
   // A decoy that has worked has answered a tunnel's flow itself.
   void handle_refusal(const Flow& flow, Instant now);
 
-  void lose(Session& session, Instant now);
+  void lose(Session& session);
   void review(Instant now);
 
  private:

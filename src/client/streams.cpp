@@ -20,7 +20,7 @@ Event::Kind translate(tunnel::Event::Kind kind) {
 
 StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = next_++;
-  streams_[id] = {destination, now, now};
+  streams_[id] = {destination, now};
   if (!destination.valid()) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
@@ -42,27 +42,32 @@ void Streams::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::St
 }
 
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    const StreamId id = waiting_.front();
-    Stream& stream = streams_.at(id);
-    if (session && !session->tunnel->has_room()) {
+  for (; session && !waiting_.empty(); waiting_.pop_front()) {
+    if (!session->tunnel->has_room()) {
       full_at_ = now;
-      if (now - std::max(stream.queued, placed_at_) < kLongestStall) {
-        return;
-      }
-      fail(id, tunnel::Ending::kOverLimit);
-      continue;
-    }
-    stream.opened = std::max(stream.opened, full_at_);
-    if (session && !session->tunnel->is_congested()) {
-      placed_at_ = now;
-      assign(id, session, *session->tunnel->open(stream.destination), now);
-    } else if (now - std::max(stream.opened, stream.queued) >= kLongestWait) {
-      fail(id, tunnel::Ending::kTunnelLost);
-    } else {
       return;
     }
+    if (session->tunnel->is_congested()) {
+      return;
+    }
+    Stream& stream = streams_.at(waiting_.front());
+    stream.opened = std::max(stream.opened, full_at_);
+    placed_at_ = now;
+    assign(waiting_.front(), session, *session->tunnel->open(stream.destination), now);
   }
+}
+
+void Streams::fail_waiting(const Session* session, Instant now) {
+  const bool full = session != nullptr && !session->tunnel->has_room();
+  std::erase_if(waiting_, [&](StreamId id) {
+    const Stream& stream = streams_.at(id);
+    const Duration waited = now - std::max(stream.opened, full ? placed_at_ : full_at_);
+    const bool overdue = waited >= (full || stream.recalled ? kLongestStall : kLongestWait);
+    if (overdue) {
+      fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
+    }
+    return overdue;
+  });
 }
 
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
@@ -76,16 +81,16 @@ void Streams::fail_unanswered(Instant now) {
 
 // Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
 // and no byte twice.
-void Streams::recall(Session& session, Instant now) {
+void Streams::recall(Session& session) {
   std::vector<StreamId> recalled;
   absl::erase_if(session.streams, [&](const auto& entry) {
     Stream& stream = streams_.at(entry.second);
-    if (stream.ready || ending(entry.second) || now - stream.opened >= kLongestStall) {
+    if (stream.ready || ending(entry.second)) {
       return false;
     }
     session.tunnel->close(stream.id, tunnel::Ending::kReset);
     stream.session = nullptr;
-    stream.queued = now;
+    stream.recalled = true;
     recalled.push_back(entry.second);
     return true;
   });

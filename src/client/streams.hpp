@@ -42,7 +42,8 @@ class Streams {
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
   // Has that tunnel's streams that are not yet ready wait for another.
-  void recall(Session& session, Instant now);
+  void recall(Session& session);
+  void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
   void fail_all(const Session& session);
   void fail_all(tunnel::Ending ending);
@@ -58,11 +59,11 @@ class Streams {
     tunnel::Destination destination;
     // Not counting its wait for room in a full tunnel.
     Instant opened;
-    // When it last began to wait for a tunnel.
-    Instant queued;
     // Null while it waits for a tunnel.
     std::shared_ptr<Session> session;
     tunnel::StreamId id = 0;
+    // It has had a tunnel, so it waits for another as long as it would have for that.
+    bool recalled = false;
     bool ready = false;
     bool finished = false;
     // Written since anything was last read. Nothing before the first read.

@@ -50,6 +50,48 @@ TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFile
             { EXPECT_TRUE(world.run(5s, [&] { return world.client().ending(id).has_value(); })); });
 }
 
+TEST(Client, ANewStreamWorksSoonAfterACrashThoughItsOnlyDecoyIsSlowToSpeak) {
+  World world({site({.download = 3000, .calls = 12, .pause = {2'000'000, 2'000'000}})});
+  world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+    tunnel->write(event.stream, tunnel->peek(event.stream));
+    tunnel->consume(event.stream, tunnel->peek(event.stream).size());
+  };
+  Client& client = world.client();
+  world.application = [&](const Event& event) {
+    if (event.kind == Event::Kind::kReady) {
+      client.write(event.stream, as_bytes("?"), world.now());
+    }
+  };
+  const auto seconds_for_a_new_stream = [&] {
+    const Instant start = world.now();
+    const StreamId id = client.open({"blocked.example", 443}, start);
+    EXPECT_TRUE(world.run(40s, [&] { return !client.peek(id).empty(); }));
+    return std::chrono::duration<double>(world.now() - start).count();
+  };
+  seconds_for_a_new_stream();
+  world.kill_relay();
+  const double seconds = seconds_for_a_new_stream();
+  KNOWN_BUG(119, { EXPECT_LE(seconds, 2); });
+}
+
+TEST_F(ClientTest, AStreamThatHasLeftItsTunnelWaitsForAnotherAsLongAsItWouldHaveThere) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.connects_at_once = false;
+  world_.fleet_is_full = true;
+  // A control message that is too long breaks the tunnel.
+  const auto echo = std::exchange(world_.destination, [](const auto& tunnel, const tunnel::Event&) {
+    tunnel->write(tunnel::kControlStream, Bytes(4, 0xff));
+  });
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
+  world_.run(25s);
+  world_.destination = echo;
+  ASSERT_TRUE(programs_[1].ending);
+  EXPECT_EQ(programs_[id].ending, std::nullopt);
+  world_.fleet_is_full = false;
+  world_.connects_at_once = true;
+  EXPECT_TRUE(world_.run(12s, [&] { return programs_[id].ready; }));
+}
+
 TEST_F(ClientTest, StreamsFailAsSoonAsARestartedRelayHasForgottenThem) {
   const StreamId old = open();
   ASSERT_TRUE(echoes(old, "before"));

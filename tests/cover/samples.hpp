@@ -24,6 +24,8 @@ struct SampleOptions {
   // The client keeps the connection open for this long after its last answer.
   std::chrono::microseconds keep_alive{};
   Limits limits;
+  // The least and the most microseconds before each later call or push.
+  std::pair<uint32_t, uint32_t> pause{10'000, 300'000};
 };
 
 class SampleBuilder {
@@ -42,7 +44,7 @@ class SampleBuilder {
         .limits = options_.limits,
         .first_overlaps = options_.overlapping,
         .later_overlap = options_.overlapping,
-        .gaps = {{{20, 80}}, {{100, 400}}, {{10'000, 300'000}}},
+        .gaps = {{{20, 80}}, {{100, 400}}, {{options_.pause.first, options_.pause.second}}},
         .cookies = {{250, 450}},
         .texts = {options_.upload > 0 ? "POST /call" : "GET /call",
                   "accept: */*\nuser-agent: sample\n", std::string(as_text(settings.view())),
