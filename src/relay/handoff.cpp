@@ -14,8 +14,7 @@ constexpr uint16_t kSilencedBytes = 1024;
 // The tricks of tools that confuse a censor. The decoy may not get the bytes that we get.
 bool has_odd_segments(const tcp::Trace& trace) {
   return std::ranges::any_of(trace.from_client, [&](const tcp::Sighting& seen) {
-    return seen.header.has(tcp::kUrg) ||
-           (seen.length > 0 && seen.header.ttl < trace.from_client.front().header.ttl);
+    return seen.header.has(tcp::kUrg) || trace.may_expire(seen);
   });
 }
 

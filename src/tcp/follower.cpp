@@ -22,6 +22,13 @@ void Trace::add(const Segment& segment, Instant at) {
   }
 }
 
+bool Trace::may_expire(const Sighting& clients) const {
+  // Outlasts any way to a decoy. A firewall that makes the SYN gives it more than the data has.
+  constexpr uint8_t kAmpleTtl = 32;
+  return clients.length > 0 &&
+         clients.header.ttl < std::min(from_client.front().header.ttl, kAmpleTtl);
+}
+
 Follower::Follower(const Segment& syn, Instant syn_at, const Segment& syn_ack, Instant syn_ack_at)
     : trace_{syn.source, syn.destination},
       spoiled_(syn_ack.source != syn.destination || syn_ack.ack != syn.seq + 1) {
@@ -114,8 +121,7 @@ bool Follower::can_take_over() const {
 }
 
 // The decoy drops data with an impossible acknowledgement or an old timestamp, and may never get
-// data with a shorter life than the SYN's. A relay that took it would answer where the decoy keeps
-// silent.
+// data with a short life. A relay that took it would answer where the decoy keeps silent.
 bool Follower::client_is_sound() const {
   const Header& syn = trace_.from_client.front().header;
   const Seq first = trace_.from_decoy.front().header.seq + 1;
@@ -125,8 +131,7 @@ bool Follower::client_is_sound() const {
     const Header& header = seen.header;
     const uint32_t stamp = header.timestamps ? header.timestamps->value : newest;
     const bool stale = static_cast<int32_t>(newest - stamp) > 1;
-    const bool short_lived = seen.length > 0 && header.ttl < syn.ttl;
-    if (short_lived || header.ack < first || header.ack > decoy_sent() ||
+    if (trace_.may_expire(seen) || header.ack < first || header.ack > decoy_sent() ||
         (stale && seen.end() > next)) {
       return false;
     }

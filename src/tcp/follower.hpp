@@ -43,6 +43,8 @@ struct Trace {
   uint16_t most_mss = UINT16_MAX;
 
   void add(const Segment& segment, Instant at);
+  // Whether its data may die on the way to the decoy, though the SYN did not.
+  [[nodiscard]] bool may_expire(const Sighting& clients) const;
   // Gives each of the client's segments the jitter of its way to the decoy: the same for one seed.
   void add_jitter(const Distance& distance, uint64_t seed);
 };

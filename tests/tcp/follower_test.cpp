@@ -117,8 +117,14 @@ TEST_F(FollowerTest, RefusesDataWithAnOldTimestamp) {
 
 TEST_F(FollowerTest, RefusesDataThatMayExpireBeforeTheDecoy) {
   Segment short_lived = request();
-  --short_lived.ttl;
+  short_lived.ttl = 31;
   EXPECT_FALSE(can_take_over_after(short_lived));
+}
+
+TEST_F(FollowerTest, TakesDataThatHasPassedMoreRoutersThanAFirewallsSyn) {
+  Segment forwarded = request();
+  forwarded.ttl -= 5;
+  EXPECT_TRUE(can_take_over_after(forwarded));
 }
 
 TEST_F(FollowerTest, RefusesWhatExceedsItsBounds) {
