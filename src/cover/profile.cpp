@@ -76,6 +76,21 @@ size_t pool_of(const Recording& recording, Side side, size_t scene) {
   return 2 + kClientPlaces + (ends_stream ? 2 : std::min<size_t>(scene, 1));
 }
 
+bool parts_with_alert(const Profile& profile) {
+  ptrdiff_t lead = 0;
+  for (const Recording& recording : profile.recordings) {
+    const auto has = [&](Side side, Action action) {
+      return std::ranges::any_of(recording.ending.beats, [&](const Beat& beat) {
+        return beat.side == side && beat.action == action;
+      });
+    };
+    if (has(Side::kClient, Action::kClose)) {
+      lead += has(Side::kServer, Action::kCloseNotify) ? 1 : -1;
+    }
+  }
+  return lead > 0;
+}
+
 Bytes starter_profile(const Profile& profile) {
   Profile starter{.version = profile.version,
                   .host = profile.host,

@@ -233,6 +233,9 @@ size_t pool_of(const Recording& recording, Side side, size_t scene);
 constexpr size_t opening_pool(bool resumed) { return resumed ? 1 : 0; }
 inline constexpr size_t kPools = 9;
 
+// Whether the server mostly sends close_notify to a client that closes without a reset.
+bool parts_with_alert(const Profile& profile);
+
 // The stored form of a few of the profile's visits, small enough for a bundle. It depends on the
 // profile alone, so a relay derives it too, and finds either one by its id.
 Bytes starter_profile(const Profile& profile);

@@ -125,6 +125,10 @@ struct Visit {
   [[nodiscard]] Duration longest_gap() const;
   // An index into the client's steps.
   [[nodiscard]] uint32_t first_request() const;
+  // The client resets, and the server has no last words.
+  [[nodiscard]] bool ends_in_bare_reset() const {
+    return steps.client.back().action == Action::kReset && ending.server + 1 == steps.server.size();
+  }
 
   bool operator==(const Visit&) const = default;
 };

@@ -291,7 +291,13 @@ void Voice::receive_end(Instant at) {
   if (inheritance_) {
     inheritance_->note_received(1);
   }
-  if (playing_) {
+  if (!playing_) {
+    return;
+  }
+  // A recorded client that reset its connection has not shown what the server answers to a FIN.
+  if (player_->visit().ends_in_bare_reset() && parts_with_alert(*profile_)) {
+    hang_up({}, tls::Alert::kCloseNotify, at);
+  } else {
     player_->handle_close(at);
     ask_player();
   }
