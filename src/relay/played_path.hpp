@@ -4,8 +4,8 @@
 
 namespace refract::relay {
 
-// Plays the losses and reordering of a decoy's path on one flow. It plays none that would leave a
-// client waiting: on an abort, or on a try that comes after a long backoff.
+// Plays the losses and reordering of a decoy's path on one flow. It plays no loss that would leave
+// a client waiting: of an abort, or of a try that comes after a long backoff.
 class PlayedPath {
  public:
   struct Held {
@@ -29,8 +29,9 @@ class PlayedPath {
 
   // How much later than the others a packet arrives. Nothing if it is lost.
   std::optional<Duration> draw(Instant now) {
-    const bool is_spared = is_aborted_ || was_quiet_ || heard_at_ < now - kLongBackoff;
-    return is_spared ? 0ns : roughness_.draw(random_);
+    const std::optional<Duration> late = is_aborted_ ? 0ns : roughness_.draw(random_);
+    const bool may_be_last_try = was_quiet_ || heard_at_ < now - kLongBackoff;
+    return may_be_last_try ? late.value_or(0ns) : late;
   }
 
   void note_abort() { is_aborted_ = true; }
