@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import socket
 import ssl
 import struct
@@ -17,6 +18,7 @@ import pytest
 from lab import faults, fleet, links, page, pcap, session, station, traffic, wiring
 from lab.capture import Recorder
 from lab.errors import LabError
+from lab.network import server_name
 from lab.plan import Options
 from lab.runtime import BIN, Lab, run, wait_until
 
@@ -178,20 +180,50 @@ def test_a_tool_that_cuts_up_the_hello(lab: Lab, tool: Tool) -> None:
         load_the_page(lab)
 
 
+def answering(context: ssl.SSLContext) -> Callable[[socket.socket], None]:
+    def serve(near: socket.socket) -> None:
+        with context.wrap_socket(near, server_side=True) as inner:
+            inner.recv(65536)
+            inner.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+    return serve
+
+
 def test_a_box_that_answers_for_every_site_is_named(lab: Lab, tmp_path: Path) -> None:
     pem = tmp_path / "box.pem"
     run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=box",
          "-keyout", pem, "-out", pem])
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(pem)
-
-    def serve(near: socket.socket) -> None:
-        with context.wrap_socket(near, server_side=True) as inner:
-            inner.recv(65536)
-            inner.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
-
-    with box(lab, serve):
+    with box(lab, answering(context)):
         be_told(lab, "intercepted", "--insecure")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 131: only the advice names it")
+def test_a_box_whose_root_the_computer_trusts_is_named(lab: Lab, tmp_path: Path) -> None:
+    root, site = tmp_path / "root.pem", tmp_path / "site.pem"
+    names = ",".join(f"DNS:{server_name(decoy)}" for decoy in lab.plan.decoys)
+    issue = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes"]
+    run([*issue, "-subj", "/CN=scanner", "-keyout", root, "-out", root])
+    run([*issue, "-subj", "/CN=site", "-keyout", site, "-out", site, "-CA", root,
+         "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName={names}"])
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(site)
+
+    # By default a bundle brings no roots, and the client takes the computer's.
+    folder = shutil.copytree(fleet.fleet_file(lab).parent, tmp_path / "fleet")
+    settings = folder / "fleet.toml"
+    settings.write_text(settings.read_text().replace('roots = "ca.pem"', ""))
+    with suppress(LabError):  # It saves the bundle, and then reaches no node.
+        run(["unshare", "--net", BIN / "refractctl", "--fleet", settings, "bundle"])
+    program, _, *publisher = fleet.client(lab)
+    with box(lab, answering(context)):
+        lab.spawn("client0", "scanned", [
+            "env", f"SSL_CERT_FILE={root}", program, folder / "bundle.txt", *publisher,
+            "--state", tmp_path / "state", "--listen", "127.0.0.1:1081"])
+        log = lab.log("client0", "scanned")
+        wait_until(lambda: "HTTPS scanning" in log.read_text(), "the advice")
+        lab.stop("client0", "scanned")
+    assert "intercepted" in log.read_text()
 
 
 def test_a_sign_in_page_that_speaks_no_tls_is_named(lab: Lab) -> None:

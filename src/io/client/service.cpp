@@ -39,9 +39,9 @@ std::string_view describe(Status status) {
       return "connected";
     case Status::kNoStation:
       return "no station on this network: the decoys answer, but no relay does. Either no route to "
-             "them passes a station, or a tool such as GoodbyeDPI alters the connections too much, "
-             "or the clock is a day off. Try without such tools, on another network, or with a "
-             "newer bundle";
+             "them passes a station, or HTTPS scanning or a tool such as GoodbyeDPI alters the "
+             "connections too much, or the clock is a day off. Try without such tools, on another "
+             "network, or with a newer bundle";
     case Status::kIntercepted:
       return "intercepted: something answers in the decoys' place, with a certificate that is not "
              "theirs. Log in to this network if it has a sign-in page, or switch off HTTPS "
