@@ -2,6 +2,7 @@
 
 #include "client/world.hpp"
 #include "cover/samples.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -89,6 +90,17 @@ TEST_F(BackOffTest, AUserWhoIsRefusedStartsFewerFlowsThanOneWhoIsServed) {
     flows_while_loading(10s);
     EXPECT_GE(flows_while_loading(20s), served / 2) << "and it recovers from " << refused;
   }
+}
+
+TEST_F(BackOffTest, AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused) {
+  constexpr Duration kPatience = 20s;
+  ASSERT_LT(usual_load(), kPatience / 10);
+  refuse(0.5);
+  int timed_out = 0;
+  for (int page = 0; page < 10; ++page) {
+    timed_out += load(kPatience) == kPatience ? 1 : 0;
+  }
+  KNOWN_BUG(16, { EXPECT_EQ(timed_out, 0); });
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import pytest
 from lab import session, station, traffic
 from lab.classifier import dataset, models, tells, trial
 from lab.classifier.capture import Capture
+from lab.classifier.dataset import Dataset
 from lab.classifier.flaws import FLAWS
 from lab.classifier.scores import score
 from lab.plan import Options
@@ -34,10 +35,14 @@ def capture(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Capture]:
     shutil.rmtree(folder)
 
 
-def test_refracted_flows_have_no_fixed_tell(capture: Capture) -> None:
-    data = dataset.build(capture, dataset.pair_up(capture.labels, "refracted", 1), 1)
-    assert set(data.column("decoy")) == set(DECOYS) and len(data.names) > 3000
-    assert list(map(str, tells.find_fixed(data))) == []
+@pytest.fixture(scope="module")
+def refracted(capture: Capture) -> Dataset:
+    return dataset.build(capture, dataset.pair_up(capture.labels, "refracted", 1), 1)
+
+
+def test_refracted_flows_have_no_fixed_tell(refracted: Dataset) -> None:
+    assert set(refracted.column("decoy")) == set(DECOYS) and len(refracted.names) > 3000
+    assert list(map(str, tells.find_fixed(refracted))) == []
 
 
 @pytest.mark.parametrize("flaw, feature", [
@@ -59,3 +64,10 @@ def test_models_learn_a_flaw_from_other_clients(capture: Capture) -> None:
     assert all(len(set(data.split[clients == client])) == 1 for client in clients)
     assert np.mean(data.suspect[data.split == dataset.TEST]) == 0.5
     assert score(data, models.judge(data, 1)).overall.accuracy > 90
+
+
+# Not strict: a few dozen test flows may now and then be too few to show it.
+@pytest.mark.xfail(raises=AssertionError, reason="bug 1: P5 is missed")
+def test_no_model_scores_significantly_over_52_percent(refracted: Dataset) -> None:
+    overall = score(refracted, models.judge(refracted, 1)).overall
+    assert overall.low <= 52, str(overall)

@@ -95,7 +95,7 @@ class Conversation {
                    backplane::Kind kind = backplane::Kind::kFromClient, uint32_t number = 0) {
     rig_.send(kUpTap, kind, packet(kClient, flags, bytes), number);
   }
-  Bytes client_packet(uint8_t flags) { return packet(kClient, flags, {}); }
+  Bytes client_packet(uint8_t flags, ByteView bytes = {}) { return packet(kClient, flags, bytes); }
   Bytes decoy_packet(ByteView bytes) { return packet(kDecoy, tcp::kAck, bytes); }
   void from_decoy(ByteView bytes) {
     rig_.send(kGate, backplane::Kind::kFromDecoy, decoy_packet(bytes), ++decoy_packets);

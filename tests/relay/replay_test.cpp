@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 #include "tunnel/lane.hpp"
 
@@ -55,6 +56,16 @@ TEST_F(ReplayTest, AFlowThatJoinedServesOnce) {
   EXPECT_TRUE(is_claimed(4, tunnel));
   EXPECT_FALSE(is_claimed(2, tunnel, 100));
   EXPECT_EQ(rig.stats()[Outcome::kRepeatedTag], 1);
+}
+
+TEST_F(ReplayTest, AFirstFlowServesOnceThoughItsRelayRestarts) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  Rig restarted(small_fleet(), 2);
+  Conversation replay(restarted, 0);
+  replay.flow.key.client.port += 100;
+  ASSERT_EQ(replay.tag.random, talks.front().tag.random);
+  replay.offer_in_time();
+  KNOWN_BUG(37, { EXPECT_TRUE(restarted.take<backplane::Claim>().empty()); });
 }
 
 }  // namespace

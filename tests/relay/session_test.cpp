@@ -4,6 +4,7 @@
 
 #include "as_daemon.hpp"
 #include "config/bundle.hpp"
+#include "known_bug.hpp"
 #include "relay/fake_egress.hpp"
 #include "relay/station.hpp"
 #include "tunnel/lane.hpp"
@@ -380,6 +381,20 @@ TEST_F(SessionTest, TokensLeadBackToThisShard) {
   const auto verdict = context.mint.check({tag.random, tag.session_id, decoy}, context.wall_time);
   EXPECT_TRUE(verdict.tagged());
   EXPECT_EQ(verdict.home, context.home);
+}
+
+TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  client->send_message(tunnel::MessageType::kWantTokens, {});
+  exchange();
+  far.detach();
+  ASSERT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+  wait(1min);
+  KNOWN_BUG(48, { EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt); });
+  wait(2min);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
 }
 
 }  // namespace

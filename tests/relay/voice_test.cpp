@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 #include "relay/will.hpp"
 #include "tunnel/lane.hpp"
@@ -673,6 +674,18 @@ TEST_F(VoiceTest, ASuccessorWithoutAWillResetsTheFlow) {
   }
   heir.wait(backplane::kWatchLease);
   EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+}
+
+TEST_F(VoiceTest, ASuccessorHangsUpAtAnOverlongRecordAsItsDecoyWould) {
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  talk.hear(heir);
+  const Bytes header = cover::example_of(cover::Oddity::kOverlong);
+  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck, header));
+  heir.wait(100ms);
+  const std::vector<Bytes> reaction = talk.hear(heir);
+  ASSERT_FALSE(reaction.empty()) << "its TCP has the bytes";
+  KNOWN_BUG(36, { EXPECT_TRUE(flags_of(reaction.back()) & tcp::kFin); });
 }
 
 }  // namespace

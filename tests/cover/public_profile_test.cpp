@@ -1,0 +1,104 @@
+// What a censor, who holds every profile, can learn from one.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cover/draw.hpp"
+#include "cover/staged_capture.hpp"
+#include "known_bug.hpp"
+
+namespace refract::cover {
+namespace {
+
+constexpr size_t kVisits = 100;
+
+std::string answer(size_t size) {
+  return fmt::format("HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: {}\r\n\r\n{}", size,
+                     std::string(size, 'b'));
+}
+
+void visit(StagedCapture& capture, std::string_view target, const std::string& response) {
+  capture.connect();
+  capture.send(Side::kClient,
+               fmt::format("GET {} HTTP/1.1\r\nHost: decoy.example\r\nCookie: id={}\r\n\r\n",
+                           target, std::string(300, 'c')));
+  capture.wait(StagedCapture::kOneWay).send(Side::kServer, response);
+  capture.wait(StagedCapture::kOneWay).close();
+}
+
+// A site of articles, each of its own length. A visitor reads any one of them.
+class ArticlesTest : public testing::Test {
+ protected:
+  ArticlesTest() {
+    StagedCapture capture;
+    for (size_t count = 0; count < 3 * kVisits; ++count) {
+      const size_t article = random_.below(kArticles);
+      visit(capture, fmt::format("/{:04}.html", article), answer(kShortest + article));
+    }
+    profile_ = Profile::parse(capture.learn().profile);
+  }
+
+  // The length of the answer's record in each of kVisits visits.
+  std::vector<size_t> real_visits() {
+    std::vector<size_t> lengths(kVisits);
+    std::ranges::generate(lengths, [&] {
+      return kRecordFrame + answer(kShortest + random_.below(kArticles)).size();
+    });
+    return lengths;
+  }
+
+  std::vector<size_t> drawn_visits(const Profile& from) {
+    std::vector<size_t> lengths(kVisits);
+    std::ranges::generate(lengths, [&] {
+      return draw(from, Seed::fresh(from, false, random_)).steps.server.front().size;
+    });
+    return lengths;
+  }
+
+  Profile profile_;
+
+ private:
+  static constexpr size_t kArticles = 5000;
+  static constexpr size_t kShortest = 2000;
+
+  crypto::Random random_{1};
+};
+
+TEST_F(ArticlesTest, VisitsFromAStarterRepeatEachOtherHardlyMoreThanRealOnes) {
+  const auto distinct = [](const std::vector<size_t>& lengths) {
+    return std::set(lengths.begin(), lengths.end()).size();
+  };
+  const size_t enough = distinct(real_visits()) * 2 / 3;
+  ASSERT_GE(distinct(drawn_visits(profile_)), enough);
+  const Profile starter = Profile::parse(starter_profile(profile_));
+  KNOWN_BUG(8, { EXPECT_GE(distinct(drawn_visits(starter)), enough); });
+}
+
+TEST_F(ArticlesTest, ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne) {
+  std::set<size_t> recorded;
+  for (const Recording& recording : profile_.recordings) {
+    recorded.insert(recording.scenes.client.front().beats.back().size);
+  }
+  const auto found = [&](const std::vector<size_t>& lengths) {
+    return std::ranges::count_if(lengths, [&](size_t length) { return recorded.contains(length); });
+  };
+  const auto by_chance = found(real_visits());
+  ASSERT_LT(by_chance, kVisits / 5);
+  KNOWN_BUG(9, { EXPECT_LE(found(drawn_visits(profile_)), by_chance + kVisits / 5); });
+}
+
+TEST(PublicProfile, KeepsNoSecretThatOneVisitorHadInAPath) {
+  constexpr std::string_view kSecret = "9f86d081884c7d659a2feaa0c55ad015";
+  StagedCapture capture;
+  for (size_t count = 0; count < 20; ++count) {
+    visit(capture, "/index.html", answer(900));
+  }
+  visit(capture, fmt::format("/reset-password/{}", kSecret), answer(900));
+  const Profile profile = Profile::parse(capture.learn().profile);
+  ASSERT_THAT(profile.texts, testing::Contains("GET /index.html"));
+  KNOWN_BUG(44, { EXPECT_THAT(profile.texts, Each(Not(testing::HasSubstr(kSecret)))); });
+}
+
+}  // namespace
+}  // namespace refract::cover
