@@ -17,7 +17,7 @@ from lab.pcap import FlowKey
 from lab.plan import Options
 from lab.probes.catalogue import RECORD_PROBES, SILENCE_PROBES, SILENCE_SECONDS
 from lab.probes.handshake import HANDSHAKE_PROBES
-from lab.runtime import ROOT, Lab, lab_name, wait_until
+from lab.runtime import ROOT, Lab, in_parallel, lab_name, wait_until
 
 # About a hundred reactions are compared, so one run in a hundred raises a false alarm.
 _SIGNIFICANCE = 1e-4
