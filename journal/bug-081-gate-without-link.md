@@ -7,7 +7,11 @@
 **Cause.** A flow speaks only through its gate. The gate went on answering pings and taking Emits with its ports down, so the owner kept reassuring the new tap. The lab's `reroute` leaves the old link plugged in, which hid it.
 
 **Fix.** When the client's port has had no carrier for 1 s, the daemon tells the data path, which answers each Emit with `Deposed`. The owner then releases the flow as it does for a wiped gate,
-and the client's next try draws a RST through its new tap. The daemon's word lapses after a second, so a daemon that dies cannot leave a gate mute. The lab has the faults `unplug` and `plug`.
+and the client's next try draws a RST through its new tap. The daemon's word lapses after a second, so a daemon that dies cannot leave a gate mute. The lab has the faults `unplug` and `plug`, and the promise check a part `links`.
+
+That part's first run also had losses of under a second, and two of its 1,452 handoffs had a gap: their first packets had gone into the dead link, and later ones followed when it was back. So a gate with no carrier
+grants no first claim, and does not count an owner's first bytes as sent. Bytes that leave before the daemon has seen the loss, within 15 ms, can still leave a gap, as on any link. The part therefore has only long losses.
+That run also cut the cable before it moved the routes, which cost 21 ordinary flows a packet, all within 0.23 s of the cut. The fault now moves them first, as `wipe` does.
 
 A bit in the pong would have killed idle flows too, which now outlive a link that comes back. An owner that gives up whenever its packets go unacknowledged would cure 81, 82 and 88 at once,
 but a censor could then find users by holding back a flow's packets for a few seconds.

@@ -16,3 +16,4 @@ It cannot go on. The owner's packets are made to equal the decoy's, so the secon
 **Cost.** None.
 
 **Test.** `DeadFlowTest.AClientThatDoesNotHearTheGateIsResetByItsOwnTap`. On the real programs 25 of 25 flows were answered within 2.4 s.
+`Path.ASecondTapInSeriesPassesTheOwnersPackets`, which is expected to fail, shows that the flow still ends.

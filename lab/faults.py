@@ -94,20 +94,26 @@ def heal(lab: Lab, host: Host) -> None:
         _admit(lab, host)
 
 
-def _set_cable(lab: Lab, host: Host, state: str) -> None:
+def _need_tap(lab: Lab, host: Host) -> None:
     if host not in lab.plan.taps:
         raise LabError(f"{host.name} is not a tap")
+
+
+def _set_cable(lab: Lab, host: Host, state: str) -> None:
     lab.output(wiring.INTERNET, ["ip", "link", "set", wiring.west_port(host.name), state])
 
 
 def unplug(lab: Lab, host: Host) -> None:
-    """A tap's link loses its carrier, and routes go around it. Its backplane stays."""
-    _set_cable(lab, host, "down")
+    """A tap's link loses its carrier. Routes leave first, so ordinary flows should lose nothing."""
+    _need_tap(lab, host)
     with links.changing(lab) as conditions:
         conditions.avoided = sorted({*conditions.avoided, host.name})
+    time.sleep(_DRAIN_SECONDS)
+    _set_cable(lab, host, "down")
 
 
 def plug(lab: Lab, host: Host) -> None:
+    _need_tap(lab, host)
     _set_cable(lab, host, "up")
     wait_until(lambda: "LOWER_UP" in lab.output(host, ["ip", "link", "show", TAP_EAST]),
                f"{host.name}'s link")

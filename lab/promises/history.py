@@ -85,6 +85,13 @@ class History:
                    and won.time_ns < fault.end_ns and fault.start_ns < until
                    for fault in self._record.faults)
 
+    def unplugged_gate(self, won: Step, start: int, end: int) -> bool:
+        """For long enough that it refuses its owners."""
+        return any(fault.kind == "unplug" and fault.host == won.sender
+                   and fault.end_ns - fault.start_ns >= SECOND
+                   and max(start, won.time_ns) < fault.end_ns and fault.start_ns < end
+                   for fault in self._record.faults)
+
     def was_cut_off(self, handoff: Handoff, start: int, end: int) -> bool:
         """The flow's gate or one of its owners was, which loses packets between them."""
         nodes = {name for won in handoff.owners.values() for name in (won.sender, won.receiver)}

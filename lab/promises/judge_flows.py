@@ -106,6 +106,8 @@ class FlowJudge:
             self._verdict.note("died_with_gate", flow)
         elif self._history.had_fatal_cut(handoff, spoke - SECOND, until):
             self._verdict.note("died_cut_off", flow)
+        elif self._history.unplugged_gate(won, spoke - SECOND, until):
+            self._verdict.note("died_with_link", flow)
         else:
             self._convict("died_without_cause", until, flow, handoff)
 

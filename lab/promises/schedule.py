@@ -15,7 +15,7 @@ from lab.plan import Host, Plan
 from lab.runtime import Lab, end_process, in_parallel
 from lab.wiring import BACKPLANE
 
-_UNDO = {"kill": "restart", "pause": "resume", "cut": "heal"}
+_UNDO = {"kill": "restart", "pause": "resume", "cut": "heal", "unplug": "plug"}
 _AT_STEPS = ("kill", "pause")
 _WEIGHTS = {"kill": 3, "pause": 3, "restart": 1, "wipe": 2, "cut": 2, "reroute": 2}
 _LONGEST_SECONDS = 1.0
@@ -112,6 +112,13 @@ def lone_tap_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
         kinds += [(kind, dice.uniform(*_OUTAGE_SECONDS)) for kind in ("cut", "wipe")]
         faults += [Fault(0, kind, "" if kind == "reroute" else dice.choice(plan.taps).name, lasts)
                    for kind, lasts in dice.sample(kinds, len(kinds))]
+    return _one_by_one(faults, seconds, _LONE_SECONDS)
+
+
+def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    dice = random.Random(seed)
+    faults = [Fault(0, "unplug", dice.choice(plan.taps).name, dice.uniform(*_OUTAGE_SECONDS))
+              for _ in range(int(seconds))]
     return _one_by_one(faults, seconds, _LONE_SECONDS)
 
 

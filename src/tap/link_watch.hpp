@@ -4,8 +4,8 @@
 
 namespace refract::tap {
 
-// Tells the data path when the client's port has long had no carrier. Its owners are then deposed,
-// so that their flows end by the taps to which the routes have moved.
+// Tells the data path when the client's port has no carrier. No handoff then begins. If it lasts,
+// owners are deposed, so that their flows end by the taps to which the routes have moved.
 class LinkWatch {
  public:
   static constexpr Duration kLongestLoss = 1s;
@@ -14,16 +14,19 @@ class LinkWatch {
 
   // The word lapses without a daemon, which alone can see the carrier come back.
   void update(bool has_carrier, Instant now) {
-    lost_at_ = has_carrier ? kNever : std::min(lost_at_, now + kLongestLoss);
-    const Instant until = lost_at_ <= now ? now + kLongestLoss : Instant{};
-    if (shared_.link_lost_until != until) {
-      shared_.link_lost_until = until;
+    if (!has_carrier) {
+      shared_.link_lost_at = was_down_ ? shared_.link_lost_at : now + kLongestLoss;
+      raw::fence();
+      shared_.link_down_until = now + kLongestLoss;
+    } else if (was_down_) {
+      shared_.link_down_until = Instant{};
     }
+    was_down_ = !has_carrier;
   }
 
  private:
   Shared& shared_;
-  Instant lost_at_ = kNever;
+  bool was_down_ = false;
 };
 
 }  // namespace refract::tap

@@ -225,6 +225,8 @@ def test_a_woken_relay_must_not_be_heard(breaks: list[int], expected: list[str])
     ("cut", "tap0", 12, 14, True), ("cut", "relay0", 12, 14, True),
     ("cut", "tap0", 12, 13, False), ("cut", "relay1", 12, 14, False),
     ("pause", "tap0", 12, 15, False),
+    ("unplug", "tap0", 12, 14, True), ("unplug", "tap1", 12, 14, False),
+    ("unplug", "tap0", 5, 10, False),
 ])
 def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str, start: int,
                                                            end: int, excused: bool) -> None:

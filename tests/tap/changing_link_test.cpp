@@ -92,19 +92,36 @@ TEST_P(ChangingLink, AnotherNetworksHeaderIsNotTaken) {
 TEST_P(ChangingLink, AGateWhoseLinkStaysDownDeposesItsOwners) {
   own_behind(flow);
   LinkWatch link(shared());
-  // Far ahead of the data path's clock, which goes on in the kernel.
+  // Far from the data path's clock, which goes on in the kernel.
   const Instant now = path->now() + 1h;
   link.update(false, now);
-  link.update(false, now + LinkWatch::kLongestLoss / 2);
-  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
-  link.update(false, now + LinkWatch::kLongestLoss);
+  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1) << "it has only just gone down";
+  link.update(true, now);
+  link.update(false, path->now() - LinkWatch::kLongestLoss);
+  link.update(false, now);
   relay.inbox.clear();
   EXPECT_THAT(emit(relay, 1, data()).to_client, IsEmpty());
   const MockRelay::Received answer = take(relay);
   EXPECT_EQ(answer.header.kind, Kind::kDeposed);
   EXPECT_EQ(answer.as<Reply>().epoch, 0) << "so the owner releases the flow";
-  link.update(true, now + 2 * LinkWatch::kLongestLoss);
+  link.update(true, now);
   EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+}
+
+TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
+  LinkWatch link(shared());
+  const Instant now = path->now() + 1h;
+  own_at_gate();
+  link.update(false, now);
+  emit(relay, 1, data());
+  link.update(true, now);
+  EXPECT_THAT(emit(relay, 1, flow.down(1100, 100)).to_client, IsEmpty()) << "it would show a gap";
+  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+
+  ++flow.id.key.client.port;
+  watch_at_gate();
+  link.update(false, now);
+  EXPECT_EQ(claim(relay, 0), Status::kUnknown);
 }
 
 TEST_P(ChangingLink, ADeadDaemonsWordOfALostLinkLapses) {

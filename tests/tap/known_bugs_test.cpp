@@ -32,6 +32,11 @@ TEST_P(Path, AnOrdinaryFlowLosesNothingAtATapThatIsCatchingUp) {
   KNOWN_BUG(33, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(5000, 100))); });
 }
 
+TEST_P(Path, ASecondTapInSeriesPassesTheOwnersPackets) {
+  ask(relay, Own{flow.id, 1, 2});
+  KNOWN_BUG(88, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(1000, 100))); });
+}
+
 TEST_P(Path, AResetHasTheLabelThatLeadsToTheDecoy) {
   const Connection upward{flow.id, hex("8847 00007140")};
   send(Interface::kClient, upward.frame(Side::kClient, upward.syn()));

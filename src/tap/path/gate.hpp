@@ -279,7 +279,8 @@ inline Status judge_claim(FlowState old, const backplane::Claim& claim, uint16_t
 // A swap from kWatched that succeeds here is the handoff point.
 inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim, uint16_t claimant,
                          Instant now) {
-  const bool in_time = claim.is_late == 0 && takes_first_claim(entry, now);
+  const bool in_time =
+      claim.is_late == 0 && takes_first_claim(entry, now) && !is_link_down(host.shared, now);
   const FlowState before = entry.state();
   if (before.phase == Phase::kWatched) {
     if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {
@@ -311,11 +312,12 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   return status;
 }
 
-// Whether the packet in scratch would show that an owner's first bytes were lost. Those are sent
-// again, and until then nothing that lies beyond them passes.
+// Whether the packet in scratch would show that an owner's first bytes were lost, or be lost as one
+// of them. Those are sent again, and until then nothing that lies beyond them passes.
 inline bool leaves_gap(const Host& host, const Entry& entry) {
   return !entry.continued && entry.next_seq != 0 &&
-         seq_before(entry.next_seq, host.scratch.layout.seq);
+         (seq_before(entry.next_seq, host.scratch.layout.seq) ||
+          is_link_down(host.shared, host.now()));
 }
 
 // Whether the owner's packet, in scratch, may go to the client. It is recorded before the deciding
