@@ -92,8 +92,12 @@ def test_nodes_refuse_a_folder_that_has_overtaken_them(running, restore):
     running.ctl("tap", "remove", "tap0", ok=False)
     for count in (201, 202, 203):
         running.ctl("set", "limits", "streams_per_tunnel", count, ok=False)
-    for node in ("relay0", "relay1"):
-        start_node(running, node)
+    # Asked at a wrong port, relay0 is not seen either, and has to refuse by itself.
+    running.ctl("set", "relay0", "port", 7400, ok=False)
+    start_node(running, "relay0")
+    said = running.ctl("set", "relay0", "port", 7300, ok=False)
+    assert "relay0 does not have the change: it holds a change" in said
+    start_node(running, "relay1")
     assert "refractctl recover" in running.ctl("apply", ok=False)
     assert on_nodes(running) == held
     shutil.copy(running.folder / "tap0/keys/node-tap0.key", running.master / "keys")
