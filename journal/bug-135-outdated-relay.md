@@ -9,6 +9,8 @@
 **Fix.** A relay keeps a fading count of the flows that asked for a key, profile or decoy that it lacks, and its pings carry the number of binary digits in it, in four bits of `load` that were
 always zero. A tap passes over a relay that has two digits more than the lowest, however near or idle it is. The count is the whole relay's, so 64 shards need no more tries than one.
 
+The same held for a relay that had missed a change of taps, or did not hear one of them: if it was the nearest, it drew everyone. Its pings show both, and both now count in that comparison.
+
 Options that lost:
 
 - A generation of the files in each ping. The fleet file has none, copies may be made by hand, and the ping has no room left.
@@ -18,4 +20,4 @@ Options that lost:
 **Cost.** The first three tries still fail, and about two more a minute. Clients that are out of date can send new users to a farther or busier relay that still accepts them.
 A tap reads every shard's load for each new tunnel. A tap of 0.3.0 takes the bits for load, and so avoids such a relay too.
 
-**Tests.** `AdmissionTest.EveryShardTellsOfTheFlowsThatAskedItsRelayForWhatItLacks`, `RouteGroups.ARelayThatIsOutOfDateDrawsNobodyThoughItIsIdleAndNear` and `ClientsThatAreOutOfDateChangeNoChoice`.
+**Tests.** `AdmissionTest.EveryShardTellsOfTheFlowsThatAskedItsRelayForWhatItLacks`, `RouteGroups.ARelayThatIsOutOfDateDrawsNobodyThoughItIsIdleAndNear`, `NorDoesOneThatLacksATapOrListsOthers` and `ClientsThatAreOutOfDateChangeNoChoice`.

@@ -28,6 +28,17 @@ bool is_clearly_busier(const Peer& shard, const Peer& other) {
          (own.step >= others.step && own.tunnels > others.tunnels * 5 / 4 + kFewTunnels);
 }
 
+// The signs that a shard will refuse a new user though it has room, and so stay the idlest. They
+// are only compared, since the fault may be this tap's, or that of clients which are out of date.
+uint32_t unfitness(const Shared& shared, const Peer& shard) {
+  constexpr uint32_t kLacksATap = 8;
+  constexpr uint32_t kHasOtherTaps = 32;
+  const Load load = Load::unpack(shard.load);
+  // A shard that accepts tunnels reports full load only while a tap is silent.
+  return load.misses + (load.step == Load::kSteps ? kLacksATap : 0) +
+         (shard.roster != shared.roster ? kHasOtherTaps : 0);
+}
+
 // Draws at random, so that the neighbours of dead shards get no more than their share. Only when
 // few qualify does it walk the list.
 template <typename Qualifies>
@@ -71,16 +82,14 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
 
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
   const auto is_open = [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); };
-  uint32_t fewest_misses = UINT32_MAX;
+  uint32_t least = UINT32_MAX;
   for (const uint16_t place : shared.relays.view()) {
     if (const Peer& peer = shared.peer(place); is_open(peer)) {
-      fewest_misses = std::min(fewest_misses, Load::unpack(peer.load).misses);
+      least = std::min(least, unfitness(shared, peer));
     }
   }
-  // A relay that has missed a change refuses everyone, and so stays the idlest. Clients that are
-  // out of date are refused by all relays alike.
   const auto accepts = [&](const Peer& peer) {
-    return is_open(peer) && Load::unpack(peer.load).misses <= fewest_misses + 1;
+    return is_open(peer) && unfitness(shared, peer) <= least + 1;
   };
   Peer* any = choose(shared, draw, accepts);
   Peer* dealt =

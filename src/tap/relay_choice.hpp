@@ -4,9 +4,9 @@
 
 namespace refract::tap {
 
-// For a new tunnel: the less loaded of two near shards that accept one, and whose relays do not
-// seem out of date. Null if there is none. Taps that see the same hello pass the same `draw`, so
-// they tend to agree.
+// For a new tunnel: the less loaded of two near shards that accept one, and show no more signs
+// than others of refusing it after all. Null if there is none. Taps that see the same hello pass
+// the same `draw`, so they tend to agree.
 //
 // It is one of those dealt to the tap's route group, unless that is clearly the worse choice. Pings
 // and batches cost by the pair of tap and shard, so each tap should talk to few.

@@ -108,6 +108,20 @@ TEST_F(RouteGroups, ARelayThatIsOutOfDateDrawsNobodyThoughItIsIdleAndNear) {
   }
 }
 
+TEST_F(RouteGroups, NorDoesOneThatLacksATapOrListsOthers) {
+  for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+    change(relay, [&](Peer& shard) {
+      shard.roster = taps_[0]->roster + (relay == 1 ? 1 : 0);
+      shard.load = Load{.step = relay == 5 ? Load::kSteps : 0}.pack();
+      shard.round_trip_us = relay == 1 || relay == 5 ? 100 : 5000;
+    });
+  }
+  for (int count = 0; count < 200; ++count) {
+    const uint16_t relay = open_tunnel(0);
+    ASSERT_TRUE(relay != 1 && relay != 5) << relay;
+  }
+}
+
 TEST_F(RouteGroups, ClientsThatAreOutOfDateChangeNoChoice) {
   for (uint16_t relay = 1; relay <= kRelays; ++relay) {
     change(relay, [&](Peer& shard) {
