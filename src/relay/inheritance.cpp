@@ -30,6 +30,11 @@ void Inheritance::handle_report(const backplane::ClientProgress& client, Instant
     }
     return;
   }
+  // Some of the bytes before a gap never passed a tap, so the client must send them again.
+  if (const tcp::Seq run{client.run_start};
+      client.run_start != 0 && run > accounted_to_ && run < tcp::Seq{client.seq_end}) {
+    accounted_to_ = run;
+  }
   const int64_t missed = tcp::Seq{client.seq_end} - accounted_to_ - (client.fin != 0);
   if (client.fin != 0 && missed == -1) {
     // The dead relay acknowledged the FIN, but may not have answered it.

@@ -447,6 +447,23 @@ TEST_F(VoiceTest, ASuccessorAcknowledgesWhatWasDivertedToTheDeadRelay) {
   EXPECT_EQ(tcp::parse_segment(talk.hear(heir).back())->ack, next);
 }
 
+TEST_F(VoiceTest, ASuccessorAcknowledgesNoByteThatPassedNoTap) {
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  const tcp::SeqRange run{last.ack + 2000, last.ack + 3000};
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = heir.now,
+                                                       .seq_end = run.end.value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .window = 60'000,
+                                                       .run_start = run.start.value}});
+  heir.wait(60ms);
+  const tcp::Header answer = tcp::parse_segment(talk.hear(heir).back()).value();
+  EXPECT_EQ(answer.ack, last.ack);
+  EXPECT_EQ(answer.sack, (tcp::SackBlocks{{run}, 1}));
+}
+
 TEST_F(VoiceTest, ALateSuccessorDoesNotMakeUpForEveryTimeoutSince) {
   Rig heir(small_fleet(), 2);
   inherit_after(1, heir, 10s);

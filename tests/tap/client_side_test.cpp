@@ -200,6 +200,18 @@ TEST_P(Path, ANewConnectionPassesUnlessTheOwnerAnswersForTheOldOne) {
   EXPECT_TRUE(passes(Side::kClient, next.up(0, Bytes(10))));
 }
 
+TEST_P(Path, AReportSaysWhereTheClientsLastUnbrokenBytesBegin) {
+  const auto run_after = [&](uint32_t offset) {
+    from_client(flow.up(offset, Bytes(100)));
+    return ask<OwnReply>(relay, Own{flow.id, 1, 2}).client.run_start;
+  };
+  ask(relay, Own{flow.id, 1, 2});
+  EXPECT_EQ(run_after(500), 0);
+  EXPECT_EQ(run_after(600), 0);
+  EXPECT_EQ(run_after(800), flow.id.client_isn + 801);
+  EXPECT_EQ(run_after(900), flow.id.client_isn + 801);
+}
+
 TEST_P(Path, AnExactResetIsReportedUntilTheClientGoesOn) {
   const auto known_after = [&](const Bytes& packet) {
     from_client(packet);

@@ -220,6 +220,15 @@ TEST_P(Path, APlayedLossReachesTheArchiveAndNotTheClient) {
   expect_carried(other, Kind::kRecalled, flow.down(2000, 1000));
 }
 
+TEST_P(Path, APlayedLossLeavesNoGapBehindTheDecoysLastByte) {
+  watch_at_gate();
+  from_decoy(flow.down(0, 1000));
+  ASSERT_EQ(claim(relay, 1), Status::kOk);
+  tell(relay, Kind::kEmit, emit_number(flow.id, 1) + kPlayedLoss, flow.down(1000, 1000));
+  EXPECT_THAT(emit(relay, 1, flow.down(2000, 1000)).to_client, IsEmpty());
+  EXPECT_EQ(emit(relay, 1, flow.down(1000, 1000)).to_client.size(), 1);
+}
+
 TEST_P(Path, EmitsNothingForAFlowThatIsNotOwned) {
   EXPECT_THAT(emit(relay, 1, flow.down(0, 10)).to_client, IsEmpty());
   watch_at_gate();

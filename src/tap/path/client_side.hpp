@@ -52,6 +52,9 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
   const bool advances =
       layout.seq_end() != layout.seq &&
       seq_before(client.seq_end - (layout.has(Layout::kFin) && client.fin == 0), layout.seq_end());
+  if (advances && client.known != 0 && seq_before(client.seq_end, layout.seq)) {
+    client.run_start = layout.seq;
+  }
   if (!follows(client, layout) || advances) {
     client.advanced = now;
     client.seq_end = layout.seq_end();

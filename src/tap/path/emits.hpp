@@ -33,14 +33,15 @@ inline void emit(Exchange& exchange, uint32_t at) {
       has_lost_link(host.shared, exchange.now)) {
     return note_deposed(exchange, nullptr);
   }
-  if (entry->emits && leaves_gap(host, *entry)) {
+  const uint32_t number = exchange.scratch.header.number;
+  const uint32_t loss = (number - backplane::emit_number(entry->flow, 0)) & backplane::kPlayedLoss;
+  // Only bytes that really pass can follow the decoy's.
+  if (entry->emits && (leaves_gap(host, *entry) || (loss != 0 && !entry->continued))) {
     return;
   }
   if (tries_again(*entry, layout, exchange.now)) {
     renew_link(host, *entry, exchange.now);
   }
-  const uint32_t number = exchange.scratch.header.number;
-  const uint32_t loss = (number - backplane::emit_number(entry->flow, 0)) & backplane::kPlayedLoss;
   if (!admit(host, *entry, exchange.sender, number - loss, exchange.now)) {
     return note_deposed(exchange, entry);
   }

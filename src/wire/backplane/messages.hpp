@@ -377,6 +377,9 @@ struct ClientProgress {
   uint8_t known = 0;  // this tap has seen a segment
   uint8_t fin = 0;
   uint16_t window = 0;
+  // The first byte behind the last gap in what it has sent, or 0.
+  uint32_t run_start = 0;
+  uint32_t unused = 0;
 };
 
 // A successor learns here what the client sent while the old owner lay dead.
@@ -456,13 +459,15 @@ struct Measure {
 static_assert(sizeof(PageEntry) + kMaxPacket <= kMaxBody);
 static_assert(kHeaderSize + sizeof(Tagged) + kMaxPacket <= kMaxDatagram);
 
-// These replies mostly end early, and the rest then counts as zeros.
+// These replies may end early, and the rest then counts as zeros.
 template <typename Body>
 inline constexpr size_t kLeastSize = sizeof(Body);
 template <>
 inline constexpr size_t kLeastSize<WatchReply> = offsetof(WatchReply, syn_ack);
 template <>
 inline constexpr size_t kLeastSize<ClaimReply> = offsetof(ClaimReply, will);
+template <>
+inline constexpr size_t kLeastSize<OwnReply> = sizeof(Reply) + offsetof(ClientProgress, run_start);
 
 // An authentic, fresh datagram. The body is borrowed.
 struct Message {
