@@ -1,5 +1,6 @@
 """A profile that was never probed is not newly listed, and one that is listed is named."""
 
+import re
 import shutil
 import subprocess
 
@@ -43,3 +44,12 @@ def test_one_that_is_listed_keeps_working_and_is_named(ctl, tmp_path):
     ctl(*ADD, "unprobed")
     for command in ("check", "apply", "status"):
         assert "never probed, so a censor can tell their flows: news.example" in ctl(command)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 90: an edit by hand lists it, with only a warning")
+def test_an_edit_by_hand_does_not_list_it(ctl, tmp_path):
+    ctl(*ADD, "probed")
+    fleet = tmp_path / "fleet.toml"
+    fleet.write_text(re.sub(r'(?m)^profile = .*', 'profile = "unprobed"', fleet.read_text()))
+    ctl("apply", ok=False)

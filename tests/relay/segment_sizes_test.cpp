@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 #include "relay/will.hpp"
 
@@ -67,6 +68,12 @@ TEST_F(SegmentSizesTest, ASilencedAnswerShowsTheSizeToo) {
   largest_sent_to(first);
   rig.send(Conversation::kGate, Kind::kSilenced, first.decoy_packet(Bytes(1400)));
   EXPECT_EQ(largest_sent_to(offer(1460, 0)), 1400);
+}
+
+TEST_F(SegmentSizesTest, AShardsFirstShortFlightKeepsToAClampThatItHasYetToSee) {
+  const size_t first = largest_sent_to(offer(1460, 0));
+  const size_t clamp = largest_sent_to(offer(1460, 700));
+  KNOWN_BUG(83, { EXPECT_LE(first, clamp); });
 }
 
 }  // namespace

@@ -657,6 +657,13 @@ TEST_F(HoleTest, ASuccessorFillsItFromTheGatesArchive) {
             to_bytes(tcp::parse_segment(lost)->payload));
 }
 
+TEST_F(HoleTest, AFlowEndsNormallyThoughTheGateHasLostTheBytes) {
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(20ms);
+  const Bytes next = talk.hear(heir).at(0);
+  KNOWN_BUG(18, { EXPECT_FALSE(flags_of(next) & tcp::kRst); });
+}
+
 TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
   heir.send(Conversation::kGate, Kind::kRecalled, blank);
   heir.wait(20ms);

@@ -1,0 +1,19 @@
+# Bug 18: a successor aborts (partly fixed)
+
+**Found by** the promise check. A reviewer (a model) found by reading that played losses make it more frequent.
+
+**How it showed.** Under overlapping faults 0.6% of successions ended with a reset and not with the decoy's normal close.
+
+**Cause.** The client lacks bytes that the successor cannot get. A packet that the relay played as lost never left it, so it was not in the gate's archive either.
+
+**Fix.** Such a packet now goes to the gate with `kPlayedLoss` in its number. The gate records and archives it, and drops it. A gate of 0.3.0 refuses it, and the relay ignores that refusal.
+
+The first version let a played loss count as the first bytes behind the decoy's, and the simulator found a gap at the handoff. The gate now ignores it until real bytes have passed.
+
+**Still open.** Bytes that the archive has overwritten, or that were lost on the backplane, exist nowhere. Any others in their place would break the client's record, or put two contents under one sequence number,
+which no server does. A reset is the one thing left that a decoy could send. The same holds for the last 7 bytes of a record, which are too few to mark as filler.
+
+**Cost.** The backplane carries the played losses too.
+
+**Test.** `Voice.ShowsItsGateThePacketsThatItPlaysAsLost`, `Path.APlayedLossReachesTheArchiveAndNotTheClient` and `APlayedLossLeavesNoGapBehindTheDecoysLastByte`.
+`HoleTest.AFlowEndsNormallyThoughTheGateHasLostTheBytes` is expected to fail.

@@ -1,0 +1,20 @@
+# Bug 83: the relay's segments were larger than its decoy's
+
+**Found by** two independent testers (models), of the relay's TCP and of conditions from other projects' bug reports.
+
+**How it showed.** Behind an MSS clamp, 76 of 76 refracted flows had segments of 1,448 bytes and every ordinary one 1,388. SYN cookies and a "too big" in the handshake did the same.
+
+**Cause.** The relay read the MSS from the SYNs as they passed the tap. The decoy may hold a smaller one.
+
+**Fix.** The size comes from the decoy's own full segments, which are those without PSH. A handshake with none goes by what that decoy has lately shown for the same offer, in other handshakes or in
+silenced answers. The largest of 16 counts, since a censor can make its own flows' segments small. An ICMP error in the handshake, or a segment that is resent shorter, lowers it. The result replaces
+the client's MSS in the will, whose format is unchanged.
+
+The three cases then had 0 of 16, 0 of 12 and 0 of 7 such flows.
+
+**Still open.** A shard that has seen no full segment for an offer goes by the SYNs, so its first resumed flows to such a decoy are too large. Leaving those plain would refuse for good any decoy whose
+handshake fits in one segment. A successor also forgets a "too big" that came after the handoff, until the router says it again.
+
+**Cost.** A table of at most 65,536 entries for each shard.
+
+**Test.** `tests/relay/segment_sizes_test.cpp`, whose last test is expected to fail, and `FollowerTest.FindsTheMssInSegmentsThatDoNotEndAWrite` and `TakesATooBigOnlyForBytesInFlight`.

@@ -1,0 +1,18 @@
+# Bug 89: one ICMP "too big" tells a refracted flow (open)
+
+**Found by** an independent tester (a model) that tried conditions from other projects' bug reports.
+
+**How it showed.** After the error, the decoy's next SYN-ACK to that client had a smaller MSS for 48 of 50 ordinary flows, and for 0 of 12 refracted ones.
+
+**Cause.** Linux remembers a path's MTU only if the error quotes a live socket. The decoy's was reset at the handoff, and the error goes to the relay.
+
+**Fix.** None. Two messages that a tap could send in its place were tried against Linux, in a pair of namespaces:
+
+| The error quotes | Open host | Host with the usual stateful firewall |
+|---|---|---|
+| The segment, with no socket behind it | Ignored | Ignored |
+| An echo reply that was never sent | Lowers the MTU | Ignored |
+
+The second works only without a firewall, and has taps forge packets at a site that has agreed to nothing. It was not built. Lowering the MSS in later SYN-ACKs at the tap would alter untagged flows, against P3.
+
+**Test.** `tests/lab/test_path_mtu.py`, which is expected to fail.
