@@ -1,4 +1,4 @@
-# Bug 68: paused downloads slowed every other stream
+# Bug 68: paused downloads slowed every other stream (partly open)
 
 **Found** by two independent testers (models): of the client, and under stress.
 
@@ -11,4 +11,4 @@
 **What is left.** That is still five times as long as alone. Paused streams also hold the receiver's budget, and credit cannot be taken back. Upward a stream's own window is only 32 KB, so stalled uploads
 still slow another about as much as before. A small fixed amount beyond the credit was not tried: credit follows what has been announced, so it would bound every transfer to that much a round trip.
 
-**Test.** `StuckStreams.LeaveAnotherItsWholeWindow`.
+**Tests.** `StuckStreams.LeaveAnotherItsWholeWindow`, and `StuckStreams.LeaveAnotherUploadAsMuch`, which is expected to fail.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_bug.hpp"
 #include "tunnel/pair.hpp"
 
 namespace refract::tunnel {
@@ -306,24 +307,41 @@ TEST_F(TunnelTest, MessagesArriveWholeAndInOrder) {
   EXPECT_FALSE(client_.send_message(MessageType::kWantProfile, Bytes(2000)));
 }
 
-TEST(StuckStreams, LeaveAnotherItsWholeWindow) {
-  Pair pair({.send_budget = 8 << 20}, {.receive_budget = 16 << 20});
-  const auto flow = pair.flow();
-  const auto open = [&] {
-    const StreamId id = *pair.client->open(kSomewhere);
-    flow->up.carry(1000);
+// Sixteen streams whose readers have stopped, in tunnels with the default budgets.
+class StuckStreams : public testing::Test {
+ protected:
+  StreamId open() {
+    const StreamId id = *pair_.client->open(kSomewhere);
+    flow_->up.carry(1000);
     return id;
-  };
-  for (int count = 0; count < 16; ++count) {
-    const StreamId stuck = open();
-    for (int record = 0; record < 1000; ++record) {
-      pair.relay->write(stuck, Bytes(pair.relay->writable(stuck)));
-      flow->down.carry(16'000);
-      flow->up.carry(100);
+  }
+
+  void fill(Tunnel& sender, Pipe& there, Pipe& back) {
+    for (int count = 0; count < 16; ++count) {
+      const StreamId stuck = open();
+      for (int record = 0; record < 1000; ++record) {
+        sender.write(stuck, Bytes(sender.writable(stuck)));
+        there.carry(16'000);
+        back.carry(100);
+      }
     }
   }
-  EXPECT_GE(pair.relay->writable(open()), initial_window(Role::kClient));
-  EXPECT_LE(pair.relay->buffered(), 8 << 20);
+
+  Pair pair_{{.send_budget = 8 << 20, .receive_budget = 4 << 20},
+             {.send_budget = 8 << 20, .receive_budget = 16 << 20}};
+  std::unique_ptr<TestFlow> flow_ = pair_.flow();
+};
+
+TEST_F(StuckStreams, LeaveAnotherItsWholeWindow) {
+  fill(*pair_.relay, flow_->down, flow_->up);
+  EXPECT_GE(pair_.relay->writable(open()), initial_window(Role::kClient));
+  EXPECT_LE(pair_.relay->buffered(), 8 << 20);
+}
+
+TEST_F(StuckStreams, LeaveAnotherUploadAsMuch) {
+  fill(*pair_.client, flow_->up, flow_->down);
+  const size_t room = pair_.client->writable(open());
+  KNOWN_BUG(68, { EXPECT_GE(room, initial_window(Role::kClient)); });
 }
 
 TEST(TunnelViolation, BreaksTheTunnel) {
