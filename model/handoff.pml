@@ -5,7 +5,10 @@
 #include "state.pml"
 #include "tap.pml"
 
-#define answered(t) (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE))
+#define answered(t) \
+  (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE) || \
+   (!with(EVERY_TAP) && watch_answer[t] == 0))
+#define may_testify(t) (!taps[t].wiped || !with(READY_WITNESS))
 #define gates (gate_answer[0] + gate_answer[1] + gate_answer[2])
 #define first_gate (gate_answer[0] -> 0 : 1)
 #define has_followed(packet) (taps[first_gate].passed_to == packet)
@@ -101,7 +104,7 @@ end:
   :: d_step {
       relay == CLAIMING && gate_was_wiped ->
       if
-      :: with(PATIENCE) -> watch_sent = false; move_on(DONE)
+      :: with(PATIENCE) -> watch_sent = false; disowned = true; move_on(DONE)
       :: else -> give_up()
       fi
     }
@@ -110,8 +113,9 @@ end:
   :: d_step { relay == OWNING -> close_sent[1] = true; move_on(DONE) }
   :: d_step {
       /* It dies. Whatever it has sent is lost with it, or has arrived. */
-      (relay == CLAIMING || remembers[1]) && may_lose(remembers[1]) ->
+      (relay == CLAIMING || remembers[1]) && may_lose ->
       losses--;
+      has_restarted = true;
       move_on(DONE);
       remembers[1] = false;
       watch_sent = false; claim_sent = false; own_sent[1] = false; close_sent[1] = false
@@ -140,8 +144,9 @@ end:
     }
   :: d_step { own_sent[2] && !close_sent[2] -> close_sent[2] = true }
   :: d_step {
-      remembers[2] && may_lose(true) ->
+      remembers[2] && may_lose ->
       losses--;
+      has_restarted = true;
       remembers[2] = false;
       own_sent[2] = false; close_sent[2] = false
     }
@@ -167,12 +172,15 @@ proctype Lifetime(byte t) {
 end:
   do
   :: d_step {
-      !taps[t].wiped && may_lose(knows(t)) && unflushed == 0 -> /* a reboot outlasts a poll */
+      !taps[t].wiped && may_lose && unflushed == 0 -> /* a reboot outlasts a poll */
       losses--;
       wipe(t)
     }
+  :: d_step { taps[t].wiped && may_testify((t + 1) % TAPS) -> trust_witness(t, (t + 1) % TAPS) }
+  :: d_step { taps[t].wiped && may_testify((t + 2) % TAPS) -> trust_witness(t, (t + 2) % TAPS) }
   :: d_step {
-      taps[t].wiped ->
+      /* Every node has told it. If that is not enough either, it waits until the flow is over. */
+      taps[t].wiped && (!has_restarted || !with(TENURE)) ->
       if
       :: with(CATCH_UP) -> take_copies(t)
       :: else
@@ -180,20 +188,10 @@ end:
       take_notice_of(t, 1);
       take_notice_of(t, 2);
       if
-      :: with(CUSTODY) -> advance(t, custody_phase, custody_epoch)
-      :: else
-      fi;
-      if
-      :: relay == FOLLOWING -> handle_watch(t)
+      :: relay <= CLAIMING -> handle_watch(t)
       :: else
       fi;
       taps[t].wiped = false
-    }
-  :: d_step {
-      /* A relay keeps the entry of a flow whose own relay is gone. */
-      knows(t) && !remembers[1] && !remembers[2] && losses > 0 && custody_phase == NONE ->
-      custody_phase = taps[t].phase;
-      custody_epoch = taps[t].epoch
     }
   :: d_step {
       /* The flow is an orphan for too long, and a relay resets the client through this tap. */
@@ -219,7 +217,7 @@ end:
     }
   :: d_step {
       taps[t].phase == WATCHED && (may_expire || relay == DONE) && !taps[t].is_gate &&
-      all_taps(can_answer) ->
+      all_taps(can_answer) && (!gate_was_wiped || disowned || !with(RELAYS_WORD)) ->
       hear_inquiry(t)
     }
   :: d_step { taps[t].phase == RELEASED && drained -> forget(t) }
@@ -242,7 +240,7 @@ end:
     reset_as_orphan = false;
     watch_sent = false; claim_sent = false; will_sent = false;
     release_sent = false;
-    remembers[1] = false; remembers[2] = false; custody_phase = NONE; custody_epoch = 0; losses = 0;
+    remembers[1] = false; remembers[2] = false; has_restarted = false; losses = 0;
     own_sent[1] = false; own_sent[2] = false; close_sent[1] = false; close_sent[2] = false
   }
 }

@@ -2,6 +2,7 @@
  * The tens give the rule's number in docs/handoff.md; rules A to E are 21 to 25. */
 
 #define WATCH_FIRST 10     /* every tap watched before the client's Finished passed */
+#define EVERY_TAP 11       /* and none is left out for its silence */
 #define ONE_GATE 20        /* exactly one tap saw the SYN-ACK */
 #define NO_FORWARDING 30   /* a tap that is not the gate does not forward the decoy's packets */
 #define NO_DROPPING 31     /* nor does it drop them */
@@ -28,10 +29,13 @@
 #define INQUIRY 233        /* only a gate ends a watch without asking the others */
 #define NO_TAKING_BACK 234 /* clause open-claim: a gate never lets an unused grant lapse */
 #define NO_GUESSING 235    /* nor does a relay end a flow whose claim is unanswered */
+#define RELAYS_WORD 236    /* if the gate was wiped, only its relay can say that a grant was unused */
 #define CATCH_UP 240       /* a wiped tap has the other taps' entries before it forwards */
 #define REPEATED_NOTICES 241 /* and the relays' notices */
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */
-#define CUSTODY 250        /* and the copies that relays keep */
+#define READY_WITNESS 250  /* only a tap that is ready stands for those that are missing */
+#define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */
+#define WATCH_SPREAD 252   /* a watch reaches the witness before that tells a wiped tap, or is late */
 
 #ifndef WITHOUT
 #define WITHOUT 0

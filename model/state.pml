@@ -54,8 +54,8 @@ byte claim_answer;
 byte relay;
 /* By epoch: it has won, is alive, and will tell a wiped tap. */
 bool remembers[3];
-/* A tap's entry, which a relay keeps for it. */
-byte custody_phase, custody_epoch;
+bool has_restarted; /* a relay has lost its memory */
+bool disowned;
 byte gate = NOBODY;
 byte followed, followed_to; /* its copy of the gate's `passed` and `passed_to` */
 
@@ -80,6 +80,7 @@ byte losses = LOSSES; /* of a tap's or a relay's memory */
 /* The record that the assertions judge. */
 bool handed_off; /* false again if the grant dies unused */
 bool acted; /* a tap has had an owner's notice or packet */
+bool spoke; /* of those, a packet or the first owner's notice */
 bool succeeded, gate_was_wiped, gate_has_reset;
 bool reset_as_orphan; /* through another tap, when no successor had come in time */
 byte heard_to; /* the highest decoy packet that any tap let through */

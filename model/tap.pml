@@ -2,10 +2,7 @@
 
 #define silences(t) (taps[t].phase >= OWNED)
 #define is_tentative(t) (taps[t].phase == OWNED && !taps[t].used)
-#define knows(t) (silences(t) && !is_tentative(t))
-#define knowers (knows(0) + knows(1) + knows(2) + remembers[1] + remembers[2] + (custody_phase != NONE))
-/* The clause all-forgot: the last node that knows of a handoff keeps its memory. */
-#define may_lose(knowledge) (losses > 0 && !drained && !(handed_off && acted && knowledge && knowers == 1))
+#define may_lose (losses > 0 && !drained)
 
 inline let_through(packet) {
   assert(!handed_off); /* P1 */
@@ -60,7 +57,7 @@ inline forget(t) {
 }
 
 inline wipe(t) {
-  handed_off = handed_off && (acted || t != gate);
+  handed_off = handed_off && (spoke || t != gate);
   gate_was_wiped = gate_was_wiped || t == gate;
   forget(t);
   taps[t].saw_syn_ack = false;
@@ -132,14 +129,26 @@ inline advance(t, to_phase, to_epoch) {
 
 inline handle_notice(t, to_phase, to_epoch) {
   acted = true;
+  spoke = spoke || to_epoch == 1;
   advance(t, to_phase, to_epoch)
 }
 
 #define shown_phase(t) (is_tentative(t) && with(UNCOPIED) -> WATCHED : taps[t].phase)
 
+inline take_copy(t, from) {
+  advance(t, shown_phase(from), taps[from].epoch)
+}
+
 inline take_copies(t) {
-  advance(t, shown_phase((t + 1) % TAPS), taps[(t + 1) % TAPS].epoch);
-  advance(t, shown_phase((t + 2) % TAPS), taps[(t + 2) % TAPS].epoch)
+  take_copy(t, (t + 1) % TAPS);
+  take_copy(t, (t + 2) % TAPS)
+}
+
+/* The other tap and the relays may be missing. */
+inline trust_witness(t, witness) {
+  take_copy(t, witness);
+  watch_answer[t] = (taps[t].phase == NONE && with(WATCH_SPREAD) -> 0 : watch_answer[t]);
+  taps[t].wiped = false
 }
 
 inline take_notice_of(t, owner) {
@@ -174,6 +183,7 @@ inline handle_emit(epoch_of_sender) {
     assert(!gate_has_reset); /* a server with no socket says nothing more */
     assert(!reset_as_orphan);
     acted = true;
+    spoke = true;
     taps[gate].used = true;
     assert(handed_off && succeeded == (epoch_of_sender == 2)); /* one voice at a time */
     assert(epoch_of_sender == 2 || followed_to == heard_to) /* and no other bytes for a range */
