@@ -48,7 +48,9 @@ std::string name_of(Kind kind) {
                                                   {Kind::kCollect, "Collect"},
                                                   {Kind::kCollected, "Collected"},
                                                   {Kind::kMeasure, "Measure"},
-                                                  {Kind::kMeasured, "Measured"}};
+                                                  {Kind::kMeasured, "Measured"},
+                                                  {Kind::kHearsay, "Hearsay"},
+                                                  {Kind::kHearsayReply, "HearsayReply"}};
   const auto found = kNames.find(kind);
   return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
 }
@@ -144,6 +146,12 @@ void Backplane::note_sent(const backplane::Message& message) {
   note_release(world_.judge, message);
 }
 
+bool Backplane::is_severed(const Node& from, const Node& to) const {
+  const auto pair = severed_.find({&from, &to});
+  return world_.now() < std::max(from.mute_until, to.deaf_until) ||
+         (pair != severed_.end() && world_.now() < pair->second);
+}
+
 void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   if (world_.busy() && world_.now() + 1s >= Timeline::kStart + world_.scenario.busy) {
     Volume& volume = volumes_[message_in(datagram).header.kind];
@@ -165,7 +173,7 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   const size_t taps = world_.taps.size();
   Node& receiver =
       number < taps ? static_cast<Node&>(*world_.taps[number]) : *world_.relays.at(number - taps);
-  if (world_.now() < std::max(from.mute_until, receiver.deaf_until)) {
+  if (is_severed(from, receiver)) {
     for (Connection* connection : connections) {
       world_.judge.met_outage(*connection);
     }

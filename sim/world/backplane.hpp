@@ -17,6 +17,8 @@ class Node {
   // Until then, what it sends is lost, and what is sent to it.
   Instant mute_until;
   Instant deaf_until;
+  // Until then it has no way to some one node, or from it.
+  Instant parted_until;
   // From the middle of the backplane.
   const Duration distance;
   // Of what it sends.
@@ -58,6 +60,9 @@ class Backplane {
   explicit Backplane(World& world) : world_(world) {}
 
   void send(Node& from, const Endpoint& to, Bytes datagram);
+  // Loses what one node sends to another until then.
+  void sever(const Node& from, const Node& to, Instant until) { severed_[{&from, &to}] = until; }
+  [[nodiscard]] bool is_severed(const Node& from, const Node& to) const;
   void conclude();
 
  private:
@@ -70,6 +75,7 @@ class Backplane {
 
   World& world_;
   absl::flat_hash_map<std::pair<const Node*, const Node*>, Link> links_;
+  absl::flat_hash_map<std::pair<const Node*, const Node*>, Instant> severed_;
   std::map<backplane::Kind, Volume> volumes_;
 };
 

@@ -88,7 +88,8 @@ class Decoy::Visit {
     if (connection_->censor == Connection::Censor::kAltered) {
       return;
     }
-    if (connection_->handed_off != kNever && connection_->told.size() < world_.taps.size()) {
+    if (connection_->handed_off != kNever &&
+        (connection_->told.size() < world_.taps.size() || connection_->crossed_wiped_tap)) {
       world_.judge.count(
           "harmless: a silenced decoy got a record past a tap that missed the owner");
     } else {

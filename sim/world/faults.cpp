@@ -93,7 +93,12 @@ void Faults::strike(Fault fault, const Target& target) {
       return tap.wipe();
     case Fault::kTapPowerLoss:
     case Fault::kLongCutTap:
+    case Fault::kUnplugTap:
       return strike_for_long(fault, tap);
+    case Fault::kCutPair:
+      return cut_pair(tap, *world_.relays[target.relay]);
+    case Fault::kChangeFleet:
+      return change_fleet(target.tap, lasting);
     case Fault::kReroute:
       return world_.network->reroute(number_of(target.connection->id.key.client.address));
     case Fault::kFreeze:
@@ -118,9 +123,85 @@ void Faults::strike_for_long(Fault fault, TapNode& tap) {
   }
   const Duration lasting = world_.dice.between(3s, 12s);
   outage_until_ = world_.now() + lasting + 1s;
+  if (fault == Fault::kUnplugTap) {
+    return tap.unplug(lasting);
+  }
   fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting);
   note_no_offers(tap, world_.now() + lasting + kCalm);
   note_cut(tap);
+}
+
+void Faults::cut_pair(TapNode& tap, RelayNode& relay) {
+  // To a station's only tap, that is the loss of the relay.
+  if (world_.now() < outage_until_ || world_.scenario.taps == 1) {
+    return;
+  }
+  tap.parted_until = world_.now() + world_.dice.between(1ms, world_.dice.chance(0.5) ? 1s : 12s);
+  outage_until_ = tap.parted_until + 1s;
+  const uint64_t ways = world_.dice.below(4);
+  world_.backplane->sever(tap, relay, ways == 0 ? world_.now() : tap.parted_until);
+  world_.backplane->sever(relay, tap, ways == 1 ? world_.now() : tap.parted_until);
+  note_parted(tap, relay, world_.now());
+}
+
+void Faults::note_parted(const TapNode& tap, const RelayNode& relay, Instant since) {
+  if (tap.parted_until <= world_.now()) {
+    return;
+  }
+  for (Connection& connection : world_.judge.connections()) {
+    if (!connection.keepers.contains(&relay)) {
+      continue;
+    }
+    if (connection.gate == &tap) {
+      world_.judge.cut_off(connection, tap.parted_until);
+    } else if (world_.now() - since > backplane::kLastSuccession) {
+      world_.judge.may_die(connection, "no-successor", tap.parted_until);
+    }
+  }
+  world_.timeline.after(50ms, [this, &tap, &relay, since] { note_parted(tap, relay, since); });
+}
+
+// As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
+// it is ready. They stay on one that observes.
+void Faults::change_fleet(unsigned tap, Duration lasting) {
+  if (world_.now() < outage_until_ || world_.scenario.taps < 2 * world_.scenario.groups) {
+    return;
+  }
+  outage_until_ = kNever - kRest;
+  config::Tap& listed = world_.station.fleet.taps[tap];
+  const config::Tap before = listed;
+  if (world_.dice.chance(0.3)) {
+    listed.observe_only = true;
+  } else {
+    world_.network->close(tap);
+    listed.clients = {{user_address(0, kMostGroups)}};
+  }
+  deliver_fleet(tap);
+  world_.timeline.after(lasting, [this, tap, &listed, before] {
+    listed = before;
+    deliver_fleet(tap);
+    open_when_ready(tap);
+  });
+}
+
+// The tap that has changed is first, and now and then a node is seconds late.
+void Faults::deliver_fleet(unsigned tap) {
+  world_.taps[tap]->reload();
+  const auto deliver = [&](const auto& node) {
+    const Duration latest = world_.dice.chance(0.1) ? 2s : 20ms;
+    world_.timeline.after(world_.dice.between({}, latest), [&node] { node->reload(); });
+  };
+  std::ranges::for_each(world_.taps, deliver);
+  std::ranges::for_each(world_.relays, deliver);
+}
+
+void Faults::open_when_ready(unsigned tap) {
+  if (world_.taps[tap]->is_ready()) {
+    world_.network->open();
+    outage_until_ = world_.now();
+  } else {
+    world_.timeline.after(1ms, [this, tap] { open_when_ready(tap); });
+  }
 }
 
 // The tap cannot offer orphans until then. An owner may fail at any time while that lasts.

@@ -27,6 +27,11 @@ class Faults {
   void strike(Fault fault, const Target& target);
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
+  void cut_pair(TapNode& tap, RelayNode& relay);
+  void note_parted(const TapNode& tap, const RelayNode& relay, Instant since);
+  void change_fleet(unsigned tap, Duration lasting);
+  void deliver_fleet(unsigned tap);
+  void open_when_ready(unsigned tap);
   void note_cut(const Node& node);
   void note_no_offers(const TapNode& tap, Instant until);
 

@@ -62,6 +62,8 @@ struct Connection {
   bool decoy_heard_since_grant = false;
   // By node id: the taps that have taken an owner notice.
   std::set<uint16_t> told;
+  // One that had lost the notice again passed a packet of the client's on.
+  bool crossed_wiped_tap = false;
   // The last owner, and the relays that were offered the flow since. One that crashes is removed.
   std::set<const RelayNode*> keepers;
 

@@ -43,7 +43,8 @@ unsigned Network::draw_tap(unsigned user) {
   const unsigned groups = world_.scenario.groups;
   const unsigned group = user % groups;
   const unsigned taps = (world_.scenario.taps - group + groups - 1) / groups;
-  return group + groups * world_.dice.below(taps <= 3 ? taps : 1 + world_.dice.below(taps));
+  const unsigned place = world_.dice.below(taps <= 3 ? taps : 1 + world_.dice.below(taps));
+  return group + groups * (group + groups * place == closed_ ? (place + 1) % taps : place);
 }
 
 // The first two decoys always have a gate, so that every user can be served.
@@ -88,6 +89,25 @@ void Network::avoid(unsigned tap) {
         taps->front() = draw_tap(i / world_.scenario.decoys);
       }
     }
+  }
+}
+
+void Network::close(unsigned tap) {
+  closed_ = tap;
+  for (Route& route : routes_) {
+    for (auto* taps : {&route.up, &route.down}) {
+      if (taps->size() > 1) {
+        std::erase(*taps, tap);
+      }
+    }
+  }
+  avoid(tap);
+}
+
+void Network::open() {
+  closed_.reset();
+  for (unsigned user = 0; user < world_.scenario.users; ++user) {
+    reroute(user);
   }
 }
 

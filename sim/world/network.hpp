@@ -20,6 +20,9 @@ class Network {
   void reroute(unsigned user);
   // Moves every route that can be moved off a tap.
   void avoid(unsigned tap);
+  // No route crosses this tap until it is opened, and its group must have another.
+  void close(unsigned tap);
+  void open();
 
  private:
   // The taps in order from client to decoy, and from decoy to client.
@@ -47,6 +50,7 @@ class Network {
   std::vector<Path> decoy_paths_;
   // By user, then decoy.
   std::vector<Route> routes_;
+  std::optional<unsigned> closed_;
 };
 
 }  // namespace refract::sim

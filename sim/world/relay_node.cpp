@@ -15,14 +15,22 @@ constexpr Duration kHarmlessPause = 3s;
 }  // namespace
 
 RelayNode::RelayNode(World& world, unsigned number)
-    : Node(world), random_(world.dice.fork()), alarm_(world.timeline, [this] { wake(); }) {
-  const Station& station = world.station;
-  settings_ = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[number].name,
+    : Node(world),
+      number_(number),
+      random_(world.dice.fork()),
+      alarm_(world.timeline, [this] { wake(); }) {
+  reload();
+  boot();
+}
+
+void RelayNode::reload() {
+  const Station& station = world_.station;
+  settings_ = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[number_].name,
                                                 station.relay_keys);
   for (size_t i = 0; i < station.sites.size(); ++i) {
     settings_->catalogue().add_decoy(station.fleet.decoys[i], station.sites[i].profile);
   }
-  boot();
+  call([this](Instant now) { core_->reload(settings_, now); });
 }
 
 void RelayNode::boot() {

@@ -14,6 +14,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   // Runs a call from the egress now, or once a pause is over.
   void call(std::function<void(Instant)> action);
 
+  void reload();
   void kill(Duration lasting);
   void pause(Duration lasting);
   void cut(Duration lasting);
@@ -40,6 +41,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void wake();
   void note_absence(Instant until);
 
+  unsigned number_;
   std::shared_ptr<relay::Settings> settings_;
   crypto::Random random_;
   std::optional<relay::Shard> core_;

@@ -26,11 +26,18 @@ enum class Fault : uint8_t {
   kFreeze,
   kReset,
   kAlter,
+  // Between one tap and one relay, for up to 12 s.
+  kCutPair,
+  // A tap only observes, or is given other clients, and is then put back in service.
+  kChangeFleet,
+  // A tap's link loses its carrier for up to 12 s, and its routes move after 300 ms.
+  kUnplugTap,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"kill-relay", "pause-relay", "cut-relay", "kill-tap", "pause-tap", "cut-tap", "wipe-tap",
-     "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter"});
+     "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter", "cut-pair", "change-fleet",
+     "unplug-tap"});
 
 // A bug put between the real cores, to show that the judge would notice it.
 enum class Plant : uint8_t {

@@ -29,6 +29,7 @@ Connection* user_of_grant(Judge& judge, const backplane::Message& message) {
 TapNode::TapNode(World& world, unsigned number)
     : Node(world), number_(number), alarm_(world.timeline, [this] {
         core_->handle_timer(local_now());
+        link_watch_->update(unplugged_until_ <= world_.now(), local_now());
         settle();
       }) {
   boot();
@@ -41,12 +42,15 @@ void TapNode::boot() {
   Sink& sink = *this;
   core_.emplace(station.fleet, station.fleet.taps[number_].name, station.tap_keys,
                 world_.dice.fork(), sink, local_now(), world_.wall_time());
+  link_watch_.emplace(*core_->tables().shared);
   settle();
 }
 
 bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
 
-bool TapNode::has_link() const { return has_caught_up() || (core_ && !ports_went_down_); }
+bool TapNode::has_link() const {
+  return unplugged_until_ <= world_.now() && (has_caught_up() || (core_ && !ports_went_down_));
+}
 
 void TapNode::handle_packet(Side from, ByteView packet) {
   const Side onward = from == Side::kClient ? Side::kDecoy : Side::kClient;
@@ -63,6 +67,7 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   }
   const bool may_hold_back = !has_caught_up();
   if (connection != nullptr && from == Side::kClient) {
+    connection->crossed_wiped_tap |= may_hold_back && connection->handed_off != kNever;
     world_.judge.client_passed(*connection, *segment, is_connected() && !may_hold_back);
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
@@ -83,7 +88,7 @@ void TapNode::handle_packet(Side from, ByteView packet) {
 }
 
 bool TapNode::lets_through(Side from, ByteView packet) {
-  if (!has_caught_up()) {
+  if (!has_caught_up() || !has_link()) {
     return true;
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
@@ -149,7 +154,7 @@ void TapNode::frame(Side toward, ByteView frame) {
 // A relay's kernel answers for it, whether its process runs, is paused or is gone.
 void TapNode::probe(uint16_t relay, const Endpoint& /*control_port*/) {
   const RelayNode& node = *world_.relays.at(relay - 1 - world_.taps.size());
-  if (world_.now() < std::max({mute_until, deaf_until, node.mute_until, node.deaf_until})) {
+  if (world_.backplane->is_severed(*this, node) || world_.backplane->is_severed(node, *this)) {
     return;
   }
   world_.timeline.after(2 * (distance + node.distance), [this, relay, &node] {
@@ -165,6 +170,9 @@ void TapNode::settle() {
     return alarm_.set(kNever);
   }
   ports_went_down_ &= !core_->has_daemon() || !core_->housekeeping_counts().ends_darkness;
+  if (world_.now() < unplugged_until_) {
+    forwarded_.clear();
+  }
   const auto epochs = std::exchange(emitting_, {});
   for (const auto& [toward, packet] : std::exchange(forwarded_, {})) {
     const auto asked = epochs.find(packet);
@@ -173,6 +181,13 @@ void TapNode::settle() {
   }
   flush();
   alarm_.set(std::max(to_global(core_->next_timer()), paused_until_));
+}
+
+void TapNode::reload() {
+  if (core_) {
+    core_->set_fleet(world_.station.fleet);
+    settle();
+  }
 }
 
 void TapNode::kill(Duration lasting) {
@@ -207,11 +222,32 @@ void TapNode::lose_power(Duration lasting) {
   world_.timeline.after(lasting, [this] { boot(); });
 }
 
+void TapNode::unplug(Duration lasting) {
+  unplugged_until_ = world_.now() + lasting;
+  if (world_.scenario.taps >= 2 * world_.scenario.groups) {
+    world_.timeline.after(300ms, [this] { world_.network->close(number_); });
+    world_.timeline.after(lasting, [this] { world_.network->open(); });
+  }
+  note_unreachable();
+}
+
+// A claim in flight brings further flows to the gate.
+void TapNode::note_unreachable() {
+  for (Connection& connection : world_.judge.connections()) {
+    if (connection.gate == this) {
+      world_.judge.may_die(connection, "gate-unreachable", unplugged_until_);
+    }
+  }
+  if (world_.now() < unplugged_until_) {
+    world_.timeline.after(50ms, [this] { note_unreachable(); });
+  }
+}
+
 void TapNode::wipe() {
   if (!core_) {
     return;
   }
-  ports_went_down_ = !has_link();
+  ports_went_down_ &= !has_caught_up();
   // A machine takes longer to start than any datagram stays in flight.
   deaf_until = std::max(deaf_until, world_.now() + 10ms);
   forget_claims();
@@ -247,6 +283,8 @@ void TapNode::conclude() {
   }
 }
 
-bool TapNode::is_connected() const { return world_.now() > std::max(mute_until, deaf_until) + 1s; }
+bool TapNode::is_connected() const {
+  return world_.now() > std::max({mute_until, deaf_until, parted_until}) + 1s;
+}
 
 }  // namespace refract::sim

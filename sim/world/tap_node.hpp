@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sim/world/backplane.hpp"
+#include "tap/link_watch.hpp"
 #include "tap/soft_tap.hpp"
 
 namespace refract::sim {
@@ -17,12 +18,16 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   bool lets_through(Side from, ByteView packet);
   void handle_datagram(ByteView datagram) override;
 
+  void reload();
+  [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
+
   // The daemon's faults. Forwarding goes on.
   void kill(Duration lasting);
   void pause(Duration lasting);
   void cut(Duration lasting);
   void wipe();
   void lose_power(Duration lasting);
+  void unplug(Duration lasting);
   void conclude();
 
   void list_silenced(absl::flat_hash_set<const Connection*>& connections) const;
@@ -40,15 +45,18 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   [[nodiscard]] bool has_link() const;
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
+  void note_unreachable();
   void forget_claims();
   void boot();
   void settle();
 
   unsigned number_;
   std::optional<tap::SoftTap> core_;
+  std::optional<tap::LinkWatch> link_watch_;
   Alarm alarm_;
   // They then stay down while it catches up. A wipe leaves them up.
   bool ports_went_down_ = true;
+  Instant unplugged_until_;
   Instant booted_;
   Instant paused_until_;
 

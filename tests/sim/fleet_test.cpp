@@ -30,6 +30,22 @@ TEST(Fleet, KeepsItsPromisesWhileTapsFailAndRoutesMove) {
   EXPECT_GT(report.counts["handoffs"], 20);
 }
 
+TEST(Fleet, KeepsItsPromisesWhileTheFleetFileChangesOrOneWayIsLost) {
+  for (const Fault fault : {kChangeFleet, kCutPair, kUnplugTap}) {
+    Report report = simulate(brief({fault, kReroute}));
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_GT(report.counts["handoffs"], 20);
+  }
+}
+
+TEST(Fleet, KeepsItsPromisesWithOneTap) {
+  Scenario scenario = brief({kWipeTap, kPauseRelay, kKillRelay});
+  scenario.taps = 1;
+  for (; scenario.seed <= 5; ++scenario.seed) {
+    EXPECT_THAT(simulate(scenario).violations, IsEmpty());
+  }
+}
+
 TEST(Fleet, SendsOnlyWhatTheDecoyCouldUnderLoneFaults) {
   for (const Fault fault : {kKillRelay, kWipeTap, kTapPowerLoss, kLongCutTap}) {
     Scenario scenario = brief({fault});
