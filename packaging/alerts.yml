@@ -21,7 +21,12 @@ groups:
         expr: refract_relay_tap_silent == 1
         for: 30s
         annotations:
-          summary: "{{ $labels.instance }} does not hear {{ $labels.tap }}, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
+          summary: "{{ $labels.instance }} does not hear {{ $labels.tap }} in time, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
+      - alert: RefractFleetFilesDiffer
+        expr: rate(refract_relay_handoffs_total{reason="fleet_differs"}[1m]) > 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} and a tap list different taps or clients, so flows stay plain. Run `refractctl apply`."
       - alert: RefractTapShedsHellos
         expr: sum by (instance) (rate(refract_tap_shed_total[5m])) > 0.01 * sum by (instance) (rate(refract_tap_hellos_total[5m]))
         for: 5m

@@ -36,7 +36,10 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   close_claim();
   at_gate_.reset();
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
-  const bool decoy_is_gone = decoy_retries_ && !context_.is_silent(context_.port.find(gate_), now);
+  // Nor may it, if its retries vanish at a tap that has lost power.
+  const bool decoy_is_gone = decoy_retries_ &&
+                             !context_.is_silent(context_.port.find(gate_), now) &&
+                             !context_.lacks_a_tap_for(flow_.key.client.address, now);
   release_ = {.flow = flow_,
               .epoch = epoch_,
               .remains = decoy_is_gone ? of_client : backplane::Release::Remains::kSocket,

@@ -1,5 +1,7 @@
 #include "tap/copies.hpp"
 
+#include "config/route_groups.hpp"
+
 namespace refract::tap {
 namespace {
 
@@ -37,7 +39,7 @@ bool Copies::review_taps(Instant now) {
   return changed;
 }
 
-// One tap at a time, because an entry has room for one acknowledgement. Every tap sends all that it
+// One tap at a time, because an entry has room for one acknowledgement. Every tap sends what it
 // has, since none can know which of the others the wiped one hears.
 void Copies::send(Instant now) {
   constexpr Duration kStep = 1ms;
@@ -53,11 +55,12 @@ void Copies::send(Instant now) {
       continue;
     }
     const Told telling = lacks_all ? wanted : receiver.told;
-    if (!receiver.is_listed || receiver.telling != telling) {
-      receiver.telling = telling;
-      list_entries(receiver, lacks_all, now);
+    if (std::exchange(receiver.telling, telling) != telling) {
+      receiver.listed_to = 0;
+      receiver.untold.clear();
     }
-    if (advance(receiver, tap, now)) {
+    const bool is_listed = list_entries(receiver, tap, lacks_all, now);
+    if (advance(receiver, tap, now) && is_listed) {
       receiver = {.boot = receiver.boot, .told = telling, .in_touch = true};
     } else {
       next_step_ = now + kStep;
@@ -65,10 +68,16 @@ void Copies::send(Instant now) {
   }
 }
 
-void Copies::list_entries(Receiver& receiver, bool lacks_all, Instant now) {
-  receiver.is_listed = true;
-  receiver.untold.clear();
-  visit_live(tables_, now, [&](const Entry& entry) {
+bool Copies::list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, Instant now) {
+  // In the middle of a reload it may not be there, and is then sent everything.
+  const auto listed = listed_.load();
+  const auto found = std::ranges::find_if(*listed, [&](const config::Tap& each) {
+    return each.id == tap.id.node && roster_part(each) == tap.roster_part;
+  });
+  return sweep(tables_, receiver.listed_to, now, [&](const Entry& entry) {
+    if (found != listed->end() && !found->carries(entry.flow.key.client.address)) {
+      return;
+    }
     const bool may_be_news =
         entry.state().phase == Phase::kOwned ||
         (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since);

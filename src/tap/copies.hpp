@@ -1,8 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 #include <vector>
 
+#include "config/fleet.hpp"
 #include "tap/entries.hpp"
 
 namespace refract::tap {
@@ -23,6 +26,11 @@ class Copies {
   };
 
   Copies(const Tables& tables, Courier& courier) : tables_(tables), courier_(courier) {}
+
+  // So that each is sent only the flows that it can carry. Any thread may call it.
+  void set_taps(std::vector<config::Tap> taps) {
+    listed_ = std::make_shared<const std::vector<config::Tap>>(std::move(taps));
+  }
 
   // Returns whether a tap has started empty, gone or come back.
   bool review_taps(Instant now);
@@ -46,17 +54,20 @@ class Copies {
     Instant list_at;
     // It may have missed the flows that began since then.
     Instant away_since = kNever;
-    bool is_listed = false;
+    size_t listed_to = 0;  // a bucket
     std::vector<const Entry*> untold;
     std::vector<Sent> unanswered;
   };
 
-  void list_entries(Receiver& receiver, bool lacks_all, Instant now);
+  // Returns whether it has reached the table's end.
+  bool list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, Instant now);
   // Returns whether all have been acknowledged.
   bool advance(Receiver& receiver, Peer& tap, Instant now);
 
   Tables tables_;
   Courier& courier_;
+  std::atomic<std::shared_ptr<const std::vector<config::Tap>>> listed_{
+      std::make_shared<const std::vector<config::Tap>>()};
   // By place in Shared::peers.
   std::map<uint16_t, Receiver> taps_;
   Instant next_step_ = kNever;

@@ -21,6 +21,17 @@ void visit_live(const Tables& tables, size_t first_bucket, size_t end_bucket, In
   }
 }
 
+// The thread that pings reads no more than this at a time: about a millisecond's worth.
+inline constexpr size_t kSweepBuckets = 1024;
+
+// Visits the next slice from `next` on. Returns whether that was the table's last.
+template <typename Visit>
+bool sweep(const Tables& tables, size_t& next, Instant now, Visit visit) {
+  const size_t end = std::min(next + kSweepBuckets, tables.flow_buckets.size());
+  visit_live(tables, std::exchange(next, end), end, now, visit);
+  return end == tables.flow_buckets.size();
+}
+
 template <typename Visit>
 void visit_live(const Tables& tables, Instant now, Visit visit) {
   visit_live(tables, 0, tables.flow_buckets.size(), now, visit);
@@ -33,7 +44,7 @@ inline Duration ping_round(const Shared& shared) {
 
 // Whether another tap both pings us and answers our pings.
 inline bool is_in_touch(const Shared& shared, const Peer& tap, Instant now) {
-  return tap.is_live(now) && now - tap.channel.last_echo < backplane::kSilence + ping_round(shared);
+  return tap.is_live(now) && now - tap.answered < backplane::kSilence + ping_round(shared);
 }
 
 // At each tick, so as to stay inside a peer's replay window and socket buffer.

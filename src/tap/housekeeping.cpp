@@ -12,8 +12,16 @@ void Housekeeping::handle_timer(Instant now) {
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
   const bool shard_was_lost = review_shards(now);
   if (copies_.review_taps(now) || shard_was_lost || was_informed != shared_.is_informed()) {
-    visit_live(tables_, now, [&](Entry& entry) { note(entry, now); });
+    unswept_ = tables_.flow_buckets.size();
   }
+  const bool sweeps = unswept_ > 0;
+  if (sweeps) {
+    // A sweep that is under way goes on from where it is, so that no run of losses starves its end.
+    const size_t from = swept_to_ %= tables_.flow_buckets.size();
+    sweep(tables_, swept_to_, now, [&](Entry& entry) { note(entry, now); });
+    unswept_ -= std::min(unswept_, swept_to_ - from);
+  }
+  next_sweep_ = unswept_ > 0 ? now : kNever;
   copies_.send(now);
   const bool is_tick = now >= next_tick_;
   if (is_tick) {
@@ -25,7 +33,7 @@ void Housekeeping::handle_timer(Instant now) {
     choose_spare(now);
     inquiries_.send(roll_call_.alone_at(), now);
   }
-  if (is_tick || shard_was_lost) {
+  if (is_tick || sweeps) {
     orphans_.offer(counts_.relays_up, now);
     counts_.orphans = orphans_.size();
   }

@@ -27,8 +27,12 @@ class Housekeeping {
         next_tick_(now) {}
   Housekeeping(const Housekeeping&) = delete;
 
-  [[nodiscard]] Instant next_timer() const { return std::min(next_tick_, copies_.next_timer()); }
+  [[nodiscard]] Instant next_timer() const {
+    return std::min({next_tick_, next_sweep_, copies_.next_timer()});
+  }
   void handle_timer(Instant now);
+  // Any thread may call it.
+  void set_taps(const std::vector<config::Tap>& taps) { copies_.set_taps(taps); }
 
   [[nodiscard]] const HousekeepingCounts& counts() const { return counts_; }
 
@@ -51,6 +55,10 @@ class Housekeeping {
   Instant next_tick_;
   // By place in Shared::peers: the boot of each live shard.
   std::map<uint32_t, uint64_t> live_boots_;
+  // In buckets.
+  size_t swept_to_ = 0;
+  size_t unswept_ = 0;
+  Instant next_sweep_ = kNever;
   size_t census_bucket_ = 0;
   std::array<uint64_t, 4> census_{};  // by Phase
 };

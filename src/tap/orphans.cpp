@@ -39,7 +39,9 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
   }
   size_t sent = 0;
   for (auto& [entry, offers] : orphans_) {
-    if (now < offers.due || sent >= kMostDatagrams) {
+    // A successor may claim it at any moment, and is then not to be succeeded itself.
+    const uint16_t epoch = entry->state().epoch;
+    if (now < offers.due || sent >= kMostDatagrams || !is_orphan(*entry, now)) {
       continue;
     }
     Peer* successor = choose_successor(shared_, ++offers_ * 0x9e3779b97f4a7c15, now);
@@ -51,7 +53,7 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     backplane::Orphan orphan;
     describe_entry(shared_, *entry, orphan, now);
     // A tentative grant too is succeeded at its epoch.
-    orphan.epoch = entry->state().epoch;
+    orphan.epoch = epoch;
     // Another tap may have had the client reset by now, and be gone when the successor asks.
     orphan.closed =
         static_cast<uint8_t>(review_owner(shared_, *entry, now) > backplane::kLastSuccession);

@@ -111,7 +111,7 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
 
 bool is_gone(const Shared& shared, const Peer& shard, Instant now) {
   return std::min<Instant>(now, shared.shards_heard) -
-             std::max<Instant>(shard.heard, shared.steady_since) >
+             std::max({shard.heard, shard.heard_elsewhere, shared.steady_since}) >
          kRelayGone;
 }
 

@@ -123,6 +123,29 @@ void RollCall::ping(Copies& copies, Instant now) {
   if (!shared_.is_informed()) {
     ask_for_pings(shared_.self.id.node, now);
   }
+  ask_about_silent_shards(now);
+}
+
+// To give a shard's flows to another ends its users' streams, so it is not enough that we miss it.
+void RollCall::ask_about_silent_shards(Instant now) {
+  constexpr Duration kInterval = 250ms;
+  if (now < next_hearsay_) {
+    return;
+  }
+  next_hearsay_ = now + kInterval;
+  const auto taps = shared_.taps.view();
+  for (size_t tries = 0; tries < taps.size(); ++tries) {
+    Peer& tap = shared_.peer(taps[++asked_ % taps.size()]);
+    if (!tap.is_live(now)) {
+      continue;
+    }
+    for (const uint16_t place : shared_.relays.view()) {
+      if (const Peer& shard = shared_.peer(place); !shard.is_live(now)) {
+        courier_.send(tap, backplane::Hearsay{shard.id}, now);
+      }
+    }
+    return;
+  }
 }
 
 // A shard that waited for the tap's turn would lose the first flows that it asks it to watch.

@@ -37,6 +37,7 @@ class RollCall {
 
   void review(Counts& counts, Instant now);
   void watch_neighbour(Neighbour& neighbour, const Peer& tap, Instant now);
+  void ask_about_silent_shards(Instant now);
   void ask_for_pings(uint16_t tap, Instant now);
 
   Shared& shared_;
@@ -47,6 +48,8 @@ class RollCall {
   uint32_t generation_ = 0;
   // Since then no flow can have been claimed without this tap's watch.
   Instant counted_on_since_ = kNever;
+  Instant next_hearsay_;
+  size_t asked_ = 0;
   std::array<Neighbour, kNeighbours> neighbours_;
 };
 

@@ -39,6 +39,10 @@ SoftTap::SoftTap(const config::Fleet& fleet, std::string_view name, config::Node
 
 void SoftTap::set_fleet(const config::Fleet& fleet) {
   self_ = fleet.tap(self_.name);
+  taps_ = fleet.taps;
+  if (daemon_) {
+    daemon_->housekeeping.set_taps(taps_);
+  }
   apply_fleet(*tables().shared, fleet, self_, keys_.backplane);
 }
 
@@ -46,6 +50,7 @@ void SoftTap::start_daemon(Instant now) {
   daemon_.reset(new Daemon{{tables(), keys_, random_.fork(), sink_},
                            {tables(), sink_, now},
                            {*tables().shared, sink_, now}});
+  daemon_->housekeeping.set_taps(taps_);
 }
 
 void SoftTap::handle_frame(Side from, ByteView frame, Instant now) {

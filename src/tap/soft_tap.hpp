@@ -65,6 +65,7 @@ class SoftTap {
   void send(Interface to, ByteView frame);
 
   config::Tap self_;
+  std::vector<config::Tap> taps_;
   config::NodeKeys keys_;
   crypto::Random random_;
   Sink& sink_;

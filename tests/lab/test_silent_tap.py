@@ -4,6 +4,8 @@ import json
 
 from lab import faults, fleet, links, session, station
 from lab.plan import Options
+from lab.promises import trial
+from lab.promises.schedule import Fault
 from lab.runtime import BIN, Lab, wait_until
 
 OPTIONS = Options(taps=2, relays=2, clients=4, routes="split", decoys=("news", "files", "app"))
@@ -16,6 +18,15 @@ def ctl(lab: Lab, *words: str) -> str:
 def loads_a_page(lab: Lab) -> bool:
     curl = ["curl", "-fsS", "--max-time", 5, "-x", station.PROXY, "https://blocked.example/"]
     return lab.run("client0", curl, capture_output=True).returncode == 0
+
+
+def test_nothing_is_taken_over_while_a_tap_is_cut_off_and_streams_outlive_that() -> None:
+    with session.running("silent", OPTIONS) as lab:
+        verdict = trial.run(lab, [Fault(0, "cut", "tap1", 35), Fault(5, "reroute")], seconds=5,
+                            settle=1)
+        refused = sum(station.outcomes(lab, each)["refused tap_silent"] for each in lab.plan.relays)
+    assert verdict.violations == {}
+    assert refused > 0 and verdict.counts["fallbacks"] > 0 and verdict.counts["handoffs"] > 20
 
 
 def test_status_names_a_dead_tap_and_the_command_that_ends_the_wait() -> None:

@@ -64,14 +64,15 @@ struct VoiceTest : testing::Test {
   }
 
   // No tap has answered its owner notice yet.
-  void inherit_after(size_t count, Rig& heir, Duration silence, uint8_t closed = 0) {
+  void inherit_after(size_t count, Rig& heir, Duration silence, uint8_t closed = 0,
+                     backplane::Age age = {}) {
     rig.wait(20ms);
     auto emitted = rig.take(Kind::kEmit);
     emitted.resize(count);
     talk.hear(emitted);
     heir.wait(rig.now + silence - heir.now);
     heir.send(Conversation::kGate,
-              backplane::Orphan{{.flow = talk.flow, .epoch = 1, .closed = closed}});
+              backplane::Orphan{{.flow = talk.flow, .epoch = 1, .closed = closed, .age = age}});
     EXPECT_EQ(heir.take<backplane::Claim>().at(0).epoch, 2);
     last = tcp::parse_segment(emitted.back().body).value();
     heir.send(
@@ -344,6 +345,36 @@ TEST_F(VoiceTest, AReleaseIsProlongedIfItsGateThenGoesAway) {
   rig.wait(3s);
   EXPECT_EQ(rig.take<backplane::Release>().at(0).remains, backplane::Release::Remains::kSocket);
 }
+
+TEST_F(VoiceTest, ADecoyMayHaveMissedItsResetWhileAnyTapIsSilent) {
+  rig.send(Conversation::kGate, Kind::kSilenced, talk.decoy_packet(Bytes(10)));
+  rig.silent = {3};
+  listen(200ms);
+  talk.from_client({}, tcp::kRst, Kind::kDiverted);
+  listen(100ms);
+  EXPECT_EQ(rig.take<backplane::Release>().at(0).remains, backplane::Release::Remains::kSocket);
+}
+
+struct OldFlow : VoiceTest, testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(OldFlow, IsGivenUpBeforeATapThatMissesItsRenewalsForgetsIt) {
+  const auto [seconds, is_heard] = GetParam();
+  Rig heir(small_fleet(), 2);
+  heir.silent = is_heard ? std::set<uint16_t>{} : std::set<uint16_t>{3};
+  inherit_after(2, heir, 0ms, 0, {1000U * seconds});
+  for (const uint16_t tap : {1, 2, 3}) {
+    if (!heir.silent.contains(tap)) {
+      heir.send(tap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
+    }
+  }
+  heir.wait(backplane::kOwnRenewal - 1s);
+  EXPECT_TRUE(heir.take<backplane::Release>().empty());
+  heir.wait(2s);
+  EXPECT_EQ(heir.take<backplane::Release>().empty(), is_heard || seconds < 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ages, OldFlow,
+                         testing::Combine(testing::Values(90, 110), testing::Bool()));
 
 TEST_F(VoiceTest, AnOwnerThatATapHasRefusedNeverSpeaksAgain) {
   rig.silent = {Conversation::kGate};

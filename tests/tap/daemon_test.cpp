@@ -147,6 +147,21 @@ TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
   EXPECT_FALSE(goes_elsewhere()) << "it was the tap that was away";
 }
 
+TEST_F(Fleet, ARelayIsNotGoneWhileAnotherTapHearsIt) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != 12 || to.address.bytes[15] != 1;
+  };
+  run(3 * kRelayGone);
+  say_hello(tag({12}));
+  run(1ms);
+  EXPECT_THAT(received(Kind::kTagged), IsEmpty());
+  silent = {12};
+  run(kRelayGone + kSilence);
+  say_hello(tag({12}));
+  run(1ms);
+  EXPECT_EQ(received(Kind::kTagged).size(), 1);
+}
+
 TEST_F(Fleet, NewTunnelsAvoidLoadedFarAndSilentRelays) {
   Shared& shared = *taps[1]->tables().shared;
   const auto chosen = [&] {

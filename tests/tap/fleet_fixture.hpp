@@ -42,7 +42,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
         const uint16_t id = to.address.bytes[15];
         Header header;
         std::memcpy(&header, bytes.data(), sizeof header);
-        if (header.from.node == mute || header.to.node == deaf) {
+        if (header.from.node == mute || header.to.node == deaf ||
+            !arrives(header.from.node, to, bytes)) {
           continue;
         }
         if (taps.contains(id) && !silent.contains(id)) {
@@ -136,6 +137,10 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
 
   uint16_t mute = 0;
   uint16_t deaf = 0;
+  // A test may lose or keep any datagram.
+  std::function<bool(uint16_t from, const Endpoint& to, const Bytes&)> arrives = [](auto&&...) {
+    return true;
+  };
   config::Fleet fleet = small_fleet();
   crypto::Random random{1};
   Instant now{1h};

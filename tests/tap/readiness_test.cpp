@@ -166,6 +166,39 @@ TEST_F(Readiness, TimeProvesNothingWhileATapAndARelayMayNotKnowOfThisOne) {
   EXPECT_FALSE(taps[3]->ready());
 }
 
+TEST_F(Readiness, ATapThatIsFarAwayStillTellsAWipedOne) {
+  std::multimap<Instant, std::pair<uint16_t, Bytes>> on_the_way;
+  arrives = [&](uint16_t from, const Endpoint& to, const Bytes& datagram) {
+    const uint16_t id = to.address.bytes[15];
+    const bool is_far = from + id == 1 + 3 && from != id;
+    if (is_far) {
+      on_the_way.emplace(now + 100ms, std::pair(id, datagram));
+    }
+    return !is_far;
+  };
+  wipe(3);
+  for (const Instant end = now + 2s; now < end; run(1ms)) {
+    while (!on_the_way.empty() && on_the_way.begin()->first <= now) {
+      const auto [id, datagram] = on_the_way.extract(on_the_way.begin()).mapped();
+      taps[id]->handle_datagram(datagram, now);
+    }
+    // The witness has to be the far one.
+    silent = {2};
+  }
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Readiness, AWipedTapIsSentOnlyTheFlowsThatItCanCarry) {
+  fleet.taps[2].clients = others_;
+  reload();
+  tell(kFirstRelay, {1, 2}, Own{.flow = flow.id, .gate = 9});
+  wipe(3);
+  run(2s);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_EQ(taps[3]->housekeeping_counts().owned, 0);
+  EXPECT_EQ(taps[2]->housekeeping_counts().owned, 1);
+}
+
 TEST_F(Readiness, ATapThatRestartsAmongFullTablesTakesEveryFlow) {
   for (config::Tap& tap : fleet.taps) {
     tap.max_flows = 100;

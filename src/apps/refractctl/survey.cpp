@@ -60,7 +60,8 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
         nodes, [&](const NodeStatus& each) { return each.silent_taps.contains(tap.name); });
     if (relay != nodes.end()) {
       tap.detail += fmt::format(
-          "{0}{1} does not hear it, and leaves its route group plain. If {2} is gone for good, "
+          "{0}{1} does not hear it in time, and leaves its route group plain. If {2} is gone for "
+          "good, "
           "route traffic off its link and run `refractctl tap remove {2}`",
           tap.detail.empty() ? "" : "; ", relay->name, tap.name);
     }

@@ -134,7 +134,7 @@ void report(const relay::Stats& stats, Metrics& metrics) {
 
 void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics& metrics) {
   for (const config::Tap& tap : fleet.taps) {
-    metrics.gauge("refract_relay_tap_silent", "1 while a shard does not hear the tap",
+    metrics.gauge("refract_relay_tap_silent", "1 while a shard does not hear the tap in time",
                   stats.silent_taps.count(tap.id), {{"tap", tap.name}});
   }
 }

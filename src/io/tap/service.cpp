@@ -64,6 +64,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   std::ranges::for_each(checkers_, &CheckerThread::start);
   housekeeping_.emplace(maps_.tables(), devices_, socket_)
       .set_pass_link_state(self_.pass_link_state);
+  housekeeping_->set_taps(fleet.taps);
   monitor_.emplace(
       self_.metrics, [this](Metrics& metrics) { collect(metrics); },
       [this, daemons_trouble = std::move(daemons_trouble)] {
@@ -108,6 +109,7 @@ bool TapService::reload() {
     self.port = self_.port;
     self.id = self_.id;
   }
+  housekeeping_->set_taps(fleet.taps);
   apply_fleet(maps_.shared(), fleet, self, keys.backplane);
   housekeeping_->set_pass_link_state(self.pass_link_state);
   for (CheckerThread& checker : checkers_) {

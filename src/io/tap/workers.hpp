@@ -76,6 +76,7 @@ class HousekeepingThread {
  public:
   HousekeepingThread(const tap::Tables& tables, const Devices& devices, const Descriptor& socket);
 
+  void set_taps(const std::vector<config::Tap>& taps) { housekeeping_.set_taps(taps); }
   void set_pass_link_state(bool pass) { pass_link_state_ = pass; }
   [[nodiscard]] tap::HousekeepingCounts counts() const { return counts_.get(); }
 

@@ -44,6 +44,10 @@ inline Verdict dispatch(Exchange exchange) {
     }
   } else if (header.kind == Kind::kMeasure) {
     answer_measure(exchange);
+  } else if (header.kind >= Kind::kHearsay) {
+    if (!handle_hearsay(exchange)) {
+      return Verdict::kDrop;
+    }
   } else if (!handle_request(exchange)) {
     return Verdict::kDrop;
   }

@@ -90,6 +90,9 @@ inline uint32_t size_of_request(backplane::Kind kind) {
       return sizeof(Collect);
     case Kind::kMeasure:
       return sizeof(Measure);
+    case Kind::kHearsay:
+    case Kind::kHearsayReply:
+      return sizeof(Hearsay);
     default:
       return 0;
   }

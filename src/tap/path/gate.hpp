@@ -289,6 +289,11 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
     entry.kept_to = entry.next_seq;
     entry.keep_to = entry.next_seq + claim.keep_bytes;
   }
+  // The daemon must never see a new owner beside the old one's boot, which looks like a restart.
+  if (before.silences() && before.epoch != claim.epoch &&
+      judge_claim(before, claim, claimant, in_time) == Status::kOk) {
+    raw::poke(entry.owner_boot, 0);
+  }
   const Status status =
       change_state(entry, {Phase::kOwned, claimant, claim.epoch},
                    [&](FlowState old) { return judge_claim(old, claim, claimant, in_time); });

@@ -63,7 +63,26 @@ inline void hear_pong(Exchange& exchange) {
   if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
     from.ready = pong.ready != 0;
     from.generation = pong.generation;
+    from.answered = exchange.now;
   }
+}
+
+// Says whether there is a reply.
+inline bool handle_hearsay(Exchange& exchange) {
+  const auto& said = exchange.request<backplane::Hearsay>();
+  const uint32_t place = exchange.host.shared.find_peer(said.shard);
+  if (place == Shared::kNoPeer) {
+    return false;
+  }
+  Peer& shard = exchange.host.shared.peer(place);
+  if (exchange.scratch.header.kind == Kind::kHearsayReply) {
+    shard.heard_elsewhere = std::max(shard.heard_elsewhere, exchange.now - said.silence);
+    return false;
+  }
+  auto& reply = exchange.reply<backplane::Hearsay>(Kind::kHearsayReply);
+  reply.shard = said.shard;
+  reply.silence = exchange.now - shard.heard;
+  return shard.heard != Instant{};
 }
 
 }  // namespace refract::tap

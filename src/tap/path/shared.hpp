@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 21;
+inline constexpr uint32_t kLayoutVersion = 22;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -59,6 +59,9 @@ struct alignas(64) Peer {
   Instant heard;
   Duration patience{};  // within which it meant to speak again
   uint64_t caught_up = 0;
+  // When a tap's last pong came, and when another tap last heard a shard.
+  Instant answered;
+  Instant heard_elsewhere;
 
   backplane::Channel channel;
 

@@ -85,6 +85,10 @@ enum class Kind : uint8_t {
   kCollected,  // PageEntries, each followed by its packet. `number` counts the pages that are left.
   kMeasure,
   kMeasured,  // The Measure, and in `number` the longest datagram that the tap has shown to take.
+
+  // From a tap's daemon to another tap, which answers in XDP.
+  kHearsay,
+  kHearsayReply,  // Hearsay
 };
 
 // Whether a tap doubts that an owned flow lives. Own reassures it.
@@ -454,6 +458,15 @@ struct Measure {
   static constexpr Kind kKind = Kind::kMeasure;
 
   Instant round;
+};
+
+// Asks when another tap last heard a shard that the sender misses.
+struct Hearsay {
+  static constexpr Kind kKind = Kind::kHearsay;
+
+  PeerId shard;
+  uint32_t unused = 0;
+  Duration silence{};
 };
 
 static_assert(sizeof(PageEntry) + kMaxPacket <= kMaxBody);
