@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 #include "wire/backplane/load.hpp"
 
@@ -147,6 +148,22 @@ TEST_F(HandoffTest, RuleDAWipedTapWithNoRoomForAnOpenClaimsWatchIsAskedAgain) {
   rig.send(3, backplane::WatchReply{.flow = talk.flow, .status = Status::kFull});
   rig.wait(100ms);
   EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3));
+}
+
+TEST_F(HandoffTest, ATapWhoseAnswersComeTooLateIsNamed) {
+  rig.pong_delays[3] = 250ms;
+  rig.wait(1s);
+  EXPECT_EQ(rig.stats().taps_up, 3);
+  EXPECT_EQ(rig.stats().silent_taps, std::set<uint16_t>{3});
+}
+
+TEST_F(HandoffTest, OneSlowTapStopsNoHandoff) {
+  rig.pong_delays[3] = 250ms;
+  rig.wait(1s);
+  watch_from({1, 2});
+  talk.handshake();
+  talk.from_client(talk.request());
+  KNOWN_BUG(121, { EXPECT_EQ(rig.take<Claim>().size(), 1); });
 }
 
 TEST_F(HandoffTest, AShardThatLacksATapDoesNotLookIdle) {

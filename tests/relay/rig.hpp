@@ -86,6 +86,8 @@ class Rig : private backplane::Sink {
   FakeEgress egress;
   std::set<uint16_t> silent;
   std::map<uint16_t, uint32_t> generations;
+  // Its pongs echo a ping that left so long ago.
+  std::map<uint16_t, Duration> pong_delays;
   std::map<uint16_t, backplane::Ping> last_ping;
   // Up to which length the last Emits for each tap could have been joined.
   std::map<uint16_t, size_t> room;
@@ -126,7 +128,7 @@ class Rig : private backplane::Sink {
         last_ping[tap] = backplane::Message{sent.header, sent.body}.as<backplane::Ping>().value();
         channels_[tap].learn(last_ping[tap].boot, 0);
         send(tap, backplane::Pong{.boot = boot(tap),
-                                  .echo = sent.header.time,
+                                  .echo = sent.header.time - pong_delays[tap],
                                   .ready = 1,
                                   .generation = generations[tap]});
       } else {

@@ -1,0 +1,23 @@
+# Bug 3: a wiped tap forwarded while the only nodes that knew of a flow were away (one case stays open)
+
+**Found by** the simulator, in 75 of 300 runs with one tap. An independent tester (a model) showed it on the real programs, with the relay paused for 3 s.
+
+**Cause.** A tap that started empty waited for no silent relay, and for a silent tap only 5 or 30 s. Custody was meant to cover dead relays, but took up to 10 s to find a flow.
+
+**Fix.** A tap is ready on answers: from a ready tap that covers its clients, or from every node. Otherwise it waits 270 s ([the rule](../docs/handoff.md#when-a-tap-is-ready)). A relay that has just restarted has lost its flows, so it says
+so in its pings and counts as missing. Custody is deleted. While it waits, the tap passes and takes over every connection whose SYN-ACK it has seen, and raises its ports after 30 s at most.
+
+Wrong turns:
+- With the ports kept down for the whole 270 s, a lone tap lost 254 streams in 300 simulated runs.
+- A witness must have been ready when it *began* to list its entries, or two wiped taps vouch for each other.
+- A watch may still be on its way to the witness. So the witness waits 160 ms, and a relay refuses a flow whose watches lie farther apart.
+- The model then showed that a wiped gate's "I know of no claim" ended watches whose relay had spoken through it. Such an answer now counts only if the same relay process has disowned the flow.
+
+**Cost.** With no witness, and a relay dead or lately restarted, connections to listed decoys that began before the wipe lose their packets for 270 s, and dead flows among them draw no reset. A plain flow whose gate and relay both
+lose their memory in its handshake hangs (bug 13): about one in 100,000 under the simulator's overlapping faults.
+
+**What stays open.** If every tap of a group and every relay restart before any tap is ready again, each node has exactly what it has at a station's first start. Either every first start waits 270 s, or those flows are heard.
+With one tap that was 1 of 200 simulated runs.
+
+**Tests.** `Readiness.*`, `Fleet.KeepsItsPromisesWithOneTap`, `Fleet.AWatchIsHeldIfItsRelayMayHaveSpokenThroughAGateThatWasWiped`, and the model, which no longer assumes that some node remembers.
+`Readiness.AFlowOutlivesTheWipeOfEveryNodeAtOnce` is expected to fail.

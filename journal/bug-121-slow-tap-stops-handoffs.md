@@ -1,0 +1,10 @@
+# Bug 121: one tap with a slow backplane stops its group's handoffs (open)
+
+**Found by** an independent tester (a model), who delayed one tap's datagrams by 250 ms. No claim won, and streams failed after 45 s.
+
+**Cause.** A claim waits for every tap's answer, and the decoy does not.
+
+**Why it stays.** To go on without that tap is [bug 2](bug-002-tap-left-out.md). The tester proposed that a slow tap take itself out of service first. It cannot know that it is being left out before a slow message tells it, and would then
+drop ordinary flows. What has changed is that a tap whose answers take over 80 ms is named like a silent one, by the metric, the alert and `status`, with the command that ends the wait.
+
+**Tests.** `HandoffTest.ATapWhoseAnswersComeTooLateIsNamed`, and `HandoffTest.OneSlowTapStopsNoHandoff`, expected to fail.
