@@ -53,22 +53,29 @@ def test_no_firewall_is_heard_to_reject_a_taps_reset() -> None:
 
 
 def test_a_gate_without_a_link_has_its_flows_reset_and_their_streams_go_on() -> None:
+    def start_loads() -> list[subprocess.Popen[bytes]]:
+        """At every client, since only some have tap0 as the gate of their downloads."""
+        return [download(lab, client.name, 10_000_000, "--limit-rate", "1M")
+                for client in lab.plan.clients]
+
+    def finish(loads: list[subprocess.Popen[bytes]]) -> None:
+        assert [load.wait() for load in loads] == [0] * len(loads)
+
     with session.running("unplugged", OPTIONS) as lab:
         recorder = Recorder(lab, "censor", lab.dir / "resets.pcap",
                             only="src port 443 and tcp[13] = 4")
-        loads = [download(lab, client.name, 4_000_000, "--limit-rate", "500k")
-                 for client in lab.plan.clients]
+        loads = start_loads()
         wait_until(lambda: tagged_packets(lab, "tap0", "emitted") > 1000, "flows at tap0", 60)
         faults.inject(lab, "unplug", "tap0")
         wait_until(lambda: tagged_packets(lab, "tap0", "deposed") > 0, "tap0 to refuse", 30)
-        assert [load.wait() for load in loads] == [0] * len(loads)
+        finish(loads)
         recorder.stop()
         with recorder.path.open("rb") as stream:
             assert list(pcap.segments(stream))
         faults.inject(lab, "plug", "tap0")
         before = tagged_packets(lab, "tap0", "emitted")
-        wait_until(lambda: download(lab, "client0", 1_000_000).wait() == 0
-                   and tagged_packets(lab, "tap0", "emitted") > before, "tap0 to serve again", 60)
+        finish(start_loads())
+        assert tagged_packets(lab, "tap0", "emitted") > before + 1000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
