@@ -1,16 +1,17 @@
 """What can be done to a running host, and to the routes."""
 
+import json
 import os
 import shutil
 import signal
 import time
 from typing import Callable
 
-from lab import links, station, wiring
+from lab import fleet, links, station, wiring
 from lab.errors import LabError
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST
 from lab.plan import Host
-from lab.runtime import Lab, wait_until
+from lab.runtime import BIN, Lab, wait_until
 
 # Longer than any packet takes from the censor or a decoy to a tap.
 _DRAIN_SECONDS = 0.1
@@ -118,6 +119,38 @@ def plug(lab: Lab, host: Host) -> None:
     wait_until(lambda: "LOWER_UP" in lab.output(host, ["ip", "link", "show", TAP_EAST]),
                f"{host.name}'s link")
     _admit(lab, host)
+
+
+def part(lab: Lab, tap: Host, relay: str, seconds: float) -> None:
+    for pair, lasting in (([tap.name, relay], seconds), ([], 0)):
+        with links.changing(lab) as conditions:
+            conditions.parted = pair
+        time.sleep(lasting)
+
+
+def _set(lab: Lab, tap: Host, setting: str, value: object) -> None:
+    lab.output(lab.plan.operator, [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "set",
+                                   tap.name, setting, json.dumps(value)])
+
+
+def observe(lab: Lab, tap: Host, seconds: float) -> None:
+    """Routes move under it meanwhile, so that it meets other gates' flows."""
+    _set(lab, tap, "observe_only", True)
+    reroute(lab)
+    time.sleep(seconds)
+    _set(lab, tap, "observe_only", False)
+
+
+def lend(lab: Lab, tap: Host, seconds: float) -> None:
+    """The tap is given other clients. Its own return as soon as it is ready for them."""
+    with links.changing(lab) as conditions:
+        conditions.avoided.append(tap.name)
+    time.sleep(_DRAIN_SECONDS)
+    _set(lab, tap, "clients", ["192.0.2.0/24"])
+    time.sleep(seconds)
+    _set(lab, tap, "clients", lab.plan.prefixes(tap))
+    station.wait_ready(lab, tap)
+    _admit(lab, tap)
 
 
 def reroute(lab: Lab) -> None:

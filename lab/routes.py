@@ -15,6 +15,7 @@ class Conditions:
     reroutes: int = 0
     avoided: list[str] = field(default_factory=list)  # taps that routes go around
     cut: list[str] = field(default_factory=list)  # hosts with no backplane
+    parted: list[str] = field(default_factory=list)  # a tap and a relay with no way between them
     unplugged: list[str] = field(default_factory=list)  # relays without power: they reach nobody
     routes: str = ""  # replaces the lab's own kind of routes
     decoy_delay_ms: dict[str, float] = field(default_factory=dict)  # replaces the drawn distance

@@ -129,7 +129,8 @@ def backplane(plan: Plan, conditions: Conditions) -> dict[str, Any]:
     away = {*conditions.cut, *({relay.name for relay in plan.relays} & {*conditions.unplugged})}
     for host in (*plan.nodes, plan.operator):
         for peer in backplane_peers(plan, host):
-            if host.name not in away and peer.name not in away:
+            pair = {host.name, peer.name}
+            if not pair & away and pair != {*conditions.parted}:
                 link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss)
                 wiring.add(host.name, peer.name, [link], destination=peer.backplane)
     return wiring.config()

@@ -76,7 +76,7 @@ def _cost(title: str, counts: Counter[str], binding: bool) -> list[Figure]:
         return _percent(plain, plain + counts[f"handoffs_with_{where}"])
 
     goal = GOAL if binding else ""
-    died = counts["died_with_gate"] + counts["died_cut_off"] + counts["died_with_link"]
+    died = sum(counts[what] for what in ALLOWED if what.startswith("died_"))
     figures = [
         Figure(f"{title}: flows with a gate that fell back", fell_back("a_gate"), "%"),
         Figure(f"{goal}{title}: the same, while no tap had a fault",

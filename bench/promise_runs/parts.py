@@ -72,6 +72,14 @@ def _paused_clients(lab: Lab, seconds: float) -> Verdict:
     return _under(schedule.paused_clients(lab.plan, lab.plan.seed, seconds), lab)
 
 
+def _pairs(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.lone_partings(lab.plan, lab.plan.seed, seconds), lab)
+
+
+def _changes(lab: Lab, seconds: float) -> Verdict:
+    return _under(schedule.lone_changes(lab.plan, lab.plan.seed, seconds), lab)
+
+
 def _links(lab: Lab, seconds: float) -> Verdict:
     return _under(schedule.lone_link_faults(lab.plan, lab.plan.seed, seconds), lab)
 
@@ -143,6 +151,8 @@ PARTS = {
     "taps": Part(_taps, 260, _LAB),
     "one-tap": Part(_paused_clients, 60, replace(_LAB, taps=1, routes="symmetric")),
     "links": Part(_links, 100, _LAB),
+    "pairs": Part(_pairs, 100, _LAB),
+    "changes": Part(_changes, 100, _LAB),
     "loss-1": Part(partial(_lossy, 0.01), 150, _LAB),
     "loss-2": Part(partial(_lossy, 0.02), 150, _LAB),
     "busy-profiles": Part(partial(_lossy, 0), 180, replace(_LAB, busy_profiles=True)),

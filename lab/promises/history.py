@@ -16,6 +16,8 @@ NEVER = 2**63
 _IN_FLIGHT = SECOND // 10
 # A flow may die of a cut of 2 s, which its nodes count from the last ping before it.
 _FATAL_CUT = 19 * SECOND // 10
+# A tap closes a flow whose relay it has missed for 4.2 s, which it counts in quarters of a second.
+_ORPHAN_LIFE = 4 * SECOND
 # A tap that is back on the backplane has caught up after this long.
 _CATCHING_UP = SECOND
 
@@ -65,7 +67,8 @@ class History:
     def lacked_a_tap(self, flow: Row, won: Step) -> bool:
         """One that could carry the flow was off the backplane from its start to its claim."""
         span = self._conditions(flow["start_ns"], won.time_ns)
-        return any(all(tap in (*each.cut, *each.unplugged) for each in span)
+        return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
+                       for each in span)
                    for tap in self.route_group(flow))
 
     def began_untapped(self, flow: Row) -> bool:
@@ -74,6 +77,7 @@ class History:
     def lost_relays_packets(self, won: Step, until: int) -> bool:
         """A fault could lose the relay's packets on their way to the gate."""
         return any({won.sender, won.receiver} & {*each.cut, *each.avoided} or each.backplane_loss
+                   or each.parted == [won.sender, won.receiver]
                    for each in self._conditions(won.time_ns, until)) or any(
             fault.kind == "loss" and fault.start_ns < until and won.time_ns < fault.end_ns
             for fault in self._record.faults
@@ -95,14 +99,16 @@ class History:
     def was_cut_off(self, handoff: Handoff, start: int, end: int) -> bool:
         """The flow's gate or one of its owners was, which loses packets between them."""
         nodes = {name for won in handoff.owners.values() for name in (won.sender, won.receiver)}
-        return any(nodes.intersection(each.cut) for each in self._conditions(start, end))
+        return any(nodes.intersection(each.cut) or len(nodes.intersection(each.parted)) == 2
+                   for each in self._conditions(start, end))
 
     def had_fatal_cut(self, handoff: Handoff, start: int, end: int) -> bool:
         """Its last owner was long parted from its gate."""
         won = max(handoff.owners.values())
         began = ended = 0
         for cut in sorted((fault for fault in self._record.faults
-                           if fault.kind == "cut" and fault.host in (won.sender, won.receiver)),
+                           if fault.kind == "cut" and fault.host in (won.sender, won.receiver)
+                           or (fault.host, fault.peer) == (won.sender, won.receiver)),
                           key=attrgetter("start_ns")):
             began = cut.start_ns if cut.start_ns > ended + _IN_FLIGHT else began
             ended = max(ended, cut.end_ns)
@@ -110,16 +116,25 @@ class History:
                 return True
         return False
 
+    def tap_lost_its_owner(self, flow: Row, handoff: Handoff, start: int, end: int) -> bool:
+        """One that the client crossed heard other relays, and for long not this one."""
+        return any(fault.peer == max(handoff.owners.values()).receiver
+                   and fault.end_ns - fault.start_ns >= _ORPHAN_LIFE
+                   and fault.start_ns < end and start < fault.end_ns
+                   and any(fault.host in taps.up
+                           for taps in self.routes(flow, fault.start_ns, fault.end_ns))
+                   for fault in self._record.faults)
+
     def held_up_until(self, flow: Row, start: int, end: int) -> int:
         """When the client has tried again, if its own tap was cut off in that span. It waits twice
         as long each time, so that is at most the length of the cut after its end."""
         return max((2 * cut.end_ns - cut.start_ns for cut in self._record.faults
-                    if cut.kind == "cut" and cut.start_ns < end and start < cut.end_ns
+                    if cut.kind in ("cut", "part") and cut.start_ns < end and start < cut.end_ns
                     and any(cut.host in taps.up
                             for taps in self.routes(flow, cut.start_ns, cut.end_ns))), default=0)
 
     def were_connected(self, taps: set[str], time_ns: int) -> bool:
-        return not any(taps & {*each.cut, *each.avoided}
+        return not any(taps & {*each.cut, *each.avoided, *each.parted}
                        for each in self._conditions(time_ns - _CATCHING_UP, time_ns))
 
     def reached_connected_tap(self, flow: Row, time_ns: int) -> bool:

@@ -108,6 +108,8 @@ class FlowJudge:
             self._verdict.note("died_cut_off", flow)
         elif self._history.unplugged_gate(won, spoke - SECOND, until):
             self._verdict.note("died_with_link", flow)
+        elif self._history.tap_lost_its_owner(flow, handoff, spoke - SECOND, until):
+            self._verdict.note("died_with_no_successor", flow)
         else:
             self._convict("died_without_cause", until, flow, handoff)
 

@@ -8,6 +8,7 @@ import socket
 import struct
 import time
 from dataclasses import dataclass, replace
+from typing import Callable
 
 from lab import faults, station
 from lab.backplane import KIND_OFFSET, Kind
@@ -16,6 +17,8 @@ from lab.runtime import Lab, end_process, in_parallel
 from lab.wiring import BACKPLANE
 
 _UNDO = {"kill": "restart", "pause": "resume", "cut": "heal", "unplug": "plug"}
+_LASTING: dict[str, Callable[[Lab, Host, float], None]] = {
+    "wipe": faults.wipe, "observe": faults.observe, "lend": faults.lend}
 _AT_STEPS = ("kill", "pause")
 _WEIGHTS = {"kill": 3, "pause": 3, "restart": 1, "wipe": 2, "cut": 2, "reroute": 2}
 _LONGEST_SECONDS = 1.0
@@ -42,6 +45,7 @@ class Fault:
     step: str = ""  # the backplane message to or from the host that sets it off
     start_ns: int = 0
     end_ns: int = 0
+    peer: str = ""  # the relay from which a tap is parted
 
     @property
     def crashes(self) -> bool:
@@ -115,6 +119,21 @@ def lone_tap_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     return _one_by_one(faults, seconds, _LONE_SECONDS)
 
 
+def lone_partings(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    dice = random.Random(seed)
+    faults = [Fault(0, "part", dice.choice(plan.taps).name,
+                    dice.uniform(*dice.choice(((0.02, _LONGEST_SECONDS), _OUTAGE_SECONDS))),
+                    peer=dice.choice(plan.relays).name) for _ in range(int(seconds))]
+    return _one_by_one(faults, seconds, _LONE_SECONDS)
+
+
+def lone_changes(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    dice = random.Random(seed)
+    faults = [Fault(0, ("lend", "observe")[turn % 2], dice.choice(plan.taps).name,
+                    dice.uniform(1, _ABSENCE_SECONDS)) for turn in range(int(seconds))]
+    return _one_by_one(faults, seconds, _LONE_SECONDS)
+
+
 def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     dice = random.Random(seed)
     faults = [Fault(0, "unplug", dice.choice(plan.taps).name, dice.uniform(*_OUTAGE_SECONDS))
@@ -166,8 +185,10 @@ def _inflict(lab: Lab, fault: Fault) -> None:
         _signal_at_step(lab, lab.plan.host(fault.host), fault)
     elif fault.kind == "stall":
         _stall(lab, lab.plan.host(fault.host), fault.seconds)
-    elif fault.kind == "wipe":
-        faults.wipe(lab, lab.plan.host(fault.host), fault.seconds)
+    elif fault.kind == "part":
+        faults.part(lab, lab.plan.host(fault.host), fault.peer, fault.seconds)
+    elif fault.kind in _LASTING:
+        _LASTING[fault.kind](lab, lab.plan.host(fault.host), fault.seconds)
     else:
         faults.inject(lab, fault.kind, fault.host)
     if fault.kind in _UNDO:

@@ -37,6 +37,7 @@ ALLOWED = {
     "died_with_gate": "gate-wiped: flows that died",
     "died_cut_off": "cut-off: flows that died",
     "died_with_link": "gate-unreachable: flows that died",
+    "died_with_no_successor": "no-successor: flows that died",
     "client_resets_lost": "lossy-path: flows whose client's reset was lost",
     "resets_not_taken": "lossy-path: flows whose reset may have been lost",
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",

@@ -397,3 +397,13 @@ def test_a_leak_through_a_tap_that_was_cut_off_has_no_excuse() -> None:
                (int(10.5 * S), Conditions(avoided=["tap1"])),
                (12 * S, Conditions(avoided=["tap0"]))]
     assert flow_violations("owned", {**CLOSED, "leak": [13 * S]}, conditions=history) == ["leak"]
+
+
+@pytest.mark.parametrize("relay, seconds, expected", [
+    ("relay0", 5, []), ("relay1", 5, [DIED]), ("relay0", 1, [DIED]),
+])
+def test_a_parting_excuses_only_the_death_of_that_relays_flows(relay: str, seconds: int,
+                                                               expected: list[str]) -> None:
+    up = route(PLAN, Conditions(), PLAN.clients[0], PLAN.decoys[0]).up[0]
+    fault = Fault(0, "part", up, start_ns=12 * S, end_ns=(12 + seconds) * S, peer=relay)
+    assert flow_violations("owned", {"taken_over": [11 * S]}, faults=[fault]) == expected
