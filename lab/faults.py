@@ -122,10 +122,11 @@ def plug(lab: Lab, host: Host) -> None:
 
 
 def part(lab: Lab, tap: Host, relay: str, seconds: float) -> None:
-    for pair, lasting in (([tap.name, relay], seconds), ([], 0)):
-        with links.changing(lab) as conditions:
-            conditions.parted = pair
-        time.sleep(lasting)
+    with links.changing(lab) as conditions:
+        conditions.parted = [tap.name, relay]
+    time.sleep(seconds)
+    with links.changing(lab) as conditions:
+        conditions.parted = []
 
 
 def _set(lab: Lab, tap: Host, setting: str, value: object) -> None:
