@@ -8,6 +8,7 @@
 #define answered(t) \
   (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE) || \
    (!with(EVERY_TAP) && watch_answer[t] == 0))
+#define is_wiped(t) taps[t].wiped
 #define may_testify(t) (!taps[t].wiped || !with(READY_WITNESS))
 #define gates (gate_answer[0] + gate_answer[1] + gate_answer[2])
 #define first_gate (gate_answer[0] -> 0 : 1)
@@ -103,11 +104,9 @@ end:
   :: d_step { relay == CLAIMING && claim_answer == REFUSED -> give_up() }
   :: d_step {
       relay == CLAIMING && gate_was_wiped ->
-      if
-      :: with(PATIENCE) -> watch_sent = false; disowned = true; move_on(DONE)
-      :: else -> give_up()
-      fi
+      watch_sent = false; disowned = true; move_on(DONE)
     }
+  :: d_step { relay == CLAIMING && !with(PATIENCE) -> give_up() }
   :: d_step { relay == CLAIMING && !with(NO_GUESSING) -> close_sent[1] = true; move_on(DONE) }
   :: d_step { relay == OWNING -> handle_emit(1) }
   :: d_step { relay == OWNING -> close_sent[1] = true; move_on(DONE) }
@@ -176,15 +175,17 @@ end:
       losses--;
       wipe(t)
     }
+  :: d_step {
+      /* All the taps lose power together. */
+      t == 0 && may_lose && unflushed == 0 ->
+      losses--;
+      wipe(0); wipe(1); wipe(2)
+    }
   :: d_step { taps[t].wiped && may_testify((t + 1) % TAPS) -> trust_witness(t, (t + 1) % TAPS) }
   :: d_step { taps[t].wiped && may_testify((t + 2) % TAPS) -> trust_witness(t, (t + 2) % TAPS) }
   :: d_step {
-      /* Every node has told it. If that is not enough either, it waits until the flow is over. */
-      taps[t].wiped && (!has_restarted || !with(TENURE)) ->
-      if
-      :: with(CATCH_UP) -> take_copies(t)
-      :: else
-      fi;
+      /* With no witness, the relays tell it. If that is not enough, it waits out the flow. */
+      all_taps(is_wiped) && (!has_restarted || !with(TENURE)) ->
       take_notice_of(t, 1);
       take_notice_of(t, 2);
       if
@@ -240,7 +241,7 @@ end:
     reset_as_orphan = false;
     watch_sent = false; claim_sent = false; will_sent = false;
     release_sent = false;
-    remembers[1] = false; remembers[2] = false; has_restarted = false; losses = 0;
+    remembers[1] = false; remembers[2] = false; has_restarted = false; spoke = false; losses = 0;
     own_sent[1] = false; own_sent[2] = false; close_sent[1] = false; close_sent[2] = false
   }
 }

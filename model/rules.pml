@@ -30,8 +30,8 @@
 #define NO_TAKING_BACK 234 /* clause open-claim: a gate never lets an unused grant lapse */
 #define NO_GUESSING 235    /* nor does a relay end a flow whose claim is unanswered */
 #define RELAYS_WORD 236    /* if the gate was wiped, only its relay can say that a grant was unused */
-#define CATCH_UP 240       /* a wiped tap has the other taps' entries before it forwards */
-#define REPEATED_NOTICES 241 /* and the relays' notices */
+#define CATCH_UP 240       /* a wiped tap has a witness's entries before it forwards */
+#define REPEATED_NOTICES 241 /* or else the relays' notices */
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */
 #define READY_WITNESS 250  /* only a tap that is ready stands for those that are missing */
 #define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */

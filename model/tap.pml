@@ -146,7 +146,10 @@ inline take_copies(t) {
 
 /* The other tap and the relays may be missing. */
 inline trust_witness(t, witness) {
-  take_copy(t, witness);
+  if
+  :: with(CATCH_UP) -> take_copy(t, witness)
+  :: else
+  fi;
   watch_answer[t] = (taps[t].phase == NONE && with(WATCH_SPREAD) -> 0 : watch_answer[t]);
   taps[t].wiped = false
 }
