@@ -197,9 +197,11 @@ def test_a_new_key_waits_for_every_node_and_the_old_one_for_every_bundle(running
 def test_a_failed_reload_shows_and_is_tried_again(running, name):
     lab, folder = running.lab, running.folder / name
     key = next(folder.glob("keys/*-[0-9]*.key"))
+    running.ctl("set", name, "draining", "true")
     hidden = key.rename(folder / "hidden")
     (folder / "fleet.toml").touch()
     wait_until(lambda: not station.ready(lab, lab.plan.host(name)), "the failure to show")
     assert key.name in running.nodes()[name]["detail"]
     hidden.rename(key)
     wait_until(lambda: station.ready(lab, lab.plan.host(name)), "another reload")
+    running.ctl("resume", name)

@@ -127,11 +127,11 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     } else if (const auto lag = lag_of(standard, reply, relay)) {
       status.state = "outdated";
       status.detail = *lag + "; run `refractctl apply`";
+    } else if (health != "ready\n") {
+      status.state = node.draining ? "draining" : "starting";
+      status.detail = health.substr(0, health.find('\n'));
     } else if (node.draining) {
       status.state = "draining";
-    } else if (health != "ready\n") {
-      status.state = "starting";
-      status.detail = health.substr(0, health.find('\n'));
     } else if (!standard.fleet_files.at(reply.at("fleet"))) {
       status.state = "stopped";
     } else {
