@@ -11,10 +11,11 @@ Wrong turns:
 - With the ports kept down for the whole 270 s, a lone tap lost 254 streams in 300 simulated runs.
 - A witness must have been ready when it *began* to list its entries, or two wiped taps vouch for each other.
 - A watch may still be on its way to the witness. So the witness waits 160 ms, and a relay refuses a flow whose watches lie farther apart.
+- A long simulated run found one leak in 872,223 handoffs: a tap that had been told only of an earlier connection on the same ports passed the later one's packets. It now holds those back too.
 - The model then showed that a wiped gate's "I know of no claim" ended watches whose relay had spoken through it. Such an answer now counts only if the same relay process has disowned the flow.
 
 **Cost.** With no witness, and a relay dead or lately restarted, connections to listed decoys that began before the wipe lose their packets for 270 s, and dead flows among them draw no reset. A plain flow whose gate and relay both
-lose their memory in its handshake hangs (bug 13): about one in 100,000 under the simulator's overlapping faults.
+lose their memory in its handshake hangs (bug 13): 19 flows for 872,223 handoffs under the simulator's overlapping faults.
 
 **What stays open.** If every tap of a group and every relay restart before any tap is ready again, each node has exactly what it has at a station's first start. Either every first start waits 270 s, or those flows are heard.
 With one tap that was 1 of 200 simulated runs.

@@ -7,7 +7,7 @@
 **Cause.** Only the gate knew whether one of the relay's packets had passed.
 
 **Why no fix is possible.** Each case has a twin in which one packet did pass, and no node that is left can tell the two apart. To treat the twin as plain breaks P1. The model fails when a relay releases such a flow (`PATIENCE`), when a
-tap ends a watch unasked (`INQUIRY`), and when it believes a wiped gate without the relay's word (`RELAYS_WORD`). The last was the product's behaviour until bug 3 was fixed, so `held-watch` has become more frequent: about one flow in
-100,000 under the simulator's overlapping faults. A wipe is always needed.
+tap ends a watch unasked (`INQUIRY`), and when it believes a wiped gate without the relay's word (`RELAYS_WORD`). The last was the product's behaviour until bug 3 was fixed, so `held-watch` has become more frequent: 19 flows for
+872,223 handoffs under the simulator's overlapping faults. A wipe is always needed.
 
 **Tests.** `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost`, expected to fail.

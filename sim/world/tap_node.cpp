@@ -108,7 +108,11 @@ void TapNode::note_arrival(const backplane::Message& message) {
     return;
   }
   if (message.header.kind == Kind::kEmit) {
-    emitting_[to_bytes(message.body)] = epoch_of_emit(world_.judge, message);
+    // A packet that is played as lost may have the same bytes as its repeat.
+    const uint32_t epoch = epoch_of_emit(world_.judge, message);
+    if ((epoch & backplane::kPlayedLoss) == 0 || !emitting_.contains(to_bytes(message.body))) {
+      emitting_[to_bytes(message.body)] = epoch;
+    }
   } else if (message.header.kind == Kind::kReset) {
     emitting_[to_bytes(message.body)] = kTapItself;
   }

@@ -581,6 +581,16 @@ TEST_P(Path, ACopyDoesNotOverrideTheOwnersOwnWord) {
   }
 }
 
+TEST_P(Path, UntilReadyAnEarlierConnectionsEntryLetsNoLaterOneThrough) {
+  shared().ready = false;
+  for (const uint16_t epoch : {0, 1}) {
+    ++flow.id.key.client.port;
+    ask(relay, Release{flow.id, epoch});
+    flow.id.client_isn += 100'000'000;
+    EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+  }
+}
+
 TEST_P(Path, UntilReadyItServesTheConnectionsThatItHasSeenBegin) {
   shared().ready = false;
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));

@@ -97,7 +97,7 @@ inline Verdict forward_error(Host& host) {
   const bool is_plain = phase == Phase::kReleased ||
                         (phase == Phase::kWatched && entry->gate == host.shared.self.id.node);
   if (is_plain || !betrays(*entry, layout, about_path)) {
-    return Verdict::kToClient;
+    return holds_back(host, true) ? Verdict::kDrop : Verdict::kToClient;
   }
   if (phase != Phase::kWatched && layout.flags != Layout::kRst) {
     // The client still sends by another link.

@@ -164,8 +164,9 @@ inline Verdict forward_located(Host& host, Side side) {
       if (verdict == Verdict::kToClientAndBackplane || verdict == Verdict::kToDecoyAndBackplane) {
         mirror_again(host, hash, entry->state(), side);
       }
-      // A client's packet that merely passes may start a new connection on the same ports.
-      if (side == Side::kDecoy || verdict != Verdict::kToDecoy) {
+      // A client's packet that merely passes may start a new connection on the same ports. A
+      // decoy's may be of one that this tap has yet to be told of.
+      if (verdict != onward_from(side) || (side == Side::kDecoy && host.shared.ready)) {
         return verdict;
       }
     }
