@@ -213,6 +213,8 @@ void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment) {
   }
   if (!connection.forgotten) {
     violation("P1 the decoy was heard after the handoff", connection);
+  } else if (connection.all_forgot) {
+    violation("P1 the decoy was heard under all-forgot", connection);
   } else {
     violation("P1 the decoy was heard on a flow that every node had lost", connection);
   }

@@ -82,6 +82,8 @@ struct Connection {
   Instant met_dead_link = Instant::min();
   // After the handoff, every tap that knew of it lost power and every keeper crashed.
   bool forgotten = false;
+  // Every relay has failed while no tap knew the flows. It names a violation, and excuses none.
+  bool all_forgot = false;
   // When its owner first sent a reset, which like a real decoy's may be lost.
   Instant relay_reset = kNever;
   // That reset was a socket's abort.

@@ -267,6 +267,7 @@ void TapNode::forget_claims() {
       world_.judge.gate_lost_memory(connection);
     }
   }
+  world_.last_informed_loss = has_caught_up() ? world_.now() : world_.last_informed_loss;
   core_.reset();
   world_.note_lost_memory();
 }

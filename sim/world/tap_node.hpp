@@ -19,6 +19,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void handle_datagram(ByteView datagram) override;
 
   void reload();
+  [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
 
   // The daemon's faults. Forwarding goes on.
@@ -41,7 +42,6 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void frame(Side toward, ByteView frame) override;
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
-  [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool has_link() const;
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;

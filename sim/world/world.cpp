@@ -72,7 +72,12 @@ void World::note_lost_memory() {
   for (const auto& tap : taps) {
     tap->list_silenced(silenced);
   }
+  const bool all_forgot = std::ranges::none_of(taps, &TapNode::has_caught_up) &&
+                          std::ranges::all_of(relays, [&](const auto& relay) {
+                            return relay->failed_since(last_informed_loss);
+                          });
   for (Connection& connection : judge.connections()) {
+    connection.all_forgot |= all_forgot;
     connection.forgotten |=
         connection.gate_lost_power && connection.keepers.empty() && !silenced.contains(&connection);
   }

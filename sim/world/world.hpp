@@ -48,6 +48,8 @@ struct World {
   Dice dice{scenario.seed};
   Judge judge{timeline, report, scenario};
   Station station{scenario};
+  // When a tap that had caught up last lost its memory.
+  Instant last_informed_loss = kNever;
 
   std::unique_ptr<Network> network;
   std::unique_ptr<Backplane> backplane;
