@@ -1,5 +1,6 @@
 #include "relay/port.hpp"
 
+#include "wire/backplane/load.hpp"
 #include "wire/frame.hpp"
 
 namespace refract::relay {
@@ -108,11 +109,14 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
 }
 
 void Port::ping(Tap& tap, Instant now, Instant due) {
+  // A shard that refuses a tap's flows would otherwise look the idlest to it.
+  backplane::Load load = backplane::Load::unpack(load_);
+  load.step = tap.is_refused ? backplane::Load::kSteps : load.step;
   const Ping ping{.boot = self_.boot,
                   .floor = tap.channel.window.highest(),
                   .caught_up = tap.caught_up,
                   .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
-                  .load = load_,
+                  .load = load.pack(),
                   .accepting = static_cast<uint8_t>(accepting_),
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
                   .unheard = static_cast<uint8_t>(!tap.is_live(now)),

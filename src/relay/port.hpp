@@ -38,6 +38,8 @@ class Port {
     // It was listed while we ran, and has yet to answer. It will not be ready before it has caught
     // up, so no flow waits for it.
     bool is_newcomer = false;
+    // Some of its clients can cross a silent tap, so their flows are refused. The shard sets it.
+    bool is_refused = false;
     // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
     uint64_t caught_up = 0;
     // No ping may overtake one that is held, whose pong would then look stale.

@@ -1,7 +1,5 @@
 #include "relay/shard.hpp"
 
-#include "wire/backplane/load.hpp"
-
 namespace refract::relay {
 namespace {
 
@@ -173,6 +171,20 @@ void Shard::excuse_taps(Duration deaf_for, Instant now) {
   }
 }
 
+void Shard::note_refused_taps() {
+  for (auto& [id, tap] : context_.port.taps()) {
+    tap.is_refused = false;
+  }
+  const auto& listed = context_.settings->fleet().taps;
+  for (const config::Tap& silent : listed) {
+    if (context_.stats.silent_taps.contains(silent.id)) {
+      for (const config::Tap& each : listed) {
+        context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
+      }
+    }
+  }
+}
+
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
@@ -194,10 +206,8 @@ void Shard::ping(Instant now) {
     }
   }
   const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
-  auto rank = backplane::Load::unpack(context_.admission.rank(settings));
-  // A shard that lacks a tap refuses flows, and so would look the idlest to the other taps.
-  rank.step = stats.silent_taps.empty() ? rank.step : backplane::Load::kSteps;
-  context_.port.ping_due(rank.pack(), accepting, now);
+  note_refused_taps();
+  context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;
 }

@@ -43,6 +43,7 @@ class Shard {
   void list_taps();
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
+  void note_refused_taps();
   void ping(Instant now);
   void catch_up(Instant now);
 

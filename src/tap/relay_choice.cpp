@@ -34,7 +34,7 @@ uint32_t unfitness(const Shared& shared, const Peer& shard) {
   constexpr uint32_t kLacksATap = 8;
   constexpr uint32_t kHasOtherTaps = 32;
   const Load load = Load::unpack(shard.load);
-  // A shard that accepts tunnels reports full load only while a tap is silent.
+  // A shard that accepts tunnels reports full load only while a tap of our clients is silent.
   return load.misses + (load.step == Load::kSteps ? kLacksATap : 0) +
          (shard.roster != shared.roster ? kHasOtherTaps : 0);
 }
