@@ -167,7 +167,8 @@ HeapTables::HeapTables(Geometry geometry)
       handshakes_(handshake_buckets_.size() * Bucket::kWays),
       archive_(geometry.archive_size),
       queues_(geometry.queues),
-      tables_{shared_.get(), flow_buckets_, flows_, handshake_buckets_,
-              handshakes_,   archive_,      queues_} {}
+      beginnings_(flows_.size()),
+      tables_{shared_.get(), flow_buckets_, flows_,  handshake_buckets_,
+              handshakes_,   archive_,      queues_, beginnings_} {}
 
 }  // namespace refract::tap

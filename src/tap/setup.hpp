@@ -46,6 +46,7 @@ class HeapTables {
   std::vector<Handshake> handshakes_;
   std::vector<Archived> archive_;
   std::vector<Queue> queues_;
+  std::vector<Beginnings> beginnings_;
   Tables tables_;
 };
 

@@ -136,8 +136,37 @@ TEST_P(DecoySide, ErrorsAboutWhatWasForwardedOnPurposePass) {
     }
     const Bytes of_another = flow.packet(Side::kClient, tcp::kAck, kFar, kFar);
     ASSERT_TRUE(passes(Side::kClient, of_another));
-    expect_error(true, kRefusals, of_another);
     expect_error(true, kPathErrors, of_another);
+  }
+}
+
+TEST_P(DecoySide, NoRefusalIsHeardHoweverFarOffTheSegmentsNumbers) {
+  for (const Connection& each : families) {
+    flow = each;
+    const Bytes probe = flow.packet(Side::kClient, tcp::kAck, kFar, kFar);
+    const auto expect_silence = [&] {
+      ASSERT_TRUE(passes(Side::kClient, probe));
+      expect_error(false, kRefusals, probe);
+    };
+    ask<WatchReply>(relay, Watch{flow.id});
+    expect_silence();
+    ask(relay, Own{flow.id, 1, 2});
+    expect_silence();
+    ask(relay, Release{flow.id, 1});
+    expect_silence();
+  }
+}
+
+TEST_P(DecoySide, ALaterConnectionOnTheSamePortsGetsItsRefusals) {
+  for (const Connection& each : families) {
+    flow = each;
+    own_at_gate();
+    ask(relay, Release{flow.id, 1});
+    const Bytes syn = flow.packet(Side::kClient, tcp::kSyn, kFar, 0);
+    EXPECT_TRUE(passes(Side::kDecoy, error_about(flow, kRefusals[0], syn))) << "by another link";
+    ASSERT_TRUE(passes(Side::kClient, syn));
+    expect_error(true, kRefusals, syn);
+    expect_error(true, kRefusals, flow.packet(Side::kClient, tcp::kAck, kFar + 1, kFar));
   }
 }
 

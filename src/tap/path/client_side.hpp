@@ -122,7 +122,7 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {
-    // A probe, or a later connection's. All that it can draw for the old one is a silenced RST.
+    // A probe, or a later connection's. The RST or refusal that it may draw is silenced.
     return Verdict::kToDecoyAndBackplane;
   }
   record_client(host.scratch, entry.client, now);

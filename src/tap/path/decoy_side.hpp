@@ -3,6 +3,7 @@
 // What a decoy's side sends about a flow besides plain segments: ICMP errors, fragments, and
 // segments behind long chains of extension headers. None of them may outlast the handoff (P1).
 
+#include "tap/path/beginnings.hpp"
 #include "tap/path/client_side.hpp"
 #include "tap/path/unlocated.hpp"
 
@@ -10,15 +11,6 @@ namespace refract::tap {
 
 // Before a handoff a client sends little, and after it the decoy hears nothing more.
 inline constexpr uint32_t kMostBeforeHandoff = 128 << 10;
-
-// Whether the tap has seen the decoy accept the connection in scratch. That cannot have been taken
-// over without its watch. `client_seq` is a number of the client's.
-inline bool began_here(Host& host, uint32_t client_seq) {
-  constexpr uint32_t kMostSent = 16 << 20;
-  const FlowId& flow = host.scratch.layout.flow;
-  const Handshake* syn_ack = find_handshake(host, flow, hash_of(host, flow), Side::kDecoy);
-  return syn_ack != nullptr && client_seq - syn_ack->flow.client_isn < kMostSent;
-}
 
 // Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
 // The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
@@ -28,8 +20,8 @@ inline bool holds_back(Host& host, bool is_quote = false) {
       layout.has(Layout::kSyn)) {
     return false;
   }
-  if ((is_quote || layout.has(Layout::kAck)) &&
-      began_here(host, is_quote ? layout.seq : layout.ack)) {
+  const Beginning beginning(host, hash_of(host, layout.flow), is_quote ? layout.seq : layout.ack);
+  if (is_quote ? beginning.was_seen() : layout.has(Layout::kAck) && beginning.follow()) {
     return false;
   }
   host.scratch.counters.add(Count::kNotReady);
@@ -69,11 +61,12 @@ inline bool locate_quote(Host& host, uint32_t start, uint32_t end) {
 }
 
 // Whether an error about the segment in scratch would show that the entry's decoy was reset. A
-// client's own RST cannot be told from a tap's.
+// client's own RST cannot be told from a tap's. A refusal says what the decoy's RST would, whatever
+// numbers it quotes, and so is silenced for as long: until a new connection has the ports.
 inline bool betrays(const Entry& entry, const Layout& quote, bool about_path) {
   const bool is_reset = quote.flags == Layout::kRst;
   return (is_reset && quote.seq - entry.flow.client_isn <= kMostBeforeHandoff) ||
-         (!about_path && belongs(entry, quote));
+         (!about_path && !entry.superseded && !quote.has(Layout::kSyn));
 }
 
 inline Verdict forward_error(Host& host) {

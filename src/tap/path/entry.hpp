@@ -156,6 +156,14 @@ struct alignas(64) Bucket {
   }
 };
 
+// One cache line of the connections that began while the tap caught up (beginnings.hpp). There are
+// as many as entries.
+struct alignas(64) Beginnings {
+  static constexpr uint32_t kWays = 16;
+
+  std::array<uint32_t, kWays> words{};
+};
+
 // On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched
 // flow's packet whose first copy may be lost, or the headers of a sampled flow.
 struct HelloCopy {

@@ -3,6 +3,7 @@
 // What a tap does for a connection that may yet turn out to be tagged: it remembers the SYN and the
 // SYN-ACK, and copies the hello. None of it can change where the packet goes.
 
+#include "tap/path/beginnings.hpp"
 #include "tap/path/hello_start.hpp"
 #include "tap/path/next_hops.hpp"
 
@@ -26,6 +27,9 @@ inline void note_syn(Host& host, Hash hash, Side side) {
     return;
   }
   layout.flow.client_isn = side == Side::kClient ? layout.seq : layout.ack - 1;
+  if (side == Side::kDecoy && !host.shared.ready) {
+    Beginning(host, hash, layout.flow.client_isn).note();
+  }
   Handshake* handshake = find_handshake(host, layout.flow, hash, side);
   if (handshake == nullptr || handshake->flow.client_isn != layout.flow.client_isn) {
     handshake = handshake != nullptr ? handshake : evict_handshake(host, hash);

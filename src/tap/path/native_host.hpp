@@ -16,6 +16,7 @@ struct Tables {
   std::span<Handshake> handshakes;
   std::span<Archived> archive;
   std::span<Queue> queues;
+  std::span<Beginnings> beginnings;
 };
 
 // Takes a copy for a checker, or says that there is no room.
@@ -48,6 +49,7 @@ class Host {
   Entry* flow(uint32_t index) { return &tables_.flows[index]; }
   Bucket* handshake_bucket(uint32_t index) { return &tables_.handshake_buckets[index]; }
   Handshake* handshake(uint32_t index) { return &tables_.handshakes[index]; }
+  Beginnings* beginnings(uint32_t index) { return &tables_.beginnings[index]; }
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
   Queue* queue(uint32_t index) {
     return index < tables_.queues.size() ? &tables_.queues[index] : nullptr;
