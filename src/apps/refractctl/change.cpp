@@ -46,6 +46,15 @@ void note_keys(const FleetFiles& files, const Change& change, Release& release) 
       throw Error("{} is not the key that the nodes were given; run `refractctl recover`", name);
     }
   }
+  // An earlier one may have been stolen.
+  const std::string backplane = FleetFiles::key_file("backplane");
+  if (change.last.files.contains(backplane) && !change.files.contains(backplane) &&
+      change.last.files.at(backplane) != state.files.at(backplane)) {
+    throw Error(
+        "{} is not the key that the nodes were given; run `refractctl recover`, or `key "
+        "replace-backplane` again if that was cut short",
+        backplane);
+  }
 }
 
 // Its peers would look for a node at its new place at once, and it moves only when it restarts.
@@ -95,7 +104,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
-  keep_replaced_profiles(files, text, state, changed);
+  keep_replaced_profiles(files, change.nodes, text, state, changed);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
   require_drained_to_move(files, change, fleet);
@@ -142,12 +151,22 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   }
 
   // Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
-  // comes after the state, so that the state knows of every bundle.
+  // comes after the state, so that the state knows of every bundle. A site's record goes first,
+  // since a survey would undo the change by it.
   const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
     if (files.read(file) != content) {
       next.writes.push_back(files.to_write(file, content));
     }
   };
+  const auto is_forgotten = [](const Contents::value_type& file) {
+    return !file.second && file.first == record_name(io::Path(file.first).stem().string());
+  };
+  for (const auto& file : changed) {
+    if (is_forgotten(file)) {
+      write(file.first, std::nullopt);
+    }
+  }
+  std::erase_if(changed, is_forgotten);
   write(FleetFiles::kFleetName, release.fleet_text);
   write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
@@ -172,6 +191,14 @@ Prepared save(const FleetFiles& files, const Change& change, bool nodes_have_key
     fmt::print("Signed a new {}.\n", files.bundle_path().string());
   }
   return next;
+}
+
+// A relay that takes orders hands a new bundle out at once, before anyone could copy its key to the
+// nodes that take none.
+bool outruns_copying(const FleetFiles& files, const config::Fleet& fleet) {
+  const auto takes_orders = [&](const config::Node& node) { return files.exported(node); };
+  return std::ranges::any_of(fleet.relays, takes_orders) &&
+         !std::ranges::all_of(fleet.nodes(), takes_orders);
 }
 
 Change begin(const FleetFiles& files, std::vector<Holding> nodes) {
@@ -229,7 +256,12 @@ bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leav
   edit(change);
   Prepared saved = save(files, change, false);
   bool delivered = deliver(files, saved.release);
-  if (saved.holds_back && delivered) {
+  if (saved.holds_back && !change.copied && outruns_copying(files, saved.release.fleet)) {
+    fmt::print(
+        "The bundle does not get key {} yet. Copy that key and the fleet file to each node that "
+        "has no node key, and run `refractctl key rotate --copied`.\n",
+        saved.release.fleet.keys.back());
+  } else if (saved.holds_back && delivered) {
     saved = save(files, begin(files, change.nodes), true);
     delivered = deliver(files, saved.release);
   }

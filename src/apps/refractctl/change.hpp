@@ -34,6 +34,8 @@ struct Change {
   std::optional<std::chrono::days> bundle_life;
   // Without this, no station key leaves the fleet file.
   bool retires = false;
+  // The operator's word that the nodes that take no orders have the newest key.
+  bool copied = false;
 
   // The latest order to stop or to start that the folder or a node knows of.
   [[nodiscard]] Switch last_switch(const io::FleetFiles& folder) const;

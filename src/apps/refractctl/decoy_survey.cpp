@@ -113,14 +113,8 @@ std::vector<std::string> hosts_to_survey(const io::FleetFiles& files, const Opti
   std::ranges::for_each(options.hosts, add);
   if (!options.file.empty()) {
     read_names(options.file, add);
-  } else if (const io::Path folder = files.resolve(record_name("")).parent_path();
-             hosts.empty() && exists(folder)) {
-    for (const io::Path& record : std::filesystem::directory_iterator(folder)) {
-      if (record.extension() == ".json") {
-        hosts.push_back(record.stem());
-      }
-    }
-    std::ranges::sort(hosts);
+  } else if (hosts.empty()) {
+    hosts = surveyed_hosts(files);
   }
   if (hosts.empty()) {
     throw Error("there is no site to survey; name some, or a --file of names");
@@ -199,13 +193,27 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_
 // Returns how many jobs were dropped.
 size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
   size_t dropped = 0;
+  std::optional<std::string> too_old;
   const bool delivered = try_change(files, [&](Change& change) {
+    // A node that names no state may not know `unlisted`, and would refuse every change from now
+    // on.
+    for (const Holding& held : change.nodes) {
+      if (!held.failure && held.state.empty()) {
+        too_old = held.node.name;
+      }
+    }
     for (const Job& job : jobs) {
-      dropped += save(files, change, job, may_unlist) ? 0 : 1;
+      dropped += save(files, change, job, may_unlist && !too_old) ? 0 : 1;
     }
   });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
   std::fflush(stdout);
+  if (too_old && std::ranges::any_of(jobs, &Job::failed)) {
+    throw Error(
+        "no site was unlisted, since {} may be too old for that; upgrade it, or run `refractctl "
+        "decoy remove`{}",
+        *too_old, delivered ? "" : ". Not every node has the change; run `refractctl apply`");
+  }
   require_delivered(delivered);
   return dropped;
 }

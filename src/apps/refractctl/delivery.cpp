@@ -104,6 +104,19 @@ void send(const FleetFiles& files, const Release& release, Holding& held) {
 
 }  // namespace
 
+std::vector<std::string> surveyed_hosts(const FleetFiles& files) {
+  std::vector<std::string> hosts;
+  if (const io::Path folder = files.resolve(record_name("")).parent_path(); exists(folder)) {
+    for (const io::Path& record : std::filesystem::directory_iterator(folder)) {
+      if (record.extension() == ".json") {
+        hosts.push_back(record.stem());
+      }
+    }
+  }
+  std::ranges::sort(hosts);
+  return hosts;
+}
+
 std::vector<File> gather(const FleetFiles& files, const config::Fleet& fleet,
                          const Contents& changed) {
   std::set<std::string> names{FleetFiles::key_file("backplane")};
@@ -112,6 +125,8 @@ std::vector<File> gather(const FleetFiles& files, const config::Fleet& fleet,
     names.insert(FleetFiles::key_file(fmt::format("relay-{}", id)));
   }
   std::vector<std::string> optional{FleetFiles::kBundleName};
+  // A site can be in the surveys' care and have no table.
+  std::ranges::transform(surveyed_hosts(files), std::back_inserter(optional), record_name);
   for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
     for (const config::Decoy& decoy : *list) {
       names.insert(decoy.profile);

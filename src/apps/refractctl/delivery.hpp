@@ -18,6 +18,9 @@ inline std::string record_name(std::string_view host) {
   return fmt::format("surveys/{}.json", host);
 }
 
+// The sites that have one, in order.
+std::vector<std::string> surveyed_hosts(const io::FleetFiles& files);
+
 // All that nodes are sent for this fleet, but for the fleet file: the keys, profiles, records of
 // surveys and bundle. Those in `changed` stand in for the folder's.
 std::vector<File> gather(const io::FleetFiles& files, const config::Fleet& fleet,

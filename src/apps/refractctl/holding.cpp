@@ -28,6 +28,10 @@ Json ask(const FleetFiles& files, const config::Node& node, const Json& request)
   return io::ask_node(node, files.key(FleetFiles::node_key(node)), request);
 }
 
+std::string fetch(const FleetFiles& files, const config::Node& node, const std::string& name) {
+  return std::string(as_text(ask(files, node, {{"fetch", name}}).at("content").get_binary()));
+}
+
 Holding look_at(const FleetFiles& files, const config::Node& node) {
   // The challenge first, so that it is no newer than the text.
   const Json reply = ask(files, node, Json::object());

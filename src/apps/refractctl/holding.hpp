@@ -10,6 +10,9 @@ namespace refract::ctl {
 // Throws Error if the folder has no key for the node, or it does not answer.
 io::Json ask(const io::FleetFiles& files, const config::Node& node, const io::Json& request);
 
+// One of the node's files. Throws as ask() does.
+std::string fetch(const io::FleetFiles& files, const config::Node& node, const std::string& name);
+
 struct Holding {
   config::Node node;
   // Why it did not answer. The rest is then empty.
@@ -37,9 +40,6 @@ std::vector<Holding> visit(const io::FleetFiles& files, const std::vector<config
 // The same for a folder of any age and in any shape: every node that it lists or last listed, and
 // every node that one of those lists. A node that has moved is found at any of its addresses.
 std::vector<Holding> visit_all(const io::FleetFiles& files, const Visit& then = {});
-
-// A copy of the fleet file that nodes were last given.
-inline constexpr const char* kSentName = ".fleet.sent";
 
 // Whether a file of the state goes to relays, or to taps.
 bool goes_to(bool relay, std::string_view name);

@@ -36,9 +36,11 @@ std::optional<std::string> unfinished(const FleetFiles& files, const Change& cha
   return std::nullopt;
 }
 
-void rotate(const FleetFiles& files) {
+void rotate(const FleetFiles& files, bool copied) {
   change_fleet(files, [&](Change& change) {
     const std::vector<uint8_t>& keys = change.fleet.keys;
+    // Nobody has copied a key that is only now listed.
+    change.copied = copied && keys.size() == 2;
     if (keys.size() == 1) {
       const unsigned next = keys[0] % UINT8_MAX + 1;
       files.make_station_key(next);
@@ -51,6 +53,9 @@ void rotate(const FleetFiles& files) {
     }
   });
   const std::vector<uint8_t> keys = files.fleet().keys;
+  if (given_key(files, read_state(files)).value_or(keys.back()) != keys.back()) {
+    throw Error("the rotation is not finished: the bundle still has key {}", keys.front());
+  }
   fmt::print("Keys {0} and {1} are live. Clients get key {1} when they next connect.\n",
              keys.front(), keys.back());
 }
@@ -115,8 +120,11 @@ void replace_backplane(const FleetFiles& files) {
 void add_keys(CLI::App& app) {
   CLI::App* key = app.add_subcommand("key", "Replace the station key or the backplane's")
                       ->require_subcommand(1);
-  key->add_subcommand("rotate", "Add a new key beside the old one, and put it in the bundle")
-      ->callback([=] { rotate(fleet_files(*key)); });
+  CLI::App* rotating =
+      key->add_subcommand("rotate", "Add a new key beside the old one, and put it in the bundle");
+  const CLI::Option* key_copied =
+      rotating->add_flag("--copied")->description("The nodes that take no orders have the new key");
+  rotating->callback([=] { rotate(fleet_files(*key), key_copied->count() > 0); });
   key->add_subcommand("replace-backplane", "Give a stopped station a new backplane key")
       ->callback([=] { replace_backplane(fleet_files(*key)); });
   CLI::App* retiring = key->add_subcommand("retire", "Delete the old key");

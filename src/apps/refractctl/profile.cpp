@@ -4,6 +4,7 @@
 
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/profile_history.hpp"
 #include "cover/draw.hpp"
 #include "cover/summary.hpp"
 #include "io/system/files.hpp"
@@ -22,6 +23,7 @@ struct LearnOptions {
 };
 
 void learn(const LearnOptions& options) {
+  require_not_archive(options.out);
   const std::string host = absl::AsciiStrToLower(absl::StripAsciiWhitespace(options.host));
   // Measured first, before the work of learning has heated the machine.
   const Duration yardstick =

@@ -10,10 +10,13 @@ namespace refract::ctl {
 // Where the folder keeps the profile that has this hash, whatever else it is called.
 std::string archive_name(std::string_view hash);
 
+// Throws Error if that file is such a copy, which must stay as it is.
+void require_not_archive(const io::Path& path);
+
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
 // old one in `text` as an earlier one. It notes the present profiles in `state`, and adds to
-// `files` those that the folder has not archived yet.
-void keep_replaced_profiles(const io::FleetFiles& folder, config::FleetText& text, State& state,
-                            Contents& files);
+// `files` those that the folder has not archived yet. Throws Error if an old one is lost.
+void keep_replaced_profiles(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
+                            config::FleetText& text, State& state, Contents& files);
 
 }  // namespace refract::ctl

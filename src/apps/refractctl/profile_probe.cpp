@@ -1,6 +1,7 @@
 // refractctl profile probe
 
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/site_check.hpp"
 #include "config/section.hpp"
 #include "io/survey/decoy_probe.hpp"
@@ -41,6 +42,7 @@ void print(const cover::Limits& limits) {
 }
 
 void probe(const io::FleetFiles& files, const Options& options) {
+  require_not_archive(options.file);
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
   const Examiner examiner(files);
   examiner.require_consent(profile.host);

@@ -12,19 +12,17 @@ namespace {
 
 using io::FleetFiles;
 using Nodes = std::vector<Holding>;
-
-std::string fetch(const FleetFiles& files, const Holding& held, const std::string& name) {
-  return std::string(as_text(ask(files, held.node, {{"fetch", name}}).at("content").get_binary()));
-}
-
 // By the name of the first node that holds each.
-std::map<std::string, State> states_of(const FleetFiles& files, Nodes& nodes) {
-  std::map<std::string, State> states;
+using States = std::map<std::string, State>;
+
+States states_of(const FleetFiles& files, Nodes& nodes) {
+  States states;
   std::set<std::string> seen{""};
   for (Holding& held : nodes) {
     try {
       if (!seen.contains(held.state)) {
-        states[held.node.name] = parse_state(files, fetch(files, held, FleetFiles::kStateName));
+        states[held.node.name] =
+            parse_state(files, fetch(files, held.node, FleetFiles::kStateName));
         seen.insert(held.state);
       }
     } catch (const Error& error) {
@@ -52,18 +50,17 @@ void override_with(State& chosen, const std::string& node, const State& other) {
   chosen.last_id = std::max(chosen.last_id, other.last_id);
 }
 
-State choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
-  const std::map<std::string, State> states = states_of(files, nodes);
-  if (states.empty()) {
-    throw Error("no node that answers holds a state");
-  }
+// The one that follows all that the nodes hold. The folder's may be that, and only have lost a
+// file.
+std::optional<State> newest_state(const FleetFiles& files, const States& states) {
   const auto follows_all = [&](const State& state) {
     return std::ranges::all_of(states, [&](const auto& at) { return state.follows(at.second.id); });
   };
-  // The folder may be the newest, and only have lost a file.
   try {
-    if (State own = read_state(files); follows_all(own)) {
-      return own;
+    if (const auto text = files.read(FleetFiles::kStateName)) {
+      if (State own = parse_state(files, *text); follows_all(own)) {
+        return own;
+      }
     }
   } catch (const Error& error) {
     fmt::print("This folder's {} cannot be used.\n", FleetFiles::kStateName);
@@ -73,6 +70,12 @@ State choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
       return state;
     }
   }
+  return std::nullopt;
+}
+
+// The state of the node `from`, made to follow all others.
+State impose_state(const FleetFiles& files, const Nodes& nodes, const States& states,
+                   const std::string& from) {
   const auto named = std::ranges::find_if(
       nodes, [&](const Holding& held) { return held.node.name == from && !held.state.empty(); });
   if (named == nodes.end()) {
@@ -85,7 +88,7 @@ State choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
     throw Error("the nodes were changed from different folders; choose one with --from NODE:{}",
                 groups);
   }
-  State chosen = parse_state(files, fetch(files, *named, FleetFiles::kStateName));
+  State chosen = parse_state(files, fetch(files, named->node, FleetFiles::kStateName));
   for (const auto& [node, state] : states) {
     if (!chosen.follows(state.id)) {
       override_with(chosen, node, state);
@@ -96,8 +99,8 @@ State choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
 }
 
 // A file of the state, from the folder if it is right there, or else from any node that has it.
-std::string find_file(const FleetFiles& files, const Nodes& nodes, const std::string& name,
-                      const std::string& hash) {
+std::optional<std::string> find_file(const FleetFiles& files, const Nodes& nodes,
+                                     const std::string& name, const std::string& hash) {
   std::optional<std::string> found;
   const auto consider = [&](const std::function<std::string()>& read) {
     try {
@@ -116,13 +119,65 @@ std::string find_file(const FleetFiles& files, const Nodes& nodes, const std::st
   }
   for (const Holding& held : nodes) {
     if (!found && !held.failure) {
-      consider([&] { return fetch(files, held, name); });
+      consider([&] { return fetch(files, held.node, name); });
     }
   }
-  if (!found) {
-    throw Error("nothing was changed: no node that answers has the newest {}", name);
+  return found;
+}
+
+struct Found {
+  State state;
+  Contents files;
+  // A file that the state cannot do without.
+  std::optional<std::string> lacking;
+};
+
+Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state) {
+  Found found{state};
+  std::set<std::string> profiles;
+  for (const auto& [host, hash] : state.profiles) {
+    profiles.insert(hash);
   }
-  return *found;
+  for (const auto& [name, hash] : state.files) {
+    if (const auto content = find_file(files, nodes, name, hash)) {
+      found.files[name] = content;
+      if (profiles.contains(hash)) {
+        found.files[archive_name(hash)] = content;
+      }
+    } else if (name == FleetFiles::kBundleName) {
+      fmt::print("No node that answers has the newest {}; `refractctl apply` signs another.\n",
+                 name);
+    } else {
+      found.lacking = name;
+      break;
+    }
+  }
+  return found;
+}
+
+// Taps get a change first, so the newest state may name files that no relay was ever sent.
+Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
+  States states = states_of(files, nodes);
+  if (states.empty()) {
+    throw Error("no node that answers holds a state");
+  }
+  const std::optional<State> newest = newest_state(files, states);
+  Found found = newest ? find_files(files, nodes, *newest) : Found();
+  if (!newest || (found.lacking && std::ranges::count(nodes, from, [](const Holding& held) {
+                                     return held.node.name;
+                                   }) > 0)) {
+    if (newest) {
+      states["the newest state"] = *newest;
+    }
+    found = find_files(files, nodes, impose_state(files, nodes, states, from));
+  }
+  if (found.lacking) {
+    throw Error(
+        "nothing was changed: no node that answers has the newest {}; copy it here from a node "
+        "that has it, or give up the change that no relay got with `recover --from RELAY`",
+        *found.lacking);
+  }
+  return found;
 }
 
 // Nodes get neither file, but the bundle has what was in them.
@@ -151,10 +206,8 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nod
       wanted[FleetFiles::key_file(FleetFiles::node_key(held.node))] = std::nullopt;
     }
   }
-  std::error_code none;
-  for (const io::Path& record :
-       std::filesystem::directory_iterator(files.resolve(record_name("")).parent_path(), none)) {
-    wanted.try_emplace(record_name(record.stem().string()));
+  for (const std::string& host : surveyed_hosts(files)) {
+    wanted.try_emplace(record_name(host));
   }
 }
 
@@ -162,18 +215,9 @@ void recover(const FleetFiles& files, const std::string& from) {
   const FolderLock lock(files);
   std::ignore = files.key("publisher");
   Nodes nodes = visit_all(files);
-  const State state = choose_state(files, nodes, from);
-  std::set<std::string> profiles;
-  for (const auto& [host, hash] : state.profiles) {
-    profiles.insert(hash);
-  }
-  Contents wanted;
-  for (const auto& [name, hash] : state.files) {
-    wanted[name] = find_file(files, nodes, name, hash);
-    if (profiles.contains(hash)) {
-      wanted[archive_name(hash)] = wanted[name];
-    }
-  }
+  Found found = choose_state(files, nodes, from);
+  const State& state = found.state;
+  Contents& wanted = found.files;
   std::string text = wanted.at(FleetFiles::kFleetName).value();
   const config::Fleet fleet = config::parse_fleet(text, FleetFiles::kFleetName);
   add_from_bundle(files, fleet, wanted);
@@ -224,7 +268,7 @@ void add_recover(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "recover", "Fetch the fleet file, keys, profiles and bundle back from the nodes");
   const CLI::Option* from =
-      command->add_option("--from", "Whose state wins, if nodes were changed from two folders")
+      command->add_option("--from", "Whose state wins, if none is the newest or that is not whole")
           ->type_name("NODE");
   command->callback([=] { recover(fleet_files(*command), config::tidy(from->as<std::string>())); });
 }

@@ -29,6 +29,21 @@ State decode(std::string_view text) try {
   throw Error("{} is damaged", FleetFiles::kStateName);
 }
 
+// A backup that has no state, unpacked over a folder, leaves that folder's beside its own files.
+// The fleet file alone may differ, by an edit, and its copy alone, after a kill.
+bool is_of_another_time(const FleetFiles& files, const State& state) {
+  const auto matches = [&](const char* name) {
+    try {
+      return io::content_hash(with_handoffs(files.read(name).value_or(""), true)) ==
+             state.files.at(FleetFiles::kFleetName);
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+  return exists(files.resolve(kSentName)) && !matches(FleetFiles::kFleetName) &&
+         !matches(kSentName);
+}
+
 }  // namespace
 
 bool State::follows(std::string_view other) const {
@@ -68,7 +83,12 @@ State read_state(const FleetFiles& files) {
   // A missing key is another matter than a damaged state.
   std::ignore = files.key("publisher");
   try {
-    return parse_state(files, *text);
+    State state = parse_state(files, *text);
+    if (is_of_another_time(files, state)) {
+      throw Error("{} does not describe this folder's files, as after a restore",
+                  FleetFiles::kStateName);
+    }
+    return state;
   } catch (const Error& error) {
     throw Error("{}; run `refractctl recover`, or delete it if no node takes orders", error.what());
   }
@@ -76,7 +96,8 @@ State read_state(const FleetFiles& files) {
 
 State read_unchecked_state(const FleetFiles& files) {
   const auto text = files.read(FleetFiles::kStateName);
-  return text ? decode(*text) : State();
+  const State state = text ? decode(*text) : State();
+  return is_of_another_time(files, state) ? State() : state;
 }
 
 Switch Switch::parse(std::string_view text) {

@@ -9,6 +9,9 @@
 
 namespace refract::ctl {
 
+// A copy of the fleet file that nodes were last given.
+inline constexpr const char* kSentName = ".fleet.sent";
+
 // Everything that was checked and sent at one time. A node takes only a state that follows its own.
 // A counter would not do, since a restored folder overtakes it.
 struct State {
@@ -46,9 +49,10 @@ struct State {
 
 // Throws Error if the text is damaged, or was not made with this folder's publisher key.
 State parse_state(const io::FleetFiles& files, std::string_view text);
-// The folder's own, which has no id before the first change.
+// The folder's own, which has no id before the first change. Throws Error if the other files are
+// not of its time.
 State read_state(const io::FleetFiles& files);
-// The same without the publisher key, and so only for show.
+// The same without the publisher key, and so only for show. None if the files are of another time.
 State read_unchecked_state(const io::FleetFiles& files);
 
 // An order to stop or to start. It is no part of a state, so that a folder of any age can give one.
