@@ -1,0 +1,178 @@
+"""An operator's mishaps, with a running tap and relay that were exported by 0.3.0."""
+
+import itertools
+import json
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from lab.runtime import BIN, wait_until
+from stored_day import on_day
+from test_refractctl import files, padded
+from test_released import HOST, STORED_AT
+
+
+class Operator:
+    def __init__(self, root, host):
+        self.root, self.folder, self.host = root, root / "station", host
+
+    def run(self, *words, under=()):
+        return subprocess.run(
+            ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", *on_day(STORED_AT["0.3.0"]), *under,
+             BIN / "refractctl", *words], cwd=self.folder, capture_output=True, text=True)
+
+    def __call__(self, *words, ok=True):
+        done = self.run(*words)
+        assert done.returncode == (0 if ok else 1), done.stdout + done.stderr
+        return done.stdout + done.stderr
+
+    def states(self):
+        return {node["state"] for node in json.loads(self("status", "--json"))["nodes"]}
+
+    def decoys(self):
+        return tomllib.loads((self.folder / "fleet.toml").read_text())["decoy"]
+
+    def on_nodes(self):
+        return [files(self.root / name) for name in ("tap0", "relay0")]
+
+    def back_up(self):
+        return shutil.copytree(self.folder, self.root / "backup")
+
+    def restore(self):
+        shutil.rmtree(self.folder)
+        shutil.copytree(self.root / "backup", self.folder)
+
+
+@pytest.fixture
+def ctl(tmp_path):
+    root = shutil.copytree(Path(__file__).with_name("released") / "0.3.0", tmp_path / "0.3.0")
+    for key in root.glob("*/keys/*"):
+        key.chmod(0o600)
+    for name in ("station/fleet.toml", "station/.fleet.sent"):
+        tables = (root / name).read_text().split("\n\n")
+        (root / name).write_text("\n\n".join(
+            table for table in tables if '"tap1"' not in table and '"relay1"' not in table))
+    with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=root,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as host:
+        assert host.stdout.readline()
+        operator = Operator(root, host)
+        wait_until(lambda: "down" not in operator.states(), "the nodes")
+        yield operator
+
+
+def test_a_backup_with_no_state_that_is_unpacked_over_the_folder_sends_nothing(ctl):
+    backup = ctl.back_up()
+    ctl("decoy", "opt-out", ctl.decoys()[0]["name"])
+    held = ctl.on_nodes()
+    shutil.copytree(backup, ctl.folder, dirs_exist_ok=True)
+    assert "refractctl recover" in ctl("apply", ok=False)
+    assert ctl.states() == {"ahead"}
+    ctl("recover")
+    ctl("apply")
+    assert ctl.on_nodes() == held
+
+
+def test_a_replaced_backplane_key_does_not_come_back(ctl):
+    key = ctl.folder / "keys/backplane.key"
+    stolen = key.read_text()
+    ctl("apply")
+    ctl("stop")
+    ctl("key", "replace-backplane")
+    held = ctl.on_nodes()
+    key.write_text(stolen)
+    assert "refractctl recover" in ctl("apply", ok=False)
+    ctl("recover")
+    ctl("apply")
+    assert ctl.on_nodes() == held
+
+
+def test_the_only_copy_of_a_listed_profile_is_not_lost(ctl):
+    ctl("apply")
+    path = ctl.folder / ctl.decoys()[0]["profile"]
+    old, held = path.read_bytes(), ctl.on_nodes()
+    path.write_bytes(padded(path, 1))
+    assert "no longer holds" in ctl("apply", ok=False)
+    assert ctl.on_nodes() == held
+    ctl("recover")
+    assert path.read_bytes() == old
+    for words in (["probe"], ["learn", "--capture=a", "--keylog=b", "--host=c", "--out"]):
+        assert "the station's own copy" in ctl("profile", *words, path, ok=False)
+
+
+def test_a_profile_that_was_replaced_before_the_first_state_is_kept(ctl):
+    first = ctl.decoys()[0]["profile"]
+    old = (ctl.folder / first).read_bytes()
+    for name in ("station/fleet.toml", "station/.fleet.sent"):
+        (ctl.root / name).write_text((ctl.root / name).read_text().replace(first, "own.profile"))
+    (ctl.root / "relay0/own.profile").write_bytes(old)
+    (ctl.folder / "own.profile").write_bytes(padded(ctl.folder / first, 1))
+    ctl("apply")
+    assert [(ctl.root / "relay0" / name).read_bytes()
+            for name in ctl.decoys()[0].get("earlier_profiles", [])] == [old]
+
+
+def test_no_relay_hands_out_a_key_before_it_is_copied_to_a_tap_that_takes_no_orders(ctl):
+    ctl("apply")
+    ctl("key", "retire")
+    ctl(*"tap add own --address 198.19.128.9 --client-interface a --decoy-interface b"
+        " --backplane-interface c".split())
+    ctl.run("key", "rotate")
+    ctl("apply")
+    assert "station key  2" in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+    assert "--copied" in ctl("key", "rotate", ok=False)
+    ctl("key", "rotate", "--copied")
+    assert "station key  3" in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+
+
+def test_a_survey_unlists_nothing_while_a_node_may_not_know_the_setting(ctl):
+    name = ctl.decoys()[0]["name"]
+    (ctl.folder / "surveys").mkdir()
+    (ctl.folder / f"surveys/{name}.json").write_text("{}")
+    assert "may be too old" in ctl("decoy", "survey", ok=False)
+    assert "may be too old" not in ctl("decoy", "survey", ok=False)
+
+
+@pytest.mark.parametrize("words, remedy", [(["bundle"], []), (["key", "rotate"], ["--from=relay0"])])
+def test_a_folder_is_recovered_after_a_change_that_reached_only_the_taps(ctl, words, remedy):
+    ctl("apply")
+    ctl("key", "retire")
+    ctl.back_up()
+    (ctl.folder / "keys/node-relay0.key").write_text("0" * 64)
+    ctl(*words, ok=False)
+    ctl.restore()
+    if remedy:
+        assert "--from RELAY" in ctl("recover", ok=False)
+    ctl("recover", *remedy)
+    ctl("apply")
+    assert not ctl.states() & {"ahead", "outdated", "down"}
+    assert "station key  2" in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+
+
+def test_a_removal_that_is_killed_leaves_no_record_to_list_the_site_again_by(ctl):
+    name = ctl.decoys()[0]["name"]
+    record = ctl.folder / f"surveys/{name}.json"
+    record.parent.mkdir()
+    record.write_text("{}")
+    ctl("apply")
+    ctl.back_up()
+    for step in itertools.count(1):
+        ctl.run("decoy", "remove", name,
+                under=["strace", "-e", f"inject=fsync:signal=KILL:when={step}"])
+        if ctl.decoys()[0]["name"] != name:
+            break
+        assert step < 30
+        ctl.restore()
+    ctl("apply")
+    assert not record.exists()
+
+
+def test_recover_keeps_the_record_of_a_site_that_has_no_table(ctl):
+    record = ctl.folder / "surveys/resting.example.json"
+    record.parent.mkdir()
+    record.write_text("{}")
+    ctl("apply")
+    ctl("recover")
+    assert record.exists()
