@@ -135,7 +135,8 @@ def test_a_survey_unlists_nothing_while_a_node_may_not_know_the_setting(ctl):
     assert "may be too old" not in ctl("decoy", "survey", ok=False)
 
 
-@pytest.mark.parametrize("words, remedy", [(["bundle"], []), (["key", "rotate"], ["--from=relay0"])])
+@pytest.mark.parametrize("words, remedy",
+                         [(["bundle"], []), (["key", "rotate"], ["--from=relay0"])])
 def test_a_folder_is_recovered_after_a_change_that_reached_only_the_taps(ctl, words, remedy):
     ctl("apply")
     ctl("key", "retire")
