@@ -11,6 +11,14 @@ namespace refract::tunnel {
 // called. No call blocks.
 class Connection {
  public:
+  // What the other side has done that its TCP may not show for a long time.
+  struct Insight {
+    // Bytes that its TCP has acknowledged, and that it has yet to read.
+    size_t unread = 0;
+    // It has finished sending, though its FIN may wait behind bytes in its own kernel.
+    bool finished = false;
+  };
+
   virtual ~Connection() = default;
 
   // Whether read() could return anything, or find the end.
@@ -24,6 +32,8 @@ class Connection {
   // Bytes that were written, and that the other side's TCP has not acknowledged. Nothing signals a
   // change.
   [[nodiscard]] virtual size_t undelivered() const = 0;
+  // Empty unless the other side is on this machine. It takes several system calls.
+  [[nodiscard]] virtual Insight insight() const { return {}; }
 
   // Each returns the number of bytes moved.
   virtual size_t read(MutableBytes room) = 0;

@@ -13,10 +13,13 @@ constexpr Duration kLatestLook = 1s;
 
 std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection& connection,
                                          bool lost, Instant now) {
-  const Parts parts{tunnel, id, connection};
+  const bool answered = tunnel.delivered(id) || (lost && tunnel.may_go_unacknowledged(id));
+  const Parts parts{tunnel, id, connection, answered};
   next_look_ = kNever;
-  const bool in_doubt =
-      tunnel.unacknowledged(id) > 0 || (connection.has_finished() && !tunnel.delivered(id));
+  const bool fin_is_due = !passed_fin_ && tunnel.ending(id) == Ending::kFinished;
+  finished_ =
+      finished_ || connection.has_finished() || (fin_is_due && connection.insight().finished);
+  const bool in_doubt = !answered && (finished_ || tunnel.unacknowledged(id) > 0);
   cut_ |= lost && (in_doubt || !tunnel.received_whole(id) || tunnel.failing(id));
 
   bool over = false;
@@ -50,37 +53,40 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
   if (!std::exchange(failing_, true)) {
     progressed_ = kNever;
   }
-  if (awaits_reader(parts, now)) {
-    return now - progressed_ >= kPatience;
+  if (awaits_reader(parts, parts.connection.insight().unread, now)) {
+    // One who is still sending may be blocked in that, and would never read.
+    const bool can_wait =
+        finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
+    return !can_wait && now - progressed_ >= kPatience;
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {
-  auto& [tunnel, id, connection] = parts;
+  auto& [tunnel, id, connection, answered] = parts;
   if (connection.ended() && !tunnel.finished(id)) {
     tunnel.finish(id);
   }
   if (tunnel.ending(id) != Ending::kFinished) {
     return false;
   }
-  const bool answered = tunnel.delivered(id);
-  if ((answered || !connection.has_finished()) && !std::exchange(passed_fin_, true)) {
+  if ((answered || !finished_) && !std::exchange(passed_fin_, true)) {
     connection.finish();
   }
   if (answered && !std::exchange(complete_, true)) {
     connection.close();
   }
-  if (awaits_reader(parts, now)) {
+  if (awaits_reader(parts, 0, now)) {
     return false;
   }
   tunnel.give_receipt(id);
   return passed_fin_;
 }
 
-bool StreamEnd::awaits_reader(const Parts& parts, Instant now) {
-  const std::pair progress{parts.tunnel.consumed(parts.id), parts.connection.undelivered()};
-  if (progress.second == 0 && parts.tunnel.peek(parts.id).empty()) {
+bool StreamEnd::awaits_reader(const Parts& parts, size_t unread, Instant now) {
+  const size_t undelivered = parts.connection.undelivered();
+  const std::tuple progress{parts.tunnel.consumed(parts.id), undelivered, unread};
+  if (undelivered == 0 && parts.tunnel.peek(parts.id).empty()) {
     progressed_ = kNever;
     return false;
   }

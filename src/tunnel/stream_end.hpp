@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "tunnel/connection.hpp"
 #include "tunnel/tunnel.hpp"
 
@@ -11,6 +13,7 @@ namespace refract::tunnel {
 // - A clean end waits for its reader without limit. One who has finished sending gets it only once
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every kPatience.
+//   If they are a whole stream and their reader has finished sending, it waits without limit.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
 class StreamEnd {
  public:
@@ -31,6 +34,8 @@ class StreamEnd {
     Tunnel& tunnel;
     StreamId id;
     Connection& connection;
+    // What the connection sent has been delivered, as far as can ever be known.
+    bool answered;
   };
 
   // Each returns whether the stream is over.
@@ -38,14 +43,16 @@ class StreamEnd {
   bool pass_peers_error(const Parts& parts, Instant now);
   bool pass_clean_end(const Parts& parts, Instant now);
   // Notes any progress, and whether the reader has bytes left to take.
-  bool awaits_reader(const Parts& parts, Instant now);
+  bool awaits_reader(const Parts& parts, size_t unread, Instant now);
 
   // Nothing more is expected from the tunnel, and the end is an error.
   bool cut_ = false;
+  // The connection's other side is known to send no more.
+  bool finished_ = false;
   bool passed_fin_ = false;
   bool complete_ = false;
-  // What had been taken from the tunnel, and had not been delivered, at `progressed_`.
-  std::pair<uint64_t, size_t> progress_;
+  // What had been taken from the tunnel, not been delivered, and not been read, at `progressed_`.
+  std::tuple<uint64_t, size_t, size_t> progress_;
   Instant progressed_ = kNever;
   Instant next_look_ = kNever;
   bool failing_ = false;

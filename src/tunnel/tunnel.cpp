@@ -89,6 +89,11 @@ bool Tunnel::delivered(StreamId id) const {
          (!peer_gives_notices() && finished(id) && unacknowledged(id) == 0 && !failing(id));
 }
 
+bool Tunnel::may_go_unacknowledged(StreamId id) const {
+  return role_ == Role::kRelay && !peer_gives_notices() && finished(id) &&
+         at(id).outgoing.unsent() == 0;
+}
+
 ByteView Tunnel::peek(StreamId id) const { return at(id).incoming.peek(); }
 
 void Tunnel::consume(StreamId id, size_t count) {

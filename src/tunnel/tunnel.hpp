@@ -73,6 +73,9 @@ class Tunnel {
   [[nodiscard]] bool has_receipt(StreamId id) const { return has_heard(id, Frame::kDelivered); }
   // The same, or has reached a peer that gives no receipts.
   [[nodiscard]] bool delivered(StreamId id) const;
+  // All of it has been sent to a client that gives no receipts. Once that has both ends of a stream
+  // it falls silent, so the last acknowledgement may never come.
+  [[nodiscard]] bool may_go_unacknowledged(StreamId id) const;
   void announce_failure(StreamId id) { notify(id, at(id), Frame::kFailing); }
   void give_receipt(StreamId id) { notify(id, at(id), Frame::kDelivered); }
 

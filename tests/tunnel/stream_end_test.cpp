@@ -16,6 +16,7 @@ struct Outsider final : Connection {
   [[nodiscard]] bool ended() const override { return saw_fin; }
   [[nodiscard]] bool broken() const override { return sent_reset; }
   [[nodiscard]] size_t undelivered() const override { return queued; }
+  [[nodiscard]] Insight insight() const override { return inside; }
 
   size_t read(MutableBytes room) override {
     saw_fin = unread == 0 && sent_fin;
@@ -42,6 +43,7 @@ struct Outsider final : Connection {
   size_t unread = 0;
   size_t queued = 0;
   size_t got = 0;
+  Insight inside;
   bool sent_fin = false;
   bool saw_fin = false;
   bool sent_reset = false;
@@ -205,6 +207,45 @@ TEST_P(StreamEndTest, AWholeStreamOutlastsItsTunnel) {
   EXPECT_TRUE(to_.got_fin && reader_.ending);
 }
 
+TEST_P(StreamEndTest, AWholeStreamOutlastsDoubtAboutItsAnswer) {
+  from_.unread = kLittle;
+  from_.sent_fin = true;
+  to_.appetite = 0;
+  run(5s);
+  reader_.lost = to_.sent_fin = true;
+  to_.unread = 8;
+  run(10min);
+  to_.appetite = kLittle;
+  run(1s);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_FALSE(to_.got_fin);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, AnErrorWaitsForAReaderWhoseWindowStaysShut) {
+  from_.unread = kLittle;
+  from_.sent_reset = true;
+  to_.appetite = 0;
+  for (to_.inside.unread = 100'000; to_.inside.unread > 0; to_.inside.unread -= 10'000) {
+    run(StreamEnd::kPatience - 2s);
+  }
+  to_.appetite = kLittle;
+  run(1s);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, WhoseFinWaitsBehindItsBytesSeesNoCleanEndOfACutStream) {
+  from_.unread = kMuch;
+  from_.inside.finished = to_.sent_fin = true;
+  to_.appetite = 0;
+  run(5s);
+  to_.sent_reset = true;
+  run(1s);
+  EXPECT_FALSE(from_.got_fin);
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
 TEST_P(StreamEndTest, ALostTunnelsErrorFollowsItsBytes) {
   from_.unread = kLittle;
   to_.appetite = 100;
@@ -214,6 +255,40 @@ TEST_P(StreamEndTest, ALostTunnelsErrorFollowsItsBytes) {
   EXPECT_EQ(to_.got, kLittle);
   EXPECT_FALSE(to_.got_fin);
   EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+// Version 0.3.0 gives no notices, and falls silent once it has the answer and its end.
+TEST(StreamEnd, AnOldClientsUploadEndsCleanlyThoughItsAnswerIsNeverAcknowledged) {
+  constexpr size_t kUpload = 1000;
+  const Bytes stream =
+      Writer().prefixed(1, as_bytes(kSomewhere.host)).u16(443).bytes(Bytes(kUpload)).take();
+  Bytes record(2000);
+  SpanWriter out(record);
+  Frame{.type = Frame::Type::kEnd, .id = 1, .offset = stream.size()}.write(out);
+  Frame{.type = Frame::Type::kData, .length = static_cast<uint32_t>(stream.size()), .id = 1}.write(
+      out);
+  out.bytes(stream);
+  Tunnel tunnel(Role::kRelay, {}, {});
+  tunnel.add_flow(1);
+  tunnel.unpack(1, record.size(), record, {});
+
+  End relay{tunnel};
+  Outsider& destination = relay.outsider;
+  destination.appetite = 0;
+  destination.unread = 8;
+  destination.sent_fin = true;
+  Instant now{1s};
+  relay.step(now);
+  relay.step(now);
+  tunnel.pack(1, record.size(), record, now);
+  for (relay.lost = true; now < Instant{10min}; now += 1s) {
+    relay.step(now);
+  }
+  destination.appetite = kUpload;
+  relay.step(now);
+  EXPECT_EQ(destination.got, kUpload);
+  EXPECT_TRUE(destination.got_fin);
+  EXPECT_EQ(relay.ending, Ending::kFinished);
 }
 
 }  // namespace

@@ -1,7 +1,16 @@
 #include "io/client/program_socket.hpp"
 
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
+#include <asio/ip/tcp.hpp>
+#include <cstring>
+#include <optional>
 #include <utility>
 
 namespace refract::io {
@@ -10,6 +19,56 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
+
+template <typename Body>
+struct NetlinkMessage {
+  nlmsghdr header;
+  Body body;
+};
+
+asio::ip::tcp::endpoint endpoint_of(int fd, decltype(getsockname) ask) {
+  asio::ip::tcp::endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  ask(fd, endpoint.data(), &size);
+  return endpoint;
+}
+
+void put(const asio::ip::tcp::endpoint& endpoint, void* address, uint16_t& port) {
+  port = htons(endpoint.port());
+  if (endpoint.address().is_v4()) {
+    std::memcpy(address, endpoint.address().to_v4().to_bytes().data(), sizeof(in_addr));
+  } else {
+    std::memcpy(address, endpoint.address().to_v6().to_bytes().data(), sizeof(in6_addr));
+  }
+}
+
+// The socket at the other end of a connection, as sock_diag(7) describes it, if this kernel has it.
+std::optional<inet_diag_msg> other_end_of(int fd) {
+  const auto theirs = endpoint_of(fd, getpeername);
+  NetlinkMessage<inet_diag_req_v2> question{
+      {.nlmsg_len = sizeof question,
+       .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+       .nlmsg_flags = NLM_F_REQUEST},
+      {.sdiag_family = static_cast<uint8_t>(theirs.protocol().family()),
+       .sdiag_protocol = IPPROTO_TCP,
+       .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  inet_diag_sockid& id = question.body.id;
+  put(theirs, id.idiag_src, id.idiag_sport);
+  put(endpoint_of(fd, getsockname), id.idiag_dst, id.idiag_dport);
+
+  const int kernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  if (kernel < 0) {
+    return std::nullopt;
+  }
+  NetlinkMessage<inet_diag_msg> answer{};
+  send(kernel, &question, sizeof question, MSG_DONTWAIT);
+  recv(kernel, &answer, sizeof answer, MSG_DONTWAIT);
+  close(kernel);
+  // For want of the connection, the kernel describes a listener on its port.
+  const bool found =
+      answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_state != TCP_LISTEN;
+  return found ? std::optional(answer.body) : std::nullopt;
+}
 
 }  // namespace
 
@@ -21,6 +80,16 @@ void ProgramSocket::refresh() {
     probe_after(kQuietAfterFin);
   }
   flush();
+}
+
+tunnel::Connection::Insight ProgramSocket::insight() const {
+  const auto program = other_end_of(fd());
+  if (!program) {
+    return {};
+  }
+  return {
+      .unread = program->idiag_rqueue,
+      .finished = program->idiag_state == TCP_FIN_WAIT1 || program->idiag_state == TCP_FIN_WAIT2};
 }
 
 void ProgramSocket::queue(ByteView bytes) {

@@ -18,6 +18,7 @@ class ProgramSocket final : public TcpStream {
   [[nodiscard]] size_t undelivered() const override {
     return queue_.size() + TcpStream::undelivered();
   }
+  [[nodiscard]] Insight insight() const override;
   size_t write(ByteView data) override { return has_queue() ? 0 : TcpStream::write(data); }
   void finish() override;
   void close() override;
