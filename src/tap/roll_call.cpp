@@ -41,6 +41,15 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
   return answers;
 }
 
+// A relay that was unlisted before it had told us its flows, or 0. Those live on, as after its
+// restart.
+uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark) {
+  const auto found = std::ranges::find_if(shared.peers, [&](const Peer& peer) {
+    return peer.id.node != 0 && !peer.is_tap && !peer.listed && raw::peek(peer.caught_up) != mark;
+  });
+  return found == shared.peers.end() ? 0 : found->id.node;
+}
+
 // A node that may know of a flow which we do not, or 0. Every claim waits for all taps' watches, so
 // one witness stands for all the nodes that are missing.
 uint16_t awaited(const Answers& taps, const Answers& shards, bool has_served) {
@@ -76,7 +85,11 @@ void RollCall::review(Counts& counts, Instant now) {
   }
   const uint64_t mark = shared_.self.boot + generation_;
   const Answers taps = gather(shared_, shared_.taps, mark, now);
-  const Answers shards = gather(shared_, shared_.relays, mark, now);
+  Answers shards = gather(shared_, shared_.relays, mark, now);
+  // A tap that is ready keeps peers that left long ago.
+  if (!shared_.ready && shards.missing == 0 && shards.forgetful == 0) {
+    shards.forgetful = unlisted_too_soon(shared_, mark);
+  }
   // A claim takes a shard and a tap of one roster, so either kind can enforce ours.
   if (taps.all_agree || shards.all_agree) {
     counted_on_since_ = std::min(counted_on_since_, now);
