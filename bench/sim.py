@@ -10,6 +10,9 @@ from bench.report import Figure, parser, report
 from lab.runtime import BIN
 
 Counts = dict[str, int]
+# The other three kinds take turns with power losses and long cuts, and so make those rarer.
+_CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe-tap,power-tap,"
+                "long-cut-tap,reroute,freeze,reset,alter")
 
 
 def simulate(*arguments: object, program: Path = BIN / "refract-sim",
@@ -60,19 +63,21 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
 
 def main() -> bool:
     arguments = parser(__doc__)
-    arguments.add_argument("--minutes", type=int, default=1, help="for each half")
+    arguments.add_argument("--minutes", type=int, default=1, help="for each of four campaigns")
     arguments.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
-    arguments.add_argument("--handoffs", type=int, default=1,
-                           help="the fewest that pass; a release wants 10000000")
+    arguments.add_argument("--handoffs", type=int, default=2_000_000,
+                           help="the fewest that pass")
     options = arguments.parse_args()
     common = ("--seed", options.seed * 10**6, "--runs", 10**6, "--minutes", options.minutes,
               "--jobs", options.jobs)
-    halves = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common)}
-    handoffs = sum(counts.get("handoffs", 0) for counts in halves.values())
+    campaigns = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common),
+                 "13 kinds, lone": simulate(*common, "--faults", _CORE_FAULTS, "--lone"),
+                 "13 kinds, overlapping": simulate(*common, "--faults", _CORE_FAULTS)}
+    handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
-        *(figure for title, counts in halves.items() for figure in figures_of(title, counts)),
+        *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),
         Figure("handoffs", handoffs, at_least=options.handoffs),
-    ], counts=halves)
+    ], counts=campaigns)
 
 
 if __name__ == "__main__":

@@ -13,4 +13,4 @@ TCP timestamps could tell most of them apart, but a decoy need not send any, and
 
 **A second way.** The simulator found it once a tap's link could lose its carrier. A closed entry lasts 10 s unless the decoy is seen to try again. If its RSTs miss, and all its tries in those 10 s are lost before the taps, a later one is heard.
 A flow that closes while any tap of its group is silent now keeps its entry for the full time. An outage beyond the taps cannot be seen, and to keep every entry for 130 s would take ten times the table.
-`Path.ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile` is expected to fail.
+`Path.ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile` is expected to fail, and so is `test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link`.

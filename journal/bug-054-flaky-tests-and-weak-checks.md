@@ -30,6 +30,33 @@ None of them failed in the reruns, which were on 32 cores at a load of 70 to 90.
 
 Bugs [49](bug-049-a-lost-stream-could-pass.md) and [50](bug-050-flaws-were-allowed.md) have the judges' excuses.
 
+## Checks that the fixes of other bugs had weakened
+
+A second reviewer (a model) read every changed test and judge, and found these. All are strict again but for what is under "Still weakened".
+
+| What could pass | Now |
+|---|---|
+| The simulator moved all routes off a link with no carrier, and so avoided a known leak. | They stay half the time. The decoy is heard on 9 of 94,542 handoffs, in 5 of 250 runs of `--faults unplug-tap,reroute`: bug 32, an expected failure. |
+| A tap that was never ready again: runs ended before the limit. | A run goes on until every tap is ready. The limit is 60 s beside a ready tap, and else 300 s. |
+| A gap at a brief loss of carrier. | Half the losses in the part `links` are under 1 s again. |
+| Silence after a gate had lost its link, and a reset in the first second. | The lab wants a reset. The simulator excuses no stall, and nothing in that second. About one in five such flows stalls; the one traced had nothing to send, and so drew no reset. Bug 11, an expected failure. |
+| A stall of a flow that every node had lost. | Convicted, unless it met a tap that was not ready. With one tap, wipes, kills and pauses, 180 of 8,550 handoffs stall so: bug 3, an expected failure. |
+| In the model, a leak after taps had only a successor's notice. | `-DANY_NOTICE` finds it: bug 13, an expected failure. |
+| Any bytes at a decoy, once one packet had crossed a wiped tap. | Only the bytes that crossed it. |
+| Any drop at a tap that was not ready. | Of untagged flows, only a decoy's packet whose SYN-ACK it has not seen. |
+| A second dial with no fault, and a stream whose relay had failed before it opened. | Both are convicted. |
+| The death of any flow of a relay that was parted from a tap for 3.6 s. | 4.2 s, and its client must have crossed that tap. |
+| `bench sim` with one handoff, and with fewer long faults than before. | It wants two million, and also runs the former 13 kinds alone. |
+
+### Still weakened
+
+- The model assumes `WATCH_SPREAD`, and that a wiped tap passes nothing ([verification](../docs/verification.md#the-model)). A flaw in a handoff through a tap that is catching up can pass it.
+- The simulator's losses of carrier last 3 to 12 s, so a gap at a brief one can pass there. Only the part `links` has those.
+- The simulator counts a fault that it skipped because another was under way, so its count of faults is too high.
+- Under faults a stream may be dialled twice, and until it has brought a byte the failure of any relay that dialled excuses it. A needless move can pass.
+- The lab takes the reset that answers a client's FIN, after it has given up, for the reset that `gate-unreachable` asks for.
+- `bench sim` wants two million handoffs, where it once wanted ten.
+
 ## Open
 
 - `no-answer` excuses a segment after any fault of any relay. The record does not say which relay got it.

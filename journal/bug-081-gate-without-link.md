@@ -10,7 +10,7 @@
 and the client's next try draws a RST through its new tap. The daemon's word lapses after a second, so a daemon that dies cannot leave a gate mute. The lab has the faults `unplug` and `plug`, and the promise check a part `links`.
 
 That part's first run also had losses of under a second, and two of its 1,452 handoffs had a gap: their first packets had gone into the dead link, and later ones followed when it was back. So a gate with no carrier
-grants no first claim, and does not count an owner's first bytes as sent. Bytes that leave before the daemon has seen the loss, within 15 ms, can still leave a gap, as on any link. The part therefore has only long losses.
+grants no first claim, and does not count an owner's first bytes as sent. Bytes that leave before the daemon has seen the loss, within 15 ms, can still leave a gap, as on any link. The part still has such losses, and convicts a gap.
 That run also cut the cable before it moved the routes, which cost 21 ordinary flows a packet, all within 0.23 s of the cut. The fault now moves them first, as `wipe` does.
 
 A bit in the pong would have killed idle flows too, which now outlive a link that comes back. An owner that gives up whenever its packets go unacknowledged would cure 81, 82 and 88 at once,

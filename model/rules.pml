@@ -35,7 +35,7 @@
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */
 #define READY_WITNESS 250  /* only a tap that is ready stands for those that are missing */
 #define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */
-#define WATCH_SPREAD 252   /* a watch reaches the witness before that tells a wiped tap, or is late */
+#define WATCH_SPREAD 252   /* assumed: a watch reaches the witness before that tells a wiped tap */
 
 #ifndef WITHOUT
 #define WITHOUT 0

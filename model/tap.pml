@@ -21,7 +21,7 @@ inline reset_decoy() {
 
 inline handle_decoy_packet(t, packet) {
   if
-  :: taps[t].wiped -> skip /* its link is down */
+  :: taps[t].wiped -> skip /* assumed: a real one forwards if it saw the connection begin */
   :: else ->
     if
     :: taps[t].phase == NONE || taps[t].phase == RELEASED -> let_through(packet)
@@ -56,8 +56,16 @@ inline forget(t) {
   taps[t].has_will = false
 }
 
+/* A grant dies with its gate if no relay has spoken. With -DANY_NOTICE a successor's notice keeps
+ * it too, and P1 then fails: clause late-owner. */
+#ifdef ANY_NOTICE
+#define outlives_gate acted
+#else
+#define outlives_gate spoke
+#endif
+
 inline wipe(t) {
-  handed_off = handed_off && (spoke || t != gate);
+  handed_off = handed_off && (outlives_gate || t != gate);
   gate_was_wiped = gate_was_wiped || t == gate;
   forget(t);
   taps[t].saw_syn_ack = false;

@@ -106,7 +106,8 @@ class FlowJudge:
             self._verdict.note("died_with_gate", flow)
         elif self._history.had_fatal_cut(handoff, spoke - SECOND, until):
             self._verdict.note("died_cut_off", flow)
-        elif self._history.unplugged_gate(won, spoke - SECOND, until):
+        elif (_was_reset_in_life(flow, handoff)
+              and self._history.unplugged_gate(won, spoke - SECOND, until)):
             self._verdict.note("died_with_link", flow)
         elif self._history.tap_lost_its_owner(flow, handoff, spoke - SECOND, until):
             self._verdict.note("died_with_no_successor", flow)

@@ -136,7 +136,8 @@ def lone_changes(plan: Plan, seed: int, seconds: float) -> list[Fault]:
 
 def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     dice = random.Random(seed)
-    faults = [Fault(0, "unplug", dice.choice(plan.taps).name, dice.uniform(*_OUTAGE_SECONDS))
+    faults = [Fault(0, "unplug", dice.choice(plan.taps).name,
+                    dice.uniform(*dice.choice(((0.02, _LONGEST_SECONDS), _OUTAGE_SECONDS))))
               for _ in range(int(seconds))]
     return _one_by_one(faults, seconds, _LONE_SECONDS)
 

@@ -67,6 +67,7 @@ class Decoy::Visit {
   [[nodiscard]] bool http2() const { return site_.protocol == cover::Protocol::kHttp2; }
 
   void read(ByteView bytes) {
+    const size_t from = std::exchange(received_, received_ + bytes.size());
     while (const auto record = splitter_.next(bytes)) {
       const bool was_established = tls_.established();
       const auto plain = tls_.handle_record(*record);
@@ -77,19 +78,23 @@ class Decoy::Visit {
       }
     }
     if (tls_.failed()) {
-      note_bad_record();
+      note_bad_record(from);
       return hang_up();
     }
     writer_.set(world_.now() + world_.dice.between(20us, 400us));
     timeout_.set(world_.now() + kIdleTimeout);
   }
 
-  void note_bad_record() {
+  void note_bad_record(size_t from) {
     if (connection_->censor == Connection::Censor::kAltered) {
       return;
     }
-    if (connection_->handed_off != kNever &&
-        (connection_->told.size() < world_.taps.size() || connection_->crossed_wiped_tap)) {
+    const auto was_just_read = [&](const auto& range) {
+      return range.first < received_ && from < range.second;
+    };
+    if (std::ranges::any_of(connection_->crossed_wiped_tap, was_just_read)) {
+      world_.judge.count("counted apart: dark-link, records that reached a silenced decoy");
+    } else if (connection_->handed_off != kNever && connection_->told.size() < world_.taps.size()) {
       world_.judge.count(
           "harmless: a silenced decoy got a record past a tap that missed the owner");
     } else {
@@ -132,6 +137,7 @@ class Decoy::Visit {
   std::unique_ptr<cover::HttpReader> http_;
   Alarm writer_;
   Alarm timeout_;
+  size_t received_ = 0;
   bool greeted_ = false;
 };
 

@@ -141,24 +141,30 @@ void Faults::cut_pair(TapNode& tap, RelayNode& relay) {
   const uint64_t ways = world_.dice.below(4);
   world_.backplane->sever(tap, relay, ways == 0 ? world_.now() : tap.parted_until);
   world_.backplane->sever(relay, tap, ways == 1 ? world_.now() : tap.parted_until);
-  note_parted(tap, relay, world_.now());
+  parting_ = {&tap, &relay, {world_.now(), tap.parted_until}};
+  follow_parting();
 }
 
-void Faults::note_parted(const TapNode& tap, const RelayNode& relay, Instant since) {
-  if (tap.parted_until <= world_.now()) {
+void Faults::follow_parting() {
+  if (world_.now() < parting_.outage.until) {
+    for (Connection& connection : world_.judge.connections()) {
+      note_parted(connection);
+    }
+    world_.timeline.after(50ms, [this] { follow_parting(); });
+  }
+}
+
+void Faults::note_parted(Connection& connection) {
+  const auto& [tap, relay, outage] = parting_;
+  if (outage.until <= world_.now() || !connection.keepers.contains(relay)) {
     return;
   }
-  for (Connection& connection : world_.judge.connections()) {
-    if (!connection.keepers.contains(&relay)) {
-      continue;
-    }
-    if (connection.gate == &tap) {
-      world_.judge.cut_off(connection, tap.parted_until);
-    } else if (world_.now() - since > backplane::kLastSuccession) {
-      world_.judge.may_die(connection, "no-successor", tap.parted_until);
-    }
+  if (connection.gate == tap) {
+    world_.judge.cut_off(connection, outage.until);
+  } else if (connection.crossed.contains(tap) &&
+             Outage{outage.from, world_.now()}.lasts(backplane::kOrphanLife)) {
+    world_.judge.may_die(connection, "no-successor", outage.until);
   }
-  world_.timeline.after(50ms, [this, &tap, &relay, since] { note_parted(tap, relay, since); });
 }
 
 // As docs/station.md asks, routes leave a tap before it loses their clients, and return only once

@@ -15,8 +15,16 @@ class Faults {
 
   void notice(const backplane::Message& message);
   void notice(Connection& connection);
+  // Applies the clauses for a cut between one tap and one relay, if there is one.
+  void note_parted(Connection& connection);
 
  private:
+  struct Parting {
+    const TapNode* tap = nullptr;
+    const RelayNode* relay = nullptr;
+    Outage outage;
+  };
+
   struct Target {
     unsigned tap = 0;
     unsigned relay = 0;
@@ -28,7 +36,7 @@ class Faults {
   void strike_for_long(Fault fault, TapNode& tap);
   void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
   void cut_pair(TapNode& tap, RelayNode& relay);
-  void note_parted(const TapNode& tap, const RelayNode& relay, Instant since);
+  void follow_parting();
   void change_fleet(unsigned tap, Duration lasting);
   void deliver_fleet(unsigned tap);
   void open_when_ready(unsigned tap);
@@ -36,6 +44,7 @@ class Faults {
   void note_no_offers(const TapNode& tap, Instant until);
 
   World& world_;
+  Parting parting_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;

@@ -41,6 +41,11 @@ bool died_with_cause(const Connection& connection) {
   return !connection.cause_of_death.empty() && connection.last_spoken < connection.cause_ended + 1s;
 }
 
+// Clause no-answer: a tap that is not ready resets nobody.
+bool was_owed_a_reset(const Connection& connection, Instant now) {
+  return connection.forgotten && connection.met_unready_tap + kStall < now;
+}
+
 }  // namespace
 
 void Judge::list(std::vector<std::string>& lines, const std::string& kind,
@@ -299,8 +304,12 @@ void Judge::left(Connection& connection, bool while_reading) {
     return;
   } else if (may_have_lost_its_reset(connection)) {
     count("counted apart: lossy-path, stalls after a reset");
+  } else if (was_owed_a_reset(connection, timeline_.now())) {
+    violation("P2 a flow stalled that every node had lost", connection);
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
     flaw("P2 a client waited after a successor's abort", connection);
+  } else if (died_with_cause(connection) && connection.cause_of_death == "gate-unreachable") {
+    violation("P2 a flow stalled whose gate had lost its link", connection);
   } else if (died_with_cause(connection)) {
     count("deaths: of those, the client waited until it gave up");
   } else if (connection.met_dead_link + kStall >= timeline_.now()) {
@@ -345,6 +354,8 @@ void Judge::ended(Connection& connection, const Socket& socket) {
     }
   } else if (refracted && (socket.heard_fin() || socket.sent_reset())) {
     count(fmt::format("ends: {}'s close", owner));
+  } else if (refracted && was_owed_a_reset(connection, timeline_.now())) {
+    violation("P2 a flow ended in silence that every node had lost", connection);
   } else if (connection.first_met_dead_link != kNever &&
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {

@@ -62,8 +62,11 @@ struct Connection {
   bool decoy_heard_since_grant = false;
   // By node id: the taps that have taken an owner notice.
   std::set<uint16_t> told;
-  // One that had lost the notice again passed a packet of the client's on.
-  bool crossed_wiped_tap = false;
+  // The client's bytes, as offsets from and to, that came to a tap that had lost the notice again.
+  std::vector<std::pair<uint32_t, uint32_t>> crossed_wiped_tap;
+  // The taps that the client's packets have come to, and when last to one that was not ready.
+  std::set<const TapNode*> crossed;
+  Instant met_unready_tap = Instant::min();
   // The last owner, and the relays that were offered the flow since. One that crashes is removed.
   std::set<const RelayNode*> keepers;
 

@@ -131,6 +131,9 @@ Transfer& Origin::plan(unsigned user) {
 std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
+  if (!transfer.relays.empty() && world_.scenario.faults.empty()) {
+    violation("P2 a stream was dialled twice, with no fault", transfer);
+  }
   if (transfer.up.arrived == 0) {
     transfer.relays.push_back(&relay);
   }
@@ -183,11 +186,15 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
 }
 
 bool Origin::excused(const Transfer& transfer) const {
-  const auto failed = [&](const auto& relay) {
-    return relay->failed_since(transfer.opened - kUnnoticed);
-  };
-  return transfer.relays.empty() ? std::ranges::any_of(world_.relays, failed)
-                                 : std::ranges::any_of(transfer.relays, failed);
+  if (!transfer.relays.empty()) {
+    return std::ranges::any_of(transfer.relays, [&](const RelayNode* relay) {
+      return relay->failed_since(transfer.opened);
+    });
+  }
+  // It was only refused late, and nothing shows which relay it had waited for.
+  return transfer.up.sent == 0 && std::ranges::any_of(world_.relays, [&](const auto& relay) {
+           return relay->failed_since(transfer.opened - kUnnoticed);
+         });
 }
 
 void Origin::conclude() {

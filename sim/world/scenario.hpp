@@ -30,7 +30,7 @@ enum class Fault : uint8_t {
   kCutPair,
   // A tap only observes, or is given other clients, and is then put back in service.
   kChangeFleet,
-  // A tap's link loses its carrier for up to 12 s, and its routes move after 300 ms.
+  // A tap's link loses its carrier for up to 12 s. Half the time its routes move after 300 ms.
   kUnplugTap,
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 using backplane::Kind;
 
 constexpr size_t kEthernetSize = 14;
+// Beside a ready tap of its route group.
+constexpr Duration kLongestCatchUp = 60s;
 
 Bytes in_ethernet(ByteView packet) {
   Writer frame;
@@ -37,7 +40,8 @@ TapNode::TapNode(World& world, unsigned number)
 
 void TapNode::boot() {
   reset_clock();
-  booted_ = world_.now();
+  ready_since_ = unready_since_ = world_.now();
+  seen_begin_.clear();
   const Station& station = world_.station;
   Sink& sink = *this;
   core_.emplace(station.fleet, station.fleet.taps[number_].name, station.tap_keys,
@@ -62,13 +66,11 @@ void TapNode::handle_packet(Side from, ByteView packet) {
       world_.judge.met_dead_link(world_.judge.newest(connection->id.key));
     }
   };
+  if (connection != nullptr && from == Side::kClient) {
+    note_client(*connection, *segment);
+  }
   if (!has_link()) {
     return note_loss();
-  }
-  const bool may_hold_back = !has_caught_up();
-  if (connection != nullptr && from == Side::kClient) {
-    connection->crossed_wiped_tap |= may_hold_back && connection->handed_off != kNever;
-    world_.judge.client_passed(*connection, *segment, is_connected() && !may_hold_back);
   }
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
@@ -79,12 +81,36 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   } else if (plant == Plant::kLossyTap && world_.dice.chance(0.1)) {
     forwarded_.clear();
   }
-  if (may_hold_back && forwarded_.empty()) {
+  if (connection == nullptr) {
+    return settle();
+  }
+  if (!has_caught_up() && from == Side::kDecoy && segment->has(tcp::kSyn)) {
+    seen_begin_.insert(connection);
+  }
+  const bool may_hold_back =
+      connection->tagged || (from == Side::kDecoy && !seen_begin_.contains(connection));
+  if (!has_caught_up() && may_hold_back && forwarded_.empty()) {
     note_loss();
-  } else if (connection != nullptr && !connection->tagged && forwarded_ != std::vector{unchanged}) {
+  } else if (!connection->tagged && forwarded_ != std::vector{unchanged}) {
     world_.judge.withheld(*connection, *segment);
   }
   settle();
+}
+
+void TapNode::note_client(Connection& connection, const tcp::Segment& segment) {
+  if (!has_caught_up()) {
+    connection.met_unready_tap = world_.now();
+  }
+  if (!has_link()) {
+    return;
+  }
+  if (!has_caught_up() && connection.handed_off != kNever && !segment.payload.empty()) {
+    const uint32_t offset = segment.seq.value - connection.id.client_isn - 1;
+    connection.crossed_wiped_tap.emplace_back(offset, offset + segment.payload.size());
+  }
+  connection.crossed.insert(this);
+  world_.faults->note_parted(connection);
+  world_.judge.client_passed(connection, segment, is_connected() && has_caught_up());
 }
 
 bool TapNode::lets_through(Side from, ByteView packet) {
@@ -99,7 +125,10 @@ bool TapNode::lets_through(Side from, ByteView packet) {
 }
 
 void TapNode::note_arrival(const backplane::Message& message) {
-  if (message.header.kind == Kind::kEmit && !has_link()) {
+  // A gate that has long had no carrier owes its owners a refusal, and their clients a reset.
+  const bool must_refuse = world_.now() < unplugged_until_ &&
+                           world_.now() > unplugged_since_ + tap::LinkWatch::kLongestLoss;
+  if (message.header.kind == Kind::kEmit && !has_link() && !must_refuse) {
     if (Connection* connection = subject_of(world_.judge, message)) {
       world_.judge.met_dead_link(*connection);
     }
@@ -227,12 +256,13 @@ void TapNode::lose_power(Duration lasting) {
 }
 
 void TapNode::unplug(Duration lasting) {
+  unplugged_since_ = world_.now();
   unplugged_until_ = world_.now() + lasting;
-  if (world_.scenario.taps >= 2 * world_.scenario.groups) {
+  if (world_.scenario.taps >= 2 * world_.scenario.groups && world_.dice.chance(0.5)) {
     world_.timeline.after(300ms, [this] { world_.network->close(number_); });
     world_.timeline.after(lasting, [this] { world_.network->open(); });
   }
-  note_unreachable();
+  world_.timeline.after(tap::LinkWatch::kLongestLoss, [this] { note_unreachable(); });
 }
 
 // A claim in flight brings further flows to the gate.
@@ -280,8 +310,18 @@ void TapNode::list_silenced(absl::flat_hash_set<const Connection*>& connections)
   }
 }
 
-void TapNode::conclude() {
-  if (core_ && !core_->ready() && world_.now() > booted_ + backplane::kLongLinger + 30s) {
+void TapNode::judge_readiness() {
+  const Instant now = world_.now();
+  (is_ready() ? unready_since_ : ready_since_) = now;
+  if (!core_ || overdue_ || now <= unready_since_ + kLongestCatchUp) {
+    return;
+  }
+  const unsigned groups = world_.scenario.groups;
+  const bool has_witness = std::ranges::any_of(world_.taps, [&](const auto& peer) {
+    return peer->number_ % groups == number_ % groups && now > peer->ready_since_ + kLongestCatchUp;
+  });
+  if (has_witness || now > unready_since_ + backplane::kLongLinger + 30s) {
+    overdue_ = true;
     world_.judge.violation("P3 a tap never became ready",
                            fmt::format("node {} waits for node {}", 1 + number_,
                                        core_->housekeeping_counts().awaited));

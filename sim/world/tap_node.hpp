@@ -29,7 +29,9 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void wipe();
   void lose_power(Duration lasting);
   void unplug(Duration lasting);
-  void conclude();
+  // Called often. A tap is settled once it is ready, or has been convicted for not being.
+  void judge_readiness();
+  [[nodiscard]] bool is_settled() const { return is_ready() || overdue_; }
 
   void list_silenced(absl::flat_hash_set<const Connection*>& connections) const;
   // It has been on the backplane for a while.
@@ -43,6 +45,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
   [[nodiscard]] bool has_link() const;
+  void note_client(Connection& connection, const tcp::Segment& segment);
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void note_unreachable();
@@ -56,8 +59,14 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   Alarm alarm_;
   // They then stay down while it catches up. A wipe leaves them up.
   bool ports_went_down_ = true;
+  Instant unplugged_since_;
   Instant unplugged_until_;
-  Instant booted_;
+  // When it was last found not to be ready, and last found ready. A boot sets both.
+  Instant ready_since_;
+  Instant unready_since_;
+  bool overdue_ = false;
+  // Whose SYN-ACK it has passed while it caught up.
+  absl::flat_hash_set<const Connection*> seen_begin_;
   Instant paused_until_;
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.

@@ -25,13 +25,21 @@ void populate(std::vector<std::unique_ptr<Part>>& parts, World& world, unsigned 
   }
 }
 
-// Once every user is done, nothing is left to learn but whether a decoy's timers outlast a tap's.
+void step(World& world, Instant limit = kNever) {
+  world.timeline.run_until(std::min(world.now() + 100ms, limit));
+  std::ranges::for_each(world.taps, &TapNode::judge_readiness);
+}
+
+// Once every user is done, nothing is left to learn but whether a decoy's timers outlast a tap's,
+// and whether every tap gets ready.
 void run(World& world) {
   const Instant quiet_from = Timeline::kStart + world.scenario.busy;
   const Instant end = quiet_from + world.scenario.quiet;
-  world.timeline.run_until(quiet_from);
+  while (world.now() < quiet_from) {
+    step(world, quiet_from);
+  }
   while (world.now() < end && !world.origin->all_ended()) {
-    world.timeline.run_until(world.now() + 100ms);
+    step(world);
   }
   for (const auto& user : world.users) {
     user->go_offline();
@@ -40,7 +48,10 @@ void run(World& world) {
   const auto idle = [](const auto& part) { return part->idle(); };
   while (world.now() < last && world.scenario.quiet > 0s &&
          !(std::ranges::all_of(world.users, idle) && std::ranges::all_of(world.decoys, idle))) {
-    world.timeline.run_until(world.now() + 100ms);
+    step(world);
+  }
+  while (world.scenario.quiet > 0s && !std::ranges::all_of(world.taps, &TapNode::is_settled)) {
+    step(world);
   }
 }
 
@@ -107,9 +118,6 @@ Report simulate(const Scenario& scenario) {
     world.origin->conclude();
     for (const auto& user : world.users) {
       user->conclude();
-    }
-    for (const auto& tap : world.taps) {
-      tap->conclude();
     }
   }
   for (const auto& relay : world.relays) {

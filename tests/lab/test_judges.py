@@ -236,6 +236,12 @@ def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str,
     assert list(verdict.violations) == ([] if excused else [DIED])
 
 
+def test_an_unplugged_gate_excuses_no_silence() -> None:
+    flow = facts({"taken_over": [11 * S], "client_gave_up": [45 * S]})
+    unplug = Fault(0, "unplug", "tap0", start_ns=12 * S, end_ns=20 * S)
+    assert list(judged("owned", [flow], faults=[unplug]).violations) == [DIED]
+
+
 @pytest.mark.parametrize("own_tap, wiped, expected", [
     (True, 25, []), (True, 30, [DIED]), (False, 25, [DIED]),
 ])

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/world/scenario.hpp"
+#include "tests/known_bug.hpp"
 
 namespace refract::sim {
 namespace {
@@ -41,9 +42,14 @@ TEST(Fleet, KeepsItsPromisesWhileTheFleetFileChangesOrOneWayIsLost) {
 TEST(Fleet, KeepsItsPromisesWithOneTap) {
   Scenario scenario = brief({kWipeTap, kPauseRelay, kKillRelay});
   scenario.taps = 1;
+  std::vector<std::string> violations;
   for (; scenario.seed <= 5; ++scenario.seed) {
-    // Readiness.AFlowOutlivesTheWipeOfEveryNodeAtOnce shows that case, which is open.
-    EXPECT_THAT(simulate(scenario).violations, testing::Each(HasSubstr("all-forgot")));
+    std::ranges::copy(simulate(scenario).violations, std::back_inserter(violations));
+  }
+  ASSERT_THAT(violations, testing::Each(HasSubstr("all-forgot")));
+  // It shows only now and then.
+  if (!violations.empty()) {
+    KNOWN_BUG(3, { EXPECT_THAT(violations, IsEmpty()); });
   }
 }
 

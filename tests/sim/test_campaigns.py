@@ -8,17 +8,36 @@ SKIPPED = "headers: refracted flows that skipped IP IDs"
 RELABELLED = "headers: refracted flows that changed their flow label"
 
 
-def campaign(faults, *flags, runs=8, needs="handoffs"):
-    counts = simulate("--faults", faults, "--runs", runs, "--jobs", 4, "--busy", 8, *flags)
+def campaign(faults, *flags, runs=8, busy=8, needs="handoffs"):
+    counts = simulate("--faults", faults, "--runs", runs, "--jobs", 4, "--busy", busy, *flags)
     if not counts.get(needs):
         pytest.fail(f"the campaign had no {needs}: {section(counts, 'violation')}")
     return counts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11: flows die with their gate")
-@pytest.mark.parametrize("fault", ["wipe-tap", "long-cut-tap"])
+@pytest.mark.parametrize("fault", ["wipe-tap", "long-cut-tap", "unplug-tap"])
 def test_refracted_flows_outlive_a_fault_of_their_tap(fault):
     assert section(campaign(fault, "--lone", "--loss", 0), "deaths") == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11: no reset comes unasked")
+def test_no_client_waits_in_vain_when_its_gate_loses_its_link():
+    counts = campaign("unplug-tap", "--lone", "--seed", 5, busy=10, runs=20)
+    assert "P2 a flow stalled whose gate had lost its link" not in section(counts, "violation")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3: nobody is left to end it")
+def test_no_flow_stalls_that_every_node_has_lost():
+    counts = campaign("wipe-tap,kill-relay,pause-relay", "--taps", 1, busy=10, runs=4)
+    assert "P2 a flow stalled that every node had lost" not in section(counts, "violation")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 32: in 2% of such runs")
+@pytest.mark.parametrize("seed", [63, 73, 88, 118, 240])
+def test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link(seed):
+    counts = campaign("unplug-tap,reroute", "--seed", seed, busy=10, runs=1)
+    assert [kind for kind in section(counts, "violation") if kind.startswith("P1")] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 21: a lost Emit leaves a mark")
