@@ -21,7 +21,7 @@ Listener::Listener(const config::Fleet& fleet, const crypto::Key& backplane_key)
   io::checked(setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer, sizeof buffer),
               "size a buffer");
   const config::Tap& tap = fleet.taps.at(0);
-  port_.set_taps(std::array{relay::Port::Listed::of(tap)});
+  port_.set_taps(relay::Port::Listed::of({&tap, 1}));
   tap_ = port_.find(tap.id);
 }
 

@@ -31,6 +31,24 @@ bool overlap(const Tap& a, const Tap& b) {
   return a.clients.empty() || carries_a_prefix_of(a, b) || carries_a_prefix_of(b, a);
 }
 
+std::map<std::string, size_t> regions(std::span<const Tap> taps) {
+  std::vector<size_t> numbers;
+  for (const Tap& tap : taps) {
+    const size_t own = numbers.size();
+    numbers.push_back(own);
+    for (size_t earlier = 0; earlier < own; ++earlier) {
+      if (const size_t other = numbers[earlier]; other != own && overlap(tap, taps[earlier])) {
+        std::ranges::replace(numbers, other, own);
+      }
+    }
+  }
+  std::map<std::string, size_t> by_name;
+  for (size_t i = 0; i < taps.size(); ++i) {
+    by_name[taps[i].name] = numbers[i];
+  }
+  return by_name;
+}
+
 uint16_t roster_part(const Tap& tap) {
   Writer text;
   text.u16(tap.id);

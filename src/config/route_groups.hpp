@@ -2,6 +2,9 @@
 
 // How the taps' client prefixes relate, and whether two nodes agree on them.
 
+#include <map>
+#include <span>
+
 #include "config/fleet.hpp"
 
 namespace refract::config {
@@ -11,8 +14,11 @@ bool covers(const Tap& tap, const Tap& other);
 // Whether some client can cross both.
 bool overlap(const Tap& a, const Tap& b);
 
-// Of a tap's id and clients. A node's *roster* is the sum over the taps that it counts on, so two
-// nodes with the same roster ask the same taps about each flow.
+// A number for each tap, by name. Taps that overlap, directly or through others, share theirs.
+std::map<std::string, size_t> regions(std::span<const Tap> taps);
+
+// Of a tap's id and clients. A node's *roster* for a region is the sum over the taps there that it
+// counts on, so two nodes with the same roster ask the same taps about each of its flows.
 uint16_t roster_part(const Tap& tap);
 
 }  // namespace refract::config

@@ -30,6 +30,17 @@ void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
   tap.clock_ahead = (there - back) / 2;
 }
 
+// A tap moves only when it restarts, so a silent one is sought at its old place and its new in
+// turn.
+void seek(Port::Tap& tap, Instant now) {
+  constexpr Duration kTurn = 250ms;
+  const Endpoint next = tap.endpoint == tap.listed_endpoint ? tap.answered_at : tap.listed_endpoint;
+  if (next != tap.endpoint && tap.switched + kTurn <= now) {
+    tap.endpoint = next;
+    tap.switched = now;
+  }
+}
+
 }  // namespace
 
 // Heavy loss and queues are signs of congestion, which repeats would make worse.
@@ -42,6 +53,16 @@ bool Port::Tap::is_lossy() const {
 
 bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
 
+std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
+  const std::map<std::string, size_t> regions = config::regions(taps);
+  std::vector<Listed> listed;
+  for (const config::Tap& tap : taps) {
+    listed.push_back(
+        {tap.id, {tap.address, tap.port}, config::roster_part(tap), regions.at(tap.name)});
+  }
+  return listed;
+}
+
 void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
   const bool is_running = !taps_.empty();
@@ -51,8 +72,12 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   for (const Listed& listed : taps) {
     Tap& tap = taps_[listed.id];
     tap.is_newcomer |= is_running && tap.id == 0;
+    if (tap.channel.boot == 0) {
+      tap.endpoint = tap.answered_at = listed.endpoint;
+    }
     tap.id = listed.id;
-    tap.endpoint = listed.endpoint;
+    tap.listed_endpoint = listed.endpoint;
+    tap.region = listed.region;
     tap.roster_part = listed.roster_part;
   }
   review_roster();
@@ -61,8 +86,14 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
 // What a tap was told under another roster may lack flows.
 void Port::review_roster() {
   uint16_t roster = 0;
+  std::map<size_t, uint16_t> by_region;
   for (const auto& [id, tap] : taps_) {
-    roster += tap.is_newcomer ? 0 : tap.roster_part;
+    const uint16_t part = tap.is_newcomer ? 0 : tap.roster_part;
+    roster += part;
+    by_region[tap.region] += part;
+  }
+  for (auto& [id, tap] : taps_) {
+    tap.roster = by_region[tap.region];
   }
   if (std::exchange(roster_, roster) != roster) {
     for (auto& [id, tap] : taps_) {
@@ -88,6 +119,9 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   // Silent taps share one more ping, so that the return of one is noticed at once.
   Tap* neglected = nullptr;
   for (auto& [id, tap] : taps_) {
+    if (!tap.is_live(now)) {
+      seek(tap, now);
+    }
     const bool is_gate = claims_[id] > 0;
     if (is_gate && tap.tried + kMeasureInterval <= now) {
       measure_room(tap, now);
@@ -121,7 +155,7 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
                   .unheard = static_cast<uint8_t>(!tap.is_live(now)),
                   .memory = tenure_.describe(now),
-                  .roster = roster_,
+                  .roster = tap.roster,
                   .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
@@ -217,6 +251,9 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
+  if (pong->echo >= tap.switched) {
+    tap.answered_at = tap.endpoint;
+  }
   if (std::exchange(tap.is_newcomer, false)) {
     review_roster();
   }

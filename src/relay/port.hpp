@@ -16,7 +16,11 @@ class Port {
  public:
   struct Tap {
     uint16_t id = 0;
+    // Where we send, since when. It is one of the two below.
     Endpoint endpoint;
+    Instant switched = Instant::min();
+    Endpoint listed_endpoint;
+    Endpoint answered_at;
     // channel.boot changes when the tap has started empty, and is 0 until it has been heard.
     backplane::Channel channel;
     PingSchedule pings;
@@ -35,6 +39,9 @@ class Port {
     unsigned samples = 0;
     uint32_t generation = 0;
     uint16_t roster_part = 0;
+    size_t region = 0;
+    // Ours, for its region.
+    uint16_t roster = 0;
     // It was listed while we ran, and has yet to answer. It will not be ready before it has caught
     // up, so no flow waits for it.
     bool is_newcomer = false;
@@ -63,10 +70,9 @@ class Port {
     uint16_t id = 0;
     Endpoint endpoint;
     uint16_t roster_part = 0;
+    size_t region = 0;
 
-    static Listed of(const config::Tap& tap) {
-      return {tap.id, {tap.address, tap.port}, config::roster_part(tap)};
-    }
+    static std::vector<Listed> of(std::span<const config::Tap> taps);
   };
 
   Port(const backplane::Identity& self, backplane::Sink& sink) : self_(self), sink_(sink) {}
@@ -75,6 +81,7 @@ class Port {
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
   [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
   [[nodiscard]] Tap* find(uint16_t id);
+  // Over all regions.
   [[nodiscard]] uint16_t roster() const { return roster_; }
 
   // No tap is lossy until further pings are lost.

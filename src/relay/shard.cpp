@@ -51,15 +51,11 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
 }
 
 void Shard::list_taps() {
-  std::vector<Port::Listed> listed;
-  for (const config::Tap& tap : context_.settings->fleet().taps) {
-    listed.push_back(Port::Listed::of(tap));
-  }
   size_t shards = 0;
   for (const config::Relay& relay : context_.settings->fleet().relays) {
     shards += relay.shards;
   }
-  context_.port.set_taps(listed, shards);
+  context_.port.set_taps(Port::Listed::of(context_.settings->fleet().taps), shards);
   std::erase_if(catch_ups_, [&](const auto& tap) { return !context_.port.find(tap.first); });
 }
 

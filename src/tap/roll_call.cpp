@@ -72,7 +72,9 @@ RollCall::Counts RollCall::count(Instant now) {
   if (counts.taps_up + counts.relays_up == 0 && !shared_.taps.view().empty()) {
     alone_at_ = now;
   }
-  if (!shared_.is_informed()) {
+  if (raw::peek(shared_.is_renumbered)) {
+    raw::poke(shared_.ready, false);
+  } else if (!shared_.is_informed()) {
     review(counts, now);
   }
   return counts;

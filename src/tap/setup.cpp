@@ -62,13 +62,14 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   std::bitset<kMaxPeers> listed;
   std::vector<uint16_t> taps;
   std::vector<uint16_t> relays;
+  const std::map<std::string, size_t> regions = config::regions(fleet.taps);
   for (const config::Tap& tap : fleet.taps) {
     if (tap.id != self.id) {
       listed.set(taps.emplace_back(place_peer(shared, tap, 0, true)));
       Peer& peer = shared.peer(taps.back());
       peer.overlaps = overlap(tap, self);
       peer.covers = covers(tap, self);
-      peer.roster_part = roster_part(tap);
+      peer.roster_part = regions.at(tap.name) == regions.at(self.name) ? roster_part(tap) : 0;
       if (!peer.listed) {
         peer.is_newcomer = shared.generation != 0;
       }
@@ -140,7 +141,8 @@ void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& 
   const bool has_new_clients = shared.generation == 0 || shared.roster_part != part;
   shared.roster_part = part;
   review_roster(shared);
-  if (has_new_clients) {
+  const bool is_renumbered = fleet.tap(self.name).id != shared.self.id.node;
+  if (std::exchange(shared.is_renumbered, is_renumbered) != is_renumbered || has_new_clients) {
     raw::fence();
     raw::poke(shared.generation, shared.generation + 1);
   }

@@ -68,6 +68,26 @@ TEST_F(Ports, TakeTheClockOffsetFromTheQuickestPing) {
   EXPECT_FALSE(tap.is_live(start + 1s));
 }
 
+TEST_F(Ports, KeepToATapsOldPortUntilItAnswersAtItsNewOne) {
+  const Port::Tap& tap = *port.find(1);
+  const Endpoint old = tap.endpoint;
+  const Endpoint moved{old.address, 7400};
+  ASSERT_TRUE(port.open(pong(start, start), start));
+  port.set_taps(std::array{Port::Listed{1, moved}});
+  port.ping_due(0, true, start + kPingInterval);
+  EXPECT_EQ(tap.endpoint, old);
+  port.ping_due(0, true, start + 1s);
+  EXPECT_EQ(tap.endpoint, moved);
+  port.ping_due(0, true, start + 2s);
+  EXPECT_EQ(tap.endpoint, old) << "it may only have stalled";
+  port.ping_due(0, true, start + 3s);
+  ASSERT_TRUE(port.open(pong(start + 3s, start + 3s), start + 3s));
+  for (const Duration later : {4s, 5s, 6s}) {
+    port.ping_due(0, true, start + later);
+    EXPECT_EQ(tap.endpoint, moved);
+  }
+}
+
 TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
   constexpr Duration kDelay = 500ms;
   std::vector<Port::Listed> taps(24);

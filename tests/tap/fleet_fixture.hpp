@@ -124,10 +124,9 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
 
   // To the relays, these taps are three of many. The others never answer.
   void enlarge_fleet() {
-    std::vector<Port::Listed> listed(100);
-    for (uint16_t i = 0; i < 100; ++i) {
-      listed[i] =
-          i < 3 ? Port::Listed::of(fleet.taps[i]) : Port::Listed{static_cast<uint16_t>(100 + i)};
+    std::vector<Port::Listed> listed = Port::Listed::of(fleet.taps);
+    for (uint16_t i = 3; i < 100; ++i) {
+      listed.push_back({static_cast<uint16_t>(100 + i)});
     }
     for (auto& [id, relay] : relays) {
       relay->port.set_taps(listed, 1000);

@@ -37,6 +37,17 @@ class Readiness : public Fleet {
     relays[id]->list(fleet.taps, fleet);
   }
 
+  // Tap 3 is listed, and has never run.
+  void add_absent_tap(const std::vector<Prefix>& clients) {
+    fleet.taps[0].clients = fleet.taps[1].clients = {Prefix::parse("192.0.2.0/24").value()};
+    config::Tap added = fleet.taps[2];
+    keep_taps(2);
+    added.id = 4;
+    added.clients = clients;
+    fleet.taps.push_back(added);
+    reload();
+  }
+
   Status watch(uint16_t tap) {
     ++flow.id.key.client.port;
     tell(kFirstRelay, {tap}, Watch{flow.id});
@@ -89,6 +100,52 @@ TEST_F(Readiness, ARelayThatHasMissedANewTapIsRefusedOnceThatRuns) {
   reload_relays();
   run(kRollCall);
   EXPECT_EQ(watch(1), Status::kOk);
+}
+
+TEST_F(Readiness, ATapThatIsGivenANewIdHoldsBackUntilItHasCaughtUpAgain) {
+  fleet.taps[2].id = 77;
+  reload();
+  tell(kFirstRelay, {1, 2}, Own{.flow = flow.id, .gate = 9});
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  run(kLongLinger + 1s);
+  EXPECT_FALSE(taps[3]->ready());
+  fleet.taps[2].id = 3;
+  reload();
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Readiness, AnAbsentTapOfOtherClientsStopsNoNodeThatRestarts) {
+  add_absent_tap(others_);
+  restart_relay(kFirstRelay);
+  run(kRollCall);
+  EXPECT_EQ(watch(1), Status::kOk);
+  wipe(2);
+  run(2 * kRollCall);
+  EXPECT_TRUE(taps[2]->ready());
+  EXPECT_EQ(watch(2), Status::kOk);
+}
+
+TEST_F(Readiness, AnAbsentTapOfTheSameClientsStopsNoNodeThatRestarts) {
+  add_absent_tap({});
+  ASSERT_EQ(watch(1), Status::kOk);
+  restart_relay(kFirstRelay);
+  run(kRollCall);
+  KNOWN_BUG(159, { EXPECT_EQ(watch(1), Status::kOk); });
+}
+
+TEST_F(Readiness, ATapThatJoinsTwoGroupsIsInTheRosterOfBoth) {
+  fleet.taps[0].clients = others_;
+  fleet.taps[1].clients = {Prefix::parse("192.0.2.0/24").value()};
+  keep_taps(2);
+  fleet.taps.push_back(small_fleet().taps[2]);
+  reload_taps();
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_EQ(watch(1), Status::kOutdated);
+  EXPECT_EQ(watch(2), Status::kOutdated);
+  reload();
+  EXPECT_EQ(watch(1), Status::kOk);
+  EXPECT_EQ(watch(2), Status::kOk);
 }
 
 TEST_F(Readiness, AStationsOnlyTapWaitsForASilentRelay) {

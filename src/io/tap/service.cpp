@@ -137,6 +137,9 @@ void TapService::collect(Metrics& metrics) const {
 }
 
 std::optional<std::string> TapService::trouble() const {
+  if (raw::peek(maps_.shared().is_renumbered)) {
+    return "it has been given a new id: stop it, run `refract-tap --detach`, and start it";
+  }
   if (maps_.shared().is_informed()) {
     return std::nullopt;
   }

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 22;
+inline constexpr uint32_t kLayoutVersion = 23;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -168,6 +168,8 @@ struct Shared {
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
   uint16_t longest_frame = 0;
+  // The fleet file has another id for this tap, so no peer tells it of any flow.
+  bool is_renumbered = false;
   // The client's port has no carrier, and from the second time on counts as lost (link_watch.hpp).
   Instant link_down_until;
   Instant link_lost_at;

@@ -1,0 +1,23 @@
+# Bug 159: a tap that was added or moved stopped handoffs
+
+**Found** by two independent testers (models), one of the operator's tools and one of the handoff.
+
+**Showed** in two ways. After `tap add`, and before that tap's first start, a node that restarted stopped handoffs in every route group. And a new port
+for a drained tap stopped its group until that tap had restarted.
+
+**Cause.** Only nodes that were running at the `tap add` know that the tap is new. One that starts counts on it, so the rosters differ, and a roster
+was one sum over the whole station. In the second case relays pinged the new port at once, while the tap listened on the old.
+
+**Fix.** A roster covers one region: the taps that share clients, directly or through others. Every tap that could carry a flow is in one region, so
+rule 1 holds as before. A relay keeps to a tap's old address and port while it answers there, and seeks a silent one at both in turn. The first try
+moved for good at the first silence, and one stall of a busy machine brought the outage back.
+
+**Still open:** a restart before the first start of a tap in the same region stops handoffs there, until that tap is started or removed. A relay that
+restarts before a moved tap does knows only the new place, and stops that tap's group. A node that starts cannot tell a tap that never ran from one that
+is ready and cut off, and to leave that one out lets the decoy be heard. Letting a relay that starts leave out the taps that it has not heard fails for
+that reason: a tap can become ready on the shards' word alone, so no other tap need know to refuse the watch. A cure needs a stored record of which
+taps have run. Taps also look for a moved tap at its new place at once, so until it restarts they are as if cut off from it.
+
+**Test.** `Readiness.AnAbsentTapOfOtherClientsStopsNoNodeThatRestarts`, `Readiness.ATapThatJoinsTwoGroupsIsInTheRosterOfBoth` and
+`Ports.KeepToATapsOldPortUntilItAnswersAtItsNewOne`. The open part is the expected failure
+`Readiness.AnAbsentTapOfTheSameClientsStopsNoNodeThatRestarts`.
