@@ -203,5 +203,26 @@ TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   EXPECT_GT(world_.sites[kFiles].flows, visits);
 }
 
+// As FTP's data ports do.
+TEST_F(ClientTest, APauseLosesNoOpeningStreamWhoseDestinationAcceptsOnce) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.connects_at_once = false;
+  size_t dials = 0;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind != tunnel::Event::Kind::kOpened) {
+      return;
+    }
+    if (++dials == 1) {
+      tunnel->confirm(event.stream);
+      world_.agenda.at(world_.now(), [&] { world_.pause_relay(2s); });
+    } else {
+      tunnel->close(event.stream, Ending::kRefused);
+    }
+  };
+  const StreamId id = client_.open({"blocked.example", 20}, world_.now());
+  ASSERT_TRUE(world_.run(30s, [&] { return programs_[id].ready || programs_[id].ending; }));
+  KNOWN_BUG(170, { EXPECT_EQ(programs_[id].ending, std::nullopt); });
+}
+
 }  // namespace
 }  // namespace refract::client
