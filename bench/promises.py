@@ -18,7 +18,8 @@ _WHOLE_CHECK = [OVERLAPPING, "crashes", "absences", "stalls", "taps", "loss-1", 
                 "busy-profiles", "dip", *[OVERLAPPING] * 2, *["dip"] * 4]
 _WHOLE_CHECK += [part for part in PARTS if part not in _WHOLE_CHECK]
 _FAILED_BEFORE = {329965: OVERLAPPING, 550217: OVERLAPPING, 550226: OVERLAPPING,
-                  694813: OVERLAPPING, 978635: "taps", 425243: "stalls", 267178: "dip"}
+                  694813: OVERLAPPING, 978635: "taps", 425243: "stalls", 267178: "dip",
+                  648225: "links"}
 
 
 def _run(args: Namespace) -> list[Run]:

@@ -20,13 +20,13 @@ None of them failed in the reruns, which were on 32 cores at a load of 70 to 90.
 ## Checks that could not fail
 
 - The benchmarks `sim`, `tap`, `tags`, `tcp` and `rules` exited 0 whatever they found, and `promises` and `spread` did on a missed target. All exit 1 now.
-  The ten million handoffs of `sim` are an option, since a short run would always miss them.
+  A short run of `sim` needs `--handoffs`.
 - The heap's test skips under the sanitizer. `./run test` now runs it on the release build.
 - `test_takeover`, `test_fallback`, `test_pressure` and `test_stalls` now assert on tells, but for those of the open bugs 25 and 26.
 - `test_probes` passed if the classes shared one reaction. Their commonest must now be the same, and Fisher's test must find no difference.
 - `test_stalls` excused a turn after a frame that was 16 ms late. It is 32 ms now, half of a relay's 60, and the test says that it skipped if most turns are excused.
 - A page that fails before the dip fails the check.
-- `./run bench promises --again` runs seven parts with the seeds on which they failed.
+- `./run bench promises --again` runs eight parts with the seeds on which they failed.
 
 Bugs [49](bug-049-a-lost-stream-could-pass.md) and [50](bug-050-flaws-were-allowed.md) have the judges' excuses.
 
@@ -38,7 +38,7 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 |---|---|
 | The simulator moved all routes off a link with no carrier, and so avoided a known leak. | They stay half the time. The decoy is heard on 9 of 94,542 handoffs, in 5 of 250 runs of `--faults unplug-tap,reroute`: bug 32, an expected failure. |
 | A tap that was never ready again: runs ended before the limit. | A run goes on until every tap is ready. The limit is 60 s beside a ready tap, and else 300 s. |
-| A gap at a brief loss of carrier. | Half the losses in the part `links` are under 1 s again. |
+| A gap at a brief loss of carrier. | Half the losses in the part `links` are under 1 s again. Seed 648225 then had a gap in 2,124 handoffs: the rest of bug 81, an expected failure. |
 | Silence after a gate had lost its link, and a reset in the first second. | The lab wants a reset. The simulator excuses no stall, and nothing in that second. About one in five such flows stalls; the one traced had nothing to send, and so drew no reset. Bug 11, an expected failure. |
 | A stall of a flow that every node had lost. | Convicted, unless it met a tap that was not ready. With one tap, wipes, kills and pauses, 180 of 8,550 handoffs stall so: bug 3, an expected failure. |
 | In the model, a leak after taps had only a successor's notice. | `-DANY_NOTICE` finds it: bug 13, an expected failure. |

@@ -1,5 +1,6 @@
 // A gate whose link fails, or comes to lead to another next hop.
 
+#include "known_bug.hpp"
 #include "tap/link_watch.hpp"
 #include "tap/path_fixture.hpp"
 
@@ -122,6 +123,16 @@ TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
   watch_at_gate();
   link.update(false, now);
   EXPECT_EQ(claim(relay, 0), Status::kUnknown);
+}
+
+TEST_P(ChangingLink, FirstBytesThatLeftJustBeforeALostLinkWasSeenLeaveNoGap) {
+  LinkWatch link(shared());
+  const Instant now = path->now() + 1h;
+  own_at_gate();
+  ASSERT_EQ(emit(relay, 1, data()).to_client.size(), 1) << "into a link that is already dead";
+  link.update(false, now);
+  link.update(true, now);
+  KNOWN_BUG(81, { EXPECT_THAT(emit(relay, 1, flow.down(1100, 100)).to_client, IsEmpty()); });
 }
 
 TEST_P(ChangingLink, ADeadDaemonsWordOfALostLinkLapses) {
