@@ -9,7 +9,7 @@ for a drained tap stopped its group until that tap had restarted.
 was one sum over the whole station. In the second case relays pinged the new port at once, while the tap listened on the old.
 
 **Fix.** A roster covers one region: the taps that share clients, directly or through others. Every tap that could carry a flow is in one region, so
-rule 1 holds as before. A relay keeps to a tap's old address and port while it answers there, and seeks a silent one at both in turn. The first try
+rule 1 holds as before. A relay keeps to a tap's old port while it answers there (keeping its old address too was bug 177), and seeks a silent one at both in turn. The first try
 moved for good at the first silence, and one stall of a busy machine brought the outage back.
 
 **Still open:** a restart before the first start of a tap in the same region stops handoffs there, until that tap is started or removed. A relay that

@@ -30,7 +30,7 @@ void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
   tap.clock_ahead = (there - back) / 2;
 }
 
-// A tap moves only when it restarts, so a silent one is sought at its old place and its new in
+// A tap moves only when it restarts, so a silent one is sought at its old port and its new in
 // turn.
 void seek(Port::Tap& tap, Instant now) {
   constexpr Duration kTurn = 250ms;
@@ -72,7 +72,8 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   for (const Listed& listed : taps) {
     Tap& tap = taps_[listed.id];
     tap.is_newcomer |= is_running && tap.id == 0;
-    if (tap.channel.boot == 0) {
+    // Another address may be another machine, and the old one's word then counts for nothing.
+    if (tap.channel.boot == 0 || tap.answered_at.address != listed.endpoint.address) {
       tap.endpoint = tap.answered_at = listed.endpoint;
     }
     tap.id = listed.id;

@@ -88,6 +88,18 @@ TEST_F(Ports, KeepToATapsOldPortUntilItAnswersAtItsNewOne) {
   }
 }
 
+// The old machine's kernel may go on answering, though the new one carries the link.
+TEST_F(Ports, LeaveATapsOldAddressAtOnce) {
+  const Port::Tap& tap = *port.find(1);
+  const Endpoint moved{IpAddress::parse("198.19.128.99").value(), tap.endpoint.port};
+  ASSERT_TRUE(port.open(pong(start, start), start));
+  port.set_taps(std::array{Port::Listed{1, moved}});
+  for (const Duration later : std::array<Duration, 3>{kPingInterval, 1s, 2s}) {
+    port.ping_due(0, true, start + later);
+    EXPECT_EQ(tap.endpoint, moved);
+  }
+}
+
 TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
   constexpr Duration kDelay = 500ms;
   std::vector<Port::Listed> taps(24);
