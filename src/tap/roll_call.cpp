@@ -41,11 +41,15 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
   return answers;
 }
 
-// A relay that was unlisted before it had told us its flows, or 0. Those live on, as after its
-// restart.
-uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark) {
+// A relay that was unlisted before it had told us all of its flows, or 0. Those live on, as after
+// its restart.
+uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark, Instant now) {
   const auto found = std::ranges::find_if(shared.peers, [&](const Peer& peer) {
-    return peer.id.node != 0 && !peer.is_tap && !peer.listed && raw::peek(peer.caught_up) != mark;
+    const bool told_all =
+        raw::peek(peer.caught_up) == mark && (raw::peek(peer.memory) & Ping::kWhole) != 0;
+    // A tap that is ready keeps peers that left long ago.
+    const bool outlived = shared.ready && peer.heard <= now - backplane::kLongLinger;
+    return peer.id.node != 0 && !peer.is_tap && !peer.listed && !told_all && !outlived;
   });
   return found == shared.peers.end() ? 0 : found->id.node;
 }
@@ -88,9 +92,8 @@ void RollCall::review(Counts& counts, Instant now) {
   const uint64_t mark = shared_.self.boot + generation_;
   const Answers taps = gather(shared_, shared_.taps, mark, now);
   Answers shards = gather(shared_, shared_.relays, mark, now);
-  // A tap that is ready keeps peers that left long ago.
-  if (!shared_.ready && shards.missing == 0 && shards.forgetful == 0) {
-    shards.forgetful = unlisted_too_soon(shared_, mark);
+  if (shards.missing == 0 && shards.forgetful == 0) {
+    shards.forgetful = unlisted_too_soon(shared_, mark, now);
   }
   // A claim takes a shard and a tap of one roster, so either kind can enforce ours.
   if (taps.all_agree || shards.all_agree) {

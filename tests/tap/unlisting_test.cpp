@@ -45,6 +45,28 @@ TEST_F(LoneTap, TheFlowsOfARelayThatIsUnlistedWhileAwaitedAreWaitedOut) {
   EXPECT_TRUE(taps[1]->ready());
 }
 
+TEST_F(LoneTap, SoAreThoseOfOneThatHasRestartedAndIsThenUnlisted) {
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, random.u64() | 1);
+  wipe(1);
+  run(3s);
+  ASSERT_FALSE(taps[1]->ready());
+  unlist_first_relay();
+  EXPECT_FALSE(decoy_is_heard());
+}
+
+TEST_F(LoneTap, AndThoseOfOneThatIsUnlistedAsTheTapGetsMoreClients) {
+  fleet.taps[0].clients = {Prefix::parse("192.0.2.0/24").value()};
+  reload();
+  ASSERT_TRUE(taps[1]->ready());
+  silent = {kFirstRelay};
+  fleet.taps[0].clients = {};
+  reload();
+  unlist_first_relay();
+  EXPECT_FALSE(taps[1]->ready());
+  run(kLongLinger);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
 TEST_F(LoneTap, ARelayThatHasToldItsFlowsMayBeUnlisted) {
   silent = {kFirstRelay + 1};
   wipe(1);
