@@ -1,6 +1,7 @@
 #include "io/client/program_socket.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -46,6 +47,25 @@ TEST_F(ProgramSocketTest, SeesAFinThatWaitsBehindItsProgramsBytes) {
   ours.refresh();
   EXPECT_FALSE(ours.has_finished());
   EXPECT_TRUE(ours.insight().finished);
+}
+
+TEST_F(ProgramSocketTest, SeesAProgramThatIsBoundToTheLoopbackDevice) {
+  ASSERT_EQ(setsockopt(program.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2), 0);
+  program.shutdown(tcp::socket::shutdown_send);
+  EXPECT_TRUE(ProgramSocket(accepted.native_handle()).insight().finished);
+}
+
+TEST_F(ProgramSocketTest, SeesItsProgramWithNoDescriptorToSpare) {
+  program.shutdown(tcp::socket::shutdown_send);
+  const ProgramSocket ours(accepted.native_handle());
+  ASSERT_TRUE(ours.insight().finished);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const bool finished = ours.insight().finished;
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(finished);
 }
 
 }  // namespace

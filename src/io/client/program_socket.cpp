@@ -6,7 +6,6 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <asio/ip/tcp.hpp>
 #include <cstring>
@@ -19,6 +18,11 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
+// The same in every network namespace. A lookup by it finds unbound sockets too.
+constexpr uint32_t kLoopbackIndex = 1;
+
+// Opened at the start, since programs' connections may take every descriptor.
+const int kKernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
 
 template <typename Body>
 struct NetlinkMessage {
@@ -51,19 +55,15 @@ std::optional<inet_diag_msg> other_end_of(int fd) {
        .nlmsg_flags = NLM_F_REQUEST},
       {.sdiag_family = static_cast<uint8_t>(theirs.protocol().family()),
        .sdiag_protocol = IPPROTO_TCP,
-       .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+       .id = {.idiag_if = kLoopbackIndex,
+              .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   inet_diag_sockid& id = question.body.id;
   put(theirs, id.idiag_src, id.idiag_sport);
   put(endpoint_of(fd, getsockname), id.idiag_dst, id.idiag_dport);
 
-  const int kernel = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
-  if (kernel < 0) {
-    return std::nullopt;
-  }
   NetlinkMessage<inet_diag_msg> answer{};
-  send(kernel, &question, sizeof question, MSG_DONTWAIT);
-  recv(kernel, &answer, sizeof answer, MSG_DONTWAIT);
-  close(kernel);
+  send(kKernel, &question, sizeof question, MSG_DONTWAIT);
+  recv(kKernel, &answer, sizeof answer, MSG_DONTWAIT);
   // For want of the connection, the kernel describes a listener on its port.
   const bool found =
       answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_state != TCP_LISTEN;
