@@ -1,5 +1,6 @@
 // A tap that is catching up passes the connections that it has seen begin.
 
+#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 
 namespace refract::tap::test {
@@ -44,6 +45,12 @@ TEST_P(CatchingUp, ANewConnectionMayUploadAnyAmount) {
     ASSERT_TRUE(passes_ack_of(uploaded - kStep)) << "overtaken, at " << uploaded;
     ASSERT_FALSE(passes_ack_of(uploaded + 100'000'000)) << "another connection, at " << uploaded;
   }
+}
+
+TEST_P(CatchingUp, ANewConnectionHearsItsServersReset) {
+  from_decoy(flow.syn_ack());
+  KNOWN_BUG(180,
+            { EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kRst, 0, 0))); });
 }
 
 }  // namespace

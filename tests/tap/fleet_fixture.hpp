@@ -70,7 +70,9 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
         }
       }
       for (auto& [id, tap] : taps) {
-        tap->handle_timer(now);
+        if (id != daemonless) {
+          tap->handle_timer(now);
+        }
       }
       deliver();
     }
@@ -136,6 +138,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
 
   uint16_t mute = 0;
   uint16_t deaf = 0;
+  uint16_t daemonless = 0;
   // A test may lose or keep any datagram.
   std::function<bool(uint16_t from, const Endpoint& to, const Bytes&)> arrives = [](auto&&...) {
     return true;

@@ -133,6 +133,16 @@ TEST_F(Readiness, AnAbsentTapOfTheSameClientsStopsNoNodeThatRestarts) {
   KNOWN_BUG(159, { EXPECT_EQ(watch(1), Status::kOk); });
 }
 
+TEST_F(Readiness, ANewTapsStartStopsNoTapWhoseDaemonIsAway) {
+  add_absent_tap({});
+  ASSERT_EQ(watch(2), Status::kOk);
+  daemonless = 2;
+  wipe(3);
+  run(2 * kRollCall);
+  ASSERT_EQ(watch(1), Status::kOk);
+  KNOWN_BUG(179, { EXPECT_EQ(watch(2), Status::kOk); });
+}
+
 TEST_F(Readiness, ATapThatJoinsTwoGroupsIsInTheRosterOfBoth) {
   fleet.taps[0].clients = others_;
   fleet.taps[1].clients = {Prefix::parse("192.0.2.0/24").value()};
