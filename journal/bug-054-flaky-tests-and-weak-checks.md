@@ -65,4 +65,8 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 - The check has 12 clients where it had 17, and no user with few decoys in every part.
 - Slow readers and the ways for a stream to end are in `test_stream_ends.py`, but not in the check under faults.
 
+**One more, which failed a run of `.ci/run`.** `test_a_later_survey_changes_only_what_has_changed` reloaded nginx and surveyed at once. The old workers close their idle connections a
+tenth of a second later, and a site whose check met that was unlisted: 8 of 24 checks failed so when aimed at a reload. The test now waits for the old workers to go.
+A real site that reloads during its check is likewise unlisted until the next survey.
+
 **Tests.** `tests/lab/test_excuses.py`. Its `test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silence` is a strict expected failure, for the first of these.

@@ -49,20 +49,20 @@ class Operator:
         """Adds to the server's settings for a while, and logs each request's method and path."""
         config = self.lab.dir / "sites/docs/nginx.conf"
         stock = config.read_text()
-
-        def load(text):
-            old = set(self.workers())
-            config.write_text(text)
-            os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
-            wait_until(lambda: not old & set(self.workers()), "the server's reload")
-
         log.write_text("")
-        load(re.sub(r"(root /\S+;)", lambda root: f"{root[1]} {settings}", stock).replace(
+        self.load(re.sub(r"(root /\S+;)", lambda root: f"{root[1]} {settings}", stock).replace(
             "access_log off;", f"log_format ours '$request_method $uri'; access_log {log} ours;"))
         try:
             yield
         finally:
-            load(stock)
+            self.load(stock)
+
+    def load(self, config):
+        """Waits for the old workers to go, since they close the connections that they have."""
+        old = set(self.workers())
+        (self.lab.dir / "sites/docs/nginx.conf").write_text(config)
+        os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
+        wait_until(lambda: not old & set(self.workers()), "the server's reload")
 
     def workers(self):
         server = self.lab.pid("docs", "server")
@@ -78,8 +78,7 @@ class Operator:
     def serve(self, name, root):
         config = self.lab.dir / "sites/docs/nginx.conf"
         choice = rf"set $own \1; if ($host = {name}) {{ set $own {root}; }} root $own;"
-        config.write_text(re.sub(r"root (/\S+);", choice, config.read_text()))
-        os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
+        self.load(re.sub(r"root (/\S+);", choice, config.read_text()))
 
 
 @pytest.fixture(scope="module")
