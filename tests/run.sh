@@ -30,7 +30,11 @@ units() {
 }
 
 # The real programs, most of them in labs. A lab wants about eight cores to itself.
-programs() { $python -m pytest -q -n $(((cores + 7) / 8)) --dist loadfile --durations 5; }
+# Each search of the model wants one, and a few gigabytes.
+programs() {
+  $python -m pytest -q -n $(((cores + 3) / 4)) tests/model
+  $python -m pytest -q -n $(((cores + 7) / 8)) --dist loadfile --durations 5 --ignore tests/model
+}
 
 (($#)) || set -- style tidy units programs
 for stage; do
