@@ -142,8 +142,8 @@ def _learn_short_visits(lab: Lab, decoy: Host) -> Path:
                   "--next"]
     in_parallel(lambda _: lab.output(lab.plan.abroad, visit[:-1]), range(40), 4)
     recorder.stop()
-    run([BIN / "refractctl", "profile", "learn", "--capture", capture, "--keylog", keys,
-         "--host", name, "--out", profile])
+    run(["unshare", "--net", BIN / "refractctl", "profile", "learn", "--capture", capture,
+         "--keylog", keys, "--host", name, "--out", profile])
     return profile
 
 

@@ -1,5 +1,6 @@
 """The built-in Chromium persona against the real browser, and `refractctl decoy check`."""
 
+import ctypes
 import hashlib
 import json
 import os
@@ -12,12 +13,25 @@ from typing import Iterator
 
 import pytest
 
-from lab.runtime import BIN, ROOT
+from lab.runtime import BIN, CLONE_NEWNET, ROOT, run
 
 PERSONAS = ROOT / "src/tls/personas"
 CAPTURED_FROM = "Chromium 156."
 SERVER_NAME, SIGNATURES, ALPN, ECH = 0, 13, 16, 0xFE0D
 ECH_FRAME = 42
+
+
+@pytest.fixture(autouse=True)
+def sealed() -> Iterator[None]:
+    """This thread, and all that it starts, has a network of its own."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as home:
+        assert libc.unshare(CLONE_NEWNET) == 0
+        try:
+            run("ip link set lo up".split())
+            yield
+        finally:
+            assert libc.setns(home.fileno(), CLONE_NEWNET) == 0
 
 
 def numbers(data: bytes) -> list[int]:

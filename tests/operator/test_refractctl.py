@@ -64,8 +64,9 @@ def files(folder):
 @pytest.mark.parametrize("program",
                          ["refractctl", "refract-tap", "refract-relay", "refract-client"])
 def test_help_and_version(program):
-    assert f"Usage: {program}" in subprocess.check_output([BIN / program, "--help"], text=True)
-    assert subprocess.check_output([BIN / program, "--version"], text=True).startswith(program)
+    command = ["unshare", "--net", BIN / program]
+    assert f"Usage: {program}" in subprocess.check_output([*command, "--help"], text=True)
+    assert subprocess.check_output([*command, "--version"], text=True).startswith(program)
 
 
 @pytest.mark.parametrize("words, cause", [
