@@ -17,6 +17,10 @@ backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Ra
           .id = {settings.self().id, index}};
 }
 
+bool answers_in_time(const Port::Tap& tap, Instant now) {
+  return tap.is_live(now) && tap.pings.latency() <= backplane::kSilence;
+}
+
 }  // namespace
 
 Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, backplane::Sink& sink,
@@ -167,16 +171,38 @@ void Shard::excuse_taps(Duration deaf_for, Instant now) {
   }
 }
 
-void Shard::note_refused_taps() {
+void Shard::note_refused_taps(Instant now) {
   for (auto& [id, tap] : context_.port.taps()) {
     tap.is_refused = false;
   }
   const auto& listed = context_.settings->fleet().taps;
   for (const config::Tap& silent : listed) {
-    if (context_.stats.silent_taps.contains(silent.id)) {
+    const Port::Tap& tap = *context_.port.find(silent.id);
+    if (!tap.is_newcomer && !answers_in_time(tap, now)) {
       for (const config::Tap& each : listed) {
         context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
       }
+    }
+  }
+}
+
+void Shard::count_taps(Instant now) {
+  // The operator is not told of a few late pongs.
+  constexpr Duration kWorthTelling = 1s;
+  Stats& stats = context_.stats;
+  stats.taps_up = 0;
+  stats.is_cut_off = true;
+  stats.silent_taps.clear();
+  for (const auto& [id, tap] : context_.port.taps()) {
+    stats.taps_up += tap.is_live(now) ? 1 : 0;
+    Instant& trusted_until = trusted_until_.try_emplace(id, now).first->second;
+    if (answers_in_time(tap, now)) {
+      trusted_until = now + kWorthTelling;
+    }
+    if (now < trusted_until) {
+      stats.is_cut_off = false;
+    } else if (!tap.is_newcomer) {
+      stats.silent_taps.insert(id);
     }
   }
 }
@@ -193,16 +219,9 @@ void Shard::ping(Instant now) {
   }
   context_.admission.review(settings, now);
   stats.load = context_.admission.load(settings);
-  stats.taps_up = 0;
-  stats.silent_taps.clear();
-  for (const auto& [id, tap] : context_.port.taps()) {
-    stats.taps_up += tap.is_live(now) ? 1 : 0;
-    if (!tap.is_newcomer && (!tap.is_live(now) || tap.pings.latency() > backplane::kSilence)) {
-      stats.silent_taps.insert(id);
-    }
-  }
+  count_taps(now);
   const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
-  note_refused_taps();
+  note_refused_taps(now);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;
   catch_up_at_ = now;

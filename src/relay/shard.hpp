@@ -43,7 +43,8 @@ class Shard {
   void list_taps();
   void notice_stall(Instant now);
   void excuse_taps(Duration deaf_for, Instant now);
-  void note_refused_taps();
+  void note_refused_taps(Instant now);
+  void count_taps(Instant now);
   void ping(Instant now);
   void catch_up(Instant now);
 
@@ -51,6 +52,8 @@ class Shard {
   FlowTable flows_{context_};
   Collector collector_{context_.port, context_.timers};
   std::map<uint16_t, CatchUp> catch_ups_;
+  // By tap: until then it is not reported as silent.
+  std::map<uint16_t, Instant> trusted_until_;
   Instant ping_at_;
   Backlog backlog_;
   Instant catch_up_at_ = kNever;

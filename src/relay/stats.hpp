@@ -129,8 +129,10 @@ struct Stats {
   // Of several shards, the least and the greatest.
   size_t taps_up = 0;
   double load = 0;
-  // By id: the taps that any shard does not hear, or hears too late for its claims.
+  // By id: the taps that some shard has for a while not heard, or heard too late for its claims.
   std::set<uint16_t> silent_taps;
+  // Some shard hears no tap in time, or none yet.
+  bool is_cut_off = true;
 
   // What all of the above may take without asking again, in bytes.
   [[nodiscard]] size_t reserved() const;

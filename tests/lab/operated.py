@@ -23,7 +23,10 @@ class Station:
         return {node["name"]: node for node in json.loads(self.ctl("status", "--json"))["nodes"]}
 
     def states(self):
-        return {node["state"] for node in self.nodes().values()}
+        nodes = self.nodes()
+        # Shown if the test fails.
+        print({name: (node["state"], node["detail"]) for name, node in nodes.items()})
+        return {node["state"] for node in nodes.values()}
 
     def won(self):
         return sum(node["handoffs"].get("won", 0) for node in self.nodes().values())

@@ -152,7 +152,7 @@ TEST_F(HandoffTest, RuleDAWipedTapWithNoRoomForAnOpenClaimsWatchIsAskedAgain) {
 
 TEST_F(HandoffTest, ATapWhoseAnswersComeTooLateIsNamed) {
   rig.pong_delays[3] = 250ms;
-  rig.wait(1s);
+  rig.wait(1200ms);
   EXPECT_EQ(rig.stats().taps_up, 3);
   EXPECT_EQ(rig.stats().silent_taps, std::set<uint16_t>{3});
 }

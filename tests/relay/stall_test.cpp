@@ -48,5 +48,15 @@ TEST_F(StallTest, ADeadTapIsMissedBetweenStalls) {
   EXPECT_EQ(rig.stats().taps_up, 2);
 }
 
+TEST_F(StallTest, TheOperatorIsToldOfSilenceThatLastsAndNotOfLatePongs) {
+  rig.silent = {1, 2, 3};
+  rig.wait(500ms);
+  EXPECT_FALSE(rig.stats().is_cut_off);
+  EXPECT_TRUE(rig.stats().silent_taps.empty());
+  rig.wait(1s);
+  EXPECT_TRUE(rig.stats().is_cut_off);
+  EXPECT_EQ(rig.stats().silent_taps.size(), 3);
+}
+
 }  // namespace
 }  // namespace refract::relay

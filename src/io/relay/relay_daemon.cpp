@@ -93,7 +93,7 @@ void check_priority() {
 }
 
 relay::Stats total(const Shards& shards) {
-  relay::Stats sum{.taps_up = SIZE_MAX};
+  relay::Stats sum{.taps_up = SIZE_MAX, .is_cut_off = false};
   for (const auto& shard : shards) {
     sum += shard->stats();
   }
@@ -134,7 +134,7 @@ void report(const relay::Stats& stats, Metrics& metrics) {
 
 void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics& metrics) {
   for (const config::Tap& tap : fleet.taps) {
-    metrics.gauge("refract_relay_tap_silent", "1 while a shard does not hear the tap in time",
+    metrics.gauge("refract_relay_tap_silent", "1 once a shard has not heard it in time for 1 s",
                   stats.silent_taps.count(tap.id), {{"tap", tap.name}});
   }
 }
@@ -197,7 +197,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
-        return total(shards).taps_up == 0 ? "no tap answers" : daemon.trouble();
+        return total(shards).is_cut_off ? "no tap answers in time" : daemon.trouble();
       });
   spdlog::info("{} runs {} shard(s) from port {} of {}", name, shards.size(), settings->self().port,
                settings->self().address.to_string());
