@@ -2,7 +2,11 @@ cmake_minimum_required(VERSION 3.25)
 project(refraction_relay VERSION 0.3.0 LANGUAGES CXX)
 
 option(REFRACT_STATION "Build the tap, the relay and refractctl as well as the client" ON)
+# Adds all that checks the product. Off, so that a client builds without their libraries; the time
+# saved is not measured. Both presets turn it on. It has no journal entry.
 option(REFRACT_TESTS "Build the tests, the lab, the simulator and the benchmarks" OFF)
+# Finds memory errors; how many is not counted. Off, since such a relay carries under a third as
+# much. `./run test` turns it on. See journal/load-rig.md.
 option(REFRACT_SANITIZE "Build with ASan and UBSan, and build the fuzz targets" OFF)
 
 include(GNUInstallDirs)

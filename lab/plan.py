@@ -29,17 +29,26 @@ class Options:
     seed: int = 1
     decoys: tuple[str, ...] = STANDARD_DECOYS
     catalogue: int = 0  # sites in all: the decoys, and more of the same kinds in turn
+    # Shows users whose decoys take no uploads: pages took 1.91 times the direct time, against 1.65.
+    # Off, since real sites are mixed. Turn it on to work on uploads. See journal/scheduler.md.
     get_only: bool = False
     shards: int = 1
     groups: int = 1  # route groups, among which the taps and the clients are dealt out
     visits: int = 0  # per decoy, to learn profiles from; 0 chooses by the lab's size
     # The profiles are recorded while other programs take every core.
+    # That shows whether the learner takes stalls out: it took a drawn visit from 3.1 s to 0.26 s.
+    # Off, since it starves all else on the machine. Turn it on after a change to the learner. See
+    # journal/busy-recordings.md.
     busy_profiles: bool = os.environ.get("LAB_BUSY_PROFILES") == "1"
     persona: str = "libcurl"
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file
+    # Such a relay has under a third of the capacity, so one machine can overload it. Off, since it
+    # is not what ships. Turn it on to study overload. See journal/load-rig.md.
     slow_relays: bool = False  # from the sanitizer build, which stands for a slower machine
     tap_flows: int = 50_000
+    # Steadies timing; that gain was not measured alone. Off, since the lab then wants the machine
+    # to itself. Turn it on for the classifier and for timings. See journal/tells.md.
     apart: bool = False  # links, relays and the other hosts each get cores of their own
     jitter: bool = True
     product: bool = True  # without it there are no taps, relays or proxies: only visitors

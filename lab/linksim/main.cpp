@@ -125,10 +125,15 @@ int main(int argc, char** argv) {
   CLI::App app("The lab's link simulator");
   std::string control;
   unsigned threads = 1;
+  // Spreads one relay's datagrams over the threads. With real-time threads, it cut a claim's p99
+  // from 10 to 2.5 ms; it was not measured alone. Off, since only the backplane has such busy
+  // hosts, and the lab turns it on there. See journal/lab-links.md.
   bool by_pair = false;
   app.add_option("--control", control, "Path of the control socket")->required();
   app.add_option("--threads", threads, "Forwarding threads")->check(CLI::Range(1, 64));
   app.add_flag("--by-pair", by_pair, "Share frames among threads by source and destination");
+  // Saves a wake for each frame; that gain was not measured alone. Off, since frames are then up to
+  // a tick late. Set it in a rig that loads a relay fully. See journal/load-rig.md.
   unsigned tick_us = 0;
   app.add_option("--tick-us", tick_us,
                  "Work in batches this far apart: far cheaper, but less exact");

@@ -20,6 +20,8 @@ struct Scheduler {
     // Starts the visit that saves the most waiting for its bytes, if it saves enough.
     kForecast,
     // Keeps the room of the coming second above a level.
+    // It gains nothing: in the model a page took 3.3 s at 3.04 wire bytes for each useful one,
+    // against 2.8 s at 2.53. Choose it only to measure that again. See journal/scheduler.md.
     kLevel,
   };
 
@@ -28,6 +30,9 @@ struct Scheduler {
   float thrift = 0.7F;
   // A tunnel's flows start at least this far apart, so that one handshake's work never delays
   // another's.
+  // More hides bursts: at 400 ms the classifier scored 62.5% against 64.9%, barely beyond chance.
+  // It is not the default, since pages then took 29% longer. Raise it where the censor is known to
+  // look at bursts. See journal/signal-by-source.md.
   Duration spacing = 3ms;
 
   // `supply` is the room in the flows that are under way.

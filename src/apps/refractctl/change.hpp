@@ -35,6 +35,9 @@ struct Change {
   // Without this, no station key leaves the fleet file.
   bool retires = false;
   // The operator's word that the nodes that take no orders have the newest key.
+  // It lets a station with such nodes change its key; there is no gain to measure. Off, since a
+  // wrong word locks users out. Give it once the key has been copied to each of them. See
+  // journal/bug-161-rotate-passes-a-keyless-tap.md.
   bool copied = false;
 
   // The latest order to stop or to start that the folder or a node knows of.
