@@ -1,5 +1,5 @@
 #!/bin/bash
-# The stages of `./run test`, all by default: ./run test [style] [tidy] [units] [programs]
+# The stages of `./run test`, all by default: ./run test [style] [tidy] [units] [model] [programs]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 python=/usr/bin/python3
@@ -29,17 +29,44 @@ units() {
   build/bin/io_relay_test --gtest_filter='Heap.*' --gtest_brief=1
 }
 
+# Each search wants a core, and a few gigabytes.
+model() { $python -m pytest -q -n $(((cores + 3) / 4)) tests/model; }
+
 # The real programs, most of them in labs. A lab wants about eight cores to itself.
-# Each search of the model wants one, and a few gigabytes.
 programs() {
-  $python -m pytest -q -n $(((cores + 3) / 4)) tests/model
+  finish_background
   $python -m pytest -q -n $(((cores + 7) / 8)) --dist loadfile --durations 5 --ignore tests/model
 }
 
-(($#)) || set -- style tidy units programs
+# tidy and model wait for no clock, so they take the cores that the unit tests leave idle.
+declare -A background
+start_background() {
+  (renice -n 19 $BASHPID >/dev/null; "$1") >"build/$1.out" 2>&1 &
+  background[$1]=$!
+}
+
+finish_background() {
+  local name failed=0
+  for name in "${!background[@]}"; do
+    wait "${background[$name]}" || failed=1
+    echo "== $name (ended by $SECONDS s)"
+    cat "build/$name.out"
+  done
+  background=()
+  return $failed
+}
+trap 'finish_background' EXIT
+
+(($#)) || set -- style tidy model units programs
 for stage; do
-  [[ $stage =~ ^(style|tidy|units|programs)$ ]] || { echo "no stage named $stage" >&2 && exit 2; }
-  echo "== $stage (at $SECONDS s)"
-  "$stage"
+  case $stage in
+    tidy | model) start_background "$stage" ;;
+    style | units | programs)
+      echo "== $stage (at $SECONDS s)"
+      "$stage"
+      ;;
+    *) echo "no stage named $stage" >&2 && exit 2 ;;
+  esac
 done
+finish_background
 echo "== passed in $SECONDS s"
