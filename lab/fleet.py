@@ -8,7 +8,7 @@ from typing import Mapping
 
 from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, server_name
 from lab.plan import Host, Plan
-from lab.runtime import BIN, Lab, run
+from lab.runtime import BIN, SEALED, Lab, run
 
 METRICS_PORT = 9400
 
@@ -23,8 +23,7 @@ def bundle_file(lab: Lab) -> Path:
 
 def refractctl(lab: Lab, *words: object) -> str:
     """In a network of its own, where it reaches no node."""
-    return run(["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
-                BIN / "refractctl", "--fleet", fleet_file(lab), *words])
+    return run([*SEALED, BIN / "refractctl", "--fleet", fleet_file(lab), *words])
 
 
 def client(lab: Lab) -> list[object]:

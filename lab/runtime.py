@@ -27,6 +27,8 @@ CORES = len(os.sched_getaffinity(0))
 LINK_CORES = round(CORES * 0.4) if CORES >= 8 else 0
 RELAY_CORES = max(round(CORES / 8), 2)
 CLONE_NEWNET = 0x40000000
+# Put before a command, it gives it a network of its own with only loopback.
+SEALED = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Argv = Sequence[object]
 Item = TypeVar("Item")

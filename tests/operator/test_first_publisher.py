@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from lab.runtime import BIN
+from lab.runtime import BIN, SEALED
 from stored_day import on_day
 
 BUNDLE = Path(__file__).with_name("released") / "0.1.0/station/bundle.txt"
@@ -14,8 +14,7 @@ def start(state, *flags):
     """With no terminal. The address is not the machine's, so the client gets no further."""
     (state.parent / "password").write_text("open sesame")
     done = subprocess.run(
-        ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
-         *on_day("2027-01-05 20:00:00"), BIN / "refract-client", BUNDLE, "--state", state,
+        [*SEALED, *on_day("2027-01-05 20:00:00"), BIN / "refract-client", BUNDLE, "--state", state,
          "--listen", "192.0.2.1:1080", "--password-file", state.parent / "password", *flags],
         stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30)
     assert done.returncode == 1

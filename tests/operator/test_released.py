@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lab.runtime import BIN, wait_until
+from lab.runtime import BIN, SEALED, wait_until
 from stored_day import on_day
 
 # Of each: its publisher, and how many relays and decoys it has.
@@ -20,8 +20,7 @@ STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
 
 def sealed(release, *command):
     """The fleet file names a lab's addresses, to which nothing may be sent from here."""
-    return ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
-            *on_day(STORED_AT[release]), *command]
+    return [*SEALED, *on_day(STORED_AT[release]), *command]
 
 
 @pytest.fixture(params=RELEASES)
