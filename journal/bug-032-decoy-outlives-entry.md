@@ -1,16 +1,25 @@
-# Bug 32: a decoy that speaks after its entry has expired is heard (open)
+# Bug 32: a decoy that speaks after its entry has expired is heard (narrowed)
 
-**Found by** reading, and its reverse by a long run of the lab ([abandoned-flows.md](abandoned-flows.md)).
+**Found by** reading, and its reverse by a long run of the lab ([abandoned-flows.md](abandoned-flows.md)). The simulator showed it once a tap's link could lose its carrier: on 9 of 94,542 flows.
 
-**How it shows.** A decoy missed every RST, stays quiet until over 270 s after the flow began and 130 s after its last packet, and then speaks. No tap has the entry any more.
+**How it showed.** A decoy missed every RST, and its tries were lost before the taps for the 10 s that a closed entry lasts. The next one reached the client. So did a decoy that was quiet until the flow was 270 s old.
 
-**Cause.** Linux's initial sequence numbers wrap at 275 s. A connection made on the same ports at that moment has both of the old one's numbers.
+**Cause.** Time was taken as proof that the socket had gone. Nothing confirms a RST.
 
-**Why it is open.** Entries that lived longer were tried, and reset ordinary connections at the wrap. At a tap that did not see the new SYN, the two connections' packets can be equal in every number that it knows, so either P1 or P3 gives.
-TCP timestamps could tell most of them apart, but a decoy need not send any, and its RSTs have none. That has not been built.
+**Fix.** An expired entry is still in the table, so the tap now asks it. If a decoy's packet is the old socket's, the entry lives again as a closed one, and the packet draws a RST.
 
-**Test.** `Path.ADecoyThatMissedItsResetIsNotHeardHoweverLateItSpeaks`, expected to fail.
+- Until 270 s the socket is known by both sequence numbers. At 275 s Linux's initial numbers wrap, and a new connection can have both. But the old socket has heard nothing since the handoff, and so still echoes a
+  TCP timestamp near that of the client's SYN, while the new one echoes one 275 s later. The Watch brings the SYN's timestamp to every tap, in bytes that were padding.
+- No watch takes the place of a flow that was taken over in the last 270 s. After that the oldest goes first: with the default table and 1,000 handoffs a second, after about 40 minutes. Linux gives up after 15.
 
-**A second way.** The simulator found it once a tap's link could lose its carrier. A closed entry lasts 10 s unless the decoy is seen to try again. If its RSTs miss, and all its tries in those 10 s are lost before the taps, a later one is heard.
-A flow that closes while any tap of its group is silent now keeps its entry for the full time. An outage beyond the taps cannot be seen, and to keep every entry for 130 s would take ten times the table.
-`Path.ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile` is expected to fail, and so is `test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link`.
+**Options that lost.** Longer leases had reset ordinary connections at the wrap, since a live entry also diverts the client's packets, by a far looser match. An expired one does nothing to those.
+To probe the decoy until it answers with a RST proves nothing behind a firewall that drops, and each answer could take a route with no tap.
+
+**Cost.** `max_flows` must count 270 s of handoffs, where it counted 10 s; the default holds 4,000 a second. A tap that is full refuses watches, and those flows stay plain. A new entry may read all 28 of its bucket.
+
+**What is left.** The flow is over 270 s old, and has no timestamps or has lost its place; or the tap has started empty since the entry expired, as only live entries are copied.
+Without timestamps the old socket's packet and a new connection's can be equal bit for bit at a tap that the new handshake did not cross, so P1 or P3 gives. To leave all such flows plain would still not help with the
+second: a socket may wait for any time, and a finite table must then refuse every flow for good or forget one.
+
+**Test.** `OldSocket.*`, `Path.ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile` and `test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link`.
+`OldSocket.OneWithoutTimestampsIsNotHeardEither` ends in an expected failure.

@@ -39,7 +39,7 @@ void Flow::follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret
   state_ = Following{std::make_unique<Handoff>(context_, tagged, tag_secret, up_tap),
                      now + backplane::kOfferTimeout};
   notices_.set_born(up_tap.to_local(tagged.syn.time));
-  notices_.watch(now);
+  notices_.watch(tagged.syn, now);
   schedule(now);
 }
 

@@ -12,7 +12,9 @@ constexpr unsigned kMaxDoublings = 10;
 
 }  // namespace
 
-void Notices::watch(Instant now) {
+void Notices::watch(const backplane::Passed& syn, Instant now) {
+  const auto segment = tcp::parse_segment(syn.view());
+  syn_timestamp_ = segment && segment->timestamps ? segment->timestamps->value : 0;
   watched_from_ = now;
   announce(Kind::kWatch, now);
 }
@@ -170,7 +172,9 @@ void Notices::send_notice(Tap& tap, Instant now) {
   Port& port = context_.port;
   if (notice_ == Kind::kWatch) {
     // With no gate named, or a second tap that saw the SYN-ACK would not say so (rule 2).
-    port.send(tap, backplane::Watch{.flow = flow_, .age = age(now)}, now);
+    port.send(tap,
+              backplane::Watch{.flow = flow_, .age = age(now), .syn_timestamp = syn_timestamp_},
+              now);
   } else if (notice_ == Kind::kOwn) {
     port.send(tap,
               backplane::Own{.flow = flow_,

@@ -16,7 +16,7 @@ class Notices {
   void set_born(Instant born) { born_ = born; }
   void set_gate(uint16_t gate) { gate_ = gate; }
 
-  void watch(Instant now);
+  void watch(const backplane::Passed& syn, Instant now);
   // After `in_time_until` the repeats can no longer win.
   void claim(const backplane::Claim& claim, Instant in_time_until, Instant now);
   // The gate has answered the claim, or it can no longer win.
@@ -80,6 +80,7 @@ class Notices {
   bool decoy_retries_ = false;
   uint8_t retries_ = 0;
   backplane::DecoyPath path_;
+  uint32_t syn_timestamp_ = 0;
   uint32_t won_at_ = 0;
   // From the first claim to the release, the gate must hear us at every tick.
   std::optional<Counted> at_gate_;

@@ -144,6 +144,7 @@ class Conversation {
     if (segment.has(tcp::kSyn)) {
       segment.mss = mss;
       segment.sack_permitted = true;
+      segment.timestamps = from == kClient ? syn_timestamps : std::nullopt;
     }
     next_[from] = segment.end();
     append(bytes_[from], payload);
@@ -184,6 +185,7 @@ class Conversation {
   uint16_t mss = 1460;
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
   uint16_t full_segment = 0;
+  std::optional<tcp::Timestamps> syn_timestamps;
 
  private:
   Rig& rig_;

@@ -66,6 +66,18 @@ TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
   EXPECT_GE(claimed, 12);
 }
 
+TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {
+  Rig rig;
+  Conversation talk(rig);
+  talk.syn_timestamps = {.value = 77};
+  talk.hello();
+  const auto watches = rig.take<backplane::Watch>();
+  ASSERT_EQ(watches.size(), 3);
+  for (const backplane::Watch& watch : watches) {
+    EXPECT_EQ(watch.syn_timestamp, 77);
+  }
+}
+
 TEST(FirstFlight, ASynProxysFlowStaysPlain) {
   const auto rewrite = [](backplane::Passed& syn_ack, const auto& change) {
     tcp::Segment segment = tcp::parse_segment(syn_ack.view()).value();

@@ -33,7 +33,6 @@ def test_no_flow_stalls_that_every_node_has_lost():
     assert "P2 a flow stalled that every node had lost" not in section(counts, "violation")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 32: in 2% of such runs")
 @pytest.mark.parametrize("seed", [63, 73, 88, 118, 240])
 def test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link(seed):
     counts = campaign("unplug-tap,reroute", "--seed", seed, busy=10, runs=1)

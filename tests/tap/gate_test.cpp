@@ -2,7 +2,6 @@
 
 #include "tap/path/gate.hpp"
 
-#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 
 namespace refract::tap::test {
@@ -553,7 +552,7 @@ TEST_P(Path, ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile) {
   expect_reset(flow, from_decoy(flow.down(1000, 100)));
   ask(relay, Release{flow.id, 1});
   age(2 * kLinger);
-  KNOWN_BUG(32, { EXPECT_FALSE(passes(Side::kDecoy, flow.down(1000, 100))); });
+  expect_reset(flow, from_decoy(flow.down(1000, 100)));
 }
 
 TEST_P(Path, EachTryOfAClientKeepsItsOwnedEntry) {

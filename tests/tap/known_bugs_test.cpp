@@ -19,14 +19,6 @@ TEST_P(Path, ANewConnectionOnAnOwnedFlowsPortsLosesNoSyn) {
   KNOWN_BUG(31, { EXPECT_TRUE(passes(Side::kClient, flow.syn())); });
 }
 
-TEST_P(Path, ADecoyThatMissedItsResetIsNotHeardHoweverLateItSpeaks) {
-  own_at_gate();
-  ask(relay, Release{.flow = flow.id, .epoch = 1, .remains = Release::Remains::kSocket});
-  age(10min);
-  const Bytes fin = flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 1000, 600);
-  KNOWN_BUG(32, { EXPECT_THAT(from_decoy(fin).to_client, IsEmpty()); });
-}
-
 TEST_P(Path, AnOrdinaryFlowLosesNothingAtATapThatIsCatchingUp) {
   shared().ready = false;
   KNOWN_BUG(33, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(5000, 100))); });

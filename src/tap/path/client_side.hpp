@@ -35,8 +35,13 @@ inline bool belongs(const Entry& entry, const Layout& layout) {
          (follows(entry.client, layout) || (may_guess && is_near));
 }
 
-inline void record_client(const Scratch& scratch, backplane::ClientProgress& client, Instant now) {
+// Whether a TCP header's options start as RFC 7323, appendix A, has them.
+inline bool has_timestamps(const uint8_t* tcp) {
   constexpr uint32_t kTimestampsFirst = 0x0101080a;
+  return tcp[12] >> 4 >= 8 && raw::load_be32(tcp + 20) == kTimestampsFirst;
+}
+
+inline void record_client(const Scratch& scratch, backplane::ClientProgress& client, Instant now) {
   const Layout& layout = scratch.layout;
   if (layout.has(Layout::kRst) && (client.known == 0 || layout.seq == client.seq_end)) {
     // Or a successor would wait for a client that has gone.
@@ -61,8 +66,7 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
     client.fin = layout.has(Layout::kFin);
   }
   const uint8_t* tcp = frame::at(scratch.head, layout.transport);
-  const bool stamped = tcp[12] >> 4 >= 8 && raw::load_be32(tcp + 20) == kTimestampsFirst;
-  client.timestamp = stamped ? raw::load_be32(tcp + 24) : 0;
+  client.timestamp = has_timestamps(tcp) ? raw::load_be32(tcp + 24) : 0;
   // Or a successor would answer it sooner than the decoy could have.
   client.advanced = client.ack != layout.ack ? now : client.advanced;
   client.ack = layout.ack;

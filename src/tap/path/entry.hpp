@@ -56,7 +56,7 @@ inline constexpr int kPauseUnitBits = 28;
 // there, so a paused daemon can hold nothing up.
 struct alignas(64) Entry {
   FlowId flow;
-  // An expired entry is as good as none, and its place is free.
+  // An expired entry does nothing, until its decoy's old socket speaks (old_socket.hpp).
   Instant expires;
   uint64_t state_word = 0;
   uint16_t gate = 0;  // a node, or 0 while unknown
@@ -79,6 +79,7 @@ struct alignas(64) Entry {
   uint16_t longest_pause = 0;
   // The serial of the owners' last packet in the archive, or 0.
   uint32_t archived = 0;
+  uint32_t syn_timestamp = 0;  // the client's, or 0
   // Since when the tap has waited for the owner to show that it still serves the flow, or zero.
   Instant doubt;
   Instant born;
@@ -109,6 +110,8 @@ struct alignas(64) Entry {
   [[nodiscard]] bool is_live(Instant now) const { return now < expires; }
   // A grant that has done nothing yet but drop packets, and so may still vanish with its gate.
   [[nodiscard]] bool is_tentative() const { return state().phase == Phase::kOwned && !used; }
+  // Nothing confirms a RST, so the decoy of any flow that was taken over may still have its socket.
+  [[nodiscard]] bool was_taken() const { return state().silences() && !is_tentative(); }
 };
 
 // A SYN or a SYN-ACK of a listed decoy's connection.
@@ -140,7 +143,7 @@ struct alignas(64) Bucket {
   static constexpr uint64_t kHasSpilled = uint64_t{1} << 63;
 
   std::array<uint16_t, kWays> marks{};  // 0 for a way that was never used
-  // Counts up to pick the next way to use. For flows, its lowest bit is a lock on making entries.
+  // Counts up to pick a handshake's way. For flows, its lowest bit is a lock on making entries.
   uint64_t turn = 0;
 
   [[nodiscard]] bool has_spilled() const { return (raw::peek(turn) & kHasSpilled) != 0; }

@@ -6,6 +6,7 @@
 #include "tap/path/compose.hpp"
 #include "tap/path/decoy_side.hpp"
 #include "tap/path/holes.hpp"
+#include "tap/path/old_socket.hpp"
 #include "tap/path/sampling.hpp"
 #include "tap/path/unlocated.hpp"
 
@@ -54,20 +55,6 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
     entry.acknowledged = layout.ack;
     record_headers(scratch, now, entry.last);
   }
-}
-
-// Whether the decoy's packet could be of the entry's connection, and not of a later one on the same
-// ports. Initial sequence numbers move on by about 15,000 a millisecond (RFC 6528).
-inline bool could_be_of(const Entry& entry, const Layout& layout) {
-  constexpr uint32_t kMostAhead = 1 << 20, kMostBehind = 64 << 20;
-  if (!layout.has(Layout::kAck)) {
-    return !entry.superseded;
-  }
-  // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
-  const bool is_far =
-      entry.next_seq != 0 && entry.next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
-  return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff &&
-         !is_past_end(entry, layout.ack) && !(entry.superseded && is_far);
 }
 
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
@@ -157,6 +144,9 @@ inline Verdict forward_located(Host& host, Side side) {
   }
   if (Entry* entry = find_entry(host, layout.flow, hash)) {
     const Instant now = host.now();
+    if (side == Side::kDecoy && !entry->is_live(now)) {
+      revive_for_old_socket(host.scratch, *entry, now);
+    }
     if (entry->is_live(now) &&
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
       const Verdict verdict =

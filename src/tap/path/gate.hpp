@@ -64,6 +64,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
   entry.path = notice.path;
+  entry.syn_timestamp = notice.syn_timestamp;
   entry.last.time = Instant{};
   entry.last.size = 0;
   entry.will.size = 0;

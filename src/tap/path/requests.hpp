@@ -12,6 +12,7 @@ inline const Handshake* read_watch(Exchange& exchange, Notice& notice, Hash hash
   exchange.scratch.counters.add(Count::kWatches);
   notice.gate = exchange.request<backplane::Watch>().gate;
   notice.age = exchange.request<backplane::Watch>().age;
+  notice.syn_timestamp = exchange.request<backplane::Watch>().syn_timestamp;
   const uint16_t self = exchange.host.shared.self.id.node;
   const Handshake* syn_ack = find_handshake(exchange.host, notice.flow, hash, Side::kDecoy);
   // A watch that began again would count from zero, and an old claim might match that count.

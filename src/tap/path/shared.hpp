@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 23;
+inline constexpr uint32_t kLayoutVersion = 24;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -304,6 +304,7 @@ struct Notice {
   backplane::DecoyPath path;
   uint32_t next_seq = 0;
   uint32_t client_end = 0;
+  uint32_t syn_timestamp = 0;
   uint16_t gate = 0;
   uint16_t orphaned = 0;
   bool is_copy = false;
@@ -375,6 +376,7 @@ struct Scratch {
   HelloCopy hello;
   Notice notice;
   Emits emits;
+  int64_t oldest_way = 0;
 };
 
 enum class Interface : uint8_t { kClient, kDecoy, kBackplane };

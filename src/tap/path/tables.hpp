@@ -125,18 +125,35 @@ class BucketLock {
   Bucket* bucket_ = nullptr;
 };
 
-// An expired entry of a locked bucket that now bears the hash's mark, or null if all are live.
-inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, Instant now) {
+// An expired entry of a locked bucket that now bears the hash's mark, or null if none may go. Those
+// that may yet have to silence a decoy go last and oldest first, and only if born before `limit`.
+inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, Instant limit,
+                            Instant now) {
+  // A birth, with the way in its low bits. It lies in scratch, which the verifier does not track.
+  constexpr int64_t kWayBits = 31;
+  int64_t& oldest = host.scratch.oldest_way;
+  oldest = limit.time_since_epoch().count() | kWayBits;
 #pragma GCC unroll 1
-  for (uint32_t i = 0; i < Bucket::kWays; ++i) {
-    const uint64_t way = (raw::peek(bucket.turn) / 2 + i) % Bucket::kWays;
-    Entry* entry = host.flow(index * Bucket::kWays + way);
-    if (entry != nullptr && !entry->is_live(now)) {
-      raw::poke(mark_at(bucket, way), hash.mark());
-      return entry;
+  for (uint32_t way = 0; way < Bucket::kWays; ++way) {
+    const Entry* entry = host.flow(index * Bucket::kWays + way);
+    if (entry == nullptr || entry->is_live(now)) {
+      continue;
+    }
+    if (!entry->was_taken()) {
+      raw::poke(oldest, way);
+      break;
+    }
+    const int64_t birth = (entry->born.time_since_epoch().count() & ~kWayBits) | way;
+    if (birth < raw::peek(oldest)) {
+      raw::poke(oldest, birth);
     }
   }
-  return nullptr;
+  const uint64_t way = raw::peek(oldest) & kWayBits;
+  if (way >= Bucket::kWays) {
+    return nullptr;
+  }
+  raw::poke(mark_at(bucket, way), hash.mark());
+  return host.flow(index * Bucket::kWays + way);
 }
 
 // Holds every bucket in which a flow's entry may lie.
@@ -150,13 +167,15 @@ class FlowLock {
 
   [[nodiscard]] bool held() const { return held_; }
 
+  // A flow that can stay plain takes no place from one whose decoy may still be trying.
   Entry* take_free_entry(bool may_spill, Instant now) {
-    Entry* entry = take_free_way(host_, *home_.bucket(), home(), hash_, now);
+    const Instant limit = may_spill ? now : now - backplane::kLongLinger;
+    Entry* entry = take_free_way(host_, *home_.bucket(), home(), hash_, limit, now);
     if (entry != nullptr || !may_spill || !spare_.take(host_, spare())) {
       return entry;
     }
     raw::poke(home_.bucket()->turn, home_.bucket()->turn | Bucket::kHasSpilled);
-    return take_free_way(host_, *spare_.bucket(), spare(), hash_, now);
+    return take_free_way(host_, *spare_.bucket(), spare(), hash_, limit, now);
   }
 
  private:

@@ -215,8 +215,10 @@ struct Watch {
   uint16_t gate = 0;  // 0 until it is known
   uint16_t unused = 0;
   Age age;
+  // The TCP timestamp of the client's SYN, or 0. It tells the decoy's old socket from a later one.
+  uint32_t syn_timestamp = 0;
   // Some drivers leave XDP only 88 bytes by which the reply can be longer.
-  ByteArray<24> room{};
+  ByteArray<20> room{};
 };
 
 // What the path from a decoy to a gate does to the segments of its flows.
