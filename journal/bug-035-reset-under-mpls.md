@@ -1,12 +1,16 @@
-# Bug 35: the decoy's RST is lost where MPLS labels differ by direction (open)
+# Bug 35: the decoy's RST was lost where MPLS labels differ by direction (narrowed)
 
 **Found by** reading.
 
-**How it shows.** Not seen on a real network; the lab has no MPLS. The decoy would keep its socket and retransmit until it gave up. The taps silence all of that, but a route that leaves them (bug 10) then shows data and not only a RST.
+**How it showed.** Not on a real network; the lab has no MPLS. The decoy would keep its socket and retransmit until it gave up. The taps silence all of that, but a route that leaves them (bug 10) then shows data and not only a RST.
 
-**Cause.** A tap turns the decoy's own frame into the RST, and so sends it back under labels that lead to the client.
+**Cause.** A tap turned the decoy's own frame into the RST, and so sent it back under labels that lead to the client.
 
-**Why it is open.** A fix is possible, and was not built. The right labels are those of the client's SYN, which only the up tap has, and only for some seconds. On split routes the gate has never seen a frame toward that decoy.
-The RST would have to travel to the up tap as a new message, and that tap keep a second link header in an entry that has no room left.
+**Fix.** Labels belong to the destination and not to the flow, so any client's SYN to the decoy shows the right ones. A tap keeps the link header of the latest, by decoy, pair of routers and VLAN, and puts it on the RST.
+That needs no room in the entry and no message, which an earlier plan had taken for granted. Each label's TTL is set to 64, or one SYN with a low TTL would spoil the RSTs.
 
-**Test.** `Path.AResetHasTheLabelThatLeadsToTheDecoy`, expected to fail.
+**Cost.** 640 KB at each tap, and three hashes for each SYN to a listed decoy. The table is written only when a header changes.
+
+**What is left.** A link that carries the decoy's packets, and never a SYN to it, gives its tap no label. That router may have no way to the decoy at all. The RST would have to go to the up tap in a new message, which is not built.
+
+**Test.** `DecoyLinks.*`. `NoResetHasTheClientsLabelThoughNoSynHasCrossedTheLink` is expected to fail.

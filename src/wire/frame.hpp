@@ -63,6 +63,7 @@ inline constexpr uint32_t kIpv6Size = 40;
 inline constexpr uint32_t kTcpSize = 20;
 inline constexpr uint16_t kIpv4Type = 0x0800;
 inline constexpr uint16_t kIpv6Type = 0x86dd;
+inline constexpr uint16_t kMplsType = 0x8847;
 inline constexpr uint8_t kIcmp = 1;
 inline constexpr uint8_t kTcp = 6;
 inline constexpr uint8_t kUdp = 17;
@@ -70,6 +71,8 @@ inline constexpr uint8_t kFragment = 44;
 inline constexpr uint8_t kIcmpv6 = 58;
 inline constexpr uint8_t kNoProtocol = 59;
 inline constexpr uint32_t kIcmpSize = 8;
+
+inline bool is_vlan(uint16_t type) { return type == 0x8100 || type == 0x88a8 || type == 0x9100; }
 
 // IPv6's hop-by-hop options, routing header and destination options, which share one layout.
 inline bool is_extension(uint8_t type) { return type == 0 || type == 43 || type == 60; }
@@ -89,7 +92,6 @@ inline const uint8_t* at(const Head& head, uint32_t offset) {
 
 // The offset of the IP header behind up to four VLAN tags and MPLS labels in all, or 0.
 inline uint32_t find_ip(const Head& head) {
-  constexpr uint16_t kMpls = 0x8847;
   uint16_t type = raw::load_be16(&head.bytes[12]);
 #pragma GCC unroll 5
   for (uint32_t offset = kEthernetSize; offset <= kEthernetSize + 16; offset += 4) {
@@ -97,9 +99,9 @@ inline uint32_t find_ip(const Head& head) {
     if (type == kIpv4Type || type == kIpv6Type) {
       return next[0] >> 4 == (type == kIpv4Type ? 4 : 6) ? offset : 0;
     }
-    if (type == 0x8100 || type == 0x88a8 || type == 0x9100) {
+    if (is_vlan(type)) {
       type = raw::load_be16(next + 2);
-    } else if (type != kMpls) {
+    } else if (type != kMplsType) {
       return 0;
     } else if ((next[2] & 1) != 0) {
       // MPLS does not name what its last label carries.

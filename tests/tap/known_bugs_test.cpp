@@ -29,16 +29,6 @@ TEST_P(Path, ASecondTapInSeriesPassesTheOwnersPackets) {
   KNOWN_BUG(88, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(1000, 100))); });
 }
 
-TEST_P(Path, AResetHasTheLabelThatLeadsToTheDecoy) {
-  const Connection upward{flow.id, hex("8847 00007140")};
-  send(Interface::kClient, upward.frame(Side::kClient, upward.syn()));
-  flow.shim = hex("8847 00009140");
-  from_decoy(flow.syn_ack());
-  ask(relay, Own{flow.id, 1, 2});
-  const Bytes reset = from_decoy(flow.down(0, 100)).to_decoy.at(0);
-  KNOWN_BUG(35, { EXPECT_EQ(to_bytes(ByteView(reset).subspan(12, 6)), upward.shim); });
-}
-
 TEST_P(Path, ASuccessorGoesOnWithTheLatestFlowLabel) {
   flow = Connection::ipv6();
   own_at_gate();

@@ -81,7 +81,8 @@ inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
   entry.decoy_was_reset = true;
   host.scratch.counters.add(Count::kResets);
   const FlowKey& key = layout.flow.key;
-  return turn_into_reset(host, key.client, key.decoy, 64) ? Verdict::kToDecoy : Verdict::kDrop;
+  return turn_into_reset(host, key.client, key.decoy, 64) && relabel(host) ? Verdict::kToDecoy
+                                                                           : Verdict::kDrop;
 }
 
 // XDP can fork only one copy for the backplane, so the daemon sends the second.

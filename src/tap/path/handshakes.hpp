@@ -4,8 +4,8 @@
 // SYN-ACK, and copies the hello. None of it can change where the packet goes.
 
 #include "tap/path/beginnings.hpp"
+#include "tap/path/decoy_links.hpp"
 #include "tap/path/hello_start.hpp"
-#include "tap/path/next_hops.hpp"
 
 namespace refract::tap {
 
@@ -27,7 +27,9 @@ inline void note_syn(Host& host, Hash hash, Side side) {
     return;
   }
   layout.flow.client_isn = side == Side::kClient ? layout.seq : layout.ack - 1;
-  if (side == Side::kDecoy && !host.shared.ready) {
+  if (side == Side::kClient) {
+    note_decoy_link(host);
+  } else if (!host.shared.ready) {
     Beginning(host, hash, layout.flow.client_isn).note();
   }
   Handshake* handshake = find_handshake(host, layout.flow, hash, side);

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 24;
+inline constexpr uint32_t kLayoutVersion = 25;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -142,7 +142,14 @@ struct NextHop {
   LinkHeader link;
 };
 
+// The link header of the latest SYN on a way to a listed decoy (decoy_links.hpp).
+struct DecoyLink {
+  uint64_t way = 0;
+  LinkHeader link;
+};
+
 struct Shared {
+  static constexpr uint32_t kDecoyLinks = 16384;
   static constexpr uint32_t kNextHops = 8192;
   static constexpr uint32_t kPeerProbes = 32;
   static constexpr uint32_t kNoPeer = kMaxPeers;
@@ -218,6 +225,7 @@ struct Shared {
   // Those that SYN-ACKs for the client's side have lately had.
   Recent<1024> link_headers;
   std::array<NextHop, kNextHops> next_hops{};
+  std::array<DecoyLink, kDecoyLinks> decoy_links{};
 
   // Whether it knows every live flow that could cross it.
   [[nodiscard]] bool is_informed() const {
