@@ -1,11 +1,24 @@
-# Bug 7: the client says `connected` when no decoy can carry a page
+# Bug 7: the client said `connected` when no decoy could carry a page
 
-**Open.** Found by the project's own promise check, and seen again by an independent tester (a model).
+**Found** by the project's own promise check, and seen again by an independent tester (a model).
 
-**Shows** where the only decoys that work have short answers, as `photos` does. The client spends data, and no page loads.
+**Showed** where the only decoys that work have short answers, as `photos` does. In the model three pages cost 991 MB, and two were not whole after five minutes.
 
-**Cause.** Any record from a relay makes the state `connected`. No state says that there is too little room. Room itself cannot be made, since the payload never changes a visit.
+**Cause.** Any record from a relay made the state `connected`. Room itself cannot be made, since the payload never changes a visit.
 
-**To do.** A state for it, with streams failed promptly and no more spending. Not tried yet.
+**Fix.** `client::Shortage` watches for a backlog that stands while only decoys with little room are heard. After 8 s the state is `little room`, and nothing is refused.
+It becomes `no room` only if the bytes are both slow and dear. Then streams fail at once, and only the decoys that would help are tried, while programs ask.
+In the lab a user of `photos` alone had the first state after 8 s and the second after 20 s and 25 MB, and spent nothing after that.
 
-**Test.** `ScarceRoom.AClientThatCanLoadNoPageDoesNotSayConnected`, expected to fail.
+| Option that lost | Why |
+|---|---|
+| Judge by kinds of decoy, as the checks did | A user of `feed` alone gets 2 MB in two minutes for 4 MB of cover. That is slow, and no reason to refuse. |
+| Give up after 8 s | Streams must outlive a fault of the one good decoy. So a client that has had room waits 45 s. |
+| Fail only the largest streams | A browser's handshakes alone would go on costing megabytes each. |
+
+The first build never came back: its one trial dialled the decoy's IPv6 address, which the user could not reach. Such a trial is now repeated at once.
+
+**Cost.** A user of upload sites alone loses small talk too, which cost half a megabyte a line. In either state a plain visit goes to another decoy every 2 to 30 s while programs wait.
+
+**Tests.** `OnlyUploadsWork.*`, `ScarceRoom.ATrickleIsCalledLittleRoomAndStillCarriesAPage` and `AnOutageIsNoShortage`. The promise check and `bench pages` now demand a page or a true state of
+every user (`tests/lab/test_states.py`).

@@ -62,10 +62,18 @@ def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Rout
     }[drawn if mode in ("mixed", "sparse") else mode]
 
 
+def _reaches(plan: Plan, client: Host, kinds: tuple[str, ...]) -> bool:
+    return any(route(plan, Conditions(), client, site).down
+               for site in plan.sites if site.name.endswith(kinds))
+
+
+def with_a_station(plan: Plan) -> list[Host]:
+    """The clients with a route past a gate to any decoy."""
+    return [client for client in plan.clients if _reaches(plan, client, ("",))]
+
+
 def able_to_browse(plan: Plan) -> list[Host]:
-    """The clients with a route past a gate to some decoy that could carry a page."""
+    """The clients with such a route to some decoy that could carry a page."""
     # The other kinds have a few KB a visit for answers.
     carriers = ("news", "files", "app", "docs", "tiles")
-    return [client for client in plan.clients
-            if any(route(plan, Conditions(), client, site).down
-                   for site in plan.sites if site.name.endswith(carriers))]
+    return [client for client in plan.clients if _reaches(plan, client, carriers)]

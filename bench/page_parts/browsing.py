@@ -7,7 +7,7 @@ from bench import users
 from bench.page_parts.beds import Trial
 from bench.report import Figure
 from bench.users import Run, lines, overhead, quantile, seconds
-from lab import faults
+from lab import faults, states
 from lab.runtime import Argv
 
 
@@ -51,12 +51,20 @@ def _loads(name: str, trial: Trial, ours: list[Run], direct: list[Run]) -> list[
                at_most=trial.bed.flows)]
 
 
+def _left_in_the_dark(trial: Trial) -> Figure:
+    """A user with no decoy that could carry a page has no time to measure, but is owed a cause."""
+    others = [client for client in trial.lab.plan.clients if client not in trial.clients]
+    runs = users.through_proxy(trial.lab, others, _pages(1, 0, 0)) if others else []
+    untold = sum(not line["ok"] and not states.was_told_why(trial.lab, client, states.end_of(line))
+                 for client, run in zip(others, runs) for line in run.lines)
+    return Figure("users with too little room who got neither a page nor the cause", untold,
+                  f"of {len(others)}", at_most=0)
+
+
 def browsing(trial: Trial) -> list[Figure]:
     direct = _direct_pages(trial)
-    everyone = len(trial.lab.plan.clients)
     return [*_loads("page load", trial, _proxied_pages(trial), direct),
-            Figure("users with no decoy that could carry a page", everyone - len(trial.clients),
-                   f"of {everyone}")]
+            _left_in_the_dark(trial)]
 
 
 def crowd(trial: Trial) -> list[Figure]:

@@ -61,6 +61,7 @@ def _totals(runs: list[Run]) -> list[Figure]:
         Figure("untapped-route: other flaws",
                sum(counts[f"not_hidden_{what}"] for what in VIOLATIONS | TELLS if what != "leak")),
         *(Figure(title, counts[what]) for what, title in (ALLOWED | OTHERS).items()),
+        Figure("streams reset by a client that truly had no room", counts["streams_with_no_room"]),
     ]
 
 
@@ -131,8 +132,8 @@ def _dips(runs: list[Run]) -> list[Figure]:
     return [
         Figure("dip: seeds", len(runs)),
         Figure("dip: pages", _counts(runs)["pages"]),
-        Figure("dip: users with no decoy that could carry a page",
-               _counts(runs)["users_unable_to_browse"]),
+        Figure("dip: pages that no decoy could carry, as the client said",
+               _counts(runs)["failures_told_why"]),
         Figure("dip: pages that failed", len(failures)),
         Figure("dip: pages that failed before it", _counts(runs)["failures_before_dip"], at_most=0),
         Figure("dip: last failure after its end", max([0, *failures]), "s", at_most=10),
@@ -159,7 +160,7 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
     if part == "busy-profiles":
-        return [Figure(f"{part}: streams refused or unfinished, though a decoy had room",
+        return [Figure(f"{part}: streams refused or unfinished, with no true cause given",
                        counts["streams_unserved"], at_most=0)]
     return _dips(runs) if part == "dip" else []
 

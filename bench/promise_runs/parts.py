@@ -7,9 +7,10 @@ from functools import partial
 from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
-from lab import links, routes, session, station, throttle, traffic
+from lab import links, session, states, station, throttle, traffic
 from lab.plan import Options
 from lab.promises import record, schedule, trial
+from lab.promises.record import Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import OTHERS, Verdict
 from lab.runtime import Lab, wait_until
@@ -37,9 +38,16 @@ class Run:
 def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False) -> Verdict:
     verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=_SETTLE_SECONDS,
                         traced=True)
-    able = {client.name for client in routes.able_to_browse(lab.plan)}
-    verdict.counts["streams_unserved"] = sum(app["client"] in able for what in OTHERS
-                                             for app, *_ in verdict.cases[what])
+    clients = {client.name: client for client in lab.plan.clients}
+
+    def explained(ends: list[Row], state: str | None = None) -> bool:
+        return states.was_told_why(lab, clients[ends[0]["client"]], ends[0]["end_ns"], state)
+
+    verdict.counts["streams_unserved"] = sum(not explained(ends) for what in OTHERS
+                                             for ends in verdict.cases[what])
+    verdict.counts["streams_with_no_room"] = sum(explained(ends, "no room")
+                                                 for ends in verdict.cases["lost"])
+    verdict.counts["lost"] -= verdict.counts["streams_with_no_room"]
     verdict.counts["faults"] = len(faults)
     verdict.counts["faults_at_steps"] = sum(bool(each.step) for each in faults)
     verdict.cases["stalls"] = [(each.end_ns - each.start_ns) / 1e9 for each in faults
@@ -117,9 +125,10 @@ def _dip(lab: Lab, seconds: float) -> Verdict:
         wait_until(lambda: not any(lab.pid(client, crowd.JOB) for client in clients),
                    "the last pages", 180)
         time.sleep(_SETTLE_SECONDS)
-    able = routes.able_to_browse(lab.plan)
-    loads, verdict = crowd.loads(lab, able), trial.judge(lab, [])
-    verdict.counts["users_unable_to_browse"] = len(clients) - len(able)
+    verdict = trial.judge(lab, [])
+    loads = [load for client in clients for load in crowd.loads(lab, [client]) if load["ok"]
+             or not states.was_told_why(lab, client, states.end_of(load))]
+    verdict.counts["failures_told_why"] = len(crowd.loads(lab, clients)) - len(loads)
     verdict.counts["pages"] = len(loads)
     verdict.counts["failures_before_dip"] = sum(
         not load["ok"] and load["start_ns"] + (load["seconds"] + _DIP) * 1e9 < ended

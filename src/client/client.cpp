@@ -21,7 +21,8 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       flows_({host, random, *this}),
       diagnosis_(host),
       errands_(std::move(bundle), host, decoys_, flows_),
-      planner_({decoys_, flows_, sessions_, streams_, diagnosis_, random}, options.scheduler, now) {
+      planner_({decoys_, flows_, sessions_, streams_, shortage_, diagnosis_, random},
+               options.scheduler, now) {
   decoys_.restore(options.learned);
   decoys_.review(now);
 }
@@ -40,6 +41,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   carried(flows_.link.up, flow->sent() - sent, now);
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
+      flow->decoy().last_heard = now;
       sessions_.handle_word(*flow, now);
     }
     streams_.collect_events(*session);
@@ -111,6 +113,7 @@ void Client::handle_closed(SocketId socket, Instant now) {
 
 void Client::handle_network_change(Instant now) {
   decoys_.search_anew();
+  shortage_.lift();
   diagnosis_.handle_network_change();
   planner_.seek_by(now);
   planner_.replan_by(now);
@@ -140,6 +143,7 @@ void Client::plan(Instant now) {
   flows_.report_breaks(now);
   decoys_.review(now);
   sessions_.review(now);
+  review_shortage(now);
   const auto session = sessions_.current();
   streams_.place_waiting(session, now);
   streams_.fail_waiting(session.get(), now);
@@ -150,14 +154,27 @@ void Client::plan(Instant now) {
   planner_.plan(now);
 }
 
+void Client::review_shortage(Instant now) {
+  if (diagnosis_.is_cut_off()) {
+    shortage_.lift();
+  }
+  shortage_.review(sessions_.current().get(), decoys_.decoys(), now);
+  diagnosis_.set_shortage(shortage_.degree());
+  if (shortage_.is_hopeless()) {
+    streams_.fail_all(tunnel::Ending::kTunnelLost);
+  }
+}
+
 StreamId Client::open(const tunnel::Destination& destination, Instant now) {
   const StreamId id = streams_.open(destination, now);
   if (spent_ >= allowance_) {
     streams_.fail_all(tunnel::Ending::kOverLimit);
     return id;
   }
+  shortage_.handle_demand(now);
   // A tunnel that has been idle for too long would only cost the stream time.
   sessions_.review(now);
+  review_shortage(now);
   streams_.place_waiting(sessions_.current(), now);
   planner_.replan_by(now + 1ms);
   return id;
@@ -189,7 +206,7 @@ void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
 }
 
 void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
-  if (status() != Status::kConnected && status() != Status::kConnecting) {
+  if (diagnosis_.is_cut_off()) {
     // The network or the station was away, so the other decoys' failures say nothing about them.
     decoys_.forget_network();
   }
@@ -223,6 +240,8 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
                                   : decoy.addresses().broke_down(flow.tried());
     if (verdict == kDown && setback == Flow::Setback::kUnreachable) {
       decoys_.handle_unreachable(now);
+    } else if (setback == Flow::Setback::kUnreachable) {
+      shortage_.repeat_trial();
     }
     if (verdict == kNoStation) {
       decoy.failed(flow.started(), now);
@@ -232,6 +251,10 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
       planner_.seek_by(now);
       return;
     }
+  }
+  // Only decoys that did not work are tried then, so their failures are no news.
+  if (shortage_.is_hopeless()) {
+    return;
   }
   using enum Diagnosis::Prospect;
   diagnosis_.handle_setback(setback,

@@ -77,6 +77,7 @@ class Client : private Flow::Listener {
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
   void plan(Instant now);
+  void review_shortage(Instant now);
   void handle_answer(Instant now);
   void carried(LinkMeter& way, size_t bytes, Instant now);
   void handle_proof(Flow& flow, SilencedReader reader, Instant now) override;
@@ -88,6 +89,7 @@ class Client : private Flow::Listener {
   Flows flows_;
   Streams streams_;
   Sessions sessions_{streams_, decoys_};
+  Shortage shortage_;
   Diagnosis diagnosis_;
   Errands errands_;
   Planner planner_;

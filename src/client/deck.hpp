@@ -53,6 +53,19 @@ class Deck {
   Card play(size_t stratum);
 
   [[nodiscard]] float mean_wire_bytes() const { return mean_wire_bytes_; }
+  // Of what `measure` gives for each card that is shown.
+  template <typename Measure>
+  [[nodiscard]] float mean(Measure measure) const {
+    float sum = 0;
+    float count = 0;
+    for (const Stratum& stratum : strata_) {
+      if (!stratum.seeds.empty()) {
+        sum += measure(stratum.card);
+        ++count;
+      }
+    }
+    return sum / count;
+  }
 
  private:
   static constexpr size_t kSizes = 4;

@@ -70,6 +70,8 @@ class Decoy {
 
   // The number of the last flow to it, among all the client's flows.
   uint64_t last_flow = 0;
+  // When a relay's record last came by it.
+  Instant last_heard = Instant::min();
 
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;

@@ -14,7 +14,7 @@ constexpr size_t kRemembered = 12;
 void Diagnosis::handle_proof() {
   setbacks_ = 0;
   recent_.clear();
-  set_status(Status::kConnected);
+  set_reach(Status::kConnected);
 }
 
 void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
@@ -34,14 +34,28 @@ void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
   const WallTime wall = host_.wall_time();
   const bool clock = (seen(kOutdatedCertificate) && !seen(kNotTakenOver)) ||
                      wall + crypto::kTagLife < bundle.issued || wall > bundle.expires;
-  set_status(clock                         ? Status::kClockWrong
-             : seen(kNotTakenOver)         ? Status::kNoStation
-             : seen(kUntrustedCertificate) ? Status::kIntercepted
-             : seen(kBadHandshake)         ? Status::kHandshakesFail
-                                           : Status::kNoNetwork);
+  set_reach(clock                         ? Status::kClockWrong
+            : seen(kNotTakenOver)         ? Status::kNoStation
+            : seen(kUntrustedCertificate) ? Status::kIntercepted
+            : seen(kBadHandshake)         ? Status::kHandshakesFail
+                                          : Status::kNoNetwork);
 }
 
-void Diagnosis::set_status(Status status) {
+void Diagnosis::set_reach(Status reach) {
+  reach_ = reach;
+  report();
+}
+
+void Diagnosis::set_shortage(Shortage::Degree shortage) {
+  shortage_ = shortage;
+  report();
+}
+
+void Diagnosis::report() {
+  using enum Shortage::Degree;
+  const Status status = reach_ != Status::kConnected || shortage_ == kNone ? reach_
+                        : shortage_ == kSlow                               ? Status::kLittleRoom
+                                                                           : Status::kNoRoom;
   if (std::exchange(status_, status) != status) {
     host_.status_changed(status);
   }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/flow.hpp"
+#include "client/shortage.hpp"
 
 namespace refract::client {
 
@@ -21,17 +22,27 @@ class Diagnosis {
     recent_.clear();
   }
 
+  void set_shortage(Shortage::Degree shortage);
+
   [[nodiscard]] Status status() const { return status_; }
+  // The network or the station seems to be away.
+  [[nodiscard]] bool is_cut_off() const {
+    return reach_ != Status::kConnected && reach_ != Status::kConnecting;
+  }
   // Since the last flow that was taken over.
   [[nodiscard]] unsigned setbacks() const { return setbacks_; }
 
  private:
-  void set_status(Status status);
+  void set_reach(Status reach);
+  void report();
 
   Host& host_;
   unsigned setbacks_ = 0;
   // The last few of them. An older one may be of another network.
   std::deque<Flow::Setback> recent_;
+  // The state, but for any shortage.
+  Status reach_ = Status::kConnecting;
+  Shortage::Degree shortage_ = Shortage::Degree::kNone;
   Status status_ = Status::kConnecting;
 };
 

@@ -142,6 +142,14 @@ std::vector<Duration> Timeline::room_times(float bytes, Duration elapsed) const 
   return times;
 }
 
+float Timeline::room(Side sender) const {
+  float sum = 0;
+  for (const Slot& slot : slots_[sender]) {
+    sum += slot.room;
+  }
+  return sum;
+}
+
 Duration Timeline::steady_until(size_t position, Duration gap) const {
   const std::vector<Slot>& slots = slots_.server;
   Duration last =

@@ -55,6 +55,8 @@ class Timeline {
   [[nodiscard]] Duration steady_until(size_t position, Duration gap) const;
   // In how long each of the client's records with room for `bytes` leaves, that has not yet.
   [[nodiscard]] std::vector<Duration> room_times(float bytes, Duration elapsed) const;
+  // In all of that side's records.
+  [[nodiscard]] float room(cover::Side sender) const;
   // About what the whole connection puts on the wire.
   [[nodiscard]] float wire_bytes() const { return wire_bytes_; }
 

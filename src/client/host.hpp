@@ -23,6 +23,10 @@ enum class Status : uint8_t {
   kIntercepted,
   // Connections open, and their handshakes fail.
   kHandshakesFail,
+  // A relay answers, but only by decoys whose visits carry too little for pages.
+  kLittleRoom,
+  // The same, and so little that streams are refused.
+  kNoRoom,
 };
 
 enum class Outcome : uint8_t {

@@ -57,16 +57,6 @@ std::optional<Pick> next_in_turn(const Decoys& decoys) {
   return Pick{decoy, decoy->deck().most_owed()};
 }
 
-// Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
-// first the probe must not crowd the tunnel that takes over.
-std::optional<Pick> choose_probe(Duration doubt, const Decoys& decoys) {
-  if (doubt > kLongDoubt) {
-    return next_in_turn(decoys);
-  }
-  const auto pick = choose_listener(decoys);
-  return pick && pick->decoy->deck().mean_wire_bytes() <= kLightVisit ? pick : std::nullopt;
-}
-
 }  // namespace
 
 Planner::Planner(Parts parts, Scheduler scheduler, Instant now)
@@ -78,6 +68,7 @@ Planner::Planner(Parts parts, Scheduler scheduler, Instant now)
 
 void Planner::plan(Instant now) {
   next_plan_ = kNever;
+  try_for_room(now);
   if (parts_.sessions.current()) {
     first_seek_until_ = now;
   } else if (now < first_seek_until_ || parts_.sessions.wants_another(now)) {
@@ -129,11 +120,31 @@ void Planner::seek(Instant now) {
                Duration(parts_.random.below(pause.count() / 4));
 }
 
+// Rests last for minutes, and so would a shortage after its cause has gone.
+void Planner::try_for_room(Instant now) {
+  if (now >= parts_.shortage.next_trial(now) && may_start(now)) {
+    const auto pick = next_in_turn(parts_.shortage.begin_trial(parts_.decoys.decoys(), now));
+    if (pick && !parts_.flows.playable({pick->decoy}, true, now).empty() &&
+        !parts_.flows.is_busy(*pick->decoy)) {
+      parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), parts_.sessions.current(),
+                         now);
+    }
+  }
+  if (const Instant next = parts_.shortage.next_trial(now); next > now) {
+    replan_by(next);
+  }
+}
+
 // A tunnel is kept up until its relay knows that every stream has ended, and while it is in doubt
 // with no other to take its place.
 Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
   const auto preferred = parts_.sessions.current();
   const bool awaited = preferred.get() == &session && parts_.streams.any_waiting();
+  if (parts_.shortage.is_hopeless()) {
+    // Only a newer bundle or the catalogue can bring a better decoy.
+    const bool seeks = !session.errands_answered || parts_.decoys.seeks_carrier();
+    return {.room = seeks && parts_.shortage.is_in_demand(now) && session.tunnel->awaited() > 0};
+  }
   // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
   const bool in_use = now - session.last_unsettled < kLongestStall;
   return {
@@ -167,14 +178,7 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const Decoys decoys = parts_.flows.playable(
       parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
   if (session.doubted != kNever) {
-    // Decoys on trial are never at rest, and mostly lead to no station. They get every other turn.
-    Decoys known = parts_.decoys.decoys();
-    std::erase_if(known, [](const auto& each) { return !each->has_worked() || each->is_down(); });
-    const bool their_turn = known.empty() || std::ranges::any_of(known, [&](const auto& each) {
-                              return each->last_flow == parts_.flows.last_socket();
-                            });
-    return choose_probe(now - session.doubted,
-                        their_turn ? decoys : parts_.flows.playable(known, true, now));
+    return choose_probe(now - session.doubted, decoys, now);
   }
   std::optional<Pick> pick;
   if (now - kLongestDebt > session.owing) {
@@ -216,6 +220,25 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     session.listens_dearly = pick->decoy->deck().mean_wire_bytes() > kLightVisit;
   }
   return pick;
+}
+
+// Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
+// first the probe must not crowd the tunnel that takes over.
+std::optional<Pick> Planner::choose_probe(Duration doubt, Decoys playable, Instant now) const {
+  // Decoys on trial are never at rest, and mostly lead to no station. They get every other turn.
+  Decoys known = parts_.decoys.decoys();
+  std::erase_if(known, [](const auto& each) { return !each->has_worked() || each->is_down(); });
+  const auto had_last_turn = [&](const auto& each) {
+    return each->last_flow == parts_.flows.last_socket();
+  };
+  if (!known.empty() && std::ranges::none_of(known, had_last_turn)) {
+    playable = parts_.flows.playable(known, true, now);
+  }
+  if (doubt > kLongDoubt) {
+    return next_in_turn(playable);
+  }
+  const auto pick = choose_listener(playable);
+  return pick && pick->decoy->deck().mean_wire_bytes() <= kLightVisit ? pick : std::nullopt;
 }
 
 Demand Planner::demand_of(Session& session, const Supply& supply, Instant now) {

@@ -16,6 +16,7 @@ class Planner {
     Flows& flows;
     const Sessions& sessions;
     const Streams& streams;
+    Shortage& shortage;
     const Diagnosis& diagnosis;
     crypto::Random& random;
   };
@@ -43,9 +44,11 @@ class Planner {
 
   bool may_start(Instant now);
   void seek(Instant now);
+  void try_for_room(Instant now);
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;
   std::optional<Pick> choose(Session& session, Needs needs, Instant now);
+  std::optional<Pick> choose_probe(Duration doubt, Decoys playable, Instant now) const;
   Demand demand_of(Session& session, const Supply& supply, Instant now);
 
   Parts parts_;

@@ -103,15 +103,7 @@ float expected_wait(const Demand& demand, const Forecast& supply, float thrift) 
 // What `measure` gives for a decoy's mean visit, less the chance that it is not taken over.
 template <typename Measure>
 float typically(const Decoy& decoy, Measure measure) {
-  float total = 0;
-  float count = 0;
-  for (const Deck::Stratum& stratum : decoy.deck().strata()) {
-    if (!stratum.seeds.empty()) {
-      total += measure(stratum.card);
-      ++count;
-    }
-  }
-  return (decoy.works() ? 1 : kHope) * total / count;
+  return (decoy.works() ? 1 : kHope) * decoy.deck().mean(measure);
 }
 
 // The decoy with the highest score, if any has one above zero.

@@ -109,12 +109,7 @@ Decoys WorkingSet::settled() const {
   }
   Decoys settled;
   // With only a trickle downward, a profile would hold up the starters that may bring more.
-  const auto carries = [&](Kind kind) {
-    const Decoys& members = groups_[static_cast<size_t>(kind)].members;
-    return !members.empty() && is_proven(*members.front());
-  };
-  if (std::ranges::none_of(kCarriers, carries) &&
-      std::ranges::any_of(kCarriers, [&](Kind kind) { return has_untried(kind); })) {
+  if (seeks_carrier()) {
     return settled;
   }
   for (const Group& group : groups_) {
@@ -334,6 +329,15 @@ bool WorkingSet::has_untried(Kind kind) const {
   return std::ranges::any_of(candidates_.by_name(), [&](const auto& entry) {
     return entry.second.kind == kind && entry.second.untried() && !entry.second.is_member;
   });
+}
+
+bool WorkingSet::seeks_carrier() const {
+  const auto carries = [&](Kind kind) {
+    const Decoys& members = groups_[static_cast<size_t>(kind)].members;
+    return !members.empty() && is_proven(*members.front());
+  };
+  return std::ranges::none_of(kCarriers, carries) &&
+         std::ranges::any_of(kCarriers, [&](Kind kind) { return has_untried(kind); });
 }
 
 bool WorkingSet::is_searching() const {

@@ -45,6 +45,8 @@ class WorkingSet {
   [[nodiscard]] float hope() const { return candidates_.hope(); }
   // Some that could be tried at once have not been.
   [[nodiscard]] bool is_searching() const;
+  // No decoy with room downward has worked, and some have not been tried.
+  [[nodiscard]] bool seeks_carrier() const;
 
   // Others are tried by that address family first.
   void met_station(const IpAddress& address, Instant now);

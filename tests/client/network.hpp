@@ -30,16 +30,17 @@ class Agenda {
   std::multimap<Instant, std::function<void()>> actions_;
 };
 
-// One direction of the user's link, with a queue of 100 ms.
+// One direction of the user's link, with its queue.
 struct Link {
   double bits_per_second = 50e6;
   double loss = 0;
+  Duration queue = 100ms;
   Instant free_at{};
   uint64_t bytes = 0;
 
   // When the packet leaves the queue; nothing if it is lost.
   std::optional<Instant> carry(size_t size, Instant now, crypto::Random& random) {
-    if (free_at > now + 100ms || random.unit() < loss) {
+    if (free_at > now + queue || random.unit() < loss) {
       return std::nullopt;
     }
     bytes += size;

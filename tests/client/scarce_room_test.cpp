@@ -1,7 +1,6 @@
 // What a user gets where the decoys that work have too little room.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -49,18 +48,104 @@ Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t s
   return fetched;
 }
 
-TEST(ScarceRoom, AClientThatCanLoadNoPageDoesNotSayConnected) {
-  World world({site({.upload = 150'000, .download = 300})});
-  const Fetched page = fetch(world, 1, 0s, 500, 2'000'000);
-  KNOWN_BUG(7, { EXPECT_TRUE(page.whole == 1 || world.client().status() != Status::kConnected); });
+Site uploads() { return site({.host = "photos.example", .upload = 150'000, .download = 300}); }
+
+// A user whose link is too slow for a test to take long.
+class OnlyUploadsWork : public testing::Test {
+ protected:
+  OnlyUploadsWork() { world_.up.bits_per_second = 2e6; }
+
+  void route_downloads(Route route) { world_.sites[1].route = route; }
+  Fetched page() { return fetch(world_, 1, 0s, 500, 300'000); }
+  Status status() { return world_.client().status(); }
+
+  World world_{{uploads(), site({.host = "files.example"})}};
+};
+
+TEST_F(OnlyUploadsWork, TheClientSaysSoRefusesStreamsAndStopsSpending) {
+  route_downloads(Route::kUntapped);
+  const Instant began = world_.now();
+  EXPECT_EQ(page().failed, 1);
+  EXPECT_LT(world_.now() - began, 25s);
+  EXPECT_EQ(status(), Status::kNoRoom);
+
+  world_.run(10s);
+  const size_t visits = world_.sites[0].flows;
+  const size_t trials = world_.sites[1].flows;
+  for (int attempt = 0; attempt < 60; ++attempt) {
+    const StreamId id = world_.client().open({"blocked.example", 443}, world_.now());
+    EXPECT_EQ(world_.client().ending(id), Ending::kTunnelLost);
+    world_.client().close(id, Ending::kReset, world_.now());
+    world_.run(5s);
+  }
+  EXPECT_EQ(world_.sites[0].flows, visits);
+  EXPECT_LT(world_.sites[1].flows - trials, 30);
+  EXPECT_EQ(status(), Status::kNoRoom);
+
+  const size_t dialled = world_.dialled;
+  world_.run(10min);
+  EXPECT_LE(world_.dialled, dialled + 1) << "nobody wants anything";
 }
 
-TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteDoesNotSayConnected) {
+TEST_F(OnlyUploadsWork, TheClientComesBackOnceADecoyWithRoomWorks) {
+  route_downloads(Route::kUntapped);
+  ASSERT_EQ(page().failed, 1);
+  world_.run(5min);
+  route_downloads(Route::kTapped);
+  page();
+  EXPECT_TRUE(world_.run(2s, [&] { return status() == Status::kConnected; }));
+  EXPECT_EQ(page().whole, 1);
+}
+
+TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {
+  route_downloads(Route::kUntapped);
+  ASSERT_EQ(page().failed, 1);
+  route_downloads(Route::kTapped);
+  world_.client().handle_network_change(world_.now());
+  EXPECT_EQ(page().whole, 1);
+  EXPECT_EQ(status(), Status::kConnected);
+}
+
+TEST_F(OnlyUploadsWork, AStreamOutlivesAFaultOfTheDecoyThatHadRoom) {
+  ASSERT_EQ(page().whole, 1);
+  world_.run(10s);
+  route_downloads(Route::kBlocked);
+  world_.agenda.at(world_.now() + 35s, [&] {
+    EXPECT_EQ(status(), Status::kLittleRoom);
+    route_downloads(Route::kTapped);
+  });
+  EXPECT_EQ(page().whole, 1);
+  EXPECT_EQ(status(), Status::kConnected);
+}
+
+TEST(ScarceRoom, ATrickleIsCalledLittleRoomAndStillCarriesAPage) {
+  World world({site({.download = 100, .calls = 1, .pushes = 20, .pause = {2'000'000, 4'000'000}}),
+               uploads()});
+  world.up.bits_per_second = 500e3;
+  const Instant began = world.now();
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 400'000).whole, 1);
+  EXPECT_GT(world.now() - began, kLongestStall) << "or it was never at risk";
+  EXPECT_EQ(world.client().status(), Status::kLittleRoom);
+}
+
+TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteSaysSoAndServesWhatItCan) {
   World world({site({.download = 2'000'000, .calls = 2})});
   const Fetched pages = fetch(world, 30, 1s, 2000, 20'000);
   ASSERT_GT(pages.whole, 0);
-  KNOWN_BUG(19,
-            { EXPECT_TRUE(pages.failed == 0 || world.client().status() != Status::kConnected); });
+  ASSERT_GT(pages.failed, 0);
+  EXPECT_EQ(world.client().status(), Status::kLittleRoom);
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 20'000).whole, 1);
+}
+
+TEST(ScarceRoom, AnOutageIsNoShortage) {
+  for (const Duration span : {10s, 35s}) {
+    World world(sites());
+    world.down.bits_per_second = 2e6;
+    world.agenda.at(world.now() + 2s, [&] { world.lose_network(span, false); });
+    EXPECT_EQ(fetch(world, 1, 0s, 500, 900'000).whole, 1);
+    EXPECT_THAT(world.statuses,
+                testing::Each(testing::AnyOf(Status::kConnected, Status::kNoNetwork)));
+  }
 }
 
 }  // namespace

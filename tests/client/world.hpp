@@ -97,6 +97,7 @@ class World : private Host {
   std::function<void(const std::shared_ptr<tunnel::Tunnel>&, const tunnel::Event&)> destination;
 
   std::vector<Outcome> outcomes;
+  std::vector<Status> statuses;
   std::vector<std::string> refreshed;
   std::vector<std::string> bundle_refusals;
   std::string machine_roots;
@@ -117,6 +118,7 @@ class World : private Host {
   bool send(SocketId socket, ByteView bytes) override;
   void close(SocketId socket, bool reset, const FlowReport& report) override;
   WallTime wall_time() override;
+  void status_changed(Status status) override { statuses.push_back(status); }
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
   void bundle_refused(std::string_view cause) override { bundle_refusals.emplace_back(cause); }
   std::string system_roots() override { return machine_roots; }

@@ -37,6 +37,14 @@ std::string_view describe(Status status) {
       return "connecting";
     case Status::kConnected:
       return "connected";
+    case Status::kLittleRoom:
+      return "little room: a relay answers, but the decoys that work from this network carry so "
+             "little that pages are slow, and some may fail. Try another network, or a newer "
+             "bundle";
+    case Status::kNoRoom:
+      return "no room: a relay answers, but no decoy that works from this network can carry a "
+             "page, so connections are refused until one does. Try another network, or a newer "
+             "bundle";
     case Status::kNoStation:
       return "no station on this network: the decoys answer, but no relay does. Either no route to "
              "them passes a station, or HTTPS scanning or a tool such as GoodbyeDPI alters the "

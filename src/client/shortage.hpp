@@ -1,0 +1,65 @@
+#pragma once
+
+#include "client/session.hpp"
+
+namespace refract::client {
+
+// Finds out when the decoys that work from this network have too little room, in either direction.
+//
+// Their profiles alone do not decide that, since a chat needs no more than a trickle. Nor does a
+// backlog alone, which any fault makes. It takes a backlog that has stood while only decoys with
+// little room were heard, and it ends as soon as a better one is.
+class Shortage {
+ public:
+  enum class Degree : uint8_t {
+    kNone,
+    // Pages are slow, or some of their streams are refused.
+    kSlow,
+    // No page can load, and trying would cost hundreds of megabytes.
+    kHopeless,
+  };
+
+  // `session` is the tunnel that takes new streams, or null.
+  void review(const Session* session, const Decoys& decoys, Instant now);
+  // On another network, or with none, it has to be found out anew.
+  void lift();
+  [[nodiscard]] Degree degree() const { return std::max(ways_[0].degree, ways_[1].degree); }
+  [[nodiscard]] bool is_hopeless() const { return degree() == Degree::kHopeless; }
+
+  // Only a visit shows that a better decoy works again, and is worth its bytes only to a user who
+  // wants something.
+  void handle_demand(Instant now) { demanded_ = now; }
+  [[nodiscard]] bool is_in_demand(Instant now) const;
+  // kNever if no such visit is due.
+  [[nodiscard]] Instant next_trial(Instant now) const;
+  // Those of `decoys` that would help if they worked. It counts as a trial.
+  Decoys begin_trial(Decoys decoys, Instant now);
+  // The last may only have dialled the wrong one of its decoy's addresses.
+  void repeat_trial() { tried_ = {}; }
+
+ private:
+  struct Way {
+    cover::Side sender{};
+    Degree degree = Degree::kNone;
+    Instant degree_since{};
+    // Since then there has been a backlog, and no word from a decoy that helps.
+    Instant starved_since = kNever;
+    // What that tunnel had carried by then.
+    uint64_t tunnel = 0;
+    uint64_t carried_before = 0;
+    // A decoy with room has been heard, so a fault that will pass is the likelier cause.
+    bool had_room = false;
+
+    [[nodiscard]] bool is_helped_by(const Decoy& decoy) const;
+    void note_relief(const Decoys& decoys, Instant since);
+    void note_backlog(const Session* session, const Decoys& decoys, Instant now);
+    [[nodiscard]] Degree judge(const Session& session, const Decoys& decoys, Instant now) const;
+  };
+
+  std::array<Way, 2> ways_{{{cover::Side::kClient}, {cover::Side::kServer}}};
+  Instant reviewed_{};
+  Instant demanded_{};
+  Instant tried_{};
+};
+
+}  // namespace refract::client
