@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "io/client/service.hpp"
 #include "io/client/spending.hpp"
+#include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -52,6 +54,20 @@ TEST_F(StateFolderTest, ARefreshOutlivesTheUsersOwnCopy) {
 
 TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
   EXPECT_THROW(admitting(bundle(1, 2), kToday + 24h * 200)(), Error);
+  EXPECT_EQ(admitting(bundle(5))().serial, 5);
+}
+
+TEST_F(StateFolderTest, ABundleThatTheClientCannotUseDoesNotOutdateTheLastGoodOne) {
+  admitting(bundle(5))();
+  const std::string unusable =
+      config::sign_bundle({.serial = 6,
+                           .issued = wall_now(),
+                           .expires = wall_now() + 24h,
+                           .persona = "a-later-browser",
+                           .decoys = {{"a.example", {IpAddress{}}, 443, {1}}}},
+                          crypto::Key{1});
+  EXPECT_THAT([&] { run_client(unusable, state_, {}); },
+              ThrowsMessage<Error>(HasSubstr("a-later-browser")));
   EXPECT_EQ(admitting(bundle(5))().serial, 5);
 }
 

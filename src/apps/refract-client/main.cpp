@@ -67,7 +67,7 @@ void serve(const Arguments& arguments) {
   } else if (!state.has_publisher()) {
     io::ask_about_publisher(config::open_bundle(text));
   }
-  io::run_client(state.admit(text, io::wall_now()), state, arguments.settings);
+  io::run_client(text, state, arguments.settings);
 }
 
 void run(Arguments arguments) {

@@ -251,11 +251,13 @@ class Service : private client::Host {
 
 }  // namespace
 
-void run_client(const config::Bundle& bundle, const StateFolder& state,
-                const ClientSettings& settings) {
+void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings) {
+  std::unique_ptr<Service> service;
+  state.admit(bundle, wall_now(), [&](const config::Bundle& admitted) {
+    service = std::make_unique<Service>(admitted, state, settings);
+  });
   survive_broken_invariants();
-  Service service(bundle, state, settings);
-  settings.listening(service.listen(settings.listen));
+  settings.listening(service->listen(settings.listen));
   if (settings.exit_with_stdin) {
     std::thread([] {
       while (std::getchar() != EOF) {
@@ -263,7 +265,7 @@ void run_client(const config::Bundle& bundle, const StateFolder& state,
       std::raise(SIGTERM);
     }).detach();
   }
-  service.run();
+  service->run();
 }
 
 }  // namespace refract::io

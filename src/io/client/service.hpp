@@ -29,8 +29,8 @@ struct ClientSettings {
   std::function<void(const Endpoint&)> listening;
 };
 
-// Serves the proxy until SIGINT or SIGTERM. Throws Error if it cannot start.
-void run_client(const config::Bundle& bundle, const StateFolder& state,
-                const ClientSettings& settings);
+// Serves the proxy until SIGINT or SIGTERM. `bundle` is its text, for `state` to admit. Throws
+// Error if it cannot start.
+void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings);
 
 }  // namespace refract::io

@@ -85,7 +85,8 @@ Path StateFolder::default_path() {
   throw Error("HOME is not set, so name a folder for the client's state with --state");
 }
 
-config::Bundle StateFolder::admit(std::string_view text, WallTime now) const {
+config::Bundle StateFolder::admit(std::string_view text, WallTime now,
+                                  const std::function<void(const config::Bundle&)>& use) const {
   const config::Bundle offered = config::open_bundle(text);
   const auto given = stored_bundle(path_ / kGiven);
   if (given) {
@@ -105,6 +106,7 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now) const {
     }
   }
   config::check_fresh(newest, now);
+  use(newest);
   if (given != offered) {
     write_file(path_ / kGiven, text, Access::kPrivate);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "config/bundle.hpp"
@@ -22,8 +23,10 @@ class StateFolder {
 
   // The bundle to run with: `text`, or a newer one that came through the tunnel. The first bundle
   // pins its publisher. Throws Error if `text` is bad, has another publisher, is older than one
-  // given before, or has expired.
-  [[nodiscard]] config::Bundle admit(std::string_view text, WallTime now) const;
+  // given before, or has expired. Nothing is stored unless `use` accepts the result, by returning.
+  config::Bundle admit(
+      std::string_view text, WallTime now,
+      const std::function<void(const config::Bundle&)>& use = [](auto&) {}) const;
   [[nodiscard]] bool has_publisher() const;
   // Earlier ones are kept for as long as they have something that it lacks.
   void save_refreshed(std::string_view text) const;
