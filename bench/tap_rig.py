@@ -170,11 +170,12 @@ class Rig:
             station.launch(self.lab, self.tap)
 
     def start_empty(self) -> None:
-        """An empty tap is not ready until it has heard another node."""
+        """As a new tap, since its relay is new too. It is not ready until it has heard that."""
         def greeted_and_ready() -> bool:
             self.lab.output(self.outside, self._replay("tap", "o", "greet"))
             return station.ready(self.lab, self.tap)
 
+        fleet.fleet_file(self.lab).with_name(f"{self.tap.name}.record").unlink(missing_ok=True)
         self._launch()
         self.lab.wait_for(self.tap, station.JOB, greeted_and_ready)
 

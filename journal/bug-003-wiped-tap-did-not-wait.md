@@ -1,4 +1,4 @@
-# Bug 3: a wiped tap forwarded while the only nodes that knew of a flow were away (one case stays open)
+# Bug 3: a wiped tap forwarded while the only nodes that knew of a flow were away (a stall stays open)
 
 **Found by** the simulator, in 75 of 300 runs with one tap. An independent tester (a model) showed it on the real programs, with the relay paused for 3 s.
 
@@ -17,8 +17,12 @@ Wrong turns:
 **Cost.** With no witness, and a relay dead or lately restarted, connections to listed decoys that began before the wipe lose their packets for 270 s, and dead flows among them draw no reset. A plain flow whose gate and relay both
 lose their memory in its handshake hangs (bug 13): 19 flows for 872,223 handoffs under the simulator's overlapping faults.
 
-**What stays open.** If every tap of a group and every relay restart before any tap is ready again, each node has exactly what it has at a station's first start. Either every first start waits 270 s, or those flows are heard.
-With one tap that was 1 of 200 simulated runs.
+**When every node restarts at once,** each had exactly what it has at a station's first start, and the decoy was heard: 1 of 200 simulated runs with one tap. A tap's [record](bug-175-unlisted-around-a-taps-restart.md) now tells it that it has run before,
+and it tells the shards and the other taps. So a power cut of the whole station costs a wait of 270 s, and only a true first start costs none. That also closed a hole found by reading: a relay that restarted
+near the end of a tap's wait took the tap's readiness for a first start, and vouched for flows that it had lost.
+
+**What stays open.** If the group's taps all lose their disks as well, nothing differs from a first start, so no rule can serve both. And a flow that every node has lost draws no reset while its tap waits: the tap cannot tell
+its client's segments from an ordinary connection's, nor the decoy's reset from one that P1 forbids. The client gives up after 30 s, and its streams go on.
 
 **Tests.** `Readiness.*`, `Fleet.KeepsItsPromisesWithOneTap`, `Fleet.AWatchIsHeldIfItsRelayMayHaveSpokenThroughAGateThatWasWiped`, and the model, which no longer assumes that some node remembers.
-`Readiness.AFlowOutlivesTheWipeOfEveryNodeAtOnce` is expected to fail.
+`Readiness.AFlowOutlivesTheWipeOfEveryNodeAndDisk` and `test_no_flow_stalls_that_every_node_has_lost` are expected to fail.

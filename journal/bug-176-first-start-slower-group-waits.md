@@ -1,4 +1,4 @@
-# Bug 176: at a station's first start, the slower route group's tap is not ready for 270 s (open)
+# Bug 176: at a station's first start, the slower route group's tap is not ready for 270 s
 
 **Found by** an independent tester (a model) that tried to break the fixes to the taps.
 
@@ -7,8 +7,9 @@ meanwhile drops listed decoys' packets of older connections (bug 33).
 
 **Cause.** A shard takes a start for the station's first only if it has heard every tap when the first one becomes ready (`relay/tenure.hpp`). A tap waits only for its own group.
 
-**Why it is open.** No fix was tried. A shard could decide later, or for each group. But then a restart of all relays and one group's taps, followed at any later time by
-the wipe of a tap that they had not heard, would pass for a first start. That widens bug 3's leak to save a wait, and should go through the model first.
-Starting all taps before the relays avoids it.
+**Fix.** A shard decides for each region, that is for each set of taps that share clients. By itself that would have widened bug 3, since a restart of all relays and one group's taps would pass for a first start.
+But taps now say from their records whether they have run before. When the list of taps changes, clients may have changed regions, so what a shard knows of one then holds only if it holds for all.
 
-**Test.** `Fleet.AtAStationsFirstStartTheSlowerRouteGroupIsReadyToo`, expected to fail.
+**Cost.** Another group's service no longer stands in for a group whose taps have all lost their disks while all relays restarted. If taps share clients only through a third, the slower one can still wait.
+
+**Tests.** `Fleet.AtAStationsFirstStartTheSlowerRouteGroupIsReadyToo`, `Fleet.AnotherGroupsFirstStartDoesNotVouchForRelaysThatHaveRestarted`.

@@ -10,6 +10,6 @@
 
 **Cost.** The tap's route group stays plain from the change until it runs at its new address.
 
-**Left,** by reading: a relay that missed the change still asks the old machine. The guide now says to detach that.
+A relay that missed the change still asked the old machine. So a tap's address is now part of the roster, and the other taps refuse that relay.
 
-**Test.** `Ports.LeaveATapsOldAddressAtOnce`.
+**Test.** `Ports.LeaveATapsOldAddressAtOnce`, `Readiness.ARelayThatHasMissedATapsNewAddressIsRefused`.

@@ -45,7 +45,7 @@ void TapNode::boot() {
   const Station& station = world_.station;
   Sink& sink = *this;
   core_.emplace(station.fleet, station.fleet.taps[number_].name, station.tap_keys,
-                world_.dice.fork(), sink, local_now(), world_.wall_time());
+                world_.dice.fork(), sink, local_now(), world_.wall_time(), record_);
   link_watch_.emplace(*core_->tables().shared);
   settle();
 }
@@ -298,6 +298,7 @@ void TapNode::forget_claims() {
     }
   }
   world_.last_informed_loss = has_caught_up() ? world_.now() : world_.last_informed_loss;
+  record_ = core_ ? core_->record() : record_;
   core_.reset();
   world_.note_lost_memory();
 }

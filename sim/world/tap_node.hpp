@@ -55,6 +55,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
 
   unsigned number_;
   std::optional<tap::SoftTap> core_;
+  // Its disk, as of when it last lost its memory.
+  std::optional<std::string> record_;
   std::optional<tap::LinkWatch> link_watch_;
   Alarm alarm_;
   // They then stay down while it catches up. A wipe leaves them up.

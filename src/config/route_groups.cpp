@@ -51,7 +51,7 @@ std::map<std::string, size_t> regions(std::span<const Tap> taps) {
 
 uint16_t roster_part(const Tap& tap) {
   Writer text;
-  text.u16(tap.id);
+  text.u16(tap.id).bytes(tap.address.bytes);
   for (const Prefix& prefix : tap.clients) {
     text.bytes(prefix.address.bytes).u8(prefix.bits);
   }

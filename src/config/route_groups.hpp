@@ -17,8 +17,8 @@ bool overlap(const Tap& a, const Tap& b);
 // A number for each tap, by name. Taps that overlap, directly or through others, share theirs.
 std::map<std::string, size_t> regions(std::span<const Tap> taps);
 
-// Of a tap's id and clients. A node's *roster* for a region is the sum over the taps there that it
-// counts on, so two nodes with the same roster ask the same taps about each of its flows.
+// Of a tap's id, address and clients. A node's *roster* for a region is the sum over the taps there
+// that it counts on, so two nodes with the same roster ask the same machines about each flow.
 uint16_t roster_part(const Tap& tap);
 
 }  // namespace refract::config

@@ -69,7 +69,9 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   std::erase_if(taps_, [&](const auto& known) {
     return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
   });
+  std::map<uint16_t, Tenure::Place> places;
   for (const Listed& listed : taps) {
+    places[listed.id] = {listed.roster_part, listed.region};
     Tap& tap = taps_[listed.id];
     tap.is_newcomer |= is_running && tap.id == 0;
     // Another address may be another machine, and the old one's word then counts for nothing.
@@ -81,6 +83,7 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
     tap.region = listed.region;
     tap.roster_part = listed.roster_part;
   }
+  tenure_.set_taps(places);
   review_roster();
 }
 
@@ -155,7 +158,8 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
                   .accepting = static_cast<uint8_t>(accepting_),
                   .lossy = static_cast<uint8_t>(tap.is_lossy()),
                   .unheard = static_cast<uint8_t>(!tap.is_live(now)),
-                  .memory = tenure_.describe(now),
+                  .memory = tenure_.describe(tap.id, now),
+                  .last_shard = last_shard_,
                   .roster = tap.roster,
                   .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
   tap.losses.note_ping(now);
@@ -258,11 +262,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (std::exchange(tap.is_newcomer, false)) {
     review_roster();
   }
-  if (pong->ready != 0 && !tap.pings.ready()) {
-    tenure_.note_ready_tap(!restarted, std::ranges::all_of(taps_, [](const auto& each) {
-      return each.second.channel.boot != 0;
-    }));
-  }
+  tenure_.note_pong(tap.id, *pong);
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {
     // The tap can send us nothing but pongs until a ping has named its boot.

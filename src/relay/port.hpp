@@ -75,7 +75,9 @@ class Port {
     static std::vector<Listed> of(std::span<const config::Tap> taps);
   };
 
-  Port(const backplane::Identity& self, backplane::Sink& sink) : self_(self), sink_(sink) {}
+  // `shards` counts those of our own relay.
+  Port(const backplane::Identity& self, backplane::Sink& sink, unsigned shards = 1)
+      : self_(self), sink_(sink), last_shard_(shards - 1) {}
 
   // Taps that stay keep their state and their place in memory. `shards` counts the whole fleet's.
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
@@ -127,6 +129,7 @@ class Port {
 
   backplane::Identity self_;
   backplane::Sink& sink_;
+  uint8_t last_shard_;
   std::map<uint16_t, Tap> taps_;
   std::map<uint16_t, size_t> claims_;
   Duration turn_ = backplane::kPingInterval;

@@ -29,7 +29,7 @@ Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, bac
                .home = {settings->self().id, index},
                .random = random,
                .egress = egress,
-               .port = {identity(*settings, index, random), sink},
+               .port = {identity(*settings, index, random), sink, settings->self().shards},
                .wall_time = wall_time,
                .running_since = now},
       ping_at_(now) {

@@ -1,33 +1,42 @@
 #pragma once
 
+#include <map>
+
 #include "wire/backplane/messages.hpp"
 
 namespace refract::relay {
 
 // Whether a shard has run for long enough to know every live flow of its own. One that has just
-// restarted does not, and a wiped tap must not take its word for the end of the matter (rule D).
+// restarted does not, and a wiped tap must not take its word for the end of the matter (rule E).
+// But one that saw a region's first start has lost no flow there.
 class Tenure {
  public:
-  // `all_heard`: every tap has answered by now. `was_starting`: this one has said that it is not
-  // ready.
-  void note_ready_tap(bool was_starting, bool all_heard) {
-    // If the first tap to be ready became so before our eyes, it had settled all that went before.
-    saw_station_start_ |= !has_served_ && was_starting && all_heard;
-    has_served_ = true;
-  }
+  struct Place {
+    uint16_t roster_part = 0;
+    size_t region = 0;
 
-  // For Ping::memory.
-  uint8_t describe(Instant now) {
-    began_ = std::min(began_, now);
-    const bool is_whole = saw_station_start_ || now - began_ >= backplane::kLongLinger;
-    return (is_whole ? backplane::Ping::kWhole : 0) |
-           (has_served_ ? backplane::Ping::kHasServed : 0);
-  }
+    bool operator==(const Place&) const = default;
+  };
+
+  // By id.
+  void set_taps(const std::map<uint16_t, Place>& places);
+  void note_pong(uint16_t id, const backplane::Pong& pong);
+  // Ping::memory for that tap.
+  uint8_t describe(uint16_t id, Instant now);
 
  private:
+  // Of service in a tap's region.
+  enum class Start : uint8_t { kToCome, kSeen, kMissed };
+  struct Tap {
+    Start start = Start::kToCome;
+    bool has_answered = false;
+  };
+
   Instant began_ = kNever;
-  bool has_served_ = false;
-  bool saw_station_start_ = false;
+  std::map<uint16_t, Place> places_;
+  std::map<uint16_t, Tap> taps_;
+  // What held for all taps when they last changed.
+  Start of_all_ = Start::kToCome;
 };
 
 }  // namespace refract::relay

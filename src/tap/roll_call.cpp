@@ -1,5 +1,7 @@
 #include "tap/roll_call.hpp"
 
+#include "tap/setup.hpp"
+
 namespace refract::tap {
 namespace {
 
@@ -25,7 +27,8 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
     if (peer.is_tap && (!peer.overlaps || peer.is_newcomer)) {
       continue;
     }
-    const bool agrees = peer.heard != Instant{} && raw::peek(peer.roster) == shared.roster;
+    const bool agrees = peer.heard != Instant{} && raw::peek(peer.roster) == shared.roster &&
+                        !has_unlisted_shards(shared, peer);
     const uint8_t memory = raw::peek(peer.memory);
     answers.all_agree &= agrees;
     answers.any_served |= (memory & Ping::kHasServed) != 0;
@@ -42,7 +45,7 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
 }
 
 // A relay that was unlisted before it had told us all of its flows, or 0. Those live on, as after
-// its restart.
+// its restart, and it cannot say whether it has served.
 uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark, Instant now) {
   const auto found = std::ranges::find_if(shared.peers, [&](const Peer& peer) {
     const bool told_all =
@@ -92,21 +95,25 @@ void RollCall::review(Counts& counts, Instant now) {
   const uint64_t mark = shared_.self.boot + generation_;
   const Answers taps = gather(shared_, shared_.taps, mark, now);
   Answers shards = gather(shared_, shared_.relays, mark, now);
-  if (shards.missing == 0 && shards.forgetful == 0) {
-    shards.forgetful = unlisted_too_soon(shared_, mark, now);
+  if (const uint16_t unlisted = unlisted_too_soon(shared_, mark, now); unlisted != 0) {
+    shards.forgetful = unlisted;
+    shards.any_served = true;
   }
   // A claim takes a shard and a tap of one roster, so either kind can enforce ours.
   if (taps.all_agree || shards.all_agree) {
     counted_on_since_ = std::min(counted_on_since_, now);
   }
-  has_served_ |= shards.any_served;
-  counts.awaited = awaited(taps, shards, has_served_);
+  const bool has_waited_out = counted_on_since_ <= now - backplane::kLongLinger;
+  // Only a tap's very first catching up can be its region's first start.
+  if (taps.any_served || shards.any_served || shared_.ready || has_waited_out) {
+    raw::poke(shared_.has_served, true);
+  }
+  counts.awaited = awaited(taps, shards, raw::peek(shared_.has_served));
   const bool one_is_missing = taps.missing != 0 || shards.missing != 0;
   counts.ends_darkness =
       taps.busy == 0 && shards.busy == 0 &&
       now - alone_at_ >= (one_is_missing ? backplane::kLongestDarkness : backplane::kRollCall);
-  if ((counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall) ||
-      counted_on_since_ <= now - backplane::kLongLinger) {
+  if ((counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall) || has_waited_out) {
     raw::poke(shared_.informed_generation, generation_);
     raw::poke(shared_.ready, true);
   }
@@ -128,11 +135,13 @@ void RollCall::ping(Copies& copies, Instant now) {
     if (!rests || backplane::is_new_turn(std::max(tap.channel.last_echo, now - backplane::kSilence),
                                          now, turn, seed)) {
       const Duration patience = backplane::kSilence + (i < kNeighbours ? 0ms : turn);
+      const uint8_t memory =
+          (told.is_whole ? Ping::kWhole : 0) | (shared_.has_served ? Ping::kHasServed : 0);
       courier_.send(tap,
                     Ping{.boot = shared_.self.boot,
                          .floor = tap.channel.window.highest(),
                          .caught_up = told.roster == shared_.roster ? told.mark : 0,
-                         .memory = told.is_whole ? Ping::kWhole : uint8_t{0},
+                         .memory = memory,
                          .roster = shared_.roster,
                          .patience_ms = static_cast<uint16_t>(patience / 1ms)},
                     now);

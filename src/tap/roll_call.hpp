@@ -43,8 +43,6 @@ class RollCall {
   Shared& shared_;
   Courier& courier_;
   Instant alone_at_;
-  // A shard has said that the station has been in service.
-  bool has_served_ = false;
   uint32_t generation_ = 0;
   // Since then no flow can have been claimed without this tap's watch.
   Instant counted_on_since_ = kNever;

@@ -42,20 +42,10 @@ std::vector<bool> deal_relays(const config::Fleet& fleet, const config::Tap& sel
   return dealt;
 }
 
-// A relay keeps its shards until it restarts, so those that ping along with its first one stay.
+// A relay keeps its shards until it restarts, and each says how many those are.
 unsigned running_shards(Shared& shared, const config::Relay& relay) {
-  constexpr Duration kLongestLag = 5s;
   const uint32_t first = shared.find_peer({relay.id, 0});
-  unsigned count = relay.shards;
-  for (uint16_t shard = relay.shards; first != Shared::kNoPeer && shard < config::kMaxShards;
-       ++shard) {
-    const uint32_t index = shared.find_peer({relay.id, shard});
-    const Instant heard = index != Shared::kNoPeer ? shared.peer(index).heard : Instant();
-    if (heard != Instant() && shared.peer(first).heard - heard < kLongestLag) {
-      count = shard + 1;
-    }
-  }
-  return count;
+  return std::max(relay.shards, first == Shared::kNoPeer ? 0U : shared.peer(first).last_shard + 1U);
 }
 
 void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
@@ -100,6 +90,7 @@ void list_decoys(Shared& shared, const config::Fleet& fleet) {
   const auto filter = std::make_unique<DecoyFilter>();
   for (const config::Decoy& decoy : fleet.decoys) {
     for (const IpAddress& address : decoy.addresses) {
+      shared.decoys_held.add({address, decoy.port});
       filter->add({address, decoy.port});
       filter->add({address, DecoyFilter::kAnyPort});
     }
@@ -134,6 +125,16 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
   shared.started = now;
 }
 
+void recall(Shared& shared, const Record& record) {
+  shared.has_served = true;
+  for (const uint16_t id : record.relays()) {
+    place_peer(shared, {.name = "an earlier relay", .id = id}, 0, false);
+  }
+  for (const Endpoint& decoy : record.decoys()) {
+    shared.decoys_held.add(decoy);
+  }
+}
+
 void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
                  const crypto::Key& backplane_key) {
   list_peers(shared, fleet, self);
@@ -151,6 +152,19 @@ void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& 
   shared.address = in_network_order(self.address);
   shared.port = self.port;
   shared.starts_handoffs = fleet.handoffs && !self.draining && !self.observe_only;
+}
+
+bool has_unlisted_shards(Shared& shared, const Peer& shard) {
+  return shard.id.shard == 0 &&
+         shared.find_peer({shard.id.node, raw::peek(shard.last_shard)}) == Shared::kNoPeer;
+}
+
+void list_running_shards(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
+  if (std::ranges::any_of(shared.relays.view(), [&](uint16_t place) {
+        return has_unlisted_shards(shared, shared.peer(place));
+      })) {
+    list_peers(shared, fleet, self);
+  }
 }
 
 void review_roster(Shared& shared) {

@@ -7,6 +7,7 @@
 #include "config/fleet.hpp"
 #include "crypto/random.hpp"
 #include "tap/path/native_host.hpp"
+#include "tap/record.hpp"
 
 namespace refract::tap {
 
@@ -24,9 +25,17 @@ struct Geometry {
 void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, crypto::Random& random,
                  Instant now);
 
+// For a tap that starts empty and has run before, ahead of its first apply_fleet().
+void recall(Shared& shared, const Record& record);
+
 // Safe while packets flow. Throws Error if the fleet has more peers than a tap has room for.
 void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
                  const crypto::Key& backplane_key);
+
+// Whether this is the first shard of a relay that runs more of them than are listed.
+bool has_unlisted_shards(Shared& shared, const Peer& shard);
+// Lists those. Call it often, with what apply_fleet() last had, and never during that.
+void list_running_shards(Shared& shared, const config::Fleet& fleet, const config::Tap& self);
 
 // A tap that was added to the fleet counts from when it has been heard.
 void review_roster(Shared& shared);

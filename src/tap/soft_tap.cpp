@@ -21,7 +21,8 @@ Bytes backplane_frame(const Endpoint& to, ByteView datagram) {
 }
 
 SoftTap::SoftTap(const config::Fleet& fleet, std::string_view name, config::NodeKeys keys,
-                 crypto::Random random, Sink& sink, Instant now, WallTime wall)
+                 crypto::Random random, Sink& sink, Instant now, WallTime wall,
+                 const std::optional<std::string>& record)
     : self_(fleet.tap(name)),
       keys_(std::move(keys)),
       random_(std::move(random)),
@@ -33,15 +34,20 @@ SoftTap::SoftTap(const config::Fleet& fleet, std::string_view name, config::Node
           memory_.get(), [this](uint32_t, const HelloCopy& copy) { return take_hello(copy); },
           [this](Interface to, ByteView frame) { send(to, frame); }) {
   start_empty(*tables().shared, self_, Geometry::for_flows(self_.max_flows), random_, now);
+  if (record) {
+    record_ = Record::parse(*record);
+    recall(*tables().shared, record_);
+  }
   set_fleet(fleet);
   start_daemon(now);
 }
 
 void SoftTap::set_fleet(const config::Fleet& fleet) {
   self_ = fleet.tap(self_.name);
-  taps_ = fleet.taps;
+  fleet_ = fleet;
+  record_.list(fleet);
   if (daemon_) {
-    daemon_->housekeeping.set_taps(taps_);
+    daemon_->housekeeping.set_taps(fleet_.taps);
   }
   apply_fleet(*tables().shared, fleet, self_, keys_.backplane);
 }
@@ -50,7 +56,7 @@ void SoftTap::start_daemon(Instant now) {
   daemon_.reset(new Daemon{{tables(), keys_, random_.fork(), sink_},
                            {tables(), sink_, now},
                            {*tables().shared, sink_, now}});
-  daemon_->housekeeping.set_taps(taps_);
+  daemon_->housekeeping.set_taps(fleet_.taps);
 }
 
 void SoftTap::handle_frame(Side from, ByteView frame, Instant now) {
@@ -83,6 +89,8 @@ void SoftTap::handle_timer(Instant now) {
     daemon_->checker.check_batch(now, wall);
   }
   if (now >= std::min(daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer())) {
+    record_.age(now);
+    list_running_shards(*tables().shared, fleet_, self_);
     daemon_->liveness.handle_timer(now);
     daemon_->housekeeping.handle_timer(now);
   }

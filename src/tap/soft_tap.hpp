@@ -24,9 +24,10 @@ class SoftTap {
     void probe(uint16_t /*relay*/, const Endpoint& /*control_port*/) override {}
   };
 
-  // `wall` is the calendar time at `now`.
+  // `wall` is the calendar time at `now`. One that has run before is given its last record().
   SoftTap(const config::Fleet& fleet, std::string_view name, config::NodeKeys keys,
-          crypto::Random random, Sink& sink, Instant now, WallTime wall);
+          crypto::Random random, Sink& sink, Instant now, WallTime wall,
+          const std::optional<std::string>& record = std::nullopt);
 
   void set_fleet(const config::Fleet& fleet);
 
@@ -44,6 +45,7 @@ class SoftTap {
   void start_daemon(Instant now);
 
   [[nodiscard]] bool ready() const { return tables().shared->is_informed(); }
+  [[nodiscard]] std::string record() const { return record_.to_text(); }
   [[nodiscard]] const Tables& tables() const { return memory_.get(); }
   [[nodiscard]] const Counters& counters() const { return path_.counters(); }
   // These need a daemon.
@@ -65,7 +67,8 @@ class SoftTap {
   void send(Interface to, ByteView frame);
 
   config::Tap self_;
-  std::vector<config::Tap> taps_;
+  config::Fleet fleet_;
+  Record record_;
   config::NodeKeys keys_;
   crypto::Random random_;
   Sink& sink_;

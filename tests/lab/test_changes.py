@@ -3,12 +3,11 @@
 import json
 import select
 import socket
-from contextlib import suppress
+import time
 
 import pytest
 
 from lab import session, station
-from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import BIN, wait_until
 from operated import Station
@@ -64,19 +63,29 @@ def test_users_cannot_reach_the_relays_host_through_a_nat(running):
         assert not select.select([server], [], [], 0)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 103: a tap that starts empty knows only the fleet file's shards")
+def empty(running, tap):
+    lab = running.lab
+    lab.stop(tap, station.JOB)
+    lab.output(tap, [BIN / "refract-tap", "--fleet", running.folder / "tap0/fleet.toml", "--name",
+                     "tap0", "--pin-dir", station.state_dir(lab, tap), "--detach"])
+
+
+def test_a_tap_does_not_take_a_restart_of_every_node_for_a_first_start(running):
+    lab, tap = running.lab, running.lab.plan.taps[0]
+    empty(running, tap)
+    running.start(lab.plan.relays[0], wait=False)
+    running.start(tap, wait=False)
+    wait_until(lambda: station.metrics(lab, tap).get("refract_tap_relays_up"), "a shard")
+    time.sleep(1)
+    assert not station.ready(lab, tap)
+
+
 def test_an_empty_tap_hears_the_shards_that_a_relay_keeps_until_it_restarts(running):
     lab, tap = running.lab, running.lab.plan.taps[0]
     running.ctl("set", "relay0", "shards", 2)
     running.start(lab.plan.relays[0])
     running.ctl("set", "relay0", "shards", 1)
-    lab.stop(tap, station.JOB)
-    lab.output(tap, [BIN / "refract-tap", "--fleet", running.folder / "tap0/fleet.toml", "--name",
-                     "tap0", "--pin-dir", station.state_dir(lab, tap), "--detach"])
+    empty(running, tap)
     # Alone, and with a relay that has just restarted, it is not ready for minutes.
     running.start(tap, wait=False)
-    wait_until(lambda: station.metrics(lab, tap).get("refract_tap_relays_up"), "a shard")
-    with suppress(LabError):
-        wait_until(lambda: station.metrics(lab, tap)["refract_tap_relays_up"] == 2, "both", 5)
-    assert station.metrics(lab, tap)["refract_tap_relays_up"] == 2
+    wait_until(lambda: station.metrics(lab, tap).get("refract_tap_relays_up") == 2, "both shards")

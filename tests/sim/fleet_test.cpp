@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/world/scenario.hpp"
-#include "tests/known_bug.hpp"
 
 namespace refract::sim {
 namespace {
@@ -46,11 +45,7 @@ TEST(Fleet, KeepsItsPromisesWithOneTap) {
   for (; scenario.seed <= 5; ++scenario.seed) {
     std::ranges::copy(simulate(scenario).violations, std::back_inserter(violations));
   }
-  ASSERT_THAT(violations, testing::Each(HasSubstr("all-forgot")));
-  // It shows only now and then.
-  if (!violations.empty()) {
-    KNOWN_BUG(3, { EXPECT_THAT(violations, IsEmpty()); });
-  }
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST(Fleet, SendsOnlyWhatTheDecoyCouldUnderLoneFaults) {

@@ -1,6 +1,5 @@
 // A tap that is catching up passes the connections that it has seen begin.
 
-#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 
 namespace refract::tap::test {
@@ -49,8 +48,14 @@ TEST_P(CatchingUp, ANewConnectionMayUploadAnyAmount) {
 
 TEST_P(CatchingUp, ANewConnectionHearsItsServersReset) {
   from_decoy(flow.syn_ack());
-  KNOWN_BUG(180,
-            { EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kRst, 0, 0))); });
+  const auto passes_reset = [&](int64_t sent) {
+    return passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kRst, sent, 0));
+  };
+  for (int64_t sent = 0; sent < 100'000'000; sent += 3'000'000) {
+    ASSERT_TRUE(passes(Side::kDecoy, flow.down(sent, 100))) << sent;
+    ASSERT_TRUE(passes_reset(sent + 100)) << sent;
+    ASSERT_FALSE(passes_reset(sent - 20'000'000)) << "an earlier connection, at " << sent;
+  }
 }
 
 }  // namespace

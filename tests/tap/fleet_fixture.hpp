@@ -31,9 +31,11 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   }
   void frame(Side toward, ByteView) override { to_client += toward == Side::kClient ? 1 : 0; }
 
+  // It keeps its disk, unless it has been erased from `taps`.
   void wipe(uint16_t id) {
+    const auto record = taps.contains(id) ? std::optional(taps[id]->record()) : std::nullopt;
     taps[id] = std::make_unique<SoftTap>(fleet, fleet.taps[id - 1].name, tap_keys(), random.fork(),
-                                         static_cast<SoftTap::Sink&>(*this), now, kWall);
+                                         static_cast<SoftTap::Sink&>(*this), now, kWall, record);
   }
 
   void deliver() {

@@ -26,8 +26,10 @@ class MockRelay : public backplane::Sink {
     }
   };
 
-  MockRelay(uint16_t node, std::span<const config::Tap> taps, uint64_t boot = kBoot)
-      : id(node), port({crypto::backplane_mac_key(tap_keys().backplane), boot, {node}}, *this) {
+  MockRelay(uint16_t node, std::span<const config::Tap> taps, uint64_t boot = kBoot,
+            unsigned shards = 1)
+      : id(node),
+        port({crypto::backplane_mac_key(tap_keys().backplane), boot, {node}}, *this, shards) {
     list(taps);
   }
 

@@ -140,7 +140,7 @@ TEST_F(Readiness, ANewTapsStartStopsNoTapWhoseDaemonIsAway) {
   wipe(3);
   run(2 * kRollCall);
   ASSERT_EQ(watch(1), Status::kOk);
-  KNOWN_BUG(179, { EXPECT_EQ(watch(2), Status::kOk); });
+  EXPECT_EQ(watch(2), Status::kOk);
 }
 
 TEST_F(Readiness, ATapThatJoinsTwoGroupsIsInTheRosterOfBoth) {
@@ -198,7 +198,78 @@ TEST_F(Readiness, AFlowOutlivesTheWipeOfEveryNodeAtOnce) {
   }
   wipe(1);
   run(2 * kRollCall);
+  EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100)));
+  run(kLongLinger);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(Readiness, AFlowOutlivesTheWipeOfEveryNodeAndDisk) {
+  keep_taps(1);
+  tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 9});
+  for (uint16_t i = 0; i < 3; ++i) {
+    restart_relay(kFirstRelay + i);
+  }
+  taps.clear();
+  wipe(1);
+  run(2 * kRollCall);
   KNOWN_BUG(3, { EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100))); });
+}
+
+TEST_F(Readiness, OneTapsRecordStandsForThoseThatHaveLostTheirs) {
+  for (uint16_t i = 0; i < 3; ++i) {
+    restart_relay(kFirstRelay + i);
+  }
+  std::erase_if(taps, [](const auto& tap) { return tap.first != 2; });
+  for (const uint16_t id : {1, 2, 3}) {
+    wipe(id);
+  }
+  run(2s);
+  EXPECT_FALSE(taps[1]->ready() || taps[2]->ready() || taps[3]->ready());
+}
+
+TEST_F(Readiness, ARelayThatRestartsWhileATapWaitsHasNotSeenAFirstStart) {
+  keep_taps(1);
+  silent = {kFirstRelay + 1};
+  wipe(1);
+  run(kLongLinger - 5s);
+  restart_relay(kFirstRelay);
+  run(6s);
+  ASSERT_TRUE(taps[1]->ready());
+  silent = {};
+  wipe(1);
+  run(2s);
+  EXPECT_FALSE(taps[1]->ready());
+}
+
+TEST_F(Readiness, ARelayThatHasMissedATapsNewAddressIsRefused) {
+  fleet.taps[2].address = IpAddress::parse("198.19.1.3").value();
+  reload_taps();
+  run(kRollCall);
+  EXPECT_EQ(watch(1), Status::kOutdated);
+  reload();
+  EXPECT_EQ(watch(1), Status::kOk);
+}
+
+TEST_F(Readiness, ATapThatHasMissedADecoyLetsNoFlowOfItBeTakenOver) {
+  flow.id.key.decoy = endpoint("198.18.9.10:443");
+  EXPECT_EQ(watch(1), Status::kOutdated);
+  fleet.decoys[0].addresses.push_back(flow.id.key.decoy.address);
+  reload();
+  EXPECT_EQ(watch(1), Status::kOk);
+}
+
+TEST_F(Readiness, AWipedTapWaitsForTheShardsThatARelayKeepsUntilItRestarts) {
+  keep_taps(1);
+  taps.clear();
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 5, 2);
+  restart_relay(kFirstRelay + 1);
+  restart_relay(kFirstRelay + 2);
+  reload_relays();
+  wipe(1);
+  run(2s);
+  EXPECT_FALSE(taps[1]->ready());
+  EXPECT_EQ(taps[1]->housekeeping_counts().awaited, kFirstRelay);
+  EXPECT_NE(taps[1]->tables().shared->find_peer({kFirstRelay, 1}), Shared::kNoPeer);
 }
 
 TEST_F(Readiness, ATapThatHasNotCaughtUpIsNoWitness) {

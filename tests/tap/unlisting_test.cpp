@@ -1,8 +1,8 @@
 // What a tap that starts empty waits for when the fleet file changes around its start, or when the
 // whole station is new.
 
-#include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
+#include "wire/error.hpp"
 
 namespace refract::tap::test {
 namespace {
@@ -45,6 +45,17 @@ TEST_F(LoneTap, TheFlowsOfARelayThatIsUnlistedWhileAwaitedAreWaitedOut) {
   EXPECT_TRUE(taps[1]->ready());
 }
 
+TEST_F(LoneTap, ThatHoldsThoughTheTapHasNoRecordAndTheOtherRelaysAreNew) {
+  silent = {kFirstRelay};
+  for (const uint16_t id : {kFirstRelay + 1, kFirstRelay + 2}) {
+    relays[id] = std::make_unique<MockRelay>(id, fleet.taps, random.u64() | 1);
+  }
+  taps.clear();
+  wipe(1);
+  unlist_first_relay();
+  EXPECT_FALSE(decoy_is_heard());
+}
+
 TEST_F(LoneTap, SoAreThoseOfOneThatHasRestartedAndIsThenUnlisted) {
   relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, random.u64() | 1);
   wipe(1);
@@ -81,7 +92,30 @@ TEST_F(LoneTap, TheFlowsOfARelayThatWasUnlistedJustBeforeAreWaitedOut) {
   unlist_first_relay();
   wipe(1);
   run(1s);
-  KNOWN_BUG(175, { EXPECT_FALSE(decoy_is_heard()); });
+  EXPECT_FALSE(decoy_is_heard());
+  wipe(1);
+  run(1s);
+  EXPECT_FALSE(decoy_is_heard());
+}
+
+TEST_F(LoneTap, ARelayThatWasUnlistedLongBeforeIsNotWaitedFor) {
+  silent = {kFirstRelay};
+  unlist_first_relay();
+  run(kLongLinger);
+  wipe(1);
+  run(1s);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(LoneTap, ADecoyThatIsUnlistedDuringTheWaitIsHeldBackButForNewConnections) {
+  silent = {kFirstRelay};
+  wipe(1);
+  fleet.decoys.clear();
+  reload();
+  EXPECT_FALSE(decoy_is_heard());
+  ++flow.id.key.client.port;
+  EXPECT_TRUE(pass(1, Side::kDecoy, flow.syn_ack()));
+  EXPECT_TRUE(decoy_is_heard());
 }
 
 TEST_F(LoneTap, ADecoyThatWasUnlistedJustBeforeIsHeldBack) {
@@ -89,7 +123,7 @@ TEST_F(LoneTap, ADecoyThatWasUnlistedJustBeforeIsHeldBack) {
   reload();
   ASSERT_FALSE(decoy_is_heard());
   wipe(1);
-  KNOWN_BUG(175, { EXPECT_FALSE(decoy_is_heard()); });
+  EXPECT_FALSE(decoy_is_heard());
 }
 
 TEST_F(Fleet, AtAStationsFirstStartTheSlowerRouteGroupIsReadyToo) {
@@ -106,7 +140,46 @@ TEST_F(Fleet, AtAStationsFirstStartTheSlowerRouteGroupIsReadyToo) {
   ASSERT_TRUE(taps[1]->ready());
   wipe(3);
   run(3s);
-  KNOWN_BUG(176, { EXPECT_TRUE(taps[3]->ready()); });
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Fleet, AnotherGroupsFirstStartDoesNotVouchForRelaysThatHaveRestarted) {
+  fleet.taps[0].clients = fleet.taps[1].clients = {Prefix::parse("203.0.113.0/24").value()};
+  fleet.taps[2].clients = {Prefix::parse("192.0.2.0/24").value()};
+  for (auto& [id, relay] : relays) {
+    relay = std::make_unique<MockRelay>(id, fleet.taps, random.u64() | 1);
+    relay->list(fleet.taps, fleet);
+  }
+  std::erase_if(taps, [](const auto& tap) { return tap.first != 3; });
+  for (const uint16_t id : {1, 2, 3}) {
+    wipe(id);
+  }
+  run(3s);
+  EXPECT_TRUE(taps[1]->ready());
+  EXPECT_FALSE(taps[3]->ready());
+}
+
+TEST(Record, KeepsWhatWasListedForAWhileAndAcrossAStart) {
+  Record first;
+  first.list(small_fleet());
+  Record record = Record::parse(first.to_text());
+  record.list({});
+  const Instant now{1h};
+  record.age(now);
+  record.age(now + kLongLinger - 1s);
+  EXPECT_EQ(record.to_text(), first.to_text());
+  record.age(now + kLongLinger);
+  EXPECT_THAT(record.relays(), IsEmpty());
+  EXPECT_EQ(record.decoys().size(), 2);
+  record.age(now + Record::kDecoyLife);
+  EXPECT_THAT(record.decoys(), IsEmpty());
+}
+
+TEST(Record, IsRefusedIfDamaged) {
+  EXPECT_THROW(Record::parse(""), Error);
+  for (const char* line : {"relay 0", "relay 4096", "relay", "decoy 192.0.2.1", "tap 1"}) {
+    EXPECT_THROW(Record::parse(Record().to_text() + line), Error) << line;
+  }
 }
 
 }  // namespace

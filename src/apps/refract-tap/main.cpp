@@ -45,6 +45,6 @@ int main(int argc, char** argv) {
     }
     io::Daemon daemon(files);
     io::TapService service(files, name, pin_folder, [&] { return daemon.trouble(); });
-    daemon.run(self, [&] { return service.reload(); });
+    daemon.run(self, [&] { return service.reload(); }, [&] { service.tend(); });
   });
 }

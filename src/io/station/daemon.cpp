@@ -146,7 +146,8 @@ Json Daemon::apply(const Json& request) {
   return {{"needed", needed}};
 }
 
-void Daemon::run(const config::Node& self, std::function<bool()> reload_node) {
+void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
+                 const std::function<void()>& tend) {
   reload_ = std::move(reload_node);
   std::optional<ControlPort> control;
   if (files_.exported(self)) {
@@ -171,6 +172,7 @@ void Daemon::run(const config::Node& self, std::function<bool()> reload_node) {
       try_reload();
       retry = now() + kReloadRetry;
     }
+    tend();
   }
 }
 

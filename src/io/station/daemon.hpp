@@ -19,8 +19,11 @@ class Daemon {
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
   // and about a second after a change to the fleet file or the bundle; never twice at once. If that
   // throws, the daemon goes on and calls it again every few seconds, so it must read everything
-  // before it changes anything. It returns whether a setting waits for a restart.
-  void run(const config::Node& self, std::function<bool()> reload_node);
+  // before it changes anything. It returns whether a setting waits for a restart. Between
+  // reloads it calls `tend`, twice a second.
+  void run(
+      const config::Node& self, std::function<bool()> reload_node,
+      const std::function<void()>& tend = [] {});
 
   // Why the files in the folder are not in force. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;

@@ -37,12 +37,14 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
                        Monitor::Trouble daemons_trouble)
     : files_(std::move(files)),
       self_(files_.fleet().tap(name)),
+      fleet_(files_.fleet()),
+      running_(self_),
+      record_file_(files_.resolve(self_.name + ".record")),
       devices_(devices_of(self_)),
       lock_(lock_folder(pin_folder)),
       socket_(bind_backplane(self_)),
       maps_(open_maps(pin_folder)) {
-  const config::Fleet fleet = files_.fleet();
-  const config::NodeKeys keys = files_.tap_keys(fleet);
+  const config::NodeKeys keys = files_.tap_keys(fleet_);
   backplane_key_ = keys.backplane;
   tap::Shared& shared = maps_.shared();
   const Programs programs(maps_);
@@ -55,16 +57,21 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   for (size_t i = 0; i < shares.size(); ++i) {
     checkers_.emplace_back(maps_.tables(), i, std::move(shares[i]), keys, socket_);
   }
-  apply_fleet(shared, fleet, self_, keys.backplane);
+  apply_fleet(shared, fleet_, self_, keys.backplane);
   attach(pin_folder, devices_, maps_, programs);
   // The roll call starts only now that pings can be heard.
   shared.started = now();
+  // Before any tag is checked. A tap that can keep no record cannot tell that it is new.
+  record_file_.record().list(fleet_);
+  if (!record_file_.save()) {
+    shared.has_served = true;
+  }
 
   drop_privileges({CAP_BPF, CAP_NET_ADMIN});
   std::ranges::for_each(checkers_, &CheckerThread::start);
   housekeeping_.emplace(maps_.tables(), devices_, socket_)
       .set_pass_link_state(self_.pass_link_state);
-  housekeeping_->set_taps(fleet.taps);
+  housekeeping_->set_taps(fleet_.taps);
   monitor_.emplace(
       self_.metrics, [this](Metrics& metrics) { collect(metrics); },
       [this, daemons_trouble = std::move(daemons_trouble)] {
@@ -92,6 +99,9 @@ Maps TapService::open_maps(const Path& pin_folder) {
   Maps maps(geometry);
   crypto::Random random = system_random();
   start_empty(maps.shared(), self_, geometry, random, now());
+  if (record_file_.existed()) {
+    recall(maps.shared(), record_file_.record());
+  }
   maps.pin(pin_folder);
   return maps;
 }
@@ -115,7 +125,21 @@ bool TapService::reload() {
   for (CheckerThread& checker : checkers_) {
     checker.set_keys(keys);
   }
+  fleet_ = fleet;
+  running_ = self;
+  record_file_.record().list(fleet);
+  record_file_.save();
   return waits;
+}
+
+void TapService::tend() {
+  record_file_.record().age(now());
+  record_file_.save();
+  try {
+    list_running_shards(maps_.shared(), fleet_, running_);
+  } catch (const Error& error) {
+    spdlog::error("{}", error.what());
+  }
 }
 
 void TapService::collect(Metrics& metrics) const {

@@ -4,6 +4,7 @@
 
 #include "io/station/fleet_files.hpp"
 #include "io/station/monitor.hpp"
+#include "io/tap/record_file.hpp"
 #include "io/tap/workers.hpp"
 
 namespace refract::io {
@@ -18,6 +19,8 @@ class TapService {
   // Throws Error, and changes nothing, if the files are bad. Returns whether a setting waits for a
   // restart.
   bool reload();
+  // Call it now and then, but not during a reload.
+  void tend();
 
  private:
   Maps open_maps(const Path& pin_folder);
@@ -26,6 +29,10 @@ class TapService {
 
   FleetFiles files_;
   config::Tap self_;
+  // As last applied.
+  config::Fleet fleet_;
+  config::Tap running_;
+  RecordFile record_file_;
   crypto::Key backplane_key_{};
   Devices devices_;
   Descriptor lock_;

@@ -1,9 +1,11 @@
 #pragma once
 
 // The connections that a tap has seen begin while it catches up. None of them can have been taken
-// over without its watch. It has minutes of a link's connections to keep, so each gets one word: a
-// mark from its hash, and above that a *floor*, the high bits of a number that its client has
-// passed.
+// over without its watch. It has minutes of a link's connections to keep, so each end gets one
+// word: a mark from its hash, and above that a *floor*, the high bits of a sequence number that it
+// has passed.
+
+#include <bit>
 
 #include "tap/path/tables.hpp"
 
@@ -11,11 +13,11 @@ namespace refract::tap {
 
 class Beginning {
  public:
-  // Of a connection on the flow's ports whose client has come to about `client_seq`.
-  Beginning(Host& host, Hash hash, uint32_t client_seq)
+  // Of an end that has come to about `seq`.
+  Beginning(Host& host, Hash hash, uint32_t seq)
       : line_(host.beginnings(hash.among(host.shared.flow_buckets * Bucket::kWays))),
         mark_((hash.value | 1) & kMark),
-        seq_(client_seq) {}
+        seq_(seq) {}
 
   // A full line forgets one at random.
   void note() const {
@@ -35,7 +37,7 @@ class Beginning {
 
   [[nodiscard]] bool was_seen() const { return find() != nullptr; }
 
-  // The same, for a number that the decoy has acknowledged. The floor follows an upload.
+  // The same, for a number that the decoy has sent or acknowledged. The floor follows it.
   [[nodiscard]] bool follow() const {
     uint32_t* word = find();
     if (word != nullptr && above_floor(raw::peek(*word)) >= kSpan / 2) {
@@ -70,5 +72,36 @@ class Beginning {
   uint32_t mark_;
   uint32_t seq_;
 };
+
+// Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
+// The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
+inline bool holds_back(Host& host, bool is_quote = false) {
+  const Layout& layout = host.scratch.layout;
+  if (host.shared.ready || !host.shared.decoys_held.contains(layout.flow.key.decoy)) {
+    return false;
+  }
+  const Hash hash = hash_of(host, layout.flow);
+  const Beginning client(host, hash, is_quote ? layout.seq : layout.ack);
+  // A closed socket's RST has only the decoy's own number.
+  const Beginning decoy(host, {std::rotl(hash.value, 32)}, layout.seq);
+  if (layout.has(Layout::kSyn)) {
+    if (!is_quote && layout.has(Layout::kAck)) {
+      client.note();
+      decoy.note();
+    }
+    return false;
+  }
+  bool is_new = false;
+  if (is_quote) {
+    is_new = client.was_seen();
+  } else {
+    is_new = decoy.follow();
+    is_new = layout.has(Layout::kAck) ? client.follow() : is_new;
+  }
+  if (!is_new) {
+    host.scratch.counters.add(Count::kNotReady);
+  }
+  return !is_new;
+}
 
 }  // namespace refract::tap

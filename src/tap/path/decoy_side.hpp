@@ -12,22 +12,6 @@ namespace refract::tap {
 // Before a handoff a client sends little, and after it the decoy hears nothing more.
 inline constexpr uint32_t kMostBeforeHandoff = 128 << 10;
 
-// Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
-// The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
-inline bool holds_back(Host& host, bool is_quote = false) {
-  const Layout& layout = host.scratch.layout;
-  if (host.shared.ready || !host.shared.decoys.contains(layout.flow.key.decoy) ||
-      layout.has(Layout::kSyn)) {
-    return false;
-  }
-  const Beginning beginning(host, hash_of(host, layout.flow), is_quote ? layout.seq : layout.ack);
-  if (is_quote ? beginning.was_seen() : layout.has(Layout::kAck) && beginning.follow()) {
-    return false;
-  }
-  host.scratch.counters.add(Count::kNotReady);
-  return true;
-}
-
 // Whether an ICMP error is one that the packet drew on its way, whatever the decoy's sockets: it
 // was too big, too old or malformed. Any other tells that it was refused.
 inline bool is_about_path(uint8_t protocol, const ByteArray<frame::kIcmpSize>& icmp) {

@@ -3,7 +3,6 @@
 // What a tap does for a connection that may yet turn out to be tagged: it remembers the SYN and the
 // SYN-ACK, and copies the hello. None of it can change where the packet goes.
 
-#include "tap/path/beginnings.hpp"
 #include "tap/path/decoy_links.hpp"
 #include "tap/path/hello_start.hpp"
 
@@ -29,8 +28,6 @@ inline void note_syn(Host& host, Hash hash, Side side) {
   layout.flow.client_isn = side == Side::kClient ? layout.seq : layout.ack - 1;
   if (side == Side::kClient) {
     note_decoy_link(host);
-  } else if (!host.shared.ready) {
-    Beginning(host, hash, layout.flow.client_isn).note();
   }
   Handshake* handshake = find_handshake(host, layout.flow, hash, side);
   if (handshake == nullptr || handshake->flow.client_isn != layout.flow.client_isn) {

@@ -34,8 +34,13 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.caught_up = ping.caught_up;
     raw::fence();
     from.memory = ping.memory;
+    from.last_shard = ping.last_shard;
     from.roster = ping.roster;
-    from.is_newcomer = false;
+    // The daemon does this sum afresh at every tick, but may be away.
+    if (from.is_newcomer) {
+      from.is_newcomer = false;
+      shared.roster += from.roster_part;
+    }
     from.patience = std::max<Duration>(1ms * ping.patience_ms, backplane::kOwnerSilence);
     // A shard that does not hear us can serve no flow of ours, so it is as good as silent.
     if (ping.unheard == 0) {
@@ -55,6 +60,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.echo = echo;
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
+  pong.has_served = shared.has_served;
 }
 
 inline void hear_pong(Exchange& exchange) {

@@ -117,9 +117,10 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   if (outcome.status == Status::kOk && notice.state.phase != asked) {
     outcome.status = Status::kUnknown;
   }
-  // Rule 1. One of the two may not know of a tap that the flow could cross.
+  // Rule 1. One of the two may not know of a tap that the flow could cross. And if this tap
+  // were wiped, it would not hold back a decoy that it has never listed.
   if (outcome.status == Status::kOk && kind == Kind::kWatch &&
-      exchange.peer().roster != shared.roster) {
+      (exchange.peer().roster != shared.roster || !shared.decoys.contains(notice.flow.key.decoy))) {
     outcome.status = Status::kOutdated;
   }
   // Rule 2. The SYN-ACK may have passed here before this tap was wiped.

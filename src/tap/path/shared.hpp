@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 25;
+inline constexpr uint32_t kLayoutVersion = 26;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -50,6 +50,7 @@ struct alignas(64) Peer {
   bool lossy = false;
   bool ready = false;
   uint8_t memory = 0;
+  uint8_t last_shard = 0;
   uint16_t roster = 0;
   uint32_t generation = 0;
   // One more than the index of its Queue, or 0.
@@ -171,6 +172,8 @@ struct Shared {
   uint16_t port = 0;
   // Until it has first caught up, the tap cannot know which decoy packets may pass.
   bool ready = false;
+  // It has run before, or knows of another node that has: flows may be older than its memory.
+  bool has_served = false;
   // False while it drains or only observes, and while the fleet has stopped handoffs.
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
@@ -216,6 +219,8 @@ struct Shared {
   // Every decoy that has ever had an entry here, listed or not. Other servers' packets, which are
   // most of a link's, never touch the flow table.
   DecoyFilter decoys_used;
+  // Every decoy that it has listed since it started empty, or lately before (record.hpp).
+  DecoyFilter decoys_held;
   std::array<Peer, kMaxPeers> peers{};
   HoleTables holes;
   // Packets whose first fragment was kept from the client, and the pairs of a listed decoy and a

@@ -167,7 +167,7 @@ struct Ping {
   static constexpr Kind kKind = Kind::kPing;
   // In `memory`. No flow that the sender has lost, or has yet to learn of, can still be alive.
   static constexpr uint8_t kWhole = 1;
-  // The sender, a shard, has heard a tap that was ready. So this is not the station's first start.
+  // The sender knows that this is not the first start of the receiver's region.
   static constexpr uint8_t kHasServed = 2;
 
   uint64_t boot = 0;
@@ -180,7 +180,9 @@ struct Ping {
   uint8_t accepting = 0;  // new tunnels
   uint8_t lossy = 0;      // so the tap's daemon should send what a handoff needs a second time
   uint8_t unheard = 0;    // the receiver is silent, and so is sent no notices
-  uint8_t memory = 0;
+  uint8_t memory : 2 = 0;
+  // Of the sender's relay, which keeps its shards until it restarts.
+  uint8_t last_shard : 6 = 0;
   uint16_t roster = 0;  // config/route_groups.hpp
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
@@ -191,9 +193,10 @@ struct Pong {
 
   uint64_t boot = 0;
   uint64_t floor = 0;
-  Instant echo;       // the ping's time
-  uint8_t ready = 0;  // knows every live flow that could cross it
-  ByteArray<3> unused{};
+  Instant echo;            // the ping's time
+  uint8_t ready = 0;       // knows every live flow that could cross it
+  uint8_t has_served = 0;  // as Ping::kHasServed
+  ByteArray<2> unused{};
   // Rises when its clients change, and asks to be told of all flows again.
   uint32_t generation = 0;
 };

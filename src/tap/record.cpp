@@ -1,0 +1,92 @@
+#include "tap/record.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "wire/backplane/durations.hpp"
+#include "wire/error.hpp"
+
+namespace refract::tap {
+namespace {
+
+constexpr std::string_view kHeading = "refract tap record 1";
+
+void age_items(auto& items, Duration life, Instant now) {
+  for (auto& [key, item] : items) {
+    item.until = item.is_listed ? kNever : std::min(item.until, now + life);
+  }
+  std::erase_if(items, [&](const auto& each) { return each.second.until <= now; });
+}
+
+template <typename Key>
+std::vector<Key> keys_of(const auto& items) {
+  std::vector<Key> keys;
+  keys.reserve(items.size());
+  for (const auto& [key, item] : items) {
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+}  // namespace
+
+Record Record::parse(std::string_view text) {
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n', absl::SkipEmpty());
+  if (lines.empty() || lines[0] != kHeading) {
+    throw Error("its first line is not \"{}\"", kHeading);
+  }
+  Record record;
+  for (const std::string& line : std::span(lines).subspan(1)) {
+    const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');
+    const std::optional<Endpoint> decoy = Endpoint::parse(words.second);
+    unsigned id = 0;
+    if (words.first == "decoy" && decoy) {
+      record.decoys_[*decoy] = {};
+    } else if (words.first == "relay" && absl::SimpleAtoi(words.second, &id) && id > 0 &&
+               id <= config::kMaxNodeId) {
+      record.relays_[id] = {};
+    } else {
+      throw Error("it has a line that names neither a relay nor a decoy");
+    }
+  }
+  return record;
+}
+
+std::string Record::to_text() const {
+  std::string text = fmt::format("{}\n", kHeading);
+  for (const auto& [id, item] : relays_) {
+    text += fmt::format("relay {}\n", id);
+  }
+  for (const auto& [decoy, item] : decoys_) {
+    text += fmt::format("decoy {}\n", decoy.to_string());
+  }
+  return text;
+}
+
+void Record::list(const config::Fleet& fleet) {
+  for (auto& [id, item] : relays_) {
+    item.is_listed = false;
+  }
+  for (auto& [decoy, item] : decoys_) {
+    item.is_listed = false;
+  }
+  for (const config::Relay& relay : fleet.relays) {
+    relays_[relay.id] = {.is_listed = true};
+  }
+  for (const config::Decoy& decoy : fleet.decoys) {
+    for (const IpAddress& address : decoy.addresses) {
+      decoys_[{address, decoy.port}] = {.is_listed = true};
+    }
+  }
+}
+
+void Record::age(Instant now) {
+  age_items(relays_, backplane::kLongLinger, now);
+  age_items(decoys_, kDecoyLife, now);
+}
+
+std::vector<uint16_t> Record::relays() const { return keys_of<uint16_t>(relays_); }
+
+std::vector<Endpoint> Record::decoys() const { return keys_of<Endpoint>(decoys_); }
+
+}  // namespace refract::tap
