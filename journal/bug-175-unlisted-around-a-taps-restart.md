@@ -11,13 +11,11 @@ decoy's RST passed on 15 of 169 refracted flows. (b) A decoy is removed a second
 That first fix left out whatever was unlisted before the tap's start. Now a tap keeps a record on its disk of the relays and decoys that it lists or has lately listed (`src/tap/record.hpp`),
 and goes by that when it starts empty. It holds back every decoy that it has listed since. It also refuses the watch of a decoy that it does not list, so no flow's decoy is missing from the record.
 
-A further tester (a model) found that a wait still ended if the only other relay was new, since nobody then said that the station had served. An unlisted relay now counts as having served.
-
 Options that lost: to hold back every server harms ordinary flows, and to keep removed tables in the fleet file changes a format that 0.3.0 must read. Dates in the record would trust the clock across a reboot.
 
 **Cost.** `relay remove` does not end the wait, and a tap with no witness that starts empty within 270 s of one waits 270 s. Ports come up, and new connections work meanwhile. A decoy that one tap has not been
 told of stays plain in that tap's group. Taps now write one small file; it names no user and no flow.
 
-**What is left.** A tap that has lost its disk too knows only its fleet file. With no witness, nothing that it can reach knows what was unlisted before.
+**What is left.** A tap that has lost its disk too knows only its fleet file. The other relays tell it of an unlisted relay (bug 190), but nobody tells it of an unlisted decoy.
 
 **Tests.** `tests/tap/unlisting_test.cpp`, `Readiness.ATapThatHasMissedADecoyLetsNoFlowOfItBeTakenOver`.

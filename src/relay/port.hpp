@@ -86,6 +86,8 @@ class Port {
   // Over all regions.
   [[nodiscard]] uint16_t roster() const { return roster_; }
 
+  void note_unlisted_relay() { tenure_.note_unlisted_relay(); }
+
   // No tap is lossy until further pings are lost.
   void overlook_losses();
   // Call every kPingInterval.

@@ -48,6 +48,11 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
       give_up_flows_at(tap, true, flows_, now);
     }
   }
+  for (const config::Relay& relay : context_.settings->fleet().relays) {
+    if (std::ranges::count(settings->fleet().relays, relay.id, &config::Relay::id) == 0) {
+      context_.port.note_unlisted_relay();
+    }
+  }
   context_.settings = std::move(settings);
   context_.policy = context_.settings->egress_policy();
   context_.sessions.account();

@@ -41,9 +41,18 @@ void Tenure::note_pong(uint16_t id, const backplane::Pong& pong) {
   }
 }
 
+void Tenure::note_unlisted_relay() {
+  began_ = kNever;
+  of_all_ = Start::kMissed;
+  for (auto& [id, tap] : taps_) {
+    tap.start = Start::kMissed;
+  }
+}
+
 uint8_t Tenure::describe(uint16_t id, Instant now) {
   began_ = std::min(began_, now);
-  const Start start = taps_.at(id).start;
+  const auto tap = taps_.find(id);
+  const Start start = tap != taps_.end() ? tap->second.start : Start::kMissed;
   const bool is_whole = start == Start::kSeen || now - began_ >= backplane::kLongLinger;
   return (is_whole ? Ping::kWhole : 0) | (start != Start::kToCome ? Ping::kHasServed : 0);
 }

@@ -21,6 +21,8 @@ class Tenure {
   // By id.
   void set_taps(const std::map<uint16_t, Place>& places);
   void note_pong(uint16_t id, const backplane::Pong& pong);
+  // Its flows live on, and a new tap has no other way to learn of that.
+  void note_unlisted_relay();
   // Ping::memory for that tap.
   uint8_t describe(uint16_t id, Instant now);
 

@@ -26,6 +26,7 @@ void Housekeeping::handle_timer(Instant now) {
   const bool is_tick = now >= next_tick_;
   if (is_tick) {
     next_tick_ = now + backplane::kPingInterval;
+    roll_call_.note_unlisted(now);
     roll_call_.ping(copies_, now);
     ask_for_pings_in_a_lull(shared_, courier_, now);
     take_census(now);

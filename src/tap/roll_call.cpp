@@ -20,11 +20,17 @@ struct Answers {
   bool has_witness = false;
 };
 
+// It has been listed since its relay started.
+bool has_yet_to_run(Shared& shared, const Peer& shard) {
+  const Peer& first = shared.peer(shared.place_of({shard.id.node, 0}));
+  return first.heard != Instant{} && shard.id.shard > raw::peek(first.last_shard);
+}
+
 Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now) {
   Answers answers;
   for (const uint16_t place : peers.view()) {
     const Peer& peer = shared.peer(place);
-    if (peer.is_tap && (!peer.overlaps || peer.is_newcomer)) {
+    if (peer.is_tap ? !peer.overlaps || peer.is_newcomer : has_yet_to_run(shared, peer)) {
       continue;
     }
     const bool agrees = peer.heard != Instant{} && raw::peek(peer.roster) == shared.roster &&
@@ -50,8 +56,9 @@ uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark, Instant now) {
   const auto found = std::ranges::find_if(shared.peers, [&](const Peer& peer) {
     const bool told_all =
         raw::peek(peer.caught_up) == mark && (raw::peek(peer.memory) & Ping::kWhole) != 0;
-    // A tap that is ready keeps peers that left long ago.
-    const bool outlived = shared.ready && peer.heard <= now - backplane::kLongLinger;
+    // That we did not hear it before then proves nothing.
+    const bool outlived =
+        peer.unlisted_at != Instant{} && peer.unlisted_at <= now - backplane::kLongLinger;
     return peer.id.node != 0 && !peer.is_tap && !peer.listed && !told_all && !outlived;
   });
   return found == shared.peers.end() ? 0 : found->id.node;
@@ -116,6 +123,16 @@ void RollCall::review(Counts& counts, Instant now) {
   if ((counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall) || has_waited_out) {
     raw::poke(shared_.informed_generation, generation_);
     raw::poke(shared_.ready, true);
+  }
+}
+
+void RollCall::note_unlisted(Instant now) {
+  for (Peer& peer : shared_.peers) {
+    if (raw::peek(peer.listed)) {
+      peer.unlisted_at = {};
+    } else if (peer.id.node != 0 && peer.unlisted_at == Instant{}) {
+      peer.unlisted_at = now;
+    }
   }
 }
 

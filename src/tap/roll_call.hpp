@@ -21,7 +21,8 @@ class RollCall {
       : shared_(shared), courier_(courier), alone_at_(now) {}
 
   Counts count(Instant now);
-  // Call at every tick.
+  // Call these two at every tick.
+  void note_unlisted(Instant now);
   void ping(Copies& copies, Instant now);
   // When this tap last heard nobody.
   [[nodiscard]] Instant alone_at() const { return alone_at_; }

@@ -272,6 +272,14 @@ TEST_F(Readiness, AWipedTapWaitsForTheShardsThatARelayKeepsUntilItRestarts) {
   EXPECT_NE(taps[1]->tables().shared->find_peer({kFirstRelay, 1}), Shared::kNoPeer);
 }
 
+TEST_F(Readiness, AWipedTapDoesNotWaitForShardsThatARelayHasYetToStart) {
+  fleet.relays[0].shards = 2;
+  keep_taps(1);
+  wipe(1);
+  run(2 * kRollCall);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
 TEST_F(Readiness, ATapThatHasNotCaughtUpIsNoWitness) {
   tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 9});
   silent = {2, kFirstRelay};

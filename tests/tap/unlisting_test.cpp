@@ -1,6 +1,7 @@
 // What a tap that starts empty waits for when the fleet file changes around its start, or when the
 // whole station is new.
 
+#include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
 #include "wire/error.hpp"
 
@@ -76,6 +77,31 @@ TEST_F(LoneTap, AndThoseOfOneThatIsUnlistedAsTheTapGetsMoreClients) {
   EXPECT_FALSE(taps[1]->ready());
   run(kLongLinger);
   EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(LoneTap, HoweverLongThatOneHasBeenOutOfHearing) {
+  fleet.taps[0].clients = {Prefix::parse("192.0.2.0/24").value()};
+  reload();
+  silent = {kFirstRelay};
+  wipe(1);
+  run(kLongLinger + 1s);
+  ASSERT_TRUE(taps[1]->ready());
+  fleet.taps[0].clients = {};
+  unlist_first_relay();
+  EXPECT_FALSE(taps[1]->ready());
+}
+
+// Tap 2 and the first relay never hear of their removal.
+TEST_F(Fleet, TheFlowsOfARemovedSiteThatGoesOnAreNotHeard) {
+  fleet.taps.resize(1);
+  fleet.relays.erase(fleet.relays.begin());
+  taps[1]->set_fleet(fleet);
+  relays[kFirstRelay + 1]->list(fleet.taps, fleet);
+  relays[kFirstRelay + 2]->list(fleet.taps, fleet);
+  run(1s);
+  tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 9});
+  ASSERT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  KNOWN_BUG(190, { EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100))); });
 }
 
 TEST_F(LoneTap, ARelayThatHasToldItsFlowsMayBeUnlisted) {

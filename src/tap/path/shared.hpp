@@ -42,6 +42,8 @@ struct alignas(64) Peer {
   uint16_t roster_part = 0;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
+  // When the daemon first found it unlisted, or zero.
+  Instant unlisted_at;
 
   // The data path writes these, from pings and pongs.
   uint32_t round_trip_us = 0;
