@@ -18,6 +18,13 @@ bool has_odd_segments(const tcp::Trace& trace) {
   });
 }
 
+// A fragment other than the first names no flow, so a tap could not be sure to silence it.
+bool may_fragment(const tcp::Trace& trace) {
+  return std::ranges::any_of(trace.from_decoy, [](const tcp::Sighting& seen) {
+    return seen.length > 0 && !seen.header.dont_fragment;
+  });
+}
+
 }  // namespace
 
 Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
@@ -140,6 +147,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   }
   if (has_odd_segments(follower_->trace())) {
     return Outcome::kOddSegments;
+  }
+  if (may_fragment(follower_->trace())) {
+    return Outcome::kMayFragment;
   }
   if (!found_) {
     found_ = finder_.search(follower_->client_bytes(), follower_->decoy_bytes());

@@ -141,6 +141,7 @@ class Conversation {
         from == kClient ? flow.key.client : flow.key.decoy,
         from == kClient ? flow.key.decoy : flow.key.client,
         payload};
+    segment.dont_fragment = from == kClient ? client_sets_df : decoy_sets_df;
     if (segment.has(tcp::kSyn)) {
       segment.mss = mss;
       segment.sack_permitted = true;
@@ -186,6 +187,8 @@ class Conversation {
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
   uint16_t full_segment = 0;
   std::optional<tcp::Timestamps> syn_timestamps;
+  bool client_sets_df = true;
+  bool decoy_sets_df = true;
 
  private:
   Rig& rig_;

@@ -78,6 +78,20 @@ TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {
   }
 }
 
+TEST(FirstFlight, AFlowStaysPlainIfARouterMayFragmentItsDecoysPackets) {
+  Rig rig;
+  Conversation talk(rig);
+  talk.decoy_sets_df = false;
+  talk.offer_in_time();
+  EXPECT_TRUE(rig.take<backplane::Claim>().empty());
+  EXPECT_EQ(rig.stats()[Outcome::kMayFragment], 1);
+
+  Conversation next(rig, 1);
+  next.client_sets_df = false;
+  next.offer_in_time();
+  EXPECT_EQ(rig.take<backplane::Claim>().size(), 1);
+}
+
 TEST(FirstFlight, ASynProxysFlowStaysPlain) {
   const auto rewrite = [](backplane::Passed& syn_ack, const auto& change) {
     tcp::Segment segment = tcp::parse_segment(syn_ack.view()).value();

@@ -269,6 +269,7 @@ TEST_P(DecoySide, EveryFragmentGoesTheWayOfTheFirst) {
   }
 }
 
+// Relays take no flow without DF, so it takes a new hop that ignores that bit.
 TEST_P(DecoySide, AFragmentThatOvertakesTheFirstIsNotHeard) {
   own_at_gate();
   KNOWN_BUG(77, { EXPECT_FALSE(is_heard(fragment_of(flow.down(1000, 1200), 600, 2000))); });
