@@ -8,5 +8,6 @@
 
 **Why no fix is possible at a tap.** The censor has seen the handshake, so it can forge a packet that equals, bit for bit, one that the decoy may send next, such as its ACK of the offer. A tap must give both the same verdict.
 To pass them breaks P1. To drop them on ordinary flows too breaks P3. Only the carrier's source filter tells them apart, by the port at which they enter its network, and the guide asks for one.
+To refuse flows does not help: the two verdicts differ for every flow that is taken over, and a tap cannot test the filter, as it sends nothing from outside the carrier's network.
 
 **Test.** `Path.AForgedSegmentFaresAlikeOnOrdinaryAndOwnedFlows`, expected to fail.
