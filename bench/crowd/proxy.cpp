@@ -1,6 +1,31 @@
 #include "crowd/proxy.hpp"
 
 namespace refract::crowd {
+namespace {
+
+std::string_view name_of(tunnel::Ending ending) {
+  using enum tunnel::Ending;
+  switch (ending) {
+    case kFinished:
+      return "cut short";
+    case kRefused:
+      return "refused";
+    case kUnreachable:
+      return "unreachable";
+    case kUnknownHost:
+      return "unknown host";
+    case kForbidden:
+      return "forbidden";
+    case kOverLimit:
+      return "over a limit";
+    case kTunnelLost:
+      return "tunnel lost";
+    default:
+      return "reset";
+  }
+}
+
+}  // namespace
 
 Proxy::Proxy(const Memory& memory, sim::Timeline& timeline, crypto::Random random)
     : timeline_(timeline),
@@ -54,7 +79,7 @@ void Proxy::move_bytes(client::StreamId id) {
     }
   }
   if (const auto ending = core_.ending(id)) {
-    return end(id, *ending, *ending == tunnel::Ending::kFinished ? "cut short" : "stream failed");
+    return end(id, *ending, name_of(*ending));
   }
   if (talk.hung_up() && talk.waiting()) {
     return end(id, tunnel::Ending::kReset, "abandoned");
