@@ -139,7 +139,7 @@ void Sessions::review(Instant now) {
   }
   for (const auto& session : sessions_) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
-      streams_.recall(*session);
+      streams_.ask_elsewhere(*session);
     }
     wake_decoys_if_mute(*session, now);
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
@@ -154,8 +154,7 @@ void Sessions::review(Instant now) {
 
 void Sessions::lose(Session& session) {
   if (!std::exchange(session.lost, true)) {
-    streams_.recall(session);
-    streams_.fail_all(session);
+    streams_.handle_loss(session);
   }
 }
 

@@ -5,16 +5,7 @@ namespace {
 
 constexpr Duration kLongestWait = 10s;
 
-Event::Kind translate(tunnel::Event::Kind kind) {
-  switch (kind) {
-    case tunnel::Event::Kind::kConfirmed:
-      return Event::Kind::kReady;
-    case tunnel::Event::Kind::kWritable:
-      return Event::Kind::kWritable;
-    default:
-      return Event::Kind::kReadable;
-  }
-}
+bool anywhere(const Session& /*session*/) { return true; }
 
 }  // namespace
 
@@ -25,91 +16,135 @@ StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
   }
+  streams_[id].waits = true;
   waiting_.push_back(id);
   return id;
 }
 
-void Streams::assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::StreamId within,
-                     Instant now) {
+void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant now) {
   Stream& stream = streams_.at(id);
-  stream.session = to;
-  stream.id = within;
-  if (to->streams.empty()) {
-    to->in_use_since = now;
+  const tunnel::StreamId within = *session->tunnel->open(stream.destination);
+  stream.dials.push_back({session, within});
+  stream.has_dialled = true;
+  if (session->streams.empty()) {
+    session->in_use_since = now;
   }
-  to->streams[within] = id;
-  to->demand.opened_stream(stream.destination.host, *to->tunnel, now);
+  session->streams[within] = id;
+  session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
 }
 
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
   for (; session && !waiting_.empty(); waiting_.pop_front()) {
-    if (!session->tunnel->has_room()) {
-      full_at_ = now;
-      return;
-    }
-    if (session->tunnel->is_congested()) {
-      return;
-    }
     Stream& stream = streams_.at(waiting_.front());
-    stream.opened = std::max(stream.opened, full_at_);
-    placed_at_ = now;
-    assign(waiting_.front(), session, *session->tunnel->open(stream.destination), now);
+    if (!stream.has_dial_in(session.get())) {
+      if (!session->tunnel->has_room()) {
+        full_at_ = now;
+        return;
+      }
+      if (session->tunnel->is_congested()) {
+        return;
+      }
+      stream.opened = std::max(stream.opened, full_at_);
+      placed_at_ = now;
+      dial(waiting_.front(), session, now);
+    }
+    stream.waits = false;
   }
 }
 
 void Streams::fail_waiting(const Session* session, Instant now) {
   const bool full = session != nullptr && !session->tunnel->has_room();
-  std::erase_if(waiting_, [&](StreamId id) {
+  std::vector<StreamId> overdue;
+  std::ranges::copy_if(waiting_, std::back_inserter(overdue), [&](StreamId id) {
     const Stream& stream = streams_.at(id);
     const Duration waited = now - std::max(stream.opened, full ? placed_at_ : full_at_);
-    const bool overdue = waited >= (full || stream.recalled ? kLongestStall : kLongestWait);
-    if (overdue) {
-      fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
-    }
-    return overdue;
+    return waited >= (full || stream.has_dialled ? kLongestStall : kLongestWait);
   });
+  for (const StreamId id : overdue) {
+    fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
+  }
 }
 
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
 void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
-    if (stream.session && !stream.ready && !stream.failure && now - stream.opened > kLongestStall) {
-      fail(id, tunnel::Ending::kTunnelLost);
+    if (!stream.waits && !stream.ready && !stream.failure && now - stream.opened > kLongestStall) {
+      fail(id, stream.refusal.value_or(tunnel::Ending::kTunnelLost));
     }
   }
 }
 
 // Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
-// and no byte twice.
-void Streams::recall(Session& session) {
-  std::vector<StreamId> recalled;
-  absl::erase_if(session.streams, [&](const auto& entry) {
-    Stream& stream = streams_.at(entry.second);
-    if (stream.ready || ending(entry.second)) {
-      return false;
-    }
-    session.tunnel->close(stream.id, tunnel::Ending::kReset);
-    stream.session = nullptr;
-    stream.recalled = true;
-    recalled.push_back(entry.second);
-    return true;
-  });
-  waiting_.insert(waiting_.begin(), recalled.begin(), recalled.end());
-}
-
-void Streams::fail(StreamId id, tunnel::Ending ending) {
-  streams_.at(id).failure = ending;
-  events_.push_back({Event::Kind::kReadable, id});
-}
-
-void Streams::fail_all(const Session& session) {
+// and no byte twice. The first dial stays, since it may have had the only one that is accepted.
+void Streams::ask_elsewhere(const Session& session) {
+  std::vector<StreamId> stranded;
   for (const auto& [within, id] : session.streams) {
-    fail(id, tunnel::Ending::kTunnelLost);
+    const Stream& stream = streams_.at(id);
+    if (!stream.ready && !stream.refusal &&
+        std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
+      stranded.push_back(id);
+    }
+  }
+  wait_again(stranded);
+}
+
+void Streams::handle_loss(Session& session) {
+  std::vector<StreamId> stranded;
+  for (const auto& [within, id] : std::exchange(session.streams, {})) {
+    Stream& stream = streams_.at(id);
+    if (stream.ready) {
+      fail(id, tunnel::Ending::kTunnelLost);
+      continue;
+    }
+    hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
+    if (stream.dials.empty() && stream.refusal) {
+      fail(id, *stream.refusal);
+    } else if (stream.dials.empty()) {
+      stranded.push_back(id);
+    }
+  }
+  wait_again(stranded);
+}
+
+// Ahead of those that have had no tunnel yet.
+void Streams::wait_again(const std::vector<StreamId>& ids) {
+  auto place = waiting_.begin();
+  for (const StreamId id : ids) {
+    if (!std::exchange(streams_.at(id).waits, true)) {
+      place = std::next(waiting_.insert(place, id));
+    }
   }
 }
 
+void Streams::stop_waiting(StreamId id) {
+  if (std::exchange(streams_.at(id).waits, false)) {
+    waiting_.erase(std::ranges::find(waiting_, id));
+  }
+}
+
+void Streams::hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in,
+                      tunnel::Ending ending) {
+  std::erase_if(streams_.at(id).dials, [&](const Dial& dial) {
+    if (!in(*dial.session)) {
+      return false;
+    }
+    dial.session->tunnel->close(dial.id, ending);
+    dial.session->streams.erase(dial.id);
+    return true;
+  });
+}
+
+void Streams::fail(StreamId id, tunnel::Ending ending) {
+  Stream& stream = streams_.at(id);
+  stop_waiting(id);
+  if (!stream.ready) {
+    hang_up(id, anywhere, tunnel::Ending::kReset);
+  }
+  stream.failure = ending;
+  events_.push_back({Event::Kind::kReadable, id});
+}
+
 void Streams::fail_all(tunnel::Ending ending) {
-  waiting_.clear();
   for (const auto& [id, stream] : streams_) {
     if (!stream.failure) {
       fail(id, ending);
@@ -124,13 +159,14 @@ bool Streams::any_unanswered() const {
 
 bool Streams::any_talking(const Session* session) const {
   return std::ranges::any_of(streams_, [&](const auto& entry) {
-    return entry.second.session.get() == session && entry.second.talking();
+    const Stream& stream = entry.second;
+    return (session == nullptr ? stream.waits : stream.has_dial_in(session)) && stream.talking();
   });
 }
 
 size_t Streams::writable(StreamId id) {
   const Stream& stream = streams_.at(id);
-  return stream.ready ? stream.session->tunnel->writable(stream.id) : 0;
+  return stream.ready ? stream.tunnel().writable(stream.id()) : 0;
 }
 
 void Streams::write(StreamId id, ByteView bytes, Instant now) {
@@ -138,25 +174,26 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
   if (stream.unanswered) {
     *stream.unanswered += bytes.size();
   }
-  stream.session->tunnel->write(stream.id, bytes);
-  stream.session->demand.wrote(stream.destination.host, bytes.size(), *stream.session->tunnel, now);
+  stream.tunnel().write(stream.id(), bytes);
+  stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.tunnel(),
+                                           now);
 }
 
 void Streams::finish(StreamId id) {
   Stream& stream = streams_.at(id);
   stream.finished = true;
-  stream.session->tunnel->finish(stream.id);
+  stream.tunnel().finish(stream.id());
 }
 
 ByteView Streams::peek(StreamId id) const {
   const Stream& stream = streams_.at(id);
-  return stream.session ? stream.session->tunnel->peek(stream.id) : ByteView();
+  return stream.ready ? stream.tunnel().peek(stream.id()) : ByteView();
 }
 
 void Streams::consume(StreamId id, size_t count) {
   Stream& stream = streams_.at(id);
   stream.unanswered = 0;
-  stream.session->tunnel->consume(stream.id, count);
+  stream.tunnel().consume(stream.id(), count);
 }
 
 std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
@@ -164,34 +201,50 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
   if (stream.failure) {
     return peek(id).empty() ? stream.failure : std::nullopt;
   }
-  return stream.session ? stream.session->tunnel->ending(stream.id) : std::nullopt;
+  return stream.ready ? stream.tunnel().ending(stream.id()) : std::nullopt;
 }
 
 std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
                                                tunnel::Connection& program, Instant now) {
   Stream& stream = streams_.at(id);
-  tunnel::Tunnel& tunnel = *stream.session->tunnel;
-  const auto ending = end.advance(tunnel, stream.id, program, stream.failure.has_value(), now);
-  stream.finished = tunnel.finished(stream.id);
+  const auto ending =
+      end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
+  stream.finished = stream.tunnel().finished(stream.id());
   return ending;
 }
 
 void Streams::close(StreamId id, tunnel::Ending ending) {
-  const Stream& stream = streams_.at(id);
-  if (stream.session) {
-    stream.session->tunnel->close(stream.id, ending);
-    stream.session->streams.erase(stream.id);
-  } else {
-    std::erase(waiting_, id);
-  }
+  stop_waiting(id);
+  hang_up(id, anywhere, ending);
   streams_.erase(id);
 }
 
 void Streams::collect_events(Session& session) {
   while (const auto event = session.tunnel->poll_event()) {
     const StreamId id = session.streams.at(event->stream);
-    streams_.at(id).ready |= event->kind == tunnel::Event::Kind::kConfirmed;
-    events_.push_back({translate(event->kind), id});
+    if (!streams_.at(id).ready) {
+      handle_answer(id, session, *event);
+    } else {
+      const bool has_room = event->kind == tunnel::Event::Kind::kWritable;
+      events_.push_back({has_room ? Event::Kind::kWritable : Event::Kind::kReadable, id});
+    }
+  }
+}
+
+void Streams::handle_answer(StreamId id, const Session& session, const tunnel::Event& event) {
+  Stream& stream = streams_.at(id);
+  if (event.kind == tunnel::Event::Kind::kConfirmed) {
+    stop_waiting(id);
+    hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
+    stream.ready = true;
+    events_.push_back({Event::Kind::kReady, id});
+  } else if (const auto refusal = session.tunnel->ending(event.stream)) {
+    stop_waiting(id);
+    hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
+    stream.refusal = refusal;
+    if (stream.dials.empty()) {
+      fail(id, *refusal);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "client/session.hpp"
 #include "tunnel/stream_end.hpp"
 
@@ -18,8 +20,9 @@ struct Event {
   StreamId stream = 0;
 };
 
-// Applications' streams. Each waits for a tunnel, and may move to another until a relay has reached
-// its destination. Only then does it carry bytes, and it lives and dies with that tunnel.
+// Applications' streams. Each waits for a tunnel, and asks another relay too if that one seems dead.
+// The first to reach the destination gets it. Only then does it carry bytes, and it lives and dies
+// with that tunnel.
 class Streams {
  public:
   // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
@@ -35,17 +38,16 @@ class Streams {
   // As StreamEnd::advance(), for a stream that has a tunnel.
   std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
                                         tunnel::Connection& program, Instant now);
-  [[nodiscard]] bool owes_frames(StreamId id) const {
-    return streams_.at(id).session->tunnel->owes_frames();
-  }
+  [[nodiscard]] bool owes_frames(StreamId id) const { return streams_.at(id).tunnel().owes_frames(); }
 
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
-  // Has that tunnel's streams that are not yet ready wait for another.
-  void recall(Session& session);
+  // Has that tunnel's streams that are not yet ready wait for another as well.
+  void ask_elsewhere(const Session& session);
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
-  void fail_all(const Session& session);
+  // Its streams that are ready fail, and the others go on without it.
+  void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
   void collect_events(Session& session);
 
@@ -55,21 +57,35 @@ class Streams {
   [[nodiscard]] bool any_talking(const Session* session) const;
 
  private:
+  struct Dial {
+    std::shared_ptr<Session> session;
+    tunnel::StreamId id = 0;
+  };
+
   struct Stream {
     tunnel::Destination destination;
     // Not counting its wait for room in a full tunnel.
     Instant opened;
-    // Null while it waits for a tunnel.
-    std::shared_ptr<Session> session;
-    tunnel::StreamId id = 0;
+    // At most one in each tunnel, and exactly one once it is ready.
+    std::vector<Dial> dials;
+    // A relay's answer. It stands once no dial is left that could yet succeed.
+    std::optional<tunnel::Ending> refusal;
+    // It is in waiting_.
+    bool waits = false;
     // It has had a tunnel, so it waits for another as long as it would have for that.
-    bool recalled = false;
+    bool has_dialled = false;
     bool ready = false;
     bool finished = false;
     // Written since anything was last read. Nothing before the first read.
     std::optional<uint64_t> unanswered;
     std::optional<tunnel::Ending> failure;
 
+    [[nodiscard]] tunnel::Tunnel& tunnel() const { return *dials.at(0).session->tunnel; }
+    [[nodiscard]] tunnel::StreamId id() const { return dials.at(0).id; }
+    [[nodiscard]] bool has_dial_in(const Session* session) const {
+      return std::ranges::any_of(dials,
+                                 [&](const Dial& dial) { return dial.session.get() == session; });
+    }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
       constexpr uint64_t kGoodbye = 128;
@@ -77,8 +93,11 @@ class Streams {
     }
   };
 
-  void assign(StreamId id, const std::shared_ptr<Session>& to, tunnel::StreamId within,
-              Instant now);
+  void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
+  void wait_again(const std::vector<StreamId>& ids);
+  void stop_waiting(StreamId id);
+  void hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in, tunnel::Ending ending);
+  void handle_answer(StreamId id, const Session& session, const tunnel::Event& event);
   void fail(StreamId id, tunnel::Ending ending);
 
   absl::btree_map<StreamId, Stream> streams_;

@@ -203,25 +203,71 @@ TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   EXPECT_GT(world_.sites[kFiles].flows, visits);
 }
 
+// The first relay leaves as it dials. Its answer, and then any other relay's, are as given.
+class SecondDial : public ClientTest {
+ protected:
+  using Answer = std::optional<Ending>;
+  static constexpr Answer kConnects = std::nullopt;
+
+  StreamId open_as(const std::function<void()>& leave, Answer first, Answer later,
+                   Duration later_takes = 0s) {
+    EXPECT_TRUE(echoes(open(), "before"));
+    world_.connects_at_once = false;
+    const auto echo = world_.destination;
+    world_.destination = [=, this](const auto& tunnel, const tunnel::Event& event) {
+      if (event.kind != tunnel::Event::Kind::kOpened) {
+        resets_ += tunnel->ending(event.stream) == Ending::kReset ? 1 : 0;
+        return echo(tunnel, event);
+      }
+      const bool is_first = ++dials_ == 1;
+      const Answer answer = is_first ? first : later;
+      if (is_first) {
+        world_.agenda.at(world_.now(), leave);
+      }
+      world_.agenda.at(world_.now() + (is_first ? 0s : later_takes), [=] {
+        answer ? tunnel->close(event.stream, *answer) : tunnel->confirm(event.stream);
+      });
+    };
+    const StreamId id = client_.open({"blocked.example", 20}, world_.now());
+    EXPECT_TRUE(world_.run(8s, [&] { return programs_[id].ready || programs_[id].ending; }));
+    EXPECT_EQ(dials_, 2);
+    return id;
+  }
+
+  const std::function<void()> pause_ = [this] { world_.pause_relay(2s); };
+  size_t dials_ = 0;
+  size_t resets_ = 0;
+};
+
 // As FTP's data ports do.
-TEST_F(ClientTest, APauseLosesNoOpeningStreamWhoseDestinationAcceptsOnce) {
-  ASSERT_TRUE(echoes(open(), "before"));
-  world_.connects_at_once = false;
-  size_t dials = 0;
-  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
-    if (event.kind != tunnel::Event::Kind::kOpened) {
-      return;
-    }
-    if (++dials == 1) {
-      tunnel->confirm(event.stream);
-      world_.agenda.at(world_.now(), [&] { world_.pause_relay(2s); });
-    } else {
-      tunnel->close(event.stream, Ending::kRefused);
-    }
-  };
-  const StreamId id = client_.open({"blocked.example", 20}, world_.now());
-  ASSERT_TRUE(world_.run(30s, [&] { return programs_[id].ready || programs_[id].ending; }));
-  KNOWN_BUG(170, { EXPECT_EQ(programs_[id].ending, std::nullopt); });
+TEST_F(SecondDial, APauseLosesNoOpeningStreamWhoseDestinationAcceptsOnce) {
+  const StreamId id = open_as(pause_, kConnects, Ending::kRefused);
+  ASSERT_EQ(programs_[id].ending, std::nullopt);
+  EXPECT_TRUE(echoes(id, "once"));
+}
+
+TEST_F(SecondDial, MaySucceedAfterTheFirstWasRefused) {
+  const StreamId id = open_as(pause_, Ending::kRefused, kConnects, 4s);
+  ASSERT_EQ(programs_[id].ending, std::nullopt);
+  EXPECT_TRUE(echoes(id, "once"));
+}
+
+TEST_F(SecondDial, IfBothConnectOneIsResetAndGetsNoByte) {
+  const StreamId id = open_as(pause_, kConnects, kConnects);
+  EXPECT_TRUE(echoes(id, "once"));
+  world_.run(10s);
+  EXPECT_EQ(resets_, 1);
+  EXPECT_EQ(delivered_, "beforeonce");
+}
+
+TEST_F(SecondDial, IfBothAreRefusedSoIsTheProgram) {
+  EXPECT_EQ(programs_[open_as(pause_, Ending::kRefused, Ending::kRefused)].ending,
+            Ending::kRefused);
+}
+
+TEST_F(SecondDial, ItsRefusalStandsOnceTheFirstRelayIsKnownToBeGone) {
+  const StreamId id = open_as([&] { world_.kill_relay(); }, kConnects, Ending::kUnknownHost);
+  EXPECT_EQ(programs_[id].ending, Ending::kUnknownHost);
 }
 
 }  // namespace
