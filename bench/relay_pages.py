@@ -29,6 +29,7 @@ _STEP_SECONDS = FILLING_SECONDS + COUNTED_SECONDS
 _JOINS_PER_PAGE, _MOST_JOINS = 3, 90
 # A shard with few tunnels takes new ones only slowly.
 _FIRST_JOINS, _FIRST_JOINS_PER_SECOND = 100, 30
+_CLIENT_ASKS_FOR, _LONGEST_JOINING = 10, 60
 _LONGEST_REST = 8
 _DIRECT_PER_CORE = 6
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
@@ -150,10 +151,20 @@ class PagesRig:
         _sleep_until(times[-1])
 
     def _join(self, users: list[int], rate: float) -> None:
-        """A busy shard refuses new tunnels, so users get theirs before the step."""
+        """A busy shard takes no new tunnels, so users get theirs before the step.
+
+        So does one that waits for its core, and a client soon stops asking. It is started again.
+        """
         rate_of_joins = min(_JOINS_PER_PAGE * rate, _MOST_JOINS)
-        self._order("join", users, chain(repeat(_FIRST_JOINS_PER_SECOND, _FIRST_JOINS),
-                                         repeat(rate_of_joins)))
+        give_up = time.time() + _LONGEST_JOINING
+        while users and time.time() < give_up:
+            self._order("join", users, chain(repeat(_FIRST_JOINS_PER_SECOND, _FIRST_JOINS),
+                                             repeat(rate_of_joins)))
+            stops_asking = time.time() + _CLIENT_ASKS_FOR
+            while users and time.time() < stops_asking:
+                time.sleep(0.2)
+                joined = {load.page for load in self._crowd.loads("join")}
+                users = [user for user in users if user not in joined]
         time.sleep(1)
         self._wait_for_rest(rate)
 

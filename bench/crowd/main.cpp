@@ -1,11 +1,11 @@
 // Many users in one process, each with a real client core and an address of its own; or the origin
 // of their pages. Orders are the lines of a file, which may grow meanwhile:
 //
-//   UNIX_TIME ADDRESS join NUMBER      starts the user's client
+//   UNIX_TIME ADDRESS join NUMBER      starts the user's client, or a new one in its place
 //   UNIX_TIME ADDRESS page NUMBER      loads the page of that number through it
 //   UNIX_TIME ADDRESS direct NUMBER    loads that page without it
 //
-// Each load ends with a line of JSON.
+// Each load ends with a line of JSON, and so does a join once a relay has answered.
 
 #include <fstream>
 #include <iostream>
@@ -84,9 +84,11 @@ class Crowd {
     }
     kernel_.timeline().at(kernel_.at_calendar(at), [=, this, user = address_of(address)] {
       if (verb == "join") {
-        users_.try_emplace(user, memory_, kernel_, user);
+        User& joiner = users_[user].emplace_back(memory_, kernel_, user);
+        joiner.joined = [=, this] { print({verb, number, at}, 0, {}); };
       } else {
-        load(verb == "direct" ? direct_dial(user) : std::bind_front(&User::dial, &users_.at(user)),
+        load(verb == "direct" ? direct_dial(user)
+                              : std::bind_front(&User::dial, &users_.at(user).back()),
              {verb, number, at});
       }
     });
@@ -99,18 +101,18 @@ class Crowd {
     };
   }
 
+  void print(const Order& order, uint64_t bytes, std::string_view error) {
+    const double seconds = kernel_.calendar(kernel_.timeline().now()) - order.start;
+    const nlohmann::json line{{"kind", order.kind}, {"page", order.page}, {"start", order.start},
+                              {"seconds", seconds}, {"bytes", bytes},     {"error", error}};
+    std::cout << line << '\n' << std::flush;
+  }
+
   void load(const Dial& dial, const Order& order) {
     sim::Timeline& timeline = kernel_.timeline();
     const auto visit = visits_.emplace(visits_.end());
     const auto report = [=, this, &timeline](std::string_view error) {
-      const double seconds = kernel_.calendar(timeline.now()) - order.start;
-      const nlohmann::json line{{"kind", order.kind},
-                                {"page", order.page},
-                                {"start", order.start},
-                                {"seconds", seconds},
-                                {"bytes", visit->load->bytes()},
-                                {"error", error}};
-      std::cout << line << '\n' << std::flush;
+      print(order, visit->load->bytes(), error);
       visit->alarm->set(kNever);
       timeline.after({}, [=, this] { visits_.erase(visit); });
     };
@@ -127,7 +129,8 @@ class Crowd {
   Memory memory_;
   std::ifstream orders_;
   std::string line_;
-  std::map<IpAddress, User> users_;
+  // A client that has been replaced stays, since its flows point to it.
+  std::map<IpAddress, std::list<User>> users_;
   std::list<Visit> visits_;
 };
 

@@ -53,6 +53,12 @@ void Proxy::dial(const std::string& host, std::shared_ptr<Talk> talk) {
   alarm_.set(now());
 }
 
+void Proxy::status_changed(client::Status status) {
+  if (status == client::Status::kConnected) {
+    std::exchange(joined, [] {})();
+  }
+}
+
 void Proxy::settle() {
   for (;;) {
     if (const auto event = core_.poll_event()) {

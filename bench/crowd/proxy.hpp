@@ -20,6 +20,9 @@ class Proxy : protected client::Host {
 
   void dial(const std::string& host, std::shared_ptr<Talk> talk);
 
+  // Called when a relay first answers.
+  std::function<void()> joined = [] {};
+
  protected:
   void settle();
   [[nodiscard]] Instant now() const { return timeline_.now(); }
@@ -31,6 +34,7 @@ class Proxy : protected client::Host {
     bool finished = false;
   };
 
+  void status_changed(client::Status status) override;
   void move_bytes(client::StreamId id);
   void end(client::StreamId id, tunnel::Ending ending, std::string_view why);
 

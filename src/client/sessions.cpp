@@ -150,6 +150,9 @@ void Sessions::review(Instant now) {
     }
   }
   std::erase_if(sessions_, &Session::lost);
+  if (!preferred && std::ranges::any_of(sessions_, &Session::seems_dead)) {
+    streams_.prolong_waiting();
+  }
 }
 
 void Sessions::lose(Session& session) {

@@ -25,7 +25,7 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   Stream& stream = streams_.at(id);
   const tunnel::StreamId within = *session->tunnel->open(stream.destination);
   stream.dials.push_back({session, within});
-  stream.has_dialled = true;
+  stream.patient = true;
   if (session->streams.empty()) {
     session->in_use_since = now;
   }
@@ -52,13 +52,19 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
   }
 }
 
+void Streams::prolong_waiting() {
+  for (const StreamId id : waiting_) {
+    streams_.at(id).patient = true;
+  }
+}
+
 void Streams::fail_waiting(const Session* session, Instant now) {
   const bool full = session != nullptr && !session->tunnel->has_room();
   std::vector<StreamId> overdue;
   std::ranges::copy_if(waiting_, std::back_inserter(overdue), [&](StreamId id) {
     const Stream& stream = streams_.at(id);
     const Duration waited = now - std::max(stream.opened, full ? placed_at_ : full_at_);
-    return waited >= (full || stream.has_dialled ? kLongestStall : kLongestWait);
+    return waited >= (full || stream.patient ? kLongestStall : kLongestWait);
   });
   for (const StreamId id : overdue) {
     fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);

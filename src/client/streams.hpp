@@ -20,9 +20,9 @@ struct Event {
   StreamId stream = 0;
 };
 
-// Applications' streams. Each waits for a tunnel, and asks another relay too if that one seems dead.
-// The first to reach the destination gets it. Only then does it carry bytes, and it lives and dies
-// with that tunnel.
+// Applications' streams. Each waits for a tunnel, and asks another relay too if that one seems
+// dead. The first to reach the destination gets it. Only then does it carry bytes, and it lives and
+// dies with that tunnel.
 class Streams {
  public:
   // As in tunnel::Tunnel. A stream waits until place_waiting() finds it a tunnel.
@@ -38,12 +38,16 @@ class Streams {
   // As StreamEnd::advance(), for a stream that has a tunnel.
   std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
                                         tunnel::Connection& program, Instant now);
-  [[nodiscard]] bool owes_frames(StreamId id) const { return streams_.at(id).tunnel().owes_frames(); }
+  [[nodiscard]] bool owes_frames(StreamId id) const {
+    return streams_.at(id).tunnel().owes_frames();
+  }
 
   // `session` is the tunnel that takes new streams, or null.
   void place_waiting(const std::shared_ptr<Session>& session, Instant now);
   // Has that tunnel's streams that are not yet ready wait for another as well.
   void ask_elsewhere(const Session& session);
+  // The streams that wait do so for a relay that may yet be heard again.
+  void prolong_waiting();
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
   // Its streams that are ready fail, and the others go on without it.
@@ -72,8 +76,8 @@ class Streams {
     std::optional<tunnel::Ending> refusal;
     // It is in waiting_.
     bool waits = false;
-    // It has had a tunnel, so it waits for another as long as it would have for that.
-    bool has_dialled = false;
+    // A tunnel was there for it, so it waits for another as long as it would have for that.
+    bool patient = false;
     bool ready = false;
     bool finished = false;
     // Written since anything was last read. Nothing before the first read.

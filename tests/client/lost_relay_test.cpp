@@ -143,6 +143,59 @@ TEST_F(ClientTest, StreamsOutliveTapsThatTakeNothingOverForAWhile) {
   EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
 
+TEST_F(ClientTest, ANewStreamWaitsAsLongAsOldOnesForARelayThatRefusesFlows) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.fleet_is_full = true;
+  world_.pause_relay(1s);
+  route_all(Route::kUntapped);
+  world_.run(5s);
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
+  world_.run(20s);
+  route_all(Route::kTapped);
+  world_.run(20s, [&] { return programs_[id].ready; });
+  ASSERT_EQ(programs_[id].ending, std::nullopt);
+  EXPECT_TRUE(echoes(id, "after"));
+}
+
+// As on a busy machine: the relay stalls and takes no new tunnels, and decoys win some races.
+TEST(Client, NoStreamIsLostToStallsOfItsRelay) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    World world(sites(), seed);
+    crypto::Random random(seed);
+    Client& client = world.client();
+    world.destination = [](const auto& tunnel, const tunnel::Event& event) {
+      if (event.kind == tunnel::Event::Kind::kOpened) {
+        tunnel->write(event.stream, as_bytes("hello"));
+      }
+    };
+    ASSERT_TRUE(world.run(5s, [&] { return client.status() == Status::kConnected; }));
+    world.run(1s);
+    for (Site& each : world.sites) {
+      each.refused = 0.1;
+    }
+    std::vector<StreamId> ids;
+    for (int stall = 0; stall < 8; ++stall) {
+      const Duration span = 100ms * (1 + random.below(30));
+      world.fleet_is_full = random.below(2) == 0;
+      world.agenda.at(world.now() + 1ms * random.below(500),
+                      [&, span] { world.pause_relay(span); });
+      for (int count = 0; count < 3; ++count) {
+        ids.push_back(client.open({"blocked.example", 443}, world.now()));
+        world.run(1ms * random.below(400));
+      }
+      world.run(span + 1s + 1ms * random.below(3000));
+    }
+    world.run(kLongestStall, [&] {
+      return std::ranges::none_of(ids, [&](StreamId id) { return client.peek(id).empty(); });
+    });
+    for (const StreamId id : ids) {
+      ASSERT_EQ(as_text(client.peek(id)), "hello") << "seed " << seed << ", stream " << id;
+      client.consume(id, client.peek(id).size());
+      ASSERT_EQ(client.ending(id), std::nullopt) << "seed " << seed << ", stream " << id;
+    }
+  }
+}
+
 TEST_F(ClientTest, AnIdleUsersNextStreamWorksThoughItsRelayHasDiedOrRestarted) {
   for (const Duration away : {Duration(1s), Duration(1h)}) {
     const StreamId old = open();

@@ -1,9 +1,6 @@
 """The load generators of `./run bench relay`, at a small size."""
 
-import io
 import json
-import re
-from contextlib import redirect_stderr
 from types import SimpleNamespace
 
 import pytest
@@ -15,24 +12,11 @@ from lab.plan import Options
 from lab.runtime import BIN, lab_name, run
 
 
-@pytest.fixture(scope="module")
-def loaded():
-    """The step's figures, and what it said of its failures."""
-    with relay_pages.running(seed=1, taps=2) as rig, redirect_stderr(io.StringIO()) as said:
-        return rig.step(1), said.getvalue()
-
-
-def test_a_crowd_loads_its_pages_through_the_station(loaded):
-    step, said = loaded
+def test_a_crowd_loads_its_pages_through_the_station():
+    with relay_pages.running(seed=1, taps=2) as rig:
+        step = rig.step(1)
+    assert step.failed == 0
     assert step.useful_gbit_s > 0 and step.wire > 1
-    assert step.failed == 0 or re.search(r"failures: \{'stream failed': 1\}", said), said
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="bug 183: now and then a stream fails with no fault")
-def test_no_page_of_a_crowd_fails(loaded):
-    step, said = loaded
-    assert step.failed == 0, said
 
 
 def test_a_damaged_tape_is_recorded_anew_and_replays_the_same(tmp_path):
