@@ -1,4 +1,4 @@
-# Bug 17: relays' memory stays at its peak (open)
+# Bug 17: relays' memory stayed at its peak
 
 **Found** by the project's soak run, and traced by an independent tester (a model) that stressed the relay.
 
@@ -7,6 +7,9 @@
 **Cause.** No leak: pools keep their peak. Under heaptrack, of 1.41 MB of live growth, 990 KB were the `Packer`'s slots, 180 KB samples of distances, 145 KB the timer wheel's vectors and 74 KB a resolver channel.
 Each has a bound, and together they come to about 12 MB a shard, the samples and the wheel apart. As much again was not live, and is probably pages that those blocks pin.
 
-**Not fixed.** The pools could be emptied where the shard trims its heap. That was not built: it loses no data, and only a soak of 43 minutes could show that the limit is met.
+**Fix.** Each pool gives back what it has stopped using, so steady load allocates no more than before. The `Packer` frees the slots that lay unused for 10 s, a slot of the timer wheel
+frees its vector after a lap without an entry, and the resolver keeps one channel once it holds no name. The samples stay: they are what a shard knows of its routes, at most 255 for each.
 
-**Test.** `PackerMemory.ABurstLeavesNoneBehind`, expected to fail: a minute after a burst of 1,000 messages, 3.4 MB are still held.
+**Not measured.** The soak of 43 minutes was not run again, so whether its 10% is met now is not known.
+
+**Tests.** `PackerMemory.ABurstLeavesNoneBehind`, `Timers.ABurstLeavesNoMemoryBehind` and `ResolverTest.ABurstLeavesOneChannelBehind`.

@@ -57,6 +57,11 @@ void Timers::turn_wheel(Instant now) {
 
 void Timers::open_slot() {
   std::vector<Entry>& slot = wheel_[next_slot_++ % kSlots];
+  if (slot.empty()) {
+    // Nothing has used it for a lap, so what a burst has left can go.
+    slot = std::vector<Entry>();
+    return;
+  }
   size_t kept = 0;
   for (const Entry& entry : slot) {
     if (entry.owner != nullptr && entry.deadline < horizon()) {

@@ -91,6 +91,26 @@ TEST_F(ResolverTest, LookupsOfOneNameShareAQueryThatOutlivesACancelledOne) {
   EXPECT_EQ(questions, 2);  // A and AAAA
 }
 
+TEST_F(ResolverTest, ABurstLeavesOneChannelBehind) {
+  std::array<Asker, 9> askers;
+  for (size_t index = 0; index < 8; ++index) {
+    askers[index].lookup = resolver.resolve("known" + std::to_string(index), askers[index]);
+  }
+  for (const Asker& asker : std::span(askers).first(8)) {
+    wait_for(asker);
+  }
+  ASSERT_EQ(resolver.channel_count(), 8);
+  Instant later = now();
+  poll_until(poller, [&] {
+    serve();
+    resolver.handle_timer(later += 1min);
+    return resolver.channel_count() == 1;
+  });
+  EXPECT_EQ(resolver.channel_count(), 1);
+  askers[8].lookup = resolver.resolve("known.example", askers[8]);
+  EXPECT_EQ(wait_for(askers[8]), std::vector{address});
+}
+
 TEST_F(ResolverTest, AServerThatMishandlesAaaaIsNotAskedTwice) {
   for (const std::optional<int> code : {std::optional<int>(), {3}}) {
     aaaa_code = code;

@@ -4,7 +4,10 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
+
+#include "allocated.hpp"
 
 namespace refract::relay {
 namespace {
@@ -21,6 +24,24 @@ struct Alarm final : Timed {
   Instant deadline = kNever;
   std::unique_ptr<Alarm> victim;
 };
+
+TEST(Timers, ABurstLeavesNoMemoryBehind) {
+  Timers timers;
+  Instant now{1h};
+  timers.run(now);
+  const int64_t before = allocated_kilobytes();
+  {
+    std::vector<Instant> fired;
+    std::deque<Alarm> alarms;
+    for (int count = 0; count < 50'000; ++count) {
+      alarms.emplace_back(timers, fired).set(now + 1s + count * 20us);
+    }
+  }
+  for (const Instant end = now + 5s; now < end; now += Timers::kReach) {
+    timers.run(now);
+  }
+  EXPECT_LT(allocated_kilobytes() - before, 50);
+}
 
 RC_GTEST_PROP(Timers, FireTheLastDeadlineOfEachInOrder,
               (const std::vector<std::pair<uint8_t, uint8_t>>& changes)) {

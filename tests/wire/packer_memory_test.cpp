@@ -1,23 +1,10 @@
 #include <gtest/gtest.h>
-#include <malloc.h>
 
-#if __has_feature(address_sanitizer)
-#include <sanitizer/allocator_interface.h>
-#endif
-
-#include "known_bug.hpp"
+#include "allocated.hpp"
 #include "wire/backplane/packer.hpp"
 
 namespace refract::backplane {
 namespace {
-
-int64_t allocated_kilobytes() {
-#if __has_feature(address_sanitizer)
-  return static_cast<int64_t>(__sanitizer_get_current_allocated_bytes() >> 10);
-#else
-  return static_cast<int64_t>(mallinfo2().uordblks >> 10);
-#endif
-}
 
 struct PackerMemory : testing::Test, Packer {
   void send_together(size_t messages) {
@@ -47,7 +34,7 @@ TEST_F(PackerMemory, ABurstLeavesNoneBehind) {
   ASSERT_LT(allocated_kilobytes() - before, kLeeway);
   send_together(1000);
   rest();
-  KNOWN_BUG(17, { EXPECT_LT(allocated_kilobytes() - before, kLeeway); });
+  EXPECT_LT(allocated_kilobytes() - before, kLeeway);
 }
 
 }  // namespace

@@ -260,6 +260,9 @@ void Resolver::handle_timer(Instant now) {
       }
     }
     absl::erase_if(names_, [&](const auto& name) { return name.second.expires <= now; });
+    if (names_.empty() && queries_.empty() && channels_.size() > 1) {
+      channels_.erase(channels_.begin(), channels_.end() - 1);
+    }
   }
   if (now >= next_due_) {
     finish_queries(now);

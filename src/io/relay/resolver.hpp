@@ -26,6 +26,9 @@ class Resolver final {
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
 
+  // Each takes 74 KB. One is kept once no name is.
+  [[nodiscard]] size_t channel_count() const { return channels_.size(); }
+
  private:
   class Channel;
   class Waiter;

@@ -38,25 +38,38 @@ MutableBytes Packer::datagram(const Endpoint& to, size_t size) {
     send_until(kNever);
   }
   if (free_.empty()) {
-    free_.push_back(slots_.emplace_back(std::make_unique_for_overwrite<Slot>()).get());
+    free_.push_back(std::make_unique_for_overwrite<Slot>());
   }
-  Slot* slot = free_.back();
+  held_.push_back({due_, std::move(free_.back()), to, static_cast<uint16_t>(size), room_});
   free_.pop_back();
-  held_.push_back({due_, slot, to, static_cast<uint16_t>(size), room_});
+  unused_ = std::min(unused_, free_.size());
   next_due_ = std::min(next_due_, due_);
-  return MutableBytes(*slot).first(size);
+  return MutableBytes(*held_.back().slot).first(size);
+}
+
+// Frees what a burst has left, and nothing that steady load needs.
+void Packer::trim(Instant now) {
+  constexpr Duration kInterval = 10s;
+  if (unused_ > 0) {
+    free_.erase(free_.begin(), free_.begin() + static_cast<ptrdiff_t>(unused_));
+    free_.shrink_to_fit();
+    held_.shrink_to_fit();
+    leaving_.shrink_to_fit();
+  }
+  unused_ = free_.size();
+  next_trim_ = now + kInterval;
 }
 
 void Packer::send_until(Instant until) {
   next_due_ = kNever;
   auto kept = held_.begin();
-  for (const Held& message : held_) {
+  for (Held& message : held_) {
     if (message.due <= until) {
       pack(message);
-      free_.push_back(message.slot);
+      free_.push_back(std::move(message.slot));
     } else {
       next_due_ = std::min(next_due_, message.due);
-      *kept++ = message;
+      std::swap(*kept++, message);
     }
   }
   held_.erase(kept, held_.end());

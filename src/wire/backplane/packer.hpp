@@ -39,6 +39,9 @@ class Packer : public Sink {
     if (next_due_ <= now + kSlack) {
       send_until(now + kSlack);
     }
+    if (next_trim_ <= now) {
+      trim(now);
+    }
   }
   [[nodiscard]] Instant next_timer() const { return next_due_; }
 
@@ -52,7 +55,7 @@ class Packer : public Sink {
 
   struct Held {
     Instant due;
-    Slot* slot = nullptr;
+    std::unique_ptr<Slot> slot;
     Endpoint to;
     uint16_t size = 0;
     uint16_t room = 0;
@@ -60,10 +63,13 @@ class Packer : public Sink {
 
   void send_until(Instant until);
   void pack(const Held& message);
+  void trim(Instant now);
 
-  std::vector<std::unique_ptr<Slot>> slots_;
   // The last to be freed is used first, while it is still in the cache.
-  std::vector<Slot*> free_;
+  std::vector<std::unique_ptr<Slot>> free_;
+  // So many of the first of those have not been used since the last trim.
+  size_t unused_ = 0;
+  Instant next_trim_{};
   std::vector<Held> held_;
   std::vector<Datagram> leaving_;
   Instant due_ = kAtOnce;
