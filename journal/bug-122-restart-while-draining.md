@@ -1,4 +1,4 @@
-# Bug 122: a relay that restarted while draining left streams hanging
+# Bug 122: a relay that restarted while draining left streams hanging (partly open)
 
 **Found** by an independent tester (a model) that tested the core.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A draining relay greets a flow that names a tunnel, and sends that user away at once.
 
-**Left.** By reading, a relay that restarts into a crowd and is full refuses the greeting too. To greet there would let every user of a dead relay past admission.
+**Left.** A relay that restarts into a crowd and is full refuses the greeting too, so those streams get their error after 45 s. Nothing is lost by that.
+A relay speaks only in a flow that it has taken over, and then owes that flow its whole visit. Having restarted, it cannot tell a former user's tunnel id from an invented one.
+So to greet there would let anyone past admission, and add load exactly where a relay promises to add none.
 
-**Test.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`.
+**Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, and `Restart.ARelayThatIsFullAgainGreetsItsFormerUsers`, which is expected to fail.

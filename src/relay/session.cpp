@@ -84,6 +84,10 @@ void Session::serve(Instant now) {
   } else if (!ready_.empty()) {
     wake_by(rate_.paid_until());
   }
+  if (is_over(now)) {
+    end();
+    return;
+  }
   account();
   count_streams(now);
   queued_ = false;
@@ -102,16 +106,27 @@ void Session::count_streams(Instant now) {
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
 }
 
-void Session::handle_timer(Instant now) {
+// A client with streams stays in touch, or gives the tunnel up. One without may just be idle.
+Instant Session::expiry() const {
+  if (!tunnel_->settled() && tunnel_->peer_gives_notices()) {
+    return desertion();
+  }
   const Duration life = tunnel_->counters().received > 0 ? kIdleLife : kUnusedLife;
-  const Instant expiry = std::max(started_, tunnel_->last_heard()) + life;
-  if (expiry <= now && tunnel_->flow_count() == 0 && streams_.empty()) {
+  return std::max(started_, tunnel_->last_heard()) + life;
+}
+
+bool Session::is_over(Instant now) const {
+  return streams_.empty() && tunnel_->flow_count() == 0 && expiry() <= now;
+}
+
+void Session::handle_timer(Instant now) {
+  if (is_over(now)) {
     end();
     return;
   }
   wake_at(deserted(now) ? now + kLongestDesertion : desertion());
-  if (expiry > now) {
-    wake_by(expiry);
+  if (expiry() > now) {
+    wake_by(expiry());
   }
   if (deserted(now)) {
     for (const auto& [id, stream] : streams_) {

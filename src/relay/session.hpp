@@ -46,6 +46,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   };
 
   [[nodiscard]] Instant desertion() const;
+  [[nodiscard]] Instant expiry() const;
+  [[nodiscard]] bool is_over(Instant now) const;
   void count_streams(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);

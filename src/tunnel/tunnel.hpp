@@ -97,6 +97,10 @@ class Tunnel {
   [[nodiscard]] size_t stream_count() const { return streams_.size() - 1; }
   [[nodiscard]] bool has_room() const { return stream_count() < limits_.streams; }
   [[nodiscard]] bool settled() const { return stream_count() == 0; }
+  // Such a client is settled only once its relay is.
+  [[nodiscard]] bool peer_gives_notices() const {
+    return has_heard(kControlStream, Frame::kGivesNotices);
+  }
   // Bytes that have credit, or a stream's end, have yet to reach the peer.
   [[nodiscard]] bool has_more_to_tell() const;
   [[nodiscard]] size_t flow_count() const { return ledger_.live_flows(); }
@@ -208,9 +212,6 @@ class Tunnel {
   void note_written(StreamId id, Stream& stream, size_t count);
   [[nodiscard]] bool has_heard(StreamId id, uint8_t what) const {
     return (at(id).heard & what) != 0;
-  }
-  [[nodiscard]] bool peer_gives_notices() const {
-    return has_heard(kControlStream, Frame::kGivesNotices);
   }
   void notify(StreamId id, Stream& stream, uint8_t notices);
   void send_end(StreamId id, Stream& stream, Ending ending);

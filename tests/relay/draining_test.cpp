@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -18,6 +19,20 @@ TEST(Draining, ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers) {
   Conversation newcomer(rig, 2);
   newcomer.offer_in_time();
   EXPECT_EQ(rig.stats()[Outcome::kStopped], 1);
+}
+
+TEST(Restart, ARelayThatIsFullAgainGreetsItsFormerUsers) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  Rig rig(fleet);
+  Conversation first(rig, 0);
+  first.offer_in_time();
+  ASSERT_EQ(rig.take<backplane::Claim>().size(), 1);
+
+  Conversation former(rig, 2);
+  former.offer.tunnel = 77;
+  former.offer_in_time();
+  KNOWN_BUG(122, { EXPECT_EQ(rig.stats()[Outcome::kTunnelLimit], 0); });
 }
 
 }  // namespace

@@ -266,11 +266,26 @@ TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   wait(5s);
   EXPECT_TRUE(peer.got_reset());
   EXPECT_EQ(context.stats.streams, 0);
-  wait(80s);
-  EXPECT_FALSE(session->ended());
-  wait(20s);
   EXPECT_EQ(context.sessions.find(1), nullptr);
   EXPECT_EQ(context.stats.tunnels + context.stats.streams + context.stats.buffered, 0);
+}
+
+TEST_F(SessionTest, AUserWhoseStreamsHaveEndedKeepsItsTunnelForAsLongAsItTrustsIt) {
+  FakeEgress::Peer& peer = connect();
+  peer.sent_fin = true;
+  peer.become(Socket::State::kOpen, now);
+  client->finish(id);
+  exchange(5);
+  client->close(id, Ending::kFinished);
+  for (int round = 0; round < 10 && !client->settled(); ++round) {
+    exchange(1);
+  }
+  ASSERT_TRUE(client->settled());
+  far.detach();
+  wait(130s);
+  EXPECT_FALSE(session->ended());
+  wait(21s);
+  EXPECT_TRUE(session->ended());
 }
 
 TEST_F(SessionTest, AFinishedUploadOutlastsItsClientAndAnyStall) {
