@@ -1,5 +1,6 @@
 #include "io/relay/backplane_socket.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 
@@ -71,6 +72,50 @@ TEST(BackplaneSocket, SendsJoinedEmitsToTheGatewayOfTheirRoute) {
       return received.size() > 100;
     });
     EXPECT_EQ(received, joined);
+  }).join();
+}
+
+// The receiver has a network of its own, and answers no ARP. So the kernel stays as it is between a
+// port's return and its next question.
+TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
+  std::jthread([] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    const Endpoint tap = *Endpoint::parse("198.19.0.2:7000");
+    const std::string make_cable = fmt::format(
+        "ip link add far address 02:00:00:00:00:07 type veth peer name near netns {}", gettid());
+    std::optional<BackplaneSocket> receiver;
+    std::jthread([&] {
+      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+      ASSERT_EQ(std::system(make_cable.c_str()), 0);
+      ASSERT_EQ(std::system("ip link set far arp off up && ip address add 198.19.0.2/24 dev far"),
+                0);
+      receiver.emplace(tap);
+    }).join();
+    ASSERT_TRUE(receiver);
+    ASSERT_EQ(std::system(R"(set -e
+      ip link set near up
+      ip address add 198.19.0.1/24 dev near
+      ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near)"),
+              0);
+    BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"));
+    Poller idle;
+    const auto ping_arrives = [&](size_t size) {
+      Bytes ping(size, 0x41);
+      ping[offsetof(backplane::Header, kind)] = static_cast<uint8_t>(backplane::Kind::kPing);
+      bool arrived = false;
+      poll_until(idle, [&] {
+        std::ranges::copy(ping, sender.datagram(tap, size).begin());
+        sender.flush({});
+        receiver->receive([&](ByteView datagram) { arrived |= datagram.size() == size; });
+        return arrived;
+      });
+      return arrived;
+    };
+    ASSERT_TRUE(ping_arrives(100));
+    ASSERT_EQ(std::system("ip neighbour delete 198.19.0.2 dev near"), 0);
+    // The sender looks its hop up again after a second.
+    std::this_thread::sleep_for(1010ms);
+    EXPECT_TRUE(ping_arrives(200));
   }).join();
 }
 

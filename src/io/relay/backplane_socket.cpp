@@ -56,11 +56,12 @@ void BackplaneSocket::send(std::span<const backplane::Datagram> datagrams) {
     Way& way = ways_[datagram.to.address];
     const bool asks = datagram.kind() == backplane::Kind::kPing && way.asked + 1s < now();
     if (asks) {
-      way = {NextHop::to(datagram.to.address), now()};
+      way = {NextHop::to(datagram.to.address, way.hop), now()};
     }
-    if (way.hop && !asks) {
+    if (way.hop && (!asks || way.hop->is_from_memory)) {
       frames_.add(datagram, *way.hop);
-    } else {
+    }
+    if (!way.hop || asks) {
       frames_.flush();
       const SocketAddress to = SocketAddress::of(datagram.to);
       const Bytes bytes = datagram.bytes();

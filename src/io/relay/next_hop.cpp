@@ -21,7 +21,7 @@ std::map<uint16_t, Bytes> ask_about(uint16_t type, const Header& header, ByteVie
 
 }  // namespace
 
-std::optional<NextHop> NextHop::to(const IpAddress& address) {
+std::optional<NextHop> NextHop::to(const IpAddress& address, const std::optional<NextHop>& last) {
   auto route =
       ask_about(RTM_GETROUTE, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32}, address.raw());
   if (!route.contains(RTA_OIF)) {
@@ -32,6 +32,9 @@ std::optional<NextHop> NextHop::to(const IpAddress& address) {
       ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = AF_INET, .ndm_ifindex = hop.interface},
                 route.contains(RTA_GATEWAY) ? route[RTA_GATEWAY] : address.raw());
   const Bytes& ethernet = neighbour[NDA_LLADDR];
+  if (ethernet.empty() && last && last->interface == hop.interface) {
+    return NextHop{hop.interface, last->ethernet, true};
+  }
   // Loopback's is all zeros.
   if (ethernet.size() != hop.ethernet.size() || std::ranges::equal(ethernet, hop.ethernet)) {
     return std::nullopt;
