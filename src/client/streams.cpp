@@ -16,8 +16,7 @@ StreamId Streams::open(const tunnel::Destination& destination, Instant now) {
     fail(id, tunnel::Ending::kUnknownHost);
     return id;
   }
-  streams_[id].waits = true;
-  waiting_.push_back(id);
+  wait(id);
   return id;
 }
 
@@ -83,42 +82,38 @@ void Streams::fail_unanswered(Instant now) {
 // Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
 // and no byte twice. The first dial stays, since it may have had the only one that is accepted.
 void Streams::ask_elsewhere(const Session& session) {
-  std::vector<StreamId> stranded;
   for (const auto& [within, id] : session.streams) {
     const Stream& stream = streams_.at(id);
     if (!stream.ready && !stream.refusal &&
         std::ranges::all_of(stream.dials, &Session::seems_dead, &Dial::session)) {
-      stranded.push_back(id);
+      wait(id);
     }
   }
-  wait_again(stranded);
 }
 
 void Streams::handle_loss(Session& session) {
-  std::vector<StreamId> stranded;
   for (const auto& [within, id] : std::exchange(session.streams, {})) {
-    Stream& stream = streams_.at(id);
-    if (stream.ready) {
+    if (streams_.at(id).ready) {
       fail(id, tunnel::Ending::kTunnelLost);
-      continue;
-    }
-    hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
-    if (stream.dials.empty() && stream.refusal) {
-      fail(id, *stream.refusal);
-    } else if (stream.dials.empty()) {
-      stranded.push_back(id);
+    } else {
+      go_on_without(id, session);
     }
   }
-  wait_again(stranded);
 }
 
-// Ahead of those that have had no tunnel yet.
-void Streams::wait_again(const std::vector<StreamId>& ids) {
-  auto place = waiting_.begin();
-  for (const StreamId id : ids) {
-    if (!std::exchange(streams_.at(id).waits, true)) {
-      place = std::next(waiting_.insert(place, id));
-    }
+void Streams::go_on_without(StreamId id, const Session& session) {
+  const Stream& stream = streams_.at(id);
+  hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
+  if (stream.dials.empty() && stream.refusal) {
+    fail(id, *stream.refusal);
+  } else if (stream.dials.empty()) {
+    wait(id);
+  }
+}
+
+void Streams::wait(StreamId id) {
+  if (!std::exchange(streams_.at(id).waits, true)) {
+    waiting_.insert(std::ranges::upper_bound(waiting_, id), id);
   }
 }
 
@@ -237,7 +232,7 @@ void Streams::collect_events(Session& session) {
   }
 }
 
-void Streams::handle_answer(StreamId id, const Session& session, const tunnel::Event& event) {
+void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& event) {
   Stream& stream = streams_.at(id);
   if (event.kind == tunnel::Event::Kind::kConfirmed) {
     stop_waiting(id);
@@ -245,12 +240,13 @@ void Streams::handle_answer(StreamId id, const Session& session, const tunnel::E
     stream.ready = true;
     events_.push_back({Event::Kind::kReady, id});
   } else if (const auto refusal = session.tunnel->ending(event.stream)) {
-    stop_waiting(id);
-    hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
-    stream.refusal = refusal;
-    if (stream.dials.empty()) {
-      fail(id, *refusal);
+    if (refusal == tunnel::Ending::kTunnelLost) {
+      session.draining = true;
+    } else {
+      stop_waiting(id);
+      stream.refusal = refusal;
     }
+    go_on_without(id, session);
   }
 }
 

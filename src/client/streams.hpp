@@ -98,13 +98,15 @@ class Streams {
   };
 
   void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
-  void wait_again(const std::vector<StreamId>& ids);
+  void go_on_without(StreamId id, const Session& session);
+  void wait(StreamId id);
   void stop_waiting(StreamId id);
   void hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in, tunnel::Ending ending);
-  void handle_answer(StreamId id, const Session& session, const tunnel::Event& event);
+  void handle_answer(StreamId id, Session& session, const tunnel::Event& event);
   void fail(StreamId id, tunnel::Ending ending);
 
   absl::btree_map<StreamId, Stream> streams_;
+  // Oldest first.
   std::deque<StreamId> waiting_;
   // When a stream last found the tunnel full, and when one last got a place.
   Instant full_at_ = Instant::min();

@@ -142,6 +142,12 @@ void Session::handle_timer(Instant now) {
 
 void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
+    // An idle client has not heard that we are draining, and we may have been called idle already.
+    // An older client has told its program "success", and cannot take the stream elsewhere.
+    if (context_.settings->self().draining && tunnel_->peer_gives_notices()) {
+      tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
+      return;
+    }
     if (streams_.size() >= context_.settings->fleet().limits.streams_per_tunnel ||
         !context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
       tunnel_->close(event.stream, tunnel::Ending::kOverLimit);

@@ -243,6 +243,21 @@ TEST_F(ClientTest, ADrainingRelayKeepsItsStreamsAndGetsNoNewOnes) {
   EXPECT_EQ(world_.tunnels(), 2);
 }
 
+TEST_F(ClientTest, AStreamThatADrainingRelayTurnsAwayGoesToAnother) {
+  ASSERT_TRUE(echoes(open(), "before"));
+  world_.connects_at_once = false;
+  std::vector<const tunnel::Tunnel*> asked;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    if (event.kind == tunnel::Event::Kind::kOpened) {
+      asked.push_back(tunnel.get());
+      tunnel.get() == asked.front() ? tunnel->close(event.stream, Ending::kTunnelLost)
+                                    : tunnel->confirm(event.stream);
+    }
+  };
+  EXPECT_TRUE(programs_[open()].ready);
+  EXPECT_EQ(asked.size(), 2);
+}
+
 TEST_F(ClientTest, OutagesOfItsRelayCostAnIdleUserNoDecoy) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));

@@ -398,6 +398,19 @@ TEST_F(SessionTest, TokensLeadBackToThisShard) {
   EXPECT_EQ(verdict.home, context.home);
 }
 
+TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
+  const FakeEgress::Peer& old = connect();
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].draining = true;
+  context.settings = settings_of(fleet);
+  client->write(id, as_bytes("old"));
+  const tunnel::StreamId late = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(late), Ending::kTunnelLost);
+  EXPECT_EQ(egress.peers.size(), 1);
+  EXPECT_EQ(as_text(old.received), "old");
+}
+
 TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
   config::Fleet fleet = small_fleet();
   fleet.relays[0].max_tunnels = 1;
