@@ -148,6 +148,10 @@ void Judge::grant_used(Connection& connection) {
 
 void Judge::gate_lost_memory(Connection& connection) {
   connection.gate_lost_power = true;
+  // One that has so far outlived the loss of its gate's link dies of this.
+  if (connection.cause_of_death == "gate-unreachable" && !connection.released) {
+    connection.cause_of_death = "gate-wiped";
+  }
   may_die(connection, "gate-wiped", timeline_.now());
   if (!connection.grant_used && connection.epoch != 0) {
     count("grants that died unused with their gate");

@@ -14,6 +14,8 @@ using backplane::Kind;
 constexpr size_t kEthernetSize = 14;
 // Beside a ready tap of its route group.
 constexpr Duration kLongestCatchUp = 60s;
+// A loss of carrier that is no cause for any flow's death.
+constexpr Duration kBriefLoss = 1s;
 
 Bytes in_ethernet(ByteView packet) {
   Writer frame;
@@ -125,10 +127,10 @@ bool TapNode::lets_through(Side from, ByteView packet) {
 }
 
 void TapNode::note_arrival(const backplane::Message& message) {
-  // A gate that has long had no carrier owes its owners a refusal, and their clients a reset.
-  const bool must_refuse = world_.now() < unplugged_until_ &&
-                           world_.now() > unplugged_since_ + tap::LinkWatch::kLongestLoss;
-  if (message.header.kind == Kind::kEmit && !has_link() && !must_refuse) {
+  // A gate that has long had no carrier owes each client that asks a reset.
+  const bool owes_reset = world_.now() < unplugged_until_ &&
+                           world_.now() > unplugged_since_ + kBriefLoss;
+  if (message.header.kind == Kind::kEmit && !has_link() && !owes_reset) {
     if (Connection* connection = subject_of(world_.judge, message)) {
       world_.judge.met_dead_link(*connection);
     }
@@ -262,7 +264,7 @@ void TapNode::unplug(Duration lasting) {
     world_.timeline.after(300ms, [this] { world_.network->close(number_); });
     world_.timeline.after(lasting, [this] { world_.network->open(); });
   }
-  world_.timeline.after(tap::LinkWatch::kLongestLoss, [this] { note_unreachable(); });
+  world_.timeline.after(kBriefLoss, [this] { note_unreachable(); });
 }
 
 // A claim in flight brings further flows to the gate.

@@ -7,29 +7,36 @@ constexpr size_t kWindow = 128;
 
 }  // namespace
 
-void give_up_flows_at(const Tap& gate, bool restarted, FlowTable& flows, Instant now) {
+void tell_flows(const Tap& gate, GateNews news, FlowTable& flows, Instant now) {
   for (const FlowKey& key : flows.keys()) {
-    flows.find(key)->handle_lost_tap(gate, restarted, now);
+    flows.find(key)->handle_news(gate, news, now);
   }
 }
 
-void CatchUp::handle_pong(const Tap& tap, FlowTable& flows, Instant now) {
-  lost_at_ = kNever;
-  is_lost_ = false;
+void CatchUp::handle_pong(Tap& tap, FlowTable& flows, Instant now) {
   if (std::exchange(boot_, tap.channel.boot) != tap.channel.boot) {
     behind_ = true;
-    give_up_flows_at(tap, true, flows, now);
+    tell_flows(tap, GateNews::kGone, flows, now);
+  }
+  if (std::exchange(had_link_, tap.has_link) && !tap.has_link) {
+    tell_flows(tap, GateNews::kLinkDown, flows, now);
+  }
+  if (tap.has_link) {
+    away_at_ = kNever;
+    if (std::exchange(tap.is_away, false)) {
+      tell_flows(tap, GateNews::kBack, flows, now);
+    }
   }
 }
 
 bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instant now) {
   const bool silent = !tap.is_live(now);
   // A tap that is deaf may still be heard, so only a pong counts.
-  if (silent || tap.pings.has_backed_off()) {
-    lost_at_ = std::min(lost_at_, now + backplane::kGateSilence);
+  if (silent || tap.pings.has_backed_off() || !tap.has_link) {
+    away_at_ = std::min(away_at_, now + backplane::kGateSilence);
   }
-  if (lost_at_ <= now && !context.has_just_woken(now) && !std::exchange(is_lost_, true)) {
-    give_up_flows_at(tap, false, flows, now);
+  if (away_at_ <= now && !context.has_just_woken(now) && !std::exchange(tap.is_away, true)) {
+    tell_flows(tap, GateNews::kAway, flows, now);
   }
   if (const std::pair asked(tap.mark(), context.port.roster()); asked != asked_) {
     asked_ = asked;

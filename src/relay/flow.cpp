@@ -68,6 +68,11 @@ Voice* Flow::voice() const {
   return time_wait ? time_wait->voice.get() : nullptr;
 }
 
+bool Flow::is_gate_away() const {
+  const Tap* gate = context_.port.find(notices_.gate());
+  return gate != nullptr && gate->is_away;
+}
+
 bool Flow::put_off(const backplane::Message& message, const Tap& tap, Instant now) {
   const backplane::Header& header = message.header;
   const Instant at = std::min(tap.to_local(header.time), now);
@@ -130,15 +135,26 @@ void Flow::remind(const Tap& tap, bool restarted, Instant now) {
   }
 }
 
-// Rule B. The decoy may have missed its resets, so even a flow that has just closed is released
-// again, for longer.
-void Flow::handle_lost_tap(const Tap& tap, bool restarted, Instant now) {
+// Rule B. A dead flow can only answer, so one whose client asks for nothing waits for its gate. The
+// decoy may have missed its resets, so even a flow that has just closed is released again, for
+// longer.
+void Flow::handle_news(const Tap& tap, GateNews news, Instant now) {
+  using enum GateNews;
   if (tap.id != notices_.gate()) {
     return;
   }
-  if (is<Asking, Speaking, TimeWait>()) {
+  const auto* speaking = std::get_if<Speaking>(&state_);
+  const Instant gate_left = now - backplane::kGateSilence - backplane::kSilence;
+  const bool is_owed_an_answer = speaking == nullptr || speaking->doubted_at > gate_left;
+  if (speaking != nullptr && news == kLinkDown) {
+    speaking->voice->handle_lost_link();
+  } else if (speaking != nullptr && news == kBack) {
+    take_acks();
+    speaking->voice->try_again_soon(now);
+  } else if (is<Asking, Speaking, TimeWait>() &&
+             (news == kGone || (news == kAway && is_owed_an_answer))) {
     handle_refusal(0, now);
-  } else if (restarted && is<Claiming, Adopting>()) {
+  } else if (news == kGone && is<Claiming, Adopting>()) {
     // Rule C. A successor may have spoken, so only the taps can tell whether the flow is plain.
     context_.stats.count(Outcome::kGateSilent);
     notices_.disown(now);
@@ -163,7 +179,7 @@ void Flow::handle_failure(Instant now) {
 }
 
 bool Flow::takes_straggler(Instant now) {
-  if (is<Asking, Speaking>()) {
+  if (is<Asking, Speaking>() || (is<TimeWait>() && is_gate_away())) {
     // That tap has closed the flow, and nothing reopens an entry.
     handle_refusal(0, now);
     schedule(now);
@@ -205,9 +221,19 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
       voice->handle_packet(message.body, at);
     }
     if (header.number != backplane::kNoDoubt) {
-      notices_.reassure(tap, now);
+      handle_doubt(tap, now);
     }
   }
+}
+
+void Flow::handle_doubt(const Tap& tap, Instant now) {
+  if (is_gate_away()) {
+    return handle_refusal(0, now);
+  }
+  if (auto* speaking = std::get_if<Speaking>(&state_)) {
+    speaking->doubted_at = now;
+  }
+  notices_.reassure(tap, now);
 }
 
 void Flow::handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now) {

@@ -14,6 +14,14 @@ struct HeldPacket {
   Bytes packet;
 };
 
+// What a shard has learned of a tap, for the flows whose gate it is.
+enum class GateNews : uint8_t {
+  kLinkDown,
+  kAway,  // Tap::is_away
+  kBack,
+  kGone,  // It has started empty or left the fleet, and will never answer an open claim.
+};
+
 // One entry of a shard's table. docs/handoff.md has the diagram of its states.
 class Flow final : private Timed {
  public:
@@ -39,8 +47,7 @@ class Flow final : private Timed {
   bool takes_straggler(Instant now);
   // The tap is back, or asks to be told of every flow.
   void remind(const Tap& tap, bool restarted, Instant now);
-  // The tap has started empty, or been silent for kGateSilence.
-  void handle_lost_tap(const Tap& tap, bool restarted, Instant now);
+  void handle_news(const Tap& tap, GateNews news, Instant now);
   // Its work has thrown.
   void handle_failure(Instant now) override;
 
@@ -80,6 +87,8 @@ class Flow final : private Timed {
   };
   struct Speaking {
     std::unique_ptr<Voice> voice;
+    // When a tap last found that the client waits for an answer.
+    Instant doubted_at = Instant::min();
   };
   // Released, but our TCP still answers as TIME-WAIT or a closed port.
   struct TimeWait {
@@ -103,6 +112,7 @@ class Flow final : private Timed {
   // Each is null in the states that have none.
   [[nodiscard]] Handoff* handoff() const;
   [[nodiscard]] Voice* voice() const;
+  [[nodiscard]] bool is_gate_away() const;
 
   void handle_timer(Instant now) override;
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
@@ -115,6 +125,7 @@ class Flow final : private Timed {
   void handle_own_reply(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
+  void handle_doubt(const Tap& tap, Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
   void take_acks();
   void replay_held(Instant now);

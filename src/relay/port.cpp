@@ -256,6 +256,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
+  tap.has_link = pong->link_is_down == 0;
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;
   }

@@ -47,6 +47,10 @@ class Port {
     bool is_newcomer = false;
     // Some of its clients can cross a silent tap, so their flows are refused. The shard sets it.
     bool is_refused = false;
+    // By its last pong.
+    bool has_link = true;
+    // It has been silent or without its link for kGateSilence. The shard sets it.
+    bool is_away = false;
     // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
     uint64_t caught_up = 0;
     // No ping may overtake one that is held, whose pong would then look stale.

@@ -45,7 +45,7 @@ void Shard::reload(std::shared_ptr<const Settings> settings, Instant now) {
   }
   for (const auto& [id, tap] : context_.port.taps()) {
     if (std::ranges::count(settings->fleet().taps, id, &config::Tap::id) == 0) {
-      give_up_flows_at(tap, true, flows_, now);
+      tell_flows(tap, GateNews::kGone, flows_, now);
     }
   }
   for (const config::Relay& relay : context_.settings->fleet().relays) {

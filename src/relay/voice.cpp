@@ -130,6 +130,16 @@ void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
   }
 }
 
+void Voice::handle_lost_link() { start_is_in_doubt_ = !inheritance_; }
+
+// At a drawn time, since real sockets do not learn of a route's return together.
+void Voice::try_again_soon(Instant now) {
+  constexpr Duration kSpread = 2s;
+  if (closed_at_ == kNever) {
+    connection_.resend_by(now + Duration(context_.random.below(kSpread.count())));
+  }
+}
+
 void Voice::handle_timer(Instant now) {
   release_held(now);
   now_ = now;
@@ -368,8 +378,22 @@ MutableBytes Voice::reserve_packet(size_t size) {
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
+// The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
+// beyond our first bytes until those are acknowledged, or have left again over a sound link.
+bool Voice::would_show_gap(ByteView packet) {
+  start_is_in_doubt_ = start_is_in_doubt_ && written_ - connection_.unacknowledged() <= first_offset_;
+  if (!start_is_in_doubt_) {
+    return false;
+  }
+  const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
+  const bool is_beyond = segment.seq > first_byte_ + static_cast<int64_t>(first_offset_);
+  start_is_in_doubt_ = is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
+  return is_beyond;
+}
+
 void Voice::seal_packet() {
   if (!packet_.empty()) {
+    packet_is_lost_ |= would_show_gap(packet_);
     if (timer_ && !packet_is_lost_) {
       timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
     }

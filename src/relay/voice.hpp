@@ -69,6 +69,10 @@ class Voice final : private tcp::Host {
   void handle_recalled(const backplane::Message& reply, Instant now);
   // What a tap has seen of the client, whose last progress passed it at `at`.
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
+  // The gate's link has lost its carrier, and perhaps what we sent just before.
+  void handle_lost_link();
+  // The gate is back, and our timer may have backed off beyond the client's patience.
+  void try_again_soon(Instant now);
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
   // How long after it passed its tap a bare acknowledgement may be handed over, at no cost.
@@ -110,6 +114,7 @@ class Voice final : private tcp::Host {
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
+  [[nodiscard]] bool would_show_gap(ByteView packet);
   void seal_packet();
   void settle();
 
@@ -136,6 +141,8 @@ class Voice final : private tcp::Host {
   uint64_t filled_;
   uint64_t first_offset_ = filled_;
   bool continued_ = false;
+  // Our first bytes may have gone into a dead link.
+  bool start_is_in_doubt_ = false;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;

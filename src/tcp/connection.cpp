@@ -68,6 +68,7 @@ class Connection::Impl {
   }
 
   void hold_reads(Instant until) { held_until_ = until; }
+  void resend_by(Instant at) { socket().resend_by(std::max(at, time())); }
 
   size_t cancel_calls() {
     const auto writes = std::ranges::count(calls_, Verb::kWrite, &Call::verb);
@@ -301,6 +302,7 @@ void Connection::abort(Instant at) { impl_->call(Impl::Verb::kAbort, 0, at); }
 size_t Connection::cancel_calls() { return impl_->cancel_calls(); }
 
 void Connection::inquire(Instant at) { impl_->interrupt(&Socket::inquire, at); }
+void Connection::resend_by(Instant at) { impl_->resend_by(at); }
 void Connection::adopt_fin(Instant at) { impl_->interrupt(&Socket::adopt_fin, at); }
 
 void Connection::handle_timer(Instant now) { impl_->handle_timer(now); }

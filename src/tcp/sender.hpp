@@ -55,6 +55,8 @@ class Sender {
 
   [[nodiscard]] Instant next_timer() const { return deadline_; }
   void handle_timer();
+  // See Connection.
+  void resend_by(Instant at) { deadline_ = timeouts_ > 0 ? std::min(deadline_, at) : deadline_; }
   void stop();
 
   void note(Footprint& footprint) const {

@@ -66,6 +66,7 @@ class Socket final : private Transmitter {
   // See Connection.
   void inquire();
   void adopt_fin();
+  void resend_by(Instant at) { sender_.resend_by(at); }
 
   [[nodiscard]] Instant next_timer() const;
   void handle_timer();

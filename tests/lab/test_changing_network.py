@@ -32,6 +32,11 @@ def tagged_packets(lab: Lab, tap: str, action: str) -> float:
     return counts[f'refract_tap_tagged_packets_total{{action="{action}"}}']
 
 
+def given_up(lab: Lab) -> float:
+    return sum(station.metrics(lab, relay)['refract_relay_endings_total{ending="deposed"}']
+               for relay in lab.plan.relays)
+
+
 def test_no_firewall_is_heard_to_reject_a_taps_reset() -> None:
     def rejected() -> int:
         rules = "".join(lab.output(decoy, ["nft", "list", "ruleset"]) for decoy in lab.plan.decoys)
@@ -67,7 +72,7 @@ def test_a_gate_without_a_link_has_its_flows_reset_and_their_streams_go_on() -> 
         loads = start_loads()
         wait_until(lambda: tagged_packets(lab, "tap0", "emitted") > 1000, "flows at tap0", 60)
         faults.inject(lab, "unplug", "tap0")
-        wait_until(lambda: tagged_packets(lab, "tap0", "deposed") > 0, "tap0 to refuse", 30)
+        wait_until(lambda: given_up(lab) > 0, "the owners to give flows up", 30)
         finish(loads)
         recorder.stop()
         with recorder.path.open("rb") as stream:

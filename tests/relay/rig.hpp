@@ -85,6 +85,7 @@ class Rig : private backplane::Sink {
   Duration queued_for{};
   FakeEgress egress;
   std::set<uint16_t> silent;
+  std::set<uint16_t> unplugged;
   std::map<uint16_t, uint32_t> generations;
   // Its pongs echo a ping that left so long ago.
   std::map<uint16_t, Duration> pong_delays;
@@ -130,6 +131,7 @@ class Rig : private backplane::Sink {
         send(tap, backplane::Pong{.boot = boot(tap),
                                   .echo = sent.header.time - pong_delays[tap],
                                   .ready = 1,
+                                  .link_is_down = unplugged.contains(tap),
                                   .generation = generations[tap]});
       } else {
         ++unanswered_pings;

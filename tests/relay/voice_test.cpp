@@ -296,9 +296,10 @@ TEST_F(VoiceTest, AnOwnerFallsSilentAndAnswersWhenATapHasClosedItsFlow) {
   EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
 }
 
-TEST_F(VoiceTest, RuleBAFlowOutlastsOnlyAShortSilenceOfItsGate) {
+TEST_F(VoiceTest, RuleBAWaitingClientsFlowOutlastsOnlyAShortSilenceOfItsGate) {
   for (const Duration outage : {1900ms, 2200ms}) {
     rig.silent = {Conversation::kGate};
+    talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
     rig.wait(outage);
     rig.silent = {};
     rig.wait(200ms);
@@ -309,6 +310,7 @@ TEST_F(VoiceTest, RuleBAFlowOutlastsOnlyAShortSilenceOfItsGate) {
 TEST_F(VoiceTest, RuleBAnOwnersOwnPauseIsNotItsGatesSilence) {
   rig.silent = {Conversation::kGate};
   rig.wait(1500ms);
+  talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
   rig.silent = {};
   rig.now += 900ms;
   rig.wait(200ms);
@@ -319,7 +321,9 @@ TEST_F(VoiceTest, RuleBAnOwnersOwnPauseDoesNotAddToItsGatesSilence) {
   rig.silent = {Conversation::kGate};
   rig.wait(1s);
   rig.now += 2s;
-  rig.wait(500ms);
+  rig.wait(100ms);
+  talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
+  rig.wait(400ms);
   EXPECT_TRUE(rig.take<backplane::Release>().empty());
   rig.wait(1s);
   EXPECT_FALSE(rig.take<backplane::Release>().empty());

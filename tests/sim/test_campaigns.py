@@ -21,7 +21,6 @@ def test_refracted_flows_outlive_a_fault_of_their_tap(fault):
     assert section(campaign(fault, "--lone", "--loss", 0), "deaths") == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11: no reset comes unasked")
 def test_no_client_waits_in_vain_when_its_gate_loses_its_link():
     counts = campaign("unplug-tap", "--lone", "--seed", 5, busy=10, runs=20)
     assert "P2 a flow stalled whose gate had lost its link" not in section(counts, "violation")

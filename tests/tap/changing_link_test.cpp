@@ -1,6 +1,5 @@
 // A gate whose link fails, or comes to lead to another next hop.
 
-#include "known_bug.hpp"
 #include "tap/link_watch.hpp"
 #include "tap/path_fixture.hpp"
 
@@ -90,27 +89,9 @@ TEST_P(ChangingLink, AnotherNetworksHeaderIsNotTaken) {
   EXPECT_EQ(try_again(), usual);
 }
 
-TEST_P(ChangingLink, AGateWhoseLinkStaysDownDeposesItsOwners) {
-  own_behind(flow);
-  LinkWatch link(shared());
-  // Far from the data path's clock, which goes on in the kernel.
-  const Instant now = path->now() + 1h;
-  link.update(false, now);
-  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1) << "it has only just gone down";
-  link.update(true, now);
-  link.update(false, path->now() - LinkWatch::kLongestLoss);
-  link.update(false, now);
-  relay.inbox.clear();
-  EXPECT_THAT(emit(relay, 1, data()).to_client, IsEmpty());
-  const MockRelay::Received answer = take(relay);
-  EXPECT_EQ(answer.header.kind, Kind::kDeposed);
-  EXPECT_EQ(answer.as<Reply>().epoch, 0) << "so the owner releases the flow";
-  link.update(true, now);
-  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
-}
-
 TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
   LinkWatch link(shared());
+  // Far from the data path's clock, which goes on in the kernel.
   const Instant now = path->now() + 1h;
   own_at_gate();
   link.update(false, now);
@@ -125,22 +106,18 @@ TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
   EXPECT_EQ(claim(relay, 0), Status::kUnknown);
 }
 
-TEST_P(ChangingLink, FirstBytesThatLeftJustBeforeALostLinkWasSeenLeaveNoGap) {
+TEST_P(ChangingLink, APongSaysThatTheLinkIsDownUntilTheDaemonsWordLapses) {
+  const auto says_down = [&] {
+    const Effects answer = tell(relay, Kind::kPing, 0, bytes_of(Ping{}));
+    return raw::load<Pong>(&answer.to_backplane.at(0).at(kBodyOffset)).link_is_down != 0;
+  };
   LinkWatch link(shared());
-  const Instant now = path->now() + 1h;
-  own_at_gate();
-  ASSERT_EQ(emit(relay, 1, data()).to_client.size(), 1) << "into a link that is already dead";
-  link.update(false, now);
-  link.update(true, now);
-  KNOWN_BUG(81, { EXPECT_THAT(emit(relay, 1, flow.down(1100, 100)).to_client, IsEmpty()); });
-}
-
-TEST_P(ChangingLink, ADeadDaemonsWordOfALostLinkLapses) {
-  own_behind(flow);
-  LinkWatch link(shared());
-  link.update(false, path->now() - 4 * LinkWatch::kLongestLoss);
-  link.update(false, path->now() - 2 * LinkWatch::kLongestLoss);
-  EXPECT_EQ(emit(relay, 1, data()).to_client.size(), 1);
+  link.update(false, path->now() + 1h);
+  EXPECT_TRUE(says_down());
+  link.update(true, path->now());
+  EXPECT_FALSE(says_down());
+  link.update(false, path->now() - 2 * LinkWatch::kLease);
+  EXPECT_FALSE(says_down());
 }
 
 }  // namespace

@@ -29,8 +29,7 @@ inline void emit(Exchange& exchange, uint32_t at) {
   Host& host = exchange.host;
   const Layout& layout = exchange.scratch.layout;
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
-  if (entry == nullptr || !exchange.is_gate_of(*entry) || !entry->is_live(exchange.now) ||
-      has_lost_link(host.shared, exchange.now)) {
+  if (entry == nullptr || !exchange.is_gate_of(*entry) || !entry->is_live(exchange.now)) {
     return note_deposed(exchange, nullptr);
   }
   const uint32_t number = exchange.scratch.header.number;

@@ -78,9 +78,4 @@ inline bool tries_again(const Entry& entry, const Layout& layout, Instant now) {
 
 inline bool is_link_down(const Shared& shared, Instant now) { return now < shared.link_down_until; }
 
-// To speak into a link that is down would leave the client waiting, wherever its route has moved.
-inline bool has_lost_link(const Shared& shared, Instant now) {
-  return is_link_down(shared, now) && shared.link_lost_at <= now;
-}
-
 }  // namespace refract::tap

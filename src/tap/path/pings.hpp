@@ -58,6 +58,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.boot = shared.self.boot;
   pong.floor = from.channel.window.highest();
   pong.echo = echo;
+  pong.link_is_down = is_link_down(shared, exchange.now);
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
   pong.has_served = shared.has_served;

@@ -182,9 +182,8 @@ struct Shared {
   uint16_t longest_frame = 0;
   // The fleet file has another id for this tap, so no peer tells it of any flow.
   bool is_renumbered = false;
-  // The client's port has no carrier, and from the second time on counts as lost (link_watch.hpp).
+  // The client's port has no carrier (link_watch.hpp).
   Instant link_down_until;
-  Instant link_lost_at;
 
   // config/route_groups.hpp
   uint16_t roster = 0;

@@ -54,7 +54,8 @@ inline constexpr Duration kOwnLease = 120s;
 inline constexpr Duration kOwnRenewal = 40s;
 // An owner gives up a flow of this age if a tap has missed a whole renewal.
 inline constexpr Duration kOldestUnrenewed = 140s;
-// An owner gives up its flows at a gate that has been silent for so long.
+// A gate that has been silent or without its link for so long is away. An owner then gives up each
+// flow whose client asks for an answer.
 inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.

@@ -1,0 +1,96 @@
+// A gate that is cut off, or has lost its link, may come back. Its flows wait for it for as long as
+// their clients ask for nothing, since a dead flow could not tell them of its end.
+
+#include <gmock/gmock.h>
+
+#include "relay/conversation.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+using testing::IsEmpty;
+
+struct Handed : testing::Test {
+  Handed() {
+    talk.offer_in_time();
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    rig.wait(20ms);
+  }
+
+  // The first sequence number of each packet that the gate has been asked to pass.
+  std::vector<tcp::Seq> passed() {
+    std::vector<tcp::Seq> numbers;
+    for (const Rig::Sent& sent : rig.take(Kind::kEmit)) {
+      if (sent.header.number == backplane::emit_number(talk.flow, 1)) {
+        numbers.push_back(tcp::parse_segment(sent.body).value().seq);
+      }
+    }
+    return numbers;
+  }
+
+  Rig rig;
+  Conversation talk{rig};
+};
+
+struct AbsentGate : Handed, testing::WithParamInterface<std::set<uint16_t> Rig::*> {
+  std::set<uint16_t>& absent = rig.*GetParam();
+};
+
+INSTANTIATE_TEST_SUITE_P(, AbsentGate, testing::Values(&Rig::silent, &Rig::unplugged),
+                         [](const auto& way) { return way.index == 0 ? "CutOff" : "Unplugged"; });
+
+TEST_P(AbsentGate, AFlowWhoseClientOnlyWaitsGoesOnSoonAfterItsReturn) {
+  absent = {Conversation::kGate};
+  rig.wait(17s);
+  rig.take(Kind::kEmit);
+  absent = {};
+  rig.wait(2500ms);
+  EXPECT_THAT(rig.take<backplane::Release>(), IsEmpty());
+  EXPECT_THAT(passed(), testing::Not(IsEmpty()));
+}
+
+TEST_P(AbsentGate, AFlowIsReleasedAsSoonAsItsClientTriesAgain) {
+  absent = {Conversation::kGate};
+  rig.wait(5s);
+  ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty());
+  talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
+  EXPECT_EQ(rig.take<backplane::Release>().at(0).epoch, 1);
+}
+
+TEST_P(AbsentGate, AFlowThatHasClosedMeanwhileLeavesItsAnswersToTheClientsTap) {
+  absent = {Conversation::kGate};
+  rig.wait(5s);
+  talk.from_client({}, tcp::kRst, Kind::kDiverted);
+  rig.wait(200ms);
+  talk.from_client({}, tcp::kAck, Kind::kStraggler);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
+}
+
+TEST_F(Handed, FirstBytesThatLeftJustBeforeALostLinkWasSeenLeaveNoGap) {
+  const tcp::Seq first = passed().at(0);
+  rig.unplugged = {Conversation::kGate};
+  rig.wait(30ms);
+  rig.take(Kind::kEmit);
+  rig.unplugged = {};
+  // It draws an acknowledgement, which lies beyond those bytes.
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  rig.wait(2s);
+  EXPECT_EQ(passed().at(0), first);
+}
+
+TEST_F(Handed, FirstBytesThatArrivedBeforeALinkWasLostHoldNothingBack) {
+  talk.hear(rig);
+  rig.unplugged = {Conversation::kGate};
+  rig.wait(30ms);
+  rig.unplugged = {};
+  talk.from_client({}, tcp::kAck, Kind::kDiverted);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  rig.wait(30ms);
+  EXPECT_THAT(passed(), testing::Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace refract::relay
