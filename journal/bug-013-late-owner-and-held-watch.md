@@ -1,4 +1,4 @@
-# Bug 13: a flow on which no relay spoke is reset, or hangs (open)
+# Bug 13: a flow on which no relay spoke is reset, or hangs (partly fixed)
 
 **Found by** the simulator. An independent tester (a model) showed the reset on the real programs, by cutting the backplane behind a grant and wiping the only tap.
 
@@ -6,8 +6,21 @@
 
 **Cause.** Only the gate knew whether one of the relay's packets had passed.
 
-**Why no fix is possible.** Each case has a twin in which one packet did pass, and no node that is left can tell the two apart. To treat the twin as plain breaks P1. The model fails when a relay releases such a flow (`PATIENCE`), when a
-tap ends a watch unasked (`INQUIRY`), and when it believes a wiped gate without the relay's word (`RELAYS_WORD`). The last was the product's behaviour until bug 3 was fixed, so `held-watch` has become more frequent: 19 flows for
-872,223 handoffs under the simulator's overlapping faults. A wipe is always needed.
+In the model the decoy could also be heard. The relay's word, that it never used its grant, said nothing of a successor to which the gate had offered it.
 
-**Tests.** `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost`, expected to fail.
+**Fix.** The model no longer lets a successor's notice die with the gate, and passes with three rules:
+
+- The relay's word ends a watch only if just one tap has forgotten (`ONE_FORGOT`). A second may have had the successor's notice. That was the first attempt, and alone it failed: the notice may reach only the gate.
+- So the gate does not take a successor's notice for a use of its grant (`ONLY_ASKS`). It resets no decoy until the successor speaks, which is after the other taps have answered.
+- A successor that is too late to speak also asks first, and only then releases the flow.
+
+Most held watches never had a claim: the relay died while it followed the flow, and the gate was wiped before anyone had asked it. Taps waited 250 ms before their first inquiry. They now ask as soon as the relay is lost.
+
+**Why the rest has no fix.** Each case has a twin in which one packet of the relay's did pass, and no node that is left can tell the two apart. To treat the twin as plain breaks P1. The model fails when a relay that has heard its grant
+disowns it after the wipe (`UNHEARD_WIN`, which is `late-owner`), when it releases an open claim (`PATIENCE`), when a tap ends a watch unasked (`INQUIRY`), and when it believes a wiped gate without the relay's word
+(`RELAYS_WORD`, which is `held-watch`). A wipe is always needed. Only a gate that wrote its grants to disk could tell.
+
+**Cost.** A watch is also held when its relay lives and two taps are wiped before it ends. A relay that stalls for long enough to count as lost loses its open handoffs sooner; they stay plain.
+
+**Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
+`OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.

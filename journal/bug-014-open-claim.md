@@ -1,12 +1,15 @@
-# Bug 14: a client hears nothing while its gate is cut off behind a grant (open)
+# Bug 14: a client hears nothing while its gate is cut off behind a grant (fixed for a lone tap)
 
 **Found by** the simulator. An independent tester (a model) showed it on the real programs: 60 s of silence.
 
 **Cause.** The gate has silenced the decoy, and the winner has not heard that it won.
 
-**Why no fix is possible.** The gate cannot tell a lost answer from one that arrived, after which the other taps were told and reset the decoy. The relay cannot tell a lost answer from a lost claim. The model fails if the gate takes
+**Fix, where the gate is its clients' only tap.** No other tap can have acted on the grant, so a gate that has heard no relay for 1 s takes it back if it is unused. The decoy's next try passes, and the client gets its page.
+The entry then refuses every claim and notice: the model fails without that (`FOR_GOOD`). It takes a running daemon. The simulator judges such a flow as plain, and convicts any relay's packet on it.
+
+**Why no fix is possible with more taps.** The gate cannot tell a lost answer from one that arrived, after which the other taps were told and reset the decoy. The relay cannot tell a lost answer from a lost claim. The model fails if the gate takes
 its grant back (`NO_TAKING_BACK`), and if the relay ends the flow (`NO_GUESSING`).
 
-A reviewer (a model) worked out a third way: tell the other taps only after the gate has confirmed the first packet. A won flow then hangs if that confirmation is lost, and a gate that is wiped meanwhile leaks. It trades P1 for a rare stall, and was not built.
+A reviewer (a model) worked out a third way: tell the other taps only after the gate has confirmed the first packet. A won flow then hangs if that confirmation is lost, and a gate that is wiped meanwhile leaks. Worked through again, it gains nothing: the confirmation is lost as often as the grant was, and the same client then hangs. It was not built.
 
-**Test.** `OpenClaim.TheDecoyIsHeardAgainIfTheGateIsCutOffBehindItsGrant`, expected to fail.
+**Test.** `LoneGate.*`. With three taps, `OpenClaim.TheDecoyIsHeardAgainIfTheGateIsCutOffBehindItsGrant` is expected to fail.

@@ -9,7 +9,11 @@ each try of the client with a RST through the gate, which the second tap silence
 
 **Fix.** When a client goes on for more than a second after its supposed RST, the owner leaves the answer to rule A. The flow then ends once, as after a reboot.
 
-It cannot go on. The owner's packets are made to equal the decoy's, so the second tap cannot pass the one and silence the other.
+It cannot go on. The owner's packets are made to equal the decoy's, so the second tap cannot pass the one and silence the other. Three ways around that were weighed, and none was built:
+
+- The second tap passes everything, as the gate before it silences the decoy. No tap sees the route change again, and the decoy is then heard.
+- It passes what acknowledges bytes that were diverted, which the decoy cannot know of. But a tap that was cut off or wiped forwards such bytes, and the decoy acknowledges them.
+- The owner tells every tap a digest of each packet before it sends that. This is sound, but adds a datagram for each packet and tap, and each one that is late resets the flow.
 
 **What is left.** If the client's packets cross only the gate, and only the way back crosses both, that RST is silenced too, and the client waits until it gives up.
 

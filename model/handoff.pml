@@ -9,7 +9,7 @@
   (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE) || \
    (!with(EVERY_TAP) && watch_answer[t] == 0))
 #define is_wiped(t) taps[t].wiped
-#define may_testify(t) (!taps[t].wiped || !with(READY_WITNESS))
+#define may_testify(t) (!alone && (!taps[t].wiped || !with(READY_WITNESS)))
 #define gates (gate_answer[0] + gate_answer[1] + gate_answer[2])
 #define first_gate (gate_answer[0] -> 0 : 1)
 #define has_followed(packet) (taps[first_gate].passed_to == packet)
@@ -21,6 +21,9 @@
 #define knows_the_end(t) (taps[t].phase == NONE || taps[t].phase == RELEASED || taps[t].phase == CLOSED)
 #define knows_successor(t) (taps[t].epoch == 2)
 #define is_still_open(t) (taps[t].phase != CLOSED || taps[t].epoch == 2)
+#define has_relays_word (disowned && (!other_was_wiped || !with(ONE_FORGOT)))
+#define has_been_answered \
+  (alone || !is_tentative(gate) || silences((gate + 1) % TAPS) || silences((gate + 2) % TAPS))
 #define is_quiet(t) (knows_the_end(t) && !taps[t].wiped)
 
 /* Answers that the relay has acted on are cleared, so that they do not tell states apart. */
@@ -103,8 +106,9 @@ end:
     }
   :: d_step { relay == CLAIMING && claim_answer == REFUSED -> give_up() }
   :: d_step {
-      relay == CLAIMING && gate_was_wiped ->
-      watch_sent = false; disowned = true; move_on(DONE)
+      (relay == CLAIMING || (relay == OWNING && !with(UNHEARD_WIN))) && gate_was_wiped ->
+      watch_sent = false; own_sent[1] = false; remembers[1] = false;
+      disowned = true; move_on(DONE)
     }
   :: d_step { relay == CLAIMING && !with(PATIENCE) -> give_up() }
   :: d_step { relay == CLAIMING && !with(NO_GUESSING) -> close_sent[1] = true; move_on(DONE) }
@@ -141,7 +145,9 @@ end:
       assert(all_taps(is_still_open)); /* that tap may have had the client reset */
       handle_emit(2)
     }
-  :: d_step { own_sent[2] && !close_sent[2] -> close_sent[2] = true }
+  :: d_step {
+      own_sent[2] && !close_sent[2] && (has_been_answered || gate_was_wiped) -> close_sent[2] = true
+    }
   :: d_step {
       remembers[2] && may_lose ->
       losses--;
@@ -160,7 +166,7 @@ end:
   :: d_step { will_sent && t == gate -> taps[t].has_will = true }
   :: d_step { release_sent -> handle_release(t) }
   :: d_step { own_sent[1] -> handle_notice(t, OWNED, 1) }
-  :: d_step { own_sent[2] -> handle_notice(t, OWNED, 2) }
+  :: d_step { own_sent[2] && !(is_tentative(t) && with(ONLY_ASKS)) -> handle_notice(t, OWNED, 2) }
   :: d_step { close_sent[1] -> handle_notice(t, CLOSED, 1) }
   :: d_step { close_sent[2] -> handle_notice(t, CLOSED, 2) }
   od
@@ -177,7 +183,7 @@ end:
     }
   :: d_step {
       /* All the taps lose power together. */
-      t == 0 && may_lose && unflushed == 0 ->
+      t == 0 && !alone && may_lose && unflushed == 0 ->
       losses--;
       wipe(0); wipe(1); wipe(2)
     }
@@ -201,8 +207,9 @@ end:
       reset_as_orphan = true
     }
   :: d_step {
-      t == gate && is_tentative(t) && !with(NO_TAKING_BACK) ->
+      t == gate && is_tentative(t) && ((alone && !succeeded) || !with(NO_TAKING_BACK)) ->
       handed_off = acted;
+      taps[t].taken_back = true;
       taps[t].phase = RELEASED
     }
   :: d_step {
@@ -218,7 +225,7 @@ end:
     }
   :: d_step {
       taps[t].phase == WATCHED && (may_expire || relay == DONE) && !taps[t].is_gate &&
-      all_taps(can_answer) && (!gate_was_wiped || disowned || !with(RELAYS_WORD)) ->
+      all_taps(can_answer) && (!gate_was_wiped || has_relays_word || !with(RELAYS_WORD)) ->
       hear_inquiry(t)
     }
   :: d_step { taps[t].phase == RELEASED && drained -> forget(t) }
@@ -241,22 +248,28 @@ end:
     reset_as_orphan = false;
     watch_sent = false; claim_sent = false; will_sent = false;
     release_sent = false;
-    remembers[1] = false; remembers[2] = false; has_restarted = false; spoke = false; losses = 0;
+    remembers[1] = false; remembers[2] = false; has_restarted = false; other_was_wiped = false;
+    losses = 0;
     own_sent[1] = false; own_sent[2] = false; close_sent[1] = false; close_sent[2] = false
   }
 }
 
 init {
   atomic {
-    /* The SYN-ACK crossed one tap; or was sent again and crossed a second; or has been forgotten. */
+    /* The SYN-ACK crossed one tap; or was sent again and crossed a second; or has been forgotten;
+     * or crossed the only one. */
     if
     :: taps[0].saw_syn_ack = true
     :: taps[0].saw_syn_ack = true; taps[1].saw_syn_ack = true; route = 1
     :: skip
+    :: taps[0].saw_syn_ack = true; alone = true; may_reroute = false
     fi;
     watch_sent = true;
     run Connection(); run Relay(); run Successor(); run Time();
-    run Backplane(0); run Backplane(1); run Backplane(2);
-    run Lifetime(0); run Lifetime(1); run Lifetime(2)
+    run Backplane(0); run Lifetime(0);
+    if
+    :: !alone -> run Backplane(1); run Backplane(2); run Lifetime(1); run Lifetime(2)
+    :: else
+    fi
   }
 }

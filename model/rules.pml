@@ -23,13 +23,17 @@
 #define LAST_SUCCESSION 211 /* no successor speaks once any tap may have ended an orphan */
 #define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
 #define ASKING 221         /* a successor is mute until the taps have taken its owner notice */
+#define ONLY_ASKS 222      /* and that notice is no use of a grant to its gate */
 #define TENTATIVE 230      /* an unused grant resets no decoy */
 #define UNCOPIED 231       /* and is copied as a watch */
 #define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */
 #define INQUIRY 233        /* only a gate ends a watch without asking the others */
-#define NO_TAKING_BACK 234 /* clause open-claim: a gate never lets an unused grant lapse */
+#define NO_TAKING_BACK 234 /* clause open-claim: only a lone gate takes an unused grant back */
 #define NO_GUESSING 235    /* nor does a relay end a flow whose claim is unanswered */
 #define RELAYS_WORD 236    /* if the gate was wiped, only its relay can say that a grant was unused */
+#define ONE_FORGOT 237     /* and not if a second tap was wiped, which a successor may have told */
+#define UNHEARD_WIN 238    /* clause late-owner: nor once it has heard that it won */
+#define FOR_GOOD 239       /* no notice renews a grant that was taken back */
 #define CATCH_UP 240       /* a wiped tap has a witness's entries before it forwards */
 #define REPEATED_NOTICES 241 /* or else the relays' notices */
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */

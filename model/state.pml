@@ -2,7 +2,8 @@
 
 #define TAPS 3
 #define NOBODY TAPS
-#define all_taps(test) (test(0) && test(1) && test(2))
+#define all_taps(test) (test(0) && (alone || (test(1) && test(2))))
+bool alone; /* tap 0 is the only one that carries this client */
 
 /* The decoy's bytes after its handshake, as three packets: a ticket in two halves, then the answer. */
 #define HALF_TICKET 1
@@ -26,6 +27,7 @@ typedef Tap {
   byte passed; /* how many decoy packets it let through as a gate */
   byte passed_to; /* and the highest of them */
   bool used; /* its grant is no longer tentative */
+  bool taken_back; /* it has ended a grant that nobody used */
   bool muted; /* it has closed the flow itself */
   bool has_will
 };
@@ -80,7 +82,6 @@ byte losses = LOSSES; /* of a tap's or a relay's memory */
 /* The record that the assertions judge. */
 bool handed_off; /* false again if the grant dies unused */
 bool acted; /* a tap has had an owner's notice or packet */
-bool spoke; /* of those, a packet or the first owner's notice */
-bool succeeded, gate_was_wiped, gate_has_reset;
+bool succeeded, gate_was_wiped, other_was_wiped, gate_has_reset;
 bool reset_as_orphan; /* through another tap, when no successor had come in time */
 byte heard_to; /* the highest decoy packet that any tap let through */

@@ -52,21 +52,16 @@ inline forget(t) {
   taps[t].passed = 0;
   taps[t].passed_to = 0;
   taps[t].used = false;
+  taps[t].taken_back = false;
   taps[t].muted = false;
   taps[t].has_will = false
 }
 
-/* A grant dies with its gate if no relay has spoken. With -DANY_NOTICE a successor's notice keeps
- * it too, and P1 then fails: clause late-owner. */
-#ifdef ANY_NOTICE
-#define outlives_gate acted
-#else
-#define outlives_gate spoke
-#endif
-
+/* A grant dies with its gate if no tap has heard of its use. */
 inline wipe(t) {
-  handed_off = handed_off && (outlives_gate || t != gate);
+  handed_off = handed_off && (acted || t != gate);
   gate_was_wiped = gate_was_wiped || t == gate;
+  other_was_wiped = other_was_wiped || (acted && t != gate); /* an earlier wipe loses no notice */
   forget(t);
   taps[t].saw_syn_ack = false;
   taps[t].wiped = true
@@ -121,6 +116,7 @@ inline handle_release(t) {
 inline advance(t, to_phase, to_epoch) {
   if
   :: to_phase == CLOSED && !with(LINGER) -> forget(t)
+  :: taps[t].taken_back && with(FOR_GOOD) -> skip
   :: else ->
     if
     :: to_phase >= OWNED &&
@@ -137,7 +133,6 @@ inline advance(t, to_phase, to_epoch) {
 
 inline handle_notice(t, to_phase, to_epoch) {
   acted = true;
-  spoke = spoke || to_epoch == 1;
   advance(t, to_phase, to_epoch)
 }
 
@@ -194,7 +189,6 @@ inline handle_emit(epoch_of_sender) {
     assert(!gate_has_reset); /* a server with no socket says nothing more */
     assert(!reset_as_orphan);
     acted = true;
-    spoke = true;
     taps[gate].used = true;
     assert(handed_off && succeeded == (epoch_of_sender == 2)); /* one voice at a time */
     assert(epoch_of_sender == 2 || followed_to == heard_to) /* and no other bytes for a range */

@@ -153,8 +153,17 @@ void Judge::gate_lost_memory(Connection& connection) {
     connection.cause_of_death = "gate-wiped";
   }
   may_die(connection, "gate-wiped", timeline_.now());
+  end_unused_grant(connection, "grants that died unused with their gate");
+}
+
+void Judge::grant_taken_back(Connection& connection) {
+  end_unused_grant(connection, "grants that a lone gate took back");
+  connection.gate = connection.grant_used ? connection.gate : nullptr;
+}
+
+void Judge::end_unused_grant(Connection& connection, const std::string& how) {
   if (!connection.grant_used && connection.epoch != 0) {
-    count("grants that died unused with their gate");
+    count(how);
     --report_.counts["handoffs"];
     connection.handed_off = kNever;
     connection.epoch = 0;

@@ -147,6 +147,8 @@ class Judge {
   // A tap has got the winner's notice or packet.
   void grant_used(Connection& connection);
   void gate_lost_memory(Connection& connection);
+  // If no tap has heard it used, the flow is held to P4 from now on, and nobody may speak on it.
+  void grant_taken_back(Connection& connection);
   // Its owner or its gate is cut off until then.
   void cut_off(Connection& connection, Instant until);
   // A clause of the fault model lets the flow die of a fault that lasts until then.
@@ -177,6 +179,7 @@ class Judge {
   const Connection* predecessor(const Connection& connection);
   void list(std::vector<std::string>& lines, const std::string& kind, std::string_view subject);
   void violation_once(const std::string& kind, Connection& connection);
+  void end_unused_grant(Connection& connection, const std::string& how);
   void count_marks_of_loss(const Connection& connection);
 
   Timeline& timeline_;

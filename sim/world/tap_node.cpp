@@ -34,6 +34,7 @@ Connection* user_of_grant(Judge& judge, const backplane::Message& message) {
 TapNode::TapNode(World& world, unsigned number)
     : Node(world), number_(number), alarm_(world.timeline, [this] {
         core_->handle_timer(local_now());
+        note_grants_taken_back();
         link_watch_->update(unplugged_until_ <= world_.now(), local_now());
         settle();
       }) {
@@ -128,8 +129,8 @@ bool TapNode::lets_through(Side from, ByteView packet) {
 
 void TapNode::note_arrival(const backplane::Message& message) {
   // A gate that has long had no carrier owes each client that asks a reset.
-  const bool owes_reset = world_.now() < unplugged_until_ &&
-                           world_.now() > unplugged_since_ + kBriefLoss;
+  const bool owes_reset =
+      world_.now() < unplugged_until_ && world_.now() > unplugged_since_ + kBriefLoss;
   if (message.header.kind == Kind::kEmit && !has_link() && !owes_reset) {
     if (Connection* connection = subject_of(world_.judge, message)) {
       world_.judge.met_dead_link(*connection);
@@ -180,6 +181,17 @@ void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t
     connection.keepers.insert(winner);
   }
   world_.judge.claim_won(connection, epoch);
+}
+
+void TapNode::note_grants_taken_back() const {
+  if (world_.scenario.taps > world_.scenario.groups || is_connected()) {
+    return;
+  }
+  for (const tap::Entry& entry : core_->tables().flows) {
+    if (entry.state().phase == tap::Phase::kReleased && entry.state().epoch != 0) {
+      world_.judge.grant_taken_back(*world_.judge.find(entry.flow));
+    }
+  }
 }
 
 void TapNode::frame(Side toward, ByteView frame) {

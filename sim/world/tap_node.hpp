@@ -49,6 +49,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void note_unreachable();
+  void note_grants_taken_back() const;
   void forget_claims();
   void boot();
   void settle();

@@ -144,8 +144,9 @@ void Flow::handle_news(const Tap& tap, GateNews news, Instant now) {
     return;
   }
   const auto* speaking = std::get_if<Speaking>(&state_);
-  const Instant gate_left = now - backplane::kGateSilence - backplane::kSilence;
-  const bool is_owed_an_answer = speaking == nullptr || speaking->doubted_at > gate_left;
+  // A try from the time when the gate left may have crossed its answer.
+  const bool is_owed_an_answer =
+      speaking == nullptr || speaking->doubted_at > now - backplane::kGateSilence / 2;
   if (speaking != nullptr && news == kLinkDown) {
     speaking->voice->handle_lost_link();
   } else if (speaking != nullptr && news == kBack) {
@@ -316,6 +317,7 @@ void Flow::handle_own_reply(const backplane::Message& message, const Tap& tap, I
   const bool was_awaited = notices_.acknowledge(Kind::kOwn, tap.id);
   if (is<Speaking>()) {
     voice()->handle_progress(reply.client, std::min(tap.to_local(reply.client.advanced), now), now);
+    voice()->fetch_missed(reply.client, *context_.port.find(tap.id), now);
   } else if (was_awaited) {
     held_.push_back({message.header, to_bytes(message.body)});
   }
@@ -390,22 +392,24 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};
-  } else if (handoff != nullptr || !std::get<Adopting>(state_).is_over) {
+  } else {
     // A first owner that is seconds late would send all that is due in one instant. So it succeeds
     // itself.
-    state_ = Asking{std::make_unique<backplane::ClaimReply>(reply), now, now + kLongestAsking};
-  } else {
-    // Rule B. To speak now might follow a reset.
-    context_.stats.count(Outcome::kGateSilent);
-    release(now);
+    const bool is_over = handoff == nullptr && std::get<Adopting>(state_).is_over;
+    state_ =
+        Asking{std::make_unique<backplane::ClaimReply>(reply), now, now + kLongestAsking, is_over};
   }
   replay_held(now);
 }
 
 void Flow::resume(Instant now) {
-  const backplane::ClaimReply& won = *std::get<Asking>(state_).won;
+  const Asking& asking = std::get<Asking>(state_);
   Tap* gate = context_.port.find(notices_.gate());
-  if (auto voice = gate != nullptr ? succeed(context_, notices_, won, *gate, now) : nullptr) {
+  if (asking.is_over) {
+    // Rule B. To speak now might follow a reset.
+    context_.stats.count(Outcome::kGateSilent);
+    release(now);
+  } else if (auto voice = gate ? succeed(context_, notices_, *asking.won, *gate, now) : nullptr) {
     context_.stats.count(Outcome::kSucceeded);
     state_ = Speaking{std::move(voice)};
   } else {

@@ -84,6 +84,7 @@ class Flow final : private Timed {
     std::unique_ptr<backplane::ClaimReply> won;
     Instant began;
     Instant deadline;
+    bool is_over = false;
   };
   struct Speaking {
     std::unique_ptr<Voice> voice;

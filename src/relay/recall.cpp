@@ -10,6 +10,13 @@ constexpr Duration kLongestSearch = 2s;
 
 }  // namespace
 
+void send_recall(Port& port, Tap& tap, const FlowKey& key, tcp::Seq seq, uint32_t from,
+                 Instant now) {
+  Bytes blank = tcp::to_packet({{.seq = seq}, key.decoy, key.client});
+  blank.resize(backplane::kMaxPacket);
+  port.send(tap, backplane::Kind::kRecall, from, blank, now);
+}
+
 tcp::Recalled Recall::fetch(int64_t offset, MutableBytes bytes, Instant now) {
   for (auto piece = pieces_.upper_bound(offset); !bytes.empty() && piece != pieces_.end();
        piece = pieces_.upper_bound(offset)) {
@@ -57,10 +64,8 @@ void Recall::handle_reply(const backplane::Message& reply, Instant now) {
 
 void Recall::ask(Instant now) {
   if (Tap* gate = context_.port.find(notices_.gate())) {
-    const FlowKey& key = notices_.flow().key;
-    Bytes blank = tcp::to_packet({{.seq = seq_of(search_->offset)}, key.decoy, key.client});
-    blank.resize(backplane::kMaxPacket);
-    context_.port.send(*gate, backplane::Kind::kRecall, search_->rest, blank, now);
+    send_recall(context_.port, *gate, notices_.flow().key, seq_of(search_->offset), search_->rest,
+                now);
     search_->repeat_at = now + gate->round_trip + kPatience;
   }
 }

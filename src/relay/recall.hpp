@@ -7,6 +7,10 @@
 
 namespace refract::relay {
 
+// Asks a tap for the packet that holds the byte `seq`, among those that it has kept up to `from`.
+void send_recall(Port& port, Tap& tap, const FlowKey& key, tcp::Seq seq, uint32_t from,
+                 Instant now);
+
 // Fetches from the gate's archive those of a dead relay's bytes that a successor must send again.
 // It asks for one packet at a time, and has no timer: the connection keeps asking until it is told.
 class Recall {

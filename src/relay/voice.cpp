@@ -114,6 +114,13 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
   }
 }
 
+void Voice::fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now) {
+  const tcp::Seq next = connection_.next_from_client();
+  if (client.kept != 0 && playing_ && next < tcp::Seq{client.seq_end}) {
+    send_recall(context_.port, tap, notices_.flow().key, next, client.kept, now);
+  }
+}
+
 void Voice::handle_silenced(ByteView packet) {
   if (const auto segment = tcp::parse_segment(packet); segment && records_) {
     records_->handle_silenced(*segment);
@@ -381,7 +388,8 @@ MutableBytes Voice::reserve_packet(size_t size) {
 // The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
 // beyond our first bytes until those are acknowledged, or have left again over a sound link.
 bool Voice::would_show_gap(ByteView packet) {
-  start_is_in_doubt_ = start_is_in_doubt_ && written_ - connection_.unacknowledged() <= first_offset_;
+  start_is_in_doubt_ =
+      start_is_in_doubt_ && written_ - connection_.unacknowledged() <= first_offset_;
   if (!start_is_in_doubt_) {
     return false;
   }

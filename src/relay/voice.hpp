@@ -69,6 +69,8 @@ class Voice final : private tcp::Host {
   void handle_recalled(const backplane::Message& reply, Instant now);
   // What a tap has seen of the client, whose last progress passed it at `at`.
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
+  // Asks a tap that was cut off for the client's next bytes, if it has kept them.
+  void fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now);
   // The gate's link has lost its carrier, and perhaps what we sent just before.
   void handle_lost_link();
   // The gate is back, and our timer may have backed off beyond the client's patience.

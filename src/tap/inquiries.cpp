@@ -11,7 +11,8 @@ bool Inquiries::is_open(const Entry& entry, Instant now) const {
 
 void Inquiries::note(const Entry& entry, Instant now) {
   if (is_open(entry, now)) {
-    due_.try_emplace(&entry, now + backplane::kInquiryInterval);
+    // As soon as its relay is lost, since a wipe of the gate would then leave nobody who knows.
+    due_.try_emplace(&entry, now);
   }
 }
 

@@ -30,9 +30,28 @@ bool Orphans::is_isolated(uint64_t shards_up, Instant now) {
   return now < calm_at_;
 }
 
+// Rule C. No successor can come, but with no other tap nobody can have acted on an unused grant.
+void Orphans::take_back_unused(Instant now) {
+  const auto shares_clients = [&](uint16_t place) { return shared_.peer(place).overlaps; };
+  if (now - shared_.shards_heard < backplane::kTakenBackAfter ||
+      std::ranges::any_of(shared_.taps.view(), shares_clients)) {
+    return;
+  }
+  for (const auto& [entry, offers] : orphans_) {
+    // An owner's packet marks the grant as used before it adds to the word.
+    const uint64_t word = raw::peek(entry->state_word);
+    raw::fence();
+    if (FlowState state = FlowState::of(word); state.epoch == 1 && entry->is_tentative()) {
+      state.phase = Phase::kReleased;
+      raw::swap_if(entry->state_word, word, state.word());
+    }
+  }
+}
+
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
   constexpr Duration kLongestWait = 250ms;
+  take_back_unused(now);
   std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
   if (is_isolated(shards_up, now)) {
     return;

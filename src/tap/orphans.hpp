@@ -23,6 +23,7 @@ class Orphans {
   };
 
   [[nodiscard]] bool is_orphan(const Entry& entry, Instant now) const;
+  void take_back_unused(Instant now);
   bool is_isolated(uint64_t shards_up, Instant now);
 
   Shared& shared_;

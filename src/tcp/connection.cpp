@@ -312,6 +312,9 @@ bool Connection::is_gone() const { return impl_->is_gone(); }
 bool Connection::has_waiting_packets() const { return impl_->has_waiting_packets(); }
 Instant Connection::time() const { return impl_->time(); }
 std::optional<Seq> Connection::client_end() const { return impl_->client_end(); }
+Seq Connection::next_from_client() const {
+  return std::as_const(*impl_).socket().next_from_client();
+}
 size_t Connection::unfilled() const { return impl_->unfilled(); }
 size_t Connection::unacknowledged() const { return impl_->unacknowledged(); }
 

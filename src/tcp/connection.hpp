@@ -89,6 +89,7 @@ class Connection {
   // After ended(): nothing is left to send and TIME-WAIT is over. From then on the connection
   // answers as a port with no socket does, and can be dropped.
   [[nodiscard]] bool is_gone() const;
+  [[nodiscard]] Seq next_from_client() const;
   // Past the client's FIN, once that has come.
   [[nodiscard]] std::optional<Seq> client_end() const;
 

@@ -43,6 +43,9 @@ INSTANTIATE_TEST_SUITE_P(, AbsentGate, testing::Values(&Rig::silent, &Rig::unplu
 
 TEST_P(AbsentGate, AFlowWhoseClientOnlyWaitsGoesOnSoonAfterItsReturn) {
   absent = {Conversation::kGate};
+  // It crossed the last packet that passed.
+  rig.wait(50ms);
+  talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
   rig.wait(17s);
   rig.take(Kind::kEmit);
   absent = {};

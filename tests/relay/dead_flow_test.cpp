@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -63,25 +62,34 @@ TEST_F(DeadFlowTest, AClientThatDoesNotHearTheGateIsResetByItsOwnTap) {
   EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
 }
 
-// Both ends have backed off, and the client's next try may be 20 s away.
+// The client has backed off, and its next try may be 20 s away.
 TEST_F(DeadFlowTest, AClientWhoseTapWasCutOffHearsSomethingWhenThatIsBack) {
   talk.from_client({});
   rig.wait(100ms);
-  const Bytes packet = talk.client_packet(tcp::kAck);
-  const tcp::Header last = tcp::parse_segment(packet).value();
+  const Bytes kept = talk.client_packet(tcp::kAck, Bytes{23, 3, 3, 0, 64, 0});
+  const tcp::Segment last = tcp::parse_segment(kept).value();
   rig.silent = {1};
   rig.wait(10s);
   rig.take(Kind::kEmit);
   rig.silent = {};
   rig.wait(300ms);
-  rig.send(1, backplane::OwnReply{{.flow = talk.flow, .epoch = 1},
-                                  {.advanced = rig.now - 9s,
-                                   .seq_end = (last.seq + 100).value,
-                                   .ack = last.ack.value,
-                                   .known = 1,
-                                   .window = last.window}});
+  const backplane::OwnReply report{{.flow = talk.flow, .epoch = 1},
+                                   {.advanced = rig.now - 9s,
+                                    .seq_end = last.end().value,
+                                    .ack = last.ack.value,
+                                    .known = 1,
+                                    .window = last.window,
+                                    .kept = 77}};
+  rig.send(1, report);
+  const Rig::Sent recall = rig.take(Kind::kRecall).at(0);
+  EXPECT_EQ(recall.header.to.node, 1);
+  EXPECT_EQ(recall.header.number, 77);
+  EXPECT_EQ(tcp::parse_segment(recall.body).value().seq, last.seq);
+  rig.send(1, Kind::kDiverted, kept);
   rig.wait(2s);
-  KNOWN_BUG(4, { EXPECT_FALSE(rig.take(Kind::kEmit).empty()); });
+  EXPECT_EQ(tcp::parse_segment(rig.take(Kind::kEmit).at(0).body).value().ack, last.end());
+  rig.send(1, report);
+  EXPECT_THAT(rig.take(Kind::kRecall), IsEmpty()) << "it would draw an answer that no segment has";
 }
 
 TEST_F(DeadFlowTest, EveryReleaseSaysWhereTheClientsFinLay) {

@@ -459,8 +459,10 @@ TEST_F(HandoffTest, RuleAAStragglerIsAnsweredThoughASuccessorsClaimIsOpen) {
   rig.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
   rig.send(3, Kind::kStraggler, talk.client_packet(tcp::kAck));
   rig.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow, .epoch = 2});
+  talk.acknowledge(Kind::kOwnReply, 2);
   rig.wait(10ms);
   EXPECT_EQ(rig.take(Kind::kReset).size(), 1);
+  EXPECT_TRUE(rig.take(Kind::kEmit).empty());
   EXPECT_EQ(rig.take<Release>().at(0).epoch, 2);
 }
 

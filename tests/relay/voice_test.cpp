@@ -299,8 +299,9 @@ TEST_F(VoiceTest, AnOwnerFallsSilentAndAnswersWhenATapHasClosedItsFlow) {
 TEST_F(VoiceTest, RuleBAWaitingClientsFlowOutlastsOnlyAShortSilenceOfItsGate) {
   for (const Duration outage : {1900ms, 2200ms}) {
     rig.silent = {Conversation::kGate};
+    rig.wait(1500ms);
     talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
-    rig.wait(outage);
+    rig.wait(outage - 1500ms);
     rig.silent = {};
     rig.wait(200ms);
     EXPECT_EQ(rig.take<backplane::Release>().empty(), outage < backplane::kGateSilence);
@@ -321,9 +322,8 @@ TEST_F(VoiceTest, RuleBAnOwnersOwnPauseDoesNotAddToItsGatesSilence) {
   rig.silent = {Conversation::kGate};
   rig.wait(1s);
   rig.now += 2s;
-  rig.wait(100ms);
+  rig.wait(500ms);
   talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
-  rig.wait(400ms);
   EXPECT_TRUE(rig.take<backplane::Release>().empty());
   rig.wait(1s);
   EXPECT_FALSE(rig.take<backplane::Release>().empty());

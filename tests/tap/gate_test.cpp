@@ -207,6 +207,27 @@ TEST_P(Path, OnlyTheOwnerRecallsEmittedPacketsAndOnlyUntilTheyAreOverwritten) {
   expect_carried(other, Kind::kRecalled, flow.down(1999, 0));
 }
 
+TEST_P(Path, ATapKeepsAClientsLastTryForAnOwnerThatItDoesNotHear) {
+  const Own own{flow.id, 1, 2};
+  const Bytes request = flow.up(600, Bytes(100));
+  ask(relay, own);
+  shared().peer(shared().find_peer({relay.id})).heard = path->now() + 1h;
+  from_client(request);
+  EXPECT_EQ(ask<OwnReply>(relay, own).client.kept, 0);
+  shared().peer(shared().find_peer({relay.id})).heard = path->now() - 2 * kKeptAfter;
+  from_client(request);
+  const uint32_t kept = ask<OwnReply>(relay, own).client.kept;
+  tcp::Segment blank = tcp::parse_segment(flow.down(0, 0)).value();
+  blank.seq = tcp::parse_segment(request).value().seq;
+  Bytes recall = to_packet(blank);
+  recall.resize(kMaxPacket);
+  other.inbox.clear();
+  tell(other, Kind::kRecall, kept, recall);
+  EXPECT_THAT(other.inbox, IsEmpty());
+  tell(relay, Kind::kRecall, kept, recall);
+  expect_carried(relay, Kind::kDiverted, request);
+}
+
 TEST_P(Path, APlayedLossReachesTheArchiveAndNotTheClient) {
   own_at_gate();
   emit(relay, 1, flow.down(1000, 1000));

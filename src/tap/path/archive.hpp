@@ -1,7 +1,8 @@
 #pragma once
 
 // The gate's copies of what owners have lately sent. A successor has none of a dead relay's bytes,
-// and asks here for those that the client lost. They are what the censor has already seen.
+// and asks here for those that the client lost. They are what the censor has already seen. Any tap
+// also keeps here a client's last try while it cannot reach the owner.
 
 #include "tap/path/compose.hpp"
 
@@ -12,25 +13,36 @@ inline Archived* place_in_archive(Host& host, uint32_t serial) {
 }
 
 // Keeps the packet in scratch, which lies at `at` in the frame, in place of the oldest of any flow.
-inline void archive(Host& host, Entry& entry, uint32_t at) {
+// Returns its serial, or `previous` if it is not kept.
+inline uint32_t archive(Host& host, uint32_t previous, uint32_t at) {
   const Layout& layout = host.scratch.layout;
   if (layout.payload_size() == 0) {
-    return;
+    return previous;
   }
   const uint32_t serial = raw::fetch_add(host.shared.archived, 1) + 1;
   Archived* copy = place_in_archive(host, serial);
   if (copy == nullptr) {
-    return;
+    return previous;
   }
   // First, so that a reader of the old packet notices.
   raw::poke(copy->serial, serial);
   raw::fence();
-  copy->previous = entry.archived;
+  const uint32_t size = layout.end - layout.ip;
+  copy->previous = previous;
   copy->seq = layout.seq;
   copy->payload_size = layout.payload_size();
-  copy->size = layout.end;
-  if (host.load<backplane::kMaxPacket>(at, &copy->packet, layout.end)) {
-    entry.archived = serial;
+  copy->size = size;
+  return host.load<backplane::kMaxPacket>(at, &copy->packet, size) ? serial : previous;
+}
+
+// For a client's frame on its way to the owner. When this tap is heard again, the client's next try
+// may be as far off as its first is past, and nothing but an acknowledgement brings it sooner.
+inline void keep_if_unheard(Host& host, Entry& entry, Instant now) {
+  const backplane::Header& header = host.scratch.header;
+  if (header.kind == backplane::Kind::kDiverted && header.number == backplane::kInDoubt &&
+      !host.scratch.layout.is_icmp &&
+      now - host.shared.peer(entry.state().owner).heard > backplane::kKeptAfter) {
+    entry.client.kept = archive(host, entry.client.kept, host.scratch.layout.ip);
   }
 }
 

@@ -51,15 +51,19 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
   return unwrap(exchange.host, entry) ? Verdict::kToClient : Verdict::kDrop;
 }
 
-inline Verdict answer_recall(Host& host, const Entry& entry) {
+inline Verdict answer_recall(Host& host, const Entry& entry, bool is_gate) {
   Scratch& scratch = host.scratch;
   backplane::Header& header = scratch.header;
+  const bool is_clients = header.number != 0 && header.number == entry.client.kept;
+  if (!is_gate && !is_clients) {
+    return Verdict::kDrop;
+  }
   const Found found =
       find_archived(host, header.number != 0 ? header.number : entry.archived, scratch.layout.seq);
   if (found.size != 0) {
     scratch.counters.add(Count::kRecalled);
   }
-  header.kind = Kind::kRecalled;
+  header.kind = is_clients && found.size != 0 ? Kind::kDiverted : Kind::kRecalled;
   header.size = found.size != 0 ? found.size : scratch.layout.end;
   header.number = found.rest;
   return host.load<backplane::kMaxPacket>(kBodyOffset, &scratch.reply, header.size)
@@ -76,20 +80,21 @@ inline Verdict handle_carried(Exchange& exchange) {
   }
   Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
   const bool is_gate = entry != nullptr && exchange.is_gate_of(*entry);
-  const bool is_live_gate = is_gate && entry->is_live(exchange.now);
+  const bool is_live = entry != nullptr && entry->is_live(exchange.now);
   switch (kind) {
     case Kind::kStray:
       return is_gate && takes_stray(*entry, layout, exchange.now) && unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy
                  : Verdict::kDrop;
     case Kind::kRecall:
-      return is_live_gate && entry->state().owner == exchange.sender ? answer_recall(host, *entry)
-                                                                     : Verdict::kDrop;
+      return is_live && entry->state().owner == exchange.sender
+                 ? answer_recall(host, *entry, is_gate)
+                 : Verdict::kDrop;
     case Kind::kReset:
       return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;
     case Kind::kStraggler:
       // Another tap has closed the flow, and its client is about to be reset.
-      if (is_live_gate && belongs(*entry, layout)) {
+      if (is_gate && is_live && belongs(*entry, layout)) {
         close_owned(*entry, raw::peek(entry->state_word));
       }
       return Verdict::kDrop;

@@ -45,7 +45,7 @@ inline void emit(Exchange& exchange, uint32_t at) {
     return note_deposed(exchange, entry);
   }
   exchange.peer().heard = exchange.now;
-  archive(host, *entry, at);
+  entry->archived = archive(host, entry->archived, at);
   if (loss != 0) {
     return;
   }

@@ -3,6 +3,7 @@
 // The egress step for a link frame on its way to the backplane. XDP can fork a frame only as it is,
 // so the backplane's copy is wrapped here, and its entry says for whom.
 
+#include "tap/path/archive.hpp"
 #include "tap/path/forward.hpp"
 
 namespace refract::tap {
@@ -96,8 +97,12 @@ inline bool encapsulate(Host& host) {
     side = Side::kDecoy;
     entry = entry_from(host, side, now);
   }
-  return entry != nullptr &&
-         wrap_for(host, host.shared.peer(describe(host, *entry, side, now)), now);
+  if (entry == nullptr) {
+    return false;
+  }
+  const uint32_t receiver = describe(host, *entry, side, now);
+  keep_if_unheard(host, *entry, now);
+  return wrap_for(host, host.shared.peer(receiver), now);
 }
 
 }  // namespace refract::tap

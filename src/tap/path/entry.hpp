@@ -9,7 +9,7 @@ namespace refract::tap {
 
 enum class Phase : uint8_t {
   kWatched,   // Packets pass, and the relay gets copies.
-  kReleased,  // Plain for good. The entry only stops a late Watch from starting again.
+  kReleased,  // Plain for good. The entry only stops a late Watch, or with an epoch a late owner.
   kOwned,     // The decoy is silenced and the client diverted.
   kClosed,    // The flow has ended, but for TIME-WAIT, and the decoy's socket may not have.
 };
@@ -88,8 +88,10 @@ struct alignas(64) Entry {
   bool superseded = false;
   // This tap granted the claim, and its owner may still be heard through it.
   bool emits = false;
-  // Of the last round of inquiries about a watch, how many taps did not know how it ended.
-  uint16_t blanks = 0;
+  // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
+  // whether one of them, or this one, may have forgotten.
+  uint16_t blanks : 15 = 0;
+  uint16_t one_forgot : 1 = 0;
   uint32_t round = 0;
   // By `last`, or 0.
   uint32_t acknowledged = 0;

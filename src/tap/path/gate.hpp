@@ -30,7 +30,8 @@ inline Status judge(FlowState old, FlowState wanted) {
   if (wanted.epoch < old.epoch) {
     return Status::kTaken;
   }
-  return old.phase > wanted.phase ? Status::kUnknown : Status::kOk;
+  const bool was_taken_back = old.phase == Phase::kReleased && old.epoch != 0;
+  return old.phase > wanted.phase || was_taken_back ? Status::kUnknown : Status::kOk;
 }
 
 // Swaps the state if `allowed` says so. The count may move meanwhile, so it tries a few times.
@@ -188,7 +189,9 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry->owner_boot = notice.owner_boot;
   }
   if (notice.state.silences()) {
-    entry->used = true;
+    // A successor only asks. If it has reached no other tap, they will take the first relay's word.
+    entry->used |= !entry->emits || notice.is_copy || notice.state.epoch == 1 ||
+                   notice.state.phase == Phase::kClosed;
     entry->path = notice.path;
     entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
     entry->client_end = entry->client_end != 0 ? entry->client_end : notice.client_end;
@@ -226,19 +229,24 @@ inline bool end_watch(Entry& entry) {
 
 // Ends a watch that its relay has not. If all the taps have answered and none knows, none was its
 // gate. But one that was wiped may have been, and only the relay can say that it never spoke there.
+// Even its word is not enough once two were wiped: the other may have heard a successor.
 inline void hear_inquiry(Host& host, Entry& entry, const backplane::Inquiry& reply, Instant now) {
+  using enum backplane::Inquiry::Answer;
   const FlowLock lock(host, hash_of(host, entry.flow));
-  const bool one_forgot =
-      reply.answer == backplane::Inquiry::Answer::kForgot || entry.born < host.shared.started;
-  if (!lock.held() || entry.gate == host.shared.self.id.node ||
-      (one_forgot && reply.answer != backplane::Inquiry::Answer::kPlain &&
-       !is_disowned(host.shared, entry))) {
+  if (!lock.held() || entry.gate == host.shared.self.id.node) {
     return;
   }
-  entry.blanks = entry.round == reply.round ? entry.blanks + 1 : 1;
-  entry.round = reply.round;
-  if ((reply.answer == backplane::Inquiry::Answer::kPlain || entry.blanks == reply.asked) &&
-      end_watch(entry)) {
+  if (entry.round != reply.round) {
+    entry.round = reply.round;
+    entry.blanks = 0;
+    entry.one_forgot = entry.born < host.shared.started;
+  }
+  const bool is_second = reply.answer == kForgot && entry.one_forgot;
+  entry.one_forgot |= reply.answer == kForgot;
+  entry.blanks += is_second ? 0 : 1;
+  const bool nobody_knows = entry.blanks == reply.asked && !is_second &&
+                            (!entry.one_forgot || is_disowned(host.shared, entry));
+  if ((reply.answer == kPlain || nobody_knows) && end_watch(entry)) {
     entry.expires = now + backplane::kTombstone;
   }
 }

@@ -43,6 +43,8 @@ inline constexpr Duration kClaimWindow = 5s;
 // A relay that reads the answer later than this asks again: the grant may have died with its gate,
 // and to use it would end a flow that has gone on as plain.
 inline constexpr Duration kStaleGrant = 1s;
+// A gate that is its clients' only tap, and has heard no relay for so long, ends its unused grants.
+inline constexpr Duration kTakenBackAfter = 1s;
 // At the gate. Any other tap keeps a watch until it hears how that ended, until kLongLinger.
 inline constexpr Duration kWatchLease = 10s;
 inline constexpr Duration kInquiryInterval = 250ms;
@@ -60,6 +62,8 @@ inline constexpr Duration kGateSilence = 2s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.
 inline constexpr Duration kDoubtAnswer = 100ms;
+// A tap keeps such a try for an owner that it has not heard for so long.
+inline constexpr Duration kKeptAfter = 500ms;
 // With no answer for so long, the tap lets a new connection's SYN end the flow.
 inline constexpr Duration kDoubtForSyn = 500ms;
 // A flow that has had no relay for so long is dead, at every tap.

@@ -50,6 +50,7 @@ enum class Kind : uint8_t {
   kEmit,      // From the owner, for the client. `number` is emit_number().
   kRecall,  // From a successor: a blank segment, padded to kMaxPacket, for the gate to replace with
             // an emitted one that holds its first byte. `number` is 0, or where to go on.
+            // With ClientProgress::kept there, any tap answers an owner with that, as kDiverted.
   kRecalled,   // That packet. Or the blank, and in `number` where to go on, unless it is gone.
   kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
                // DecoyPath. That relay shows it to the other taps, so that the gate closes too.
@@ -389,7 +390,8 @@ struct ClientProgress {
   uint16_t window = 0;
   // The first byte behind the last gap in what it has sent, or 0.
   uint32_t run_start = 0;
-  uint32_t unused = 0;
+  // For a kRecall: its last try that found the owner silent, or 0.
+  uint32_t kept = 0;
 };
 
 // A successor learns here what the client sent while the old owner lay dead.
