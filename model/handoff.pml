@@ -256,13 +256,13 @@ end:
 
 init {
   atomic {
-    /* The SYN-ACK crossed one tap; or was sent again and crossed a second; or has been forgotten;
-     * or crossed the only one. */
+    /* The SYN-ACK crossed the only tap, or one of three; or was sent again and crossed a second;
+     * or has been forgotten. */
     if
+    :: taps[0].saw_syn_ack = true; alone = true; may_reroute = false
     :: taps[0].saw_syn_ack = true
     :: taps[0].saw_syn_ack = true; taps[1].saw_syn_ack = true; route = 1
     :: skip
-    :: taps[0].saw_syn_ack = true; alone = true; may_reroute = false
     fi;
     watch_sent = true;
     run Connection(); run Relay(); run Successor(); run Time();
