@@ -15,6 +15,8 @@ only when a tap reports that its client tries again or leaves. The others wait, 
 
 Under every kind of fault (`refract-sim --seed 101 --runs 200`, about 52,000 handoffs), flows that stalled after their gate had lost its link fell from 107 to 1. Deaths by `gate-unreachable` fell from 400 to 210,
 and by `cut-off` from 366 to 236. The one that was left had been released for a try that had crossed its answer just as the link failed. Only tries from the last second count now.
+The next 107,608 handoffs (`--seed 1000 --runs 400`) had no such stall, but two flaws of the fix. A client deep in its backoff waited 11 s more, as the try that ended its flow drew nothing; the owner now answers that very try.
+And one resend after the gate's return was lost, with the next 19 s off; the backoff now ends too.
 
 The simulator's judge blamed a stall on the first fault that could have killed the flow. A flow that outlives a lost link and is still owned when its gate is wiped is now put down to the wipe.
 
@@ -24,6 +26,6 @@ The simulator's judge blamed a stall on the first fault that could have killed t
 - A wiped gate could take a flow back from its owner. [dead-flows.md](dead-flows.md) has that repair, which sent packets that no decoy sends.
 - To move the gate, a successor would need a second tap's consent and the move that of every other tap. The new gate lacks the link header until the client sends through it, and a waiting client does not. That was not built.
 
-**Cost.** A client that asks after its gate has been away for 2 s is reset at its third try, not its first. A stalled flow's tunnel data moves after two timeouts, as under a censor's freeze.
+**Cost.** A client that asks after its gate has been away for 2 s is reset at its second try, not its first. A stalled flow's tunnel data moves after two timeouts, as under a censor's freeze.
 
 **Test.** `AbsentGate.*`, and `test_no_client_waits_in_vain_when_its_gate_loses_its_link`. `test_refracted_flows_outlive_a_fault_of_their_tap` is still a strict expected failure.

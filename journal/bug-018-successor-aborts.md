@@ -10,10 +10,12 @@
 
 The first version let a played loss count as the first bytes behind the decoy's, and the simulator found a gap at the handoff. The gate now ignores it until real bytes have passed.
 
+A successor also aborted while its gate was cut off or had no link. That reset was lost, and the client waited until it gave up (3 flows in 107,608 simulated handoffs). It now waits for the gate, and searches again.
+
 **Still open.** Bytes that the archive has overwritten, or that were lost on the backplane, exist nowhere. Any others in their place would break the client's record, or put two contents under one sequence number,
 which no server does. A reset is the one thing left that a decoy could send. The same holds for the last 7 bytes of a record, which are too few to mark as filler.
 
 **Cost.** The backplane carries the played losses too.
 
-**Test.** `Voice.ShowsItsGateThePacketsThatItPlaysAsLost`, `Path.APlayedLossReachesTheArchiveAndNotTheClient` and `APlayedLossLeavesNoGapBehindTheDecoysLastByte`.
+**Test.** `HoleTest.ASuccessorDoesNotAbortIntoADeadLink`, `Voice.ShowsItsGateThePacketsThatItPlaysAsLost`, `Path.APlayedLossReachesTheArchiveAndNotTheClient` and `APlayedLossLeavesNoGapBehindTheDecoysLastByte`.
 `HoleTest.AFlowEndsNormallyThoughTheGateHasLostTheBytes` is expected to fail.

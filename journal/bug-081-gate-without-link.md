@@ -7,7 +7,7 @@
 **Cause.** A flow speaks only through its gate. The gate went on answering pings and taking Emits with its ports down, so the owner kept reassuring the new tap. The lab's `reroute` leaves the old link plugged in, which hid it.
 
 **Fix.** The daemon tells the data path when the client's port has no carrier, and each pong says so. After 2 s the owner treats the gate as one that is cut off (bug 11): it releases a flow whose client tries again,
-and the client's next try draws a RST through its new tap. The daemon's word lapses after a second, so a daemon that dies cannot leave a gate away. The lab has the faults `unplug` and `plug`, and the promise check a part `links`.
+and resets it through its new tap. The daemon's word lapses after a second, so a daemon that dies cannot leave a gate away. The lab has the faults `unplug` and `plug`, and the promise check a part `links`.
 The first fix had the gate refuse every Emit after 1 s. That killed flows whose clients only waited, and so never drew their reset.
 
 That part's first run also had losses of under a second, and two of its 1,452 handoffs had a gap: their first packets had gone into the dead link, and later ones followed when it was back. So a gate with no carrier

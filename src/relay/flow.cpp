@@ -179,6 +179,15 @@ void Flow::handle_failure(Instant now) {
   schedule(now);
 }
 
+bool Flow::ends_at_doubt(Instant now) {
+  if (voice() == nullptr || !is_gate_away()) {
+    return false;
+  }
+  handle_refusal(0, now);
+  schedule(now);
+  return true;
+}
+
 bool Flow::takes_straggler(Instant now) {
   if (is<Asking, Speaking>() || (is<TimeWait>() && is_gate_away())) {
     // That tap has closed the flow, and nothing reopens an entry.
@@ -228,9 +237,6 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
 }
 
 void Flow::handle_doubt(const Tap& tap, Instant now) {
-  if (is_gate_away()) {
-    return handle_refusal(0, now);
-  }
   if (auto* speaking = std::get_if<Speaking>(&state_)) {
     speaking->doubted_at = now;
   }

@@ -45,6 +45,9 @@ class Flow final : private Timed {
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
   // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
   bool takes_straggler(Instant now);
+  // A tap finds that the client waits for an answer, or for the ports. Returns whether that has
+  // ended the flow.
+  bool ends_at_doubt(Instant now);
   // The tap is back, or asks to be told of every flow.
   void remind(const Tap& tap, bool restarted, Instant now);
   void handle_news(const Tap& tap, GateNews news, Instant now);

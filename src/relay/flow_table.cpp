@@ -1,5 +1,7 @@
 #include "relay/flow_table.hpp"
 
+#include <bit>
+
 #include "wire/backplane/unpack.hpp"
 #include "wire/invariant.hpp"
 
@@ -113,12 +115,21 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
     Footprint::fetch(flow, sizeof *flow);
     flow->prefetch();
   }
+  const bool is_doubted =
+      message.header.kind == Kind::kDiverted && message.header.number != backplane::kNoDoubt;
+  const bool is_in_doubt = is_doubted && message.header.number == backplane::kInDoubt;
   if (message.header.kind == Kind::kStraggler && (flow == nullptr || !flow->takes_straggler(now))) {
     stragglers_.answer(message, tap, now);
+  } else if (is_doubted && flow != nullptr && flow->ends_at_doubt(now)) {
+    // The release is ahead of the answer. The client's next try may be many seconds off.
+    if (is_in_doubt) {
+      backplane::Message straggler = message;
+      straggler.header.number = std::bit_cast<uint32_t>(flow->notices().path());
+      stragglers_.answer(straggler, tap, now);
+    }
   } else if (flow != nullptr && !is_of_a_later_connection(message, *flow)) {
     deliver(*flow, message, tap, now);
-  } else if (key && message.header.kind == Kind::kDiverted &&
-             message.header.number == backplane::kInDoubt) {
+  } else if (key && is_in_doubt) {
     context_.port.send(tap, backplane::Disowned{{*key}}, now);
   } else if (key && message.header.kind == Kind::kStray) {
     context_.port.send(tap, backplane::Disowned{{*key}}, now);

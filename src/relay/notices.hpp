@@ -47,6 +47,7 @@ class Notices {
   [[nodiscard]] Instant surely_over(Instant now) const {
     return std::max(born_ + backplane::kLongLinger, now + backplane::kOwnLease);
   }
+  [[nodiscard]] backplane::DecoyPath path() const { return path_; }
   [[nodiscard]] uint16_t gate() const { return gate_; }
   // The open claim, if there is one.
   [[nodiscard]] const backplane::Claim* claim() const { return claim_.get(); }

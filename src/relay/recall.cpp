@@ -5,7 +5,7 @@ namespace {
 
 // Beyond the gate's round trip.
 constexpr Duration kPatience = 2ms;
-// A gate that is cut off for longer has probably overwritten the packet too.
+// While the gate can be heard.
 constexpr Duration kLongestSearch = 2s;
 
 }  // namespace
@@ -34,6 +34,12 @@ tcp::Recalled Recall::fetch(int64_t offset, MutableBytes bytes, Instant now) {
   }
   if (!search_ || search_->offset != offset) {
     search_ = {.offset = offset, .give_up_at = now + kLongestSearch, .repeat_at = now};
+  }
+  // An abort would not reach the client either, which would then wait in silence.
+  if (const Tap* gate = context_.port.find(notices_.gate());
+      gate != nullptr && (!gate->has_link || context_.is_silent(gate, now))) {
+    search_->give_up_at = now + kLongestSearch;
+    return tcp::Recalled::kAwaited;
   }
   if (search_->give_up_at <= now) {
     return tcp::Recalled::kLost;

@@ -78,7 +78,7 @@ class Connection {
   // A successor that has heard no ACK, and has no bytes to draw one with, takes the dead relay's
   // last segment for lost. A keep-alive would draw nothing from a client that lacks it.
   void inquire(Instant at);
-  // Brings a retransmission timer that has backed off forward to `at`.
+  // Brings a retransmission timer that has backed off forward to `at`, and ends the backoff.
   void resend_by(Instant at);
   // A successor has learned that the last number which the dead relay acknowledged was a FIN.
   void adopt_fin(Instant at);

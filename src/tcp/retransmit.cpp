@@ -177,6 +177,13 @@ void Sender::handle_timer() {
   }
 }
 
+void Sender::resend_by(Instant at) {
+  if (timer_ == Timer::kRetransmit && backoff_ > 0) {
+    deadline_ = std::min(deadline_, at);
+    round_trip_.undo_backoff(std::exchange(backoff_, 0));
+  }
+}
+
 bool Sender::is_out_of_patience() const {
   if (window_ == 0 && !orphan_) {
     return clock_.ticks() - last_ack_ > clock_.to_ticks(kMaxTimeout);

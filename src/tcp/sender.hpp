@@ -56,7 +56,7 @@ class Sender {
   [[nodiscard]] Instant next_timer() const { return deadline_; }
   void handle_timer();
   // See Connection.
-  void resend_by(Instant at) { deadline_ = timeouts_ > 0 ? std::min(deadline_, at) : deadline_; }
+  void resend_by(Instant at);
   void stop();
 
   void note(Footprint& footprint) const {

@@ -52,14 +52,29 @@ TEST_P(AbsentGate, AFlowWhoseClientOnlyWaitsGoesOnSoonAfterItsReturn) {
   rig.wait(2500ms);
   EXPECT_THAT(rig.take<backplane::Release>(), IsEmpty());
   EXPECT_THAT(passed(), testing::Not(IsEmpty()));
+  rig.wait(3s);
+  EXPECT_THAT(passed(), testing::Not(IsEmpty())) << "that try may be lost too";
 }
 
-TEST_P(AbsentGate, AFlowIsReleasedAsSoonAsItsClientTriesAgain) {
+TEST_P(AbsentGate, AFlowIsReleasedAndResetAsSoonAsItsClientTriesAgain) {
   absent = {Conversation::kGate};
   rig.wait(5s);
   ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty());
   talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
   EXPECT_EQ(rig.take<backplane::Release>().at(0).epoch, 1);
+  rig.wait(Conversation::kDecoyTrip / 2);
+  EXPECT_THAT(rig.take(Kind::kReset), IsEmpty());
+  rig.wait(Conversation::kDecoyTrip);
+  EXPECT_EQ(rig.take(Kind::kReset).at(0).header.to.node, Conversation::kUpTap);
+}
+
+TEST_P(AbsentGate, AFlowGivesWayToANewConnectionOnItsPorts) {
+  absent = {Conversation::kGate};
+  rig.wait(5s);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted, backplane::kOfAnotherConnection);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.take<backplane::Release>().at(0).epoch, 1);
+  EXPECT_THAT(rig.take(Kind::kReset), IsEmpty());
 }
 
 TEST_P(AbsentGate, AFlowThatHasClosedMeanwhileLeavesItsAnswersToTheClientsTap) {

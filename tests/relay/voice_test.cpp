@@ -699,6 +699,17 @@ TEST_F(HoleTest, AFlowEndsNormallyThoughTheGateHasLostTheBytes) {
   KNOWN_BUG(18, { EXPECT_FALSE(flags_of(next) & tcp::kRst); });
 }
 
+TEST_F(HoleTest, ASuccessorDoesNotAbortIntoADeadLink) {
+  heir.unplugged = {Conversation::kGate};
+  heir.wait(5s);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+  heir.unplugged = {};
+  heir.wait(20ms);
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(20ms);
+  EXPECT_TRUE(flags_of(talk.hear(heir).at(0)) & tcp::kRst);
+}
+
 TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
   heir.send(Conversation::kGate, Kind::kRecalled, blank);
   heir.wait(20ms);

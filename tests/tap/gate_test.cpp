@@ -228,6 +228,14 @@ TEST_P(Path, ATapKeepsAClientsLastTryForAnOwnerThatItDoesNotHear) {
   expect_carried(relay, Kind::kDiverted, request);
 }
 
+TEST_P(Path, ATryAtWhichItsOwnerGivesUpCanBeAnswered) {
+  ask(relay, Own{flow.id, 1, 2});
+  from_client(flow.up(600, Bytes(100)));
+  ask(relay, Release{flow.id, 1});
+  const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst, 0, 0);
+  EXPECT_THAT(send_reset(reset).to_client, ElementsAre(flow.frame(Side::kDecoy, reset)));
+}
+
 TEST_P(Path, APlayedLossReachesTheArchiveAndNotTheClient) {
   own_at_gate();
   emit(relay, 1, flow.down(1000, 1000));

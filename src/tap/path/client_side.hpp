@@ -117,6 +117,15 @@ inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   }
 }
 
+// For a relay's reset in answer to the client's frame in scratch.
+inline void note_way_back(Host& host, Entry& entry) {
+  if (entry.gate != host.shared.self.id.node) {
+    raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
+    reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
+    entry.link.size = host.scratch.layout.ip;
+  }
+}
+
 inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   host.scratch.counters.add(Count::kDiverted);
@@ -128,6 +137,9 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   if (!is_ours && layout.has(Layout::kAck | Layout::kRst) && !layout.has(Layout::kSyn)) {
     // A probe, or a later connection's. The RST or refusal that it may draw is silenced.
     return Verdict::kToDecoyAndBackplane;
+  }
+  if (is_ours && entry.doubt != Instant{}) {
+    note_way_back(host, entry);
   }
   record_client(host.scratch, entry.client, now);
   return Verdict::kToBackplane;
@@ -144,11 +156,7 @@ inline Verdict divert_straggler(Host& host, Entry& entry, Instant now) {
   if (layout.seq_end() != layout.seq) {
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
-  if (entry.gate != host.shared.self.id.node) {
-    raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
-    reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
-    entry.link.size = layout.ip;
-  }
+  note_way_back(host, entry);
   host.scratch.counters.add(Count::kDiverted);
   return Verdict::kToBackplane;
 }
