@@ -7,6 +7,7 @@ namespace refract::io {
 RecordFile::RecordFile(Path path) : path_(std::move(path)), existed_(exists(path_)) {
   try {
     record_ = existed_ ? parse_file(path_, &tap::Record::parse) : tap::Record();
+    saved_ = existed_ ? record_.to_text() : "";
   } catch (const Error& error) {
     throw Error("{}; delete it, and keep routes off this tap's link for 5 minutes", error.what());
   }
