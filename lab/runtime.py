@@ -58,6 +58,20 @@ def run(argv: Argv, stdin: str = "") -> str:
     return done.stdout
 
 
+@contextmanager
+def sealed() -> Iterator[None]:
+    """This thread, and all that it starts, has a network of its own with only loopback."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as home:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            raise LabError(f"cannot make a network: {os.strerror(ctypes.get_errno())}")
+        try:
+            run("ip link set lo up".split())
+            yield
+        finally:
+            libc.setns(home.fileno(), CLONE_NEWNET)
+
+
 def in_parallel(work: Callable[[Item], Result], items: Iterable[Item],
                 threads: int = 32) -> list[Result]:
     with ThreadPoolExecutor(threads) as pool:

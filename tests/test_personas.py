@@ -1,6 +1,5 @@
 """The built-in Chromium persona against the real browser, and `refractctl decoy check`."""
 
-import ctypes
 import hashlib
 import json
 import os
@@ -13,7 +12,7 @@ from typing import Iterator
 
 import pytest
 
-from lab.runtime import BIN, CLONE_NEWNET, ROOT, run
+from lab.runtime import BIN, ROOT, sealed
 
 PERSONAS = ROOT / "src/tls/personas"
 CAPTURED_FROM = "Chromium 156."
@@ -22,16 +21,9 @@ ECH_FRAME = 42
 
 
 @pytest.fixture(autouse=True)
-def sealed() -> Iterator[None]:
-    """This thread, and all that it starts, has a network of its own."""
-    libc = ctypes.CDLL(None)
-    with open("/proc/thread-self/ns/net") as home:
-        assert libc.unshare(CLONE_NEWNET) == 0
-        try:
-            run("ip link set lo up".split())
-            yield
-        finally:
-            assert libc.setns(home.fileno(), CLONE_NEWNET) == 0
+def network() -> Iterator[None]:
+    with sealed():
+        yield
 
 
 def numbers(data: bytes) -> list[int]:

@@ -71,6 +71,22 @@ TEST_F(StateFolderTest, ABundleThatTheClientCannotUseDoesNotOutdateTheLastGoodOn
   EXPECT_EQ(admitting(bundle(5))().serial, 5);
 }
 
+TEST_F(StateFolderTest, ARefreshThatTheClientCannotUseIsLeftOut) {
+  admitting(bundle(5))();
+  state_.save_refreshed(bundle(6));
+  const auto refusing = [](uint64_t from) {
+    return [=](const config::Bundle& offered) {
+      if (offered.serial >= from) {
+        throw Error("no roots for {}", offered.serial);
+      }
+    };
+  };
+  EXPECT_EQ(state_.admit(bundle(5), kToday, refusing(6)).serial, 5);
+  EXPECT_THAT([&] { state_.admit(bundle(5), kToday, refusing(5)); },
+              ThrowsMessage<Error>(HasSubstr("no roots for 5")));
+  EXPECT_EQ(admitting(bundle(5))().serial, 6);
+}
+
 TEST_F(StateFolderTest, ProfilesLastAsLongAsTheirListing) {
   const config::Bundle first = admitting(bundle(5))();
   state_.save_profile(first.decoys[0], as_bytes("visits"));

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <asio/post.hpp>
 #include <cstring>
 
 #include "io/system/clock.hpp"
@@ -48,13 +49,33 @@ Instant answered_at(Socket& socket, Instant asked) {
   return measured ? std::min(now(), asked + info.tcpi_rtt * 1us) : now();
 }
 
+// The port is left to connect(), since bind() draws others and a censor could see that.
+bool bind_address(Socket& socket, const IpAddress& address) {
+  const auto local = to_asio({address, 0});
+  const int on = 1;
+  std::error_code error;
+  socket.open(local.protocol(), error);
+  setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  socket.bind(local, error);
+  return !error;
+}
+
 }  // namespace
 
 DecoySocket::DecoySocket(asio::io_context& io, Loop& loop, client::SocketId id,
                          const Endpoint& decoy)
     : loop_(loop), id_(id), socket_(io), pause_(io), decoy_(decoy) {}
 
-void DecoySocket::connect(std::function<void(const IpAddress&)> connected) {
+void DecoySocket::connect(std::span<const IpAddress> sources,
+                          std::function<void(const IpAddress&)> connected) {
+  const auto source = std::ranges::find(sources, decoy_.address.is_v4(), &IpAddress::is_v4);
+  if (source != sources.end() && !bind_address(socket_, *source)) {
+    asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
+      loop_.core().handle_closed(id_, now());
+      loop_.settle();
+    });
+    return;
+  }
   socket_.async_connect(to_asio(decoy_), [this, self = shared_from_this(),
                                           connected = std::move(connected)](std::error_code error) {
     const Instant at = error ? now() : answered_at(socket_, asked_);

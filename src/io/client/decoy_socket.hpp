@@ -12,8 +12,9 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
  public:
   DecoySocket(asio::io_context& io, Loop& loop, client::SocketId id, const Endpoint& decoy);
 
-  // `connected` is told the local address before the core hears of the connection.
-  void connect(std::function<void(const IpAddress&)> connected);
+  // From the one of `sources` that has the decoy's family, if any has. `connected` is told the
+  // local address before the core hears of the connection.
+  void connect(std::span<const IpAddress> sources, std::function<void(const IpAddress&)> connected);
   bool send(ByteView bytes);
   bool is_writable();
   void close(bool reset);

@@ -58,11 +58,21 @@ std::optional<ManagedTransport> ManagedTransport::from_environment() {
   ManagedTransport transport;
   transport.state_ = Path(state) / kName;
   transport.exit_with_stdin_ = variable("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1";
+  for (const char* name : {"TOR_PT_OUTBOUND_BIND_ADDRESS_V4", "TOR_PT_OUTBOUND_BIND_ADDRESS_V6"}) {
+    std::string text = variable(name);
+    std::erase_if(text, [](char letter) { return letter == '[' || letter == ']'; });
+    if (const auto address = IpAddress::parse(text)) {
+      transport.sources_.push_back(*address);
+    } else if (!text.empty()) {
+      give_up(fmt::format("ENV-ERROR {} is no address", name));
+    }
+  }
   return transport;
 }
 
 void ManagedTransport::configure(ClientSettings& settings) const {
   settings.listen.port = 0;
+  settings.sources = sources_;
   settings.exit_with_stdin = exit_with_stdin_;
   settings.listening = [](const Endpoint& address) {
     say(fmt::format("CMETHOD {} socks5 {}\nCMETHODS DONE", kName, address.to_string()));

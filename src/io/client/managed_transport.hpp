@@ -19,6 +19,7 @@ class ManagedTransport {
 
  private:
   Path state_;
+  std::vector<IpAddress> sources_;
   bool exit_with_stdin_ = false;
 };
 

@@ -94,6 +94,7 @@ class Service : private client::Host {
   Service(const config::Bundle& bundle, const StateFolder& state, const ClientSettings& settings)
       : state_(state),
         password_(settings.password),
+        sources_(settings.sources),
         spending_(state.read(Note::kSpent), settings.daily_cap),
         core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys)))}, *this,
               random_, now()) {
@@ -104,11 +105,12 @@ class Service : private client::Host {
     for (const Path& profile : state.find_profiles(in_use)) {
       core_.use_profile(as_bytes(read_file(profile)));
     }
-    if (!settings.flow_log.empty()) {
-      flow_log_.open(settings.flow_log, std::ios::app);
-      if (!flow_log_) {
-        throw Error("cannot write {}: {}", settings.flow_log.string(), std::strerror(errno));
-      }
+  }
+
+  void log_flows(const Path& path) {
+    flow_log_.open(path, std::ios::app);
+    if (!flow_log_) {
+      throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
     }
   }
 
@@ -124,8 +126,11 @@ class Service : private client::Host {
   }
 
   void run() {
-    asio::signal_set signals(io_, SIGINT, SIGTERM);
-    signals.async_wait([this](std::error_code, int) { io_.stop(); });
+    // Not under nohup.
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
+      signals_.add(SIGHUP);
+    }
+    signals_.async_wait([this](std::error_code, int) { io_.stop(); });
     status_changed(core_.status());
     keep_notes();
     io_.run();
@@ -188,7 +193,7 @@ class Service : private client::Host {
 
   void connect(client::SocketId id, const Endpoint& decoy) override {
     sockets_[id] = std::make_shared<DecoySocket>(io_, loop_, id, decoy);
-    sockets_[id]->connect([this](const IpAddress& local) {
+    sockets_[id]->connect(sources_, [this](const IpAddress& local) {
       const auto before = std::exchange(local_addresses_[local.is_v4() ? 0 : 1], local);
       if (before && before != local) {
         core_.handle_network_change(now());
@@ -230,11 +235,14 @@ class Service : private client::Host {
 
   const StateFolder& state_;
   std::string password_;
+  std::vector<IpAddress> sources_;
   Spending spending_;
   std::string saved_spending_;
   size_t most_connections_ = most_connections();
   size_t connections_ = 0;
   asio::io_context io_{1};
+  // Before the saver, so that a second signal does not cut its last writes.
+  asio::signal_set signals_{io_, SIGINT, SIGTERM};
   Saver saver_;
   crypto::Random random_ = system_random();
   client::Client core_;
@@ -256,6 +264,9 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
   state.admit(bundle, wall_now(), [&](const config::Bundle& admitted) {
     service = std::make_unique<Service>(admitted, state, settings);
   });
+  if (!settings.flow_log.empty()) {
+    service->log_flows(settings.flow_log);
+  }
   survive_broken_invariants();
   settings.listening(service->listen(settings.listen));
   if (settings.exit_with_stdin) {

@@ -25,12 +25,14 @@ struct ClientSettings {
   // Lets Tor end the client, and is on when Tor asks for it. Off otherwise, since a service has no
   // standard input. There is no gain to measure. See journal/review.md.
   bool exit_with_stdin = false;
+  // Flows leave from the one of their family, if there is one.
+  std::vector<IpAddress> sources;
   // Told the proxy's address once it accepts connections.
   std::function<void(const Endpoint&)> listening;
 };
 
-// Serves the proxy until SIGINT or SIGTERM. `bundle` is its text, for `state` to admit. Throws
-// Error if it cannot start.
+// Serves the proxy until SIGINT, SIGTERM or SIGHUP. `bundle` is its text, for `state` to admit.
+// Throws Error if it cannot start.
 void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings);
 
 }  // namespace refract::io

@@ -98,21 +98,33 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
     }
   }
   // The user's own copy stays as it was when a refresh arrives, and must go on working.
-  config::Bundle newest = offered;
+  std::vector<std::pair<Path, config::Bundle>> choices{{{}, offered}};
   for (auto refreshed = refreshed_bundles(path_, offered.publisher); !refreshed.empty();
        refreshed.pop_back()) {
-    if (const config::Bundle& next = refreshed.back().second; next.serial > newest.serial) {
-      newest = client::no_worse_than(newest, next);
+    const config::Bundle& last = choices.back().second;
+    if (const auto& [path, next] = refreshed.back(); next.serial > last.serial) {
+      choices.emplace_back(path, client::no_worse_than(last, next));
     }
   }
-  config::check_fresh(newest, now);
-  use(newest);
+  for (;; choices.pop_back()) {
+    config::check_fresh(choices.back().second, now);
+    try {
+      use(choices.back().second);
+      break;
+    } catch (const Error& error) {
+      if (choices.size() == 1) {
+        throw;
+      }
+      spdlog::warn("{} cannot be used ({}). It is left out", choices.back().first.string(),
+                   error.what());
+    }
+  }
   if (given != offered) {
     write_file(path_ / kGiven, text, Access::kPrivate);
   }
   spdlog::info("publisher {}{}", config::fingerprint(offered.publisher),
                given ? "" : " (first use: from now on only this publisher is accepted)");
-  return newest;
+  return choices.back().second;
 }
 
 bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }

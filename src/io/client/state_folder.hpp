@@ -23,7 +23,8 @@ class StateFolder {
 
   // The bundle to run with: `text`, or a newer one that came through the tunnel. The first bundle
   // pins its publisher. Throws Error if `text` is bad, has another publisher, is older than one
-  // given before, or has expired. Nothing is stored unless `use` accepts the result, by returning.
+  // given before, or has expired. `use` accepts the result by returning, and is offered the next
+  // older one if it throws. Nothing is stored unless it accepts one.
   config::Bundle admit(
       std::string_view text, WallTime now,
       const std::function<void(const config::Bundle&)>& use = [](auto&) {}) const;
