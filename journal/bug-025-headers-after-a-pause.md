@@ -5,11 +5,17 @@
 **Showed** as a `header_break` in the first burst after a relay's pause of a second. In both traces the flow is IPv6, its flow label changes inside that burst,
 and a full segment comes just behind a later packet.
 
-**Cause.** A relay that wakes plays the whole pause in the decoy's time. Timeouts fire for packets that have not yet left, so the burst holds first tries,
+**Cause.** A relay that wakes plays the whole pause in the decoy's time. Timeouts fired for packets that had not yet left, so the burst held first tries,
 retransmissions and new flow labels together. That much is shown. The rest is inferred from the traces: a receiver holds a full segment back to merge it, and
 a packet with another label overtakes it. A real server's label changes only after a silence, so its packets are not swapped in this way.
 An earlier guess was that the gate passes Emits that the backplane had reordered.
 
-**Open.** The connection's timers would have to stand still while its packets wait. That changes the core of the TCP, and was not tried. The allowance is gone, so the check now fails on it.
+**Fix.** The sender's timer stands still while a packet is overdue (`Sender::hold_timer`). It does so in whole ticks, so a relay that is under 4 ms late says what it said before.
+For that the connection is told the real time before it is given packets that have waited.
 
-**Test.** `Voice.SendsNoByteTwiceInTheBurstAfterAPause` in `tests/relay/known_bugs_test.cpp`, a strict expected failure. It shows the burst, and not the swap.
+Two other rules were weighed, and not built. To restart the timer at each late packet never repairs a loss while an upload draws late ACKs, so only the longest lateness counts.
+To let the stack's clock jump, as on a frozen machine, fires the timeout before the ACKs that waited are read.
+
+**Cost.** A packet that is really lost just before a pause is sent again later, by as long as the pause at most.
+
+**Test.** `tests/tcp/lateness_test.cpp`, and `Voice.SendsNoByteTwiceInTheBurstAfterAPause`. `test_stalls_move_no_flow` no longer leaves `header_break` out.

@@ -85,10 +85,10 @@ bool Flow::put_off(const backplane::Message& message, const Tap& tap, Instant no
 }
 
 // Before anything else is done with the voice.
-void Flow::take_acks() {
-  acks_.drain([voice = voice()](ByteView packet, Instant at) {
+void Flow::take_acks(Instant now) {
+  acks_.drain([voice = voice(), now](ByteView packet, Instant at) {
     if (voice != nullptr) {
-      voice->handle_packet(packet, at);
+      voice->handle_packet(packet, at, now);
     }
   });
 }
@@ -100,7 +100,7 @@ void Flow::prefetch() const {
 }
 
 void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant now) {
-  take_acks();
+  take_acks(now);
   if (is<Forgotten>()) {
     return;
   }
@@ -150,7 +150,7 @@ void Flow::handle_news(const Tap& tap, GateNews news, Instant now) {
   if (speaking != nullptr && news == kLinkDown) {
     speaking->voice->handle_lost_link();
   } else if (speaking != nullptr && news == kBack) {
-    take_acks();
+    take_acks(now);
     speaking->voice->try_again_soon(now);
   } else if (is<Asking, Speaking, TimeWait>() &&
              (news == kGone || (news == kAway && is_owed_an_answer))) {
@@ -224,11 +224,11 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
     notices_.note_silenced_data();
     voice->handle_silenced(message.body);
   } else if (header.kind == Kind::kStraggler) {
-    voice->handle_packet(message.body, at);
+    voice->handle_packet(message.body, at, now);
   } else if (header.kind == Kind::kFromClient || header.kind == Kind::kDiverted) {
     // A tap that has missed the end may be diverting a later connection, which we would reset.
     if (header.number != backplane::kOfAnotherConnection || voice->closed_at() == kNever) {
-      voice->handle_packet(message.body, at);
+      voice->handle_packet(message.body, at, now);
     }
     if (header.number != backplane::kNoDoubt) {
       handle_doubt(tap, now);
@@ -487,7 +487,7 @@ void Flow::expire(Instant now) {
 }
 
 void Flow::handle_timer(Instant now) {
-  take_acks();
+  take_acks(now);
   if (is<Speaking>() && notices_.outlives_an_entry(now)) {
     handle_refusal(0, now);
   }
@@ -535,7 +535,7 @@ void Flow::schedule(Instant now) {
   invariant(is<Claiming, Adopting>() == (notices_.claim() != nullptr),
             "a claim is open in just these states");
   invariant(voice() == nullptr || notices_.epoch() != 0, "only an owner speaks");
-  take_acks();
+  take_acks(now);
   Voice* voice = this->voice();
   ack_leeway_ = is<Speaking>() ? voice->ack_leeway() : 0ns;
   if (voice != nullptr) {

@@ -131,7 +131,7 @@ class Flow final : private Timed {
                     Instant now);
   void handle_doubt(const Tap& tap, Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
-  void take_acks();
+  void take_acks(Instant now);
   void replay_held(Instant now);
 
   // The changes of state.

@@ -65,7 +65,8 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
   }
 }
 
-void Voice::handle_packet(ByteView packet, Instant at) {
+void Voice::handle_packet(ByteView packet, Instant at, Instant now) {
+  connection_.note_time(now);
   if (timer_) {
     timer_->handle_client(packet, at);
   }
@@ -100,6 +101,7 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
     return;
   }
   now_ = now;
+  connection_.note_time(now);
   if (inheritance_) {
     // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
     const bool takes_bytes = playing_ || at >= now - backplane::kLongestQueue;
@@ -148,6 +150,7 @@ void Voice::try_again_soon(Instant now) {
 }
 
 void Voice::handle_timer(Instant now) {
+  connection_.note_time(now);
   release_held(now);
   now_ = now;
   gate_ = context_.port.find(notices_.gate());

@@ -64,7 +64,7 @@ class Voice final : private tcp::Host {
 
   // The client's bytes that arrived before this voice began.
   void receive(ByteView bytes, Instant at) override;
-  void handle_packet(ByteView packet, Instant at);
+  void handle_packet(ByteView packet, Instant at, Instant now);
   void handle_silenced(ByteView packet);
   void handle_recalled(const backplane::Message& reply, Instant now);
   // What a tap has seen of the client, whose last progress passed it at `at`.

@@ -69,6 +69,7 @@ class Connection::Impl {
 
   void hold_reads(Instant until) { held_until_ = until; }
   void resend_by(Instant at) { socket().resend_by(std::max(at, time())); }
+  void note_time(Instant now) { now_ = std::max(now_, now); }
 
   size_t cancel_calls() {
     const auto writes = std::ranges::count(calls_, Verb::kWrite, &Call::verb);
@@ -80,6 +81,7 @@ class Connection::Impl {
   // What happens in the stack cannot be seen before the distance has passed, so it is put off until
   // then. That saves a wake-up, and leaves room for segments that passed the tap in the meantime.
   void handle_timer(Instant now) {
+    note_time(now);
     run_until(now - distance_.delay);
     if (!outbox_.flush(now)) {
       replica_.clock.advance(now - distance_.delay);
@@ -174,6 +176,11 @@ class Connection::Impl {
 
   void run_until(Instant limit) {
     for (;;) {
+      // The client cannot answer a packet that has not left, so our lateness is no cause for a
+      // timeout. Or a first try, its repeats and new flow labels would leave in one burst.
+      if (outbox_.due() < now_) {
+        socket().hold_timer(outbox_.due() - distance_.delay, now_ - distance_.delay);
+      }
       const Instant call = next_call();
       const Instant read = next_read();
       const Instant next = std::min({next_backlog(), call, socket().next_timer(), read});
@@ -261,6 +268,8 @@ class Connection::Impl {
   Reassembler reassembler_;
   Queue<Sighting> backlog_;
   Queue<Call> calls_;
+  // The caller's, which the stack's clock lags behind.
+  Instant now_ = Instant::min();
   Instant last_call_ = Instant::min();
   Instant held_until_ = Instant::min();
   size_t uncalled_ = 0;    // bytes in calls_
@@ -279,6 +288,8 @@ Connection::Connection(const Endpoint& client, const Endpoint& decoy, const Lega
     : impl_(std::make_unique<Impl>(client, decoy, legacy, last, habits, distance, host, random)) {}
 
 Connection::~Connection() = default;
+
+void Connection::note_time(Instant now) { impl_->note_time(now); }
 
 void Connection::handle_packet(ByteView packet, Instant at) {
   if (const auto segment = parse_segment(packet)) {

@@ -54,6 +54,8 @@ class Connection {
              crypto::Random& random);
   ~Connection();
 
+  // Before packets that may have waited: nothing that they draw can leave before `now`.
+  void note_time(Instant now);
   // Any IP packet that the up tap diverted: TCP or ICMP, sound or not.
   void handle_packet(ByteView packet, Instant at);
   void handle_segment(const Segment& segment, Instant at);

@@ -22,9 +22,9 @@ class Outbox final : public Socket::Output {
   // Builds each packet that is due. False if one needs a dead relay's bytes that are lost: then
   // a reset has left in place of all that waited.
   [[nodiscard]] bool flush(Instant now);
-  [[nodiscard]] Instant next_timer() const {
-    return waiting_.empty() ? kNever : std::max(due_, recall_at_);
-  }
+  [[nodiscard]] Instant next_timer() const { return std::max(due(), recall_at_); }
+  // When the first waiting packet should leave, or should have.
+  [[nodiscard]] Instant due() const { return waiting_.empty() ? kNever : due_; }
 
   [[nodiscard]] int64_t filled() const { return filled_; }
   [[nodiscard]] int64_t announced() const { return announced_; }

@@ -15,10 +15,22 @@ constexpr int kMaxWindowProbes = 15;
 void Sender::arm(Timer timer, Ticks delay) {
   timer_ = timer;
   deadline_ = timer == Timer::kNone ? kNever : clock_.timer(delay);
+  armed_at_ = clock_.now();
+  held_ = {};
+}
+
+void Sender::hold_timer(Instant from, Instant to) {
+  const Duration tick = 1us * clock_.to_micros(1);
+  const Duration span = (to - std::max(from, armed_at_)) / tick * tick;
+  if (deadline_ != kNever && span > held_) {
+    deadline_ += span - std::exchange(held_, span);
+    held_until_ = clock_.micros() + (to - clock_.now()) / 1us;
+  }
 }
 
 Micros Sender::until_timeout() const {
-  return board_[0].sent + clock_.to_micros(round_trip_.timeout()) - clock_.micros();
+  const Micros left = std::max(board_[0].sent, held_until_);
+  return left + clock_.to_micros(round_trip_.timeout()) - clock_.micros();
 }
 
 void Sender::arm_retransmit() {

@@ -54,6 +54,9 @@ class Sender {
   bool take_reduction_notice() { return congestion_.take_notice(); }
 
   [[nodiscard]] Instant next_timer() const { return deadline_; }
+  // The timer does not count the whole ticks between these instants. Only the longest such span
+  // counts, so steady lateness does not put it off for ever.
+  void hold_timer(Instant from, Instant to);
   void handle_timer();
   // See Connection.
   void resend_by(Instant at);
@@ -211,6 +214,10 @@ class Sender {
 
   Timer timer_ = Timer::kNone;
   Instant deadline_ = kNever;
+  Instant armed_at_;
+  // By how much hold_timer() has put this deadline off, and where its last span ended.
+  Duration held_{};
+  Micros held_until_ = 0;
   unsigned timeouts_ = 0;
   int backoff_ = 0;
   int window_probes_ = 0;

@@ -89,6 +89,7 @@ class Socket final : private Transmitter {
   [[nodiscard]] int64_t client_offset(Seq seq) const {
     return receiver_.received() + (seq - client_seq(receiver_.received()));
   }
+  void hold_timer(Instant from, Instant to) { sender_.hold_timer(from, to); }
   [[nodiscard]] const Sender& sender() const { return sender_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
 

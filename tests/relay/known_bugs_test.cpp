@@ -11,29 +11,6 @@ namespace {
 using backplane::Kind;
 using backplane::Status;
 
-// A server sends again only after a timeout, which also changes its IPv6 flow label.
-TEST(Voice, SendsNoByteTwiceInTheBurstAfterAPause) {
-  Rig rig;
-  Conversation talk(rig);
-  talk.offer_in_time();
-  talk.answer_claim(Status::kOk);
-  talk.acknowledge(Kind::kOwnReply, 1);
-  ASSERT_THAT(rig.take(Kind::kEmit), testing::IsEmpty());
-  rig.now += 1s;
-  rig.queued_for = 300ms;
-  talk.from_client({});
-  rig.queued_for = {};
-  rig.wait(1ms);
-  std::set<uint32_t> starts;
-  size_t repeats = 0;
-  for (const Rig::Sent& sent : rig.take(Kind::kEmit)) {
-    const tcp::Segment segment = tcp::parse_segment(sent.body).value();
-    repeats += !segment.payload.empty() && !starts.insert(segment.seq.value).second ? 1 : 0;
-  }
-  ASSERT_FALSE(starts.empty());
-  KNOWN_BUG(25, { EXPECT_EQ(repeats, 0); });
-}
-
 // The route moved in the handshake, and the SYN-ACK answers a SYN that another tap saw earlier.
 TEST(Voice, AnswersNoSoonerThanTheDecoyThoughSynAndSynAckWereNoPair) {
   Rig rig;

@@ -1,0 +1,359 @@
+// How a relay goes on with a dead relay's flow.
+
+#include "known_bug.hpp"
+#include "relay/voice_fixture.hpp"
+#include "relay/will.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+using backplane::Status;
+
+TEST_F(VoiceTest, ASuccessorCompletesAHalfSentRecordAndTheVisit) {
+  Rig heir(small_fleet(), 2);
+  ASSERT_GT(talk.visit.steps.server.at(3).size, 1500);
+  rig.wait(20ms);
+  size_t count = 0;
+  while (tcp::parse_segment(rig.peek(Kind::kEmit).at(count++).body)->payload.size() < 1400) {
+  }
+  die_after(count, heir);
+  const auto packets = talk.hear(heir);
+  EXPECT_EQ(tcp::parse_segment(packets.at(0))->ip_id, static_cast<uint16_t>(last.ip_id + 1));
+  expect_the_visits_records();
+  EXPECT_EQ(records().back().second.kind, Opened::Kind::kFiller);
+  EXPECT_EQ(heir.stats()[Outcome::kSucceeded], 1);
+}
+
+TEST_F(VoiceTest, ASuccessorNeverSpeaksIfAnyTapHasClosedTheFlow) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 100ms);
+  heir.send(Conversation::kGate, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}});
+  heir.wait(30ms);
+  heir.send(Conversation::kUpTap,
+            backplane::OwnReply{{.flow = talk.flow, .status = Status::kUnknown, .epoch = 1}});
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorOnlyReleasesAFlowThatItsGateSaysIsOver) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 4s, 1);
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorOnlyReleasesAFlowThatWasAborted) {
+  rig.wait(20ms);
+  tcp::Segment abort = tcp::parse_segment(rig.peek(Kind::kEmit).at(0).body).value();
+  abort.payload = {};
+  abort.flags = tcp::kRst | tcp::kAck;
+  Rig heir(small_fleet(), 2);
+  heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+  heir.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow,
+                                                       .epoch = 2,
+                                                       .next_seq = abort.seq.value,
+                                                       .last = talk.passed(tcp::to_packet(abort)),
+                                                       .will = claim.will});
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(1s);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorAcknowledgesWhatWasDivertedToTheDeadRelay) {
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  const tcp::Seq next = last.ack + 20'001;
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = heir.now,
+                                                       .seq_end = next.value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .fin = 1,
+                                                       .window = 60'000}});
+  heir.wait(60ms);
+  EXPECT_EQ(tcp::parse_segment(talk.hear(heir).back())->ack, next);
+}
+
+TEST_F(VoiceTest, ASuccessorAcknowledgesNoByteThatPassedNoTap) {
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  const tcp::SeqRange run{last.ack + 2000, last.ack + 3000};
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = heir.now,
+                                                       .seq_end = run.end.value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .window = 60'000,
+                                                       .run_start = run.start.value}});
+  heir.wait(60ms);
+  const tcp::Header answer = tcp::parse_segment(talk.hear(heir).back()).value();
+  EXPECT_EQ(answer.ack, last.ack);
+  EXPECT_EQ(answer.sack, (tcp::SackBlocks{{run}, 1}));
+}
+
+TEST_F(VoiceTest, ALateSuccessorDoesNotMakeUpForEveryTimeoutSince) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 10s);
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(20ms);
+  std::set<uint32_t> starts;
+  size_t repeats = 0;
+  for (const Rig::Sent& sent : heir.take(Kind::kEmit)) {
+    const tcp::Segment segment = tcp::parse_segment(sent.body).value();
+    repeats += segment.payload.empty() || starts.insert(segment.seq.value).second ? 0 : 1;
+  }
+  EXPECT_FALSE(starts.empty());
+  EXPECT_LE(repeats, 1) << "a tail-loss probe";
+}
+
+TEST_F(VoiceTest, ASuccessorIsNotMisledByATapThatTheRouteHasLeft) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  const std::vector<Rig::Sent> emitted = rig.peek(Kind::kEmit);
+  const tcp::Seq end = tcp::parse_segment(emitted.back().body)->end();
+  die_after(emitted.size(), heir);
+  for (const auto& [tap, ack] : {std::pair{3, end - 100}, {1, end}}) {
+    heir.send(tap,
+              backplane::OwnReply{
+                  {.flow = talk.flow, .epoch = 2},
+                  {.seq_end = last.ack.value, .ack = ack.value, .known = 1, .window = 60'000}});
+  }
+  heir.wait(5s);
+  EXPECT_EQ(heir.stats().endings, Stats().endings);
+}
+
+TEST_F(VoiceTest, ASuccessorAnswersAtOnceWhatTheDecoyWouldHaveAnsweredByNow) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  const Instant requested = rig.now + 20ms;
+  inherit_after(rig.peek(Kind::kEmit).size(), heir, 80ms);
+  const tcp::Seq next = last.ack + 1;
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = requested,
+                                                       .seq_end = next.value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .window = 60'000}});
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(Conversation::kDecoyTrip / 2);
+  EXPECT_EQ(tcp::parse_segment(talk.hear(heir).at(0))->ack, next);
+}
+
+TEST_F(VoiceTest, ASuccessorThatNoTapTellsOfTheClientSendsTheLastSegmentAgain) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  die_after(rig.peek(Kind::kEmit).size(), heir);
+  heir.wait(100ms);
+  EXPECT_TRUE(heir.take(Kind::kRecall).empty());
+  heir.wait(1s);
+  EXPECT_FALSE(heir.take(Kind::kRecall).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorAnswersAFinThatTheDeadRelayOnlyAcknowledged) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  const tcp::Seq end = tcp::parse_segment(rig.peek(Kind::kEmit).back().body)->end();
+  die_after(rig.peek(Kind::kEmit).size(), heir);
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = heir.now,
+                                                       .seq_end = last.ack.value,
+                                                       .ack = end.value,
+                                                       .known = 1,
+                                                       .fin = 1,
+                                                       .window = 60'000}});
+  heir.wait(50ms);
+  const auto packets = talk.hear(heir);
+  EXPECT_TRUE(!packets.empty() && (flags_of(packets.back()) & tcp::kFin));
+}
+
+TEST_F(VoiceTest, ASuccessorReleasesAFlowThatTheClientHasLeft) {
+  enum class Report : uint8_t { kFin, kReset, kOldBytes, kNeither };
+  rig.wait(20ms);
+  tcp::Segment fin = tcp::parse_segment(rig.peek(Kind::kEmit).back().body).value();
+  fin.seq = fin.end();
+  fin.payload = {};
+  fin.flags = tcp::kFin | tcp::kAck;
+  for (const Report report : {Report::kFin, Report::kReset, Report::kOldBytes, Report::kNeither}) {
+    Rig heir(small_fleet(), 2);
+    heir.wait(50s);
+    heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+    heir.send(Conversation::kGate, backplane::ClaimReply{.flow = talk.flow,
+                                                         .fin_sent = 1,
+                                                         .epoch = 2,
+                                                         .next_seq = fin.end().value,
+                                                         .last = talk.passed(tcp::to_packet(fin)),
+                                                         .will = claim.will});
+    backplane::ClientProgress client{.advanced = rig.now,
+                                     .seq_end = fin.ack.value,
+                                     .ack = fin.end().value,
+                                     .known = 1,
+                                     .window = 60'000};
+    client.seq_end += report == Report::kOldBytes ? 24 : 0;
+    client.fin = report == Report::kFin ? 1 : 0;
+    client.known = report == Report::kReset ? backplane::ClientProgress::kReset : 1;
+    heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2}, client});
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
+    // With no word of it, the minute counts from the last packet and not from the succession.
+    heir.wait(report >= Report::kOldBytes ? 11s : 100ms);
+    EXPECT_FALSE(heir.take<backplane::Release>().empty());
+    EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+  }
+}
+
+TEST_F(VoiceTest, ASuccessorDoesNotAnswerAReportOfTheClientsLastAck) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  const tcp::Seq end = tcp::parse_segment(rig.peek(Kind::kEmit).back().body)->end();
+  die_after(rig.peek(Kind::kEmit).size(), heir);
+  const auto report = [&](tcp::Seq ack) {
+    heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                        {.advanced = heir.now,
+                                                         .seq_end = (last.ack + 1).value,
+                                                         .ack = ack.value,
+                                                         .known = 1,
+                                                         .fin = 1,
+                                                         .window = 60'000}});
+    heir.wait(50ms);
+    return talk.hear(heir);
+  };
+  const Bytes packet = report(end).back();
+  const tcp::Segment fin = tcp::parse_segment(packet).value();
+  ASSERT_TRUE(fin.has(tcp::kFin));
+  const FlowKey& key = talk.flow.key;
+  const tcp::Segment ack{{.seq = fin.ack, .ack = fin.end(), .flags = tcp::kAck, .window = 60'000},
+                         key.client,
+                         key.decoy};
+  heir.send(Conversation::kUpTap, Kind::kDiverted, tcp::to_packet(ack));
+  EXPECT_TRUE(report(fin.end()).empty());
+}
+
+TEST_F(VoiceTest, AnOldReportOfTheClientsWindowDoesNotPutAResetBehindIt) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  const tcp::Seq end = tcp::parse_segment(rig.peek(Kind::kEmit).back().body)->end();
+  die_after(rig.peek(Kind::kEmit).size(), heir);
+  heir.send(3,
+            backplane::OwnReply{
+                {.flow = talk.flow, .epoch = 2},
+                {.seq_end = last.ack.value, .ack = (end - 4000).value, .known = 1, .window = 1}});
+  heir.wait(5s);
+  const std::vector<Rig::Sent> emitted = heir.take(Kind::kEmit);
+  const auto reset = std::ranges::find_if(
+      emitted, [](const Rig::Sent& sent) { return (flags_of(sent.body) & tcp::kRst) != 0; });
+  ASSERT_NE(reset, emitted.end());
+  EXPECT_EQ(tcp::parse_segment(reset->body)->seq, end);
+}
+
+// The client has all but the dead relay's last packet.
+struct HoleTest : VoiceTest {
+  HoleTest() {
+    rig.wait(20ms);
+    lost = rig.peek(Kind::kEmit).back().body;
+    die_after(rig.peek(Kind::kEmit).size(), heir);
+    heir.send(
+        Conversation::kUpTap,
+        backplane::OwnReply{
+            {.flow = talk.flow, .epoch = 2},
+            {.seq_end = last.ack.value, .ack = last.seq.value, .known = 1, .window = 60'000}});
+    while (heir.peek(Kind::kRecall).empty() && heir.now < rig.now + 2s) {
+      heir.wait(1ms);
+    }
+    heir.take(Kind::kEmit);
+    const Bytes padded = heir.take(Kind::kRecall).at(0).body;
+    blank = tcp::to_packet(tcp::parse_segment(padded).value());
+  }
+
+  Rig heir{small_fleet(), 2};
+  Bytes lost;
+  Bytes blank;
+};
+
+TEST_F(HoleTest, ASuccessorFillsItFromTheGatesArchive) {
+  heir.send(Conversation::kGate, Kind::kRecalled, blank, 77);
+  EXPECT_EQ(heir.take(Kind::kRecall).at(0).header.number, 77);
+  Bytes torn = lost;
+  torn.back() ^= 1;
+  heir.send(Conversation::kGate, Kind::kRecalled, torn);
+  heir.wait(20ms);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+  heir.send(Conversation::kGate, Kind::kRecalled, lost);
+  heir.wait(1ms);
+  const Bytes again = heir.take(Kind::kEmit).at(0).body;
+  EXPECT_EQ(tcp::parse_segment(again)->seq, last.seq);
+  EXPECT_EQ(to_bytes(tcp::parse_segment(again)->payload),
+            to_bytes(tcp::parse_segment(lost)->payload));
+}
+
+TEST_F(HoleTest, AFlowEndsNormallyThoughTheGateHasLostTheBytes) {
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(20ms);
+  const Bytes next = talk.hear(heir).at(0);
+  KNOWN_BUG(18, { EXPECT_FALSE(flags_of(next) & tcp::kRst); });
+}
+
+TEST_F(HoleTest, ASuccessorDoesNotAbortIntoADeadLink) {
+  heir.unplugged = {Conversation::kGate};
+  heir.wait(5s);
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+  heir.unplugged = {};
+  heir.wait(20ms);
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(20ms);
+  EXPECT_TRUE(flags_of(talk.hear(heir).at(0)) & tcp::kRst);
+}
+
+TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(20ms);
+  EXPECT_TRUE(flags_of(talk.hear(heir).at(0)) & tcp::kRst);
+  heir.wait(300ms);
+  EXPECT_FALSE(heir.take<backplane::Release>().empty());
+  EXPECT_TRUE(heir.take(Kind::kEmit).empty()) << "what a tap said before may be behind the client";
+}
+
+TEST_F(VoiceTest, ASuccessorResetsAFlowWhoseWillHasJumboSegments) {
+  const crypto::Envelope envelope(kBackplaneKey);
+  crypto::Random random(1);
+  Will will = Will::open(claim.will, envelope, talk.flow).value();
+  will.legacy.terms.client_mss = will.legacy.terms.decoy_mss = 8961;
+  claim.will = will.seal(envelope, talk.flow, random);
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  const auto packets = talk.hear(heir);
+  ASSERT_EQ(packets.size(), 1);
+  EXPECT_TRUE(flags_of(packets[0]) & tcp::kRst);
+}
+
+TEST_F(VoiceTest, ASuccessorWithoutAWillResetsTheFlow) {
+  Rig heir(small_fleet(), 2);
+  claim.will = {};
+  die_after(1, heir);
+  const auto packets = talk.hear(heir);
+  ASSERT_EQ(packets.size(), 1);
+  EXPECT_TRUE(flags_of(packets[0]) & tcp::kRst);
+  for (const config::Tap& tap : small_fleet().taps) {
+    heir.send(tap.id, backplane::Reply{.flow = talk.flow, .epoch = 2}, Kind::kOwnReply);
+  }
+  heir.wait(backplane::kWatchLease);
+  EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
+}
+
+TEST_F(VoiceTest, ASuccessorHangsUpAtAnOverlongRecordAsItsDecoyWould) {
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  talk.hear(heir);
+  const Bytes header = cover::example_of(cover::Oddity::kOverlong);
+  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck, header));
+  heir.wait(100ms);
+  const std::vector<Bytes> reaction = talk.hear(heir);
+  ASSERT_FALSE(reaction.empty()) << "its TCP has the bytes";
+  KNOWN_BUG(36, { EXPECT_TRUE(flags_of(reaction.back()) & tcp::kFin); });
+}
+
+}  // namespace
+}  // namespace refract::relay
