@@ -8,9 +8,6 @@ constexpr size_t kEnoughSamples = 5;
 // More than this is a stall or a queue, which may be gone for the next packet. To make up for it
 // would send that one sooner than the decoy could have.
 constexpr Duration kLongestWakeUp = 250us;
-// A flow keeps the lead that it began with. So a slower backplane is believed only once it has
-// lasted for longer than an overload does.
-constexpr Duration kLongestQueue = 5min;
 
 }  // namespace
 
@@ -26,14 +23,11 @@ void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
 void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
   const Instant echo = pong.as<backplane::Pong>()->echo;
-  if (known.period_began + kLongestQueue < echo) {
-    known.period_began = echo;
-    known.least_before = std::exchange(known.least, Duration::max());
-  }
-  known.least = std::min(known.least, gate.round_trip);
+  known.calm.add(gate.round_trip, echo);
   if (echo == known.sent) {
     known.latest = gate.to_local(pong.header.time) - known.due;
-    const Duration delay = std::min(known.latest, known.calm_round_trip(gate) / 2 + kLongestWakeUp);
+    const Duration delay =
+        std::min(known.latest, known.calm.value(gate.round_trip) / 2 + kLongestWakeUp);
     known.delay.add(delay);
     known.step.add(abs(delay - std::exchange(known.last, delay)));
   }
@@ -45,7 +39,7 @@ Duration Departures::to_gate(const Port::Tap& gate) const {
     return gate.round_trip / 2;
   }
   const Median& delay = known->second.delay;
-  const Duration way = known->second.calm_round_trip(gate) / 2;
+  const Duration way = known->second.calm.value(gate.round_trip) / 2;
   // The samples may be from a time when the backplane was slower than it is now.
   return delay.size() >= kEnoughSamples ? std::min(delay.value(), way + kLongestWakeUp) : way;
 }

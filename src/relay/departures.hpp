@@ -31,15 +31,8 @@ class Departures {
 
  private:
   struct Gate {
-    // The ping's round trip without queues: the least since `period_began`, and in the period
-    // before.
-    [[nodiscard]] Duration calm_round_trip(const Port::Tap& gate) const {
-      return std::min({gate.round_trip, least, least_before});
-    }
-
-    Duration least = Duration::max();
-    Duration least_before = Duration::max();
-    Instant period_began = Instant::min();
+    // A flow keeps the lead that it began with, so that must not make up for a queue.
+    CalmRoundTrip calm;
     Median delay{63};
     Median step{63};
     Duration last{};

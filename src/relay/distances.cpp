@@ -50,7 +50,12 @@ std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
   if (hello == trace.from_client.end() || answer == trace.from_decoy.end()) {
     return std::nullopt;
   }
-  return FirstTrips{trace.from_decoy.front().at - syn.at, answer->at - hello->at};
+  const tcp::Sighting& syn_ack = trace.from_decoy.front();
+  FirstTrips trips{.syn = syn_ack.at - syn.at, .hello = answer->at - hello->at};
+  if (syn.header.timestamps && syn_ack.header.timestamps) {
+    trips.is_pair = syn_ack.header.timestamps->echo == syn.header.timestamps->value;
+  }
+  return trips;
 }
 
 bool FirstTrips::allow(Duration round_trip) const {
@@ -63,11 +68,28 @@ bool FirstTrips::exceed(Duration round_trip) const {
   return std::min(syn, hello) > round_trip + kSlack;
 }
 
-void Distances::add(const Route& route, Duration round_trip) {
+Distances::RoundTrips& Distances::round_trips_of(const Route& route) {
   if (routes_.size() == kMaxRoutes && !routes_.contains(route)) {
     *this = {};
   }
-  RoundTrips& known = routes_[route];
+  return routes_[route];
+}
+
+// Without timestamps a second round trip must be about as short: the hello's, or another flow's.
+void Distances::add(const Route& route, const FirstTrips& trips) {
+  RoundTrips& known = round_trips_of(route);
+  const Duration witness = std::min(
+      {trips.hello, known.doubted, known.median.size() > 0 ? known.median.least() : trips.hello});
+  if (trips.is_pair.value_or(trips.syn >= witness - kLoneSampleMargin)) {
+    known.doubted = Duration::max();
+    add(route, trips.syn - FirstTrips::kColdStart);
+  } else if (!trips.is_pair.has_value()) {
+    known.doubted = trips.syn;
+  }
+}
+
+void Distances::add(const Route& route, Duration round_trip) {
+  RoundTrips& known = round_trips_of(route);
   if (known.median.size() > 0) {
     steps_.try_emplace(route.decoy, kSamples).first->second.add(abs(round_trip - known.last));
     errors_.try_emplace(route.decoy, 4 * kSamples)
@@ -86,7 +108,7 @@ void Distances::add(const Route& route, Duration round_trip) {
 std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate, Duration step,
                                            Duration offset) const {
   const auto known = routes_.find(route);
-  if (known == routes_.end()) {
+  if (known == routes_.end() || known->second.median.size() == 0) {
     return std::nullopt;
   }
   const Median& own = known->second.median;

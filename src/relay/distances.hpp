@@ -54,6 +54,10 @@ struct FirstTrips {
   Duration syn{};
   // To the decoy's first acknowledgement of the hello, which may wait for the server.
   Duration hello{};
+  // Whether the SYN-ACK answers the SYN that was seen, if timestamps tell. One that the decoy's
+  // timer repeats for an earlier SYN can pass any time after this one, and both ends wait equally
+  // long.
+  std::optional<bool> is_pair;
 
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
@@ -67,6 +71,8 @@ struct FirstTrips {
 // delay from its own handshake would repeat that one sample's error in every packet.
 class Distances {
  public:
+  // Adds the handshake's round trip, unless that may be too short.
+  void add(const Route& route, const FirstTrips& trips);
   // `round_trip` runs from the SYN at the up tap to the SYN-ACK at the gate.
   void add(const Route& route, Duration round_trip);
   // Nothing for a route without a sample. `to_gate` is our own delay to the gate, and `step` how
@@ -83,10 +89,13 @@ class Distances {
   struct RoundTrips {
     Median median{kSamples};
     Duration last{};
+    // The last handshake that was not added, since nothing bore it out.
+    Duration doubted = Duration::max();
     // Samples in a row that the median cannot explain.
     unsigned strays = 0;
   };
 
+  RoundTrips& round_trips_of(const Route& route);
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
 
   absl::flat_hash_map<Route, RoundTrips> routes_;

@@ -89,7 +89,7 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   const std::optional<FirstTrips> trips = FirstTrips::of(trace);
   // Karn's rule: with a retransmission, nobody knows which SYN was answered.
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
-    context_.distances.add(route_, trips->syn - FirstTrips::kColdStart);
+    context_.distances.add(route_, *trips);
   }
   const Catalogue::Decoy* decoy = context_.settings->catalogue().at(trace.decoy);
   calibration_ = context_.calibrations.of(decoy != nullptr ? decoy->script->whole.host : "");

@@ -9,26 +9,9 @@ using namespace backplane;
 
 namespace {
 
-// Two clocks drift apart by microseconds in this time.
-constexpr Duration kMeasurementLife = 500ms;
-constexpr unsigned kLeastSamples = 4;
 constexpr Duration kMeasureInterval = 2s;
 // Four pings in the last few hundred.
 constexpr double kLeastLoss = 0.006;
-
-// A step in the offset would show in the time of every packet, so one slow ping must never set it.
-void measure(Port::Tap& tap, Port::Tap::Ways ways, Instant now) {
-  if (++tap.samples > kLeastSamples && tap.measured + kMeasurementLife < now) {
-    tap.samples = 1;
-    tap.quickest_before = std::exchange(tap.quickest, {});
-    tap.measured = now;
-  }
-  tap.quickest = {std::min(tap.quickest.there, ways.there), std::min(tap.quickest.back, ways.back)};
-  const Duration there = std::min(tap.quickest.there, tap.quickest_before.there);
-  const Duration back = std::min(tap.quickest.back, tap.quickest_before.back);
-  tap.round_trip = std::max(there + back, 0ns);
-  tap.clock_ahead = (there - back) / 2;
-}
 
 // A tap moves only when it restarts, so a silent one is sought at its old port and its new in
 // turn.
@@ -250,10 +233,13 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   }
   const bool restarted = pong->boot != old_boot;
   if (restarted) {
-    tap.quickest = tap.quickest_before = {};
+    tap.clock = {};
     tap.room = tap.room_before = 0;
   }
-  measure(tap, {message.header.time - pong->echo, now - message.header.time}, now);
+  const Instant answered = message.header.time;
+  const TapClock::Reading reading = tap.clock.add({answered - pong->echo, now - answered}, now);
+  tap.round_trip = reading.round_trip;
+  tap.clock_ahead = reading.ahead;
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
   tap.has_link = pong->link_is_down == 0;

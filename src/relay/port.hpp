@@ -6,6 +6,7 @@
 #include "config/route_groups.hpp"
 #include "relay/loss_meter.hpp"
 #include "relay/ping_schedule.hpp"
+#include "relay/tap_clock.hpp"
 #include "relay/tenure.hpp"
 #include "wire/backplane/sink.hpp"
 
@@ -25,18 +26,10 @@ class Port {
     backplane::Channel channel;
     PingSchedule pings;
     LossMeter losses;
-    // Both from the quickest recent way there and the quickest way back.
+    TapClock clock;
+    // Its last reading.
     Duration round_trip{};
     Duration clock_ahead{};
-    // Each way's time, on the two clocks: the least since `measured`, and in the period before.
-    struct Ways {
-      Duration there = Duration::max();
-      Duration back = Duration::max();
-    };
-    Ways quickest;
-    Ways quickest_before;
-    Instant measured = Instant::min();
-    unsigned samples = 0;
     uint32_t generation = 0;
     uint16_t roster_part = 0;
     size_t region = 0;

@@ -311,6 +311,11 @@ TEST_F(HandoffTest, NoClaimGoesToAGateThatHasMissedAPing) {
 }
 
 TEST_F(HandoffTest, Rule1AFinishedThatComesLateMayHavePassedBefore) {
+  // The route's distance, which so slow a handshake does not give.
+  Conversation earlier(rig, 1);
+  earlier.offer_in_time();
+  earlier.answer_claim(Status::kTaken);
+  rig.take<Claim>();
   watch_from({1, 2});
   rig.wait(50ms);
   talk.answer_watch(3, false);

@@ -1,0 +1,51 @@
+#include "relay/tap_clock.hpp"
+
+#include <gtest/gtest.h>
+
+namespace refract::relay {
+namespace {
+
+struct TapClockTest : testing::Test {
+  // By how much the reading is off after so long. Each way takes 200 us beside its queue.
+  Duration error_after(Duration span, Duration queue_there, Duration queue_back) {
+    TapClock::Reading reading;
+    for (const Instant end = now + span; now < end; now += 100ms, ahead += drift) {
+      reading = clock.add({200us + queue_there + ahead, 200us + queue_back - ahead}, now);
+    }
+    return abs(reading.ahead - ahead);
+  }
+
+  TapClock clock;
+  Instant now{1h};
+  Duration ahead = 7h;
+  // From one ping to the next.
+  Duration drift{};
+};
+
+TEST_F(TapClockTest, IsNotMovedByAQueueInEitherDirection) {
+  ASSERT_EQ(error_after(1s, 0ms, 0ms), 0ns);
+  EXPECT_EQ(error_after(2min, 8ms, 0ms), 0ns);
+  EXPECT_EQ(error_after(2min, 0ms, 8ms), 0ns);
+}
+
+TEST_F(TapClockTest, RecoversFromAQueueAtItsStart) {
+  ASSERT_EQ(error_after(2s, 8ms, 0ms), 4ms);
+  EXPECT_EQ(error_after(100ms, 0ms, 0ms), 0ns);
+}
+
+TEST_F(TapClockTest, FollowsAClockThatDrifts) {
+  for (const Duration each : {5us, -5us}) {
+    drift = each;
+    EXPECT_LT(error_after(20min, 0ms, 0ms), 50us);
+  }
+}
+
+TEST_F(TapClockTest, FollowsAClockThatJumps) {
+  for (const Duration jump : {0h, 3h, -5h}) {
+    ahead += jump;
+    EXPECT_EQ(error_after(2s, 0ms, 0ms), 0ns);
+  }
+}
+
+}  // namespace
+}  // namespace refract::relay

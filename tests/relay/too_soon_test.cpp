@@ -1,0 +1,115 @@
+// Ways in which a relay could come to think that its decoy is nearer than it is.
+
+#include <gtest/gtest.h>
+
+#include "relay/conversation.hpp"
+
+namespace refract::relay {
+namespace {
+
+using backplane::Kind;
+
+struct TooSoon : testing::Test {
+  // Up to the offer. `edit` changes the SYN-ACK that the gate tells of.
+  template <typename Edit>
+  Conversation& offer(Edit edit, std::optional<tcp::Timestamps> syn_timestamps = {}) {
+    Conversation& talk = talks.emplace_back(rig, talks.size());
+    talk.syn_timestamps = syn_timestamps;
+    talk.hello();
+    edit(talk);
+    for (const uint16_t tap : {1, 2, 3}) {
+      talk.answer_watch(tap, tap == Conversation::kGate);
+    }
+    talk.handshake();
+    talk.from_client(talk.request());
+    return talk;
+  }
+
+  Conversation& offer_with_syn_trip(Duration trip) {
+    return offer(
+        [&](Conversation& talk) { talk.syn_ack().time += trip - Conversation::kDecoyTrip; });
+  }
+
+  Conversation& offer_with_echo(uint32_t echo, Duration trip) {
+    const auto edit = [&](Conversation& talk) {
+      backplane::Passed& passed = talk.syn_ack();
+      const Instant time = passed.time + trip - Conversation::kDecoyTrip;
+      tcp::Segment syn_ack = tcp::parse_segment(passed.view()).value();
+      syn_ack.timestamps = {.value = 7, .echo = echo};
+      passed = talk.passed(tcp::to_packet(syn_ack));
+      passed.time = time;
+    };
+    return offer(edit, {{.value = kSynStamp}});
+  }
+
+  // Until the first packet for this client, in whole milliseconds.
+  Duration time_to_speak(Conversation& talk) {
+    const auto is_ours = [&](const Rig::Sent& sent) {
+      return tcp::parse_segment(sent.body)->destination == talk.flow.key.client;
+    };
+    const Instant start = rig.now;
+    while (std::ranges::none_of(rig.peek(Kind::kEmit), is_ours) && rig.now < start + 1s) {
+      rig.wait(10us);
+    }
+    return round<std::chrono::milliseconds>(rig.now - start);
+  }
+
+  // Nothing if the flow was left plain.
+  std::optional<Duration> first_answer(Conversation& talk) {
+    if (rig.take<backplane::Claim>().empty()) {
+      return std::nullopt;
+    }
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    return time_to_speak(talk);
+  }
+
+  static constexpr uint32_t kSynStamp = 5000;
+
+  Rig rig;
+  std::deque<Conversation> talks;
+};
+
+// The route moved in the handshake, and the decoy repeats its answer to a SYN that another tap saw.
+TEST_F(TooSoon, ASynAckThatEchoesAnEarlierSynGivesNoDistance) {
+  for (const Duration trip : {6'000us, 6'000us, 9'800us}) {
+    EXPECT_EQ(first_answer(offer_with_echo(kSynStamp - 1000, trip)), std::nullopt);
+  }
+  EXPECT_EQ(rig.stats()[Outcome::kUnknownDistance], 3);
+  EXPECT_EQ(first_answer(offer_with_echo(kSynStamp, 10ms)), 10ms);
+}
+
+TEST_F(TooSoon, AnEchoProvesAHandshakeThatIsQuickerThanTheHello) {
+  EXPECT_EQ(first_answer(offer_with_echo(kSynStamp, 6ms)), 6ms);
+}
+
+TEST_F(TooSoon, WithoutTimestampsOneShortHandshakeIsNotBelieved) {
+  EXPECT_EQ(first_answer(offer_with_syn_trip(6ms)), std::nullopt);
+  for (const Duration trip : {10ms, 6ms, 10ms, 6ms}) {
+    EXPECT_EQ(first_answer(offer_with_syn_trip(trip)), 10ms);
+  }
+}
+
+TEST_F(TooSoon, WithoutTimestampsADecoyThatIsSlowWithTheHelloServesFromItsSecondFlow) {
+  EXPECT_EQ(first_answer(offer_with_syn_trip(6ms)), std::nullopt);
+  EXPECT_EQ(first_answer(offer_with_syn_trip(6ms)), 6ms);
+  EXPECT_EQ(first_answer(offer_with_syn_trip(6ms)), 6ms);
+}
+
+TEST_F(TooSoon, AQueueOnTheWayToTheUpTapMakesNoAnswerEarly) {
+  Conversation& talk = offer_with_syn_trip(10ms);
+  ASSERT_EQ(first_answer(talk), 10ms);
+  rig.wait(20ms);
+  talk.hear(rig);
+  rig.pong_delays[Conversation::kUpTap] = 8ms;
+  for (int i = 0; i < 100; ++i) {
+    talk.from_client({}, tcp::kAck, Kind::kDiverted);
+    rig.wait(50ms);
+  }
+  rig.take(Kind::kEmit);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  EXPECT_EQ(time_to_speak(talk), 10ms);
+}
+
+}  // namespace
+}  // namespace refract::relay
