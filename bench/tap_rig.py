@@ -16,7 +16,7 @@ from typing import Any, Callable, Iterator
 from bench.affinity import confined_to
 from lab import fleet, lifecycle, station
 from lab.errors import LabError
-from lab.plan import Options
+from lab.plan import Host, Options
 from lab.runtime import BIN, Lab, lab_dir, lab_name, run
 
 Result = dict[str, Any]
@@ -58,7 +58,7 @@ class Rig:
         cpus = sorted(os.sched_getaffinity(0), reverse=True)
         self.cpus = [next(cpu for cpu in cpus if cpu % lanes == lane) for lane in range(lanes)]
         self.spare_cpus = set(cpus) - set(self.cpus) or set(cpus)
-        self._wire(lanes)
+        self._wire()
         self._configure(max_flows)
 
     @staticmethod
@@ -66,7 +66,7 @@ class Rig:
         """Unique on the machine, because a receive thread is known only by its device's name."""
         return f"{link[0]}{side[0]}{end}{os.getpid()}"
 
-    def _wire(self, lanes: int) -> None:
+    def _wire(self) -> None:
         lab, inner, outer = self.lab, self.tap, self.outside
         for host in (inner, outer):
             run(["ip", "netns", "add", lab.namespace(host)])
@@ -77,15 +77,20 @@ class Rig:
         pairs += [((outer, self.port(link, side, "o")), (inner, self.port(link, side)))
                   for link in ("tap", "bare") for side in ("west", "east")]
         for pair in pairs:
-            ends = [f"name {name} netns {lab.namespace(host)} mtu 3000"
-                    f" numtxqueues {lanes} numrxqueues {lanes}" for host, name in pair]
-            run(f"ip link add {ends[0]} type veth peer {ends[1]}".split())
-            for host, name in pair:
-                lab.output(host, ["ip", "link", "set", name, "up"])
-            for host, name in pair:
-                lab.output(host, ["ethtool", "-K", name, "gro", "on"])
+            self.lay_cable(*pair)
         for host in (inner, outer):
             lab.output(host, f"ip address add {host.backplane}/16 dev backplane".split())
+
+    def lay_cable(self, *pair: tuple[Host, str], mtu: int = 3000) -> None:
+        """Each end is a host, and its interface's name."""
+        lab, lanes = self.lab, len(self.cpus)
+        ends = [f"name {name} netns {lab.namespace(host)} mtu {mtu}"
+                f" numtxqueues {lanes} numrxqueues {lanes}" for host, name in pair]
+        run(f"ip link add {ends[0]} type veth peer {ends[1]}".split())
+        for host, name in pair:
+            lab.output(host, ["ip", "link", "set", name, "up"])
+        for host, name in pair:
+            lab.output(host, ["ethtool", "-K", name, "gro", "on"])
 
     def _configure(self, max_flows: int) -> None:
         path = fleet.fleet_file(self.lab)

@@ -1,5 +1,6 @@
 """The real refract-tap on a link of its own, under replayed traces."""
 
+import json
 import os
 import signal
 import struct
@@ -32,6 +33,25 @@ def tap_command(rig: Rig, *flags: object) -> subprocess.CompletedProcess[str]:
     argv = [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab), "--name", rig.tap.name,
             "--pin-dir", station.state_dir(rig.lab, rig.tap), *flags]
     return rig.lab.run(rig.tap, argv, capture_output=True, text=True, timeout=30)
+
+
+def has_carrier(rig: Rig, side: str) -> bool:
+    """As the router on that side sees it."""
+    port = rig.port("tap", side, "o")
+    return "LOWER_UP" in rig.lab.output(rig.outside, ["ip", "link", "show", port])
+
+
+def shown(rig: Rig, port: str) -> dict:
+    return json.loads(rig.lab.output(rig.tap, ["ip", "-j", "link", "show", port]))[0]
+
+
+def await_ports(rig: Rig) -> None:
+    def works(port: str) -> bool:
+        state = shown(rig, port)
+        return state["operstate"] == "UP" and "xdp" in state
+
+    ports = [rig.port("tap", "west"), rig.port("tap", "east"), "backplane"]
+    wait_until(lambda: all(map(works, ports)) and station.ready(rig.lab, rig.tap), "the ports")
 
 
 def test_every_hello_is_counted_and_every_frame_arrives(rig: Rig) -> None:
@@ -133,14 +153,72 @@ assert back.recv(2000) == frame
 
 
 def test_either_link_port_follows_the_other(rig: Rig) -> None:
-    def has_carrier(side: str) -> bool:
-        shown = rig.lab.output(rig.outside, ["ip", "link", "show", rig.port("tap", side, "o")])
-        return "LOWER_UP" in shown
-
     for failed, other in (("west", "east"), ("east", "west")):
         for state in ("down", "up"):
             rig.lab.output(rig.outside, ["ip", "link", "set", rig.port("tap", failed, "o"), state])
-            wait_until(lambda: has_carrier(other) == (state == "up"), f"{other} to go {state}")
+            wait_until(lambda: has_carrier(rig, other) == (state == "up"),
+                       f"{other} to go {state}")
+
+
+def test_settings_that_the_host_undoes_are_put_back(rig: Rig) -> None:
+    west, east = rig.port("tap", "west"), rig.port("tap", "east")
+
+    def settings() -> list[object]:
+        return [[shown(rig, port)["mtu"] for port in (west, east, "backplane")],
+                "PROMISC" in shown(rig, west)["flags"],
+                "rx-vlan-offload: off" in rig.lab.output(rig.tap, ["ethtool", "-k", east])]
+
+    before = settings()
+    for port in (west, east, "backplane"):
+        rig.lab.output(rig.tap, f"ip link set {port} mtu 1500 promisc off".split())
+    rig.lab.output(rig.tap, f"ethtool -K {east} rxvlan on".split())
+    wait_until(lambda: settings() == before, "the old settings")
+
+
+@pytest.mark.parametrize("side, other", [("west", "east"), ("east", "west")])
+def test_a_link_port_that_is_made_anew_is_like_a_pulled_cable(rig: Rig, side: str,
+                                                              other: str) -> None:
+    port, far_end = rig.port("tap", side), rig.port("tap", side, "o")
+    assert rig.fill(300) == 300
+    rig.lab.output(rig.tap, ["ip", "link", "delete", port])
+    wait_until(lambda: not has_carrier(rig, other) and not station.ready(rig.lab, rig.tap),
+               "the other port to go down, and an alarm")
+    rig.lab.output(rig.tap, ["ip", "link", "set", rig.port("tap", other), "up"])
+    wait_until(lambda: not has_carrier(rig, other), "it to go down again")
+
+    rig.lay_cable((rig.outside, far_end), (rig.tap, port), mtu=1500)
+    rig.lab.output(rig.outside, f"ip link set {far_end} mtu 3000".split())
+    await_ports(rig)
+    assert shown(rig, port)["mtu"] == 3000
+    assert_unharmed(rig.play("tap", **LIGHT))
+    wait_until(lambda: rig.metric("refract_tap_owned_flows") == 300, "a census of the old flows")
+
+
+def test_a_port_that_cannot_have_the_data_path_stays_down(rig: Rig) -> None:
+    port, far_end = rig.port("tap", "west"), rig.port("tap", "west", "o")
+    rig.lab.output(rig.tap, ["ip", "link", "delete", port])
+    rig.lab.output(rig.tap, f"ip link add {port} up type bridge".split())
+    wait_until(lambda: "UP" not in shown(rig, port)["flags"] and not has_carrier(rig, "east")
+               and "has no native XDP" in rig.lab.log(rig.tap, station.JOB).read_text(),
+               "both ports to go down")
+    assert not station.ready(rig.lab, rig.tap)
+    rig.lab.output(rig.tap, ["ip", "link", "delete", port])
+    rig.lay_cable((rig.outside, far_end), (rig.tap, port))
+    await_ports(rig)
+
+
+def test_a_backplane_port_that_is_made_anew_costs_the_link_nothing(rig: Rig) -> None:
+    rig.lab.output(rig.tap, "ip link delete backplane".split())
+    rig.lab.output(rig.outside, f"ip address add {rig.outside.backplane} dev lo".split())
+    assert_unharmed(rig.play("tap", **LIGHT))
+    rig.lab.output(rig.outside, f"ip address delete {rig.outside.backplane}/32 dev lo".split())
+    rig.lay_cable((rig.outside, "backplane"), (rig.tap, "backplane"))
+    for host in (rig.tap, rig.outside):
+        rig.lab.output(host, f"ip address add {host.backplane}/16 dev backplane".split())
+    await_ports(rig)
+    result = rig.play("tap", **LIGHT)
+    assert_unharmed(result)
+    assert result["tags_found"] > 0
 
 
 def test_detaching_forgets_everything(rig: Rig) -> None:

@@ -53,6 +53,15 @@ TEST_F(Cards, MtusThatDoNotFitTogetherAreNamed) {
   EXPECT_THAT(checked().faults(), ElementsAre(HasSubstr("must be equal"), HasSubstr("back has")));
 }
 
+TEST_F(Cards, APortThatLostTheMtuWhichTheTapGaveItIsNoFault) {
+  for (const size_t kept : {0, 1}) {
+    cards[kept].mtu = 2000;
+    cards[1 - kept].mtu = 1500;
+    EXPECT_THAT(checked().faults(), IsEmpty());
+    EXPECT_EQ(link_mtu(cards), 2000);
+  }
+}
+
 TEST_F(Cards, LinkPortsGetTheBackplanesMtuAsFarAsTheirDriverIsKnownToTakeIt) {
   EXPECT_EQ(link_mtu(cards), 2000);
   cards[2].mtu = 3500;

@@ -22,12 +22,27 @@ Descriptor open_link(const Path& folder, uint32_t interface) {
   return Descriptor(bpf_obj_get(link_path(folder, interface).c_str()));
 }
 
+void add_link(const Path& folder, const Device& device, uint32_t interface, int program) {
+  checked(bpf_obj_pin(make_link(device, program).get(), link_path(folder, interface).c_str()),
+          "pin a link in " + folder.string());
+}
+
+void remove_link(const Path& folder, uint32_t interface) {
+  if (const Descriptor link = open_link(folder, interface); link.get() >= 0) {
+    checked(bpf_link_detach(link.get()), "detach the XDP program");
+    std::filesystem::remove(link_path(folder, interface));
+  }
+}
+
 // Frames for one device leave in batches that share the first one's egress program, so all the maps
 // that one ingress program uses must give a device the same.
-void fill_device_maps(const Devices& devices, const Maps& maps, const Programs& programs) {
+void fill_device_maps(const Device& device, Interface own, const Maps& maps,
+                      const Programs& programs) {
   using enum Interface;
   const auto put = [&](const std::string& map, uint32_t key, Interface interface, int program) {
-    const Device& device = devices[static_cast<size_t>(interface)];
+    if (interface != own) {
+      return;
+    }
     const bpf_devmap_val value{device.index(), {.fd = program}};
     checked(bpf_map_update_elem(maps.fd(map), &key, &value, BPF_ANY),
             "redirect to " + device.name());
@@ -91,27 +106,43 @@ bool is_attached(const Path& folder, const Devices& devices) {
 void attach(const Path& folder, const Devices& devices, const Maps& maps,
             const Programs& programs) {
   set_up_cards(devices);
-  constexpr size_t kOneVlanTag = 4;
-  maps.shared().longest_frame = devices[0].mtu() + frame::kEthernetSize + kOneVlanTag;
-  fill_device_maps(devices, maps, programs);
+  note_link_mtu(devices, maps);
+  for (uint32_t i = 0; i < tap::kInterfaceCount; ++i) {
+    fill_device_maps(devices[i], static_cast<Interface>(i), maps, programs);
+  }
   for (uint32_t i = 0; i < tap::kInterfaceCount; ++i) {
     const int program = programs.ingress(static_cast<Interface>(i));
     if (const Descriptor link = open_link(folder, i); link.get() >= 0) {
       checked(bpf_link_update(link.get(), program, nullptr),
               "replace the program on " + devices[i].name());
     } else {
-      checked(bpf_obj_pin(make_link(devices[i], program).get(), link_path(folder, i).c_str()),
-              "pin a link in " + folder.string());
+      add_link(folder, devices[i], i, program);
     }
   }
 }
 
+uint32_t redirected_to(const Maps& maps, uint32_t interface) {
+  bpf_devmap_val value{};
+  return bpf_map_lookup_elem(maps.fd("ports"), &interface, &value) == 0 ? value.ifindex : 0;
+}
+
+void attach_again(const Path& folder, const Device& device, uint32_t interface, const Maps& maps,
+                  const Programs& programs) {
+  remove_link(folder, interface);
+  fill_device_maps(device, static_cast<Interface>(interface), maps, programs);
+  add_link(folder, device, interface, programs.ingress(static_cast<Interface>(interface)));
+}
+
+void note_link_mtu(const Devices& devices, const Maps& maps) {
+  constexpr size_t kOneVlanTag = 4;
+  const size_t mtu = std::min(devices[0].mtu(), devices[1].mtu());
+  raw::poke(maps.shared().longest_frame,
+            static_cast<uint16_t>(mtu + frame::kEthernetSize + kOneVlanTag));
+}
+
 void detach(const Path& folder) {
   for (uint32_t i = 0; i < tap::kInterfaceCount; ++i) {
-    if (const Descriptor link = open_link(folder, i); link.get() >= 0) {
-      checked(bpf_link_detach(link.get()), "detach the XDP program");
-      std::filesystem::remove(link_path(folder, i));
-    }
+    remove_link(folder, i);
   }
   Maps::unpin(folder);
 }

@@ -20,6 +20,17 @@ bool is_attached(const Path& folder, const Devices& devices);
 // Attaches the programs, or swaps them for the attached ones between two packets.
 void attach(const Path& folder, const Devices& devices, const Maps& maps, const Programs& programs);
 
+// The index of the device that frames for a tap::Interface go to. The kernel makes it 0 when that
+// is unregistered or leaves the namespace, whatever index it comes back with.
+uint32_t redirected_to(const Maps& maps, uint32_t interface);
+
+// Puts the running data path on the device that has taken its place.
+void attach_again(const Path& folder, const Device& device, uint32_t interface, const Maps& maps,
+                  const Programs& programs);
+
+// Tells the data path how long a frame the link ports take now.
+void note_link_mtu(const Devices& devices, const Maps& maps);
+
 // Takes the data path off the link, which stops forwarding, and forgets all state.
 void detach(const Path& folder);
 

@@ -1,5 +1,7 @@
 #include "io/tap/cards.hpp"
 
+#include "io/system/files.hpp"
+
 namespace refract::io {
 namespace {
 
@@ -70,8 +72,18 @@ std::span<const char* const> harmful_on(size_t interface) {
   return std::span(kHarmfulOffloads).first(is_link(interface) ? kHarmfulOffloads.size() : 2);
 }
 
+// The kernel checks a datagram of Emits against a link port's MTU before that is split. Only the
+// backplane's own driver is known to run XDP with frames of its length.
+size_t useful_mtu(const Card& client, const Card& decoy, const Card& backplane) {
+  const bool are_alike = client.driver == backplane.driver && decoy.driver == backplane.driver;
+  const size_t of_use = (are_alike ? backplane::kMaxJoined : backplane::kMaxDatagram) + 28;
+  return std::min({of_use, backplane.mtu, largest_xdp_mtu(client), largest_xdp_mtu(decoy)});
+}
+
 void check_mtus(const Card& client, const Card& decoy, const Card& backplane, HostCheck& host) {
-  if (std::max(client.mtu, kLeastLinkMtu) != std::max(decoy.mtu, kLeastLinkMtu)) {
+  // A difference that the tap will level is none, and may be of its own making.
+  const size_t raised = std::max(kLeastLinkMtu, useful_mtu(client, decoy, backplane));
+  if (std::max(client.mtu, raised) != std::max(decoy.mtu, raised)) {
     host.lacks(fmt::format("{} has MTU {} and {} has {}: they must be equal", client.name,
                            client.mtu, decoy.name, decoy.mtu));
   }
@@ -89,25 +101,34 @@ void check_mtus(const Card& client, const Card& decoy, const Card& backplane, Ho
 
 }  // namespace
 
+// The list is like "0-7,12-15".
+size_t count_processors() {
+  const std::string online = read_file("/sys/devices/system/cpu/online");
+  return std::stoul(online.substr(online.find_last_of(",-") + 1)) + 1;
+}
+
+void check_card(const Card& card, size_t interface, size_t processors, HostCheck& host) {
+  for (const char* name : harmful_on(interface)) {
+    if (const Card::Offload offload = card.offload(name); offload.on && offload.fixed) {
+      host.lacks(fmt::format("{} cannot turn {} off, so XDP would not see frames as they came",
+                             card.name, name));
+    }
+  }
+  check_driver(card, host);
+  check_limits(card, processors, host);
+  if (is_link(interface) && card.has_address) {
+    host.caution(
+        fmt::format("{} has an address, and this host will hear nothing at it: a tap forwards "
+                    "all that comes to a link port",
+                    card.name));
+  }
+}
+
 void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, size_t processors,
                  HostCheck& host) {
   check_mtus(cards[0], cards[1], cards[2], host);
   for (size_t i = 0; i < cards.size(); ++i) {
-    const Card& card = cards[i];
-    for (const char* name : harmful_on(i)) {
-      if (const Card::Offload offload = card.offload(name); offload.on && offload.fixed) {
-        host.lacks(fmt::format("{} cannot turn {} off, so XDP would not see frames as they came",
-                               card.name, name));
-      }
-    }
-    check_driver(card, host);
-    check_limits(card, processors, host);
-    if (is_link(i) && card.has_address) {
-      host.caution(
-          fmt::format("{} has an address, and this host will hear nothing at it: a tap forwards "
-                      "all that comes to a link port",
-                      card.name));
-    }
+    check_card(cards[i], i, processors, host);
   }
 }
 
@@ -117,33 +138,33 @@ bool keeps_link_when_down(const Card& card) {
 }
 
 size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards) {
-  const auto& [client, decoy, backplane] = cards;
-  const bool are_alike = client.driver == backplane.driver && decoy.driver == backplane.driver;
-  const size_t of_use = (are_alike ? backplane::kMaxJoined : backplane::kMaxDatagram) + 28;
-  return std::max(client.mtu, std::min({of_use, backplane.mtu, largest_xdp_mtu(client),
-                                        largest_xdp_mtu(decoy)}));
+  return std::max(cards[0].mtu, useful_mtu(cards[0], cards[1], cards[2]));
+}
+
+void set_up_card(const Device& device, const Card& card, size_t interface, size_t least_mtu) {
+  for (const char* name : harmful_on(interface)) {
+    if (card.offload(name).on) {
+      turn_off(card.name, name);
+    }
+  }
+  if (card.mtu < least_mtu) {
+    device.set_mtu(least_mtu);
+  }
+  if (is_link(interface)) {
+    if (keeps_link_when_down(card)) {
+      set_private_flag(card.name, kLinkDownOnClose);
+    }
+    if (!device.takes_every_frame()) {
+      device.take_every_frame();
+    }
+  }
 }
 
 void set_up_cards(const Devices& devices) {
   const std::array cards{Card::of(devices[0].name()), Card::of(devices[1].name()),
                          Card::of(devices[2].name())};
   for (size_t i = 0; i < devices.size(); ++i) {
-    const Device& device = devices[i];
-    const Card& card = cards[i];
-    for (const char* name : harmful_on(i)) {
-      if (card.offload(name).on) {
-        turn_off(card.name, name);
-      }
-    }
-    if (is_link(i)) {
-      if (card.mtu < link_mtu(cards)) {
-        device.set_mtu(link_mtu(cards));
-      }
-      if (keeps_link_when_down(card)) {
-        set_private_flag(card.name, kLinkDownOnClose);
-      }
-      device.take_every_frame();
-    }
+    set_up_card(devices[i], cards[i], i, is_link(i) ? link_mtu(cards) : 0);
   }
 }
 

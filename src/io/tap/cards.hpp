@@ -12,19 +12,23 @@ namespace refract::io {
 // exceeds it. Routers do not count them, so a link port needs room above the link's 1,500.
 inline constexpr size_t kLeastLinkMtu = 1600;
 
-// What the link ports' MTU is raised to. The kernel checks a datagram of Emits against it before
-// that is split. Only the backplane's own driver is known to run XDP with frames of its length.
+// What the link ports' MTU is raised to.
 size_t link_mtu(const std::array<Card, tap::kInterfaceCount>& cards);
 
-// Names what set_up_cards() cannot put right. The cards are in the order of tap::Interface.
-// `processors` is one more than the highest number of any that is online.
+// One more than the highest number of any that is online.
+size_t count_processors();
+
+// Each names what setting a card up cannot put right. `interface` is the number of a
+// tap::Interface, and the cards are in that order.
+void check_card(const Card& card, size_t interface, size_t processors, HostCheck& host);
 void check_cards(const std::array<Card, tap::kInterfaceCount>& cards, size_t processors,
                  HostCheck& host);
 
 // Whether the far end would still see a link after this port has been taken down.
 bool keeps_link_when_down(const Card& card);
 
-// Makes the cards hand XDP every frame as it was on the wire.
+// They make a card hand XDP every frame as it was on the wire, and touch none that does.
+void set_up_card(const Device& device, const Card& card, size_t interface, size_t least_mtu);
 void set_up_cards(const Devices& devices);
 
 }  // namespace refract::io

@@ -19,6 +19,12 @@ ifreq Device::ask(unsigned long request) const {
   return answer;
 }
 
+uint32_t Device::find() const {
+  ifreq answer{};
+  name_.copy(answer.ifr_name, IFNAMSIZ - 1);
+  return ioctl(socket_.get(), SIOCGIFINDEX, &answer) == 0 ? answer.ifr_ifindex : 0;
+}
+
 uint64_t Device::drops() const {
   ifaddrs* first = nullptr;
   checked(getifaddrs(&first), "list the interfaces");

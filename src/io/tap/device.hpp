@@ -12,17 +12,22 @@
 
 namespace refract::io {
 
-// A network interface. Everything throws Error if it does not exist.
+// The network interface that has a name at the moment. All but find() throw Error if none has.
 class Device {
  public:
   explicit Device(std::string name);
 
   [[nodiscard]] const std::string& name() const { return name_; }
+  // Its index, or 0. An interface that is made anew gets another.
+  [[nodiscard]] uint32_t find() const;
   [[nodiscard]] uint32_t index() const { return ask(SIOCGIFINDEX).ifr_ifindex; }
   [[nodiscard]] size_t mtu() const { return ask(SIOCGIFMTU).ifr_mtu; }
   [[nodiscard]] bool is_up() const { return (ask(SIOCGIFFLAGS).ifr_flags & IFF_UP) != 0; }
   [[nodiscard]] bool has_carrier() const {
     return (ask(SIOCGIFFLAGS).ifr_flags & IFF_RUNNING) != 0;
+  }
+  [[nodiscard]] bool takes_every_frame() const {
+    return (ask(SIOCGIFFLAGS).ifr_flags & IFF_PROMISC) != 0;
   }
 
   // Frames that the card or its driver has lost, in either direction.

@@ -35,22 +35,37 @@ PortPair::Flags PortPair::update(Flags carrier, bool pass_state, Instant now) {
 }
 
 LinkState::LinkState(const Devices& devices, Instant now)
-    : devices_(devices), up_{devices[0].is_up(), devices[1].is_up()}, ports_(up_, now) {}
+    : devices_(devices),
+      indices_{devices[0].find(), devices[1].find()},
+      up_{indices_[0] != 0 && devices[0].is_up(), indices_[1] != 0 && devices[1].is_up()},
+      ports_(up_, now) {}
 
-void LinkState::update(bool pass_state, Instant now) {
-  carrier_ = {devices_[0].has_carrier(), devices_[1].has_carrier()};
+void LinkState::update(Indices attached, bool pass_state, Instant now) {
+  PortPair::Flags forwards{};
+  for (const size_t port : {0, 1}) {
+    const uint32_t index = devices_[port].find();
+    if (std::exchange(indices_[port], index) != index) {
+      up_[port] = false;
+    }
+    forwards[port] = index != 0 && index == attached[port];
+    carrier_[port] = forwards[port] && devices_[port].has_carrier();
+  }
   const PortPair::Flags wanted = ports_.update(carrier_, pass_state, now);
   for (const size_t port : {0, 1}) {
-    if (wanted[port] == up_[port]) {
+    const Device& device = devices_[port];
+    const bool up = wanted[port] && forwards[port];
+    // Others may take a port down, but one that they raise against us would swallow frames.
+    if (indices_[port] == 0 || (up ? up_[port] : !up_[port] && !device.is_up())) {
       continue;
     }
-    devices_[port].set_up(wanted[port]);
-    up_[port] = wanted[port];
-    if (wanted[port]) {
-      spdlog::info("{} comes up", devices_[port].name());
+    device.set_up(up);
+    up_[port] = up;
+    if (up) {
+      spdlog::info("{} comes up", device.name());
+    } else if (forwards[port]) {
+      spdlog::warn("{} has no carrier, so {} goes down", devices_[1 - port].name(), device.name());
     } else {
-      spdlog::warn("{} has no carrier, so {} goes down", devices_[1 - port].name(),
-                   devices_[port].name());
+      spdlog::warn("{} has no data path, so it goes down", device.name());
     }
   }
 }

@@ -26,17 +26,21 @@ class PortPair {
   Duration patience_ = kNegotiation;
 };
 
-// Applies that to the devices.
+// Applies that to the devices. One that is gone, or has no data path, is like a pulled cable.
 class LinkState {
  public:
+  using Indices = std::array<uint32_t, 2>;
+
   LinkState(const Devices& devices, Instant now);
 
-  void update(bool pass_state, Instant now);
+  // `attached` are the interfaces that the data path is on.
+  void update(Indices attached, bool pass_state, Instant now);
   // As of the last update.
   [[nodiscard]] bool reaches_clients() const { return carrier_[0]; }
 
  private:
   const Devices& devices_;
+  Indices indices_;
   PortPair::Flags carrier_{};
   PortPair::Flags up_;
   PortPair ports_;

@@ -34,17 +34,11 @@ void check_pin_folder(const Path& folder, HostCheck& host) {
   }
 }
 
-// The list is like "0-7,12-15".
-size_t count_processors() {
-  const std::string online = read_file("/sys/devices/system/cpu/online");
-  return std::stoul(online.substr(online.find_last_of(",-") + 1)) + 1;
-}
-
 void check_interfaces(const config::Tap& tap, HostCheck& host) {
   const Devices devices = devices_of(tap);
   bool all_exist = true;
   for (const Device& device : devices) {
-    if (if_nametoindex(device.name().c_str()) == 0) {
+    if (device.find() == 0) {
       host.lacks(fmt::format("there is no interface {}", device.name()));
       all_exist = false;
     }

@@ -43,11 +43,11 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       devices_(devices_of(self_)),
       lock_(lock_folder(pin_folder)),
       socket_(bind_backplane(self_)),
-      maps_(open_maps(pin_folder)) {
+      maps_(open_maps(pin_folder)),
+      programs_(maps_) {
   const config::NodeKeys keys = files_.tap_keys(fleet_);
   backplane_key_ = keys.backplane;
   tap::Shared& shared = maps_.shared();
-  const Programs programs(maps_);
   static_assert(config::kMaxCheckers <= tap::kRings);
   std::vector<std::vector<Descriptor>> shares(self_.checkers);
   for (size_t i = 0; Descriptor & ring : maps_.replace_rings()) {
@@ -58,7 +58,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
     checkers_.emplace_back(maps_.tables(), i, std::move(shares[i]), keys, socket_);
   }
   apply_fleet(shared, fleet_, self_, keys.backplane);
-  attach(pin_folder, devices_, maps_, programs);
+  attach(pin_folder, devices_, maps_, programs_);
   // The roll call starts only now that pings can be heard.
   shared.started = now();
   // Before any tag is checked. A tap that can keep no record cannot tell that it is new.
@@ -69,7 +69,8 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
 
   drop_privileges({CAP_BPF, CAP_NET_ADMIN});
   std::ranges::for_each(checkers_, &CheckerThread::start);
-  housekeeping_.emplace(maps_.tables(), devices_, socket_)
+  ports_.emplace(pin_folder, devices_, maps_, programs_);
+  housekeeping_.emplace(maps_.tables(), *ports_, socket_)
       .set_pass_link_state(self_.pass_link_state);
   housekeeping_->set_taps(fleet_.taps);
   monitor_.emplace(
@@ -163,6 +164,9 @@ void TapService::collect(Metrics& metrics) const {
 std::optional<std::string> TapService::trouble() const {
   if (raw::peek(maps_.shared().is_renumbered)) {
     return "it has been given a new id: stop it, run `refract-tap --detach`, and start it";
+  }
+  if (std::optional<std::string> fault = ports_->trouble()) {
+    return fault;
   }
   if (maps_.shared().is_informed()) {
     return std::nullopt;

@@ -38,7 +38,9 @@ class TapService {
   Descriptor lock_;
   Descriptor socket_;
   Maps maps_;
+  Programs programs_;
   std::list<CheckerThread> checkers_;
+  std::optional<PortKeeper> ports_;
   std::optional<HousekeepingThread> housekeeping_;
   std::optional<Monitor> monitor_;
 };

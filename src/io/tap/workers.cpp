@@ -51,10 +51,10 @@ void CheckerThread::run(const std::stop_token& stop) {
   }
 }
 
-HousekeepingThread::HousekeepingThread(const tap::Tables& tables, const Devices& devices,
+HousekeepingThread::HousekeepingThread(const tap::Tables& tables, const PortKeeper& ports,
                                        const Descriptor& socket)
     : shared_(*tables.shared),
-      devices_(devices),
+      ports_(ports),
       sink_(socket),
       housekeeping_(tables, sink_, now()),
       liveness_(*tables.shared, prober_, now()),
@@ -80,10 +80,10 @@ void HousekeepingThread::run(const std::stop_token& stop) {
 void HousekeepingThread::tend_link(Instant now) {
   try {
     if (link_) {
-      link_->update(pass_link_state_, now);
+      link_->update(ports_.attached(), pass_link_state_, now);
       link_watch_.update(link_->reaches_clients(), now);
     } else if (raw::peek(shared_.ready) || housekeeping_.counts().ends_darkness) {
-      link_.emplace(devices_, now);
+      link_.emplace(ports_.devices(), now);
       spdlog::info(shared_.ready ? "ready"
                                  : "not ready, but forwarding all save old connections to decoys");
     }

@@ -2,11 +2,12 @@
 
 // The daemon's threads. Each runs a core, and stops when it is destroyed.
 
-#include <mutex>
 #include <thread>
 
 #include "io/tap/link_state.hpp"
 #include "io/tap/maps.hpp"
+#include "io/tap/port_keeper.hpp"
+#include "io/tap/posted.hpp"
 #include "io/tap/ring_reader.hpp"
 #include "io/tap/tcp_prober.hpp"
 #include "tap/checker.hpp"
@@ -14,28 +15,6 @@
 #include "tap/link_watch.hpp"
 
 namespace refract::io {
-
-// A value that one thread sets and others read.
-template <typename T>
-class Posted {
- public:
-  void set(T value) {
-    const std::scoped_lock lock(mutex_);
-    value_ = std::move(value);
-  }
-  T get() const {
-    const std::scoped_lock lock(mutex_);
-    return value_;
-  }
-  T take() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(value_, {});
-  }
-
- private:
-  mutable std::mutex mutex_;
-  T value_{};
-};
 
 // Sends each datagram when the next is asked for, or at flush(). One that the kernel has no room
 // for is lost, as it might be on the wire.
@@ -74,7 +53,7 @@ class CheckerThread {
 
 class HousekeepingThread {
  public:
-  HousekeepingThread(const tap::Tables& tables, const Devices& devices, const Descriptor& socket);
+  HousekeepingThread(const tap::Tables& tables, const PortKeeper& ports, const Descriptor& socket);
 
   void set_taps(const std::vector<config::Tap>& taps) { housekeeping_.set_taps(taps); }
   void set_pass_link_state(bool pass) { pass_link_state_ = pass; }
@@ -85,7 +64,7 @@ class HousekeepingThread {
   void tend_link(Instant now);
 
   const tap::Shared& shared_;
-  const Devices& devices_;
+  const PortKeeper& ports_;
   DatagramSink sink_;
   tap::Housekeeping housekeeping_;
   TcpProber prober_;
