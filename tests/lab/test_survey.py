@@ -123,6 +123,21 @@ def test_a_failed_lookup_is_no_move(operator):
     assert f"unchanged  {name}" in said and operator.listed() == before
 
 
+def test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it(operator, tmp_path):
+    other, site, name = operator.copy(tmp_path), operator.lab.plan.sites[0], operator.names[0]
+    other.ctl("set", name, "addresses", site.ipv6)
+    other.resolve(name, site.ipv6)
+    other.lab.output("operator", ["ip", "-6", "route", "add", "unreachable", site.ipv6])
+    try:
+        said = other.lab.run("operator", [BIN / "refractctl", "decoy", "survey", *QUICK],
+                             cwd=other.folder, capture_output=True, text=True)
+    finally:
+        other.lab.output("operator", ["ip", "-6", "route", "del", "unreachable", site.ipv6])
+        other.resolve(name, *site.addresses)
+    assert name in other.listed()
+    assert said.returncode == 1 and "no route" in said.stdout
+
+
 def test_a_site_that_was_unlisted_comes_back_as_it_was(operator):
     site, name = operator.lab.plan.sites[-1], operator.names[-1]
     operator.ctl("set", name, "max_flows", 500)

@@ -176,6 +176,26 @@ def test_a_key_command_that_is_killed_at_any_step_can_be_run_again(ctl, listed, 
         assert step > 5
 
 
+@pytest.mark.parametrize("kind, name, own", [("decoy", "news.example", "surveys/news.example.json"),
+                                             ("relay", "relay0", "keys/node-relay0.key")])
+def test_a_removal_that_is_killed_at_any_step_is_whole_or_not_at_all(ctl, listed, tmp_path_factory,
+                                                                     tmp_path, kind, name, own):
+    (tmp_path / own).parent.mkdir(exist_ok=True)
+    (tmp_path / own).touch(0o600)
+    (tmp_path / own).write_text("0" * 64)
+    start = shutil.copytree(tmp_path, tmp_path_factory.mktemp("start") / "folder")
+    for step in itertools.count(1):
+        for path in files(tmp_path):
+            (tmp_path / path).unlink()
+        shutil.copytree(start, tmp_path, dirs_exist_ok=True)
+        kill = f"inject=fsync:signal=KILL:when={step}"
+        if traced(tmp_path, [kind, "remove", name], "-e", kill).returncode == 0:
+            break
+        traced(tmp_path, ["apply"])
+        assert (tmp_path / own).exists() == (name in (tmp_path / "fleet.toml").read_text())
+    assert step > 5
+
+
 def test_an_edit_that_was_refused_is_signed_by_no_later_command(ctl, listed, tmp_path):
     fleet = tmp_path / "fleet.toml"
     fleet.write_text(fleet.read_text().replace('"libcurl"', '"chromium"'))

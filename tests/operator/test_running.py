@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import tomllib
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -34,6 +35,28 @@ class Operator:
 
     def decoys(self):
         return tomllib.loads((self.folder / "fleet.toml").read_text())["decoy"]
+
+    @contextmanager
+    def not_reaching(self, *names):
+        keys = {key: key.read_text() for name in names
+                for key in [self.folder / f"keys/node-{name}.key"]}
+        for key in keys:
+            key.write_text("0" * 64)
+        yield
+        for key, text in keys.items():
+            key.write_text(text)
+
+    def killed(self, step, *words):
+        """Whether the command had that many syncs to be killed at."""
+        kill = ["strace", "-e", f"inject=fsync:signal=KILL:when={step}"]
+        return "killed by SIGKILL" in self.run(*words, under=kill).stderr
+
+    def add_dead_site(self):
+        """Gives surveys the care of a site, at an address of this host where nothing listens."""
+        site, fleet = self.decoys()[0], self.folder / "fleet.toml"
+        fleet.write_text(fleet.read_text().replace(f'"{site["addresses"][0]}"', '"198.19.128.1"'))
+        (self.folder / "surveys").mkdir()
+        (self.folder / f"surveys/{site['name']}.json").write_text("{}")
 
     def on_nodes(self):
         return [files(self.root / name) for name in ("tap0", "relay0")]
@@ -128,9 +151,7 @@ def test_no_relay_hands_out_a_key_before_it_is_copied_to_a_tap_that_takes_no_ord
 
 
 def test_a_survey_unlists_nothing_while_a_node_may_not_know_the_setting(ctl):
-    name = ctl.decoys()[0]["name"]
-    (ctl.folder / "surveys").mkdir()
-    (ctl.folder / f"surveys/{name}.json").write_text("{}")
+    ctl.add_dead_site()
     assert "may be too old" in ctl("decoy", "survey", ok=False)
     assert "may be too old" not in ctl("decoy", "survey", ok=False)
 
@@ -177,3 +198,85 @@ def test_recover_keeps_the_record_of_a_site_that_has_no_table(ctl):
     ctl("apply")
     ctl("recover")
     assert record.exists()
+
+
+def test_recover_finds_the_persona_and_roots_in_an_older_bundle(ctl):
+    def capture(name):
+        ctl("persona", "capture", "--name", name, "--out", "own.json", "--", "curl", "-qL",
+            "--noproxy", "*", "--cacert", "{ca}", "{url}")
+        ctl("set", "station", "persona", "own.json")
+
+    capture("old")
+    ctl.back_up()
+    with (ctl.folder / "ca.pem").open("a") as roots:
+        roots.write("# renewed\n")
+    capture("new")
+    with ctl.not_reaching("relay0"):
+        ctl("bundle", ok=False)
+    ctl.restore()
+    ctl("recover")
+    assert json.loads((ctl.folder / "own.json").read_text())["name"] == "new"
+    assert "renewed" in (ctl.folder / "ca.pem").read_text()
+    ctl("apply")
+
+
+def test_recover_does_not_take_older_roots_for_those_that_no_relay_got(ctl):
+    ctl("apply")
+    ctl.back_up()
+    with (ctl.folder / "ca.pem").open("a") as roots:
+        roots.write("# renewed\n")
+    with ctl.not_reaching("relay0"):
+        ctl("apply", ok=False)
+    ctl.restore()
+    assert "the newest ca.pem" in ctl("recover", ok=False)
+    ctl("recover", "--from=relay0")
+    ctl("apply")
+
+
+@pytest.mark.parametrize("away", [[], ["relay0"]])
+def test_what_a_relay_gave_users_outlives_its_branch(ctl, away):
+    relearned, kept, gone = ctl.decoys()
+    ctl("apply")
+    ctl.back_up()
+    newer = padded(ctl.folder / relearned["profile"], 1)
+    (ctl.folder / "newer").write_bytes(newer)
+    with ctl.not_reaching("tap0"):
+        ctl("set", relearned["name"], "profile", "newer", ok=False)
+        ctl("decoy", "opt-out", gone["name"], ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "remove", kept["name"], ok=False)
+    ctl("recover", "--from=tap0")
+    with ctl.not_reaching(*away):
+        ctl("apply", ok=not away)
+    ctl("apply")
+    now = {decoy["name"]: decoy for decoy in ctl.decoys()}
+    assert newer in [(ctl.root / "relay0" / name).read_bytes()
+                     for name in now[relearned["name"]].get("earlier_profiles", [])]
+    assert kept["name"] in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+    assert now[gone["name"]]["opted_out"]
+    ctl("decoy", "remove", kept["name"])
+    assert kept["name"] not in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+
+
+def test_a_survey_unlists_nothing_while_a_node_cannot_say_how_old_it_is(ctl):
+    ctl("apply")
+    ctl.add_dead_site()
+    with ctl.not_reaching("tap0"):
+        assert "tap0 may be too old" in ctl("decoy", "survey", ok=False)
+
+
+@pytest.mark.parametrize("kind", ["decoy", "relay"])
+def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
+    name = "relay9" if kind == "relay" else ctl.decoys()[0]["name"]
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl.back_up()
+    # The nodes are told only after the last sync, so they stay as the backup has them.
+    for step in itertools.count(1):
+        assert ctl.killed(step, kind, "remove", name)
+        if name not in (ctl.folder / ".fleet.sent").read_text():
+            break
+        ctl.restore()
+    ctl(kind, "remove", name)
+    assert name not in (ctl.root / "relay0/fleet.toml").read_text()
+    assert "lists no" in ctl(kind, "remove", name, ok=False)

@@ -1,8 +1,10 @@
 #include "apps/refractctl/change.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
@@ -87,6 +89,48 @@ void require_drained_to_move(const FleetFiles& files, const Change& change,
   }
 }
 
+// Deletions go with the fleet file that calls for them: a site's record that stayed would have a
+// survey undo the change. So they are noted first, under the hash of the file that is replaced.
+constexpr const char* kDeletionsName = ".deletions";
+
+std::vector<io::FileWrite> replace_fleet_file(const FleetFiles& files, const std::string& text,
+                                              const Contents& changed) {
+  const std::string old = io::read_file(files.fleet_path());
+  std::vector<io::FileWrite> writes;
+  std::string note = io::content_hash(old) + "\n";
+  for (const auto& [name, content] : changed) {
+    if (!content && exists(files.resolve(name))) {
+      writes.push_back(files.to_write(name, std::nullopt));
+      note += name + "\n";
+    }
+  }
+  const bool deletes = !writes.empty();
+  if (text != old) {
+    writes.insert(writes.begin(), files.to_write(FleetFiles::kFleetName, text));
+  }
+  if (text != old && deletes) {
+    writes.insert(writes.begin(), files.to_write(kDeletionsName, note));
+    writes.push_back(files.to_write(kDeletionsName, std::nullopt));
+  }
+  return writes;
+}
+
+void finish_deletions(const FleetFiles& files) {
+  const auto note = files.read(kDeletionsName);
+  if (!note) {
+    return;
+  }
+  const std::vector<std::string> lines = absl::StrSplit(*note, '\n', absl::SkipEmpty());
+  std::vector<io::FileWrite> writes;
+  if (!note->starts_with(io::content_hash(files.read(FleetFiles::kFleetName).value_or("")))) {
+    for (size_t i = 1; i < lines.size(); ++i) {
+      writes.push_back(files.to_write(lines[i], std::nullopt));
+    }
+  }
+  writes.push_back(files.to_write(kDeletionsName, std::nullopt));
+  io::write_files(writes);
+}
+
 struct Prepared {
   Release release;
   std::vector<io::FileWrite> writes;
@@ -104,6 +148,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
+  take_in_given_up(files, change, text, state, changed);
   keep_replaced_profiles(files, change.nodes, text, state, changed);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
@@ -138,6 +183,8 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
       const config::Bundle bundle = config::open_bundle(file.content);
       state.serial = std::max(state.serial, bundle.serial);
       state.bundle_key = bundle.station_key;
+      state.persona = bundle.persona == station.persona ? io::content_hash(bundle.persona) : "";
+      state.roots = bundle.roots == station.roots ? io::content_hash(bundle.roots) : "";
     }
   }
   note_keys(files, change, release);
@@ -151,23 +198,14 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   }
 
   // Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
-  // comes after the state, so that the state knows of every bundle. A site's record goes first,
-  // since a survey would undo the change by it.
+  // comes after the state, so that the state knows of every bundle.
   const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
     if (files.read(file) != content) {
       next.writes.push_back(files.to_write(file, content));
     }
   };
-  const auto is_forgotten = [](const Contents::value_type& file) {
-    return !file.second && file.first == record_name(io::Path(file.first).stem().string());
-  };
-  for (const auto& file : changed) {
-    if (is_forgotten(file)) {
-      write(file.first, std::nullopt);
-    }
-  }
-  std::erase_if(changed, is_forgotten);
-  write(FleetFiles::kFleetName, release.fleet_text);
+  next.writes = replace_fleet_file(files, release.fleet_text, changed);
+  std::erase_if(changed, [](const Contents::value_type& file) { return !file.second; });
   write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
     write(FleetFiles::kSwitchName, release.last_switch.text());
@@ -215,6 +253,7 @@ FolderLock::FolderLock(const FleetFiles& files, const std::function<void()>& bef
     before_waiting();
     flock(folder_.get(), LOCK_EX);
   }
+  finish_deletions(files);
 }
 
 Switch Change::last_switch(const FleetFiles& folder) const {
@@ -223,6 +262,14 @@ Switch Change::last_switch(const FleetFiles& folder) const {
     latest = std::max(latest, held.last_switch);
   }
   return latest;
+}
+
+bool Change::lingers(const FleetFiles& folder,
+                     const std::function<bool(const config::Fleet&)>& holds) const {
+  const io::Path sent = folder.resolve(kSentName);
+  return (exists(sent) && holds(FleetFiles(sent).fleet())) ||
+         std::ranges::any_of(nodes,
+                             [&](const Holding& held) { return held.fleet && holds(*held.fleet); });
 }
 
 void require_current(const State& state, const config::Fleet& fleet,

@@ -11,7 +11,8 @@
 namespace refract::ctl {
 
 // Held from reading the fleet file until the nodes have it. Two commands at once would each write
-// or send the file without the other's change.
+// or send the file without the other's change. Taking it finishes the deletions of a command that
+// was killed.
 class FolderLock {
  public:
   explicit FolderLock(
@@ -42,6 +43,10 @@ struct Change {
 
   // The latest order to stop or to start that the folder or a node knows of.
   [[nodiscard]] Switch last_switch(const io::FleetFiles& folder) const;
+  // Whether that holds of the fleet file that was last sent, or of any node's. A command that was
+  // killed has left those behind the folder's own.
+  [[nodiscard]] bool lingers(const io::FleetFiles& folder,
+                             const std::function<bool(const config::Fleet&)>& holds) const;
 };
 
 using Edit = std::function<void(Change&)>;

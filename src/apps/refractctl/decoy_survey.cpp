@@ -35,8 +35,8 @@ struct Job {
   std::optional<std::string> record;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
-  // It passed the checks, but could not be learned.
-  bool visits_failed = false;
+  // This machine could not tell.
+  bool inconclusive = false;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
   [[nodiscard]] bool moved() const {
@@ -48,7 +48,7 @@ struct Job {
     std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
     return texts;
   }
-  [[nodiscard]] bool failed() const { return listed() && !found && !visits_failed; }
+  [[nodiscard]] bool failed() const { return listed() && !found && !inconclusive; }
 };
 
 Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
@@ -163,7 +163,7 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
                          : "unchanged",
          move + job.found->news);
 } catch (const std::exception& error) {
-  job.visits_failed = dynamic_cast<const VisitsFailed*>(&error) != nullptr;
+  job.inconclusive = dynamic_cast<const io::Inconclusive*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
@@ -195,10 +195,10 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_
   size_t dropped = 0;
   std::optional<std::string> too_old;
   const bool delivered = try_change(files, [&](Change& change) {
-    // A node that names no state may not know `unlisted`, and would refuse every change from now
-    // on.
+    // A node that names no state, or does not answer, may not know `unlisted`, and would refuse
+    // every change from now on.
     for (const Holding& held : change.nodes) {
-      if (!held.failure && held.state.empty()) {
+      if (files.exported(held.node) && held.state.empty()) {
         too_old = held.node.name;
       }
     }
@@ -210,8 +210,8 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_
   std::fflush(stdout);
   if (too_old && std::ranges::any_of(jobs, &Job::failed)) {
     throw Error(
-        "no site was unlisted, since {} may be too old for that; upgrade it, or run `refractctl "
-        "decoy remove`{}",
+        "no site was unlisted, since {} may be too old for that; upgrade it or bring it back, or "
+        "run `refractctl decoy remove`{}",
         *too_old, delivered ? "" : ". Not every node has the change; run `refractctl apply`");
   }
   require_delivered(delivered);
@@ -256,8 +256,8 @@ void survey(const io::FleetFiles& files, const Options& options) {
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
         "one, run `refractctl decoy remove`");
   }
-  if (const size_t count = std::ranges::count(jobs, true, &Job::visits_failed); count > 0) {
-    throw Error("the visits to {} site(s) failed, so they are left as they were", count);
+  if (const size_t count = std::ranges::count(jobs, true, &Job::inconclusive); count > 0) {
+    throw Error("this machine could not judge {} site(s), so they are left as they were", count);
   }
   if (by_name && working < jobs.size()) {
     throw Error("{} of {} sites cannot be decoys", jobs.size() - working, jobs.size());

@@ -87,10 +87,15 @@ std::vector<Listing> read_list(const io::Path& path) {
 }
 
 void remove_decoy(const io::FleetFiles& files, const std::string& host) {
+  const auto lists = [&](const config::Fleet& fleet) { return fleet.find_decoy(host) != nullptr; };
+  const auto is_bundled = [&] {
+    return std::ranges::count(published(files).value_or(config::Bundle()).decoys,
+                              config::tidy(host), &config::Bundle::Decoy::name) > 0;
+  };
   change_fleet(files, [&](Change& change) {
     // A site can be in the surveys' care and have no table.
-    if (change.fleet.find_decoy(host) != nullptr ||
-        !exists(files.resolve(record_name(config::tidy(host))))) {
+    if (lists(change.fleet) || !(exists(files.resolve(record_name(config::tidy(host)))) ||
+                                 change.lingers(files, lists) || is_bundled())) {
       change.text.remove("decoy", host);
     }
     if (given_key(files, change.last) && !change.fleet.decoys.empty() &&
@@ -104,12 +109,7 @@ void remove_decoy(const io::FleetFiles& files, const std::string& host) {
 
 void opt_out(const io::FleetFiles& files, const std::string& host) {
   change_fleet(files, [&](Change& change) {
-    if (const config::Decoy* known = change.fleet.find_decoy(host)) {
-      change.text.set(known->name, {"opted_out", "true"});
-    } else {
-      change.text.add("decoy",
-                      {{"name", config::quoted_value(config::tidy(host))}, {"opted_out", "true"}});
-    }
+    opt_out_in(change.text, change.fleet, host);
     forget_survey(change, host);
   });
 }
@@ -144,6 +144,14 @@ void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& dec
   }
   std::ranges::for_each(settings,
                         [&](const auto& setting) { change.text.set(old->name, setting); });
+}
+
+void opt_out_in(FleetText& text, const config::Fleet& fleet, std::string_view host) {
+  if (const config::Decoy* known = fleet.find_decoy(host)) {
+    text.set(known->name, {"opted_out", "true"});
+  } else {
+    text.add("decoy", {{"name", config::quoted_value(config::tidy(host))}, {"opted_out", "true"}});
+  }
 }
 
 void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle) {

@@ -60,9 +60,17 @@ void add_node(const CLI::App& add, const std::string& kind) {
 }
 
 void remove_node(const io::FleetFiles& files, const std::string& kind, const std::string& name) {
-  const std::string leaving = files.fleet().node(name).name;
+  const std::string leaving = config::tidy(name);
+  const auto lists = [&](const config::Fleet& fleet) {
+    return (kind == "tap" ? std::ranges::count(fleet.taps, leaving, &config::Node::name)
+                          : std::ranges::count(fleet.relays, leaving, &config::Node::name)) > 0;
+  };
   const auto edit = [&](Change& change) {
-    change.text.remove(kind, leaving);
+    // The name may have gone to a node of the other kind since.
+    if (std::ranges::count(change.fleet.nodes(), leaving, &config::Node::name) > 0 ||
+        !change.lingers(files, lists)) {
+      change.text.remove(kind, leaving);
+    }
     change.files[key_file_of(leaving)] = std::nullopt;
   };
   require_delivered(try_change(files, edit, leaving));

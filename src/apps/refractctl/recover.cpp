@@ -44,8 +44,10 @@ void override_with(State& chosen, const std::string& node, const State& other) {
   for (const std::string& id : other.lineage()) {
     if (!chosen.follows(id)) {
       chosen.earlier.push_back(id);
+      chosen.given_up.insert(id);
     }
   }
+  chosen.given_up.insert(other.given_up.begin(), other.given_up.end());
   chosen.serial = std::max(chosen.serial, other.serial);
   chosen.last_id = std::max(chosen.last_id, other.last_id);
 }
@@ -132,6 +134,63 @@ struct Found {
   std::optional<std::string> lacking;
 };
 
+// Of whatever age: the folder's, and each relay's.
+std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Nodes& nodes) {
+  std::vector<config::Bundle> bundles;
+  const auto consider = [&](const std::function<std::string()>& read) {
+    try {
+      bundles.push_back(config::open_bundle(read()));
+    } catch (const Error&) {
+      return;
+    }
+  };
+  consider([&] { return io::read_file(files.bundle_path()); });
+  for (const Holding& held : nodes) {
+    if (!held.failure) {
+      consider([&] { return fetch(files, held.node, FleetFiles::kBundleName); });
+    }
+  }
+  return bundles;
+}
+
+// Nodes get neither file, but any bundle may have what was in them.
+void find_persona_and_roots(const FleetFiles& files, const Nodes& nodes, Found& found) {
+  const config::Fleet fleet =
+      config::parse_fleet(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
+  const std::vector<config::Bundle> bundles = all_bundles(files, nodes);
+  const auto find = [&](const std::string& name, const std::string& hash,
+                        std::string config::Bundle::* part,
+                        const std::function<std::string()>& read_own) {
+    const auto is_here = [&] {
+      try {
+        return io::content_hash(read_own()) == hash;
+      } catch (const Error&) {
+        return false;
+      }
+    };
+    if (hash.empty() || is_here()) {
+      return;
+    }
+    const auto holder = std::ranges::find(
+        bundles, hash, [&](const config::Bundle& each) { return io::content_hash(each.*part); });
+    if (holder != bundles.end()) {
+      found.files[name] = (*holder).*part;
+    } else {
+      found.lacking = name;
+    }
+  };
+  if (tls::builtin_persona(fleet.persona) == nullptr) {
+    find(fleet.persona, found.state.persona, &config::Bundle::persona,
+         [&] { return persona_of(files, fleet); });
+  }
+  // Roots elsewhere are the machine's own to keep up.
+  const io::Path roots = files.resolve(fleet.roots);
+  if (!fleet.roots.empty() && (FleetFiles::inside(fleet.roots) || !exists(roots))) {
+    find(fleet.roots, found.state.roots, &config::Bundle::roots,
+         [&] { return io::read_file(roots); });
+  }
+}
+
 Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state) {
   Found found{state};
   std::set<std::string> profiles;
@@ -149,9 +208,10 @@ Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state
                  name);
     } else {
       found.lacking = name;
-      break;
+      return found;
     }
   }
+  find_persona_and_roots(files, nodes, found);
   return found;
 }
 
@@ -180,21 +240,6 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   return found;
 }
 
-// Nodes get neither file, but the bundle has what was in them.
-void add_from_bundle(const FleetFiles& files, const config::Fleet& fleet, Contents& wanted) {
-  if (!wanted.contains(FleetFiles::kBundleName)) {
-    return;
-  }
-  const config::Bundle bundle = config::open_bundle(wanted.at(FleetFiles::kBundleName).value());
-  if (bundle.persona.starts_with('{') && tls::builtin_persona(fleet.persona) == nullptr) {
-    wanted[fleet.persona] = bundle.persona;
-  }
-  if (!fleet.roots.empty() && !bundle.roots.empty() &&
-      (FleetFiles::inside(fleet.roots) || !exists(files.resolve(fleet.roots)))) {
-    wanted[fleet.roots] = bundle.roots;
-  }
-}
-
 // What an older folder has, and would bring back: a removed node's key, which its thief has too,
 // and the record of a site that the surveys no longer look after.
 void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nodes& nodes,
@@ -220,7 +265,6 @@ void recover(const FleetFiles& files, const std::string& from) {
   Contents& wanted = found.files;
   std::string text = wanted.at(FleetFiles::kFleetName).value();
   const config::Fleet fleet = config::parse_fleet(text, FleetFiles::kFleetName);
-  add_from_bundle(files, fleet, wanted);
   add_removals(files, fleet, nodes, wanted);
 
   const std::vector<config::Node> listed = fleet.nodes();

@@ -82,7 +82,7 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
   return learned;
 } catch (const std::exception& error) {
   const bool own_roots = site.persona.name == "chromium" && habits.roots.empty();
-  throw VisitsFailed(
+  throw io::Inconclusive(
       "the visits as {} failed{}: {}", site.persona.name,
       own_roots
           ? ", perhaps since it trusts other roots than this machine (see the setting `roots`)"

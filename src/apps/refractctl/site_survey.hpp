@@ -28,11 +28,6 @@ struct SiteRecord : SurveyOptions {
                                               cookie_bytes, timeout_seconds, learned, traits, sizes)
 };
 
-// It says nothing against the site.
-struct VisitsFailed : Error {
-  using Error::Error;
-};
-
 struct Surveyed {
   std::vector<IpAddress> addresses;
   SiteRecord record;
@@ -43,7 +38,7 @@ struct Surveyed {
 };
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
-// if it cannot be a decoy.
+// if it cannot be a decoy, and io::Inconclusive if this machine cannot tell.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::vector<IpAddress>& listed_at);

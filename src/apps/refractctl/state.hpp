@@ -19,6 +19,8 @@ struct State {
   std::string id;
   // The states that it descends from, oldest first.
   std::vector<std::string> earlier;
+  // Those of them that `recover --from` gave up, until what their relays gave users is taken in.
+  std::set<std::string> given_up;
   // Whatever any node is sent. The fleet file's hash is that of its text with handoffs on.
   io::Hashes files;
   // Of each decoy's profile, by host name.
@@ -29,6 +31,10 @@ struct State {
   // Of the newest bundle; 0 before the first.
   uint64_t serial = 0;
   uint8_t bundle_key = 0;
+  // Of the persona and the roots in that bundle, if those are the fleet file's. No node has them in
+  // any other form.
+  std::string persona;
+  std::string roots;
   // The highest id that a node has had.
   unsigned last_id = 0;
   // Marks of the profiles that have passed their checks.
@@ -43,8 +49,9 @@ struct State {
   [[nodiscard]] std::string text() const;
 
   bool operator==(const State&) const = default;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(State, earlier, files, profiles, keys, retired, serial, bundle_key,
-                                 last_id, sound)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(State, earlier, given_up, files, profiles, keys,
+                                              retired, serial, bundle_key, persona, roots, last_id,
+                                              sound)
 };
 
 // Throws Error if the text is damaged, or was not made with this folder's publisher key.

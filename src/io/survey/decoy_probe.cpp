@@ -70,6 +70,9 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
       cause = "this machine has no route to it";
     }
   }
+  if (all.to_check.empty() && !all.out_of_reach.empty()) {
+    throw Inconclusive("this machine has no route to {}", host);
+  }
   if (all.to_check.empty()) {
     throw Error("cannot look up {}: {}", host, cause);
   }

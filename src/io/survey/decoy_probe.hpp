@@ -6,6 +6,7 @@
 
 #include "tls/client.hpp"
 #include "wire/address.hpp"
+#include "wire/error.hpp"
 
 namespace refract::io {
 
@@ -22,6 +23,11 @@ struct Probe {
   std::optional<std::string> failure;
 };
 
+// A failure that says nothing against the site, since the fault may be this machine's.
+struct Inconclusive : Error {
+  using Error::Error;
+};
+
 struct Addresses {
   std::vector<IpAddress> to_check;
   // The listed ones of a family that this machine has no route to.
@@ -29,7 +35,7 @@ struct Addresses {
 };
 
 // By the system's resolver. Where it fails to answer for a family, the `listed` ones stand. Throws
-// Error if that leaves none to check.
+// Error if that leaves none to check, and Inconclusive if listed ones are then out of reach.
 Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed = {});
 
 // Throws Error if the address takes no connection.
