@@ -7,6 +7,11 @@ a phone's password and site names cross the LAN in the clear, and revoked certif
 
 **Cause.** The learner blanks long query values and drops cookies, but keeps paths. A plain visit must ask the real decoy for files that exist.
 
-**Not fixed,** and no fix was built. A token looks like the hash in a static file's name, and on a large site most honest paths are also seen only once. Blanking those would make plain visits draw 404s, which is a tell. The docs say to capture no session that is logged in.
+**Narrowed.** Masking a path would make plain visits draw 404s, so the learner leaves the whole visit out. It does so where a part of a path has 16 characters or more and
+mixes digits, capitals and small letters as words do not. Such paths are grouped by their first folder, and the rarest groups go, up to 5% of the visits.
+Leaving out every such visit was dropped: a site that names its articles or images by hashes would lose most of its visits, and the rest would be a tell.
 
-**Test.** `PublicProfile.KeepsNoSecretThatOneVisitorHadInAPath`, expected to fail. The other items have no test.
+**Still open,** for a secret that is short, is made of words, or is of a kind that over 5% of the visits have. No learner can close that: `/a/TOKEN` as a private link and as a public
+article give the same capture, byte for byte. Asking the site does not tell either, since such a link works for anyone, and asking may use it up. The docs say to capture no session that is logged in.
+
+**Tests.** `PublicProfile.KeepsNoSecretThatOneVisitorHadInAPath`, and the expected failure `PublicProfile.KeepsNoSecretThatLooksLikeThePathsOfOtherPages`. The other items have no test.

@@ -88,16 +88,44 @@ TEST_F(ArticlesTest, ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne) 
   KNOWN_BUG(9, { EXPECT_LE(found(drawn_visits(profile_)), by_chance + kVisits / 5); });
 }
 
-TEST(PublicProfile, KeepsNoSecretThatOneVisitorHadInAPath) {
-  constexpr std::string_view kSecret = "9f86d081884c7d659a2feaa0c55ad015";
+constexpr std::string_view kSecret = "9f86d081884c7d659a2feaa0c55ad015";
+
+// What a profile keeps of twenty ordinary visits and one more.
+std::vector<std::string> texts_after(const std::function<std::string(size_t)>& ordinary,
+                                     const std::string& other) {
   StagedCapture capture;
   for (size_t count = 0; count < 20; ++count) {
-    visit(capture, "/index.html", answer(900));
+    visit(capture, ordinary(count), answer(900));
   }
-  visit(capture, fmt::format("/reset-password/{}", kSecret), answer(900));
-  const Profile profile = Profile::parse(capture.learn().profile);
-  ASSERT_THAT(profile.texts, testing::Contains("GET /index.html"));
-  KNOWN_BUG(44, { EXPECT_THAT(profile.texts, Each(Not(testing::HasSubstr(kSecret)))); });
+  visit(capture, other, answer(900));
+  return Profile::parse(capture.learn().profile).texts;
+}
+
+std::string front_page(size_t /*visit*/) { return "/index.html"; }
+std::string article(size_t visit) { return fmt::format("/a/5d41402abc4b2a76b9719d91{:02}", visit); }
+
+TEST(PublicProfile, KeepsNoSecretThatOneVisitorHadInAPath) {
+  const auto texts = texts_after(front_page, fmt::format("/reset-password/{}", kSecret));
+  ASSERT_THAT(texts, testing::Contains("GET /index.html"));
+  EXPECT_THAT(texts, Each(Not(testing::HasSubstr(kSecret))));
+}
+
+TEST(PublicProfile, KeepsTheRandomNamesThatASiteGivesItsPages) {
+  const auto texts = texts_after(article, fmt::format("/reset-password/{}", kSecret));
+  for (size_t visit = 0; visit < 20; ++visit) {
+    EXPECT_THAT(texts, testing::Contains("GET " + article(visit)));
+  }
+  EXPECT_THAT(texts, Each(Not(testing::HasSubstr(kSecret))));
+}
+
+TEST(PublicProfile, KeepsARarePathOfWords) {
+  const std::string path = "/2026/Top-10-Ways-To-Cook-Rice.html";
+  EXPECT_THAT(texts_after(front_page, path), testing::Contains("GET " + path));
+}
+
+TEST(PublicProfile, KeepsNoSecretThatLooksLikeThePathsOfOtherPages) {
+  const auto texts = texts_after(article, fmt::format("/a/{}", kSecret));
+  KNOWN_BUG(44, { EXPECT_THAT(texts, Each(Not(testing::HasSubstr(kSecret)))); });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cover/learn/cutter.hpp"
+#include "cover/learn/redaction.hpp"
 #include "cover/request_writer.hpp"
 #include "wire/error.hpp"
 
@@ -25,6 +26,35 @@ std::vector<std::string> warnings_about(const Cutter& cutter, const std::string&
                     percent, kOfferRoom));
   }
   return warnings;
+}
+
+// A secret in a path cannot be masked, since a plain visit has to ask for files that exist. So its
+// visit is left out, rarest kinds first, as far as their absence is negligible. What more visitors
+// ask for is how the site names its pages and files. Returns how many were left out.
+size_t drop_rare_random_paths(std::map<ByteArray<32>, Transcript>& transcripts) {
+  using Visits = std::set<ByteArray<32>>;
+  std::map<std::string, Visits> by_kind;
+  for (const auto& [random, transcript] : transcripts) {
+    for (const Event& event : transcript.events.client) {
+      for (const Piece& piece : event.pieces) {
+        if (const auto kind = piece.head ? kind_of_random_path(piece.head->target) : std::nullopt) {
+          by_kind[*kind].insert(random);
+        }
+      }
+    }
+  }
+  std::multimap<size_t, const Visits*> rarest_first;
+  for (const auto& [kind, visits] : by_kind) {
+    rarest_first.emplace(visits.size(), &visits);
+  }
+  const size_t most = transcripts.size() * kNegligiblePercent / 100;
+  Visits dropped;
+  for (const auto& [count, visits] : rarest_first) {
+    if (dropped.size() + count <= most) {
+      dropped.insert(visits->begin(), visits->end());
+    }
+  }
+  return std::erase_if(transcripts, [&](const auto& each) { return dropped.contains(each.first); });
 }
 
 std::string list_of(const Skipped& skipped) {
@@ -58,6 +88,9 @@ void Learner::add(Dissector::Result capture) {
 }
 
 Learner::Result Learner::finish() && {
+  if (const size_t count = drop_rare_random_paths(transcripts_); count > 0) {
+    skipped_["asked for a path that may hold a secret"] += count;
+  }
   const size_t http2 = std::ranges::count_if(
       transcripts_, [](const auto& entry) { return entry.second.protocol == Protocol::kHttp2; });
   const Protocol protocol = 2 * http2 > transcripts_.size() ? Protocol::kHttp2 : Protocol::kHttp1;

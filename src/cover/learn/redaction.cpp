@@ -1,5 +1,6 @@
 #include "cover/learn/redaction.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include "cover/request_writer.hpp"
@@ -10,7 +11,32 @@ namespace {
 // Too short to be a credential.
 constexpr size_t kLongestKeptValue = 8;
 
+// Words, dates and numbers seldom mix digits with letters, or have a capital inside.
+bool looks_random(std::string_view part) {
+  constexpr size_t kShortest = 16, kLeastSwitches = 4;
+  size_t switches = 0;
+  for (size_t i = 1; i < part.size(); ++i) {
+    const char last = part[i - 1], next = part[i];
+    const bool mixes = absl::ascii_isalnum(last) && absl::ascii_isalnum(next) &&
+                       absl::ascii_isdigit(last) != absl::ascii_isdigit(next);
+    switches += mixes || (absl::ascii_islower(last) && absl::ascii_isupper(next)) ? 1 : 0;
+  }
+  return part.size() >= kShortest && switches >= kLeastSwitches;
+}
+
 }  // namespace
+
+std::optional<std::string> kind_of_random_path(std::string_view target) {
+  const std::string_view path = target.substr(0, target.find_first_of("?;"));
+  for (size_t start = 0; start < path.size();) {
+    const size_t end = std::min(path.find('/', start), path.size());
+    if (looks_random(path.substr(start, end - start))) {
+      return std::string(path.substr(0, std::min(start, path.find('/', 1))));
+    }
+    start = end + 1;
+  }
+  return std::nullopt;
+}
 
 std::string request_line(const Head& request) {
   std::string target = request.target;

@@ -9,6 +9,10 @@ namespace refract::cover {
 // "METHOD target", with the longer values of its query masked.
 std::string request_line(const Head& request);
 
+// If a part of the target's path looks drawn at random, and so may be a secret: the path's first
+// folder before that part, which tells one kind of link from another.
+std::optional<std::string> kind_of_random_path(std::string_view target);
+
 // A "name: value" line for each field that says nothing about its user, the weightiest first.
 std::string public_fields(const Head& request);
 
