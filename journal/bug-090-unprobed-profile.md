@@ -11,9 +11,12 @@ exactly the defaults, so the format is unchanged. The lab probes its decoys side
 
 A timer that outlasted a short wait was taken as three times that wait, so the lab's 1 s would have closed idle flows after 3 s. It is now never less than the default.
 
-**Still open.** An edit of the fleet file by hand lists such a profile with only the warning. The standard lab learns what its servers do with odd records but not their timers, which take minutes;
+At first an edit of the fleet file by hand still listed such a profile, with only the warning. Now every change, `check` and `export` refuse one that the last
+state did not list. The lab writes its fleet file as a folder of 0.3.0 has it, since its catalogue's profiles are not probed.
+
+**Left.** The standard lab learns what its servers do with odd records but not their timers, which take minutes;
 `./run bench probes` waits for those. Shortening the servers' timers would have changed every fault test.
 
 **Cost.** An operator who learns a profile by hand must probe it, which takes six minutes. The lab's first start after a build takes 30 s longer.
 
-**Test.** `tests/operator/test_unprobed.py`, whose last test is expected to fail, and `test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores`, now on the lab's own profile.
+**Test.** `tests/operator/test_unprobed.py`, and `test_a_relay_ignores_the_odd_record_that_its_probed_decoy_ignores`, now on the lab's own profile.

@@ -79,6 +79,8 @@ def create(lab: Lab, profiles: Mapping[str, Path]) -> None:
     for decoy, profile in profiles.items():
         shutil.copy(profile, folder / f"{decoy}.profile")
     fleet_file(lab).write_text(_text(lab.plan, _persona(lab)))
+    # As in a station of 0.3.0, since the catalogue's profiles are not probed.
+    shutil.copy(fleet_file(lab), folder / ".fleet.sent")
     refractctl(lab, "bundle")
     # All nodes run from this one folder, so of `refractctl export` they need only the key.
     for node in (*lab.plan.taps, *lab.plan.relays):

@@ -211,6 +211,10 @@ void Session::offer_bundle() {
 }
 
 void Session::owe(Owed message) {
+  // It could never leave, and would hold up all that follows.
+  if (message.body.size() > tunnel::max_message(tunnel::Role::kClient)) {
+    return;
+  }
   const bool repeated = std::ranges::any_of(owed_, [&](const Owed& other) {
     return other.type == message.type && (message.type != tunnel::MessageType::kProfile ||
                                           other.body.data() == message.body.data());

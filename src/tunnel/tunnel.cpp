@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kAllowance = 32 << 10;
 
 constexpr size_t kMessageHeaderSize = 4;
-constexpr size_t max_message(Role receiver) { return receiver == Role::kRelay ? 1 << 10 : 8 << 20; }
 
 constexpr size_t minus(size_t from, size_t amount) { return from - std::min(from, amount); }
 

@@ -51,6 +51,9 @@ constexpr size_t initial_window(Role receiver) {
   return receiver == Role::kRelay ? 32 << 10 : 256 << 10;
 }
 
+// The largest body of a control message.
+constexpr size_t max_message(Role receiver) { return receiver == Role::kRelay ? 1 << 10 : 8 << 20; }
+
 // One end's bounds. Each stream has a small allowance of its own, so that a stuck one cannot starve
 // the rest, and all share the two budgets beyond it.
 struct Limits {

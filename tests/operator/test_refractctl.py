@@ -234,6 +234,17 @@ def test_a_site_can_opt_out_before_it_is_listed(ctl, learned):
     ctl(*add)
 
 
+def test_an_opt_out_fails_while_its_site_may_be_listed_under_another_name(ctl, listed):
+    assert "but not news.example" in ctl("decoy", "opt-out", "www.news.example", ok=False)
+    ctl("decoy", "opt-out", "goodnews.example")
+    ctl("decoy", "opt-out", "news.example")
+
+
+def test_a_new_backplane_key_is_not_said_to_be_where_it_is_not(ctl):
+    ctl("stop", ok=False)
+    assert "has not reached tap0, relay0" in ctl("key", "replace-backplane", ok=False)
+
+
 def test_a_site_that_opts_out_leaves_the_bundle_for_good(ctl, listed, learned):
     ctl("decoy", "opt-out", "News.Example")
     shown = ctl("bundle", "show", "bundle.txt")
@@ -376,7 +387,7 @@ def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
     assert "and needs 16" in ctl("decoy", "add", "news.example", "--address=192.0.2.1",
                                  "--profile", "few", ok=False)
     assert files(tmp_path).items() >= before.items()
-    ctl("decoy", "opt-out", "news.example")
+    assert "go on trying it" in ctl("decoy", "opt-out", "news.example", ok=False)
     assert (tmp_path / "bundle.txt").read_bytes() == before["bundle.txt"]
 
 
@@ -432,9 +443,9 @@ def test_systemd_never_gives_up_on_a_node(kind):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="bug 45: no bundle can reach the clients of a station with no decoy")
-def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed):
+def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed, tmp_path):
     ctl("decoy", "opt-out", "files.example")
-    ctl("decoy", "opt-out", "news.example")
+    traced(tmp_path, ["decoy", "opt-out", "news.example"])
     assert "news.example" not in ctl("bundle", "show", "bundle.txt")
 
 

@@ -9,6 +9,7 @@ import pytest
 
 from lab.runtime import BIN, SEALED, wait_until
 from stored_day import on_day
+from test_refractctl import padded
 
 # Of each: its publisher, and how many relays and decoys it has.
 RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
@@ -129,3 +130,18 @@ def test_exported_nodes_start_and_take_orders(stored):
             assert done.returncode == 0, done.stderr
         assert answering() == {"tap0", "relay0"}
     assert {key.name for key in stored.glob("*/keys/*-[12].key")} == {"tag-2.key", "relay-2.key"}
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_a_listed_profile_of_any_size_holds_up_no_change(stored):
+    for key in stored.glob("station/keys/node-*"):
+        key.unlink()
+    profile = next(stored.glob("station/profiles/*"))
+    large = padded(profile, 1_700_000)
+    name = f"profiles/{profile.name}"
+    (stored / "station/large").write_bytes(large)
+    for fleet in (stored / "station/fleet.toml", stored / "station/.fleet.sent"):
+        fleet.write_text(fleet.read_text().replace(name, "large"))
+    for words in (["check"], ["apply"], ["apply"], ["export", "relay0", stored / "out"]):
+        ctl(stored, *words)
+    assert (stored / "out/large").read_bytes() == large

@@ -41,15 +41,17 @@ def test_one_that_is_listed_keeps_working_and_is_named(ctl, tmp_path):
     with (tmp_path / "fleet.toml").open("a") as fleet:
         fleet.write('[[decoy]]\nname = "news.example"\naddresses = ["192.0.2.9"]\n'
                     'profile = "unprobed"\n')
+    # As 0.3.0 left it.
+    shutil.copy(tmp_path / "fleet.toml", tmp_path / ".fleet.sent")
+    (tmp_path / "state.txt").unlink()
     ctl(*ADD, "unprobed")
     for command in ("check", "apply", "status"):
         assert "never probed, so a censor can tell their flows: news.example" in ctl(command)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 90: an edit by hand lists it, with only a warning")
 def test_an_edit_by_hand_does_not_list_it(ctl, tmp_path):
     ctl(*ADD, "probed")
     fleet = tmp_path / "fleet.toml"
     fleet.write_text(re.sub(r'(?m)^profile = .*', 'profile = "unprobed"', fleet.read_text()))
-    ctl("apply", ok=False)
+    for words in (["check"], ["apply"], ["bundle"], ["set", "limits", "streams_per_tunnel", "9"]):
+        assert "unprobed was never probed" in ctl(*words, ok=False)

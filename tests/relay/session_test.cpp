@@ -6,6 +6,7 @@
 #include "config/bundle.hpp"
 #include "known_bug.hpp"
 #include "relay/fake_egress.hpp"
+#include "relay/rig.hpp"
 #include "relay/station.hpp"
 #include "tunnel/lane.hpp"
 
@@ -362,6 +363,30 @@ TEST_F(SessionTest, ABundleThatIsPublishedLaterIsSentUnasked) {
   context.sessions.announce_bundle(now);
   exchange(10);
   EXPECT_EQ(as_text(client->poll_message().value().body), newer->bundle());
+}
+
+TEST_F(SessionTest, AProfileThatIsTooLargeToSendHoldsUpNoOtherMessage) {
+  // Empty blocks after zlib's header leave it sound.
+  constexpr size_t kHeaders = 23;
+  const ByteView small = Rig::stored_profile();
+  Writer large;
+  large.bytes(small.first(kHeaders));
+  const Bytes empty_block{0, 0, 0, 0xff, 0xff};
+  for (size_t size = 0; size <= tunnel::max_message(Role::kClient); size += empty_block.size()) {
+    large.bytes(empty_block);
+  }
+  const auto settings = settings_of(small_fleet());
+  settings->catalogue().add_decoy({.name = "a.example", .addresses = {{}}},
+                                  large.bytes(small.subspan(kHeaders)).take());
+  context.settings = settings;
+
+  client->send_message(tunnel::MessageType::kWantProfile,
+                       Writer().u32(0).bytes(as_bytes("a.example")).view());
+  client->send_message(tunnel::MessageType::kWantTokens, {});
+  exchange(10);
+  const auto message = client->poll_message();
+  ASSERT_TRUE(message);
+  EXPECT_EQ(message->type, tunnel::MessageType::kTokens);
 }
 
 TEST_F(SessionTest, AFloodOfRequestsIsAnsweredAFewAtATime) {

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
@@ -149,6 +150,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   config::FleetText text = change.text;
   Contents changed = change.files;
   take_in_given_up(files, change, text, state, changed);
+  const State before = state;
   keep_replaced_profiles(files, change.nodes, text, state, changed);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
@@ -169,6 +171,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   const uint8_t key = nodes_have_keys || !lists(fleet.keys, given) ? fleet.keys.back() : given;
   next.holds_back = key != fleet.keys.back();
   const config::Bundle station = check_fleet(files, fleet, key, state.sound);
+  check_new_profiles(files, fleet, before);
   if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
     changed[FleetFiles::kBundleName] = bundle;
     next.signs = true;

@@ -4,14 +4,15 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include <regex>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
-#include "apps/refractctl/unprobed.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -107,11 +108,48 @@ void remove_decoy(const io::FleetFiles& files, const std::string& host) {
   });
 }
 
+// Whether two names may be of one site: one lies under the other, with "www." left aside.
+bool are_akin(std::string_view one, std::string_view other) {
+  const auto dotted = [](std::string_view name) {
+    return fmt::format(".{}", name.substr(name.starts_with("www.") ? 4 : 0));
+  };
+  return dotted(one).ends_with(dotted(other)) || dotted(other).ends_with(dotted(one));
+}
+
+// Throws Error if the site may still be visited.
+void require_left_alone(const io::FleetFiles& files, const std::string& host) {
+  const config::Fleet fleet = files.fleet();
+  const std::string& name = fleet.find_decoy(host)->name;
+  std::vector<std::string> akin;
+  for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      if (are_akin(name, decoy.name)) {
+        akin.push_back(decoy.name);
+      }
+    }
+  }
+  if (!akin.empty()) {
+    throw Error("{} has opted out, but not {}; if that is the same site, opt it out too", name,
+                fmt::join(akin, " or "));
+  }
+  if (std::ranges::count(published(files).value_or(config::Bundle()).decoys, name,
+                         &config::Bundle::Decoy::name) > 0) {
+    throw Error(
+        "{} has opted out, but no decoy is left over which to tell clients, so they go on trying "
+        "it; list another, and give users the new bundle",
+        name);
+  }
+}
+
 void opt_out(const io::FleetFiles& files, const std::string& host) {
   change_fleet(files, [&](Change& change) {
+    if (change.fleet.find_decoy(host) == nullptr) {
+      fmt::print("No decoy has that name. None can be listed under it from now on.\n");
+    }
     opt_out_in(change.text, change.fleet, host);
     forget_survey(change, host);
   });
+  require_left_alone(files, host);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // refractctl key
 
+#include <fmt/ranges.h>
+
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -112,6 +114,18 @@ void replace_backplane(const FleetFiles& files) {
     }
     change.files[FleetFiles::key_file("backplane")] = FleetFiles::new_key();
   });
+  std::vector<std::string> keyless;
+  for (const config::Node& node : files.fleet().nodes()) {
+    if (!files.exported(node)) {
+      keyless.push_back(node.name);
+    }
+  }
+  if (!keyless.empty()) {
+    throw Error(
+        "the new key is made, so do not run this again, but it has not reached {}; copy {} there, "
+        "restart every node, and run `refractctl start`",
+        fmt::join(keyless, ", "), files.key_path("backplane").string());
+  }
   fmt::print("Every node has the new key. Restart each, and then run `refractctl start`.\n");
 }
 

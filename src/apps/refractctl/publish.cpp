@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "apps/refractctl/new_profiles.hpp"
 #include "config/catalogue.hpp"
 #include "cover/http2.hpp"
 #include "io/system/clock.hpp"
@@ -10,9 +11,6 @@
 
 namespace refract::ctl {
 namespace {
-
-// A relay sends it whole, as one message of a tunnel.
-constexpr size_t kLargestProfile = 8'000'000;
 
 // One of a decoy's profiles, as it is stored.
 struct Stored {
@@ -83,6 +81,7 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
 void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet) {
   std::set<std::string> none;
   check_fleet(files, fleet, fleet.keys.back(), none);
+  check_new_profiles(files, fleet, read_unchecked_state(files));
 }
 
 config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t key,
@@ -123,10 +122,6 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
     const cover::Profile profile = parse_profile(stored, decoy);
     if (const auto flaw = is_unjudged ? flaw_of(profile, persona) : std::nullopt) {
       throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
-    }
-    if (stored.content.size() > kLargestProfile) {
-      throw Error("{}: a client takes no profile of over {} MB; learn {} from fewer visits",
-                  stored.path.string(), kLargestProfile / 1'000'000, decoy.name);
     }
     if (is_starter) {
       bundle.decoys.push_back(

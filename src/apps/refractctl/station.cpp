@@ -3,8 +3,8 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/handoffs.hpp"
+#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
-#include "apps/refractctl/unprobed.hpp"
 #include "config/section.hpp"
 #include "wire/error.hpp"
 
@@ -38,7 +38,7 @@ void init(const io::FleetFiles& files) {
 void check(const io::FleetFiles& files) {
   const config::Fleet fleet = files.fleet();
   check_fleet(files, fleet);
-  warn_of_unprobed(files, fleet);
+  warn_of_old_profiles(files, fleet);
   fmt::print("{} is valid: {} taps, {} relays, {} decoys.\n", files.fleet_path().string(),
              fleet.taps.size(), fleet.relays.size(), fleet.decoys.size());
 }

@@ -1,9 +1,9 @@
 #include <absl/strings/escaping.h>
 
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/status_page.hpp"
 #include "apps/refractctl/survey.hpp"
-#include "apps/refractctl/unprobed.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
@@ -103,7 +103,7 @@ void add_status(CLI::App& app) {
       print_decoys(use_of_decoys(files, survey(files)));
     } else {
       print_table(survey(files));
-      warn_of_unprobed(files, files.fleet());
+      warn_of_old_profiles(files, files.fleet());
     }
   });
 }
