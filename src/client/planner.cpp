@@ -29,7 +29,6 @@ constexpr Duration kCostlyPause = 1200ms;
 // Where only large, short visits work, listening without a break would take megabits a second. It
 // gets 640 kbit/s, and pushes are late.
 constexpr Duration kIdleByte = 12500ns;
-constexpr Duration kLongestDeafness = 15s;
 // Credit and the ends of streams wait this long for room in flows that are started anyway.
 constexpr Duration kLongestDebt = 3s;
 constexpr uint64_t kCalmBacklog = 300'000;

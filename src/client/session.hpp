@@ -18,6 +18,8 @@ using StreamId = uint64_t;
 // What waits for a relay fails after this long with no word. A relay tries less long to reach a
 // destination.
 inline constexpr Duration kLongestStall = 45s;
+// To save data, an idle client may leave its relay unasked for this long.
+inline constexpr Duration kLongestDeafness = 15s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
@@ -55,6 +57,8 @@ struct Session {
   // The last flow that was started for it, and how long the next must wait.
   Instant last_started{};
   Duration stagger{};
+  // The first flow that was started after its last word, if that is later than the word.
+  Instant first_asked{};
   Instant next_listener{};
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly = false;

@@ -26,13 +26,19 @@ bool shows_life(const Flow& flow, const Session& session) {
          (heard - kOnItsWay > session.doubted && heard - kLastWords > session.deposed);
 }
 
+// A relay can speak only in a flow, so the client's own pause is no silence of the relay's.
+Instant silent_since(const Session& session) {
+  const Instant heard = session.last_heard();
+  const Instant asked = session.first_asked > heard ? session.first_asked : kNever;
+  return std::max(std::min(asked, heard + kLongestDeafness), session.in_use_since);
+}
+
 // Giving a tunnel up loses bytes that its relay has acknowledged. Unless another relay says that it
 // is gone, a dead relay cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
   return session.tunnel->settled()
              ? session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle
-             : std::min(std::max(session.last_heard(), session.in_use_since),
-                        session.unsettled_since) < now - kLongestStall;
+             : std::min(silent_since(session), session.unsettled_since) < now - kLongestStall;
 }
 
 }  // namespace
@@ -142,6 +148,9 @@ void Sessions::review(Instant now) {
       streams_.ask_elsewhere(*session);
     }
     wake_decoys_if_mute(*session, now);
+    if (session->first_asked <= session->last_heard()) {
+      session->first_asked = session->last_started;
+    }
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);

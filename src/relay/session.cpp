@@ -8,8 +8,8 @@ constexpr Duration kIdleLife = 150s;
 // Each probe for a dead relay makes a tunnel on another, which its client never uses.
 // But a client whose first bytes were lost on the way goes on trying for 45 s.
 constexpr Duration kUnusedLife = 50s;
-// A client gives up its streams after 45 s without a word from the relay.
-constexpr Duration kLongestDesertion = 50s;
+// A client may pause for 15 s, and gives up its streams after 45 s more without a word.
+constexpr Duration kLongestDesertion = 65s;
 constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;

@@ -50,6 +50,21 @@ TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFile
             { EXPECT_TRUE(world.run(5s, [&] { return world.client().ending(id).has_value(); })); });
 }
 
+TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
+  World world({site({.download = 1'500'000})});
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(1min);
+  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() > 0; }));
+  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
+  world.run(10s);
+  ASSERT_EQ(world.client().flow_count(), 0);
+  world.lose_network(1h, false);
+  const auto has_ended = [&] { return world.client().ending(id).has_value(); };
+  EXPECT_FALSE(world.run(kLongestStall - 1s, has_ended));
+  EXPECT_TRUE(world.run(7s, has_ended));
+}
+
 TEST(Client, ANewStreamWorksSoonAfterACrashThoughItsOnlyDecoyIsSlowToSpeak) {
   World world({site({.download = 3000, .calls = 12, .pause = {2'000'000, 2'000'000}})});
   world.destination = [](const auto& tunnel, const tunnel::Event& event) {

@@ -262,7 +262,7 @@ TEST_F(SessionTest, ARaisedLimitOnStreamsReachesALiveTunnel) {
 TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   const FakeEgress::Peer& peer = connect();
   far.detach();
-  wait(46s);
+  wait(61s);
   EXPECT_FALSE(peer.got_reset());
   wait(5s);
   EXPECT_TRUE(peer.got_reset());
