@@ -8,8 +8,12 @@
 
 **Fix.** A draining relay greets a flow that names a tunnel, and sends that user away at once.
 
-**Left.** A relay that restarts into a crowd and is full refuses the greeting too, so those streams get their error after 45 s. Nothing is lost by that.
-A relay speaks only in a flow that it has taken over, and then owes that flow its whole visit. Having restarted, it cannot tell a former user's tunnel id from an invented one.
-So to greet there would let anyone past admission, and add load exactly where a relay promises to add none.
+Another tester then showed the same at a relay that restarts and reaches `max_tunnels`. That now greets such flows too. Their tunnels take no stream, and go within 10 s of their last flow.
+A first try allowed only as many again as `max_tunnels`, and still left a third user hanging. The limits on flows, memory and sources bound them anyway.
 
-**Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, and `Restart.ARelayThatIsFullAgainGreetsItsFormerUsers`, which is expected to fail.
+**Left.** A relay that is short of time, flows or memory still refuses the greeting, so those streams get their error after 45 s. Nothing is lost by that.
+A relay speaks only in a flow that it has taken over, and then owes that flow its whole visit. Having restarted, it cannot tell a former user's tunnel id from an invented one.
+So to greet there would let anyone spend what is kept for admitted users, and add load exactly where a relay promises to add none.
+
+**Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, `Restart.ARelayWithNoTunnelToSpareGreetsItsFormerUsers` and `SessionTest.ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes`.
+`Restart.ARelayWithNoFlowToSpareGreetsItsFormerUsers` is expected to fail.

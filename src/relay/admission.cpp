@@ -136,7 +136,8 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
-  if (stats_.tunnels + promised_tunnels_ >= settings.share(settings.self().max_tunnels)) {
+  if (stats_.tunnels + promised_tunnels_ >= settings.share(settings.self().max_tunnels) &&
+      !replaces_one) {
     return Outcome::kTunnelLimit;
   }
   // The flow that asks may be counted already.
@@ -148,6 +149,10 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   }
   const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
   return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
+}
+
+bool Admission::is_at_tunnel_limit(const Settings& settings) const {
+  return stats_.tunnels >= settings.share(settings.self().max_tunnels);
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {

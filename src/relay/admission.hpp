@@ -34,8 +34,8 @@ class Admission {
   [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy);
   [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings,
                                                   size_t flows_of_tunnel) const;
-  // A draining shard still greets a client whose tunnel it has forgotten, who cannot otherwise
-  // know.
+  // A shard that is draining or at its limit of tunnels still greets a client whose tunnel it has
+  // forgotten, who cannot otherwise know.
   [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
                                                     bool replaces_one = false) const;
   // Counts a new tunnel against its source, unless that is over its limit.
@@ -45,6 +45,7 @@ class Admission {
   // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
+  [[nodiscard]] bool is_at_tunnel_limit(const Settings& settings) const;
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;

@@ -10,6 +10,8 @@ constexpr Duration kIdleLife = 150s;
 constexpr Duration kUnusedLife = 50s;
 // A client may pause for 15 s, and gives up its streams after 45 s more without a word.
 constexpr Duration kLongestDesertion = 65s;
+// Enough for a client to hear that there is no place for it.
+constexpr Duration kSurplusLife = 10s;
 constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
@@ -37,13 +39,14 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       context_(context),
       id_(id),
       started_(now),
+      is_surplus_(context.admission.is_at_tunnel_limit(*context.settings)),
       counted_(context.stats.tunnels),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
-  wake_at(now + kUnusedLife);
-  if (context.settings->self().draining) {
+  wake_at(expiry());
+  if (is_surplus_ || context.settings->self().draining) {
     send_away();
   }
 }
@@ -108,6 +111,9 @@ void Session::count_streams(Instant now) {
 
 // A client with streams stays in touch, or gives the tunnel up. One without may just be idle.
 Instant Session::expiry() const {
+  if (is_surplus_) {
+    return started_ + kSurplusLife;
+  }
   if (!tunnel_->settled() && tunnel_->peer_gives_notices()) {
     return desertion();
   }
@@ -127,6 +133,8 @@ void Session::handle_timer(Instant now) {
   wake_at(deserted(now) ? now + kLongestDesertion : desertion());
   if (expiry() > now) {
     wake_by(expiry());
+  } else if (is_surplus_) {
+    wake_by(now + kSurplusLife);
   }
   if (deserted(now)) {
     for (const auto& [id, stream] : streams_) {
@@ -144,7 +152,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
     // An idle client has not heard that we are draining, and we may have been called idle already.
     // An older client has told its program "success", and cannot take the stream elsewhere.
-    if (context_.settings->self().draining && tunnel_->peer_gives_notices()) {
+    if (is_surplus_ || (context_.settings->self().draining && tunnel_->peer_gives_notices())) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }

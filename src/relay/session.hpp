@@ -63,6 +63,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   Context& context_;
   uint64_t id_;
   Instant started_;
+  // It is beyond `max_tunnels`, and only tells its client that an earlier tunnel is gone.
+  bool is_surplus_;
   std::optional<Counted> counted_;
   Counted buffered_;
   Counted counted_streams_;

@@ -21,18 +21,30 @@ TEST(Draining, ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers) {
   EXPECT_EQ(rig.stats()[Outcome::kStopped], 1);
 }
 
-TEST(Restart, ARelayThatIsFullAgainGreetsItsFormerUsers) {
-  config::Fleet fleet = small_fleet();
-  fleet.relays[0].max_tunnels = 1;
+// Whether a former user's flow is claimed, once another has taken what the relay has.
+bool greets_a_former_user(const config::Fleet& fleet) {
   Rig rig(fleet);
   Conversation first(rig, 0);
   first.offer_in_time();
-  ASSERT_EQ(rig.take<backplane::Claim>().size(), 1);
-
+  const auto flow = rig.take<backplane::Claim>().at(0).flow;
   Conversation former(rig, 2);
   former.offer.tunnel = 77;
   former.offer_in_time();
-  KNOWN_BUG(122, { EXPECT_EQ(rig.stats()[Outcome::kTunnelLimit], 0); });
+  return std::ranges::any_of(rig.take<backplane::Claim>(),
+                             [&](const auto& claim) { return claim.flow != flow; });
+}
+
+TEST(Restart, ARelayWithNoTunnelToSpareGreetsItsFormerUsers) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  EXPECT_TRUE(greets_a_former_user(fleet));
+}
+
+TEST(Restart, ARelayWithNoFlowToSpareGreetsItsFormerUsers) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_flows = 2;
+  const bool greets = greets_a_former_user(fleet);
+  KNOWN_BUG(122, { EXPECT_TRUE(greets); });
 }
 
 }  // namespace

@@ -436,6 +436,23 @@ TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
   EXPECT_EQ(as_text(old.received), "old");
 }
 
+TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  session = std::make_shared<Session>(context, 2, secret, now);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_TRUE(egress.peers.empty());
+  far.detach();
+  wait(11s);
+  EXPECT_EQ(context.stats.tunnels, 1);
+}
+
 TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
   config::Fleet fleet = small_fleet();
   fleet.relays[0].max_tunnels = 1;
