@@ -16,6 +16,8 @@ Three cures lost:
 - A duplicate ACK does not make a client in backoff send sooner, and no decoy sends one unasked.
 - To release the flow changes nothing, as a dead flow too is answered only at the client's next try.
 
+On the real programs that part and seed then had no such flow in 2,703 handoffs. Nor had a run just before the fix, with 1,254 on an overloaded machine, so the tests below are the evidence.
+
 **What is left.** The Recall is sent once for each report, and the ring may have been overwritten. A bare FIN is not kept. The client then waits for its own next try, as before. So it does behind a tap of 0.3.0.
 
 **Cost.** One copy for each such try, in a ring that successors need too. The acknowledgement comes seconds after its segment, and the client takes that for a round trip.

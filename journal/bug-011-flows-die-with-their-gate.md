@@ -16,7 +16,7 @@ only when a tap reports that its client tries again or leaves. The others wait, 
 Under every kind of fault (`refract-sim --seed 101 --runs 200`, about 52,000 handoffs), flows that stalled after their gate had lost its link fell from 107 to 1. Deaths by `gate-unreachable` fell from 400 to 210,
 and by `cut-off` from 366 to 236. The one that was left had been released for a try that had crossed its answer just as the link failed. Only tries from the last second count now.
 The next 107,608 handoffs (`--seed 1000 --runs 400`) had no such stall, but two flaws of the fix. A client deep in its backoff waited 11 s more, as the try that ended its flow drew nothing; the owner now answers that very try.
-And one resend after the gate's return was lost, with the next 19 s off; the backoff now ends too.
+And one resend after the gate's return was lost, with the next 19 s off; the backoff now ends too. The next 78,421 (`--seed 2000 --runs 300`) had no violation and no flaw.
 
 The simulator's judge blamed a stall on the first fault that could have killed the flow. A flow that outlives a lost link and is still owned when its gate is wiped is now put down to the wipe.
 

@@ -5,7 +5,7 @@
 **Cause.** The gate has silenced the decoy, and the winner has not heard that it won.
 
 **Fix, where the gate is its clients' only tap.** No other tap can have acted on the grant, so a gate that has heard no relay for 1 s takes it back if it is unused. The decoy's next try passes, and the client gets its page.
-The entry then refuses every claim and notice: the model fails without that (`FOR_GOOD`). It takes a running daemon. The simulator judges such a flow as plain, and convicts any relay's packet on it.
+The entry then refuses every claim and notice: the model fails without that (`FOR_GOOD`). It takes a running daemon. The simulator judges such a flow as plain, and convicts any relay's packet on it. On the real programs the client was answered after 1.35 s of a 60 s cut.
 
 **Why no fix is possible with more taps.** The gate cannot tell a lost answer from one that arrived, after which the other taps were told and reset the decoy. The relay cannot tell a lost answer from a lost claim. The model fails if the gate takes
 its grant back (`NO_TAKING_BACK`), and if the relay ends the flow (`NO_GUESSING`).

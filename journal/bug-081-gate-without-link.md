@@ -13,7 +13,7 @@ The first fix had the gate refuse every Emit after 1 s. That killed flows whose 
 That part's first run also had losses of under a second, and two of its 1,452 handoffs had a gap: their first packets had gone into the dead link, and later ones followed when it was back. So a gate with no carrier
 grants no first claim, and does not count an owner's first bytes as sent. Bytes that left in the 15 ms before the daemon saw the loss still left a gap: seed 648225 had one in 2,124 handoffs.
 The gate cannot mend that, since it may not see the client's acknowledgements, and would wait for ever for bytes that had arrived. The owner does see them. When a pong reports the loss and none of its bytes
-has been acknowledged, it plays every packet beyond its first as lost until that has been acknowledged or has left again.
+has been acknowledged, it plays every packet beyond its first as lost until that has been acknowledged or has left again. That seed then passed, with 1,817 handoffs.
 
 That run also cut the cable before it moved the routes, which cost 21 ordinary flows a packet, all within 0.23 s of the cut. The fault now moves them first, as `wipe` does.
 
