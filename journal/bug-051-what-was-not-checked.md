@@ -7,6 +7,7 @@
 **Cause.** The schedules drew only taps and relays, and the judge of streams knows no cause for a cut but a relay's crash.
 
 **Partly fixed.** The part `one-tap` has a single tap, and pauses each client's proxy for up to 3 s. That tap has no fault of its own there.
-Killed clients, skew, systemd and AppArmor are still **open**. A killed proxy has only its own test in `test_proxy.py`, and only the simulator gives each node a clock of its own.
+The part `ends` kills proxies, and the judge excuses only that client's streams, if both ends get an error.
+Skew, systemd and AppArmor are still **open**. Only the simulator gives each node a clock of its own.
 
-**Test.** `test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams` in `tests/lab/test_excuses.py`, a strict expected failure, shows what keeps killed clients out of the check.
+**Test.** `test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams` in `tests/lab/test_excuses.py`, holds that excuse to its clause. `test_the_check_has_a_part_with_skewed_clocks` is a strict expected failure.

@@ -46,6 +46,9 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 | Any drop at a tap that was not ready. | Of untagged flows, only a decoy's packet whose SYN-ACK it has not seen. |
 | A second dial with no fault, and a stream whose relay had failed before it opened. | Both are convicted. |
 | The death of any flow of a relay that was parted from a tap for 3.6 s. | 4.2 s, and its client must have crossed that tap. |
+| A reset that only answered the FIN of a client that had given up, under `gate-unreachable`. | It must come before that. So the part `links` can now fail on bug 11, as the simulator does. |
+| A segment that drew nothing, after a fault of any relay. | The record has the relay that the tap sent it to, and only that one's fault excuses it. |
+| A fault that cuts only slow readers, or streams that end by a close or a reset. | The part `ends` has those. The other parts keep their workloads, so that their seeds mean the same. |
 | `bench sim` with one handoff, and with fewer long faults than before. | It wants two million, and also runs the former 13 kinds alone. |
 
 ### Still weakened
@@ -54,19 +57,16 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 - The simulator's losses of carrier last 3 to 12 s, so a gap at a brief one can pass there. Only the part `links` has those.
 - The simulator counts a fault that it skipped because another was under way, so its count of faults is too high.
 - Under faults a stream may be dialled twice, and until it has brought a byte the failure of any relay that dialled excuses it. A needless move can pass.
-- The lab takes the reset that answers a client's FIN, after it has given up, for the reset that `gate-unreachable` asks for.
 - `bench sim` wants two million handoffs, where it once wanted ten.
 
 ## Open
 
-- `no-answer` excuses a segment after any fault of any relay. The record does not say which relay got it.
 - A flow that falls silent in the last 15 s of a run is not convicted, and most lab tests are hardly longer.
 - `test_faults` asks only that recovery ends, and it and `test_operations` leave some tells out.
 - The check has 12 clients where it had 17, and no user with few decoys in every part.
-- Slow readers and the ways for a stream to end are in `test_stream_ends.py`, but not in the check under faults.
 
 **One more, which failed a run of `.ci/run`.** `test_a_later_survey_changes_only_what_has_changed` reloaded nginx and surveyed at once. The old workers close their idle connections a
 tenth of a second later, and a site whose check met that was unlisted: 8 of 24 checks failed so when aimed at a reload. The test now waits for the old workers to go.
 A real site that reloads during its check is likewise unlisted until the next survey.
 
-**Tests.** `tests/lab/test_excuses.py`. Its `test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silence` is a strict expected failure, for the first of these.
+**Tests.** `tests/lab/test_excuses.py`. Its `test_a_flow_that_falls_silent_at_the_end_of_a_run_is_convicted` is a strict expected failure, for the first of these.

@@ -34,6 +34,7 @@ class Kind(IntEnum):
     FROM_CLIENT = 1
     DIVERTED = 3
     EMIT = 6
+    STRAGGLER = 9
     PING = 16
     PONG = 17
     WATCH = 18
@@ -53,7 +54,7 @@ class Kind(IntEnum):
 # These carry the packets of flows that a relay has taken over. All others are control traffic.
 FLOWS_OWN = (Kind.EMIT, Kind.DIVERTED, Kind.COLLECT, Kind.COLLECTED)
 # All that the judges of the promises read.
-JUDGED = (Kind.TAGGED, Kind.CLAIM_REPLY, Kind.OWN)
+JUDGED = (Kind.TAGGED, Kind.CLAIM_REPLY, Kind.OWN, Kind.STRAGGLER)
 
 
 class Step(NamedTuple):
@@ -72,6 +73,7 @@ class Handoff:
     owners: dict[int, Step] = field(default_factory=dict)  # the gate's yes to each epoch
     handoff_seq: int = 0
     mirrored: list[Segment] = field(default_factory=list)
+    stragglers: list[Step] = field(default_factory=list)
 
     def offer_passed(self) -> int | None:
         """When the last byte of the offer's record had passed the up tap."""
@@ -171,12 +173,14 @@ def read_files(plan: Plan, captures: Iterable[Path]) -> list[Handoff]:
     latest: dict[FlowKey, Handoff] = {}
     for step, number, body in datagrams(plan, captures):
         kind = Kind(number)
-        if kind in (Kind.FROM_CLIENT, Kind.EMIT):
+        if kind in (Kind.FROM_CLIENT, Kind.EMIT, Kind.STRAGGLER):
             segment = carried(step.time_ns, body)
             if segment and (handoff := latest.get(segment.flow)):
                 handoff.steps.setdefault(kind, step)
                 if kind == Kind.FROM_CLIENT and segment.payload and not handoff.owners:
                     handoff.mirrored.append(segment)
+                elif kind == Kind.STRAGGLER:
+                    handoff.stragglers.append(step)
             continue
         flow, isn, rest = named(body)
         handoff = latest[flow] = handoffs.setdefault((flow, isn), Handoff(flow, isn))

@@ -159,6 +159,9 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
+    if part == "ends":
+        return [Figure(f"{part}: streams cut with their proxy", counts["streams_cut_with_proxy"],
+                       at_least=1)]
     if part == "busy-profiles":
         return [Figure(f"{part}: streams refused or unfinished, with no true cause given",
                        counts["streams_unserved"], at_most=0)]

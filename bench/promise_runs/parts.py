@@ -8,13 +8,15 @@ from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
 from lab import links, session, states, station, throttle, traffic
-from lab.plan import Options
+from lab.plan import Options, Plan
 from lab.promises import record, schedule, trial
 from lab.promises.record import Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import OTHERS, Verdict
 from lab.runtime import Lab, wait_until
 from lab.wiring import BACKPLANE, INTERNET
+
+Play = Callable[[Lab, float], Verdict]
 
 _FAULTS_PER_SECOND = 5 / 6
 # Long enough for the client of a flow that died at the end to give up, and to be answered.
@@ -35,9 +37,10 @@ class Run:
     samples: dict[str, list[float]] = field(default_factory=dict)  # in seconds
 
 
-def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False) -> Verdict:
+def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = False,
+           varied: bool = False) -> Verdict:
     verdict = trial.run(lab, faults, seconds=seconds, bypass=bypass, settle=_SETTLE_SECONDS,
-                        traced=True)
+                        traced=True, varied=varied)
     clients = {client.name: client for client in lab.plan.clients}
 
     def explained(ends: list[Row], state: str | None = None) -> bool:
@@ -60,36 +63,8 @@ def _overlapping(lab: Lab, seconds: float) -> Verdict:
     return _under(schedule.draw(lab.plan, lab.plan.seed, count, seconds), lab, bypass=True)
 
 
-def _crashes(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.lone_crashes(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _absences(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.absences(lab.plan, seconds), lab)
-
-
-def _stalls(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.stalls(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _taps(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.lone_tap_faults(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _paused_clients(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.paused_clients(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _pairs(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.lone_partings(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _changes(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.lone_changes(lab.plan, lab.plan.seed, seconds), lab)
-
-
-def _links(lab: Lab, seconds: float) -> Verdict:
-    return _under(schedule.lone_link_faults(lab.plan, lab.plan.seed, seconds), lab)
+def _scheduled(draw: Callable[[Plan, int, float], list[Fault]], varied: bool = False) -> Play:
+    return lambda lab, seconds: _under(draw(lab.plan, lab.plan.seed, seconds), lab, varied=varied)
 
 
 def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
@@ -143,7 +118,7 @@ def _dip(lab: Lab, seconds: float) -> Verdict:
 
 
 class Part(NamedTuple):
-    play: Callable[[Lab, float], Verdict]
+    play: Play
     seconds: float
     options: Options
 
@@ -154,18 +129,20 @@ _LAB = Options(taps=4, relays=3, routes="mixed", visits=crowd.VISITS)
 OVERLAPPING = "overlapping"
 PARTS = {
     OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
-    "crashes": Part(_crashes, 260, _LAB),
-    "absences": Part(_absences, 150, _LAB),
-    "stalls": Part(_stalls, 180, _LAB),
-    "taps": Part(_taps, 260, _LAB),
-    "one-tap": Part(_paused_clients, 60, replace(_LAB, taps=1, routes="symmetric")),
-    "links": Part(_links, 100, _LAB),
-    "pairs": Part(_pairs, 100, _LAB),
-    "changes": Part(_changes, 100, _LAB),
+    "crashes": Part(_scheduled(schedule.lone_crashes), 260, _LAB),
+    "absences": Part(_scheduled(schedule.absences), 150, _LAB),
+    "stalls": Part(_scheduled(schedule.stalls), 180, _LAB),
+    "taps": Part(_scheduled(schedule.lone_tap_faults), 260, _LAB),
+    "one-tap": Part(_scheduled(schedule.paused_clients), 60,
+                    replace(_LAB, taps=1, routes="symmetric")),
+    "links": Part(_scheduled(schedule.lone_link_faults), 100, _LAB),
+    "pairs": Part(_scheduled(schedule.lone_partings), 100, _LAB),
+    "changes": Part(_scheduled(schedule.lone_changes), 100, _LAB),
     "loss-1": Part(partial(_lossy, 0.01), 150, _LAB),
     "loss-2": Part(partial(_lossy, 0.02), 150, _LAB),
     "busy-profiles": Part(partial(_lossy, 0), 180, replace(_LAB, busy_profiles=True)),
     "dip": Part(_dip, 60, replace(_LAB, relays=2)),
+    "ends": Part(_scheduled(schedule.crashes_at_both_ends, varied=True), 150, _LAB),
 }
 _SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
             "failures_after_dip")

@@ -33,9 +33,12 @@ def unskewed(recorded: int, samples: list[Row]) -> int:
 
 
 def _retimed(handoff: Handoff, time_of: Callable[[Step], int]) -> Handoff:
-    return replace(handoff, **{
-        field: {key: step._replace(time_ns=time_of(step))
-                for key, step in getattr(handoff, field).items()} for field in ("steps", "owners")})
+    def moved(step: Step) -> Step:
+        return step._replace(time_ns=time_of(step))
+
+    return replace(handoff, steps={kind: moved(step) for kind, step in handoff.steps.items()},
+                   owners={epoch: moved(step) for epoch, step in handoff.owners.items()},
+                   stragglers=list(map(moved, handoff.stragglers)))
 
 
 def _read(plan: Plan, captures: list[Path]) -> list[Handoff]:
@@ -68,6 +71,7 @@ def on_gates_clocks(at_taps: list[Handoff], at_relays: list[Handoff]) -> Handoff
                     known.owners[epoch] = step
                     known.handoff_seq = each.handoff_seq if epoch == 1 else known.handoff_seq
     for each in at_taps:
+        handoffs[each.flow, each.client_isn].stragglers += each.stragglers
         if own := each.steps.get(Kind.OWN):
             steps = handoffs[each.flow, each.client_isn].steps
             steps[Kind.OWN] = min(own, steps.get(Kind.OWN, own))

@@ -142,9 +142,12 @@ class History:
         taps = {tap for each in self.routes(flow, time_ns, time_ns) for tap in each.up}
         return bool(taps) and self.were_connected(taps, time_ns)
 
-    def relay_had_just_failed(self, time_ns: int) -> bool:
-        """So lately that a tap still took it for alive."""
-        return any(fault.host.startswith("relay")
+    def went_to_failed_relay(self, handoff: Handoff, time_ns: int) -> bool:
+        """A client's segment did, so soon after the failure that its tap could not know."""
+        owners = [won for won in handoff.owners.values() if won.time_ns < time_ns]
+        sent = [step for step in handoff.stragglers if abs(step.time_ns - time_ns) < _IN_FLIGHT]
+        receivers = {step.receiver for step in sent or sorted(owners)[-1:]}
+        return any(fault.host in receivers and fault.host.startswith("relay")
                    and time_ns - 2 * _IN_FLIGHT < fault.start_ns < time_ns + _IN_FLIGHT
                    for fault in self._record.faults)
 

@@ -107,6 +107,7 @@ class FlowJudge:
         elif self._history.had_fatal_cut(handoff, spoke - SECOND, until):
             self._verdict.note("died_cut_off", flow)
         elif (_was_reset_in_life(flow, handoff)
+              and first(flow, "server_rst") < first(flow, "client_gave_up")
               and self._history.unplugged_gate(won, spoke - SECOND, until)):
             self._verdict.note("died_with_link", flow)
         elif self._history.tap_lost_its_owner(flow, handoff, spoke - SECOND, until):
@@ -125,7 +126,7 @@ class FlowJudge:
         times = [each for each in flow["events"].get("unanswered", [])
                  if self._history.reached_connected_tap(flow, each)]
         return next((each for each in times if each > times[0] + _LONGEST_UNANSWERED
-                     and not self._history.relay_had_just_failed(each)
+                     and not self._history.went_to_failed_relay(handoff, each)
                      and not self._claim_was_open(flow, handoff, each)), NEVER)
 
     def _convict(self, what: str, when: int, flow: Row, handoff: Handoff) -> None:

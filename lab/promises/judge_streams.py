@@ -16,7 +16,7 @@ _NOTICED = 5 * SECOND
 
 
 def _whole(end: Row) -> bool:
-    return bool(end["end"] == "eof" and end["received"] == end["expected"])
+    return bool(end["end"] == end["due_end"] and end["received"] == end["expected"])
 
 
 def _was_moving(ends: list[Row]) -> bool:
@@ -45,7 +45,12 @@ def _crashed_under(ends: list[Row], crashes: list[Fault], claims: list[Step],
                for fault in crashes if start < fault.end_ns + _NOTICED and fault.start_ns < end)
 
 
-def _kind(ends: list[Row], crashes: list[Fault], claims: list[Step],
+def _lost_its_proxy(ends: list[Row], kills: list[Fault]) -> bool:
+    end = min(each["end_ns"] for each in ends if not _whole(each))
+    return any(ends[0]["start_ns"] < kill.end_ns and kill.start_ns < end for kill in kills)
+
+
+def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], claims: list[Step],
           nameless: list[Row]) -> str | None:
     app, *arrivals = ends
     if len(arrivals) > 1 or any(not e["intact"] or e["received"] > e["expected"] for e in ends):
@@ -60,6 +65,8 @@ def _kind(ends: list[Row], crashes: list[Fault], claims: list[Step],
         return "silent_cut"
     if _crashed_under(ends, crashes, claims, nameless):
         return "streams_cut_by_crash"
+    if _lost_its_proxy(ends, kills):
+        return "streams_cut_with_proxy"
     return "streams_refused" if app["end"] == "refused" and not arrivals else "lost"
 
 
@@ -85,12 +92,14 @@ def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None
             return
 
 
-def _judge_client(client: str, streams: list[list[Row]], crashes: list[Fault], claims: list[Step],
+def _judge_client(client: str, streams: list[list[Row]], faults: list[Fault], claims: list[Step],
                   nameless: list[Row], verdict: Verdict) -> None:
+    crashes = [each for each in faults if each.crashes and each.host.startswith("relay")]
+    kills = [each for each in faults if each.crashes and each.host == client]
     for ends in streams:
         verdict.counts["streams"] += 1
         verdict.counts["stream_bytes"] += sum(end["received"] for end in ends)
-        if kind := _kind(ends, crashes, claims, nameless):
+        if kind := _kind(ends, crashes, kills, claims, nameless):
             verdict.note(kind, [{**ends[0], "client": client}, *ends[1:]])
         if kind == "streams_cut_by_crash" and len(ends) > 1 and not _whole(ends[0]):
             _time_error(ends, crashes, verdict)
@@ -104,7 +113,6 @@ def _judge_client(client: str, streams: list[list[Row]], crashes: list[Fault], c
 
 def judge_streams(record: Record, verdict: Verdict) -> None:
     relays = {address: host.name for host in record.plan.relays for address in host.addresses}
-    crashes = [each for each in record.faults if each.crashes and each.host in relays.values()]
     arrivals, claims = defaultdict(list), defaultdict(list)
     for end in record.origin:
         arrivals[end["id"]].append({**end, "relay": relays[end["peer"]]})
@@ -118,6 +126,6 @@ def judge_streams(record: Record, verdict: Verdict) -> None:
     for client, apps in record.apps.items():
         address = client_host(int(client.removeprefix("client"))).addresses[0]
         streams = [[app, *arrivals.pop(app["id"], [])] for app in apps]
-        _judge_client(client, streams, crashes, claims[address], nameless, verdict)
+        _judge_client(client, streams, record.faults, claims[address], nameless, verdict)
     for unsent in arrivals.values():
         verdict.note("corrupt", unsent)

@@ -85,14 +85,15 @@ def watching(lab: Lab) -> Iterator[None]:
 
 
 @contextmanager
-def streaming(lab: Lab, seed: int, each: int, linger: float = 0) -> Iterator[None]:
+def streaming(lab: Lab, seed: int, each: int, linger: float = 0,
+              varied: bool = False) -> Iterator[None]:
     """`each` streams at a time through every proxy. Those open at the end are let finish."""
     program, env = [sys.executable, "-m", streams.__name__], {"PYTHONPATH": str(ROOT)}
     origin, grace = lab.plan.origin, 2 * streams.GRACE_SECONDS + streams.PATIENCE_SECONDS
     lab.spawn(origin, _STREAMS, [*program, "origin"], env)
     lab.wait_for(origin, _STREAMS, lambda: lab.listening(origin, streams.PORT))
     for user, client in enumerate(lab.plan.clients):
-        flags = ["--user", user, "--seed", seed, "--streams", each]
+        flags = ["--user", user, "--seed", seed, "--streams", each, *["--varied"] * varied]
         lab.spawn(client, _STREAMS, [*program, "app", *flags], env)
     yield
     in_parallel(lambda client: lab.stop(client, _STREAMS, grace=grace), lab.plan.clients, 250)

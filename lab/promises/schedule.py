@@ -108,6 +108,17 @@ def paused_clients(plan: Plan, seed: int, seconds: float) -> list[Fault]:
                   dice.uniform(0.02, _ABSENCE_SECONDS)) for index in range(int(seconds))]
 
 
+def crashes_at_both_ends(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """Proxies and relays are killed and paused in turn, and relays lose power."""
+    dice = random.Random(seed)
+    faults = [Fault(0, kind, dice.choice(hosts).name, dice.uniform(0.02, _LONGEST_SECONDS))
+              for _ in range(int(seconds))
+              for kind, hosts in (("kill", plan.clients), ("pause", plan.relays),
+                                  ("kill", plan.clients), ("kill", plan.relays),
+                                  ("pause", plan.clients), ("wipe", plan.relays))]
+    return _one_by_one(faults, seconds, _LONE_SECONDS)
+
+
 def lone_tap_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     """Each round has every fault of a tap once, with a brief and a long cut and wipe."""
     dice, faults = random.Random(seed), []
@@ -142,7 +153,7 @@ def lone_link_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
     return _one_by_one(faults, seconds, _LONE_SECONDS)
 
 
-def absences(plan: Plan, seconds: float) -> list[Fault]:
+def absences(plan: Plan, _seed: int, seconds: float) -> list[Fault]:
     """The relays take turns to lose power, and to be paused and cut off for as long as they may."""
     kinds = ("wipe", _POWERLESS_SECONDS), ("pause", _ABSENCE_SECONDS), ("cut", _ABSENCE_SECONDS)
     relays = [relay.name for relay in plan.relays]

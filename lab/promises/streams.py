@@ -1,22 +1,25 @@
 """Both ends of plain TCP streams whose every byte is known. Each end logs what it saw.
 
     python3 -m lab.promises.streams origin
-    python3 -m lab.promises.streams app --user N --seed N --streams N
+    python3 -m lab.promises.streams app --user N --seed N --streams N [--varied]
 
 An end closes its direction once it has sent its whole share, and never earlier. So an end of file
-before the last byte means that something in between showed a cut as a clean end.
+before the last byte, or in place of a reset, means that something showed a cut as a clean end.
 """
 
 import argparse
 import asyncio
+import fcntl
 import json
 import random
 import signal
 import socket
 import struct
+import termios
 import time
 from contextlib import asynccontextmanager, suppress
-from dataclasses import asdict, astuple, dataclass
+from dataclasses import asdict, astuple, dataclass, replace
+from enum import IntEnum
 from typing import AsyncIterator
 
 PORT = 8999
@@ -26,12 +29,24 @@ PATIENCE_SECONDS = 60
 GRACE_SECONDS = 20
 _PROXY = ("127.0.0.1", 1080)
 _NAME = b"blocked.example"
-_ORDER = struct.Struct("!QIId")
+_ORDER = struct.Struct("!QIIdB")
 _PROBE_SECONDS = 0.2
 _CHUNK = 16384
+_STALL_SECONDS = 5
 _PERIOD = 1_000_003
 _POOL = random.Random(0).randbytes(_PERIOD) * 2
 _overtime = asyncio.Event()
+
+
+class Way(IntEnum):
+    """How a stream is read, and how it ends."""
+
+    BOTH_AT_ONCE = 0  # Each end sends, half-closes, and reads to the end.
+    SLOW_READERS = 1  # The same, but both read nothing for a while, and then in sips.
+    ANSWER_AFTER_END = 2  # The origin sends only once it has read to the end.
+    APP_LEAVES = 3  # The application reads, sends, and closes at once. The origin closes last.
+    APP_RESETS = 4  # It reads to the end, sends, and resets.
+    ORIGIN_RESETS = 5
 
 
 @dataclass(frozen=True)
@@ -42,6 +57,7 @@ class Order:
     up: int
     down: int
     seconds: float
+    way: int = Way.BOTH_AT_ONCE
 
 
 @dataclass
@@ -56,6 +72,7 @@ class Record:
     last_byte_ns: int = 0
     end_ns: int = 0
     end: str = ""  # "eof", "error", "refused", "timeout", or "stopped" with the run
+    due_end: str = "eof"  # "error" if the other end means to reset
 
 
 def content(stream: int, upward: bool, offset: int, size: int) -> bytes:
@@ -69,7 +86,25 @@ async def _send(link: socket.socket, order: Order, upward: bool) -> None:
         chunk = content(order.id, upward, offset, min(_CHUNK, total - offset))
         await asyncio.get_running_loop().sock_sendall(link, chunk)
         await asyncio.sleep(order.seconds * len(chunk) / total)
+
+
+async def _send_and_end(link: socket.socket, order: Order, upward: bool) -> None:
+    await _send(link, order, upward)
     link.shutdown(socket.SHUT_WR)
+
+
+def _reset_on_close(link: socket.socket) -> None:
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+async def _send_and_reset(link: socket.socket, order: Order, upward: bool) -> None:
+    """A reset discards what is not yet acknowledged, so it waits for that."""
+    await _send(link, order, upward)
+    while any(fcntl.ioctl(link, termios.TIOCOUTQ, bytes(4))):
+        if error := link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error, "while sending")
+        await asyncio.sleep(0.01)
+    _reset_on_close(link)
 
 
 async def _read(link: socket.socket, most: int) -> bytes:
@@ -87,19 +122,27 @@ async def _read_exactly(link: socket.socket, size: int) -> bytes:
 
 
 async def _receive(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
-    record.id, record.expected = order.id, order.up if upward else order.down
-    while data := await _read(link, 1 << 18):
+    is_slow = order.way == Way.SLOW_READERS
+    if is_slow:
+        await asyncio.sleep(_STALL_SECONDS)
+    while data := await _read(link, _CHUNK if is_slow else 1 << 18):
         record.last_byte_ns = time.time_ns()
         record.first_byte_ns = record.first_byte_ns or record.last_byte_ns
         record.intact &= data == content(order.id, upward, record.received, len(data))
         record.received += len(data)
         if _overtime.is_set() and record.received < record.expected:
             raise asyncio.CancelledError
+        if order.way == Way.APP_LEAVES and not upward and record.received >= record.expected:
+            return
+        if is_slow:
+            await asyncio.sleep(0.05)
 
 
-async def _exchange(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
+async def _send_while_reading(link: socket.socket, order: Order, upward: bool,
+                              record: Record) -> None:
     """Linux reports a reset once, to whichever call comes first, so both must end well."""
-    sending = asyncio.create_task(_send(link, order, upward))
+    send = _send if order.way == Way.APP_LEAVES else _send_and_end
+    sending = asyncio.create_task(send(link, order, upward))
     try:
         await _receive(link, order, not upward, record)
         await asyncio.sleep(0)  # lets a send that has just failed say so
@@ -108,6 +151,20 @@ async def _exchange(link: socket.socket, order: Order, upward: bool, record: Rec
     finally:
         sending.cancel()
         await asyncio.gather(sending, return_exceptions=True)
+
+
+async def _exchange(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
+    record.id, record.expected = order.id, order.down if upward else order.up
+    if order.way == (Way.ORIGIN_RESETS if upward else Way.APP_RESETS):
+        record.due_end = "error"
+    after_reading = ({Way.APP_LEAVES: _send, Way.APP_RESETS: _send_and_reset} if upward else
+                     {Way.ANSWER_AFTER_END: _send_and_end, Way.ORIGIN_RESETS: _send_and_reset})
+    if send := after_reading.get(Way(order.way)):
+        await _receive(link, order, not upward, record)
+        if record.received == record.expected:
+            await asyncio.wait_for(send(link, order, upward), PATIENCE_SECONDS + order.seconds)
+    else:
+        await _send_while_reading(link, order, upward, record)
 
 
 @asynccontextmanager
@@ -128,7 +185,7 @@ async def _logged(link: socket.socket) -> AsyncIterator[Record]:
     except OSError:
         record.end = "error"
     if record.end != "eof" or record.received != record.expected:
-        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        _reset_on_close(link)
     link.close()
     record.end_ns = time.time_ns()
     print(json.dumps(asdict(record)), flush=True)
@@ -192,11 +249,19 @@ def _draw(dice: random.Random) -> Order:
     return Order(dice.getrandbits(53), size(5_000), size(30_000), seconds)
 
 
+def _vary(order: Order, dice: random.Random) -> Order:
+    way = dice.choice(list(Way))
+    # More than a stream's first credit, so that the stall reaches the sender.
+    more = 400_000 if way == Way.SLOW_READERS else 0
+    return replace(order, way=way, up=order.up + more // 4, down=order.down + more)
+
+
 async def _app(stop: asyncio.Event, arguments: argparse.Namespace) -> None:
     async def one_after_another(lane: int) -> None:
         dice = random.Random(f"{arguments.seed} {arguments.user} {lane}")
         while not stop.is_set():
-            await _call(_draw(dice))
+            order = _draw(dice)
+            await _call(_vary(order, dice) if arguments.varied else order)
             await asyncio.sleep(dice.uniform(0.05, 0.5))
 
     async with asyncio.TaskGroup() as group:
@@ -214,6 +279,7 @@ async def _main() -> None:
     parser.add_argument("end", choices=("origin", "app"))
     for name in ("--user", "--seed", "--streams"):
         parser.add_argument(name, type=int, default=1)
+    parser.add_argument("--varied", action="store_true", help="each way to read and to end")
     arguments = parser.parse_args()
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)

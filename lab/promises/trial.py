@@ -42,12 +42,13 @@ def _judge_logs(lab: Lab, verdict: Verdict) -> None:
 
 
 def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
-        bypass: bool = False, settle: float = 20, traced: bool = False) -> Verdict:
+        bypass: bool = False, settle: float = 20, traced: bool = False,
+        varied: bool = False) -> Verdict:
     """Keeps `streams` going through each proxy, during the faults and for `seconds` after."""
     seed = lab.plan.seed
     with record.watching(lab), trace.recording(lab) if traced else nullcontext():
         traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
-        with record.streaming(lab, seed, streams):
+        with record.streaming(lab, seed, streams, varied=varied):
             time.sleep(_WARM_UP_SECONDS)
             schedule.play(lab, faults)
             time.sleep(seconds)

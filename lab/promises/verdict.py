@@ -43,6 +43,7 @@ ALLOWED = {
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
     "fallbacks_that_lost_a_packet": "held-watch: refused flows that lost a packet, and finished",
     "streams_cut_by_crash": "relay-lost: streams cut",
+    "streams_cut_with_proxy": "client-lost: streams cut",
 }
 # No promise speaks of these, since no byte is wrong or missing.
 OTHERS = {

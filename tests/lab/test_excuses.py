@@ -7,13 +7,15 @@ from collections import Counter, defaultdict
 import pytest
 
 from bench.promise_runs import figures
-from bench.promise_runs.parts import Run
+from bench.promise_runs.parts import PARTS, Run
 from bench.spread.judge import met_a_dark_link
+from lab.backplane import Handoff, Step
+from lab.promises.judge_flows import judge_flows
 from lab.promises.judge_streams import judge_streams
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
 from lab.runtime import ROOT
-from test_judges import CLOSED, CUT, PLAN, S, facts, flow_violations, record
+from test_judges import CLOSED, CUT, KEY, PLAN, S, WHOLE, facts, flow_violations, record
 
 
 def missed(part, **counts):
@@ -47,15 +49,48 @@ def test_a_benchmark_that_misses_a_target_exits_with_1():
     assert "MISSED" in done.stdout and done.returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 51: no check kills a client")
-def test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams():
-    verdict, kill = Verdict(), Fault(0, "kill", "client0", start_ns=12 * S, end_ns=13 * S)
-    judge_streams(record(apps={"client0": [CUT]}, origin=[CUT], faults=[kill]), verdict)
-    assert verdict.violations == {}
+def stream_violations(app, origin, faults=()):
+    verdict = Verdict()
+    judge_streams(record(apps={"client0": [app]}, origin=[origin], faults=faults), verdict)
+    return list(verdict.violations)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 54: any relay's fault excuses")
+@pytest.mark.parametrize("kind, host, second, origin, expected", [
+    ("kill", "client0", 12, CUT, []), ("kill", "client1", 12, CUT, ["lost"]),
+    ("pause", "client0", 12, CUT, ["lost"]), ("kill", "client0", 8, CUT, ["lost"]),
+    ("kill", "client0", 16, {**CUT, "end_ns": 66 * S}, ["lost"]),
+    ("kill", "client0", 12, {**CUT, "end": "eof"}, ["clean_cut"]),
+    ("kill", "client0", 12, {**CUT, "end": "timeout"}, ["silent_cut"]),
+])
+def test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams(kind, host, second, origin,
+                                                                  expected):
+    fault = Fault(0, kind, host, start_ns=second * S, end_ns=(second + 1) * S)
+    assert stream_violations(CUT, origin, [fault]) == expected
+
+
+@pytest.mark.parametrize("end, received, expected", [
+    ("error", 9, []), ("error", 8, ["lost"]), ("eof", 9, ["clean_cut"]),
+    ("timeout", 9, ["silent_cut"]),
+])
+def test_a_reset_must_arrive_and_follow_its_bytes(end, received, expected):
+    app = {**WHOLE, "due_end": "error", "end": end, "received": received}
+    assert stream_violations(app, WHOLE) == expected
+
+
 def test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silence():
     stall = Fault(0, "stall", "relay1", start_ns=22 * S - S // 10, end_ns=22 * S - S // 20)
     events = {**CLOSED, "unanswered": [13 * S, 22 * S]}
     assert flow_violations("owned", events, faults=[stall]) == ["unanswered"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 54: the last 15 s go unjudged")
+def test_a_flow_that_falls_silent_at_the_end_of_a_run_is_convicted():
+    handoff, verdict = Handoff(KEY, 1, {}, {1: Step(11 * S, "tap0", "relay0")}, 99), Verdict()
+    flows = [facts({"taken_over": [11 * S]}), facts({}, client_port=1, end_ns=29 * S)]
+    judge_flows(record(flows=flows, handoffs={(KEY, 1): handoff}), verdict)
+    assert list(verdict.violations) == ["died_without_cause"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 51: no part skews a clock")
+def test_the_check_has_a_part_with_skewed_clocks():
+    assert "skew" in PARTS

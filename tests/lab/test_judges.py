@@ -225,7 +225,7 @@ def test_a_woken_relay_must_not_be_heard(breaks: list[int], expected: list[str])
     ("cut", "tap0", 12, 14, True), ("cut", "relay0", 12, 14, True),
     ("cut", "tap0", 12, 13, False), ("cut", "relay1", 12, 14, False),
     ("pause", "tap0", 12, 15, False),
-    ("unplug", "tap0", 12, 14, True), ("unplug", "tap1", 12, 14, False),
+    ("unplug", "tap0", 12, 14, False), ("unplug", "tap1", 12, 14, False),
     ("unplug", "tap0", 5, 10, False),
 ])
 def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str, start: int,
@@ -234,6 +234,16 @@ def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str,
     verdict = judged("owned", [flow],
                      faults=[Fault(0, kind, host, start_ns=start * S, end_ns=end * S)])
     assert list(verdict.violations) == ([] if excused else [DIED])
+
+
+@pytest.mark.parametrize("host, start, end, excused", [
+    ("tap0", 12, 14, True), ("tap1", 12, 14, False), ("tap0", 5, 10, False),
+])
+def test_an_unplugged_gate_excuses_a_reset_for_a_client_that_still_waits(
+        host: str, start: int, end: int, excused: bool) -> None:
+    flow = facts({"taken_over": [11 * S], "server_rst": [14 * S], "bare_rst": [14 * S]})
+    unplug = Fault(0, "unplug", host, start_ns=start * S, end_ns=end * S)
+    assert list(judged("owned", [flow], faults=[unplug]).violations) == ([] if excused else [DIED])
 
 
 def test_an_unplugged_gate_excuses_no_silence() -> None:
@@ -287,12 +297,20 @@ def test_a_segment_may_go_unanswered_while_only_a_cut_off_gate_knows_of_the_clai
     assert list(verdict.violations) == expected
 
 
-@pytest.mark.parametrize("killed, expected", [(22 * S - 10**7, []), (21 * S, ["unanswered"])])
-def test_a_segment_may_be_lost_with_a_relay_that_has_just_died(killed: int,
-                                                               expected: list[str]) -> None:
-    faults = [Fault(0, "kill", "relay1", start_ns=killed, end_ns=23 * S)]
-    events = {**CLOSED, "unanswered": [13 * S, 22 * S]}
-    assert flow_violations("owned", events, faults=faults) == expected
+@pytest.mark.parametrize("relay, killed, sent, excused", [
+    ("relay1", 22 * S - 10**7, Step(22 * S, "tap0", "relay1"), True),
+    ("relay1", 21 * S, Step(22 * S, "tap0", "relay1"), False),
+    ("relay1", 22 * S - 10**7, Step(13 * S, "tap0", "relay1"), False),
+    ("relay0", 22 * S - 10**7, Step(22 * S, "tap0", "relay1"), False),
+    ("relay0", 22 * S - 10**7, Step(13 * S, "tap0", "relay1"), True),  # its owner got it
+])
+def test_a_segment_may_be_lost_with_a_relay_that_has_just_died(relay: str, killed: int, sent: Step,
+                                                               excused: bool) -> None:
+    handoff = Handoff(KEY, 1, {}, {1: Step(11 * S, "tap0", "relay0")}, 99, stragglers=[sent])
+    flows, verdict = [facts({**CLOSED, "unanswered": [13 * S, 22 * S]})], Verdict()
+    judge_flows(record(flows=flows, handoffs={(KEY, 1): handoff},
+                       faults=[Fault(0, "kill", relay, start_ns=killed, end_ns=23 * S)]), verdict)
+    assert list(verdict.violations) == ([] if excused else ["unanswered"])
 
 
 @pytest.mark.parametrize("event, fields, tell", [
@@ -354,7 +372,7 @@ def test_only_leaving_the_taps_excuses_a_leak(change: Conditions, at: int,
 
 WHOLE = {"id": 1, "peer": PLAN.relays[0].ipv4, "start_ns": 10 * S, "end_ns": 15 * S,
          "first_byte_ns": 11 * S, "last_byte_ns": 14 * S,
-         "expected": 9, "received": 9, "intact": True, "end": "eof"}
+         "expected": 9, "received": 9, "intact": True, "end": "eof", "due_end": "eof"}
 CUT = {**WHOLE, "received": 5, "end": "error"}
 NAMELESS = {**CUT, "id": -1, "start_ns": 11 * S}
 
