@@ -9,6 +9,9 @@
 **Fix.** The wait is the least among the latest datagrams of the taps heard in the last 80 ms: the shard's own delay is in all of them. The least of one tick would not do,
 since an idle shard of a large fleet hears one tap a tick. The kernel's receive time would be exact for the socket, but blind to a queue on the relay's own link, which is its load too.
 
-**Cost.** A wait that comes and goes reads lower than before; late timers still show it. A shard that hears only one tap cannot tell that tap's jitter from its own link's.
+**Cost.** A wait that comes and goes reads lower than before; late timers still show it.
 
-**Tests.** `Backlog.TheJitterOfSomeTapsLinksIsNoLoad`. The other two of that suite hold that a real wait still counts.
+**Open, and no fix is possible from a shard's side.** With one tap, a datagram that waited at the tap's port and one that waited at the relay's have the same stamp and the same time of arrival. So a shard treats both as load, or neither.
+Neither would let a relay with a full link take ever more users. Both refuses new users while claims through the only tap would be late anyway.
+
+**Tests.** `Backlog.TheJitterOfSomeTapsLinksIsNoLoad`. The other two of that suite hold that a real wait still counts. `NorIsThatOfTheOnlyTaps` is expected to fail.

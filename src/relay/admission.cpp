@@ -89,8 +89,10 @@ uint32_t Admission::rank(const Settings& settings) const {
   const size_t most = settings.share(settings.self().max_tunnels);
   const uint64_t tunnels =
       uint64_t{Load::kAllTunnels} * std::min<size_t>(stats_.tunnels, most) / most;
+  const uint32_t misses =
+      std::max(settings.misses().digits(reviewed_at_), settings.vain_dials().digits(reviewed_at_));
   return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels),
-              settings.misses().digits(reviewed_at_)}
+              misses}
       .pack();
 }
 

@@ -7,9 +7,9 @@
 
 namespace refract::relay {
 
-// A fading count of the flows that asked a relay for a key, profile or decoy that it lacks. Either
-// the client or the relay is out of date; a tap can tell which, by comparing relays. Any thread may
-// call it, and of two misses at once one may be lost.
+// A fading count of what a relay was asked for and could not give. The fault is either the users'
+// or the relay's; a tap can tell which, by comparing relays. Any thread may call it, and of two
+// misses at once one may be lost.
 class Misses {
  public:
   void add(uint64_t count, Instant now) {
@@ -18,6 +18,8 @@ class Misses {
       one_left_at_ = now + duration_cast<Duration>(std::log2(sum) * kHalfLife);
     }
   }
+
+  void clear() { one_left_at_ = Instant::min(); }
 
   // The number of binary digits in the count.
   [[nodiscard]] uint32_t digits(Instant now) const {

@@ -108,6 +108,8 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   for (auto& [id, tap] : taps_) {
     if (!tap.is_live(now)) {
       seek(tap, now);
+    } else if (tap.long_datagrams.begins(taps_.size(), now)) {
+      send_padded(tap, Measure{}, kMaxDatagram, now);
     }
     const bool is_gate = claims_[id] > 0;
     if (is_gate && tap.tried + kMeasureInterval <= now) {
@@ -211,9 +213,11 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
     return std::nullopt;
   }
   tap->pings.note_heard(header.kind == Kind::kCollected ? Kind::kDiverted : header.kind, now);
-  if (header.kind == Kind::kMeasured &&
-      message.as<Measure>().value_or(Measure{}).round == tap->tried) {
-    tap->room = std::max<size_t>(tap->room, header.number);
+  if (header.kind == Kind::kMeasured) {
+    tap->long_datagrams.note_answer();
+    if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
+      tap->room = std::max<size_t>(tap->room, header.number);
+    }
   }
   return message;
 }

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "config/route_groups.hpp"
+#include "relay/length_trial.hpp"
 #include "relay/loss_meter.hpp"
 #include "relay/ping_schedule.hpp"
 #include "relay/tap_clock.hpp"
@@ -26,6 +27,7 @@ class Port {
     backplane::Channel channel;
     PingSchedule pings;
     LossMeter losses;
+    LengthTrial long_datagrams;
     TapClock clock;
     // Its last reading.
     Duration round_trip{};
@@ -38,7 +40,7 @@ class Port {
     // It was listed while we ran, and has yet to answer. It will not be ready before it has caught
     // up, so no flow waits for it.
     bool is_newcomer = false;
-    // Some of its clients can cross a silent tap, so their flows are refused. The shard sets it.
+    // Some of its clients can cross a tap that no watch reaches in time. The shard sets it.
     bool is_refused = false;
     // By its last pong.
     bool has_link = true;

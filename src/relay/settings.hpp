@@ -35,8 +35,10 @@ class Settings {
 
   // Null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
-  // All shards add to them, and new settings start with none.
+  // All shards add to these, and new settings start with none. The first are flows that asked for a
+  // key, profile or decoy that is lacking, the second dials since any destination last answered.
   [[nodiscard]] Misses& misses() const { return misses_; }
+  [[nodiscard]] Misses& vain_dials() const { return vain_dials_; }
 
  private:
   config::Fleet fleet_;
@@ -46,6 +48,7 @@ class Settings {
   std::string bundle_;
   uint64_t bundle_serial_ = 0;
   mutable Misses misses_;
+  mutable Misses vain_dials_;
 };
 
 }  // namespace refract::relay

@@ -183,7 +183,7 @@ void Shard::note_refused_taps(Instant now) {
   const auto& listed = context_.settings->fleet().taps;
   for (const config::Tap& silent : listed) {
     const Port::Tap& tap = *context_.port.find(silent.id);
-    if (!tap.is_newcomer && !answers_in_time(tap, now)) {
+    if (!tap.is_newcomer && (!answers_in_time(tap, now) || tap.long_datagrams.has_failed())) {
       for (const config::Tap& each : listed) {
         context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
       }

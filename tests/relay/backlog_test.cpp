@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/rig.hpp"
 
 namespace refract::relay {
@@ -23,6 +24,14 @@ TEST(Backlog, TheJitterOfSomeTapsLinksIsNoLoad) {
   delay(rig, {2, 3});
   EXPECT_LT(rig.stats().load, 0.1);
   EXPECT_TRUE(rig.last_ping[1].accepting);
+}
+
+TEST(Backlog, NorIsThatOfTheOnlyTaps) {
+  config::Fleet fleet = small_fleet();
+  fleet.taps.resize(1);
+  Rig rig(fleet);
+  delay(rig, {1});
+  KNOWN_BUG(138, { EXPECT_LT(rig.stats().load, 0.1); });
 }
 
 TEST(Backlog, AWaitThatEveryTapsDatagramsShowIsLoad) {

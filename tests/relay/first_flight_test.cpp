@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -64,6 +65,23 @@ TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
     }
   }
   EXPECT_GE(claimed, 12);
+}
+
+TEST(FirstFlight, NorIsOneThatHasBecomeALittleLonger) {
+  constexpr Duration kLonger = Conversation::kDecoyTrip + 2ms;
+  Rig rig;
+  for (uint32_t number = 0; number < 20; ++number) {
+    Conversation(rig, number).offer_in_time();
+  }
+  Conversation talk(rig, 20, kLonger);
+  talk.offer_in_time();
+  KNOWN_BUG(141, {
+    for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
+      if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
+        EXPECT_GT(will->round_trip, kLonger - 1ms);
+      }
+    }
+  });
 }
 
 TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {

@@ -86,6 +86,8 @@ class Rig : private backplane::Sink {
   FakeEgress egress;
   std::set<uint16_t> silent;
   std::set<uint16_t> unplugged;
+  // Only short datagrams reach these.
+  std::set<uint16_t> narrow;
   std::map<uint16_t, uint32_t> generations;
   // Its pongs echo a ping that left so long ago.
   std::map<uint16_t, Duration> pong_delays;
@@ -118,12 +120,20 @@ class Rig : private backplane::Sink {
     return std::min(shard_.next_timer(), outgoing_.empty() ? kNever : outgoing_.begin()->first);
   }
 
+  void answer_length_trial(uint16_t tap) {
+    if (!silent.contains(tap) && !narrow.contains(tap)) {
+      send(tap, backplane::Measure{}, backplane::Kind::kMeasured);
+    }
+  }
+
   void collect() {
     while (!outgoing_.empty() && outgoing_.begin()->first <= now) {
       const Bytes datagram = std::move(outgoing_.extract(outgoing_.begin()).mapped());
       Sent sent{.body = to_bytes(ByteView(datagram).subspan(backplane::kHeaderSize))};
       std::memcpy(&sent.header, datagram.data(), backplane::kHeaderSize);
-      if (sent.header.kind != backplane::Kind::kPing) {
+      if (sent.header.kind == backplane::Kind::kMeasure && Reader(sent.body).u64() == 0) {
+        answer_length_trial(sent.header.to.node);
+      } else if (sent.header.kind != backplane::Kind::kPing) {
         sent_[sent.header.kind].push_back(sent);
       } else if (const uint16_t tap = sent.header.to.node; !silent.contains(tap)) {
         last_ping[tap] = backplane::Message{sent.header, sent.body}.as<backplane::Ping>().value();

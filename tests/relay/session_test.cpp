@@ -9,6 +9,7 @@
 #include "relay/rig.hpp"
 #include "relay/station.hpp"
 #include "tunnel/lane.hpp"
+#include "wire/backplane/load.hpp"
 
 namespace refract::relay {
 namespace {
@@ -61,6 +62,15 @@ struct SessionTest : testing::Test, backplane::Sink {
     return egress.peers.back();
   }
 
+  void dial_in_vain(int times) {
+    for (; times > 0; --times) {
+      client->open({"198.18.0.1", 443});
+      exchange();
+      egress.peers.back().become(Socket::State::kUnreachable, now);
+      exchange();
+    }
+  }
+
   Bytes read() {
     Bytes all;
     for (ByteView more; !(more = client->peek(id)).empty(); client->consume(id, more.size())) {
@@ -102,6 +112,27 @@ TEST_F(SessionTest, AnExceptionEndsItsTunnelAndResetsItsStreams) {
     EXPECT_EQ(peer.listener, nullptr);
     EXPECT_FALSE(peer.closed_cleanly);
   });
+}
+
+TEST_F(SessionTest, TapsAreToldOfDialsInVainUntilADestinationAnswers) {
+  const auto misses = [&] {
+    context.admission.review(*context.settings, now);
+    return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
+  };
+  dial_in_vain(5);
+  EXPECT_EQ(misses(), 3);
+  connect();
+  exchange();
+  EXPECT_EQ(misses(), 0);
+}
+
+TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAway) {
+  dial_in_vain(50);
+  bool is_sent_away = false;
+  while (const auto message = client->poll_message()) {
+    is_sent_away |= message->type == tunnel::MessageType::kGoAway;
+  }
+  KNOWN_BUG(212, { EXPECT_TRUE(is_sent_away); });
 }
 
 TEST_F(SessionTest, AnAnswerStillComesAfterTheClientsHalfClose) {

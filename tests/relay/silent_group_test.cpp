@@ -40,5 +40,19 @@ TEST(SilentGroup, AShardLooksFullOnlyToTheTapsWhoseClientsItRefuses) {
   }
 }
 
+TEST(SilentGroup, SoItDoesWhereOnlyShortDatagramsPassThoughItHasNoFlow) {
+  Rig rig(two_groups());
+  const auto looks_full_to = [&](uint16_t tap) {
+    return Load::unpack(rig.last_ping.at(tap).load).step == Load::kSteps;
+  };
+  rig.narrow = {3};
+  rig.wait(1500ms);
+  EXPECT_FALSE(looks_full_to(1));
+  EXPECT_TRUE(looks_full_to(2));
+  rig.narrow = {};
+  rig.wait(1100ms);
+  EXPECT_FALSE(looks_full_to(2));
+}
+
 }  // namespace
 }  // namespace refract::relay

@@ -25,7 +25,7 @@ struct Load {
   uint32_t step = 0;
   // Its limit is kAllTunnels.
   uint32_t tunnels = 0;
-  // The binary digits in the count of flows that lately asked its relay for what that lacks.
+  // The binary digits in the count of what its relay was lately asked for in vain.
   uint32_t misses = 0;
 };
 
