@@ -1,4 +1,4 @@
-# Bug 15: queues on the backplane depose living relays (open)
+# Bug 15: queues on the backplane depose living relays (partly fixed)
 
 **Found** in the project's runs on many machines ([fleet runs](fleet-runs.md)).
 
@@ -6,6 +6,14 @@
 
 **Cause.** A gate gives a relay's flows to successors after 60 ms without a ping or an answer to its probes. Both wait in the same queue, so a burst that adds about that much delay looks like a lost machine. The successors then add load.
 
-**Not fixed.** Keeping route groups to their own relays cut the backplane's traffic, but that fleet has not run since. Patience could follow the delays that a tap has lately seen. That would make successors late after a real death, which is a tell, and was not tried.
+**Fix.** A queue differs from a lost machine in that the answers come in the end. A tap notes how long each relay's kernel took to answer, by its own kernel's measure, and for 10 s waits twice as long for its last probe, up to 1 s.
+So queues that grow depose nobody, and after a sudden one the next do not: the successors' load no longer feeds itself. The tap sends no more probes than before.
 
-**Test.** `QueuedRelay.KeepsItsFlowsThroughBurstsThatGrow`, expected to fail. The link loses nothing, and bursts of 10 to 30 ms do no harm. It shows the deposing, which starts the collapse, and not the collapse itself.
+To learn from the length of silences was rejected: a cut or a power loss is as long, and would make the successors of the next death late. To share one figure among all relays would do that for a single far one.
+
+**Cost.** If a relay's machine is lost within 10 s of such a queue, its successors are late by twice the queue, and clients may resend first. A dead process is noticed as soon as before. The large fleet has not run again.
+
+**Open, and no fix is possible.** The first burst of over 60 ms still deposes a relay. Until it ends the tap has received exactly what it would have from a lost machine, whose successor must speak before the client's timeout of 200 ms,
+less the ways there and back. Whatever the tap waits, some burst is longer. No stream is lost by it.
+
+**Tests.** `QueuedRelay.KeepsItsFlowsThroughBurstsThatGrow`, `KeepsItsFlowsThroughTheBurstsAfterASuddenOne` and `LosesThemAsSoonAsEverOnceTheBurstsAreForgotten`. `KeepsItsFlowsThroughASuddenBurst` is expected to fail.

@@ -42,9 +42,14 @@ inline Duration ping_round(const Shared& shared) {
   return backplane::kPingInterval * std::ssize(shared.taps.view());
 }
 
+// Another tap's data path does that, even with no daemon.
+inline bool answers_pings(const Shared& shared, const Peer& tap, Instant now) {
+  return now - tap.answered < backplane::kSilence + ping_round(shared);
+}
+
 // Whether another tap both pings us and answers our pings.
 inline bool is_in_touch(const Shared& shared, const Peer& tap, Instant now) {
-  return tap.is_live(now) && now - tap.answered < backplane::kSilence + ping_round(shared);
+  return tap.is_live(now) && answers_pings(shared, tap, now);
 }
 
 // At each tick, so as to stay inside a peer's replay window and socket buffer.

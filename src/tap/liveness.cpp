@@ -1,5 +1,7 @@
 #include "tap/liveness.hpp"
 
+#include "wire/absence.hpp"
+
 namespace refract::tap {
 namespace {
 
@@ -21,11 +23,17 @@ void Liveness::Relay::hear(Instant time) {
   }
 }
 
+Duration Liveness::Relay::slowest_answer(Instant now) const {
+  constexpr Duration kMemory = 10s;
+  return now - slowest_at < kMemory ? slowest : 0s;
+}
+
 void Liveness::handle_timer(Instant now) {
   if (now < next_timer_) {
     return;
   }
   read_shards(now);
+  count_silences();
   Instant next = now + kQuiet;
   for (auto& [id, relay] : relays_) {
     if (relay.expected == kNever) {
@@ -34,31 +42,39 @@ void Liveness::handle_timer(Instant now) {
     const Instant suspect_at = std::max(relay.expected - kProbingTime, relay.heard + kQuiet);
     next = std::min(next, suspect_at);
     if (relay.unanswered == kProbes) {
-      give_up(id, now);
+      if (relay.probed + 2 * relay.slowest_answer(now) <= now) {
+        give_up(id, now);
+      }
     } else if (suspect_at <= now) {
       if (relay.is_stalled) {
         relay.heard = now;
       } else {
         ++relay.unanswered;
       }
+      relay.probed = now;
       prober_.probe(id, relay.control_port);
     }
   }
   next_timer_ = std::max(next, now + kProbeInterval);
 }
 
-void Liveness::handle_answer(uint16_t relay, bool is_listening, Instant now) {
-  if (is_listening) {
-    relays_[relay].hear(now);
-    relays_[relay].is_stalled = true;
+void Liveness::handle_answer(const Answer& answer, Instant now) {
+  if (answer.is_listening) {
+    Relay& relay = relays_[answer.relay];
+    relay.hear(now);
+    relay.is_stalled = true;
+    if (answer.round_trip >= relay.slowest_answer(now)) {
+      relay.slowest = answer.round_trip;
+      relay.slowest_at = now;
+    }
     // The backplane itself may have stalled, and held the answers up.
     for (const uint16_t index : shared_.relays.view()) {
-      if (Peer& shard = shared_.peer(index); shard.id.node == relay) {
+      if (Peer& shard = shared_.peer(index); shard.id.node == answer.relay) {
         shard.gone_after = {};
       }
     }
   } else {
-    give_up(relay, now);
+    give_up(answer.relay, now);
   }
 }
 
@@ -75,6 +91,21 @@ void Liveness::read_shards(Instant now) {
       relay.expected = std::min(relay.expected, shard.heard + shard.patience);
       relay.hear(shard.heard);
     }
+  }
+}
+
+// A gap in which the tap hears no shard may be its own fault, and does not count. A shard may have
+// come back in it, and has as long again to be heard.
+void Liveness::count_silences() {
+  const Instant last = shared_.shards_heard;
+  raw::fence();
+  const Instant resumed = std::min(std::max<Instant>(counted_to_, shared_.steady_since), last);
+  const Duration gap = resumed - std::exchange(counted_to_, last);
+  for (const uint16_t index : shared_.relays.view()) {
+    Peer& shard = shared_.peer(index);
+    const Duration silence = last - std::max(shard.heard, shard.heard_elsewhere);
+    const Duration before = std::max(std::min(shard.missed_for, kRelayGone - gap), 0ns);
+    shard.missed_for = std::min(before + (last - resumed), silence);
   }
 }
 

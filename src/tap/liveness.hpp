@@ -12,6 +12,12 @@ namespace refract::tap {
 // The answer is not authenticated, so all that it may do is hasten or put off a succession.
 class Liveness {
  public:
+  struct Answer {
+    uint16_t relay = 0;
+    bool is_listening = false;
+    Duration round_trip{};
+  };
+
   class Prober {
    public:
     virtual ~Prober() = default;
@@ -24,7 +30,7 @@ class Liveness {
 
   // Either may change what Peer::is_live says.
   void handle_timer(Instant now);
-  void handle_answer(uint16_t relay, bool is_listening, Instant now);
+  void handle_answer(const Answer& answer, Instant now);
   [[nodiscard]] Instant next_timer() const { return next_timer_; }
 
  private:
@@ -39,17 +45,26 @@ class Liveness {
     // Its kernel has answered since its shards last spoke. Then only a refusal ends the wait early,
     // since a brief outage of the backplane is likelier than the loss of a machine in mid-stall.
     bool is_stalled = false;
+    Instant probed;
+    // A queue holds up pings and probes alike, but unlike a lost machine it lets the answers
+    // through in the end. So the last probe is waited for twice as long as any has lately taken.
+    Duration slowest{};
+    Instant slowest_at;
 
     void hear(Instant time);
+    [[nodiscard]] Duration slowest_answer(Instant now) const;
   };
 
   void read_shards(Instant now);
+  void count_silences();
   void give_up(uint16_t relay, Instant now);
 
   Shared& shared_;
   Prober& prober_;
   std::map<uint16_t, Relay> relays_;
   Instant next_timer_;
+  // Shared::shards_heard, when silences were last counted.
+  Instant counted_to_;
 };
 
 }  // namespace refract::tap

@@ -34,7 +34,7 @@ uint32_t unfitness(const Shared& shared, const Peer& shard) {
   constexpr uint32_t kLacksATap = 8;
   constexpr uint32_t kHasOtherTaps = 32;
   const Load load = Load::unpack(shard.load);
-  // A shard that accepts tunnels reports full load only while a tap of our clients is silent.
+  // A shard that accepts tunnels reports full load only while it cannot reach a tap of our clients.
   return load.misses + (load.step == Load::kSteps ? kLacksATap : 0) +
          (shard.roster != shared.roster ? kHasOtherTaps : 0);
 }
@@ -109,10 +109,9 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
   });
 }
 
-bool is_gone(const Shared& shared, const Peer& shard, Instant now) {
-  return std::min<Instant>(now, shared.shards_heard) -
-             std::max({shard.heard, shard.heard_elsewhere, shared.steady_since}) >
-         kRelayGone;
+bool is_gone(const Peer& shard, Instant now) {
+  return shard.missed_for >= kRelayGone &&
+         now - std::max(shard.heard, shard.heard_elsewhere) > kRelayGone;
 }
 
 }  // namespace refract::tap

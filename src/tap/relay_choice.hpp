@@ -18,6 +18,6 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now);
 
 // Whether a shard has been silent for longer than any pause that its tunnels must outlive. Only
 // time in which the tap heard other shards counts.
-bool is_gone(const Shared& shared, const Peer& shard, Instant now);
+bool is_gone(const Peer& shard, Instant now);
 
 }  // namespace refract::tap

@@ -180,7 +180,7 @@ void RollCall::ask_about_silent_shards(Instant now) {
   const auto taps = shared_.taps.view();
   for (size_t tries = 0; tries < taps.size(); ++tries) {
     Peer& tap = shared_.peer(taps[++asked_ % taps.size()]);
-    if (!tap.is_live(now)) {
+    if (!answers_pings(shared_, tap, now)) {
       continue;
     }
     for (const uint16_t place : shared_.relays.view()) {

@@ -96,9 +96,9 @@ void SoftTap::handle_timer(Instant now) {
   }
 }
 
-void SoftTap::handle_probe_answer(uint16_t relay, bool is_listening, Instant now) {
+void SoftTap::handle_probe_answer(uint16_t relay, bool is_listening, Instant now, Duration took) {
   if (daemon_) {
-    daemon_->liveness.handle_answer(relay, is_listening, now);
+    daemon_->liveness.handle_answer({relay, is_listening, took}, now);
     daemon_->housekeeping.handle_timer(now);
   }
 }

@@ -38,7 +38,7 @@ class SoftTap {
   // The daemon works only here. Hellos make the timer due at once.
   [[nodiscard]] Instant next_timer() const;
   void handle_timer(Instant now);
-  void handle_probe_answer(uint16_t relay, bool is_listening, Instant now);
+  void handle_probe_answer(uint16_t relay, bool is_listening, Instant now, Duration took = {});
 
   // To pause the daemon, just do not call handle_timer.
   void kill_daemon() { daemon_.reset(); }

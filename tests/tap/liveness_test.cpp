@@ -128,13 +128,14 @@ TEST(TcpProber, TellsAListenerFromAClosedPortAndLeavesNothingToAccept) {
   ASSERT_EQ(getsockname(listener.get(), &address.any, &size), 0);
 
   io::TcpProber prober;
-  using Answers = std::vector<io::TcpProber::Answer>;
+  using testing::ElementsAre;
+  using testing::FieldsAre;
   prober.probe(7, address.endpoint());
-  EXPECT_EQ(prober.await(io::now() + 900ms), (Answers{{7, false}}));
+  EXPECT_THAT(prober.await(io::now() + 900ms), ElementsAre(FieldsAre(7, false, testing::_)));
   ASSERT_EQ(listen(listener.get(), 1), 0);
   for (int i = 0; i < 20; ++i) {
     prober.probe(7, address.endpoint());
-    EXPECT_EQ(prober.await(io::now() + 900ms), (Answers{{7, true}}));
+    EXPECT_THAT(prober.await(io::now() + 900ms), ElementsAre(FieldsAre(7, true, testing::Gt(0us))));
   }
   EXPECT_LT(accept(listener.get(), nullptr, nullptr), 0);
 }

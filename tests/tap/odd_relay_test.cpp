@@ -52,6 +52,39 @@ TEST_F(OddRelay, OneThatHearsAgainSaysSoBeforeItsTurn) {
   EXPECT_EQ(taker({kFirstRelay}), kFirstRelay);
 }
 
+TEST_F(OddRelay, ShortStallsOfTheOthersHideNoDeath) {
+  for (int stall = 0; stall < 3; ++stall) {
+    silent = {kFirstRelay};
+    run(1s);
+    EXPECT_EQ(taker({kFirstRelay}), 0);
+    silent = {11, 12, 13};
+    run(70ms);
+  }
+  silent = {kFirstRelay};
+  run(400ms);
+  EXPECT_THAT(taker({kFirstRelay}), testing::AnyOf(12, 13));
+}
+
+TEST_F(OddRelay, OneThatCameBackWhileTheTapHeardNobodyHasTimeToSaySo) {
+  silent = {kFirstRelay};
+  run(kLongestAbsence);
+  silent = {11, 12, 13};
+  run(1s);
+  silent = {kFirstRelay};
+  run(900ms);
+  EXPECT_EQ(taker({kFirstRelay}), 0);
+}
+
+TEST_F(OddRelay, OneIsNotGoneWhileATapWithNoDaemonHearsIt) {
+  taps.erase(3);
+  daemonless = 2;
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != 12 || to.address.bytes[15] != 1;
+  };
+  run(kRelayGone + 1s);
+  EXPECT_EQ(taker({12}), 0);
+}
+
 TEST_F(OddRelay, TheLastOneSucceedsMostOfTheFleetsShardsAtOnce) {
   for (const uint16_t id : {14, 15}) {
     config::Relay& listed = fleet.relays.emplace_back(fleet.relays.front());

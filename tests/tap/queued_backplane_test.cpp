@@ -15,9 +15,9 @@ struct QueuedRelay : Fleet {
   }
 
   void probe(uint16_t relay, const Endpoint& /*control_port*/) override {
-    enqueue([this, relay] {
+    enqueue([this, relay, sent = now] {
       for (auto& [id, tap] : taps) {
-        tap->handle_probe_answer(relay, true, now);
+        tap->handle_probe_answer(relay, true, now, now - sent);
       }
     });
   }
@@ -55,7 +55,32 @@ TEST_F(QueuedRelay, KeepsItsFlowsThroughBurstsThatGrow) {
   for (Duration length = 40ms; length <= 150ms; length += 10ms) {
     burst(length);
   }
+  EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
+}
+
+TEST_F(QueuedRelay, KeepsItsFlowsThroughTheBurstsAfterASuddenOne) {
+  burst(200ms);
+  received(Kind::kOrphan);
+  for (const Duration length : {200ms, 300ms, 100ms}) {
+    burst(length);
+  }
+  EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
+}
+
+TEST_F(QueuedRelay, KeepsItsFlowsThroughASuddenBurst) {
+  burst(200ms);
   KNOWN_BUG(15, { EXPECT_EQ(received(Kind::kOrphan).size(), 0); });
+}
+
+TEST_F(QueuedRelay, LosesThemAsSoonAsEverOnceTheBurstsAreForgotten) {
+  burst(200ms);
+  queue.clear();
+  silent = {};
+  run(10s);
+  received(Kind::kOrphan);
+  silent = {kFirstRelay};
+  run(kSilence);
+  EXPECT_THAT(received(Kind::kOrphan), testing::Not(IsEmpty()));
 }
 
 }  // namespace

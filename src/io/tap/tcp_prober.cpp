@@ -42,7 +42,11 @@ std::vector<TcpProber::Answer> TcpProber::await(Instant deadline) {
       socklen_t size = sizeof error;
       getsockopt(link.get(), SOL_SOCKET, SO_ERROR, &error, &size);
       if (error == 0 || error == ECONNREFUSED) {
-        answers.push_back({probes_[i].relay, error == 0});
+        // The kernel's own measure leaves out any stall of this thread.
+        tcp_info info{};
+        size = sizeof info;
+        getsockopt(link.get(), SOL_TCP, TCP_INFO, &info, &size);
+        answers.push_back({probes_[i].relay, error == 0, 1us * info.tcpi_rtt});
       }
     }
   }

@@ -11,12 +11,7 @@ namespace refract::io {
 // nothing, and nothing waits for it while it is stalled.
 class TcpProber final : public tap::Liveness::Prober {
  public:
-  struct Answer {
-    uint16_t relay = 0;
-    bool is_listening = false;
-
-    bool operator==(const Answer&) const = default;
-  };
+  using Answer = tap::Liveness::Answer;
 
   void probe(uint16_t relay, const Endpoint& control_port) override;
   // Sleeps until an answer comes, or until `deadline`.

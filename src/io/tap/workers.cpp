@@ -69,9 +69,9 @@ void HousekeepingThread::run(const std::stop_token& stop) {
     sink_.flush();
     counts_.set(housekeeping_.counts());
     tend_link(now());
-    for (const auto [relay, is_listening] :
+    for (const TcpProber::Answer& answer :
          prober_.await(std::min(housekeeping_.next_timer(), liveness_.next_timer()))) {
-      liveness_.handle_answer(relay, is_listening, now());
+      liveness_.handle_answer(answer, now());
     }
   }
 }

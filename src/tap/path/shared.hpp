@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 27;
+inline constexpr uint32_t kLayoutVersion = 28;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -42,6 +42,8 @@ struct alignas(64) Peer {
   uint16_t roster_part = 0;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
+  // How much of a shard's silence Liveness holds against it.
+  Duration missed_for{};
   // When the daemon first found it unlisted, or zero.
   Instant unlisted_at;
 
