@@ -9,6 +9,6 @@
 
 My first guess was that `decoy add` makes a tap catch up. It does not: 25 tries showed no such state, and nor did 548 looks at an idle station on a busy machine.
 
-**Fix.** The operator is told of a tap only once it has not answered in time for a second. What a shard does about silence is unchanged. The lab tests now print each node's cause.
+**Fix.** The operator is told of a tap only once it has not answered in time for a second (and see bug 217). What a shard does about silence is unchanged. The lab tests now print each node's cause.
 
 **Test.** `StallTest.TheOperatorIsToldOfSilenceThatLastsAndNotOfLatePongs`.

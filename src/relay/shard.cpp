@@ -194,17 +194,19 @@ void Shard::note_refused_taps(Instant now) {
 void Shard::count_taps(Instant now) {
   // The operator is not told of a few late pongs.
   constexpr Duration kWorthTelling = 1s;
+  // A tap that is late for over a fifth of the time comes to that too.
+  constexpr Duration kForgiven = backplane::kPingInterval / 4;
   Stats& stats = context_.stats;
   stats.taps_up = 0;
   stats.is_cut_off = true;
   stats.silent_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
     stats.taps_up += tap.is_live(now) ? 1 : 0;
-    Instant& trusted_until = trusted_until_.try_emplace(id, now).first->second;
-    if (answers_in_time(tap, now)) {
-      trusted_until = now + kWorthTelling;
-    }
-    if (now < trusted_until) {
+    const bool is_late = !answers_in_time(tap, now);
+    Duration& late_for = late_for_[id];
+    late_for = std::clamp<Duration>(late_for + (is_late ? backplane::kPingInterval : -kForgiven),
+                                    0s, kWorthTelling);
+    if (!is_late || (late_for < kWorthTelling && tap.channel.boot != 0)) {
       stats.is_cut_off = false;
     } else if (!tap.is_newcomer) {
       stats.silent_taps.insert(id);

@@ -52,8 +52,8 @@ class Shard {
   FlowTable flows_{context_};
   Collector collector_{context_.port, context_.timers};
   std::map<uint16_t, CatchUp> catch_ups_;
-  // By tap: until then it is not reported as silent.
-  std::map<uint16_t, Instant> trusted_until_;
+  // By tap: how long it has lately failed to answer in time.
+  std::map<uint16_t, Duration> late_for_;
   Instant ping_at_;
   Backlog backlog_;
   Instant catch_up_at_ = kNever;

@@ -58,5 +58,16 @@ TEST_F(StallTest, TheOperatorIsToldOfSilenceThatLastsAndNotOfLatePongs) {
   EXPECT_EQ(rig.stats().silent_taps.size(), 3);
 }
 
+TEST_F(StallTest, ATapThatAnswersOnlyNowAndThenIsNamed) {
+  for (int i = 0; i < 3; ++i) {
+    rig.silent = {};
+    rig.wait(150ms);
+    EXPECT_TRUE(rig.stats().silent_taps.empty());
+    rig.silent = {3};
+    rig.wait(800ms);
+  }
+  EXPECT_EQ(rig.stats().silent_taps, std::set<uint16_t>{3});
+}
+
 }  // namespace
 }  // namespace refract::relay

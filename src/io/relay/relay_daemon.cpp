@@ -134,7 +134,7 @@ void report(const relay::Stats& stats, Metrics& metrics) {
 
 void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics& metrics) {
   for (const config::Tap& tap : fleet.taps) {
-    metrics.gauge("refract_relay_tap_silent", "1 once a shard has not heard it in time for 1 s",
+    metrics.gauge("refract_relay_tap_silent", "1 while a shard keeps missing its answers",
                   stats.silent_taps.count(tap.id), {{"tap", tap.name}});
   }
 }
