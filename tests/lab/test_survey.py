@@ -138,6 +138,26 @@ def test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it(operator,
     assert said.returncode == 1 and "no route" in said.stdout
 
 
+def test_an_address_without_df_is_named_and_left_out(operator, tmp_path):
+    ours, site, name = operator.copy(tmp_path), operator.lab.plan.sites[0], operator.names[0]
+    cause = "it sends data without the DF bit"
+    assert "DF" not in ours.ctl("decoy", "check", name)
+    # Linux sets no DF on a route whose MTU is locked.
+    route = ours.lab.output("docs", "ip route show default".split()).split()
+    ours.lab.output("docs", ["ip", "route", "change", *route, "mtu", "lock", 1500])
+    try:
+        said = ours.ctl("decoy", "check", name)
+        assert f"{site.ipv4}:443: {cause}" in said and f"without {site.ipv4}, is fine" in said
+        assert cause in ours.ctl("decoy", "check", name, "--address", site.ipv4, ok=False)
+        assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK)
+        assert ours.listed()[name]["addresses"] == [site.ipv6]
+        ours.resolve(name, site.ipv4)
+        assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK, ok=False)
+    finally:
+        ours.resolve(name, *site.addresses)
+        ours.lab.output("docs", ["ip", "route", "change", *route])
+
+
 def test_a_site_that_was_unlisted_comes_back_as_it_was(operator):
     site, name = operator.lab.plan.sites[-1], operator.names[-1]
     operator.ctl("set", name, "max_flows", 500)

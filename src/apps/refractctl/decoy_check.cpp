@@ -1,5 +1,7 @@
 // refractctl decoy check
 
+#include <absl/strings/str_join.h>
+
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -22,8 +24,11 @@ struct Options {
 class Findings {
  public:
   void note(bool fine, std::string_view subject, std::string_view text) {
-    fmt::print("{:4}  {}: {}\n", fine ? "ok" : "FAIL", subject, text);
+    print(fine ? "ok" : "FAIL", subject, text);
     obstacles_ += fine ? 0 : 1;
+  }
+  static void print(std::string_view verdict, std::string_view subject, std::string_view text) {
+    fmt::print("{:4}  {}: {}\n", verdict, subject, text);
   }
   [[nodiscard]] bool clear() const { return obstacles_ == 0; }
 
@@ -63,25 +68,43 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
   return addresses.empty() ? io::addresses_of(options.host).to_check : addresses;
 }
 
+// Returns what the verdict must add about them.
+std::string check_addresses(const Examiner& examiner, const Options& options, Findings& findings) {
+  const std::vector<IpAddress> addresses = addresses_to_check(options);
+  std::vector<std::string> useless;
+  for (const IpAddress& address : addresses) {
+    const Endpoint server{address, options.port};
+    const io::Probe probe = examiner.probe(options.host, server);
+    for (const Finding& finding : examiner.judge(probe, options.relay_ms)) {
+      findings.note(finding.fine, server.to_string(), finding.text);
+    }
+    if (probe.df_unseen) {
+      Findings::print("warn", server.to_string(),
+                      "its DF bit was not checked, which needs root or CAP_NET_RAW");
+    } else if (probe.may_fragment) {
+      Findings::print("warn", server.to_string(), kMayFragment);
+      useless.push_back(address.to_string());
+    }
+  }
+  if (useless.size() == addresses.size()) {
+    findings.note(false, options.host, "none of these addresses sets the DF bit");
+  }
+  return useless.empty() ? "" : fmt::format(", without {},", absl::StrJoin(useless, " and "));
+}
+
 void check(const io::FleetFiles& files, Options options) {
   options.host = config::tidy(options.host);
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;
-  for (const IpAddress& address : addresses_to_check(options)) {
-    const Endpoint server{address, options.port};
-    for (const Finding& finding :
-         examiner.judge(examiner.probe(options.host, server), options.relay_ms)) {
-      findings.note(finding.fine, server.to_string(), finding.text);
-    }
-  }
+  const std::string proviso = check_addresses(examiner, options, findings);
   if (!options.captures.empty()) {
     check_visits(options, examiner.persona, findings);
   }
   if (!findings.clear()) {
     throw Error("{} cannot be listed", options.host);
   }
-  fmt::print("{} {}.\n", options.host,
+  fmt::print("{}{} {}.\n", options.host, proviso,
              options.captures.empty()
                  ? "is fine so far. Add --capture and --keylog to judge its TCP and its requests"
                  : "can be listed");

@@ -162,6 +162,9 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
          : job.moved()   ? "moved"
                          : "unchanged",
          move + job.found->news);
+  for (const std::string& address : job.found->left_out) {
+    report(job, "left out", fmt::format("at {}, {}", address, kMayFragment));
+  }
 } catch (const std::exception& error) {
   job.inconclusive = dynamic_cast<const io::Inconclusive*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());

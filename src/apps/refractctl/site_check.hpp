@@ -11,6 +11,10 @@ struct Finding {
   std::string text;
 };
 
+// It rules out one address, and the site only if that has no other.
+inline constexpr std::string_view kMayFragment =
+    "it sends data without the DF bit, and a relay takes over no such connection";
+
 // Meets sites as the station's clients would. With no fleet file yet, it goes by the defaults.
 struct Examiner {
   explicit Examiner(const io::FleetFiles& files);

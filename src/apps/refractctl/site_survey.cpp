@@ -129,6 +129,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   std::ranges::copy(addresses.out_of_reach, std::back_inserter(found.addresses));
   // Resolvers shuffle their answers.
   std::ranges::sort(found.addresses);
+  IpAddress visited = addresses.to_check.front();
   tls::Session session;
   for (const IpAddress& address : addresses.to_check) {
     const io::Probe probe = examiner.probe(host, {address, options.port});
@@ -137,10 +138,20 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
         throw Error("at {}, {}", address.to_string(), finding.text);
       }
     }
-    session = probe.session;
+    if (probe.may_fragment) {
+      std::erase(found.addresses, address);
+      found.left_out.push_back(address.to_string());
+    }
+    if (!probe.may_fragment || address == visited) {
+      visited = address;
+      session = probe.session;
+    }
+  }
+  if (found.addresses.empty()) {
+    throw Error("at {}, {}", visited.to_string(), kMayFragment);
   }
 
-  const io::Site site = examiner.site(host, {addresses.to_check.back(), options.port});
+  const io::Site site = examiner.site(host, {visited, options.port});
   io::Crawler crawler(host, site.address, examiner.pem, pause_of(options) / 2);
   found.record.traits = fmt::format(
       "\"{}\" with {}, suite {:x} and group {:x}", crawler.get(crawler.front_page()).server,

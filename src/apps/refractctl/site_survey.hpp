@@ -33,6 +33,8 @@ struct Surveyed {
   SiteRecord record;
   // Stored; empty if the site is as its record has it.
   Bytes profile;
+  // Its addresses that do not set DF.
+  std::vector<std::string> left_out;
   // For the operator.
   std::string news;
 };

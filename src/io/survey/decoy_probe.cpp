@@ -6,6 +6,7 @@
 #include "io/station/socket_address.hpp"
 #include "io/survey/tls_link.hpp"
 #include "io/system/clock.hpp"
+#include "tcp/segment.hpp"
 
 namespace refract::io {
 namespace {
@@ -20,6 +21,26 @@ std::optional<std::string> early_end(TlsLink& link, Duration round_trip) {
     return std::nullopt;
   }
   return "it ends the connection before any request. Does it want a client's certificate?";
+}
+
+// Gets a copy of each TCP packet from an IPv4 address. It is not open without CAP_NET_RAW.
+Descriptor overhear(const Endpoint& server) {
+  Descriptor copies(socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_TCP));
+  const SocketAddress address = SocketAddress::of(server);
+  return connect(copies.get(), &address.any, address.size()) == 0 ? std::move(copies)
+                                                                  : Descriptor();
+}
+
+bool heard_data_without_df(const Descriptor& copies, const Endpoint& server) {
+  bool heard = false;
+  Bytes packet(UINT16_MAX);
+  for (ssize_t size = 0;
+       (size = recv(copies.get(), packet.data(), packet.size(), MSG_DONTWAIT)) > 0;) {
+    const auto segment = tcp::parse_segment(ByteView(packet).first(size), tcp::Checksums::kIgnore);
+    heard |= segment && segment->source == server && !segment->payload.empty() &&
+             !segment->dont_fragment;
+  }
+  return heard;
 }
 
 // Connecting a UDP socket only looks its route up.
@@ -82,6 +103,8 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
 Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,
                   const tls::TrustStore& roots) {
   Probe probe;
+  const Descriptor copies = address.address.is_v4() ? overhear(address) : Descriptor();
+  probe.df_unseen = address.address.is_v4() && copies.get() < 0;
   constexpr int kConnections = 5;
   for (int i = 0; i < kConnections && !probe.failure; ++i) {
     TlsLink link({host, address, persona, roots});
@@ -93,6 +116,7 @@ Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::P
       probe.failure = early_end(link, probe.round_trip);
     }
     probe.handshake_bytes = std::max(probe.handshake_bytes, link.received());
+    probe.may_fragment |= copies.get() >= 0 && heard_data_without_df(copies, address);
     link.tls().close();
     link.flush();
     probe.session = link.tls().session();
