@@ -10,7 +10,6 @@
 To silence the SYN-ACK instead was tried by a reviewer (a model), and cost real connections their handshake. A server that still has the old socket loses the first SYN in the same way.
 To refuse flows does not help either, since any flow that is taken over has ports that its client, or a NAT, may use again.
 
-The same choice is made the other way at a tap that holds only the watch, because the owner's notice is late or lost. It forwards a SYN, so a censor that forges one then hears the decoy's SYN-ACK.
-To withhold it there would eat new connections on the ports of plain flows, and would mark every watched flow with no fault, since an ordinary one draws a challenge ACK.
+A tap that holds only the watch makes the other choice, which is [bug 215](bug-215-forged-syn-at-a-watching-tap.md).
 
 **Test.** `Path.ANewConnectionOnAnOwnedFlowsPortsLosesNoSyn`, expected to fail.

@@ -15,5 +15,7 @@ SYN passes. To withhold the segment instead would stall a later connection whose
 tells flows apart at such a decoy, for a censor that forges packets: an ordinary flow draws the error, and a refracted one now never does, where it did a third of the time. To
 close that, a relay would have to learn and play each decoy's firewall.
 
+**Why a tap cannot mend that.** The probe and the later connection's segment are the same packet, and so are the two refusals. A tap must pass both or neither, and to pass them is this bug. To play the firewall at the relay has not been tried.
+
 **Test.** `DecoySide.NoRefusalIsHeardHoweverFarOffTheSegmentsNumbers` and `ALaterConnectionOnTheSamePortsGetsItsRefusals`. `ErrorsAboutWhatWasForwardedOnPurposePass` had a line
-that asserted the bug, which is gone.
+that asserted the bug, which is gone. `DecoySide.AFarOffSegmentDrawsTheSameRefusalOnOrdinaryAndOwnedFlows` shows what is left, and is expected to fail.

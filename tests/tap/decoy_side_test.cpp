@@ -170,6 +170,18 @@ TEST_P(DecoySide, ALaterConnectionOnTheSamePortsGetsItsRefusals) {
   }
 }
 
+// The segment may be a censor's probe, or a later connection's whose handshake took another link.
+TEST_P(DecoySide, AFarOffSegmentDrawsTheSameRefusalOnOrdinaryAndOwnedFlows) {
+  const Bytes segment = flow.packet(Side::kClient, tcp::kAck, kFar, kFar);
+  const auto is_refused = [&] {
+    return passes(Side::kClient, segment) &&
+           passes(Side::kDecoy, error_about(flow, kRefusals[5], segment));
+  };
+  ASSERT_TRUE(is_refused());
+  own_at_gate();
+  KNOWN_BUG(167, { EXPECT_TRUE(is_refused()); });
+}
+
 TEST_P(DecoySide, PlainFlowsGetEveryError) {
   for (const Connection& each : families) {
     flow = each;

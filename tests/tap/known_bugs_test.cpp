@@ -19,6 +19,15 @@ TEST_P(Path, ANewConnectionOnAnOwnedFlowsPortsLosesNoSyn) {
   KNOWN_BUG(31, { EXPECT_TRUE(passes(Side::kClient, flow.syn())); });
 }
 
+// Another tap is the gate, and has reset the decoy. The owner's notice to this one was lost.
+TEST_P(Path, AForgedSynDrawsNoSynAckAtATapThatHoldsOnlyTheWatch) {
+  ASSERT_FALSE(ask<WatchReply>(relay, Watch{flow.id}).is_gate);
+  flow.id.client_isn += 50'000'000;
+  KNOWN_BUG(215, {
+    EXPECT_FALSE(passes(Side::kClient, flow.syn()) && passes(Side::kDecoy, flow.syn_ack()));
+  });
+}
+
 TEST_P(Path, AnOrdinaryFlowLosesNothingAtATapThatIsCatchingUp) {
   shared().ready = false;
   KNOWN_BUG(33, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(5000, 100))); });
