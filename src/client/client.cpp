@@ -38,7 +38,8 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   if (!completes([&] { action(*flow); })) {
     flow->handle_failure(now);
   }
-  carried(flows_.link.up, flow->sent() - sent, now);
+  flows_.link.up.carried(flow->sent() - sent, now);
+  spent_ += wire_size(flow->sent() - sent);
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
       flow->decoy().last_heard = now;
@@ -57,11 +58,6 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   }
   flows_.settle(socket);
   planner_.replan_by(now + 10ms);
-}
-
-void Client::carried(LinkMeter& way, size_t bytes, Instant now) {
-  way.carried(bytes, now);
-  spent_ += wire_size(bytes);
 }
 
 void Client::set_allowance(uint64_t bytes, Instant now) {
@@ -99,7 +95,8 @@ Duration Client::draw_wake_up(SocketId socket) {
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   handle_answer(now);
-  carried(flows_.link.down, bytes.size(), now);
+  flows_.link.received(bytes.size(), now);
+  spent_ += wire_size(bytes.size());
   with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });
 }
 
@@ -140,6 +137,7 @@ void Client::plan(Instant now) {
     return;
   }
   flows_.set_budget(allowance_ - spent_);
+  flows_.measure_link(now);
   flows_.report_breaks(now);
   decoys_.review(now);
   sessions_.review(now);

@@ -79,7 +79,6 @@ class Client : private Flow::Listener {
   void plan(Instant now);
   void review_shortage(Instant now);
   void handle_answer(Instant now);
-  void carried(LinkMeter& way, size_t bytes, Instant now);
   void handle_proof(Flow& flow, SilencedReader reader, Instant now) override;
   void handle_setback(Flow& flow, Flow::Setback setback, Instant now) override;
   void handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) override;

@@ -22,6 +22,9 @@ constexpr Duration kTrialQueue = 50ms;
 // A relay that has been silent for this long may have died.
 constexpr Duration kUnheard = 400ms;
 
+// On a slow link a flow may wait this much longer for its share, and is not frozen.
+constexpr Duration kQueued = 10s;
+
 // The flows to one decoy.
 struct Load {
   ptrdiff_t open = 0;
@@ -54,8 +57,8 @@ Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
 // Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
 // more in their place would choke them all.
 bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
-  constexpr ptrdiff_t kFewFlows = 8;
-  return open >= kFewFlows && open * burden_of(decoy, link).time > 5s;
+  const ptrdiff_t few = link.down.is_slow() ? 1 : 8;
+  return open >= few && open * burden_of(decoy, link).time > 5s;
 }
 
 }  // namespace
@@ -118,9 +121,23 @@ std::vector<SocketId> Flows::take_due(Instant now) {
   return due;
 }
 
+bool Flows::is_useful(const Flow& flow, Instant now) const {
+  return flow.useful(link.down.is_slow() ? now - kQueued : now);
+}
+
+void Flows::measure_link(Instant now) {
+  Forecast due;
+  for (const auto& [socket, flow] : flows_) {
+    if (flow->proved() && flow->useful(now - LinkMeter::kSlowWindow)) {
+      flow->project(now, due);
+    }
+  }
+  link.review(total(due.down, 1s), now);
+}
+
 void Flows::report_breaks(Instant now) {
   for (const auto& [socket, flow] : flows_) {
-    if (!flow->useful(now)) {
+    if (!is_useful(*flow, now)) {
       flow->report_break();
     }
     flow->race(now);
@@ -141,14 +158,14 @@ std::vector<SocketId> Flows::sockets() const {
 
 bool Flows::relay_speaks(Instant now) const {
   return std::ranges::any_of(flows_, [&](const auto& entry) {
-    return entry.second->proved() && entry.second->useful(now);
+    return entry.second->proved() && is_useful(*entry.second, now);
   });
 }
 
 Supply Flows::supply_of(const Session& session, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
+    if (flow->session().get() == &session && is_useful(*flow, now) && flow->decoy().is_counted_on()) {
       flow->project(now, supply.room);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
@@ -160,7 +177,7 @@ Supply Flows::supply_of(const Session& session, Instant now) const {
 std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {
   std::vector<Duration> times;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && flow->useful(now)) {
+    if (flow->session().get() == &session && is_useful(*flow, now)) {
       std::ranges::copy(flow->room_times(bytes, now), std::back_inserter(times));
     }
   }
@@ -183,7 +200,7 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
   uint64_t unspent = 0;
   for (const auto& [socket, flow] : flows_) {
     Load& load = loads[&flow->decoy()];
-    const int in_use = flow->useful(now) ? 1 : 0;
+    const int in_use = is_useful(*flow, now) ? 1 : 0;
     useful += in_use;
     unspent += flow->unspent();
     load.useful += in_use;

@@ -32,6 +32,7 @@ class Flows {
   std::vector<SocketId> take_due(Instant now);
   // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
   [[nodiscard]] Instant next_timer() const { return next_timer_; }
+  void measure_link(Instant now);
   void report_breaks(Instant now);
   [[nodiscard]] std::vector<SocketId> sockets() const;
   // No flow starts while those under way will spend this much.
@@ -55,6 +56,7 @@ class Flows {
   LinkMeters link;
 
  private:
+  [[nodiscard]] bool is_useful(const Flow& flow, Instant now) const;
   crypto::Tag tag_for(const IpAddress& address, Session* session, Instant now);
 
   Flow::Context context_;
