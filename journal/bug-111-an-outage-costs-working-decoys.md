@@ -10,7 +10,7 @@ cleared only the members' rests.
 **Fix.** Working decoys stay, as for bug 110. Failures that come while nothing at all is heard are provisional and are not stored. The first answer takes them back if they
 have gone on for 1.5 s, and confirms them otherwise: after a blocked decoy the next one answers at once. A change of network clears every decoy's failures.
 
-**Left.** In the client's model the first page now comes as soon as a new user's. In the lab, after a change of address, it takes 4 to 5 s (once 9.6) against 1 to 2 s.
-A guess that cleared decoys were trusted too much was wrong: keeping the old hope for them changed nothing. Not traced further.
+**The rest.** In the lab the first page after a change of address still took 4 to 5 s, against a new user's 1 to 2. A guess that cleared decoys were trusted too much was wrong.
+Tries for a tunnel had thinned out to one in 32 round trips, and a new address shows only when one connects. A try with no network costs nothing, so now a program that connects makes one at once.
 
-**Tests.** `WorkingSet.AnOutageCostsNoWorkingDecoyInThisRunOrTheNext` and `AnotherNetworkIsSearchedAnew`.
+**Tests.** `WorkingSet.AnOutageCostsNoWorkingDecoyInThisRunOrTheNext`, `AnotherNetworkIsSearchedAnew` and `AProgramThatConnectsAfterAnOutageIsServedAtOnce`.

@@ -12,6 +12,8 @@ constexpr size_t kAuditions = 4;
 constexpr Duration kSecondChance = 10min;
 constexpr size_t kHopelessPlace = 64;
 constexpr uint8_t kStoredVersion = 1;
+constexpr uint8_t kBest = 1;
+constexpr uint8_t kWithdrawn = 2;
 
 Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   constexpr uint64_t kLight = 50'000;
@@ -110,8 +112,19 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
     }
     all_.try_emplace(each.listing.name, each);
   }
-  std::erase_if(old, [&](const auto& entry) { return entry.second.in_bundle == in_bundle; });
-  all_.merge(old);
+  for (auto& [name, each] : old) {
+    if (each.in_bundle != in_bundle) {
+      all_.try_emplace(name, std::move(each));
+    } else if (each.round_trip) {
+      each.in_bundle = each.is_member = false;
+      each.is_withdrawn = true;
+      all_.try_emplace(name, std::move(each));
+    }
+  }
+}
+
+bool Candidates::forget_withdrawn() {
+  return std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; }) > 0;
 }
 
 Candidate* Candidates::likeliest(Kind kind) {
@@ -192,7 +205,7 @@ Bytes Candidates::store() const {
         .u16(each.round_trip.value_or(0ms) / 1ms)
         .u8(std::min(each.failures, 255U))
         .u8(static_cast<uint8_t>(each.kind))
-        .u8(each.is_best ? 1 : 0)
+        .u8((each.is_best ? kBest : 0) | (each.is_withdrawn ? kWithdrawn : 0))
         .prefixed(2, whole ? config::write_listings({&listing, 1}) : Bytes())
         .prefixed(3, whole && each.round_trip ? each.listing.profile : Bytes());
   }
@@ -212,7 +225,7 @@ void Candidates::restore(ByteView stored) {
     const Duration round_trip = 1ms * in.u16();
     const unsigned failures = in.u8();
     const uint8_t kind = in.u8();
-    const bool is_best = in.u8() != 0;
+    const uint8_t flags = in.u8();
     const auto listings = config::read_listings(in.prefixed(2));
     const ByteView starter = in.prefixed(3);
     if (!in.ok() || kind >= kKinds) {
@@ -228,7 +241,8 @@ void Candidates::restore(ByteView stored) {
     if (const auto found = all_.find(name); found != all_.end()) {
       found->second.round_trip = round_trip > 0ms ? std::optional(round_trip) : std::nullopt;
       found->second.failures = failures;
-      found->second.is_best = is_best;
+      found->second.is_best = (flags & kBest) != 0;
+      found->second.is_withdrawn = (flags & kWithdrawn) != 0 && !found->second.in_bundle;
     }
   }
 }

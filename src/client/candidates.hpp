@@ -49,6 +49,8 @@ struct Candidate {
   bool is_member = false;
   // It is the one of its kind whose whole profile has been fetched.
   bool is_best = false;
+  // It has worked, and is listed no more. If no other works, it is the only way to a later list.
+  bool is_withdrawn = false;
 
   [[nodiscard]] bool untried() const { return !round_trip && failures == 0; }
 };
@@ -59,10 +61,13 @@ class Candidates {
  public:
   explicit Candidates(crypto::Random& random) : random_(random), place_(random.u64()) {}
 
-  // Each replaces the last of its sort, and keeps what is known of decoys that stay.
+  // Each replaces the last of its sort, and keeps what is known of decoys that stay. Those that
+  // have worked and do not stay are withdrawn.
   // Throws Error, and changes nothing, if a starter is bad or no decoy has an address.
   void set_bundled(const std::vector<config::Bundle::Decoy>& decoys);
   void set_listed(const std::vector<config::Listing>& listings);
+  // Returns whether there were any.
+  bool forget_withdrawn();
 
   std::map<std::string, Candidate, std::less<>>& by_name() { return all_; }
   [[nodiscard]] const std::map<std::string, Candidate, std::less<>>& by_name() const {

@@ -74,7 +74,6 @@ void Client::handle_answer(Instant now) {
 }
 
 void Client::handle_connected(SocketId socket, Instant now) {
-  handle_answer(now);
   with_flow(socket, now, [&](Flow& flow) { flow.handle_connected(now); });
 }
 
@@ -94,10 +93,15 @@ Duration Client::draw_wake_up(SocketId socket) {
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
-  handle_answer(now);
   flows_.link.received(bytes.size(), now);
   spent_ += wire_size(bytes.size());
-  with_flow(socket, now, [&](Flow& flow) { flow.handle_data(bytes, now); });
+  with_flow(socket, now, [&](Flow& flow) {
+    flow.handle_data(bytes, now);
+    // A sign-in page accepts connections too, and answers hellos.
+    if (!flow.in_handshake()) {
+      handle_answer(now);
+    }
+  });
 }
 
 void Client::handle_drained(SocketId socket, Instant now) {
@@ -170,6 +174,10 @@ StreamId Client::open(const tunnel::Destination& destination, Instant now) {
     return id;
   }
   shortage_.handle_demand(now);
+  // A try costs nothing then, and the program may know that the network is back.
+  if (status() == Status::kNoNetwork) {
+    planner_.seek_by(now);
+  }
   // A tunnel that has been idle for too long would only cost the stream time.
   sessions_.review(now);
   review_shortage(now);
@@ -236,7 +244,7 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   if (!refused || flow.session()->doubted == kNever) {
     const auto verdict = answered ? decoy.addresses().met_no_station(flow.tried())
                                   : decoy.addresses().broke_down(flow.tried());
-    if (verdict == kDown && setback == Flow::Setback::kUnreachable) {
+    if (verdict == kDown) {
       decoys_.handle_unreachable(now);
     } else if (setback == Flow::Setback::kUnreachable) {
       shortage_.repeat_trial();

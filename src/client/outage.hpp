@@ -7,14 +7,14 @@
 
 namespace refract::client {
 
-// Tells, once it is over, whether a run of failures to connect was the user's own network's. A
+// Tells, once it is over, whether a run of failed handshakes was the user's own network's. A
 // decoy that is blocked fails too, but then the next one answers at once.
 class Outage {
  public:
   void handle_unreachable(Instant now) { since_ = std::min(since_, now); }
-  // Some decoy has been heard from. Returns whether that ends an outage.
+  // Some decoy has been heard, past its handshake. Returns whether that ends an outage.
   bool handle_answer(Instant now) { return std::exchange(since_, kNever) < now - kShortest; }
-  // Nothing has been heard since a connection failed.
+  // None has been since a handshake failed.
   [[nodiscard]] bool is_suspected() const { return since_ != kNever; }
 
  private:

@@ -33,13 +33,38 @@ constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
 }  // namespace
 
 void WorkingSet::adopt(const std::vector<config::Bundle::Decoy>& bundled) {
+  note_round_trips();
   candidates_.set_bundled(bundled);
   drop_unlisted();
 }
 
 void WorkingSet::adopt(const std::vector<config::Listing>& listed) {
+  note_round_trips();
   candidates_.set_listed(listed);
   drop_unlisted();
+}
+
+// Where all are kept no review does, and a new list must not take the last that works away.
+void WorkingSet::note_round_trips() {
+  for (const Group& group : groups_) {
+    for (const auto& member : group.members) {
+      if (member->has_worked()) {
+        candidate_of(*member).round_trip = member->round_trip();
+      }
+    }
+  }
+}
+
+// A site may have asked to be left alone, so it is visited only by users who have no other.
+void WorkingSet::forget_withdrawn() {
+  const auto has_listed_worker = [&](const Group& group) {
+    return std::ranges::any_of(group.members, [&](const auto& member) {
+      return member->works() && !candidate_of(*member).is_withdrawn;
+    });
+  };
+  if (std::ranges::any_of(groups_, has_listed_worker) && candidates_.forget_withdrawn()) {
+    drop_unlisted();
+  }
 }
 
 // So does one that has moved, or has been learned anew.
@@ -121,6 +146,7 @@ Decoys WorkingSet::settled() const {
 }
 
 void WorkingSet::review(Instant now) {
+  forget_withdrawn();
   offered_.clear();
   if (keeps_all()) {
     for (auto& [name, candidate] : candidates_.by_name()) {

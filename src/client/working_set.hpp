@@ -51,7 +51,7 @@ class WorkingSet {
   // Others are tried by that address family first.
   void met_station(const IpAddress& address, Instant now);
   // An outage of the user's own network is held against no decoy. handle_answer() is for anything
-  // that comes from a decoy, and returns whether it ends an outage.
+  // that surely comes from a decoy, and returns whether it ends an outage.
   void handle_unreachable(Instant now) { outage_.handle_unreachable(now); }
   bool handle_answer(Instant now);
   // The station has refused a flow, so no decoy's record is clean until it has won again.
@@ -84,6 +84,8 @@ class WorkingSet {
   [[nodiscard]] bool is_proven(const Decoy& member) const;
   [[nodiscard]] bool is_sound(const Group& group, Instant now) const;
   [[nodiscard]] bool has_untried(Kind kind) const;
+  void note_round_trips();
+  void forget_withdrawn();
   void drop_unlisted();
   void drop_failing(Kind kind, Instant now);
   void keep_nearest(Group& group);

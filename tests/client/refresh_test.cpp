@@ -16,6 +16,7 @@ class RefreshTest : public ClientTest {
   }
 
   config::Bundle next_ = world_.bundle;
+  const std::vector<config::Bundle::Decoy> listed_ = next_.decoys;
 };
 
 TEST_F(RefreshTest, MayGoBackToTheSystemsRoots) {
@@ -43,6 +44,48 @@ TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {
   const StreamId id = open();
   ASSERT_TRUE(programs_[id].ready);
   EXPECT_TRUE(echoes(id, "after"));
+}
+
+TEST_F(RefreshTest, AUserWhoseOnlyDecoyIsUnlistedForADayComesBackByIt) {
+  for (const bool restarts : {false, true}) {
+    route_all(Route::kUntapped);
+    world_.sites[kCalls].route = Route::kTapped;
+    next_.decoys.erase(next_.decoys.begin() + kCalls);
+    refresh();
+    world_.bundle.decoys = next_.decoys;
+    route_all(Route::kUntapped);
+    world_.kill_relay(0s);
+    world_.run(24h);
+    if (restarts) {
+      programs_.clear();
+      world_.restart_client();
+    }
+    world_.sites[kCalls].route = Route::kTapped;
+    ASSERT_TRUE(programs_[open()].ready) << restarts;
+
+    next_.decoys.insert(next_.decoys.begin() + kCalls, listed_[kCalls]);
+    refresh();
+  }
+}
+
+TEST_F(RefreshTest, AnUnlistedDecoyIsLeftAloneForGoodOnceAnotherHasWorked) {
+  route_all(Route::kUntapped);
+  world_.sites[kCalls].route = Route::kTapped;
+  next_.decoys.erase(next_.decoys.begin() + kCalls);
+  refresh();
+  world_.bundle.decoys = next_.decoys;
+  world_.restart_client();
+  programs_.clear();
+  route_all(Route::kTapped);
+  world_.sites[kCalls].route = Route::kUntapped;
+  ASSERT_TRUE(programs_[open()].ready);
+  world_.run(1s);
+
+  const size_t visits = world_.sites[kCalls].flows;
+  route_all(Route::kUntapped);
+  world_.restart_client();
+  world_.run(10s);
+  EXPECT_EQ(world_.sites[kCalls].flows, visits);
 }
 
 TEST(Refresh, IsFetchedWithNoStreamThoughTheFirstVisitHasNoRoomToAsk) {

@@ -276,6 +276,39 @@ TEST(WorkingSet, AStreamOutlivesAnOutageOfTheUsersNetwork) {
   }
 }
 
+TEST(WorkingSet, ASignInPageCostsANewUserNoDecoyInThisRunOrTheNext) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(sparse_bundle(user), user);
+    const std::vector<Site> beyond = world.sites;
+    std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
+    ASSERT_FALSE(loads_page(world, 10s) || loads_page(world, 10s) || loads_page(world, 10s));
+    std::ranges::copy(beyond, world.sites.begin());
+    if (user % 2 == 1) {
+      world.restart_client();
+    }
+    EXPECT_TRUE(loads_page(world, 10s)) << user;
+  }
+}
+
+TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(sparse_bundle(user), user);
+    const Instant began = world.now();
+    ASSERT_TRUE(loads_page(world, 15s));
+    const Duration as_new = world.now() - began;
+    const Instant back = world.now() + 3min + 700ms * user;
+    world.lose_network(back - world.now(), true);
+    while (world.now() < back) {
+      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+      world.run(std::min<Duration>(5s, back - world.now()));
+      world.client().close(id, tunnel::Ending::kReset, world.now());
+    }
+    const Instant asked = world.now();
+    EXPECT_TRUE(loads_page(world, 20s)) << user;
+    EXPECT_LE((world.now() - asked) / 1ms, (as_new + 500ms) / 1ms) << user;
+  }
+}
+
 TEST(WorkingSet, AStreamOutlivesAStationThatTakesNoFlowForAWhile) {
   for (uint64_t user = 0; user < 4; ++user) {
     World world(sparse_bundle(user), user);
