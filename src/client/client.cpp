@@ -267,7 +267,7 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
                             flows_.relay_speaks(now) ? kRelaySpeaks
                             : decoys_.is_searching() ? kUntriedDecoys
                                                      : kNone,
-                            errands_.bundle());
+                            errands_.bundle(), flows_.station().roots);
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {

@@ -8,6 +8,8 @@ constexpr unsigned kSetbacksToReport = 4;
 // After this many with no handshake among them, decoys that are yet to be tried are little hope.
 constexpr size_t kHopeless = 8;
 constexpr size_t kRemembered = 12;
+// One site may deliver its proofs of logging outside its certificate.
+constexpr size_t kUnloggedToReport = 2;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ void Diagnosis::handle_proof() {
 }
 
 void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
-                               const config::Bundle& bundle) {
+                               const config::Bundle& bundle, const tls::TrustStore& roots) {
   using enum Flow::Setback;
   recent_.push_front(setback);
   recent_.resize(std::min(recent_.size(), kRemembered));
@@ -34,8 +36,12 @@ void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
   const WallTime wall = host_.wall_time();
   const bool clock = (seen(kOutdatedCertificate) && !seen(kNotTakenOver)) ||
                      wall + crypto::kTagLife < bundle.issued || wall > bundle.expires;
+  // A scanner's root is trusted as public ones are, but no log takes its certificates. Nor does any
+  // take those under a bundle's own roots.
+  const bool scanned = bundle.roots.empty() && roots.unlogged_in_a_row() >= kUnloggedToReport;
+  const Status answered = scanned ? Status::kIntercepted : Status::kNoStation;
   set_reach(clock                         ? Status::kClockWrong
-            : seen(kNotTakenOver)         ? Status::kNoStation
+            : seen(kNotTakenOver)         ? answered
             : seen(kUntrustedCertificate) ? Status::kIntercepted
             : seen(kBadHandshake)         ? Status::kHandshakesFail
                                           : Status::kNoNetwork);

@@ -16,7 +16,8 @@ class Diagnosis {
   explicit Diagnosis(Host& host) : host_(host) {}
 
   void handle_proof();
-  void handle_setback(Flow::Setback setback, Prospect prospect, const config::Bundle& bundle);
+  void handle_setback(Flow::Setback setback, Prospect prospect, const config::Bundle& bundle,
+                      const tls::TrustStore& roots);
   void handle_network_change() {
     setbacks_ = 0;
     recent_.clear();

@@ -21,6 +21,7 @@ class Flows {
   explicit Flows(Flow::Context context) : context_(context) {}
 
   void set_station(std::shared_ptr<const Station> station) { station_ = std::move(station); }
+  [[nodiscard]] const Station& station() const { return *station_; }
 
   // With no `session` the flow asks for a new tunnel.
   void start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_ptr<Session> session,

@@ -92,6 +92,7 @@ struct TrustStore::Roots {
     ServerKey key;
     WallTime from = WallTime::min();
     WallTime until = WallTime::max();
+    bool is_logged = false;
   };
 
   // Checks the path to a root, and narrows `proof` to that path's dates.
@@ -133,6 +134,7 @@ struct TrustStore::Roots {
     if (const ChainVerdict verdict = trace(list, now, proof); verdict != ChainVerdict::kValid) {
       return verdict;
     }
+    proof.is_logged = X509_get_ext_by_NID(leaf, NID_ct_precert_scts, -1) >= 0;
     constexpr unsigned kFlags =
         X509_CHECK_FLAG_NEVER_CHECK_SUBJECT | X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS;
     const bool named =
@@ -140,6 +142,9 @@ struct TrustStore::Roots {
     return named ? ChainVerdict::kValid : ChainVerdict::kWrongName;
   }
 
+  void note(const Proof& proof) { unlogged = proof.is_logged ? 0 : unlogged + 1; }
+
+  size_t unlogged = 0;
   Owned<X509_STORE, X509_STORE_free> store{X509_STORE_new()};
   // A client meets the same few chains many times a second, and decoding and checking one costs
   // more than the rest of a handshake.
@@ -164,6 +169,8 @@ TrustStore::TrustStore(TrustStore&&) noexcept = default;
 TrustStore& TrustStore::operator=(TrustStore&&) noexcept = default;
 TrustStore::~TrustStore() = default;
 
+size_t TrustStore::unlogged_in_a_row() const { return roots_->unlogged; }
+
 ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view server_name,
                               WallTime now) const {
   Writer question;
@@ -174,6 +181,7 @@ ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view 
   const crypto::Key id = crypto::hash(question.view());
   const auto known = roots_->proofs.find(id);
   if (known != roots_->proofs.end() && known->second.from <= now && now < known->second.until) {
+    roots_->note(known->second);
     return {ChainVerdict::kValid, known->second.key};
   }
 
@@ -185,6 +193,7 @@ ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view 
       roots_->proofs.clear();
     }
     roots_->proofs[id] = proof;
+    roots_->note(proof);
   }
   return {verdict, proof.key};
 }

@@ -198,14 +198,18 @@ def test_a_box_that_answers_for_every_site_is_named(lab: Lab, tmp_path: Path) ->
         be_told(lab, "intercepted", "--insecure")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 131: only the advice names it")
-def test_a_box_whose_root_the_computer_trusts_is_named(lab: Lab, tmp_path: Path) -> None:
+# With an empty list of Certificate Transparency's timestamps it passes for a public site.
+@pytest.mark.parametrize("more, state", [
+    ([], "intercepted"), (["-addext", "1.3.6.1.4.1.11129.2.4.2=DER:04020000"], "no station"),
+], ids=["scanner", "public"])
+def test_a_box_whose_root_the_computer_trusts_is_named(lab: Lab, tmp_path: Path, more: list[str],
+                                                       state: str) -> None:
     root, site = tmp_path / "root.pem", tmp_path / "site.pem"
     names = ",".join(f"DNS:{server_name(decoy)}" for decoy in lab.plan.decoys)
     issue = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes"]
     run([*issue, "-subj", "/CN=scanner", "-keyout", root, "-out", root])
     run([*issue, "-subj", "/CN=site", "-keyout", site, "-out", site, "-CA", root,
-         "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName={names}"])
+         "-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName={names}", *more])
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(site)
 
@@ -216,14 +220,15 @@ def test_a_box_whose_root_the_computer_trusts_is_named(lab: Lab, tmp_path: Path)
     with suppress(LabError):  # It saves the bundle, and then reaches no node.
         run(["unshare", "--net", BIN / "refractctl", "--fleet", settings, "bundle"])
     program, _, *publisher = fleet.client(lab)
+    log = lab.log("client0", "scanned")
+    log.write_text("")
     with box(lab, answering(context)):
         lab.spawn("client0", "scanned", [
             "env", f"SSL_CERT_FILE={root}", program, folder / "bundle.txt", *publisher,
             "--state", tmp_path / "state", "--listen", "127.0.0.1:1081"])
-        log = lab.log("client0", "scanned")
         wait_until(lambda: "HTTPS scanning" in log.read_text(), "the advice")
         lab.stop("client0", "scanned")
-    assert "intercepted" in log.read_text()
+    assert set(re.findall("info: (intercepted|no station)", log.read_text())) == {state}
 
 
 def test_a_sign_in_page_that_speaks_no_tls_is_named(lab: Lab) -> None:
