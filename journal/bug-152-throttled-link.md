@@ -1,12 +1,25 @@
-# Bug 152: the client chokes a slow link with cover
+# Bug 152: streams hung on a slow link (partly fixed)
 
-**Open.** Found by an independent tester (a model) that tested the client.
+**Found** by an independent tester (a model) that tested the client.
 
-**Shows** with no fault at 128 kbit/s, and less often at 256: 39 of 48 streams had no byte and no error for over a minute. Directly, the same answers took under 40 s.
+**Showed** with no fault at 128 kbit/s, and less often at 256: 39 of 48 streams had no byte and no error for over a minute. Directly, the same answers took under 40 s.
 
-**Cause,** by reading. A flow that is 0.7 s late counts as no supply, so more are started. A backlog buys 16 KB/s, which is the whole link, at any price. Eight flows to each decoy
-are allowed on any link, and the link's meter starts at 6 MB/s. The tunnel is still heard, so no limit ends the stream.
+**Causes.** The link's meter starts at 6 MB/s and faded only as bytes passed, and late flows counted as frozen, so the client started ever more. That was thought to be all, but with few flows streams still stood while the link was full.
+The tunnel forgot a frame when it sent it again, after 5 s. Where every acknowledgement took longer none counted, and the same bytes went round for ever.
 
-**To do.** Start no flow while those that are open owe more than the link has shown that it carries, and fail a stream whose announced bytes stand still. Not tried yet.
+**Fix.** The tunnel remembers a frame for 30 s. The client finds a slow link within about 2 s, and then keeps to few and light flows, is patient with them, and buys room for acknowledgements.
 
-**Test.** `tests/lab/test_throttled_link.py`, expected to fail in most runs. The client's model does not show it: its TCP has no timeouts.
+| In the lab, 12 users, one run each | Of 24 streams, lost or silent for 60 s |
+|---|---|
+| Before | 21 |
+| The client's part alone | 8 |
+| The tunnel's part alone | 5 |
+| Both | 0; the longest wait was 24 s |
+
+**Still open.** The first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 12 of the 18 streams that ran three at a time were not whole after 100 s.
+A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
+
+**Cost.** In the model, the first 3 MB after a throttle is lifted take up to 4 s for 2.2. A link of 2 Mbit/s with 300 ms and 3% loss is at times taken for slow: its mean page takes a tenth longer, for a tenth less cover.
+With a bound of 64 KB/s, which the runs above had, and not 36, that was 28%. Better links showed no change. An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
+
+**Tests.** `TunnelTest.GetsOnThoughEveryAcknowledgementComesAfterTheResend` and `LinkMetersTest.*`. `tests/lab/test_throttled_link.py` is still expected to fail, at its limit of 100 s. The client's model does not show the bug: its TCP has no timeouts.

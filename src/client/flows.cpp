@@ -22,6 +22,9 @@ constexpr Duration kTrialQueue = 50ms;
 // A relay that has been silent for this long may have died.
 constexpr Duration kUnheard = 400ms;
 
+constexpr Duration kLongestQueue = 5s;
+// On a slow link that has such a queue, no visit of so many bytes starts.
+constexpr float kHeavyVisit = 300e3;
 // On a slow link a flow may wait this much longer for its share, and is not frozen.
 constexpr Duration kQueued = 10s;
 
@@ -58,7 +61,7 @@ Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
 // more in their place would choke them all.
 bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
   const ptrdiff_t few = link.down.is_slow() ? 1 : 8;
-  return open >= few && open * burden_of(decoy, link).time > 5s;
+  return open >= few && open * burden_of(decoy, link).time > kLongestQueue;
 }
 
 }  // namespace
@@ -165,7 +168,8 @@ bool Flows::relay_speaks(Instant now) const {
 Supply Flows::supply_of(const Session& session, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && is_useful(*flow, now) && flow->decoy().is_counted_on()) {
+    if (flow->session().get() == &session && is_useful(*flow, now) &&
+        flow->decoy().is_counted_on()) {
       flow->project(now, supply.room);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
@@ -198,11 +202,13 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
   absl::btree_map<const Decoy*, Load> loads;
   ptrdiff_t useful = 0;
   uint64_t unspent = 0;
+  Duration owed{};
   for (const auto& [socket, flow] : flows_) {
     Load& load = loads[&flow->decoy()];
     const int in_use = is_useful(*flow, now) ? 1 : 0;
     useful += in_use;
     unspent += flow->unspent();
+    owed += link.down.is_slow() ? burden_of(flow->decoy(), link).time : 0s;
     load.useful += in_use;
     ++load.open;
     load.handshakes += flow->in_handshake() ? 1 : 0;
@@ -219,6 +225,7 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
            (load.handshakes >= kMostHandshakes && !load.shaking) ||
            crowds(*decoy, load.open, link) ||
+           (owed > kLongestQueue && decoy->deck().mean_wire_bytes() > kHeavyVisit) ||
            (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
   });
   return decoys;

@@ -55,6 +55,8 @@ class Flows {
   [[nodiscard]] bool is_busy(const Decoy& decoy) const;
 
   LinkMeters link;
+  // When a record last left for a relay.
+  Instant last_spoke{};
 
  private:
   [[nodiscard]] bool is_useful(const Flow& flow, Instant now) const;

@@ -11,7 +11,7 @@ namespace refract::client {
 class LinkMeter {
  public:
   // In bytes a second. Below it, a single visit can hold the link for many seconds.
-  static constexpr float kSlow = 64e3;
+  static constexpr float kSlow = 36e3;
   // A slow link is judged over this long, since one loss holds its bytes up for a second.
   static constexpr Duration kSlowWindow = 2s;
 

@@ -31,6 +31,7 @@ constexpr Duration kCostlyPause = 1200ms;
 constexpr Duration kIdleByte = 12500ns;
 // Credit and the ends of streams wait this long for room in flows that are started anyway.
 constexpr Duration kLongestDebt = 3s;
+constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
 // that has been unable to send for this long tries them all in turn.
@@ -180,7 +181,12 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     return choose_probe(now - session.doubted, decoys, now);
   }
   std::optional<Pick> pick;
-  if (now - kLongestDebt > session.owing) {
+  // A relay that hears no acknowledgement sends the same bytes again, and a slow link has room for
+  // nothing else.
+  const bool owes_acks =
+      parts_.flows.link.down.is_slow() && session.tunnel->awaited() > 0 &&
+      now - std::max(parts_.flows.last_spoke, session.last_started) > kLongestDebt;
+  if (now - kLongestDebt > session.owing || owes_acks) {
     session.owing = now;
     pick = choose_opener(decoys);
   } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
@@ -246,6 +252,10 @@ Demand Planner::demand_of(Session& session, const Supply& supply, Instant now) {
       parts_.streams.any_talking(&session) || (preferred && parts_.streams.any_talking(nullptr));
   Demand demand = session.demand.predict(
       *session.tunnel, {talking, supply.room, parts_.flows.link, parts_.decoys.round_trip()}, now);
+  // Where room is dear it is no cheaper later, so holding a large upload back would save nothing.
+  if (demand.up > kLargeUpload && demand.up > demand.down) {
+    demand.wire_per_useful = std::max(demand.wire_per_useful, price_upward(parts_.decoys.decoys()));
+  }
   if (now < session.hurries_until) {
     demand.most_thrift = kRecoveryThrift;
   }

@@ -228,6 +228,17 @@ std::optional<Pick> Scheduler::choose(const Demand& demand, const Forecast& supp
   return pick;
 }
 
+float price_upward(const Decoys& decoys) {
+  float best = 0;
+  for (const auto& decoy : decoys) {
+    const Deck& deck = decoy->deck();
+    const float room = deck.mean([](const Card& card) { return total(card.forecast.up); });
+    best =
+        std::max(best, decoy->is_counted_on() ? room / (deck.mean_wire_bytes() + kFlowBytes) : 0);
+  }
+  return best > 0 ? 1 / best : 0;
+}
+
 std::optional<Pick> choose_listener(const Decoys& decoys) {
   return best_decoy(decoys, [](const Decoy& decoy) {
     const auto steady = [](const Card& card) {

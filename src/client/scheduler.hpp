@@ -40,6 +40,10 @@ struct Scheduler {
                                            const Decoys& decoys) const;
 };
 
+// The fewest bytes on the wire that a byte upward costs by any of `decoys` that is counted on. 0 if
+// none has room.
+float price_upward(const Decoys& decoys);
+
 // An idle tunnel hears from its relay at least this often, if the decoys' visits allow.
 inline constexpr Duration kLongestSilence = 2050ms;
 

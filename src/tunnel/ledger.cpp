@@ -14,10 +14,37 @@ constexpr Duration kExpiryInterval = 100ms;
 void Ledger::Flow::pop() {
   sent.pop_front();
   delivered -= std::min<size_t>(delivered, 1);
+  expired -= std::min<size_t>(expired, 1);
   if (copied > 0) {
     --copied;
   } else {
     copied_bytes = 0;
+  }
+}
+
+void Ledger::Flow::pass(size_t count) {
+  delivered = std::max(delivered, count);
+  if (delivered > copied) {
+    copied = delivered;
+    copied_bytes = 0;
+  }
+}
+
+// The frames stay on record. Where every acknowledgement is that late, as on a slow link, none
+// would count otherwise, and the same bytes would be sent for ever.
+void Ledger::Flow::expire(Instant now, Sink lost) {
+  const auto is_due = [&](size_t index, Duration patience) {
+    return index < sent.size() &&
+           (sent.size() - index > kMaxFramesPerFlow || now - sent[index].at > patience);
+  };
+  for (; is_due(expired, kPatience); ++expired) {
+    if (!std::exchange(sent[expired].replaced, true)) {
+      lost(sent[expired].frame);
+    }
+  }
+  pass(expired);
+  while (is_due(0, kMemory)) {
+    pop();
   }
 }
 
@@ -39,8 +66,8 @@ bool Ledger::add_flow(FlowId id, Sink lost) {
     if (ended == flows_.end()) {
       return false;
     }
-    for (const Sent& sent : (*ended)->sent) {
-      lost(sent.frame);
+    for (size_t index = (*ended)->expired; index < (*ended)->sent.size(); ++index) {
+      lost((*ended)->sent[index].frame);
     }
     forget(**ended);
     flows_.erase(ended);
@@ -92,13 +119,11 @@ void Ledger::sent(FlowId id, uint64_t end, const Frame& frame, Instant now) {
 
 void Ledger::delivered(FlowId id, uint64_t end) {
   Flow& flow = *find(id);
-  while (flow.delivered < flow.sent.size() && flow.sent[flow.delivered].end <= end) {
-    ++flow.delivered;
+  size_t count = flow.delivered;
+  while (count < flow.sent.size() && flow.sent[count].end <= end) {
+    ++count;
   }
-  if (flow.delivered > flow.copied) {
-    flow.copied = flow.delivered;
-    flow.copied_bytes = 0;
-  }
+  flow.pass(count);
 }
 
 void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
@@ -140,14 +165,7 @@ void Ledger::expire(Instant now, Sink lost) {
         latest_arrived_ - kOvertaken > std::max(flow->progressed, flow->sent[flow->delivered].at)) {
       stall(*flow, lost);
     }
-    while (!flow->sent.empty() &&
-           (flow->sent.size() > kMaxFramesPerFlow || now - flow->sent.front().at > kPatience)) {
-      const Sent& oldest = flow->sent.front();
-      if (!oldest.replaced) {
-        lost(oldest.frame);
-      }
-      flow->pop();
-    }
+    flow->expire(now, lost);
   }
   std::erase_if(flows_, [&](const auto& flow) {
     const bool is_over = !flow->live && flow->sent.empty() &&

@@ -25,6 +25,8 @@ class Ledger {
   static constexpr size_t kMaxFlows = 256;
   // After this long without an acknowledgement a frame counts as lost, whatever TCP said.
   static constexpr Duration kPatience = 5s;
+  // An acknowledgement still counts for this long.
+  static constexpr Duration kMemory = 30s;
   // A flow has stalled once a frame sent this much later, on another flow, is acknowledged first.
   static constexpr Duration kOvertaken = 600ms;
 
@@ -83,7 +85,9 @@ class Ledger {
     // When an acknowledgement last freed one of its frames.
     Instant progressed{};
     Queue<Sent> sent;
-    // The frames before this one have reached the peer's TCP.
+    // The frames before this one have counted as lost for their age.
+    size_t expired = 0;
+    // Those before this one have, or have reached the peer's TCP.
     size_t delivered = 0;
     // Those before this one have reached it, or have been replaced.
     size_t copied = 0;
@@ -92,6 +96,8 @@ class Ledger {
     uint64_t read = 0;
 
     void pop();
+    void pass(size_t count);
+    void expire(Instant now, Sink lost);
   };
 
   struct OwedAck {

@@ -137,6 +137,20 @@ TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteSaysSoAndServesWhatItC
   EXPECT_EQ(fetch(world, 1, 0s, 500, 20'000).whole, 1);
 }
 
+TEST(ScarceRoom, AThrottledLinkCarriesStreamsAndIsFastAgainAfterwards) {
+  World world(sites());
+  world.run(20s);
+  const Link fast = world.down;
+  world.up = world.down = {.bits_per_second = 128e3, .queue = 1s};
+  EXPECT_EQ(fetch(world, 3, 0s, 500, 200'000).whole, 3);
+
+  world.up = world.down = fast;
+  world.run(1min);
+  const Instant began = world.now();
+  EXPECT_EQ(fetch(world, 3, 0s, 500, 1'000'000).whole, 3);
+  EXPECT_LT(world.now() - began, 10s);
+}
+
 TEST(ScarceRoom, AnOutageIsNoShortage) {
   for (const Duration span : {10s, 35s}) {
     World world(sites());

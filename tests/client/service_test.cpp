@@ -34,8 +34,7 @@ bool uploads_in_time(Route to_upload_site) {
 
 TEST(Client, UploadsInTimeThoughItsOnlyUploadSiteLiesOffTheStation) {
   ASSERT_TRUE(uploads_in_time(Route::kTapped));
-  const bool in_time = uploads_in_time(Route::kUntapped);
-  KNOWN_BUG(40, { EXPECT_TRUE(in_time); });
+  EXPECT_TRUE(uploads_in_time(Route::kUntapped));
 }
 
 TEST(Client, TakesOneOfTheStationsTunnelsWhenItStarts) {

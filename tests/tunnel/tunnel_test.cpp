@@ -126,6 +126,21 @@ TEST_F(TunnelTest, ATcpAcknowledgementOnlyDelaysAResend) {
   EXPECT_EQ(as_text(client_.peek(id)), "lost");
 }
 
+TEST_F(TunnelTest, GetsOnThoughEveryAcknowledgementComesAfterTheResend) {
+  const StreamId id = open();
+  const Bytes text(5000, 'x');
+  relay_.write(id, text);
+  Instant now{};
+  for (int round = 0; round < 20; ++round) {
+    flow_->down.carry(1000, now);
+    now += Ledger::kPatience + 1s;
+    relay_.expire(now);
+    flow_->up.carry(100, now);
+  }
+  EXPECT_EQ(read_all(client_, id), text);
+  EXPECT_EQ(relay_.unacknowledged(id), 0);
+}
+
 TEST_F(TunnelTest, WhatAClosedSocketSwallowedIsSentAgainAtOnce) {
   const StreamId id = open();
   const auto closed = pair_.flow();
