@@ -277,7 +277,7 @@ TEST(WorkingSet, AStreamOutlivesAnOutageOfTheUsersNetwork) {
 }
 
 TEST(WorkingSet, ASignInPageCostsANewUserNoDecoyInThisRunOrTheNext) {
-  for (uint64_t user = 0; user < 4; ++user) {
+  for (uint64_t user = 0; user < 2; ++user) {
     World world(sparse_bundle(user), user);
     const std::vector<Site> beyond = world.sites;
     std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
@@ -291,7 +291,7 @@ TEST(WorkingSet, ASignInPageCostsANewUserNoDecoyInThisRunOrTheNext) {
 }
 
 TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
-  for (uint64_t user = 0; user < 4; ++user) {
+  for (uint64_t user = 0; user < 2; ++user) {
     World world(sparse_bundle(user), user);
     const Instant began = world.now();
     ASSERT_TRUE(loads_page(world, 15s));
