@@ -140,8 +140,8 @@ def test_a_listed_profile_of_any_size_holds_up_no_change(stored):
     large = padded(profile, 1_700_000)
     name = f"profiles/{profile.name}"
     (stored / "station/large").write_bytes(large)
-    for fleet in (stored / "station/fleet.toml", stored / "station/.fleet.sent"):
-        fleet.write_text(fleet.read_text().replace(name, "large"))
+    fleet = stored / "station/fleet.toml"
+    fleet.write_text(fleet.read_text().replace(name, "large"))
     for words in (["check"], ["apply"], ["apply"], ["export", "relay0", stored / "out"]):
         ctl(stored, *words)
     assert (stored / "out/large").read_bytes() == large

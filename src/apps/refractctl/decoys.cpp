@@ -119,7 +119,11 @@ bool are_akin(std::string_view one, std::string_view other) {
 // Throws Error if the site may still be visited.
 void require_left_alone(const io::FleetFiles& files, const std::string& host) {
   const config::Fleet fleet = files.fleet();
-  const std::string& name = fleet.find_decoy(host)->name;
+  const config::Decoy* table = fleet.find_decoy(host);
+  if (table == nullptr) {
+    throw Error("another command has removed the opt-out of {}", host);
+  }
+  const std::string& name = table->name;
   std::vector<std::string> akin;
   for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
     for (const config::Decoy& decoy : *list) {

@@ -28,8 +28,8 @@ bool is_newly_unprobed(const io::Path& path, const io::Path& listed) {
   return profile && (!old || old->id != profile->id);
 }
 
-// By host, the files of the profiles that users may have. Before the folder's first state its last
-// fleet file tells, or else the one from which its bundle was made.
+// By host, the files of the profiles that users may have. Before the folder's first state, a bundle
+// may have been made from the fleet file as it stands.
 std::map<std::string, std::string> listed_files(const io::FleetFiles& files, const State& last) {
   std::map<std::string, std::string> names;
   for (const auto& [host, hash] : last.profiles) {
@@ -37,7 +37,8 @@ std::map<std::string, std::string> listed_files(const io::FleetFiles& files, con
   }
   const io::Path sent = files.resolve(kSentName);
   if (last.id.empty() && (exists(sent) || exists(files.bundle_path()))) {
-    const config::Fleet fleet = (exists(sent) ? io::FleetFiles(sent) : files).fleet();
+    const config::Fleet fleet =
+        (exists(files.bundle_path()) ? files : io::FleetFiles(sent)).fleet();
     for (const config::Decoy& decoy : fleet.decoys) {
       names[decoy.name] = decoy.profile;
     }
