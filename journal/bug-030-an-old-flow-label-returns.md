@@ -4,9 +4,15 @@
 
 **Showed** after a succession, as an IPv6 flow label that the flow had already left.
 
-**Cause.** The gate keeps the last packet's headers for a successor, and knows an overtaken one only by its acknowledgement or its IP ID. IPv6 has no IP ID, so it keeps
-an overtaken packet's label. The plain flow's packet had waited 126 ms at a relay, and later ones passed it.
+**Cause.** The gate keeps the last packet's headers for a successor, and knew an overtaken one only by its acknowledgement or its IP ID. IPv6 has no IP ID, so it kept
+an overtaken packet's label. The plain flow's packet was a stray that had waited 126 ms at a relay, while later ones passed it.
 
-**Open.** The gate could compare timestamps too, but packets of one millisecond would still have no order. That was not tried.
+**Fix.** On IPv6 the gate compares timestamps (`was_overtaken`). Within one tick, or without timestamps, it knows the label that the flow has last left.
 
-**Test.** `Path.ASuccessorGoesOnWithTheLatestFlowLabel` in `tests/tap/known_bugs_test.cpp`, a strict expected failure. The plain flow's case has none of its own, but fails a run of the simulator.
+The first try went by the sequence there, since a timeout repeats the oldest bytes. The simulator refuted it within 18,000 handoffs: bytes that come twice draw a new label too, on a bare ACK.
+
+A relay drops a stray that is over 5 ms late, where it used to allow 200 ms. The gate cannot decide that, since later packets of a released flow pass any tap.
+
+**Cost.** If a route moves during a handshake while the relay stalls, the decoy has to send a packet again.
+
+**Test.** `tests/tap/flow_label_test.cpp`, and `HandoffTest.Rule3AStrayThatHasWaitedLongerThanAPathHoldsOneIsLost`.

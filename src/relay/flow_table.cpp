@@ -102,8 +102,11 @@ bool FlowTable::is_second_copy(const backplane::Message& message, const Tap& tap
 }
 
 void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Instant now) {
-  const bool is_late = tap.to_local(message.header.time) + backplane::kLongestQueue < now;
-  if (is_late && (message.header.kind == Kind::kStray || message.header.kind == Kind::kStraggler)) {
+  // Later packets may have passed a stray by. Paths lose packets, but hold none for long.
+  constexpr Duration kLongestHold = 5ms;
+  const Duration waited = now - tap.to_local(message.header.time);
+  if ((message.header.kind == Kind::kStray && waited > kLongestHold + tap.round_trip) ||
+      (message.header.kind == Kind::kStraggler && waited > backplane::kLongestQueue)) {
     return;
   }
   const auto key = flow_of(message);

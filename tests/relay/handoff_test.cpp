@@ -211,6 +211,15 @@ TEST_F(HandoffTest, Rule3AStrayGoesToTheGate) {
   EXPECT_EQ(strays[0].body, packet);
 }
 
+TEST_F(HandoffTest, Rule3AStrayThatHasWaitedLongerThanAPathHoldsOneIsLost) {
+  watch_from({1, 2, 3});
+  for (const Duration waited : {4ms, 12ms, 126ms}) {
+    rig.queued_for = waited;
+    rig.send(3, Kind::kStray, talk.decoy_packet(Bytes(10)));
+    EXPECT_EQ(rig.take(Kind::kStray).size(), waited < 10ms ? 1 : 0);
+  }
+}
+
 TEST_F(HandoffTest, Rule3AStrayOfADeadWatcherGoesToEveryOtherTap) {
   rig.send(3, Kind::kStray, talk.decoy_packet(Bytes(10)));
   EXPECT_EQ(rig.take(Kind::kStray).size(), 2);

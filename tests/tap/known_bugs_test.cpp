@@ -38,21 +38,6 @@ TEST_P(Path, ASecondTapInSeriesPassesTheOwnersPackets) {
   KNOWN_BUG(88, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(1000, 100))); });
 }
 
-TEST_P(Path, ASuccessorGoesOnWithTheLatestFlowLabel) {
-  flow = Connection::ipv6();
-  own_at_gate();
-  const Bytes packet = flow.down(1000, 0);
-  const tcp::Segment earlier = tcp::parse_segment(packet).value();
-  tcp::Segment later = earlier;
-  later.flow_label = earlier.flow_label + 1;
-  later.timestamps->value += 2;
-  emit(relay, 1, to_packet(later));
-  emit(relay, 1, packet);
-  const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
-  const uint32_t inherited = tcp::parse_segment(won.last.view()).value().flow_label;
-  KNOWN_BUG(30, { EXPECT_EQ(inherited, later.flow_label); });
-}
-
 TEST_P(Path, AHelloIsCheckedThoughAFloodOfSynsCameBeforeIt) {
   const Bytes hello = hello_with({});
   from_client(flow.syn());

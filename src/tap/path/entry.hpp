@@ -92,7 +92,11 @@ struct alignas(64) Entry {
   // whether one of them, or this one, may have forgotten.
   uint16_t blanks : 15 = 0;
   uint16_t one_forgot : 1 = 0;
-  uint32_t round = 0;
+  union {
+    uint32_t round = 0;
+    // At the gate, which makes no inquiries: the IPv6 flow label before that of `last`, or 0.
+    uint32_t left_label;
+  };
   // By `last`, or 0.
   uint32_t acknowledged = 0;
   backplane::DecoyPath path;

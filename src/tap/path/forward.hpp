@@ -31,6 +31,30 @@ inline Verdict onward_from(Side side) {
   return side == Side::kClient ? Verdict::kToDecoy : Verdict::kToClient;
 }
 
+inline uint32_t flow_label_of(const uint8_t* ip) {
+  return ip[0] >> 4 == 6 ? raw::load_be32(ip) & 0xfffff : 0;
+}
+
+// Whether the packet in scratch was sent before the entry's last. A successor that went on from it
+// would use an IP ID again, or a flow label that its socket has left.
+inline bool was_overtaken(const Scratch& scratch, const Entry& entry) {
+  constexpr uint32_t kIpv6Header = 40;
+  const uint8_t* ip = frame::at(scratch.head, scratch.layout.ip);
+  if (ip[0] >> 4 == 4) {
+    return frame::is_overtaken(raw::load_be16(ip + 4), raw::load_be16(&entry.last.bytes[4]));
+  }
+  const uint8_t* tcp = frame::at(scratch.head, scratch.layout.transport);
+  const uint8_t* last_tcp = &entry.last.bytes[kIpv6Header];
+  const uint32_t behind = has_timestamps(tcp) && has_timestamps(last_tcp)
+                              ? raw::load_be32(last_tcp + 24) - raw::load_be32(tcp + 24)
+                              : 0;
+  if (behind != 0) {
+    return behind < backplane::kLongestQueue / 1ms;
+  }
+  return entry.left_label != 0 && flow_label_of(ip) == entry.left_label &&
+         scratch.layout.ack == entry.acknowledged;
+}
+
 // The gate's memory of what was last sent in the decoy's name, for a successor.
 inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   const Layout& layout = scratch.layout;
@@ -45,13 +69,12 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   entry.fin_sent |= layout.has(Layout::kFin);
   // A packet that was overtaken would leave a successor waiting for bytes that will not come again.
   constexpr uint32_t kMostOvertaken = 1 << 20;
-  // Or have it use an IP ID again.
-  const uint8_t* ip = frame::at(scratch.head, layout.ip);
-  const bool has_earlier_id =
-      ip[0] >> 4 == 4 &&
-      frame::is_overtaken(raw::load_be16(ip + 4), raw::load_be16(&entry.last.bytes[4]));
   if (entry.acknowledged == 0 ||
-      (entry.acknowledged - layout.ack - 1 >= kMostOvertaken && !has_earlier_id)) {
+      (entry.acknowledged - layout.ack - 1 >= kMostOvertaken && !was_overtaken(scratch, entry))) {
+    const uint32_t label = entry.acknowledged == 0 ? 0 : flow_label_of(entry.last.bytes.data());
+    if (label != flow_label_of(frame::at(scratch.head, layout.ip))) {
+      entry.left_label = label;
+    }
     entry.acknowledged = layout.ack;
     record_headers(scratch, now, entry.last);
   }
