@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "crypto/random.hpp"
 #include "wire/backplane/messages.hpp"
@@ -11,7 +13,14 @@ namespace refract::relay {
 // relay's own packets do not cross that path, so it does the same to them.
 class Roughness {
  public:
-  explicit Roughness(backplane::Roughness rates = {}) : rates_(rates) {}
+  void update(backplane::Roughness told) {
+    // The gate tells the same hold until it has seen another.
+    if (told.hold_us != std::exchange(rates_, told).hold_us && told.hold_us > 0) {
+      std::shift_right(holds_us_.begin(), holds_us_.end(), 1);
+      holds_us_.front() = told.hold_us;
+      holds_ = std::min<size_t>(holds_ + 1, holds_us_.size());
+    }
+  }
 
   // How much later than the others one packet arrives. Nothing if it is lost.
   [[nodiscard]] std::optional<Duration> draw(crypto::Random& random) const {
@@ -20,12 +29,14 @@ class Roughness {
     if (dice < rates_.loss) {
       return std::nullopt;
     }
-    return dice < either ? duration_cast<Duration>(1us * rates_.hold_us * (0.5 + random.unit()))
-                         : 0ns;
+    return dice < either && holds_ > 0 ? 1us * holds_us_.at(random.below(holds_)) : 0us;
   }
 
  private:
   backplane::Roughness rates_;
+  // The last few that the gate has seen, newest first.
+  std::array<uint16_t, 16> holds_us_{};
+  uint8_t holds_ = 0;
 };
 
 }  // namespace refract::relay

@@ -2,15 +2,22 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
+#include <map>
+
 #include "relay/played_path.hpp"
 
 namespace refract::relay {
 namespace {
 
+Roughness told(backplane::Roughness rates) {
+  Roughness path;
+  path.update(rates);
+  return path;
+}
+
 TEST(Roughness, IsDrawnAtTheRatesThatTheGateHasTold) {
   constexpr uint32_t kWhole = backplane::Roughness::kWhole;
-  const Roughness path({.loss = kWhole / 250, .reordering = kWhole / 100, .hold_us = 1000});
+  const Roughness path = told({.loss = kWhole / 250, .reordering = kWhole / 100, .hold_us = 1000});
   crypto::Random random(1);
   int lost = 0;
   int held = 0;
@@ -29,7 +36,7 @@ TEST(Roughness, IsDrawnAtTheRatesThatTheGateHasTold) {
 
 // A segment is overtaken if it is held for longer than the next one takes to follow.
 TEST(Roughness, ReordersSpacedSegmentsAsOftenAsAPathThatAlwaysHoldsThemEquallyLong) {
-  const Roughness path({.reordering = backplane::Roughness::kWhole / 100, .hold_us = 1000});
+  const Roughness path = told({.reordering = backplane::Roughness::kWhole / 100, .hold_us = 1000});
   crypto::Random random(1);
   const auto overtaken = [&](Duration spacing) {
     int count = 0;
@@ -39,13 +46,35 @@ TEST(Roughness, ReordersSpacedSegmentsAsOftenAsAPathThatAlwaysHoldsThemEquallyLo
     return count;
   };
   ASSERT_NEAR(overtaken(100us), 1000, 100);
-  KNOWN_BUG(22, { EXPECT_NEAR(overtaken(800us), 1000, 100); });
+  EXPECT_NEAR(overtaken(800us), 1000, 100);
+  EXPECT_EQ(overtaken(1200us), 0);
+}
+
+TEST(Roughness, HoldsVaryAsThoseThatTheGateHasLatelySeen) {
+  Roughness path;
+  for (int i = 0; i < 40; ++i) {
+    const uint16_t hold = (i < 20 ? 5000 : i % 4 == 0 ? 3000 : 300) + i;
+    // A long hold is told with more watches, but has happened only once.
+    for (int watch = 0; watch < hold / 100; ++watch) {
+      path.update({.reordering = UINT16_MAX, .hold_us = hold});
+    }
+  }
+  crypto::Random random(1);
+  std::map<int64_t, int> by_millisecond;
+  for (int i = 0; i < 160'000; ++i) {
+    if (const Duration late = path.draw(random).value(); late > 0ns) {
+      ++by_millisecond[late / 1ms];
+    }
+  }
+  EXPECT_EQ(by_millisecond.size(), 2);
+  EXPECT_NEAR(by_millisecond[0], 7500, 300);
+  EXPECT_NEAR(by_millisecond[3], 2500, 200);
 }
 
 TEST(PlayedPath, ReordersTheAnswerToARequestThatEndsAPause) {
   constexpr uint32_t kShare = backplane::Roughness::kWhole / 100;
   crypto::Random random(1);
-  PlayedPath path(Roughness({.loss = kShare, .reordering = kShare, .hold_us = 1000}), random);
+  PlayedPath path(told({.loss = kShare, .reordering = kShare, .hold_us = 1000}), random);
   const Instant now{1h};
   path.passes(Bytes(40), now - 10s);
   path.passes(Bytes(40), now);

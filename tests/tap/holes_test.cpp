@@ -10,7 +10,7 @@ enum class Fate : uint8_t { kInOrder, kLost, kHeld, kLostNearTheClient, kLostBef
 class Holes : public Path {
  protected:
   // An ordinary flow's burst of three segments, of which the second meets this fate.
-  void burst(Fate fate) {
+  void burst(Fate fate, Duration hold = 1ms) {
     const auto send = [&](int index, Duration after) {
       path->wait(after);
       EXPECT_TRUE(passes(Side::kDecoy, ordinary_.down(sent_ + 100 * index, 100)));
@@ -21,7 +21,7 @@ class Holes : public Path {
     }
     send(2, fate == Fate::kLostBeforeAPause ? 5ms : 10us);
     if (fate != Fate::kInOrder) {
-      send(1, fate == Fate::kHeld ? 995us : 60ms);
+      send(1, fate == Fate::kHeld ? hold - 5us : 60ms);
     }
     sent_ += 300;
   }
@@ -50,6 +50,12 @@ TEST_P(Holes, InOrdinaryFlowsGiveTheRatesOfTheirDecoyAlone) {
   EXPECT_NEAR(told.hold_us, 1000, 5);
   const Roughness elsewhere = told_for(Connection::ipv6());
   EXPECT_EQ(elsewhere.loss + elsewhere.reordering, 0);
+}
+
+TEST_P(Holes, TellTheLastHoldAndNoMean) {
+  burst(Fate::kHeld, 300us);
+  burst(Fate::kHeld, 3ms);
+  EXPECT_NEAR(told_for(flow).hold_us, 3000, 5);
 }
 
 TEST_P(Holes, AreNotMadeByWhatACensorDropsAndNotCountedAcrossAPause) {

@@ -28,8 +28,8 @@ struct HoleCounts {
   uint64_t witnessed = 0;
   uint32_t lost = 0;
   uint32_t reordered = 0;
-  // Over the reordered ones.
-  uint64_t held_us = 0;
+  // Of the last reordered one. A mean would hide how the holds vary.
+  uint16_t held_us = 0;
 };
 
 struct HoleTables {

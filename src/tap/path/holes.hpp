@@ -39,13 +39,12 @@ inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) 
     ++counts->lost;
   } else if (late > 0ns) {
     ++counts->reordered;
-    counts->held_us += static_cast<uint64_t>(late.count()) / 1000;
+    counts->held_us = static_cast<uint64_t>(late.count()) / 1000;
   }
   if (raw::fetch_add(counts->witnessed, 1) == kMemory) {
     raw::fetch_add(counts->witnessed, 0 - kMemory / 2);
     counts->lost /= 2;
     counts->reordered /= 2;
-    counts->held_us /= 2;
   }
 }
 
@@ -96,10 +95,9 @@ inline void read_roughness(Shared& shared, const Endpoint& decoy, backplane::Rou
     return std::min<uint64_t>(
         count * backplane::Roughness::kWhole / (raw::peek(counts->witnessed) + kDoubt), UINT16_MAX);
   };
-  const uint64_t reordered = raw::peek(counts->reordered);
   into.loss = share(counts->lost);
-  into.reordering = share(reordered);
-  into.hold_us = reordered > 0 ? counts->held_us / reordered : 0;
+  into.reordering = share(counts->reordered);
+  into.hold_us = counts->held_us;
 }
 
 }  // namespace refract::tap

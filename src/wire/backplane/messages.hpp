@@ -233,7 +233,7 @@ struct Roughness {
   // Shares of kWhole.
   uint16_t loss = 0;
   uint16_t reordering = 0;
-  uint16_t hold_us = 0;  // of a reordered one, on average
+  uint16_t hold_us = 0;  // of the last reordered one
 };
 
 struct WatchReply {
