@@ -44,13 +44,11 @@ def test_a_cut_of_the_backplane_leaves_no_mark_in_the_headers():
     assert counts.get(SKIPPED, 0) == counts.get(RELABELLED, 0) == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 24: rare, and not traced")
 def test_the_successor_of_a_paused_relay_skips_no_ip_id():
     counts = campaign("pause-relay", "--loss", 0, needs="successions")
     assert counts.get(SKIPPED, 0) == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 27: seen once, and not traced")
 def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
     counts = campaign("none", "--lone", "--loss", 0.03)
     assert [kind for kind in section(counts, "violation") if "gap" in kind] == []
