@@ -52,6 +52,15 @@ void Outbox::draw_due() {
       std::max(due_, waiting_.front().sent + distance_.delay + distance_.draw_jitter_back(random_));
 }
 
+// A client's repeat draws a new flow label. Our lateness must not bring it into one burst with the
+// old, since a receiver that merges segments keeps only those of one label in order.
+void Outbox::keep_labels_apart(Instant now, Duration late) {
+  constexpr Duration kApart = 4ms;
+  if (late > kApart && waiting_.front().outgoing.header.flow_label != segment_.flow_label) {
+    leave_at_ = now + kApart;
+  }
+}
+
 Recalled Outbox::recall() {
   const Outgoing& first = waiting_.front().outgoing;
   const int64_t start = first.bytes.start;
@@ -64,10 +73,11 @@ bool Outbox::flush(Instant now) {
   while (next_timer() <= now) {
     const Recalled recalled = recall();
     if (recalled == Recalled::kAwaited) {
-      recall_at_ = now + kRecallInterval;
+      leave_at_ = now + kRecallInterval;
       break;
     }
-    restamp(waiting_.front(), now - due_);
+    const Duration late = now - due_;
+    restamp(waiting_.front(), late);
     if (recalled == Recalled::kLost) {
       emit_reset(waiting_.front().outgoing);
       waiting_.clear();
@@ -78,6 +88,7 @@ bool Outbox::flush(Instant now) {
     }
     if (!waiting_.empty()) {
       draw_due();
+      keep_labels_apart(now, late);
     }
   }
   release();

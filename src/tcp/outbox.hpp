@@ -22,7 +22,7 @@ class Outbox final : public Socket::Output {
   // Builds each packet that is due. False if one needs a dead relay's bytes that are lost: then
   // a reset has left in place of all that waited.
   [[nodiscard]] bool flush(Instant now);
-  [[nodiscard]] Instant next_timer() const { return std::max(due(), recall_at_); }
+  [[nodiscard]] Instant next_timer() const { return std::max(due(), leave_at_); }
   // When the first waiting packet should leave, or should have.
   [[nodiscard]] Instant due() const { return waiting_.empty() ? kNever : due_; }
 
@@ -48,6 +48,7 @@ class Outbox final : public Socket::Output {
   };
 
   void draw_due();
+  void keep_labels_apart(Instant now, Duration late);
   void restamp(Waiting& waiting, Duration late);
   // Fetches the part of the first waiting segment that a dead relay had sent.
   Recalled recall();
@@ -66,8 +67,8 @@ class Outbox final : public Socket::Output {
   Segment segment_;
 
   Queue<Waiting> waiting_;
-  Instant due_{Duration::min()};  // of the first waiting segment
-  Instant recall_at_{Duration::min()};
+  Instant due_{Duration::min()};       // of the first waiting segment
+  Instant leave_at_{Duration::min()};  // no sooner, whatever is due
   std::optional<Seq> last_stamp_;
   Queue<Write> writes_;
   Queue<uint32_t> unfilled_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "tcp/rig.hpp"
@@ -10,7 +11,12 @@ namespace refract::tcp::test {
 namespace {
 
 struct Late : Rig {
-  Late() {
+  explicit Late(uint32_t label = 0) {
+    flow_label = label;
+    if (label != 0) {
+      client = Endpoint::parse("[2001:db8::2]:40000").value();
+      decoy = Endpoint::parse("[2001:db8::1]:443").value();
+    }
     take_over({.delay = 10ms});
     send(kHello, 0, kAnswer);
     wait(20ms);
@@ -59,6 +65,28 @@ TEST(Lateness, PacketsThatWaitedThroughAPauseDrawNoTimeout) {
   late.wake_after(0s);
   EXPECT_EQ(late.connection->timeouts(), 0);
   EXPECT_EQ(late.repeats(), 0);
+}
+
+TEST(Lateness, TheLabelThatAClientsRepeatDrawsLeavesAfterTheBurst) {
+  Late late(0x12345);
+  const Instant paused = late.host.now;
+  late.connection->write(3000, paused);
+  late.host.now += 1s;
+  late.connection->note_time(late.host.now);
+  for (const Instant at : {paused + 10ms, paused + 300ms, paused + 900ms}) {
+    ++late.flow_label;
+    late.connection->handle_segment(late.segment(true, Rig::kHello, 50, Rig::kAnswer, at), at);
+  }
+  late.wait(30ms);
+  std::map<uint32_t, Instant> last_by_label;
+  for (const RecordingHost::Sent& sent : late.host.sent) {
+    const uint32_t label = parse_segment(sent.packet).value().flow_label;
+    for (const auto& [other, at] : last_by_label) {
+      EXPECT_TRUE(other == label || sent.at - at >= 4ms);
+    }
+    last_by_label[label] = sent.at;
+  }
+  EXPECT_GT(last_by_label.size(), 1);
 }
 
 TEST(Lateness, ALossIsRepairedThoughEveryAcknowledgementIsLate) {

@@ -26,6 +26,7 @@ struct Rig {
                   .timestamps = Timestamps{stamp(at), 0}},
                  from_client ? client : decoy,
                  from_client ? decoy : client};
+    made.flow_label = flow_label;
     made.payload = payload = stream_bytes(offset, length);
     return made;
   }
@@ -95,6 +96,7 @@ struct Rig {
   // What both SYNs offer.
   uint16_t mss = 1460;
   uint8_t scale = 7;
+  uint32_t flow_label = 0;
   Bytes payload;
   crypto::Random random;
   RecordingHost host;
