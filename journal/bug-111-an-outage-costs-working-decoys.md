@@ -11,6 +11,6 @@ cleared only the members' rests.
 have gone on for 1.5 s, and confirms them otherwise: after a blocked decoy the next one answers at once. A change of network clears every decoy's failures.
 
 **The rest.** In the lab the first page after a change of address still took 4 to 5 s, against a new user's 1 to 2. A guess that cleared decoys were trusted too much was wrong.
-Tries for a tunnel had thinned out to one in 32 round trips, and a new address shows only when one connects. A try with no network costs nothing, so now a program that connects makes one at once.
+Tries for a tunnel had thinned out to one in 32 round trips, and a new address shows only when one connects. A try with no network costs nothing, so now a program that connects makes one at once. In the lab nine users then had their page after 1.3 to 2.7 s, and as new ones after 0.6 to 2.3.
 
 **Tests.** `WorkingSet.AnOutageCostsNoWorkingDecoyInThisRunOrTheNext`, `AnotherNetworkIsSearchedAnew` and `AProgramThatConnectsAfterAnOutageIsServedAtOnce`.

@@ -15,11 +15,12 @@ The tunnel forgot a frame when it sent it again, after 5 s. Where every acknowle
 | The client's part alone | 8 |
 | The tunnel's part alone | 5 |
 | Both | 0; the longest wait was 24 s |
+| Both, with the final bound of 36 KB/s | 0; the longest wait was 44 s |
 
-**Still open.** The first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 12 of the 18 streams that ran three at a time were not whole after 100 s.
+**Still open.** The first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 8 to 12 of the 18 streams that ran three at a time were not whole after 100 s.
 A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
 
 **Cost.** In the model, the first 3 MB after a throttle is lifted take up to 4 s for 2.2. A link of 2 Mbit/s with 300 ms and 3% loss is at times taken for slow: its mean page takes a tenth longer, for a tenth less cover.
-With a bound of 64 KB/s, which the runs above had, and not 36, that was 28%. Better links showed no change. An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
+With a bound of 64 KB/s, which the earlier runs had, and not 36, that was 28%. Better links showed no change. An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
 
 **Tests.** `TunnelTest.GetsOnThoughEveryAcknowledgementComesAfterTheResend` and `LinkMetersTest.*`. `tests/lab/test_throttled_link.py` is still expected to fail, at its limit of 100 s. The client's model does not show the bug: its TCP has no timeouts.
