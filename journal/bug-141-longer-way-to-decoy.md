@@ -7,10 +7,12 @@
 **Cause.** A flow is played at its route's median round trip, which moves only after eight strays in a row. The relay refused a flow whose own trips were shorter than that, but not one whose trips were longer,
 since loss and queues lengthen a trip too.
 
-**Fix.** A flow stays plain if both of its trips, the SYN's and the hello's, exceed the route's longest by over 3 ms. Its sample still counts towards the new path. That also covers two paths of different length to one address,
+**Fix.** A flow stays plain if both of its trips, the SYN's and the hello's, exceed the route's longest by over 1 ms. Its sample still counts towards the new path. That also covers two paths of different length to one address,
 where eight in a row may never come. To play the flow at its own trip would repeat one sample's error in every packet.
 
-**Cost.** Seven plain flows for each shard and route after such a change, and any flow that met a queue twice. In the simulator `unknown_distance` stayed at 35 of about 52,000 flows. A way that grows by less than 3 ms is
-still played at its old length for up to seven flows, and a flow that is under way keeps its distance.
+**Cost.** Seven plain flows for each shard and route after such a change, and any flow that met a queue twice. In the simulator `unknown_distance` stayed at 35 of about 52,000 flows.
+The margin was 3 ms at first. With 0.5 ms the simulator refused no more flows (208 against 209, of 44,000), and with 1 ms a busy lab refused none of 459.
 
-**Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength`.
+**Open.** A way that grows by less than 1 ms is still played at its old length for up to seven flows: two trips cannot tell that from a server's own delays. A flow that is under way keeps its distance, since its decoy is silent and nothing measures its way.
+
+**Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength` and `NorIsOneThatHasBecomeALittleLonger`. `NorOneThatHasGrownByLessThanAMillisecond` is expected to fail.

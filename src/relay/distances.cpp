@@ -65,7 +65,8 @@ bool FirstTrips::allow(Duration round_trip) const {
 }
 
 bool FirstTrips::exceed(Duration round_trip) const {
-  return std::min(syn, hello) > round_trip + kSlack;
+  constexpr Duration kUnseen = 1ms;
+  return std::min(syn, hello) > round_trip + kUnseen;
 }
 
 Distances::RoundTrips& Distances::round_trips_of(const Route& route) {

@@ -67,21 +67,27 @@ TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
   EXPECT_GE(claimed, 12);
 }
 
-TEST(FirstFlight, NorIsOneThatHasBecomeALittleLonger) {
-  constexpr Duration kLonger = Conversation::kDecoyTrip + 2ms;
+// How much sooner than its own way allows a flow is answered, once that has grown.
+Duration earliness_after(Duration growth) {
   Rig rig;
   for (uint32_t number = 0; number < 20; ++number) {
     Conversation(rig, number).offer_in_time();
   }
-  Conversation talk(rig, 20, kLonger);
+  Conversation talk(rig, 20, Conversation::kDecoyTrip + growth);
   talk.offer_in_time();
-  KNOWN_BUG(141, {
-    for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
-      if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
-        EXPECT_GT(will->round_trip, kLonger - 1ms);
-      }
+  for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
+    if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
+      return Conversation::kDecoyTrip + growth - will->round_trip;
     }
-  });
+  }
+  return 0s;
+}
+
+TEST(FirstFlight, NorIsOneThatHasBecomeALittleLonger) { EXPECT_EQ(earliness_after(1500us), 0s); }
+
+TEST(FirstFlight, NorOneThatHasGrownByLessThanAMillisecond) {
+  const Duration earliness = earliness_after(800us);
+  KNOWN_BUG(141, { EXPECT_LT(earliness, 200us); });
 }
 
 TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {
