@@ -57,8 +57,9 @@ def _admit(lab: Lab, host: Host) -> None:
 def wipe(lab: Lab, host: Host, down_seconds: float = 0) -> None:
     """A relay loses power: no FIN or RST of its sockets gets out."""
     with links.changing(lab) as conditions:
-        conditions.unplugged.append(host.name)
-        if host in lab.plan.taps and host.name not in conditions.avoided:
+        if host not in lab.plan.taps:
+            conditions.unplugged.append(host.name)
+        elif host.name not in conditions.avoided:
             conditions.avoided.append(host.name)
     if host in lab.plan.taps:
         time.sleep(_DRAIN_SECONDS)
@@ -67,7 +68,12 @@ def wipe(lab: Lab, host: Host, down_seconds: float = 0) -> None:
     if host in lab.plan.taps:
         for interface in (TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE):
             wait_until(lambda: _detach(lab, host, interface), f"XDP to leave {host.name}")
-    time.sleep(down_seconds)
+    back = time.monotonic() + down_seconds
+    if host in lab.plan.taps:
+        # Until now its data path has answered.
+        with links.changing(lab) as conditions:
+            conditions.unplugged.append(host.name)
+    time.sleep(max(0, back - time.monotonic()))
     with links.changing(lab) as conditions:
         conditions.unplugged.remove(host.name)
     _start(lab, host)
