@@ -9,6 +9,7 @@ from lab.plan import client_host
 from lab.promises.history import SECOND
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
+from lab.promises.streams import PATIENCE_SECONDS
 from lab.promises.verdict import Verdict
 
 # A client has this long to notice that its relay has died.
@@ -50,6 +51,14 @@ def _lost_its_proxy(ends: list[Row], kills: list[Fault]) -> bool:
     return any(ends[0]["start_ns"] < kill.end_ns and kill.start_ns < end for kill in kills)
 
 
+def _heard_too_late(ends: list[Row], kills: list[Fault]) -> bool:
+    """Of its proxy's death, or since any end of it last had a byte."""
+    killed = min((kill.start_ns for kill in kills if ends[0]["start_ns"] < kill.end_ns
+                  and kill.start_ns < ends[0]["end_ns"]), default=0)
+    since = max(killed, *(end[what] for end in ends for what in ("start_ns", "last_byte_ns")))
+    return any(end["end_ns"] - since >= PATIENCE_SECONDS * SECOND for end in ends)
+
+
 def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], claims: list[Step],
           nameless: list[Row]) -> str | None:
     app, *arrivals = ends
@@ -61,7 +70,7 @@ def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], claims: lis
         return None
     if _was_moving(ends):
         return "streams_unfinished"
-    if any(end["end"] in ("timeout", "stopped") for end in ends):
+    if any(end["end"] in ("timeout", "stopped") for end in ends) or _heard_too_late(ends, kills):
         return "silent_cut"
     if _crashed_under(ends, crashes, claims, nameless):
         return "streams_cut_by_crash"

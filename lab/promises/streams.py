@@ -41,12 +41,13 @@ _overtime = asyncio.Event()
 class Way(IntEnum):
     """How a stream is read, and how it ends."""
 
-    BOTH_AT_ONCE = 0  # Each end sends, half-closes, and reads to the end.
-    SLOW_READERS = 1  # The same, but both read nothing for a while, and then in sips.
-    ANSWER_AFTER_END = 2  # The origin sends only once it has read to the end.
-    APP_LEAVES = 3  # The application reads, sends, and closes at once. The origin closes last.
-    APP_RESETS = 4  # It reads to the end, sends, and resets.
-    ORIGIN_RESETS = 5
+    UNVARIED = 0  # As the next, in a run that has no other.
+    BOTH_AT_ONCE = 1  # Each end sends, half-closes, and reads to the end.
+    SLOW_READERS = 2  # The same, but both read nothing for a while, and then in sips.
+    ANSWER_AFTER_END = 3  # The origin sends only once it has read to the end.
+    APP_LEAVES = 4  # The application reads, sends, and closes at once. The origin closes last.
+    APP_RESETS = 5  # It reads to the end, sends, and resets.
+    ORIGIN_RESETS = 6
 
 
 @dataclass(frozen=True)
@@ -57,7 +58,12 @@ class Order:
     up: int
     down: int
     seconds: float
-    way: int = Way.BOTH_AT_ONCE
+    way: int = Way.UNVARIED
+
+    def patience(self, at_origin: bool) -> float:
+        """A proxy may be killed at the end of its application's own pause. The judge then counts
+        the origin's wait from the kill."""
+        return PATIENCE_SECONDS + (GRACE_SECONDS if at_origin and self.way else 0)
 
 
 @dataclass
@@ -107,8 +113,8 @@ async def _send_and_reset(link: socket.socket, order: Order, upward: bool) -> No
     _reset_on_close(link)
 
 
-async def _read(link: socket.socket, most: int) -> bytes:
-    async with asyncio.timeout(PATIENCE_SECONDS):
+async def _read(link: socket.socket, most: int, patience: float = PATIENCE_SECONDS) -> bytes:
+    async with asyncio.timeout(patience):
         return await asyncio.get_running_loop().sock_recv(link, most)
 
 
@@ -125,7 +131,7 @@ async def _receive(link: socket.socket, order: Order, upward: bool, record: Reco
     is_slow = order.way == Way.SLOW_READERS
     if is_slow:
         await asyncio.sleep(_STALL_SECONDS)
-    while data := await _read(link, _CHUNK if is_slow else 1 << 18):
+    while data := await _read(link, _CHUNK if is_slow else 1 << 18, order.patience(upward)):
         record.last_byte_ns = time.time_ns()
         record.first_byte_ns = record.first_byte_ns or record.last_byte_ns
         record.intact &= data == content(order.id, upward, record.received, len(data))
@@ -147,7 +153,7 @@ async def _send_while_reading(link: socket.socket, order: Order, upward: bool,
         await _receive(link, order, not upward, record)
         await asyncio.sleep(0)  # lets a send that has just failed say so
         if record.received >= record.expected or sending.done():
-            await asyncio.wait_for(sending, PATIENCE_SECONDS + order.seconds)
+            await asyncio.wait_for(sending, order.patience(not upward) + order.seconds)
     finally:
         sending.cancel()
         await asyncio.gather(sending, return_exceptions=True)
@@ -162,7 +168,8 @@ async def _exchange(link: socket.socket, order: Order, upward: bool, record: Rec
     if send := after_reading.get(Way(order.way)):
         await _receive(link, order, not upward, record)
         if record.received == record.expected:
-            await asyncio.wait_for(send(link, order, upward), PATIENCE_SECONDS + order.seconds)
+            await asyncio.wait_for(send(link, order, upward),
+                                   order.patience(not upward) + order.seconds)
     else:
         await _send_while_reading(link, order, upward, record)
 
@@ -250,7 +257,7 @@ def _draw(dice: random.Random) -> Order:
 
 
 def _vary(order: Order, dice: random.Random) -> Order:
-    way = dice.choice(list(Way))
+    way = dice.choice(list(Way)[1:])
     # More than a stream's first credit, so that the stall reaches the sender.
     more = 400_000 if way == Way.SLOW_READERS else 0
     return replace(order, way=way, up=order.up + more // 4, down=order.down + more)

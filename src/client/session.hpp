@@ -19,7 +19,7 @@ using StreamId = uint64_t;
 // destination.
 inline constexpr Duration kLongestStall = 45s;
 // To save data, an idle client may leave its relay unasked for this long.
-inline constexpr Duration kLongestDeafness = 15s;
+inline constexpr Duration kLongestDeafness = 10s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {

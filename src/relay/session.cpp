@@ -8,8 +8,9 @@ constexpr Duration kIdleLife = 150s;
 // Each probe for a dead relay makes a tunnel on another, which its client never uses.
 // But a client whose first bytes were lost on the way goes on trying for 45 s.
 constexpr Duration kUnusedLife = 50s;
-// A client may pause for 15 s, and gives up its streams after 45 s more without a word.
-constexpr Duration kLongestDesertion = 65s;
+// A client may pause for 10 s, and gives up its streams after 45 s more without a word. No
+// destination may wait for a minute.
+constexpr Duration kLongestDesertion = 58s;
 // Enough for a client to hear that there is no place for it.
 constexpr Duration kSurplusLife = 10s;
 constexpr Duration kBurst = 100ms;

@@ -38,16 +38,21 @@ TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
 }
 
 TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {
-  World world({site({.download = 1'500'000})});
-  world.destination = [](const auto&, const tunnel::Event&) {};
-  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
-  world.run(2min);
-  ASSERT_GT(world.client().writable(id), 0);
-  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() > 0; }));
-  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
-  world.kill_relay(1s);
-  KNOWN_BUG(72,
-            { EXPECT_TRUE(world.run(5s, [&] { return world.client().ending(id).has_value(); })); });
+  int late = 0;
+  for (int visits = 1; visits <= 3; ++visits) {
+    World world({site({.download = 1'500'000})});
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(2min);
+    ASSERT_GT(world.client().writable(id), 0);
+    for (int visit = 0; visit < visits; ++visit) {
+      ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() > 0; }));
+      ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
+    }
+    world.kill_relay(1s);
+    late += world.run(5s, [&] { return world.client().ending(id).has_value(); }) ? 0 : 1;
+  }
+  KNOWN_BUG(72, { EXPECT_EQ(late, 0); });
 }
 
 TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
@@ -55,10 +60,12 @@ TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
   world.destination = [](const auto&, const tunnel::Event&) {};
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());
   world.run(1min);
-  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() > 0; }));
-  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
-  world.run(10s);
-  ASSERT_EQ(world.client().flow_count(), 0);
+  const auto has_flow = [&] { return world.client().flow_count() > 0; };
+  for (int visits = 0; visits == 0 || world.run(7s, has_flow); ++visits) {
+    ASSERT_LT(visits, 10);
+    ASSERT_TRUE(world.run(1min, has_flow));
+    ASSERT_TRUE(world.run(1min, [&] { return !has_flow(); }));
+  }
   world.lose_network(1h, false);
   const auto has_ended = [&] { return world.client().ending(id).has_value(); };
   EXPECT_FALSE(world.run(kLongestStall - 1s, has_ended));

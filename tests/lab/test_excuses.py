@@ -61,6 +61,8 @@ def stream_violations(app, origin, faults=()):
     ("kill", "client0", 16, {**CUT, "end_ns": 66 * S}, ["lost"]),
     ("kill", "client0", 12, {**CUT, "end": "eof"}, ["clean_cut"]),
     ("kill", "client0", 12, {**CUT, "end": "timeout"}, ["silent_cut"]),
+    ("kill", "client0", 14, {**CUT, "end_ns": 72 * S}, []),
+    ("kill", "client0", 14, {**CUT, "end_ns": 79 * S}, ["silent_cut"]),
 ])
 def test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams(kind, host, second, origin,
                                                                   expected):

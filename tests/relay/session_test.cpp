@@ -293,9 +293,9 @@ TEST_F(SessionTest, ARaisedLimitOnStreamsReachesALiveTunnel) {
 TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   const FakeEgress::Peer& peer = connect();
   far.detach();
-  wait(61s);
+  wait(56s);
   EXPECT_FALSE(peer.got_reset());
-  wait(5s);
+  wait(3s);
   EXPECT_TRUE(peer.got_reset());
   EXPECT_EQ(context.stats.streams, 0);
   EXPECT_EQ(context.sessions.find(1), nullptr);
