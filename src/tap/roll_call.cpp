@@ -20,8 +20,8 @@ struct Answers {
   bool has_witness = false;
 };
 
-// It has been listed since its relay started.
-bool has_yet_to_run(Shared& shared, const Peer& shard) {
+// Its relay was last started with fewer shards, and the first of those answers for all.
+bool does_not_run(Shared& shared, const Peer& shard) {
   const Peer& first = shared.peer(shared.place_of({shard.id.node, 0}));
   return first.heard != Instant{} && shard.id.shard > raw::peek(first.last_shard);
 }
@@ -30,7 +30,7 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
   Answers answers;
   for (const uint16_t place : peers.view()) {
     const Peer& peer = shared.peer(place);
-    if (peer.is_tap ? !peer.overlaps || peer.is_newcomer : has_yet_to_run(shared, peer)) {
+    if (peer.is_tap ? !peer.overlaps || peer.is_newcomer : does_not_run(shared, peer)) {
       continue;
     }
     const bool agrees = peer.heard != Instant{} && raw::peek(peer.roster) == shared.roster &&
@@ -52,14 +52,15 @@ Answers gather(Shared& shared, const PeerList& peers, uint64_t mark, Instant now
 
 // A relay that was unlisted before it had told us all of its flows, or 0. Those live on, as after
 // its restart, and it cannot say whether it has served.
-uint16_t unlisted_too_soon(const Shared& shared, uint64_t mark, Instant now) {
+uint16_t unlisted_too_soon(Shared& shared, uint64_t mark, Instant now) {
   const auto found = std::ranges::find_if(shared.peers, [&](const Peer& peer) {
     const bool told_all =
         raw::peek(peer.caught_up) == mark && (raw::peek(peer.memory) & Ping::kWhole) != 0;
     // That we did not hear it before then proves nothing.
     const bool outlived =
         peer.unlisted_at != Instant{} && peer.unlisted_at <= now - backplane::kLongLinger;
-    return peer.id.node != 0 && !peer.is_tap && !peer.listed && !told_all && !outlived;
+    return peer.id.node != 0 && !peer.is_tap && !peer.listed && !told_all && !outlived &&
+           !does_not_run(shared, peer);
   });
   return found == shared.peers.end() ? 0 : found->id.node;
 }

@@ -114,6 +114,25 @@ def test_the_check_names_all_that_the_host_lacks(rig: Rig) -> None:
         assert fault in said
 
 
+def test_a_running_daemon_puts_its_record_back(rig: Rig) -> None:
+    record = fleet.fleet_file(rig.lab).with_name(f"{rig.tap.name}.record")
+    text = record.read_text()
+    record.unlink()
+    wait_until(record.exists, "the record")
+    assert record.read_text() == text
+
+
+def test_the_check_refuses_a_damaged_record(rig: Rig) -> None:
+    record = fleet.fleet_file(rig.lab).with_name(f"{rig.tap.name}.record")
+    rig.stop_daemon(signal.SIGTERM)
+    text = record.read_text()
+    record.write_text("")
+    check = tap_command(rig, "--check")
+    record.write_text(text)
+    rig.start_daemon()
+    assert check.returncode == 1 and record.name in check.stderr
+
+
 @pytest.mark.parametrize("side", ["west", "east"])
 def test_a_link_port_leaves_vlan_tags_in_the_frame(rig: Rig, side: str) -> None:
     offloads = rig.lab.output(rig.tap, ["ethtool", "-k", rig.port("tap", side)])

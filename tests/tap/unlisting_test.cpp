@@ -30,6 +30,15 @@ class LoneTap : public Fleet {
     reload();
   }
 
+  // The first relay runs two shards, and is then restarted with one.
+  void lower_shards() {
+    fleet.taps[0].clients = {Prefix::parse("192.0.2.0/24").value()};
+    relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 5, 2);
+    reload();
+    relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps, 7);
+    relays[kFirstRelay]->list(fleet.taps, fleet);
+  }
+
   bool decoy_is_heard() { return pass(1, Side::kDecoy, flow.down(0, 100)); }
 };
 
@@ -87,6 +96,24 @@ TEST_F(LoneTap, HoweverLongThatOneHasBeenOutOfHearing) {
   run(kLongLinger + 1s);
   ASSERT_TRUE(taps[1]->ready());
   fleet.taps[0].clients = {};
+  unlist_first_relay();
+  EXPECT_FALSE(taps[1]->ready());
+}
+
+TEST_F(LoneTap, ShardsThatEndedLongAgoDoNotDelayMoreClients) {
+  lower_shards();
+  run(kLongLinger + 1s);
+  fleet.taps[0].clients = {};
+  reload();
+  EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(LoneTap, ThoseThatEndedLatelyDo) {
+  lower_shards();
+  run(10s);
+  fleet.taps[0].clients = {};
+  reload();
+  EXPECT_FALSE(taps[1]->ready());
   unlist_first_relay();
   EXPECT_FALSE(taps[1]->ready());
 }

@@ -38,7 +38,9 @@ int main(int argc, char** argv) {
     }
     io::check_host(self, pin_folder);
     if (only_check) {
-      io::check_as_unit(files, fleet, self);
+      const io::Path record = io::RecordFile::path_of(files, self);
+      std::ignore = io::RecordFile(record);
+      io::check_as_unit(files, fleet, self, {record});
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
                  files.tap_keys(fleet).station.size());
       return;
@@ -46,5 +48,7 @@ int main(int argc, char** argv) {
     io::Daemon daemon(files);
     io::TapService service(files, name, pin_folder, [&] { return daemon.trouble(); });
     daemon.run(self, [&] { return service.reload(); }, [&] { service.tend(); });
+    // Its record may have gone since the last look.
+    service.tend();
   });
 }

@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <set>
-
 #include "io/station/descriptor.hpp"
 #include "io/station/host_check.hpp"
 #include "io/station/socket_address.hpp"
@@ -14,8 +12,9 @@ namespace {
 constexpr uint16_t kFirstFreePort = 1024;
 
 // All that the node reads, with the folders in which it replaces files.
-std::set<Path> paths_used(const FleetFiles& files, const config::Fleet& fleet) {
-  std::set<Path> paths{files.fleet_path(), files.bundle_path()};
+std::set<Path> paths_used(const FleetFiles& files, const config::Fleet& fleet,
+                          std::set<Path> paths) {
+  paths.insert({files.fleet_path(), files.bundle_path()});
   std::error_code missing;
   for (const auto& key : std::filesystem::directory_iterator(files.resolve("keys"), missing)) {
     paths.insert(key.path());
@@ -72,10 +71,11 @@ void check_free(const Endpoint& endpoint, HostCheck& host) {
 
 }  // namespace
 
-void check_as_unit(const FleetFiles& files, const config::Fleet& fleet, const config::Node& node) {
+void check_as_unit(const FleetFiles& files, const config::Fleet& fleet, const config::Node& node,
+                   std::set<Path> own_files) {
   HostCheck host;
   const Path folder = canonical(absolute(files.fleet_path()).parent_path());
-  for (const Path& path : paths_used(files, fleet)) {
+  for (const Path& path : paths_used(files, fleet, std::move(own_files))) {
     check_path(path, folder, host);
   }
   for (const uint16_t port : {node.port, node.metrics.port}) {

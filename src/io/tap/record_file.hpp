@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/system/files.hpp"
+#include "io/station/fleet_files.hpp"
 #include "tap/record.hpp"
 
 namespace refract::io {
@@ -11,18 +11,19 @@ class RecordFile {
   // Throws Error if the file is damaged.
   explicit RecordFile(Path path);
 
+  static Path path_of(const FleetFiles& files, const config::Tap& tap);
+
   [[nodiscard]] bool existed() const { return existed_; }
   [[nodiscard]] tap::Record& record() { return record_; }
 
-  // Writes it if it has changed, and says whether the disk has it. A failure is logged once, since
-  // a full disk must not take a link down.
+  // Writes it unless the file has it, whoever changed either, and says whether the disk has it. A
+  // failure is logged once, since a full disk must not take a link down.
   bool save();
 
  private:
   Path path_;
   bool existed_;
   tap::Record record_;
-  std::string saved_;
   bool has_failed_ = false;
 };
 

@@ -39,7 +39,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       self_(files_.fleet().tap(name)),
       fleet_(files_.fleet()),
       running_(self_),
-      record_file_(files_.resolve(self_.name + ".record")),
+      record_file_(RecordFile::path_of(files_, self_)),
       devices_(devices_of(self_)),
       lock_(lock_folder(pin_folder)),
       socket_(bind_backplane(self_)),
