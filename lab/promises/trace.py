@@ -54,6 +54,8 @@ def _describe(kind: int, body: bytes) -> tuple[FlowKey, str] | None:
     if kind == backplane.Kind.EMIT:
         reset = backplane.carried(0, body)
         return (reset.flow, f"Emit R {reset.seq}") if reset else None
+    if kind not in _MESSAGES:
+        return None
     flow, isn, rest = backplane.named(body)
     name, layout, fields = _MESSAGES[kind]
     values = (f"{field}={value}"
