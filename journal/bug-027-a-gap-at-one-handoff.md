@@ -4,8 +4,10 @@
 
 **Showed** as a relay's first packet that began past the decoy's last byte. No fault was named.
 
-**Cause.** Not traced. If the backplane lost the relay's first packet, it is fixed: a gate has since held back whatever lies beyond an owner's first bytes (`leaves_gap`).
+**Cause.** Not traced. The likeliest is that the backplane lost the relay's first packet.
 
-**Open**, because that cannot be shown.
+**Fix.** The present rules cover that, and any other cause that lies before the gate. A claim names the decoy's last byte, and is refused unless the gate has passed exactly that far (`take_claim`).
+The gate then passes nothing beyond that byte until the owner's first bytes have followed it (`leaves_gap`). What remains is a loss beyond the gate, which strikes ordinary flows alike.
 
-**Test.** `test_no_handoff_leaves_a_gap_on_a_lossy_backplane` in `tests/sim/test_campaigns.py` checks the right behaviour with up to 3% loss. It **does not show the bug**, so its mark is not strict.
+**Test.** `Path.NoGapOpensAtTheHandoff` and `Path.APlayedLossLeavesNoGapBehindTheDecoysLastByte` show the rule.
+`test_no_handoff_leaves_a_gap_on_a_lossy_backplane` in `tests/sim/test_campaigns.py` checks it with up to 3% loss.

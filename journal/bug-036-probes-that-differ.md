@@ -6,6 +6,8 @@
 
 **Cause.** The relay imitates a finite list of behaviours. A successor has neither the client's keys nor its record boundaries, and only counts bytes.
 
-**Not fixed,** and no fix was built. A successor could take the boundaries from the visit and judge each header. It could still not tell a forged record of the right length, unless the will held the keys.
+**Open.** For the successor no fix is possible with these keys. The simplest probe flips one bit of a record, which leaves its header and length as they were, and the decoy answers with an alert.
+Only the key that opens the record can tell it from a true one. A successor has nothing but the will, which every tap can open, so a will with that key would give users' data to a stolen tap.
+To judge the headers alone, by the visit's boundaries, would pass the test below and stop no censor, so it was not built. A second tag under a key of its own would need another record format.
 
 **Test.** `VoiceTest.ASuccessorHangsUpAtAnOverlongRecordAsItsDecoyWould`, expected to fail. It is the item that one packet shows for sure. The others have no test.

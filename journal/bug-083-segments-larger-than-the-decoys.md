@@ -12,8 +12,17 @@ the client's MSS in the will, whose format is unchanged.
 
 The three cases then had 0 of 16, 0 of 12 and 0 of 7 such flows.
 
-**Still open.** A shard that has seen no full segment for an offer goes by the SYNs, so its first resumed flows to such a decoy are too large. Leaving those plain would refuse for good any decoy whose
-handshake fits in one segment. A successor also forgets a "too big" that came after the handoff, until the router says it again.
+**Still open.** A shard that has seen no full segment for an offer goes by the SYNs, so its first resumed flows to such a decoy are too large.
+Such a flow's handshake is the same with and without a clamp, so nothing in it can tell. These ways round that were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Leave the flow plain | A plain flow teaches the shard nothing, so a decoy whose handshake fits in one segment, or a client that always resumes, is refused for good. |
+| Follow that plain flow to its answer | The answer may have no full segment either, and every restart of a relay would cost its users a flow for each decoy. |
+| Wait for the silenced answer | The same, and our first bytes are due before its copy arrives. |
+| The client resumes only where its present tunnel has had a full handshake | The most promising. It changes how often flows are resumed, which the classifier must judge. |
+
+A successor also forgets a "too big" that came after the handoff, until the router says it again. A will is fixed at the claim, and a gate's entry has no room for the size. The same error already tells the flow, by bug 89.
 
 **Cost.** A table of at most 65,536 entries for each shard.
 

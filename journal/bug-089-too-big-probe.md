@@ -15,4 +15,7 @@
 
 The second works only without a firewall, and has taps forge packets at a site that has agreed to nothing. It was not built. Lowering the MSS in later SYN-ACKs at the tap would alter untagged flows, against P3.
 
+That leaves no way within this design. The next SYN-ACK belongs to an untagged flow, so P3 lets only the decoy's own state change it. Behind a firewall only an error that quotes a live socket changes that state.
+A relay would have to keep the decoy's socket alive for as long as the flow, and so go on as its client, on a visit that is not the one that the censor sees. The server would still close it at a time of its own.
+
 **Test.** `tests/lab/test_path_mtu.py`, which is expected to fail.
