@@ -17,8 +17,7 @@ def test_at_ten_times_its_capacity_a_relay_keeps_its_users_and_the_rest_fall_bac
         verdict = trial.run(lab, [], streams=0, seconds=2, settle=1)
     refused = {app["client"] for app, in verdict.cases["streams_refused"]}
     assert verdict.violations == {}
-    # Bug 26, which has its own test, lets a busy machine cause that one.
-    assert verdict.tells.keys() <= {"too_soon"}, verdict.tells
+    assert verdict.tells == {}
     assert len(refused) == 9 and verdict.counts["stream_bytes"] > 0
     assert verdict.counts["fallbacks"] >= 9
 

@@ -47,7 +47,7 @@ def test_stalls_move_no_flow() -> None:
         won = sum(station.outcomes(lab, relay)["won"] for relay in lab.plan.relays)
     assert verdict.violations == {} and verdict.counts["stream_bytes"] > 0
     assert won > 10
-    assert verdict.tells.keys() <= {"too_soon"}, verdict.tells  # bug 26
+    assert verdict.tells == {}
     # A backplane that stands still on a busy machine is a cut. It excuses that turn and the next.
     judged = [turn for turn in range(1, len(moved)) if late[turn] == late[max(turn - 2, 0)]]
     assert [turn for turn in judged if moved[turn] > moved[turn - 1]] == []

@@ -15,7 +15,6 @@ def test_no_decoy_byte_follows_the_handoff_and_no_gap(decoy: str, routes: str) -
     with session.running(decoy, Options(relays=1, decoys=(decoy,), routes=routes)) as lab:
         verdict = trial.run(lab, [], streams=0, settle=0.5)
     assert verdict.violations == {}
-    # Bug 26, which has its own test, lets a busy machine cause that one.
-    assert verdict.tells.keys() <= {"too_soon"}, verdict.tells
+    assert verdict.tells == {}
     assert verdict.counts["handoffs"] >= 4 and verdict.counts["stream_bytes"] > 0
     assert verdict.counts["streams_refused"] == 0
