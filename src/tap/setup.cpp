@@ -184,7 +184,8 @@ HeapTables::HeapTables(Geometry geometry)
       archive_(geometry.archive_size),
       queues_(geometry.queues),
       beginnings_(flows_.size()),
-      tables_{shared_.get(), flow_buckets_, flows_,  handshake_buckets_,
-              handshakes_,   archive_,      queues_, beginnings_} {}
+      shelves_(flow_buckets_.size() * Shelf::kPerBucket),
+      tables_{shared_.get(), flow_buckets_, flows_,  handshake_buckets_, handshakes_, archive_,
+              queues_,       beginnings_,   shelves_} {}
 
 }  // namespace refract::tap

@@ -56,6 +56,7 @@ class HeapTables {
   std::vector<Archived> archive_;
   std::vector<Queue> queues_;
   std::vector<Beginnings> beginnings_;
+  std::vector<Shelf> shelves_;
   Tables tables_;
 };
 

@@ -41,6 +41,19 @@ class OldSocket : public Path {
     return stored;
   }
 
+  // Says how many of them it had room for.
+  int take_and_close_crowd(int flows) {
+    int taken = 0;
+    for (; flows > 0; --flows) {
+      ++crowd.key.client.port;
+      if (ask<WatchReply>(relay, Watch{crowd}).status == Status::kOk) {
+        ask(relay, Release{crowd, 1});
+        ++taken;
+      }
+    }
+    return taken;
+  }
+
   FlowId crowd{{endpoint("198.18.1.2:1000"), flow.id.key.decoy}, 1};
 };
 
@@ -92,21 +105,66 @@ TEST_P(OldSocket, AFlowThatStayedPlainIsNeverSilenced) {
   EXPECT_TRUE(passes(Side::kDecoy, echoing(300ms)));
 }
 
-TEST_P(OldSocket, NoWatchTakesItsPlaceWhileTheDecoyMayBeTrying) {
+TEST_P(OldSocket, ItIsKnownForAsLongWhenAWatchHasTakenItsPlace) {
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    take_and_close();
+    age(2 * kLinger);
+    EXPECT_EQ(watch_many(), shared().home_buckets * Bucket::kWays);
+    age(kLongLinger - 3 * kLinger);
+    EXPECT_TRUE(draws_reset(echoing(300ms)));
+    EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 1000, 300'000'000)));
+    EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 300'000'000, 600)));
+    EXPECT_TRUE(passes(Side::kClient, flow.up(600, Bytes(10))));
+    EXPECT_THAT(tell(other, Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane,
+                testing::IsEmpty())
+        << "or the asker takes the flow for a plain one";
+    age(kLinger + 5s);
+    EXPECT_TRUE(passes(Side::kDecoy, echoing(kSequenceWrap))) << "with both of the old numbers";
+    age(kLongLinger);
+  }
+}
+
+TEST_P(OldSocket, NorIsAnErrorHeardThatItsResetDrawsThen) {
   take_and_close();
-  age(kLongLinger - 1min);
-  EXPECT_EQ(watch_many(), shared().home_buckets * Bucket::kWays - 1);
+  age(2 * kLinger);
+  watch_many();
+  Bytes refusal = hex("45000044 00000000 40010000");
+  append(refusal, ByteView(flow.down(0, 0)).subspan(12, 8));
+  append(refusal, hex("03030000 00000000"));
+  const Effects reset = from_decoy(echoing(300ms));
+  ASSERT_EQ(reset.to_decoy.size(), 1);
+  append(refusal, ByteView(reset.to_decoy[0]).last(40));
+  EXPECT_THAT(from_decoy(refusal).to_client, testing::IsEmpty());
+  age(kLongLinger);
+  EXPECT_THAT(from_decoy(refusal).to_client, testing::SizeIs(1));
+}
+
+TEST_P(OldSocket, FlowsThatEndedLongAgoTakeNoRoomFromNewOnes) {
+  // As many in each kLinger as the table is made for.
+  const int flows = static_cast<int>(fleet.taps[0].max_flows);
+  int refused = 0;
+  for (Duration time = 0s; time < kLongLinger + 1min; time += kLinger) {
+    refused += flows - take_and_close_crowd(flows);
+    age(kLinger);
+  }
+  EXPECT_LT(refused, flows / 4);
+}
+
+TEST_P(OldSocket, NoLoadMakesATapForgetItWhileTheDecoyMayBeTrying) {
+  take_and_close();
+  int taken = 0;
+  for (int round = 0; round < 22; ++round) {
+    age(kLinger);
+    taken = take_and_close_crowd(300);
+  }
+  EXPECT_LT(taken, 100) << "there is no room for more remnants";
   EXPECT_TRUE(draws_reset(echoing(300ms)));
 }
 
 TEST_P(OldSocket, AfterThatTheOldestPlaceGoesFirst) {
   const auto close_crowd = [&](int flows) {
-    for (; flows > 0; --flows) {
-      ++crowd.key.client.port;
-      if (ask<WatchReply>(relay, Watch{crowd}).status == Status::kOk) {
-        ask(relay, Release{crowd, 1});
-      }
-    }
+    take_and_close_crowd(flows);
     age(10min);
   };
   close_crowd(500);

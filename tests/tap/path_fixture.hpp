@@ -40,6 +40,11 @@ class Path : public testing::TestWithParam<std::string> {
       entry.doubt -= entry.doubt == Instant{} ? 0s : time;
       entry.silenced_at -= time.count() >> kPauseUnitBits;
     }
+    for (Shelf& shelf : path->tables().shelves) {
+      for (Remnant& remnant : shelf.remnants) {
+        remnant.until -= static_cast<int32_t>(time.count() >> kPauseUnitBits);
+      }
+    }
   }
 
   static void expect_udp_checksum(Bytes frame) {

@@ -26,6 +26,7 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"syn_buckets", kArray, sizeof(Bucket), geometry.handshake_buckets},
       {"handshakes", kArray, sizeof(tap::Handshake), geometry.handshake_buckets * Bucket::kWays},
       {"begun", kArray, sizeof(tap::Beginnings), geometry.flow_buckets * Bucket::kWays},
+      {"shelves", kArray, sizeof(tap::Shelf), geometry.flow_buckets * tap::Shelf::kPerBucket},
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
       {"queues", kArray, sizeof(tap::Queue), geometry.queues},
       {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kRings},
@@ -114,6 +115,7 @@ void Maps::map_tables(tap::Geometry geometry) {
   tables_.handshake_buckets = map_array<Bucket>("syn_buckets", handshakes);
   tables_.handshakes = map_array<tap::Handshake>("handshakes", handshakes * Bucket::kWays);
   tables_.beginnings = map_array<tap::Beginnings>("begun", flows * Bucket::kWays);
+  tables_.shelves = map_array<tap::Shelf>("shelves", flows * tap::Shelf::kPerBucket);
   tables_.archive = map_array<tap::Archived>("archive_ring", archive);
   tables_.queues = map_array<tap::Queue>("queues", queues);
 }

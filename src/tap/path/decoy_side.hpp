@@ -65,7 +65,13 @@ inline Verdict forward_error(Host& host) {
     return Verdict::kToClient;
   }
   const Instant now = host.now();
-  Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
+  const Hash hash = hash_of(host, layout.flow);
+  Entry* entry = find_entry(host, layout.flow, hash);
+  const auto drew_it = [&](const Remnant& each) { return each.may_have_heard(layout.seq); };
+  if (entry == nullptr && layout.flags == Layout::kRst && has_remnant(host, hash, drew_it)) {
+    host.scratch.counters.add(Count::kSilenced);
+    return Verdict::kDrop;
+  }
   if (entry == nullptr || !entry->is_live(now)) {
     return holds_back(host, true) ? Verdict::kDrop : Verdict::kToClient;
   }

@@ -165,6 +165,48 @@ struct alignas(64) Bucket {
   }
 };
 
+// What is kept of a flow that was taken over, if its entry's place is needed before the flow is
+// kLongLinger old: enough to know its decoy's old socket until then.
+struct Remnant {
+  uint32_t client_isn = 0;
+  uint32_t next_seq = 0;
+  // From the client's SYN to its FIN, or else the most that fits.
+  uint16_t client_bytes = 0;
+  uint16_t check = 0;  // more of the hash than its mark has
+  int32_t until = 0;   // in the units of pauses
+
+  static Remnant of(const Entry& entry) {
+    const uint32_t sent =
+        entry.client_end == 0 ? UINT32_MAX : entry.client_end - entry.flow.client_isn;
+    return {.client_isn = entry.flow.client_isn,
+            .next_seq = entry.next_seq,
+            .client_bytes = static_cast<uint16_t>(std::min<uint32_t>(sent, UINT16_MAX)),
+            .until = units_of(entry.born + backplane::kLongLinger)};
+  }
+
+  [[nodiscard]] bool is_needed(Instant now) const { return units_of(now) < until; }
+  // Whether the old socket could acknowledge that. A connection that takes the ports out of
+  // TIME-WAIT starts over a window beyond the FIN.
+  [[nodiscard]] bool may_have_heard(uint32_t number) const {
+    return number - client_isn <= uint32_t{client_bytes} + UINT16_MAX;
+  }
+
+ private:
+  static int32_t units_of(Instant time) {
+    return static_cast<int32_t>(time.time_since_epoch().count() >> kPauseUnitBits);
+  }
+};
+
+// Remnants, with their index. Its `turn` counts up to pick the next way.
+struct Shelf {
+  // For each bucket of flows. An entry lasts for kLinger at least, so flows that fit in `max_flows`
+  // leave up to 27 times as many remnants. This makes room for 32 times.
+  static constexpr uint32_t kPerBucket = 13;
+
+  Bucket index;
+  std::array<Remnant, Bucket::kWays> remnants{};
+};
+
 // One cache line of the connections that began while the tap caught up (beginnings.hpp). There are
 // as many as entries.
 struct alignas(64) Beginnings {

@@ -80,6 +80,13 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   }
 }
 
+inline Verdict reset_decoy(Host& host) {
+  host.scratch.counters.add(Count::kResets);
+  const FlowKey& key = host.scratch.layout.flow.key;
+  return turn_into_reset(host, key.client, key.decoy, 64) && relabel(host) ? Verdict::kToDecoy
+                                                                           : Verdict::kDrop;
+}
+
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
 // RST, since any earlier one may have been lost or inexact.
 inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
@@ -102,10 +109,7 @@ inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
     return Verdict::kDrop;
   }
   entry.decoy_was_reset = true;
-  host.scratch.counters.add(Count::kResets);
-  const FlowKey& key = layout.flow.key;
-  return turn_into_reset(host, key.client, key.decoy, 64) && relabel(host) ? Verdict::kToDecoy
-                                                                           : Verdict::kDrop;
+  return reset_decoy(host);
 }
 
 // XDP can fork only one copy for the backplane, so the daemon sends the second.
@@ -184,6 +188,9 @@ inline Verdict forward_located(Host& host, Side side) {
         return verdict;
       }
     }
+  } else if (side == Side::kDecoy && is_of_remnant(host, hash)) {
+    host.scratch.counters.add(Count::kSilenced);
+    return layout.has(Layout::kRst) ? Verdict::kDrop : reset_decoy(host);
   }
   copy_if_sampled(host, hash, side);
   if (side == Side::kDecoy && holds_back(host)) {

@@ -17,6 +17,7 @@ struct Tables {
   std::span<Archived> archive;
   std::span<Queue> queues;
   std::span<Beginnings> beginnings;
+  std::span<Shelf> shelves;
 };
 
 // Takes a copy for a checker, or says that there is no room.
@@ -50,6 +51,7 @@ class Host {
   Bucket* handshake_bucket(uint32_t index) { return &tables_.handshake_buckets[index]; }
   Handshake* handshake(uint32_t index) { return &tables_.handshakes[index]; }
   Beginnings* beginnings(uint32_t index) { return &tables_.beginnings[index]; }
+  Shelf* shelf(uint32_t index) { return &tables_.shelves[index]; }
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
   Queue* queue(uint32_t index) {
     return index < tables_.queues.size() ? &tables_.queues[index] : nullptr;

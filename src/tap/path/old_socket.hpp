@@ -1,15 +1,15 @@
 #pragma once
 
 // How a tap tells the packets of a silenced decoy's socket from those of a later connection on the
-// same ports, while the flow's entry lives and after it has expired.
+// same ports, while the flow's entry lives, after it has expired, and once only a remnant is left.
 
 #include "tap/path/decoy_side.hpp"
 
 namespace refract::tap {
 
-inline bool is_far_from_decoy(const Entry& entry, const Layout& layout) {
+inline bool is_far_from_decoy(uint32_t next_seq, const Layout& layout) {
   constexpr uint32_t kMostAhead = 1 << 20, kMostBehind = 64 << 20;
-  return entry.next_seq != 0 && entry.next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
+  return next_seq != 0 && next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
 }
 
 // Whether the decoy's packet could be of the entry's connection. Initial sequence numbers move on
@@ -20,7 +20,8 @@ inline bool could_be_of(const Entry& entry, const Layout& layout) {
   }
   // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
   return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff &&
-         !is_past_end(entry, layout.ack) && !(entry.superseded && is_far_from_decoy(entry, layout));
+         !is_past_end(entry, layout.ack) &&
+         !(entry.superseded && is_far_from_decoy(entry.next_seq, layout));
 }
 
 // The old socket has heard nothing since the handoff, so it echoes a time soon after the SYN's. A
@@ -32,18 +33,30 @@ inline bool echoes_old_time(const Scratch& scratch, const Entry& entry) {
          raw::load_be32(tcp + 28) - entry.syn_timestamp < kMostTicks;
 }
 
+// Whether the packet has both of the numbers of a socket that has heard nothing since the handoff.
+inline bool has_old_numbers(const Remnant& flow, const Layout& layout) {
+  return (layout.flags & (Layout::kSyn | Layout::kAck)) == Layout::kAck &&
+         flow.may_have_heard(layout.ack) && !is_far_from_decoy(flow.next_seq, layout);
+}
+
 // The decoy may have missed every RST, and its tries have been lost for any time. If the packet in
 // scratch is beyond doubt its old socket's, the expired entry lives again, as a closed one.
 inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Instant now) {
-  const Layout& layout = scratch.layout;
-  if (!entry.was_taken() || (layout.flags & (Layout::kSyn | Layout::kAck)) != Layout::kAck ||
-      !could_be_of(entry, layout) || is_far_from_decoy(entry, layout) ||
+  if (!entry.was_taken() || !has_old_numbers(Remnant::of(entry), scratch.layout) ||
       (now - entry.born >= backplane::kLongLinger && !echoes_old_time(scratch, entry))) {
     return;
   }
   close_owned(entry, raw::peek(entry.state_word));
   entry.emits = false;
   entry.expires = now + backplane::kLinger;
+}
+
+// For the decoy's packet in scratch, which has met no entry.
+inline bool is_of_remnant(Host& host, Hash hash) {
+  const Layout& layout = host.scratch.layout;
+  return host.shared.decoys_used.contains(layout.flow.key.decoy) &&
+         has_remnant(host, hash,
+                     [&](const Remnant& each) { return has_old_numbers(each, layout); });
 }
 
 }  // namespace refract::tap

@@ -145,7 +145,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
 
 // An entry that has expired still tells how its watch ended. The gate ends one that is open, or the
 // asker would hold the decoy back for as long as the gate might later be away.
-inline bool answer_inquiry(Exchange& exchange, Entry* entry) {
+inline bool answer_inquiry(Exchange& exchange, Entry* entry, Hash hash) {
   const auto& inquiry = exchange.request<backplane::Inquiry>();
   const bool knows = entry != nullptr && entry->flow.client_isn == inquiry.flow.client_isn;
   const bool is_gate = knows && exchange.is_gate_of(*entry);
@@ -156,6 +156,13 @@ inline bool answer_inquiry(Exchange& exchange, Entry* entry) {
     describe_entry(exchange.host.shared, *entry, exchange.reply<backplane::Restore>(),
                    exchange.now);
     return !entry->is_tentative();
+  }
+  // A remnant is too little to copy. Unanswered, the asker holds the decoy back for as long.
+  const auto is_asked = [&](const Remnant& each) {
+    return each.client_isn == inquiry.flow.client_isn;
+  };
+  if (!knows && has_remnant(exchange.host, hash, is_asked)) {
+    return false;
   }
   auto& body = exchange.reply<backplane::Inquiry>(Kind::kInquiryReply);
   raw::assign(body, inquiry);
@@ -229,7 +236,7 @@ inline bool handle_request(Exchange& exchange) {
   }
   Entry* entry = find_entry(exchange.host, flow, hash);
   if (kind == Kind::kInquiry) {
-    return answer_inquiry(exchange, entry);
+    return answer_inquiry(exchange, entry, hash);
   }
   if (kind == Kind::kDisowned) {
     hear_disowned(exchange, entry);

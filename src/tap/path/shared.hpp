@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 28;
+inline constexpr uint32_t kLayoutVersion = 29;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -184,6 +184,8 @@ struct Shared {
   uint16_t longest_frame = 0;
   // The fleet file has another id for this tap, so no peer tells it of any flow.
   bool is_renumbered = false;
+  // Until an entry has left one, no packet looks for a remnant.
+  bool has_remnants = false;
   // The client's port has no carrier (link_watch.hpp).
   Instant link_down_until;
 

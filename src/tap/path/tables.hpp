@@ -1,6 +1,6 @@
 #pragma once
 
-// The flow table and the handshake cache. Both are set-associative and never grow.
+// The flow table, its remnants and the handshake cache. All are set-associative and never grow.
 //
 // A new watch needs room in its flow's home bucket. Flows that a wiped tap is told of fall
 // differently among its buckets, so some would find none: those go to a fifth of the table that is
@@ -31,6 +31,7 @@ struct Hash {
 
   [[nodiscard]] uint32_t among(uint32_t count) const { return (value >> 32) * count >> 32; }
   [[nodiscard]] uint16_t mark() const { return static_cast<uint16_t>(value | 1); }
+  [[nodiscard]] uint16_t check() const { return static_cast<uint16_t>(value >> 16); }
 };
 
 inline Hash hash_of(Host& host, const FlowId& flow) {
@@ -125,14 +126,65 @@ class BucketLock {
   Bucket* bucket_ = nullptr;
 };
 
+inline Shelf* shelf_of(Host& host, Hash hash) {
+  return host.shelf(hash.among(host.shared.flow_buckets * Shelf::kPerBucket));
+}
+
+inline Remnant& remnant_at(Shelf& shelf, uint64_t way) {
+  way = raw::opaque(way);
+  return shelf.remnants[way < Bucket::kWays ? way : 0];
+}
+
+// Whether a flow with the hash's addresses and ports has left a remnant that is still needed.
+template <typename Wanted>
+bool has_remnant(Host& host, Hash hash, Wanted wanted) {
+  Shelf* shelf = host.shared.has_remnants ? shelf_of(host, hash) : nullptr;
+  const auto get = [&](uint32_t way) {
+    const Remnant& each = remnant_at(*shelf, way);
+    return each.check == hash.check() && each.is_needed(host.now()) && wanted(each) ? &each
+                                                                                    : nullptr;
+  };
+  return shelf != nullptr && search(&shelf->index, 0, hash, get) != nullptr;
+}
+
+inline bool needs_remnant(const Entry& entry, Instant now) {
+  return entry.was_taken() && now - entry.born < backplane::kLongLinger;
+}
+
+// Whether an expired entry can give up its place, and no decoy that may be trying is forgotten.
+inline bool may_go(Host& host, const Entry& entry, Instant now) {
+  if (!needs_remnant(entry, now)) {
+    return true;
+  }
+  Shelf* shelf = shelf_of(host, hash_of(host, entry.flow));
+  return shelf != nullptr &&
+         !remnant_at(*shelf, raw::peek(shelf->index.turn) % Bucket::kWays).is_needed(now);
+}
+
+inline void leave_remnant(Host& host, const Entry& entry) {
+  const Hash hash = hash_of(host, entry.flow);
+  Shelf* shelf = shelf_of(host, hash);
+  if (shelf == nullptr) {
+    return;
+  }
+  const uint64_t way = raw::fetch_add(shelf->index.turn, 1) % Bucket::kWays;
+  Remnant& remnant = remnant_at(*shelf, way);
+  remnant = Remnant::of(entry);
+  remnant.check = hash.check();
+  raw::poke(mark_at(shelf->index, way), hash.mark());
+  raw::poke(host.shared.has_remnants, true);
+  raw::fence();
+}
+
 // An expired entry of a locked bucket that now bears the hash's mark, or null if none may go. Those
-// that may yet have to silence a decoy go last and oldest first, and only if born before `limit`.
-inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, Instant limit,
+// that may yet have to silence a decoy go last and oldest first. Unless the need is `urgent`, only
+// if that forgets no flow before its time.
+inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, bool urgent,
                             Instant now) {
   // A birth, with the way in its low bits. It lies in scratch, which the verifier does not track.
   constexpr int64_t kWayBits = 31;
   int64_t& oldest = host.scratch.oldest_way;
-  oldest = limit.time_since_epoch().count() | kWayBits;
+  oldest = now.time_since_epoch().count() | kWayBits;
 #pragma GCC unroll 1
   for (uint32_t way = 0; way < Bucket::kWays; ++way) {
     const Entry* entry = host.flow(index * Bucket::kWays + way);
@@ -144,7 +196,7 @@ inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash has
       break;
     }
     const int64_t birth = (entry->born.time_since_epoch().count() & ~kWayBits) | way;
-    if (birth < raw::peek(oldest)) {
+    if (birth < raw::peek(oldest) && (urgent || may_go(host, *entry, now))) {
       raw::poke(oldest, birth);
     }
   }
@@ -152,8 +204,12 @@ inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash has
   if (way >= Bucket::kWays) {
     return nullptr;
   }
+  Entry* entry = host.flow(index * Bucket::kWays + way);
+  if (entry != nullptr && needs_remnant(*entry, now)) {
+    leave_remnant(host, *entry);
+  }
   raw::poke(mark_at(bucket, way), hash.mark());
-  return host.flow(index * Bucket::kWays + way);
+  return entry;
 }
 
 // Holds every bucket in which a flow's entry may lie.
@@ -167,15 +223,13 @@ class FlowLock {
 
   [[nodiscard]] bool held() const { return held_; }
 
-  // A flow that can stay plain takes no place from one whose decoy may still be trying.
   Entry* take_free_entry(bool may_spill, Instant now) {
-    const Instant limit = may_spill ? now : now - backplane::kLongLinger;
-    Entry* entry = take_free_way(host_, *home_.bucket(), home(), hash_, limit, now);
+    Entry* entry = take_free_way(host_, *home_.bucket(), home(), hash_, may_spill, now);
     if (entry != nullptr || !may_spill || !spare_.take(host_, spare())) {
       return entry;
     }
     raw::poke(home_.bucket()->turn, home_.bucket()->turn | Bucket::kHasSpilled);
-    return take_free_way(host_, *spare_.bucket(), spare(), hash_, limit, now);
+    return take_free_way(host_, *spare_.bucket(), spare(), hash_, may_spill, now);
   }
 
  private:

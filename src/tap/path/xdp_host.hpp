@@ -11,8 +11,8 @@ struct MapName {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 };
 [[gnu::section(".maps"), gnu::used]] MapName shared, scratch, flow_buckets, flows, syn_buckets,
-    handshakes, begun, archive_ring, queues, rings, ports, client_fork, decoy_fork, stray_fork,
-    split1, split2, split3, split4;
+    handshakes, begun, shelves, archive_ring, queues, rings, ports, client_fork, decoy_fork,
+    stray_fork, split1, split2, split3, split4;
 }
 
 namespace refract::tap {
@@ -43,6 +43,7 @@ class Host {
   static Bucket* handshake_bucket(uint32_t index) { return look_up<Bucket>(syn_buckets, index); }
   static Handshake* handshake(uint32_t index) { return look_up<Handshake>(handshakes, index); }
   static Beginnings* beginnings(uint32_t index) { return look_up<Beginnings>(begun, index); }
+  static Shelf* shelf(uint32_t index) { return look_up<Shelf>(shelves, index); }
   static Archived* archived(uint32_t index) { return look_up<Archived>(archive_ring, index); }
   static Queue* queue(uint32_t index) { return look_up<Queue>(queues, index); }
 
