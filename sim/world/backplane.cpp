@@ -102,9 +102,10 @@ void trace(World& world, const backplane::Message& message) {
   }
   const backplane::Header& header = message.header;
   // What follows the flow: a status, a count, an epoch.
+  const ByteView rest = message.body.subspan(std::min(sizeof(FlowId), message.body.size()));
   const std::string fields = carries_packet(header.kind)
                                  ? std::to_string(header.number)
-                                 : to_hex(message.body.subspan(sizeof(FlowId), 8));
+                                 : to_hex(rest.first(std::min<size_t>(rest.size(), 8)));
   world.trace(fmt::format("    node {} > {} {} {}", header.from.node, header.to.node,
                           name_of(header.kind), fields));
 }
