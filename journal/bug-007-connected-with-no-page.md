@@ -18,7 +18,7 @@ In the lab a user of `photos` alone had the first state after 8 s and the second
 
 The first build never came back: its one trial dialled the decoy's IPv6 address, which the user could not reach. Such a trial is now repeated at once.
 
-**Cost.** A user of upload sites alone loses small talk too, which cost half a megabyte a line. In either state a plain visit goes to another decoy every 2 to 30 s while programs wait.
+**Cost.** In `no room` new streams are refused, those for small talk too (bug 219 says which go on). In either state a plain visit goes to another decoy every 2 to 30 s while programs wait.
 
 **Tests.** `OnlyUploadsWork.*`, `ScarceRoom.ATrickleIsCalledLittleRoomAndStillCarriesAPage` and `AnOutageIsNoShortage`. The promise check and `bench pages` now demand a page or a true state of
 every user (`tests/lab/test_states.py`).

@@ -165,9 +165,7 @@ void Client::review_shortage(Instant now) {
   }
   shortage_.review(sessions_.current().get(), decoys_.decoys(), now);
   diagnosis_.set_shortage(shortage_.degree());
-  if (shortage_.is_hopeless()) {
-    streams_.fail_all(tunnel::Ending::kTunnelLost);
-  }
+  streams_.fail_starved(shortage_, now);
 }
 
 StreamId Client::open(const tunnel::Destination& destination, Instant now) {

@@ -143,7 +143,12 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
   if (parts_.shortage.is_hopeless()) {
     // Only a newer bundle or the catalogue can bring a better decoy.
     const bool seeks = !session.errands_answered || parts_.decoys.seeks_carrier();
-    return {.room = seeks && parts_.shortage.is_in_demand(now) && session.tunnel->awaited() > 0};
+    const tunnel::Tunnel& tunnel = *session.tunnel;
+    // The streams that are left are served, but no profile is worth the price.
+    const bool serves = awaited || !tunnel.settled();
+    return {.room = (seeks && parts_.shortage.is_in_demand(now) && tunnel.awaited() > 0) ||
+                    (serves && tunnel.unsent() + tunnel.awaited_by_streams() > 0),
+            .contact = serves};
   }
   // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
   const bool in_use = now - session.last_unsettled < kLongestStall;

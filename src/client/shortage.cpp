@@ -50,6 +50,11 @@ bool is_affordable(const Decoy& decoy, Side sender) {
              bounds_of(sender).price;
 }
 
+// No program waits for the profiles that the client fetches for itself.
+uint64_t backlog(const tunnel::Tunnel& tunnel, Side sender) {
+  return sender == Side::kClient ? tunnel.unsent() : tunnel.awaited_by_streams();
+}
+
 uint64_t carried(const tunnel::Tunnel& tunnel, Side sender) {
   return sender == Side::kClient ? tunnel.counters().sent : tunnel.counters().received;
 }
@@ -72,9 +77,7 @@ void Shortage::Way::note_relief(const Decoys& decoys, Instant since) {
 }
 
 void Shortage::Way::note_backlog(const Session* session, const Decoys& decoys, Instant now) {
-  if (session == nullptr ||
-      (sender == Side::kClient ? session->tunnel->unsent() : session->tunnel->awaited()) <
-          bounds_of(sender).backlog ||
+  if (session == nullptr || backlog(*session->tunnel, sender) < bounds_of(sender).backlog ||
       (had_room && now - session->last_heard() > kSilence)) {
     starved_since = kNever;
   } else if (starved_since == kNever || tunnel != session->greeting.tunnel) {
@@ -131,6 +134,14 @@ void Shortage::lift() {
     way.degree = Degree::kNone;
     way.starved_since = kNever;
   }
+}
+
+bool Shortage::starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const {
+  return std::ranges::any_of(ways_, [&](const Way& way) {
+    return way.degree == Degree::kHopeless &&
+           (way.sender == Side::kClient ? tunnel.unacknowledged(id) : tunnel.awaited(id)) >=
+               bounds_of(way.sender).backlog;
+  });
 }
 
 bool Shortage::is_in_demand(Instant now) const { return now - demanded_ < kDemandLasts; }

@@ -25,6 +25,8 @@ class Shortage {
   void lift();
   [[nodiscard]] Degree degree() const { return std::max(ways_[0].degree, ways_[1].degree); }
   [[nodiscard]] bool is_hopeless() const { return degree() == Degree::kHopeless; }
+  // That stream has a backlog in a direction that is hopeless.
+  [[nodiscard]] bool starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
 
   // Only a visit shows that a better decoy works again, and is worth its bytes only to a user who
   // wants something.

@@ -4,6 +4,8 @@ namespace refract::client {
 namespace {
 
 constexpr Duration kLongestWait = 10s;
+// A stream that carries this much in kLongestStall, both ways together, is getting on.
+constexpr uint64_t kStride = 200'000;
 
 bool anywhere(const Session& /*session*/) { return true; }
 
@@ -75,6 +77,22 @@ void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
     if (!stream.waits && !stream.ready && !stream.failure && now - stream.opened > kLongestStall) {
       fail(id, stream.refusal.value_or(tunnel::Ending::kTunnelLost));
+    }
+  }
+}
+
+void Streams::fail_starved(const Shortage& shortage, Instant now) {
+  for (auto& [id, stream] : streams_) {
+    if (stream.failure) {
+      continue;
+    }
+    if (stream.ready && stream.tunnel().carried(stream.id()) >= stream.carried + kStride) {
+      stream.carried = stream.tunnel().carried(stream.id());
+      gets_on_until_ = stream.gets_on_until = now + kLongestStall;
+    }
+    if (stream.ready ? now >= stream.gets_on_until && shortage.starves(stream.tunnel(), stream.id())
+                     : now >= gets_on_until_ && shortage.is_hopeless()) {
+      fail(id, tunnel::Ending::kTunnelLost);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "client/session.hpp"
+#include "client/shortage.hpp"
 #include "tunnel/stream_end.hpp"
 
 namespace refract::client {
@@ -50,6 +51,9 @@ class Streams {
   void prolong_waiting();
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
+  // Where room is hopeless, fails those that wait for it and are not getting on. New ones are
+  // refused, unless another's progress shows that the tunnel is of some use.
+  void fail_starved(const Shortage& shortage, Instant now);
   // Its streams that are ready fail, and the others go on without it.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
@@ -83,6 +87,9 @@ class Streams {
     // Written since anything was last read. Nothing before the first read.
     std::optional<uint64_t> unanswered;
     std::optional<tunnel::Ending> failure;
+    // What it had carried when it last made a stride, and until when that counts as getting on.
+    uint64_t carried = 0;
+    Instant gets_on_until{};
 
     [[nodiscard]] tunnel::Tunnel& tunnel() const { return *dials.at(0).session->tunnel; }
     [[nodiscard]] tunnel::StreamId id() const { return dials.at(0).id; }
@@ -111,6 +118,8 @@ class Streams {
   // When a stream last found the tunnel full, and when one last got a place.
   Instant full_at_ = Instant::min();
   Instant placed_at_ = Instant::min();
+  // The latest of any stream's, past ones too.
+  Instant gets_on_until_{};
   std::deque<Event> events_;
   StreamId next_ = 1;
 };

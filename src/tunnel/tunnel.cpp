@@ -202,6 +202,10 @@ uint64_t Tunnel::awaited() const {
   return total;
 }
 
+uint64_t Tunnel::awaited_by_streams() const {
+  return awaited() - unless_chatter(kControlStream, awaited(kControlStream));
+}
+
 Tunnel::Stream* Tunnel::find(StreamId id) {
   const auto found = streams_.find(id);
   return found == streams_.end() ? nullptr : found->second.get();

@@ -130,6 +130,13 @@ class Tunnel {
   // Bytes that this end could send now, and bytes that the peer has announced and not yet got here.
   [[nodiscard]] uint64_t unsent() const;
   [[nodiscard]] uint64_t awaited() const;
+  // The same without control messages, and for one stream.
+  [[nodiscard]] uint64_t awaited_by_streams() const;
+  [[nodiscard]] uint64_t awaited(StreamId id) const { return at(id).incoming.awaited(); }
+  // What the peer has acknowledged of a stream, and what has been consumed of it here.
+  [[nodiscard]] uint64_t carried(StreamId id) const {
+    return at(id).outgoing.written() - unacknowledged(id) + consumed(id);
+  }
   // The most that one stream has waiting, either way.
   [[nodiscard]] uint64_t longest_backlog() const;
   // Whether credit or the end of a stream waits for a record.

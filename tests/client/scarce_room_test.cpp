@@ -118,6 +118,78 @@ TEST_F(OnlyUploadsWork, AStreamOutlivesAFaultOfTheDecoyThatHadRoom) {
   EXPECT_EQ(status(), Status::kConnected);
 }
 
+// Programs that upload or chat, beside whatever else the test does.
+class OnlyUploadsAreAsked : public OnlyUploadsWork {
+ protected:
+  OnlyUploadsAreAsked() {
+    route_downloads(Route::kUntapped);
+    world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+      const uint16_t port = tunnel->destination(event.stream).port;
+      if (port == kPage && event.kind == tunnel::Event::Kind::kOpened) {
+        tunnel->write(event.stream, Bytes(300'000));
+      }
+      while (const size_t part = tunnel->peek(event.stream).size()) {
+        tunnel->consume(event.stream, part);
+        arrived_[port] += part;
+      }
+    };
+  }
+
+  StreamId open(uint16_t port) {
+    const StreamId id = client_.open({"blocked.example", port}, world_.now());
+    world_.run(10s, [&] { return client_.writable(id) > 0 || client_.ending(id); });
+    return id;
+  }
+
+  void send(StreamId id, size_t each_second, int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      ASSERT_FALSE(client_.ending(id)) << second;
+      client_.write(id, Bytes(each_second), world_.now());
+      world_.run(1s);
+    }
+  }
+
+  bool arrives(uint16_t port, size_t bytes) {
+    return world_.run(10s, [&] { return arrived_[port] == bytes; });
+  }
+
+  static constexpr uint16_t kPage = 1;
+  static constexpr uint16_t kUpload = 2;
+  static constexpr uint16_t kOther = 3;
+  Client& client_ = world_.client();
+  std::map<uint16_t, size_t> arrived_;
+};
+
+TEST_F(OnlyUploadsAreAsked, TheClientsOwnFetchesAreNoShortage) {
+  const StreamId upload = open(kUpload);
+  world_.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
+  send(upload, 50'000, 30);
+  EXPECT_TRUE(arrives(kUpload, 1'500'000));
+  EXPECT_THAT(world_.statuses, testing::Each(Status::kConnected));
+}
+
+TEST_F(OnlyUploadsAreAsked, APageThatCannotLoadTakesNoOtherStreamWithIt) {
+  const StreamId upload = open(kUpload);
+  const StreamId chat = open(kOther);
+  const StreamId page = open(kPage);
+  send(upload, 10'000, 30);
+  ASSERT_EQ(status(), Status::kNoRoom);
+  while (const size_t part = client_.peek(page).size()) {
+    client_.consume(page, part);
+  }
+  ASSERT_EQ(client_.ending(page), Ending::kTunnelLost);
+  client_.close(page, Ending::kReset, world_.now());
+
+  send(upload, 10'000, 5);
+  EXPECT_TRUE(arrives(kUpload, 350'000));
+  send(open(kUpload), 50'000, 1);
+  EXPECT_TRUE(arrives(kUpload, 400'000));
+  world_.run(50s);
+  send(chat, 100, 1);
+  EXPECT_TRUE(arrives(kOther, 100));
+  EXPECT_EQ(client_.ending(open(kPage)), Ending::kTunnelLost);
+}
+
 TEST(ScarceRoom, ATrickleIsCalledLittleRoomAndStillCarriesAPage) {
   World world({site({.download = 100, .calls = 1, .pushes = 20, .pause = {2'000'000, 4'000'000}}),
                uploads()});
