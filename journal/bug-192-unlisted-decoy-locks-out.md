@@ -9,7 +9,6 @@
 **Fix.** A decoy that has worked and is left out of a bundle or catalogue is kept, as withdrawn, until a listed one works. As a rule one already does, and it goes at once.
 It is stored whole in `decoys`, as catalogue sites are, with one more bit.
 
-**Cost.** A bundle does not say why a site has gone. So one that has opted out still gets plain visits from users who have no other way in, as it does from those who were offline and have the old bundle.
-Naming merely failed sites in the bundle would tell the two apart, but not for the catalogue, and was not built.
+**Cost.** An unlisted site still gets plain visits from users who have no other way in. At first so did one that had opted out: see bug 221.
 
 **Tests.** `RefreshTest.AUserWhoseOnlyDecoyIsUnlistedForADayComesBackByIt`. `AnUnlistedDecoyIsLeftAloneForGoodOnceAnotherHasWorked` guards the other side.

@@ -68,9 +68,9 @@ Kind kind_of(const config::Listing& listing) {
   return kind_of(listing.up, listing.down, 1ms * listing.milliseconds, listing.turns);
 }
 
-void Candidates::set_bundled(const std::vector<config::Bundle::Decoy>& decoys) {
+void Candidates::set_bundled(const config::Bundle& bundle) {
   std::vector<Candidate> fresh;
-  for (const config::Bundle::Decoy& decoy : decoys) {
+  for (const config::Bundle::Decoy& decoy : bundle.decoys) {
     if (!decoy.addresses.empty()) {
       const auto known = all_.find(decoy.name);
       const bool same = known != all_.end() && known->second.listing == decoy;
@@ -81,6 +81,8 @@ void Candidates::set_bundled(const std::vector<config::Bundle::Decoy>& decoys) {
     throw Error("the bundle lists no decoy");
   }
   replace(std::move(fresh), true);
+  opt_outs_ = bundle.opt_outs;
+  forget_opted_out();
 }
 
 void Candidates::set_listed(const std::vector<config::Listing>& listings) {
@@ -121,6 +123,14 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
       all_.try_emplace(name, std::move(each));
     }
   }
+}
+
+void Candidates::forget_opted_out() {
+  std::erase_if(all_, [&](const auto& entry) {
+    const Candidate& each = entry.second;
+    return !each.in_bundle &&
+           std::ranges::count(opt_outs_, config::opt_out_of(each.listing.profile)) > 0;
+  });
 }
 
 bool Candidates::forget_withdrawn() {
@@ -229,7 +239,7 @@ void Candidates::restore(ByteView stored) {
     const auto listings = config::read_listings(in.prefixed(2));
     const ByteView starter = in.prefixed(3);
     if (!in.ok() || kind >= kKinds) {
-      return;
+      break;
     }
     if (listings && listings->size() == 1 && !listings->front().addresses.empty()) {
       const config::Listing& listing = listings->front();
@@ -245,6 +255,7 @@ void Candidates::restore(ByteView stored) {
       found->second.is_withdrawn = (flags & kWithdrawn) != 0 && !found->second.in_bundle;
     }
   }
+  forget_opted_out();
 }
 
 }  // namespace refract::client

@@ -62,9 +62,9 @@ class Candidates {
   explicit Candidates(crypto::Random& random) : random_(random), place_(random.u64()) {}
 
   // Each replaces the last of its sort, and keeps what is known of decoys that stay. Those that
-  // have worked and do not stay are withdrawn.
+  // have worked and do not stay are withdrawn, unless the bundle says that they have opted out.
   // Throws Error, and changes nothing, if a starter is bad or no decoy has an address.
-  void set_bundled(const std::vector<config::Bundle::Decoy>& decoys);
+  void set_bundled(const config::Bundle& bundle);
   void set_listed(const std::vector<config::Listing>& listings);
   // Returns whether there were any.
   bool forget_withdrawn();
@@ -91,10 +91,12 @@ class Candidates {
 
  private:
   void replace(std::vector<Candidate> fresh, bool in_bundle);
+  void forget_opted_out();
 
   crypto::Random& random_;
   uint64_t place_;
   std::map<std::string, Candidate, std::less<>> all_;
+  std::vector<config::OptOut> opt_outs_;
 };
 
 }  // namespace refract::client

@@ -25,7 +25,7 @@ void Errands::adopt(config::Bundle bundle) {
   auto station = std::make_shared<const Station>(Station{
       bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
       tls::TrustStore(bundle.roots.empty() ? host_.system_roots() : bundle.roots)});
-  decoys_.adopt(bundle.decoys);
+  decoys_.adopt(bundle);
   flows_.set_station(std::move(station));
   bundle_ = std::move(bundle);
 }

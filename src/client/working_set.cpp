@@ -32,9 +32,9 @@ constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
 
 }  // namespace
 
-void WorkingSet::adopt(const std::vector<config::Bundle::Decoy>& bundled) {
+void WorkingSet::adopt(const config::Bundle& bundle) {
   note_round_trips();
-  candidates_.set_bundled(bundled);
+  candidates_.set_bundled(bundle);
   drop_unlisted();
 }
 
@@ -55,7 +55,7 @@ void WorkingSet::note_round_trips() {
   }
 }
 
-// A site may have asked to be left alone, so it is visited only by users who have no other.
+// A site that is listed no more is visited only by users who have no other.
 void WorkingSet::forget_withdrawn() {
   const auto has_listed_worker = [&](const Group& group) {
     return std::ranges::any_of(group.members, [&](const auto& member) {

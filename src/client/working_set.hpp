@@ -17,7 +17,7 @@ class WorkingSet {
   explicit WorkingSet(crypto::Random& random) : random_(random), candidates_(random) {}
 
   // As in Candidates.
-  void adopt(const std::vector<config::Bundle::Decoy>& bundled);
+  void adopt(const config::Bundle& bundle);
   void adopt(const std::vector<config::Listing>& listed);
   void restore(ByteView stored);
   // What is to be stored, if that has changed.

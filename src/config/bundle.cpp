@@ -87,6 +87,11 @@ Bytes write_body(const Bundle& bundle) {
     }
     out.prefixed(4, decoy.profile);
   }
+  // As a decoy with no name and no address, which every reader of this version passes over.
+  if (!bundle.opt_outs.empty()) {
+    out.u8(0).u16(0).u16(0).u32(bundle.opt_outs.size() * sizeof(OptOut));
+    std::ranges::for_each(bundle.opt_outs, [&](const OptOut& each) { out.bytes(each); });
+  }
   return out.take();
 }
 
@@ -116,6 +121,12 @@ Bundle read_body(ByteView body) {
   if (!in.done()) {
     throw Error("the bundle is signed but malformed; ask its publisher for a new one");
   }
+  if (!bundle.decoys.empty() && bundle.decoys.back().name.empty()) {
+    for (Reader marks(bundle.decoys.back().profile); marks.remaining() >= sizeof(OptOut);) {
+      bundle.opt_outs.push_back(marks.array<sizeof(OptOut)>());
+    }
+    bundle.decoys.pop_back();
+  }
   return bundle;
 }
 
@@ -124,6 +135,12 @@ std::string day(WallTime time) {
 }
 
 }  // namespace
+
+OptOut opt_out_of(ByteView starter) {
+  OptOut mark;
+  crypto::derive_bytes(mark, crypto::hash(starter), "opted out");
+  return mark;
+}
 
 std::string sign_bundle(const Bundle& bundle, const crypto::Key& signing_key) {
   return sign_body(write_body(bundle), signing_key);

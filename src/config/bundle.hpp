@@ -14,6 +14,10 @@ namespace refract::config {
 
 inline constexpr size_t kMaxBundleText = 4 << 20;
 
+// Stands for a site that has opted out. It says nothing to anyone who lacks that starter.
+using OptOut = ByteArray<8>;
+OptOut opt_out_of(ByteView starter);
+
 struct Bundle {
   struct Decoy {
     // The site's host name.
@@ -42,6 +46,7 @@ struct Bundle {
   // PEM; empty for the system's roots.
   std::string roots;
   std::vector<Decoy> decoys;
+  std::vector<OptOut> opt_outs;
 
   bool operator==(const Bundle&) const = default;
 };

@@ -88,6 +88,37 @@ TEST_F(RefreshTest, AnUnlistedDecoyIsLeftAloneForGoodOnceAnotherHasWorked) {
   EXPECT_EQ(world_.sites[kCalls].flows, visits);
 }
 
+TEST_F(RefreshTest, ASiteThatHasOptedOutIsLeftAloneThoughNoOtherWorks) {
+  route_all(Route::kUntapped);
+  world_.sites[kCalls].route = Route::kTapped;
+  next_.decoys.erase(next_.decoys.begin() + kCalls);
+  next_.opt_outs = {config::opt_out_of(listed_[kCalls].profile)};
+  ASSERT_TRUE(echoes(open(), "before"));
+  ++next_.serial;
+  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next_, world_.publisher)));
+  ASSERT_TRUE(world_.run(30s, [&] { return !world_.refreshed.empty(); }));
+  world_.run(1s);
+
+  const size_t visits = world_.sites[kCalls].flows;
+  open();
+  world_.run(2min);
+  EXPECT_EQ(world_.sites[kCalls].flows, visits);
+}
+
+TEST_F(RefreshTest, AWithdrawnDecoyThatOptsOutLaterIsNotTakenFromTheStateFolder) {
+  route_all(Route::kUntapped);
+  world_.sites[kCalls].route = Route::kTapped;
+  next_.decoys.erase(next_.decoys.begin() + kCalls);
+  refresh();
+  world_.bundle.decoys = next_.decoys;
+  world_.bundle.opt_outs = {config::opt_out_of(listed_[kCalls].profile)};
+  programs_.clear();
+  world_.restart_client();
+  const size_t visits = world_.sites[kCalls].flows;
+  EXPECT_FALSE(programs_[open()].ready);
+  EXPECT_EQ(world_.sites[kCalls].flows, visits);
+}
+
 TEST(Refresh, IsFetchedWithNoStreamThoughTheFirstVisitHasNoRoomToAsk) {
   for (uint64_t user = 0; user < 12; ++user) {
     World world({site({.host = "photos.example", .upload = 5000, .download = 300, .calls = 1}),

@@ -187,7 +187,7 @@ TEST(WorkingSet, LeavesAHopelessPartOfTheCatalogueWhileOneOfItIsOnTrial) {
     candidate.failures = 1;
   }
   WorkingSet decoys(random);
-  decoys.adopt(world.bundle.decoys);
+  decoys.adopt(world.bundle);
   decoys.restore(failed.store());
   decoys.use_profile(world.sites.back().profile);
   decoys.review(world.now());
@@ -212,7 +212,7 @@ TEST(Candidates, DamagedMemoryIsNoObstacle) {
     damaged[random.below(damaged.size())] ^= 1 << random.below(8);
     damaged.resize(round % 2 == 0 ? damaged.size() : random.below(damaged.size()));
     WorkingSet decoys(random);
-    decoys.adopt(world.bundle.decoys);
+    decoys.adopt(world.bundle);
     decoys.restore(damaged);
     decoys.review(world.now());
     decoys.review(world.now());

@@ -28,6 +28,18 @@ Bundle sample() {
                      {"files.example", {*IpAddress::parse("192.0.2.2")}, 8443, {}}}};
 }
 
+TEST(Bundle, CarriesOptOutsAsTheProfileOfADecoyWithNoAddress) {
+  Bundle bundle = sample();
+  bundle.opt_outs = {{1}, {2}};
+  const std::string text = sign_bundle(bundle, kSigningKey);
+  EXPECT_EQ(open_bundle(text), bundle);
+
+  Bundle spelled_out = sample();
+  spelled_out.decoys.push_back(
+      {.port = 0, .profile = Writer().bytes(OptOut{1}).bytes(OptOut{2}).take()});
+  EXPECT_EQ(text, sign_bundle(spelled_out, kSigningKey));
+}
+
 TEST(Bundle, SurvivesWhatMailAndEditorsDoToIt) {
   const std::string text = sign_bundle(sample(), kSigningKey);
   const auto lines = absl::StrSplit(text, absl::ByLength(60));

@@ -249,8 +249,11 @@ def test_a_site_that_opts_out_leaves_the_bundle_for_good(ctl, listed, learned):
     ctl("decoy", "opt-out", "News.Example")
     shown = ctl("bundle", "show", "bundle.txt")
     assert "files.example" in shown and "news.example" not in shown
+    assert shown.count("opted out") == 1
     assert "opted out" in ctl("decoy", "add", "news.example", "--address=192.0.2.1", "--profile",
                               learned["news"], ok=False)
+    ctl("decoy", "opt-out", "never-listed.example")
+    assert ctl("bundle", "show", "bundle.txt") == shown
 
 
 @pytest.mark.parametrize("words", [

@@ -18,6 +18,9 @@ void print(const config::Bundle& bundle) {
     // Anyone can sign a bundle, so its text must not reach the terminal as control codes.
     fmt::print("decoy        {}\n", absl::CHexEscape(decoy.name));
   }
+  for (const config::OptOut& mark : bundle.opt_outs) {
+    fmt::print("opted out    {}\n", to_hex(mark));
+  }
 }
 
 }  // namespace
