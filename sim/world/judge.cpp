@@ -148,8 +148,10 @@ void Judge::grant_used(Connection& connection) {
 
 void Judge::gate_lost_memory(Connection& connection) {
   connection.gate_lost_power = true;
-  // One that has so far outlived the loss of its gate's link dies of this.
-  if (connection.cause_of_death == "gate-unreachable" && !connection.released) {
+  // One that has so far outlived the loss of its gate's link dies of this, unless it has stayed
+  // silent for long after the link's return.
+  if (connection.cause_of_death == "gate-unreachable" && !connection.released &&
+      connection.cause_ended > timeline_.now() - kLongestPause) {
     connection.cause_of_death = "gate-wiped";
   }
   may_die(connection, "gate-wiped", timeline_.now());
