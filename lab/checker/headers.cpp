@@ -69,7 +69,8 @@ bool ServerHeaders::keeps_time(const Packet& packet) {
     quickest_time_ = packet.time;
     quickest_timestamp_ = timestamp;
   }
-  return early < kMostEarly && early > -kMostLate;
+  // The decoy's own frame can only show that a link held up the earlier ones.
+  return (packet.marked || early < kMostEarly) && early > -kMostLate;
 }
 
 bool ServerHeaders::fits_no_socket(const Packet& reset) const {

@@ -59,6 +59,16 @@ TEST_F(HeadersTest, TimestampsNeitherJumpNorStandStill) {
   EXPECT_THAT(breaks(), ElementsAre(StrEq("break_in_timestamp")));
 }
 
+TEST_F(HeadersTest, TheDecoyMayMakeUpForALateSynAckAndARelayMayNot) {
+  packet_.marked = true;
+  *packet_.timestamp += 400;
+  EXPECT_THAT(breaks(), IsEmpty());
+  packet_.marked = false;
+  EXPECT_THAT(breaks(), IsEmpty());
+  *packet_.timestamp += 400;
+  EXPECT_THAT(breaks(), ElementsAre(StrEq("break_in_timestamp")));
+}
+
 TEST_F(HeadersTest, TimestampsDoNotStop) {
   packet_.timestamp.reset();
   EXPECT_THAT(breaks(), ElementsAre(StrEq("break_in_timestamp")));
