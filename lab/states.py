@@ -27,9 +27,9 @@ def true_complaints(lab: Lab, client: Host) -> tuple[str, ...]:
     return _SHORT_OF_ROOM if client in routes.with_a_station(lab.plan) else ("no station",)
 
 
-def was_told_why(lab: Lab, client: Host, failed_ns: float, only: str | None = None) -> bool:
+def was_told_why(lab: Lab, client: Host, failed_ns: float) -> bool:
     """Whether its routes explain a failure, and the client had said so by then."""
-    complaints = [each for each in true_complaints(lab, client) if only in (None, each)]
+    complaints = true_complaints(lab, client)
     return bool(complaints) and state_at(lab.log(client, station.JOB).read_text(),
                                          failed_ns) in complaints
 

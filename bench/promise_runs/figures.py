@@ -61,7 +61,6 @@ def _totals(runs: list[Run]) -> list[Figure]:
         Figure("untapped-route: other flaws",
                sum(counts[f"not_hidden_{what}"] for what in VIOLATIONS | TELLS if what != "leak")),
         *(Figure(title, counts[what]) for what, title in (ALLOWED | OTHERS).items()),
-        Figure("streams reset by a client that truly had no room", counts["streams_with_no_room"]),
     ]
 
 

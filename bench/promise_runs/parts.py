@@ -43,14 +43,11 @@ def _under(faults: list[Fault], lab: Lab, seconds: float = 3, bypass: bool = Fal
                         traced=True, varied=varied)
     clients = {client.name: client for client in lab.plan.clients}
 
-    def explained(ends: list[Row], state: str | None = None) -> bool:
-        return states.was_told_why(lab, clients[ends[0]["client"]], ends[0]["end_ns"], state)
+    def explained(ends: list[Row]) -> bool:
+        return states.was_told_why(lab, clients[ends[0]["client"]], ends[0]["end_ns"])
 
     verdict.counts["streams_unserved"] = sum(not explained(ends) for what in OTHERS
                                              for ends in verdict.cases[what])
-    verdict.counts["streams_with_no_room"] = sum(explained(ends, "no room")
-                                                 for ends in verdict.cases["lost"])
-    verdict.counts["lost"] -= verdict.counts["streams_with_no_room"]
     verdict.counts["faults"] = len(faults)
     verdict.counts["faults_at_steps"] = sum(bool(each.step) for each in faults)
     verdict.cases["stalls"] = [(each.end_ns - each.start_ns) / 1e9 for each in faults

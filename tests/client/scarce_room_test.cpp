@@ -1,6 +1,7 @@
 // What a user gets where the decoys that work have too little room.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -232,6 +233,14 @@ TEST(ScarceRoom, AnOutageIsNoShortage) {
     EXPECT_THAT(world.statuses,
                 testing::Each(testing::AnyOf(Status::kConnected, Status::kNoNetwork)));
   }
+}
+
+// No clause of the fault model lets a stream be lost while its relay and its client live.
+TEST(ScarceRoom, AStreamThatWasAcceptedIsNotCut) {
+  World world({uploads()});
+  world.up.bits_per_second = 2e6;
+  const Fetched page = fetch(world, 1, 0s, 500, 300'000);
+  KNOWN_BUG(7, { EXPECT_EQ(page.failed, 0); });
 }
 
 }  // namespace
