@@ -165,6 +165,8 @@ class PagesRig:
                 time.sleep(0.2)
                 joined = {load.page for load in self._crowd.loads("join")}
                 users = [user for user in users if user not in joined]
+            if users:
+                print(f"{len(users)} users met no relay in {_CLIENT_ASKS_FOR} s", file=sys.stderr)
         time.sleep(1)
         self._wait_for_rest(rate)
 
