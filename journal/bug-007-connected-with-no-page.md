@@ -22,3 +22,5 @@ The first build never came back: its one trial dialled the decoy's IPv6 address,
 
 **Tests.** `OnlyUploadsWork.*`, `ScarceRoom.ATrickleIsCalledLittleRoomAndStillCarriesAPage` and `AnOutageIsNoShortage`. The promise check and `bench pages` now demand a page or a true state of
 every user (`tests/lab/test_states.py`).
+
+**Still open.** A stream that `no room` resets is lost though its relay lives, and no clause allows that. The promise check counts it as `lost`, and `ScarceRoom.AStreamThatWasAcceptedIsNotCut` is expected to fail.

@@ -14,6 +14,9 @@ In the model the decoy could also be heard. The relay's word, that it never used
 - So the gate does not take a successor's notice for a use of its grant (`ONLY_ASKS`). It resets no decoy until the successor speaks, which is after the other taps have answered.
 - A successor that is too late to speak also asks first, and only then releases the flow.
 
+That last rule holds only while the successor hears a second tap, which the model assumes (`HEARS_ANOTHER`). The code stops asking after twice a tap's silence. If its release then reaches only the gate,
+and the gate is wiped, the other taps take the first relay's word and pass the decoy. A reviewer (a model) found that by leaving the assumption out. No fix has been tried.
+
 Most held watches never had a claim: the relay died while it followed the flow, and the gate was wiped before anyone had asked it. Taps waited 250 ms before their first inquiry. They now ask as soon as the relay is lost.
 
 **Why the rest has no fix.** Each case has a twin in which one packet of the relay's did pass, and no node that is left can tell the two apart. To treat the twin as plain breaks P1. The model fails when a relay that has heard its grant
@@ -23,4 +26,4 @@ disowns it after the wipe (`UNHEARD_WIN`, which is `late-owner`), when it releas
 **Cost.** A watch is also held when its relay lives and two taps are wiped before it ends. A relay that stalls for long enough to count as lost loses its open handoffs sooner; they stay plain.
 
 **Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
-`OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.
+`OpenClaim.NoDecoyIsHeardAfterASuccessorsRelease*`, `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.

@@ -146,7 +146,8 @@ end:
       handle_emit(2)
     }
   :: d_step {
-      own_sent[2] && !close_sent[2] && (has_been_answered || gate_was_wiped) -> close_sent[2] = true
+      own_sent[2] && !close_sent[2] &&
+      (has_been_answered || gate_was_wiped || !with(HEARS_ANOTHER)) -> close_sent[2] = true
     }
   :: d_step {
       remembers[2] && may_lose ->

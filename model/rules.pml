@@ -24,6 +24,7 @@
 #define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
 #define ASKING 221         /* a successor is mute until the taps have taken its owner notice */
 #define ONLY_ASKS 222      /* and that notice is no use of a grant to its gate */
+#define HEARS_ANOTHER 223  /* assumed: a second tap has that notice before the release is sent */
 #define TENTATIVE 230      /* an unused grant resets no decoy */
 #define UNCOPIED 231       /* and is copied as a watch */
 #define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */

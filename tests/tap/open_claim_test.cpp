@@ -63,6 +63,18 @@ TEST_F(OpenClaim, ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy) {
   EXPECT_EQ(taps[2]->counters()[Count::kResets], 0);
 }
 
+// A successor that hears no other tap stops asking, and releases the flow.
+TEST_F(OpenClaim, NoDecoyIsHeardAfterASuccessorsReleaseThatReachedOnlyTheGate) {
+  tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
+  tell(kFirstRelay + 1, {2}, Release{.flow = flow.id, .epoch = 2});
+  ASSERT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  ASSERT_EQ(taps[2]->counters()[Count::kResets], 1);
+  wipe(2);
+  tell(kFirstRelay, {1, 3}, Disowned{flow.id});
+  run(6s);
+  KNOWN_BUG(13, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
+}
+
 TEST_F(Fleet, AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied) {
   pass(2, Side::kDecoy, flow.syn_ack());
   tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
