@@ -114,6 +114,7 @@ void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant n
     }
   } else if (kind == Kind::kClaimReply) {
     if (const auto reply = message.as<backplane::ClaimReply>()) {
+      notices_.learn_syn_timestamp(message.header.number);
       handle_claim_reply(*reply, tap, at, now);
     }
   } else if (kind == Kind::kOwnReply) {

@@ -170,27 +170,28 @@ bool Notices::owed() const {
 
 void Notices::send_notice(Tap& tap, Instant now) {
   Port& port = context_.port;
+  const auto send_with_timestamp = [&](const auto& body) {
+    port.send(tap, notice_, syn_timestamp_, backplane::bytes_of(body), now);
+  };
   if (notice_ == Kind::kWatch) {
     // With no gate named, or a second tap that saw the SYN-ACK would not say so (rule 2).
     port.send(tap,
               backplane::Watch{.flow = flow_, .age = age(now), .syn_timestamp = syn_timestamp_},
               now);
   } else if (notice_ == Kind::kOwn) {
-    port.send(tap,
-              backplane::Own{.flow = flow_,
-                             .epoch = epoch_,
-                             .gate = gate_,
-                             .age = age(now),
-                             .path = path_,
-                             .next_seq = won_at_},
-              now);
+    send_with_timestamp(backplane::Own{.flow = flow_,
+                                       .epoch = epoch_,
+                                       .gate = gate_,
+                                       .age = age(now),
+                                       .path = path_,
+                                       .next_seq = won_at_});
   } else {
     release_.age = age(now);
     // A silent tap may still hear. It cannot ask again, and would keep its entry.
     constexpr int kForSilentTap = 3;
     for (int left = retries_ == 0 && context_.is_silent(&tap, now) ? kForSilentTap : 1; left > 0;
          --left) {
-      port.send(tap, release_, now);
+      send_with_timestamp(release_);
     }
   }
   expect_reply(tap, now);

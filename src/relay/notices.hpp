@@ -15,6 +15,8 @@ class Notices {
 
   void set_born(Instant born) { born_ = born; }
   void set_gate(uint16_t gate) { gate_ = gate; }
+  // From a gate, for a successor. 0 is no news.
+  void learn_syn_timestamp(uint32_t value) { syn_timestamp_ = value != 0 ? value : syn_timestamp_; }
 
   void watch(const backplane::Passed& syn, Instant now);
   // After `in_time_until` the repeats can no longer win.

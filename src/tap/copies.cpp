@@ -13,7 +13,9 @@ constexpr Duration kMostPatience = 500ms;
 void send_copy(Courier& courier, Shared& shared, Peer& peer, const Entry& entry, Instant now) {
   backplane::Restore copy;
   describe_entry(shared, entry, copy, now);
-  courier.send(peer, copy, now);
+  const backplane::Header header{
+      .kind = backplane::Kind::kRestore, .number = entry.syn_timestamp, .time = now};
+  courier.send(peer, header, backplane::bytes_of(copy));
 }
 
 }  // namespace

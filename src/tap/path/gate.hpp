@@ -195,6 +195,7 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry->path = notice.path;
     entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
     entry->client_end = entry->client_end != 0 ? entry->client_end : notice.client_end;
+    entry->syn_timestamp = entry->syn_timestamp != 0 ? entry->syn_timestamp : notice.syn_timestamp;
     // A copy of a closed entry may be of this very TIME-WAIT.
     entry->emits &=
         notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);

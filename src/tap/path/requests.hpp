@@ -94,6 +94,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
   notice.state = {.owner = exchange.sender};
   notice.owner_boot = exchange.peer().channel.boot;
   notice.path = {};
+  notice.syn_timestamp = exchange.scratch.header.number;
   const Handshake* syn_ack = nullptr;
   if (kind == Kind::kWatch) {
     syn_ack = read_watch(exchange, notice, hash);
@@ -155,6 +156,7 @@ inline bool answer_inquiry(Exchange& exchange, Entry* entry, Hash hash) {
   if (knows && entry->state().silences()) {
     describe_entry(exchange.host.shared, *entry, exchange.reply<backplane::Restore>(),
                    exchange.now);
+    exchange.scratch.header.number = entry->syn_timestamp;
     return !entry->is_tentative();
   }
   // A remnant is too little to copy. Unanswered, the asker holds the decoy back for as long.
@@ -196,6 +198,7 @@ inline bool answer_claim(Exchange& exchange, Entry* entry) {
     exchange.peer().heard = exchange.now;
     raw::fence();
     exchange.peer().patience = backplane::kOwnerSilence;
+    exchange.scratch.header.number = entry->syn_timestamp;
     body.fin_sent = entry->fin_sent;
     body.next_seq = entry->next_seq;
     body.age = backplane::Age::of(entry->born, exchange.now);

@@ -58,6 +58,7 @@ enum class Kind : uint8_t {
            // reset_number().
 
   // The body is the struct of the same name. A tap answers in XDP, and the asker repeats.
+  // In Own, Release, Restore and a ClaimReply that grants, `number` is Watch::syn_timestamp.
   kPing = 16,
   kPong,
   kWatch,
