@@ -73,10 +73,19 @@ function(refract_program name)
 endfunction()
 
 # refract_test(tcp refract_tcp ...): the folder's sources as the GoogleTest program tcp_test.
+# With PARTS 4, ctest runs it in four parts side by side.
 function(refract_test name)
-  refract_program(${name}_test ${ARGN} GTest::gmock_main rapidcheck)
+  cmake_parse_arguments(arg "" PARTS "" ${ARGN})
+  refract_program(${name}_test ${arg_UNPARSED_ARGUMENTS} GTest::gmock_main rapidcheck)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE REFRACT_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  if(NOT arg_PARTS)
+    set(arg_PARTS 1)
+  endif()
+  math(EXPR last "${arg_PARTS} - 1")
+  foreach(part RANGE ${last})
+    add_test(NAME ${name}-${part} COMMAND ${name}_test)
+    set_tests_properties(${name}-${part} PROPERTIES
+      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${arg_PARTS};GTEST_SHARD_INDEX=${part}")
+  endforeach()
 endfunction()

@@ -30,7 +30,7 @@ units() {
 }
 
 # Each search wants a core, and a few gigabytes.
-model() { $python -m pytest -q -n $(((cores + 3) / 4)) tests/model; }
+model() { $python -m pytest -q -n $(((cores + 2) / 3)) tests/model; }
 
 # The real programs, most of them in labs. A lab wants about eight cores to itself.
 programs() {
