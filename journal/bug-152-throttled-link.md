@@ -18,7 +18,7 @@ The tunnel forgot a frame when it sent it again, after 5 s. Where every acknowle
 | Both, with the final bound of 36 KB/s | 0; the longest wait was 44 s |
 
 **Still open.** The first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 8 to 12 of the 18 streams that ran three at a time were not whole after 100 s.
-A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
+Since bug 226 was fixed, about 3 of the 24 are silent for a minute again. A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
 
 **Cost.** In the model, the first 3 MB after a throttle is lifted take up to 4 s for 2.2. A link of 2 Mbit/s with 300 ms and 3% loss is at times taken for slow: its mean page takes a tenth longer, for a tenth less cover.
 With a bound of 64 KB/s, which the earlier runs had, and not 36, that was 28%. Better links showed no change. An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.

@@ -96,7 +96,8 @@ Duration Client::draw_wake_up(SocketId socket) {
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
-  flows_.link.received(bytes.size(), now);
+  const Flow* receiver = flows_.find(socket);
+  flows_.link.received(bytes.size(), receiver != nullptr && receiver->drags(now), now);
   spent_ += wire_size(bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
     flow.handle_data(bytes, now);

@@ -50,16 +50,17 @@ class LinkMeter {
 };
 
 // A peak fades too slowly to find a link that is hundreds of times slower than the guess. That
-// shows as bytes that keep coming, but far fewer than the flows are due to bring. Behind an outage,
-// or a censor who freezes flows, they stop.
+// shows as bytes that keep coming, but far fewer than the flows are due to bring. And they come
+// late: behind an outage, or a censor who freezes flows, a flow's bytes come on time or never.
 class LinkMeters {
  public:
-  void received(size_t bytes, Instant now) {
+  void received(size_t bytes, bool late, Instant now) {
     down.carried(bytes, now);
     if (now - std::exchange(last_received_, now) > kLongestGap) {
       begin(now);
     }
     bytes_ += bytes;
+    late_bytes_ += late ? bytes : 0;
   }
 
   // The flows that are being heard would bring `due` in the next second.
@@ -69,7 +70,7 @@ class LinkMeters {
       begin(now);
     } else if (now - since_ >= LinkMeter::kSlowWindow) {
       const float rate = static_cast<float>(bytes_) / ratio(now - since_, 1s);
-      if (rate < LinkMeter::kSlow && rate * kShortfall < least_due_) {
+      if (rate < LinkMeter::kSlow && rate * kShortfall < least_due_ && 10 * late_bytes_ > bytes_) {
         down.limit(std::max(rate, kLeastRate));
         // Writes show too little, and hardly any link is faster upward.
         up.limit(std::max(rate, kLeastRate));
@@ -89,7 +90,7 @@ class LinkMeters {
 
   void begin(Instant now) {
     since_ = now;
-    bytes_ = 0;
+    bytes_ = late_bytes_ = 0;
     least_due_ = INFINITY;
   }
 
@@ -97,6 +98,7 @@ class LinkMeters {
   // Of the span that is being watched.
   Instant since_{};
   size_t bytes_ = 0;
+  size_t late_bytes_ = 0;
   float least_due_ = INFINITY;
 };
 

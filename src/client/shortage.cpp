@@ -32,6 +32,8 @@ constexpr Duration kDemandLasts = 10s;
 constexpr Duration kLeastTrialPause = 2s;
 constexpr Duration kLongestTrialPause = 30s;
 constexpr int kTrialPauseShare = 8;
+// Nothing is tried while nobody asks, so the first to ask again wait this long for a trial.
+constexpr Duration kDoubt = 5s;
 
 constexpr const Bounds& bounds_of(Side sender) {
   return sender == Side::kClient ? kUpward : kDownward;
@@ -142,6 +144,12 @@ bool Shortage::starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const 
            (way.sender == Side::kClient ? tunnel.unacknowledged(id) : tunnel.awaited(id)) >=
                bounds_of(way.sender).backlog;
   });
+}
+
+void Shortage::handle_demand(Instant now) {
+  if (now - std::exchange(demanded_, now) > kLongestTrialPause) {
+    in_doubt_until_ = now + kDoubt;
+  }
 }
 
 bool Shortage::is_in_demand(Instant now) const { return now - demanded_ < kDemandLasts; }

@@ -25,12 +25,16 @@ class Shortage {
   void lift();
   [[nodiscard]] Degree degree() const { return std::max(ways_[0].degree, ways_[1].degree); }
   [[nodiscard]] bool is_hopeless() const { return degree() == Degree::kHopeless; }
+  // The same, unless it has long gone untried, and trials have not yet had their time.
+  [[nodiscard]] bool is_surely_hopeless(Instant now) const {
+    return is_hopeless() && now >= in_doubt_until_;
+  }
   // That stream has a backlog in a direction that is hopeless.
   [[nodiscard]] bool starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
 
   // Only a visit shows that a better decoy works again, and is worth its bytes only to a user who
   // wants something.
-  void handle_demand(Instant now) { demanded_ = now; }
+  void handle_demand(Instant now);
   [[nodiscard]] bool is_in_demand(Instant now) const;
   // kNever if no such visit is due.
   [[nodiscard]] Instant next_trial(Instant now) const;
@@ -62,6 +66,7 @@ class Shortage {
   Instant reviewed_{};
   Instant demanded_{};
   Instant tried_{};
+  Instant in_doubt_until_{};
 };
 
 }  // namespace refract::client

@@ -90,8 +90,10 @@ void Streams::fail_starved(const Shortage& shortage, Instant now) {
       stream.carried = stream.tunnel().carried(stream.id());
       gets_on_until_ = stream.gets_on_until = now + kLongestStall;
     }
-    if (stream.ready ? now >= stream.gets_on_until && shortage.starves(stream.tunnel(), stream.id())
-                     : now >= gets_on_until_ && shortage.is_hopeless()) {
+    if (shortage.is_surely_hopeless(now) &&
+        (stream.ready
+             ? now >= stream.gets_on_until && shortage.starves(stream.tunnel(), stream.id())
+             : now >= gets_on_until_)) {
       fail(id, tunnel::Ending::kTunnelLost);
     }
   }

@@ -8,10 +8,10 @@ namespace {
 class LinkMetersTest : public testing::Test {
  protected:
   // For 5 s, `bytes` come every `interval`, while the flows are due to bring `due` a second.
-  void receive(size_t bytes, Duration interval, float due) {
+  void receive(size_t bytes, Duration interval, float due, bool late = true) {
     for (Duration time{}; time < 5s; time += 20ms, now_ += 20ms) {
       if (time % interval == 0s) {
-        link_.received(bytes, now_);
+        link_.received(bytes, late, now_);
       }
       link_.review(due, now_);
     }
@@ -36,6 +36,11 @@ TEST_F(LinkMetersTest, LightTrafficIsNoSlowLink) {
 
 TEST_F(LinkMetersTest, FlowsThatFreezeAreNoSlowLink) {
   receive(16'000, 1s, 500e3);
+  EXPECT_FALSE(link_.down.is_slow());
+}
+
+TEST_F(LinkMetersTest, NorAreTheyWhenNewOnesKeepBytesComing) {
+  receive(1600, 100ms, 500e3, false);
   EXPECT_FALSE(link_.down.is_slow());
 }
 

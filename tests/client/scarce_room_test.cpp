@@ -98,6 +98,20 @@ TEST_F(OnlyUploadsWork, TheClientComesBackOnceADecoyWithRoomWorks) {
   EXPECT_EQ(page().whole, 1);
 }
 
+TEST_F(OnlyUploadsWork, TheFirstStreamAfterAPauseIsNotRefusedOnOldEvidence) {
+  route_downloads(Route::kUntapped);
+  ASSERT_EQ(page().failed, 1);
+  world_.run(1min);
+  const Instant began = world_.now();
+  EXPECT_EQ(page().failed, 1);
+  EXPECT_LT(world_.now() - began, 6s);
+
+  world_.run(15s);
+  route_downloads(Route::kTapped);
+  world_.run(1min);
+  EXPECT_EQ(page().whole, 1);
+}
+
 TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {
   route_downloads(Route::kUntapped);
   ASSERT_EQ(page().failed, 1);
@@ -188,6 +202,8 @@ TEST_F(OnlyUploadsAreAsked, APageThatCannotLoadTakesNoOtherStreamWithIt) {
   world_.run(50s);
   send(chat, 100, 1);
   EXPECT_TRUE(arrives(kOther, 100));
+  open(kOther);
+  world_.run(6s);
   EXPECT_EQ(client_.ending(open(kPage)), Ending::kTunnelLost);
 }
 
@@ -222,6 +238,19 @@ TEST(ScarceRoom, AThrottledLinkCarriesStreamsAndIsFastAgainAfterwards) {
   const Instant began = world.now();
   EXPECT_EQ(fetch(world, 3, 0s, 500, 1'000'000).whole, 3);
   EXPECT_LT(world.now() - began, 10s);
+}
+
+TEST(ScarceRoom, ACensorWhoFreezesFlowsIsNoSlowLink) {
+  for (uint64_t user = 0; user < 3; ++user) {
+    World world({sites()[kFiles], sites()[kCalls]}, user);
+    std::ranges::for_each(world.sites, [](Site& each) { each.round_trip = 200ms; });
+    ASSERT_EQ(fetch(world, 6, 0s, 500, 50'000).whole, 6);
+    world.run(5s);
+    std::ranges::for_each(world.sites, [](Site& each) { each.freeze_after = 15'000; });
+    const Instant began = world.now();
+    EXPECT_EQ(fetch(world, 6, 0s, 500, 50'000).whole, 6);
+    EXPECT_LT(world.now() - began, 15s) << user;
+  }
 }
 
 TEST(ScarceRoom, AnOutageIsNoShortage) {
