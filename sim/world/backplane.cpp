@@ -195,6 +195,9 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
       });
   for (Connection* connection : connections) {
     connection->losses += arrives ? 0 : 1;
+    if (!arrives && world_.traces(connection->id.key)) {
+      world_.trace(fmt::format("    a packet to node {} is lost on the backplane", number + 1));
+    }
   }
 }
 

@@ -119,9 +119,10 @@ void Faults::strike(Fault fault, const Target& target) {
 // One tap at a time, so that users still have a way.
 void Faults::strike_for_long(Fault fault, TapNode& tap) {
   if (world_.now() < outage_until_) {
-    return;
+    return world_.trace("FAULT is left out: an outage lasts");
   }
   const Duration lasting = world_.dice.between(3s, 12s);
+  world_.trace(fmt::format("FAULT lasts {} ms instead", lasting / 1ms));
   outage_until_ = world_.now() + lasting + 1s;
   if (fault == Fault::kUnplugTap) {
     return tap.unplug(lasting);

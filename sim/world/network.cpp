@@ -153,6 +153,9 @@ void Network::from_client(tcp::Segment segment) {
     const bool arrives = user_paths_[number_of(key.client.address)].up.carry(
         world_.timeline, world_.dice,
         [this, key, packet = to_packet(segment)] { advance(key, Side::kDecoy, 0, packet); });
+    if (!arrives) {
+      trace_loss(key);
+    }
     if (connection != nullptr) {
       connection->tries += segment.payload.empty() ? 0 : 1;
       connection->losses += arrives ? 0 : 1;
@@ -219,7 +222,14 @@ void Network::advance(const FlowKey& key, Side toward, size_t hop, Bytes packet)
         }
       });
   if (!arrives && toward == Side::kClient) {
+    trace_loss(key);
     ++world_.judge.newest(key).losses;
+  }
+}
+
+void Network::trace_loss(const FlowKey& key) {
+  if (world_.traces(key)) {
+    world_.trace("that is lost between tap and client");
   }
 }
 

@@ -43,6 +43,7 @@ class Network {
   // False if the censor drops it.
   bool censor(Connection& connection, tcp::Segment& segment, Bytes& scratch);
   bool is_frozen(const Connection& connection);
+  void trace_loss(const FlowKey& key);
   void trace(const char* where, const FlowKey& key, const tcp::Segment& segment);
 
   World& world_;
