@@ -15,6 +15,9 @@ A successor also aborted while its gate was cut off or had no link. That reset w
 **Still open.** Bytes that the archive has overwritten, or that were lost on the backplane, exist nowhere. Any others in their place would break the client's record, or put two contents under one sequence number,
 which no server does. A reset is the one thing left that a decoy could send. The same holds for the last 7 bytes of a record, which are too few to mark as filler.
 
+A client that lacks bytes only challenges that reset, and needs a second one. It waits until it gives up if no relay answers the challenge (`no-answer`). At one tap, 1 of 24,750 simulated handoffs did so:
+the successor aborted at 2.51 s and was paused at 2.54 s, the challenge came at 2.56 s, and the tap lost its power before the relay woke.
+
 **Cost.** The backplane carries the played losses too.
 
 **Test.** `HoleTest.ASuccessorDoesNotAbortIntoADeadLink`, `Voice.ShowsItsGateThePacketsThatItPlaysAsLost`, `Path.APlayedLossReachesTheArchiveAndNotTheClient` and `APlayedLossLeavesNoGapBehindTheDecoysLastByte`.

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -108,6 +109,29 @@ TEST_F(Handed, FirstBytesThatArrivedBeforeALinkWasLostHoldNothingBack) {
   talk.from_client({}, tcp::kSyn, Kind::kDiverted);
   rig.wait(30ms);
   EXPECT_THAT(passed(), testing::Not(IsEmpty()));
+}
+
+TEST_F(Handed, AClientIsAnsweredAtOnceWhenTheLinkThatLostTheFirstBytesIsBack) {
+  rig.unplugged = {Conversation::kGate};
+  rig.wait(1500ms);
+  rig.unplugged = {};
+  rig.wait(100ms);
+  rig.take(Kind::kEmit);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  rig.wait(10 * Conversation::kDecoyTrip);
+  ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty());
+  KNOWN_BUG(245, { EXPECT_THAT(passed(), testing::Not(IsEmpty())); });
+}
+
+// The gate's pongs go on as before, nothing that it passes arrives, and the routes have moved.
+TEST_F(Handed, AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen) {
+  for (const Duration backoff : {350ms, 700ms, 1400ms, 2800ms, 5600ms, 11200ms}) {
+    rig.wait(backoff);
+    talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
+  }
+  rig.wait(1s);
+  ASSERT_THAT(passed(), testing::Not(IsEmpty()));
+  KNOWN_BUG(191, { EXPECT_THAT(rig.take(Kind::kReset), testing::Not(IsEmpty())); });
 }
 
 }  // namespace

@@ -1,0 +1,26 @@
+# Bug 191: a gate's link that fails unseen leaves its flows silent (open)
+
+**Found by** an independent tester (a model) that tested taps and relays under load and faults. It is what [bug 81](bug-081-gate-without-link.md) left.
+
+**How it showed.** A gate's way to the clients failed, and the routes moved to another tap. The clients' segments then drew nothing for over 25 s, while ordinary flows went on.
+
+| The failure | Refracted flows that were silent |
+|---|---|
+| One hop beyond the tap, whose ports keep their carrier | 15 of 18, and 8 of 10 |
+| A pulled cable, while the tap's daemon is killed | 19 of 20 |
+| A pulled cable, with the daemon running | 0 of 16 |
+
+No stream was lost in the two runs where the tester looked.
+
+**Cause.** The owner learns of a lost link only from the pong, and the pong only from the daemon's look at the carrier. So the owner goes on speaking through the gate, and reassures the client's new tap at each try.
+
+**No fix was built.** The owner sees only that its packets go unacknowledged and that the client tries again. A censor who holds back a flow's packets for a few seconds shows it the same, and a reset would then name the user.
+The sign must come from the gate, and concern the link and not a flow. The most promising:
+
+- The data path notes when it last got any frame from the client's side. Routers that run BFD or LACP across the tap send some whether or not a route uses the link, and a pong can report the link as down when those stop.
+  That needs no daemon, and the rest is bug 81's fix. It sees a pulled cable, and a failure anywhere between the two routers.
+- Without such frames, silence proves nothing: a link may carry only the way back, or the routes may have left a sound one, through which flows go on today. So the tap must be told which links have them, or have seen them.
+
+It would not see a failure beyond the next router. Only probes to a host on the clients' side could, and a tap sends nothing of its own on its link.
+
+**Test.** `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail. It shows the owner's side. A fix must give the rig's gate the new sign, and must not pass it without one.
