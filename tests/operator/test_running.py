@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -57,6 +58,19 @@ class Operator:
         fleet.write_text(fleet.read_text().replace(f'"{site["addresses"][0]}"', '"198.19.128.1"'))
         (self.folder / "surveys").mkdir()
         (self.folder / f"surveys/{site['name']}.json").write_text("{}")
+
+    def give_up_relays_branch(self, relays_change, taps_change):
+        self("apply")
+        self.back_up()
+        with self.not_reaching("tap0"):
+            self(*relays_change, ok=False)
+        self.restore()
+        with self.not_reaching("relay0"):
+            self(*taps_change, ok=False)
+        self("recover", "--from=tap0")
+
+    def handed_out(self):
+        return self("bundle", "show", self.root / "relay0/bundle.txt")
 
     def on_nodes(self):
         return [files(self.root / name) for name in ("tap0", "relay0")]
@@ -257,6 +271,76 @@ def test_what_a_relay_gave_users_outlives_its_branch(ctl, away):
     assert now[gone["name"]]["opted_out"]
     ctl("decoy", "remove", kept["name"])
     assert kept["name"] not in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+
+
+def test_a_given_up_relay_that_answers_late_is_not_overwritten(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    state, held = (ctl.folder / "state.txt").read_text(), files(ctl.root / "relay0")
+    slowly = ["strace", "-e", "inject=fsync:delay_exit=300000"]
+    with ThreadPoolExecutor() as pool, ctl.not_reaching("relay0"):
+        change = pool.submit(ctl.run, "bundle", under=slowly)
+        wait_until(lambda: (ctl.folder / "state.txt").read_text() != state, "the new state")
+    assert change.result().returncode == 1
+    assert files(ctl.root / "relay0") == held
+    assert "refractctl apply" in ctl("export", "relay0", ctl.root / "anew", ok=False)
+    ctl("apply")
+    assert name in ctl.handed_out()
+    ctl("export", "relay0", ctl.root / "anew")
+
+
+def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
+    decoy = ctl.decoys()[0]
+    ctl.give_up_relays_branch(["set", decoy["name"], "addresses", '["198.19.4.99"]'], ["bundle"])
+    ctl("apply")
+    listed = tomllib.loads((ctl.root / "tap0/fleet.toml").read_text())["decoy"][0]
+    assert listed["addresses"] == [*decoy["addresses"], "198.19.4.99"]
+
+
+def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    ctl("decoy", "remove", name)
+    assert name not in ctl.handed_out()
+    ctl("apply")
+    assert name not in ctl.handed_out()
+
+
+def test_taking_in_a_branch_finishes_after_a_kill(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    for step in itertools.count(1):
+        assert ctl.killed(step, "apply")
+        if name in (ctl.folder / "fleet.toml").read_text():
+            break
+    ctl("apply")
+    assert name in ctl.handed_out()
+
+
+def kill_removal_of_relay_before_it_counts(ctl):
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    for step in itertools.count(1):
+        assert ctl.killed(step, "relay", "remove", "relay0")
+        if (ctl.folder / ".deletions").exists():
+            break
+    assert '"relay0"' in (ctl.folder / "fleet.toml").read_text()
+
+
+def test_an_edit_after_a_killed_removal_costs_no_listed_node_its_key(ctl):
+    kill_removal_of_relay_before_it_counts(ctl)
+    with (ctl.folder / "fleet.toml").open("a") as fleet:
+        fleet.write("# relay0 stays\n")
+    ctl("apply")
+    assert "# relay0 stays" in (ctl.root / "relay0/fleet.toml").read_text()
+
+
+def test_a_killed_removal_does_not_hold_up_a_stop_from_a_read_only_folder(ctl):
+    kill_removal_of_relay_before_it_counts(ctl)
+    ctl.run("stop", under=["unshare", "--mount", "sh", "-ec",
+                           'mount -o bind,ro . .; cd "$(pwd -P)"; exec "$@"', "sh"])
+    assert not (ctl.folder / "switch.txt").exists()
+    for node in ("tap0", "relay0"):
+        assert "handoffs = false" in (ctl.root / node / "fleet.toml").read_text()
 
 
 def test_a_survey_unlists_nothing_while_a_node_cannot_say_how_old_it_is(ctl):

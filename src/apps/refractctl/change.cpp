@@ -92,17 +92,38 @@ void require_drained_to_move(const FleetFiles& files, const Change& change,
 
 // Deletions go with the fleet file that calls for them: a site's record that stayed would have a
 // survey undo the change. So they are noted first, under the hash of the file that is replaced.
+// That file may be edited by hand before the next command, so each also has a mark of what the new
+// one says of its owner.
 constexpr const char* kDeletionsName = ".deletions";
 
-std::vector<io::FileWrite> replace_fleet_file(const FleetFiles& files, const std::string& text,
+// Of the node that has this key, or the site that has this record.
+std::string mark_of_owner(const config::Fleet& fleet, std::string_view file) {
+  for (const config::Node& node : fleet.nodes()) {
+    if (FleetFiles::key_file(FleetFiles::node_key(node)) == file) {
+      return "listed";
+    }
+  }
+  for (const std::vector<config::Decoy>* list :
+       {&fleet.decoys, &fleet.unlisted, &fleet.opted_out}) {
+    for (const config::Decoy& decoy : *list) {
+      if (record_name(decoy.name) == file) {
+        return decoy.opted_out ? "opted-out" : io::content_hash(decoy.profile);
+      }
+    }
+  }
+  return "absent";
+}
+
+std::vector<io::FileWrite> replace_fleet_file(const FleetFiles& files, const Release& release,
                                               const Contents& changed) {
+  const std::string& text = release.fleet_text;
   const std::string old = io::read_file(files.fleet_path());
   std::vector<io::FileWrite> writes;
   std::string note = io::content_hash(old) + "\n";
   for (const auto& [name, content] : changed) {
     if (!content && exists(files.resolve(name))) {
       writes.push_back(files.to_write(name, std::nullopt));
-      note += name + "\n";
+      note += fmt::format("{} {}\n", mark_of_owner(release.fleet, name), name);
     }
   }
   const bool deletes = !writes.empty();
@@ -121,11 +142,22 @@ void finish_deletions(const FleetFiles& files) {
   if (!note) {
     return;
   }
+  config::Fleet fleet;
+  try {
+    fleet = files.fleet();
+  } catch (const Error&) {
+    // The note waits until the fleet file is mended.
+    return;
+  }
   const std::vector<std::string> lines = absl::StrSplit(*note, '\n', absl::SkipEmpty());
   std::vector<io::FileWrite> writes;
-  if (!note->starts_with(io::content_hash(files.read(FleetFiles::kFleetName).value_or("")))) {
+  if (!note->starts_with(io::content_hash(io::read_file(files.fleet_path())))) {
     for (size_t i = 1; i < lines.size(); ++i) {
-      writes.push_back(files.to_write(lines[i], std::nullopt));
+      const std::pair<std::string, std::string> line =
+          absl::StrSplit(lines[i], absl::MaxSplits(' ', 1));
+      if (const auto& [mark, name] = line; mark == mark_of_owner(fleet, name)) {
+        writes.push_back(files.to_write(name, std::nullopt));
+      }
     }
   }
   writes.push_back(files.to_write(kDeletionsName, std::nullopt));
@@ -144,13 +176,11 @@ struct Prepared {
 // locked out.
 Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
   const std::string name = files.fleet_path().string();
-  Prepared next{{change.last, change.last_switch(files)}};
+  Prepared next{{change.state, change.last_switch(files)}};
   Release& release = next.release;
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
-  take_in_given_up(files, change, text, state, changed);
-  const State before = state;
   keep_replaced_profiles(files, change.nodes, text, state, changed);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
@@ -171,7 +201,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   const uint8_t key = nodes_have_keys || !lists(fleet.keys, given) ? fleet.keys.back() : given;
   next.holds_back = key != fleet.keys.back();
   const config::Bundle station = check_fleet(files, fleet, key, state.sound);
-  check_new_profiles(files, fleet, before);
+  check_new_profiles(files, fleet, change.state);
   if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
     changed[FleetFiles::kBundleName] = bundle;
     next.signs = true;
@@ -207,7 +237,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
       next.writes.push_back(files.to_write(file, content));
     }
   };
-  next.writes = replace_fleet_file(files, release.fleet_text, changed);
+  next.writes = replace_fleet_file(files, release, changed);
   std::erase_if(changed, [](const Contents::value_type& file) { return !file.second; });
   write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
@@ -244,8 +274,12 @@ bool outruns_copying(const FleetFiles& files, const config::Fleet& fleet) {
 
 Change begin(const FleetFiles& files, std::vector<Holding> nodes) {
   const std::string name = files.fleet_path().string();
-  const std::string text = io::read_text(files.fleet_path());
-  return {config::parse_fleet(text, name), read_state(files), std::move(nodes), {text, name}};
+  config::FleetText text(io::read_text(files.fleet_path()), name);
+  const State last = read_state(files);
+  State state = last;
+  Contents taken;
+  take_in_given_up(files, nodes, text, state, taken);
+  return {config::parse_fleet(text.text(), name), last, std::move(nodes), text, taken, state};
 }
 
 }  // namespace
@@ -256,6 +290,9 @@ FolderLock::FolderLock(const FleetFiles& files, const std::function<void()>& bef
     before_waiting();
     flock(folder_.get(), LOCK_EX);
   }
+}
+
+FolderLock::FolderLock(const FleetFiles& files) : FolderLock(files, [] {}) {
   finish_deletions(files);
 }
 

@@ -11,19 +11,20 @@
 namespace refract::ctl {
 
 // Held from reading the fleet file until the nodes have it. Two commands at once would each write
-// or send the file without the other's change. Taking it finishes the deletions of a command that
-// was killed.
+// or send the file without the other's change.
 class FolderLock {
  public:
-  explicit FolderLock(
-      const io::FleetFiles& files, const std::function<void()>& before_waiting = [] {});
+  // Also finishes the deletions of a command that was killed.
+  explicit FolderLock(const io::FleetFiles& files);
+  // Writes nothing, so that no fault of the folder holds up a stop.
+  FolderLock(const io::FleetFiles& files, const std::function<void()>& before_waiting);
 
  private:
   io::Descriptor folder_;
 };
 
 struct Change {
-  // As things were.
+  // As things were. The fleet already has what was taken in from a branch that was given up.
   const config::Fleet fleet;
   const State last;
   const std::vector<Holding> nodes;
@@ -31,6 +32,7 @@ struct Change {
   // As they shall be.
   config::FleetText text;
   Contents files;
+  State state;
   // Has a bundle signed, even if it says nothing new.
   std::optional<std::chrono::days> bundle_life;
   // Without this, no station key leaves the fleet file.

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "apps/refractctl/given_up.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -74,6 +75,7 @@ std::vector<File> own_files(const Release& release, const Holding& held) {
 
 void send(const FleetFiles& files, const Release& release, Holding& held) {
   constexpr size_t kBatchBytes = 16 << 20;
+  require_taken_in(release.state, release.fleet, held);
   const std::vector<std::string> after = release.state.lineage();
   const std::vector<File> own = own_files(release, held);
   const Files all = files_for(release.fleet.is_relay(held.node), release.files, own);

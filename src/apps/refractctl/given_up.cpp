@@ -22,6 +22,8 @@ class Branch {
 
   [[nodiscard]] bool has(const std::string& name) const { return state_.files.contains(name); }
 
+  [[nodiscard]] std::string hash_of(const std::string& name) const { return state_.files.at(name); }
+
   [[nodiscard]] std::string read(const std::string& name) const {
     return vouched(name, fetch(folder_, held_.node, name));
   }
@@ -55,8 +57,9 @@ class Branch {
 
 void keep_profiles(const FleetFiles& folder, const Branch& branch, const config::Decoy& theirs,
                    const config::Decoy& ours, config::FleetText& text) {
+  // The change's own edit may be about to replace a profile that is missing.
   const auto copy_of = [&](const std::string& name) {
-    return archive_name(io::content_hash(io::read_file(folder.resolve(name))));
+    return archive_name(io::content_hash(folder.read(name).value_or("")));
   };
   std::set<std::string> played{copy_of(ours.profile)};
   std::ranges::transform(ours.earlier_profiles, std::inserter(played, played.end()), copy_of);
@@ -74,6 +77,30 @@ void keep_profiles(const FleetFiles& folder, const Branch& branch, const config:
   }
 }
 
+std::string quoted_addresses(const std::vector<IpAddress>& addresses) {
+  std::vector<std::string> texts(addresses.size());
+  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
+  return quoted_list(texts);
+}
+
+void keep_addresses(const config::Decoy& theirs, const config::Decoy& ours,
+                    config::FleetText& text) {
+  std::vector<IpAddress> addresses = ours.addresses;
+  for (const IpAddress& address : theirs.addresses) {
+    if (std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+      fmt::print("Took in the address {} of {}, since users may depend on it.\n",
+                 address.to_string(), ours.name);
+    }
+  }
+  if (addresses != ours.addresses) {
+    text.set(ours.name, {"addresses", quoted_addresses(addresses)});
+  }
+  if (theirs.port != ours.port) {
+    fmt::print("Port {} of {} is given up, since a decoy has only one.\n", theirs.port, ours.name);
+  }
+}
+
 // Returns the new table, or nothing if the station's persona could not play it.
 std::optional<config::Decoy> keep_decoy(const FleetFiles& folder, const config::Fleet& fleet,
                                         const Branch& branch, const config::Decoy& theirs,
@@ -84,29 +111,23 @@ std::optional<config::Decoy> keep_decoy(const FleetFiles& folder, const config::
     fmt::print("{} is given up, since {}.\n", theirs.name, *flaw);
     return std::nullopt;
   }
-  std::vector<std::string> addresses(theirs.addresses.size());
-  std::ranges::transform(theirs.addresses, addresses.begin(), &IpAddress::to_string);
   text.add("decoy", {{"name", quoted_value(theirs.name)},
-                     {"addresses", quoted_list(addresses)},
+                     {"addresses", quoted_addresses(theirs.addresses)},
                      {"port", std::to_string(theirs.port)},
                      {"profile", quoted_value(copy)},
                      {"learned", std::to_string(theirs.learned)},
                      {"max_flows", std::to_string(theirs.max_flows)}});
-  fmt::print("{} stays listed, since users may depend on it.\n", theirs.name);
-  return config::Decoy{.name = theirs.name, .profile = copy};
+  fmt::print("Took in {}, since users may depend on it.\n", theirs.name);
+  config::Decoy kept = theirs;
+  kept.profile = copy;
+  kept.earlier_profiles.clear();
+  return kept;
 }
 
-void take_in(const FleetFiles& folder, const Change& change, const Branch& branch,
-             config::FleetText& text, State& state, Contents& files) {
+void take_in(const FleetFiles& folder, const Branch& branch, config::FleetText& text, State& state,
+             Contents& files) {
   const config::Fleet fleet = config::parse_fleet(text.text(), folder.fleet_path().string());
-  config::Fleet other = branch.fleet();
-  // What this very change removes stays removed.
-  for (std::vector<config::Decoy>* list : {&other.decoys, &other.opted_out}) {
-    std::erase_if(*list, [&](const config::Decoy& theirs) {
-      return change.fleet.find_decoy(theirs.name) != nullptr &&
-             fleet.find_decoy(theirs.name) == nullptr;
-    });
-  }
+  const config::Fleet other = branch.fleet();
   for (const config::Decoy& theirs : other.opted_out) {
     if (std::ranges::count(fleet.opted_out, theirs.name, &config::Decoy::name) == 0) {
       fmt::print("{} stays opted out.\n", theirs.name);
@@ -117,15 +138,21 @@ void take_in(const FleetFiles& folder, const Change& change, const Branch& branc
   std::vector<config::Decoy> handed_out = other.decoys;
   std::ranges::copy(other.unlisted, std::back_inserter(handed_out));
   for (const config::Decoy& theirs : handed_out) {
-    if (const config::Decoy* ours = fleet.find_decoy(theirs.name)) {
-      if (!ours->opted_out) {
-        keep_profiles(folder, branch, theirs, *ours, text);
-      }
-    } else if (const auto kept = theirs.unlisted
-                                     ? std::nullopt
-                                     : keep_decoy(folder, fleet, branch, theirs, text)) {
-      keep_profiles(folder, branch, theirs, *kept, text);
-      state.profiles[kept->name] = io::content_hash(io::read_file(folder.resolve(kept->profile)));
+    std::optional<config::Decoy> ours;
+    if (const config::Decoy* table = fleet.find_decoy(theirs.name)) {
+      ours = *table;
+    } else if (!theirs.unlisted) {
+      ours = keep_decoy(folder, fleet, branch, theirs, text);
+    }
+    if (!ours || ours->opted_out) {
+      continue;
+    }
+    keep_addresses(theirs, *ours, text);
+    keep_profiles(folder, branch, theirs, *ours, text);
+    // Goes by the state, since a change that was killed may have written the table already.
+    if (const std::string hash = branch.hash_of(theirs.profile);
+        ours->profile == archive_name(hash) &&
+        state.profiles.try_emplace(theirs.name, hash).second) {
       if (const std::string record = record_name(theirs.name); branch.has(record)) {
         files[record] = branch.read(record);
       }
@@ -135,20 +162,28 @@ void take_in(const FleetFiles& folder, const Change& change, const Branch& branc
 
 }  // namespace
 
-void take_in_given_up(const FleetFiles& folder, const Change& change, config::FleetText& text,
-                      State& state, Contents& files) {
-  for (const Holding& held : change.nodes) {
+void take_in_given_up(const FleetFiles& folder, const std::vector<Holding>& nodes,
+                      config::FleetText& text, State& state, Contents& files) {
+  for (const Holding& held : nodes) {
     if (!held.fleet || !held.fleet->is_relay(held.node) || state.given_up.erase(held.state) == 0) {
       continue;
     }
     try {
-      take_in(folder, change, Branch(folder, held), text, state, files);
+      take_in(folder, Branch(folder, held), text, state, files);
     } catch (const Error& error) {
       throw Error(
-          "{0} may have given users profiles that this folder lacks, but {1}; to give them up, "
-          "delete its {2}",
+          "nothing was changed: {0} may have given users profiles that this folder lacks, but {1}; "
+          "to give them up, delete its {2}",
           held.node.name, error.what(), FleetFiles::kStateName);
     }
+  }
+}
+
+void require_taken_in(const State& state, const config::Fleet& fleet, const Holding& held) {
+  if (fleet.is_relay(held.node) && state.given_up.contains(held.state)) {
+    throw Error("{} may have given users profiles that this folder lacks; {}", held.node.name,
+                held.fleet ? "run `refractctl apply` to take them in"
+                           : "mend its fleet file, or delete its state.txt to give them up");
   }
 }
 

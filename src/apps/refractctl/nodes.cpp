@@ -7,6 +7,7 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "config/section.hpp"
@@ -152,8 +153,15 @@ void add_nodes(CLI::App& app) {
     const io::FleetFiles files = fleet_files(*exported);
     const FolderLock lock(files);
     const config::Fleet fleet = files.fleet();
-    check_fleet(files, fleet);
-    require_current(read_state(files), fleet, visit(files, fleet.nodes()));
+    check_fleet(files, fleet, read_unchecked_state(files));
+    const State state = read_state(files);
+    const std::vector<Holding> nodes = visit(files, fleet.nodes());
+    require_current(state, fleet, nodes);
+    for (const Holding& held : nodes) {
+      if (held.node.name == fleet.node(node->as<std::string>()).name) {
+        require_taken_in(state, fleet, held);
+      }
+    }
     export_node(files, node->as<std::string>(), folder->as<std::string>());
   });
 

@@ -98,10 +98,10 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
   return std::nullopt;
 }
 
-void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet) {
+void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, const State& last) {
   std::set<std::string> none;
   check_fleet(files, fleet, fleet.keys.back(), none);
-  check_new_profiles(files, fleet, read_unchecked_state(files));
+  check_new_profiles(files, fleet, last);
 }
 
 config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t key,

@@ -20,7 +20,7 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
 inline constexpr std::chrono::days kBundleLife{365};
 
 // Throws Error if a file that the fleet names is missing or bad.
-void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet);
+void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, const State& last);
 // The same but for check_new_profiles(), and returns the station as a bundle with that key, no
 // serial and no dates. Profiles whose marks are in `sound` are not judged again. It leaves the
 // marks of this fleet's there.

@@ -35,16 +35,20 @@ void init(const io::FleetFiles& files) {
              files.fleet_path().string(), files.resolve("keys").string());
 }
 
-void check(const io::FleetFiles& files) {
-  const config::Fleet fleet = files.fleet();
-  check_fleet(files, fleet);
+void check_against(const io::FleetFiles& files, const config::Fleet& fleet, const State& last) {
+  check_fleet(files, fleet, last);
   warn_of_old_profiles(files, fleet);
   fmt::print("{} is valid: {} taps, {} relays, {} decoys.\n", files.fleet_path().string(),
              fleet.taps.size(), fleet.relays.size(), fleet.decoys.size());
 }
 
+void check(const io::FleetFiles& files) {
+  const config::Fleet fleet = files.fleet();
+  check_against(files, fleet, read_unchecked_state(files));
+}
+
 void apply(const io::FleetFiles& files) {
-  change_fleet(files, [&](Change&) { check(files); });
+  change_fleet(files, [&](Change& change) { check_against(files, change.fleet, change.state); });
 }
 
 void set_value(const io::FleetFiles& files, const std::string& target, const std::string& key,
