@@ -297,6 +297,15 @@ def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
     assert listed["addresses"] == [*decoy["addresses"], "198.19.4.99"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 247: the chosen branch's settings of a decoy win")
+def test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["set", name, "unlisted", "true"])
+    ctl("apply")
+    assert name in ctl.handed_out()
+
+
 def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
     name = ctl.decoys()[0]["name"]
     ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
