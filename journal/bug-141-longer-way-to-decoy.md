@@ -7,7 +7,7 @@
 **Cause.** A flow is played at its route's median round trip, which moves only after eight strays in a row. The relay refused a flow whose own trips were shorter than that, but not one whose trips were longer,
 since loss and queues lengthen a trip too.
 
-**Fix.** A flow stays plain if both of its trips, the SYN's and the hello's, exceed the route's longest by over 1 ms. Its sample still counts towards the new path. That also covers two paths of different length to one address,
+**Fix.** A flow stays plain if both of its trips, the SYN's and the hello's, exceed the route's longest by over 1 ms. Its sample still counts towards the new path. That also covers two paths of different length to one address (but see bug 249),
 where eight in a row may never come. To play the flow at its own trip would repeat one sample's error in every packet.
 
 **Cost.** Seven plain flows for each shard and route after such a change, and any flow that met a queue twice. In the simulator `unknown_distance` stayed at 35 of about 52,000 flows.

@@ -90,6 +90,22 @@ TEST(FirstFlight, NorOneThatHasGrownByLessThanAMillisecond) {
   KNOWN_BUG(141, { EXPECT_LT(earliness, 200us); });
 }
 
+TEST(FirstFlight, AFlowOnTheLongerOfTwoPathsIsNotPlayedByTheShorter) {
+  constexpr Duration kLonger = Conversation::kDecoyTrip + 12ms;
+  Rig rig;
+  Duration soonest = kLonger;
+  for (uint32_t number = 0; number < 90; ++number) {
+    const bool is_short = number % 3 == 1;
+    Conversation talk(rig, number, is_short ? Conversation::kDecoyTrip : kLonger);
+    talk.offer_in_time();
+    for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
+      const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow);
+      soonest = will && !is_short ? std::min<Duration>(soonest, will->round_trip) : soonest;
+    }
+  }
+  KNOWN_BUG(249, { EXPECT_LT(kLonger - soonest, 1ms); });
+}
+
 TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {
   Rig rig;
   Conversation talk(rig);

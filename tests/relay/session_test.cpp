@@ -120,7 +120,9 @@ TEST_F(SessionTest, TapsAreToldOfDialsInVainUntilADestinationAnswers) {
     return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
   };
   dial_in_vain(5);
-  EXPECT_EQ(misses(), 3);
+  EXPECT_EQ(misses(), 2);
+  dial_in_vain(50);
+  EXPECT_EQ(misses(), 2) << "more would send new users to a relay that is out of date";
   connect();
   exchange();
   EXPECT_EQ(misses(), 0);
