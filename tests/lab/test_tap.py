@@ -213,6 +213,29 @@ def test_a_link_port_that_is_made_anew_is_like_a_pulled_cable(rig: Rig, side: st
     wait_until(lambda: rig.metric("refract_tap_owned_flows") == 300, "a census of the old flows")
 
 
+@pytest.mark.parametrize("swapped", [False, True])
+def test_a_port_that_is_renamed_is_still_the_port(rig: Rig, swapped: bool) -> None:
+    west, east = rig.port("tap", "west"), rig.port("tap", "east")
+    steps = [(west, "other"), *([(east, west), ("other", east)] if swapped else [])]
+    name, log = steps[-1][1], rig.lab.log(rig.tap, station.JOB)
+    mtu, logged = shown(rig, west)["mtu"], len(log.read_text())
+    for old, new in steps:
+        rig.lab.output(rig.tap, ["ip", "link", "set", old, "name", new])
+    try:
+        rig.lab.output(rig.tap, ["ip", "link", "set", name, "mtu", "1500"])
+        wait_until(lambda: shown(rig, name)["mtu"] == mtu and station.ready(rig.lab, rig.tap),
+                   "the port to be kept under its new name")
+        assert has_carrier(rig, "west") and has_carrier(rig, "east")
+        said = log.read_text()[logged:]
+        assert f"{west} is called {name} now" in said
+        assert "goes down" not in said and "data path" not in said
+    finally:
+        for old, new in reversed(steps):
+            rig.lab.output(rig.tap, ["ip", "link", "set", new, "name", old])
+    await_ports(rig)
+    assert_unharmed(rig.play("tap", **LIGHT))
+
+
 def test_a_port_that_cannot_have_the_data_path_stays_down(rig: Rig) -> None:
     port, far_end = rig.port("tap", "west"), rig.port("tap", "west", "o")
     rig.lab.output(rig.tap, ["ip", "link", "delete", port])

@@ -12,25 +12,39 @@ Device::Device(std::string name)
     : name_(std::move(name)),
       socket_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket")) {}
 
-ifreq Device::ask(unsigned long request) const {
+ifreq Device::named() const {
+  ifreq request{};
+  name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  return request;
+}
+
+std::optional<ifreq> Device::followed() const {
   ifreq answer{};
-  name_.copy(answer.ifr_name, IFNAMSIZ - 1);
+  answer.ifr_ifindex = static_cast<int>(followed_);
+  return ioctl(socket_.get(), SIOCGIFNAME, &answer) == 0 ? std::optional(answer) : std::nullopt;
+}
+
+ifreq Device::ask(unsigned long request) const {
+  ifreq answer = followed().value_or(named());
   checked(ioctl(socket_.get(), request, &answer), "find the interface " + name_);
   return answer;
 }
 
 uint32_t Device::find() const {
-  ifreq answer{};
-  name_.copy(answer.ifr_name, IFNAMSIZ - 1);
+  if (const auto interface = followed()) {
+    return interface->ifr_ifindex;
+  }
+  ifreq answer = named();
   return ioctl(socket_.get(), SIOCGIFINDEX, &answer) == 0 ? answer.ifr_ifindex : 0;
 }
 
 uint64_t Device::drops() const {
+  const std::string own = name();
   ifaddrs* first = nullptr;
   checked(getifaddrs(&first), "list the interfaces");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> all(first, freeifaddrs);
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_data != nullptr && each->ifa_name == name_) {
+    if (each->ifa_data != nullptr && each->ifa_name == own) {
       const auto& counts = *static_cast<const rtnl_link_stats*>(each->ifa_data);
       return uint64_t{counts.rx_dropped} + counts.rx_errors + counts.rx_missed_errors +
              counts.tx_dropped + counts.tx_errors;

@@ -4,6 +4,8 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <atomic>
+#include <optional>
 #include <string>
 
 #include "config/fleet.hpp"
@@ -12,12 +14,17 @@
 
 namespace refract::io {
 
-// The network interface that has a name at the moment. All but find() throw Error if none has.
+// The network interface that it follows, or else the one that has the given name at the moment.
+// What asks the interface throws Error if there is none, but for find().
 class Device {
  public:
   explicit Device(std::string name);
 
-  [[nodiscard]] const std::string& name() const { return name_; }
+  // It stays with that interface under any name, for as long as that exists. 0 is none.
+  void follow(uint32_t index) { followed_ = index; }
+
+  [[nodiscard]] const std::string& given_name() const { return name_; }
+  [[nodiscard]] std::string name() const { return followed().value_or(named()).ifr_name; }
   // Its index, or 0. An interface that is made anew gets another.
   [[nodiscard]] uint32_t find() const;
   [[nodiscard]] uint32_t index() const { return ask(SIOCGIFINDEX).ifr_ifindex; }
@@ -38,10 +45,14 @@ class Device {
   void set_mtu(size_t mtu) const;
 
  private:
+  [[nodiscard]] ifreq named() const;
+  // With its present name, and its index.
+  [[nodiscard]] std::optional<ifreq> followed() const;
   [[nodiscard]] ifreq ask(unsigned long request) const;
   void set_flag(int flag, bool on) const;
 
   std::string name_;
+  std::atomic<uint32_t> followed_ = 0;
   Descriptor socket_;
 };
 

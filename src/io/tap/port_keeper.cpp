@@ -35,16 +35,16 @@ bool await_change(const Descriptor& changes) {
 
 }  // namespace
 
-PortKeeper::PortKeeper(Path folder, const Devices& devices, const Maps& maps,
-                       const Programs& programs)
+PortKeeper::PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs)
     : folder_(std::move(folder)),
       devices_(devices),
       maps_(maps),
       programs_(programs),
       changes_(subscribe_to_links()) {
-  for (size_t i = 0; i < devices.size(); ++i) {
+  for (uint32_t i = 0; i < devices.size(); ++i) {
+    names_[i] = devices[i].name();
     mtus_[i] = devices[i].mtu();
-    attached_[i] = devices[i].index();
+    note_attached(i, devices[i].index());
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -78,13 +78,25 @@ void PortKeeper::keep_all() {
   trouble_.set(fault);
 }
 
+// The interface that has the data path is the port, whatever it is called.
+void PortKeeper::note_attached(uint32_t interface, uint32_t index) {
+  devices_[interface].follow(index);
+  attached_[interface] = index;
+}
+
 // A port that has the data path keeps it whatever fails here, since its link may still work.
 void PortKeeper::keep(uint32_t interface) {
   const Device& device = devices_[interface];
+  if (redirected_to(maps_, interface) != attached_[interface]) {
+    note_attached(interface, 0);
+  }
   const uint32_t index = device.index();
-  const bool has_path = attached_[interface] == index && redirected_to(maps_, interface) == index;
-  attached_[interface] = has_path ? index : 0;
   const Card card = Card::of(device.name());
+  if (std::exchange(names_[interface], card.name) != card.name &&
+      card.name != device.given_name()) {
+    spdlog::warn("{} is called {} now; correct the fleet file before the daemon's next start",
+                 device.given_name(), card.name);
+  }
   set_up_card(device, card, interface, mtus_[interface]);
   if (card.mtu < mtus_[interface]) {
     spdlog::warn("{} had MTU {}, and has {} again", card.name, card.mtu, mtus_[interface]);
@@ -94,9 +106,9 @@ void PortKeeper::keep(uint32_t interface) {
   if (!host.faults().empty()) {
     throw Error("{}", host.faults().front());
   }
-  if (!has_path) {
+  if (attached_[interface] != index) {
     attach_again(folder_, device, interface, maps_, programs_);
-    attached_[interface] = index;
+    note_attached(interface, index);
     spdlog::warn("{} had lost the data path, and has it again", card.name);
   }
 }

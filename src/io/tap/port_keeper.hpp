@@ -13,7 +13,7 @@ namespace refract::io {
 // own thread, since a driver may take seconds to answer.
 class PortKeeper {
  public:
-  PortKeeper(Path folder, const Devices& devices, const Maps& maps, const Programs& programs);
+  PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs);
 
   [[nodiscard]] const Devices& devices() const { return devices_; }
   // The link ports that the data path is on, or 0.
@@ -25,12 +25,14 @@ class PortKeeper {
   void run(const std::stop_token& stop);
   void keep_all();
   void keep(uint32_t interface);
+  void note_attached(uint32_t interface, uint32_t index);
 
   Path folder_;
-  const Devices& devices_;
+  Devices& devices_;
   const Maps& maps_;
   const Programs& programs_;
   Descriptor changes_;
+  std::array<std::string, tap::kInterfaceCount> names_;
   std::array<size_t, tap::kInterfaceCount> mtus_{};
   std::array<std::atomic<uint32_t>, tap::kInterfaceCount> attached_{};
   Posted<std::optional<std::string>> trouble_;
