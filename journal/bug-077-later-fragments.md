@@ -23,8 +23,8 @@ would let one visitor who makes a decoy fragment turn it off for all users.
 such a flow from any other, so only to refuse every flow would prevent it.
 
 **Cost.** 272 KB of memory at each tap. Pairs that get fragments have no handoffs. Nor has a decoy that never sets DF, over IPv4, although its paths may never fragment. That is a real loss, and is accepted since P1 is a promise.
-At first `decoy check` and `decoy survey` still called such a site fine. They now read the bit from a raw socket and name the address, and a survey lists the site without it
-(`test_an_address_without_df_is_named_and_left_out`).
+At first `decoy check` and `decoy survey` still called such a site fine. They now read the bit from a raw socket and name the address
+(`test_an_address_without_df_is_named_and_stays_listed`).
 
 **Test.** `DecoySide.EveryFragmentGoesTheWayOfTheFirst`, `AClientThatGetsADecoysPacketsInFragmentsStaysPlainThere` and `FirstFlight.AFlowStaysPlainIfARouterMayFragmentItsDecoysPackets`.
 `DecoySide.AFragmentThatOvertakesTheFirstIsNotHeard` shows what is left.

@@ -138,9 +138,49 @@ def test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it(operator,
     assert said.returncode == 1 and "no route" in said.stdout
 
 
-def test_an_address_without_df_is_named_and_left_out(operator, tmp_path):
+@contextmanager
+def ipv6_outage(operator, answer):
+    """Its routes stay, as when the fault is a hop away."""
+    chain = f"type filter hook output priority 0; tcp dport 443 {answer};"
+    operator.lab.output("operator", ["nft", "-f", "-"],
+                        f"table ip6 outage {{ chain out {{ {chain} }}; }}")
+    try:
+        yield
+    finally:
+        operator.lab.output("operator", "nft delete table ip6 outage".split())
+
+
+@pytest.mark.parametrize("answer", ["reject with icmpv6 no-route", "reject with tcp reset"])
+def test_an_outage_of_one_family_on_our_way_takes_no_address_away(operator, tmp_path, answer):
+    other, before = operator.copy(tmp_path), operator.listed()
+    site, name = other.lab.plan.sites[0], other.names[0]
+    with ipv6_outage(other, answer):
+        assert f"warning    {name}: cannot connect to [{site.ipv6}]" in other.ctl(
+            "decoy", "survey", name, *QUICK)
+        assert other.listed() == before
+        other.resolve(name, site.ipv4, other.lab.plan.origin.ipv6)
+        try:
+            other.ctl("decoy", "survey", name, *QUICK)
+        finally:
+            other.resolve(name, *site.addresses)
+    assert other.listed() == before
+
+
+def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path):
+    other, before = operator.copy(tmp_path), operator.listed()
+    site, name = other.lab.plan.sites[0], other.names[0]
+    other.resolve(name, site.ipv6)
+    try:
+        with ipv6_outage(other, "drop"):
+            assert "could not judge 1 site" in other.ctl("decoy", "survey", *QUICK, ok=False)
+    finally:
+        other.resolve(name, *site.addresses)
+    assert other.listed() == before
+
+
+def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
     ours, site, name = operator.copy(tmp_path), operator.lab.plan.sites[0], operator.names[0]
-    cause = "it sends data without the DF bit"
+    cause, before = "it sends data without the DF bit", ours.listed()
     assert "DF" not in ours.ctl("decoy", "check", name)
     # Linux sets no DF on a route whose MTU is locked.
     route = ours.lab.output("docs", "ip route show default".split()).split()
@@ -150,8 +190,11 @@ def test_an_address_without_df_is_named_and_left_out(operator, tmp_path):
         assert f"{site.ipv4}:443: {cause}" in said and f"without {site.ipv4}, is fine" in said
         assert cause in ours.ctl("decoy", "check", name, "--address", site.ipv4, ok=False)
         assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK)
-        assert ours.listed()[name]["addresses"] == [site.ipv6]
+        assert ours.listed() == before
         ours.resolve(name, site.ipv4)
+        assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK)
+        assert ours.listed()[name]["addresses"] == [site.ipv4]
+        ours.ctl("decoy", "remove", name)
         assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK, ok=False)
     finally:
         ours.resolve(name, *site.addresses)

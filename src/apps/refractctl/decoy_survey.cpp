@@ -148,8 +148,8 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
-  job.found = survey_site(examiner, job.host, options, job.table ? record : std::nullopt,
-                          job.table.value_or(config::Decoy()).addresses);
+  job.found =
+      survey_site(examiner, job.host, options, job.table ? record : std::nullopt, job.table);
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
@@ -162,8 +162,8 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
          : job.moved()   ? "moved"
                          : "unchanged",
          move + job.found->news);
-  for (const std::string& address : job.found->left_out) {
-    report(job, "left out", fmt::format("at {}, {}", address, kMayFragment));
+  for (const std::string& warning : job.found->warnings) {
+    report(job, "warning", warning);
   }
 } catch (const std::exception& error) {
   job.inconclusive = dynamic_cast<const io::Inconclusive*>(&error) != nullptr;

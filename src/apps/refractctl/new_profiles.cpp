@@ -10,9 +10,6 @@
 namespace refract::ctl {
 namespace {
 
-// A relay sends it whole, as one message of a tunnel.
-constexpr size_t kLargestProfile = 8'000'000;
-
 // Nothing for a bad file, which is check_fleet()'s to report.
 std::optional<cover::Profile> if_unprobed(const io::Path& path) try {
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(path)));

@@ -11,7 +11,7 @@ struct Finding {
   std::string text;
 };
 
-// It rules out one address, and the site only if that has no other.
+// It rules out a new site only if that has no other address.
 inline constexpr std::string_view kMayFragment =
     "it sends data without the DF bit, and a relay takes over no such connection";
 

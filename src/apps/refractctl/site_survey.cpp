@@ -1,6 +1,11 @@
 #include "apps/refractctl/site_survey.hpp"
 
+#include <absl/strings/str_join.h>
+
+#include <set>
+
 #include "apps/refractctl/captures.hpp"
+#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "cover/request_writer.hpp"
 #include "cover/summary.hpp"
@@ -116,40 +121,89 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   return profile;
 }
 
+// Throws Error if the address fails a check.
+io::Probe check(const Examiner& examiner, const std::string& host, const Endpoint& server,
+                double relay_ms) {
+  io::Probe probe = examiner.probe(host, server);
+  for (const Finding& finding : examiner.judge(probe, relay_ms)) {
+    if (!finding.fine) {
+      throw Error("at {}, {}", server.address.to_string(), finding.text);
+    }
+  }
+  return probe;
+}
+
+using Passed = std::map<IpAddress, io::Probe>;
+
+// The way from here is not the users' way. So a site that they have fails only if an address
+// answers and none passes, and any other site if one address fails.
+Passed check_all(const Examiner& examiner, const std::string& host,
+                 const std::vector<IpAddress>& addresses, const SurveyOptions& options, bool in_use,
+                 std::vector<std::string>& warnings) {
+  Passed passed;
+  bool answered = false;
+  for (const IpAddress& address : addresses) {
+    try {
+      const io::Probe probe = check(examiner, host, {address, options.port}, options.relay_ms);
+      passed.emplace(address, probe);
+      if (probe.may_fragment) {
+        warnings.push_back(fmt::format("at {}, {}", address.to_string(), kMayFragment));
+      }
+    } catch (const Error& error) {
+      if (!in_use) {
+        throw;
+      }
+      answered |= dynamic_cast<const io::Unreachable*>(&error) == nullptr;
+      warnings.emplace_back(error.what());
+    }
+  }
+  const std::string causes = absl::StrJoin(warnings, "; ");
+  if (passed.empty() && !answered) {
+    throw io::Inconclusive("{}", causes);
+  }
+  if (passed.empty() || (!in_use && std::ranges::all_of(passed, [](const auto& each) {
+        return each.second.may_fragment;
+      }))) {
+    throw Error("{}", causes);
+  }
+  return passed;
+}
+
+// A listed address goes only if DNS has dropped it, and has no other of its family or one that
+// passes. Sorted, since resolvers shuffle their answers.
+std::vector<IpAddress> addresses_to_list(const io::Addresses& now, const Passed& passed,
+                                         const std::vector<IpAddress>& listed) {
+  std::set<IpAddress> all(now.out_of_reach.begin(), now.out_of_reach.end());
+  for (const auto& [address, probe] : passed) {
+    all.insert(address);
+  }
+  for (const IpAddress& address : listed) {
+    const auto is_alike = [&](const IpAddress& other) { return other.is_v4() == address.is_v4(); };
+    if (std::ranges::count(now.to_check, address) > 0 ||
+        (std::ranges::any_of(now.to_check, is_alike) &&
+         std::ranges::none_of(passed, is_alike, &Passed::value_type::first))) {
+      all.insert(address);
+    }
+  }
+  return {all.begin(), all.end()};
+}
+
 }  // namespace
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::vector<IpAddress>& listed_at) {
+                     const std::optional<config::Decoy>& table) {
   examiner.require_consent(host);
-  io::Addresses addresses = io::addresses_of(host, listed_at);
-  std::ranges::sort(addresses.to_check);
-  Surveyed found{.addresses = addresses.to_check,
-                 .record = {options, io::wall_now().time_since_epoch() / 1s}};
-  std::ranges::copy(addresses.out_of_reach, std::back_inserter(found.addresses));
-  // Resolvers shuffle their answers.
-  std::ranges::sort(found.addresses);
-  IpAddress visited = addresses.to_check.front();
-  tls::Session session;
-  for (const IpAddress& address : addresses.to_check) {
-    const io::Probe probe = examiner.probe(host, {address, options.port});
-    for (const Finding& finding : examiner.judge(probe, options.relay_ms)) {
-      if (!finding.fine) {
-        throw Error("at {}, {}", address.to_string(), finding.text);
-      }
-    }
-    if (probe.may_fragment) {
-      std::erase(found.addresses, address);
-      found.left_out.push_back(address.to_string());
-    }
-    if (!probe.may_fragment || address == visited) {
-      visited = address;
-      session = probe.session;
-    }
-  }
-  if (found.addresses.empty()) {
-    throw Error("at {}, {}", visited.to_string(), kMayFragment);
-  }
+  const std::vector<IpAddress> listed_at = table ? table->addresses : std::vector<IpAddress>();
+  const io::Addresses addresses = io::addresses_of(host, listed_at);
+  Surveyed found{.record = {options, io::wall_now().time_since_epoch() / 1s}};
+  const Passed passed = check_all(examiner, host, addresses.to_check, options,
+                                  table && !table->unlisted, found.warnings);
+  found.addresses = addresses_to_list(addresses, passed, listed_at);
+  const auto& [visited, probe] = *std::ranges::max_element(passed, {}, [](const auto& each) {
+    return std::pair(!each.second.may_fragment, each.first);
+  });
+  const tls::Session& session = probe.session;
 
   const io::Site site = examiner.site(host, {visited, options.port});
   io::Crawler crawler(host, site.address, examiner.pem, pause_of(options) / 2);
@@ -174,6 +228,10 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const cover::Profile profile =
       learn(examiner, site, options, {pages, cookies_for(crawler, options)});
   found.profile = profile.store();
+  if (found.profile.size() > kLargestProfile) {
+    throw io::Inconclusive("a client takes no profile of over {} MB; survey it with fewer --visits",
+                           kLargestProfile / 1'000'000);
+  }
   found.news += describe(profile);
   return found;
 }

@@ -33,8 +33,8 @@ struct Surveyed {
   SiteRecord record;
   // Stored; empty if the site is as its record has it.
   Bytes profile;
-  // Its addresses that do not set DF.
-  std::vector<std::string> left_out;
+  // Each names an address, and what is wrong with it as seen from here.
+  std::vector<std::string> warnings;
   // For the operator.
   std::string news;
 };
@@ -43,6 +43,6 @@ struct Surveyed {
 // if it cannot be a decoy, and io::Inconclusive if this machine cannot tell.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::vector<IpAddress>& listed_at);
+                     const std::optional<config::Decoy>& table);
 
 }  // namespace refract::ctl

@@ -42,7 +42,7 @@ struct Addresses {
 // Error if that leaves none to check, and Inconclusive if listed ones are then out of reach.
 Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed = {});
 
-// Throws Error if the address takes no connection.
+// Throws as TlsLink does if the address takes no connection.
 Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,
                   const tls::TrustStore& roots);
 

@@ -19,7 +19,10 @@ Descriptor connect_to(const Endpoint& endpoint) {
           "set a timeout");
   const std::string action = "connect to " + endpoint.to_string();
   const int result = connect(link.get(), &address.any, address.size());
-  errno = errno == EINPROGRESS ? ETIMEDOUT : errno;
+  if (result != 0 && errno != ECONNREFUSED) {
+    const int cause = errno == EINPROGRESS ? ETIMEDOUT : errno;
+    throw Unreachable("cannot {}: {}", action, std::generic_category().message(cause));
+  }
   checked(result, action);
   return link;
 }

@@ -6,6 +6,7 @@
 #include "io/station/descriptor.hpp"
 #include "tls/client.hpp"
 #include "wire/address.hpp"
+#include "wire/error.hpp"
 
 namespace refract::io {
 
@@ -17,12 +18,17 @@ struct Site {
   const tls::TrustStore& roots;
 };
 
+// Nothing came from the address itself, so the fault may be anywhere on the way.
+struct Unreachable : Error {
+  using Error::Error;
+};
+
 // One untagged TLS connection, on a socket that blocks.
 class TlsLink {
  public:
   enum class End : uint8_t { kNone, kFin, kReset };
 
-  // Throws Error if the address takes no connection.
+  // Throws Error if the address refuses the connection, and Unreachable if it does not answer.
   explicit TlsLink(const Site& site);
 
   // Why the handshake did not finish, if it did not.
