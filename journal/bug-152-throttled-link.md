@@ -7,7 +7,8 @@
 **Causes.** The link's meter starts at 6 MB/s and faded only as bytes passed, and late flows counted as frozen, so the client started ever more. That was thought to be all, but with few flows streams still stood while the link was full.
 The tunnel forgot a frame when it sent it again, after 5 s. Where every acknowledgement took longer none counted, and the same bytes went round for ever.
 
-**Fix.** The tunnel remembers a frame for 30 s. The client finds a slow link within about 2 s, and then keeps to few and light flows, is patient with them, and buys room for acknowledgements.
+**Fix.** The tunnel remembers a frame for 30 s. The client also found a slow link within about 2 s, and then kept to few and light flows, was patient with them, and bought room for acknowledgements.
+That part caused bug 226 and is undone, so today's row is the tunnel's part alone.
 
 | In the lab, 12 users, one run each | Of 24 streams, lost or silent for 60 s |
 |---|---|
@@ -17,10 +18,9 @@ The tunnel forgot a frame when it sent it again, after 5 s. Where every acknowle
 | Both | 0; the longest wait was 24 s |
 | Both, with the final bound of 36 KB/s | 0; the longest wait was 44 s |
 
-**Still open.** The first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 8 to 12 of the 18 streams that ran three at a time were not whole after 100 s.
-Since bug 226 was fixed, about 3 of the 24 are silent for a minute again. A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
+**Still open.** Some streams are silent for a minute. Even with both parts, the first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 8 to 12 of the 18 streams that ran three at a time were not whole after 100 s.
+A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
 
-**Cost.** In the model, the first 3 MB after a throttle is lifted take up to 4 s for 2.2. A link of 2 Mbit/s with 300 ms and 3% loss is at times taken for slow: its mean page takes a tenth longer, for a tenth less cover.
-With a bound of 64 KB/s, which the earlier runs had, and not 36, that was 28%. Better links showed no change. An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
+**Cost.** An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
 
-**Tests.** `TunnelTest.GetsOnThoughEveryAcknowledgementComesAfterTheResend` and `LinkMetersTest.*`. `tests/lab/test_throttled_link.py` is still expected to fail, at its limit of 100 s. The client's model does not show the bug: its TCP has no timeouts.
+**Tests.** `TunnelTest.GetsOnThoughEveryAcknowledgementComesAfterTheResend`. `tests/lab/test_throttled_link.py` is still expected to fail, at its limit of 100 s. The client's model does not show the bug: its TCP has no timeouts.

@@ -40,9 +40,6 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   }
   flows_.link.up.carried(flow->sent() - sent, now);
   spent_ += wire_size(flow->sent() - sent);
-  if (flow->sent() > sent && flow->proved()) {
-    flows_.last_spoke = now;
-  }
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
       flow->decoy().last_heard = now;
@@ -96,8 +93,7 @@ Duration Client::draw_wake_up(SocketId socket) {
 }
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
-  const Flow* receiver = flows_.find(socket);
-  flows_.link.received(bytes.size(), receiver != nullptr && receiver->drags(now), now);
+  flows_.link.down.carried(bytes.size(), now);
   spent_ += wire_size(bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
     flow.handle_data(bytes, now);
@@ -145,7 +141,6 @@ void Client::plan(Instant now) {
     return;
   }
   flows_.set_budget(allowance_ - spent_);
-  flows_.measure_link(now);
   flows_.report_breaks(now);
   decoys_.review(now);
   sessions_.review(now);

@@ -23,7 +23,6 @@ constexpr Duration kReaction = 2ms;
 constexpr Duration kPatience = 30s;
 // A flow that is this late is left out of forecasts, as it may have been frozen.
 constexpr Duration kLate = 700ms;
-constexpr Duration kDrag = 300ms;
 // A real decoy's files may have grown. It may send twice what the visit has, and this much more.
 constexpr uint64_t kGrowth = 1'000'000;
 
@@ -524,12 +523,6 @@ bool Flow::useful(Instant now) const {
   return !spent_ && !orphaned_ && !ended_ &&
          now - std::max(awaiting_since_, origin_ + next_arrival()) <
              kLate + 2 * decoy_->round_trip();
-}
-
-bool Flow::drags(Instant now) const {
-  return now - started_ - kDrag - decoy_->round_trip() >
-         (visitor_ ? card_.timeline.time_of(Side::kServer, position().server)
-                   : 2 * decoy_->round_trip());
 }
 
 void Flow::project(Instant now, Forecast& into) const {

@@ -97,8 +97,6 @@ class Flow {
   [[nodiscard]] bool in_handshake() const { return !visitor_; }
   // It carries frames, or may yet.
   [[nodiscard]] bool useful(Instant now) const;
-  // Bytes that came now would be well behind the time that they had when it started.
-  [[nodiscard]] bool drags(Instant now) const;
   [[nodiscard]] bool used_token() const { return tag_.ephemeral == crypto::Key{}; }
   [[nodiscard]] bool proved() const { return proved_; }
   void project(Instant now, Forecast& into) const;

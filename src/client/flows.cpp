@@ -22,12 +22,6 @@ constexpr Duration kTrialQueue = 50ms;
 // A relay that has been silent for this long may have died.
 constexpr Duration kUnheard = 400ms;
 
-constexpr Duration kLongestQueue = 5s;
-// On a slow link that has such a queue, no visit of so many bytes starts.
-constexpr float kHeavyVisit = 300e3;
-// On a slow link a flow may wait this much longer for its share, and is not frozen.
-constexpr Duration kQueued = 10s;
-
 // The flows to one decoy.
 struct Load {
   ptrdiff_t open = 0;
@@ -60,8 +54,8 @@ Burden burden_of(const Decoy& decoy, const LinkMeters& link) {
 // Flows that crowd the user's link fall behind, and then look as useless as frozen ones. Starting
 // more in their place would choke them all.
 bool crowds(const Decoy& decoy, ptrdiff_t open, const LinkMeters& link) {
-  const ptrdiff_t few = link.down.is_slow() ? 1 : 8;
-  return open >= few && open * burden_of(decoy, link).time > kLongestQueue;
+  constexpr ptrdiff_t kFewFlows = 8;
+  return open >= kFewFlows && open * burden_of(decoy, link).time > 5s;
 }
 
 }  // namespace
@@ -124,23 +118,9 @@ std::vector<SocketId> Flows::take_due(Instant now) {
   return due;
 }
 
-bool Flows::is_useful(const Flow& flow, Instant now) const {
-  return flow.useful(link.down.is_slow() ? now - kQueued : now);
-}
-
-void Flows::measure_link(Instant now) {
-  Forecast due;
-  for (const auto& [socket, flow] : flows_) {
-    if (flow->proved() && flow->useful(now - LinkMeter::kSlowWindow)) {
-      flow->project(now, due);
-    }
-  }
-  link.review(total(due.down, 1s), now);
-}
-
 void Flows::report_breaks(Instant now) {
   for (const auto& [socket, flow] : flows_) {
-    if (!is_useful(*flow, now)) {
+    if (!flow->useful(now)) {
       flow->report_break();
     }
     flow->race(now);
@@ -161,15 +141,14 @@ std::vector<SocketId> Flows::sockets() const {
 
 bool Flows::relay_speaks(Instant now) const {
   return std::ranges::any_of(flows_, [&](const auto& entry) {
-    return entry.second->proved() && is_useful(*entry.second, now);
+    return entry.second->proved() && entry.second->useful(now);
   });
 }
 
 Supply Flows::supply_of(const Session& session, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && is_useful(*flow, now) &&
-        flow->decoy().is_counted_on()) {
+    if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
       flow->project(now, supply.room);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
@@ -181,7 +160,7 @@ Supply Flows::supply_of(const Session& session, Instant now) const {
 std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {
   std::vector<Duration> times;
   for (const auto& [socket, flow] : flows_) {
-    if (flow->session().get() == &session && is_useful(*flow, now)) {
+    if (flow->session().get() == &session && flow->useful(now)) {
       std::ranges::copy(flow->room_times(bytes, now), std::back_inserter(times));
     }
   }
@@ -202,13 +181,11 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
   absl::btree_map<const Decoy*, Load> loads;
   ptrdiff_t useful = 0;
   uint64_t unspent = 0;
-  Duration owed{};
   for (const auto& [socket, flow] : flows_) {
     Load& load = loads[&flow->decoy()];
-    const int in_use = is_useful(*flow, now) ? 1 : 0;
+    const int in_use = flow->useful(now) ? 1 : 0;
     useful += in_use;
     unspent += flow->unspent();
-    owed += link.down.is_slow() ? burden_of(flow->decoy(), link).time : 0s;
     load.useful += in_use;
     ++load.open;
     load.handshakes += flow->in_handshake() ? 1 : 0;
@@ -225,7 +202,6 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
            (load.handshakes >= kMostHandshakes && !load.shaking) ||
            crowds(*decoy, load.open, link) ||
-           (owed > kLongestQueue && decoy->deck().mean_wire_bytes() > kHeavyVisit) ||
            (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
   });
   return decoys;

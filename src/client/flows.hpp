@@ -33,7 +33,6 @@ class Flows {
   std::vector<SocketId> take_due(Instant now);
   // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
   [[nodiscard]] Instant next_timer() const { return next_timer_; }
-  void measure_link(Instant now);
   void report_breaks(Instant now);
   [[nodiscard]] std::vector<SocketId> sockets() const;
   // No flow starts while those under way will spend this much.
@@ -55,11 +54,8 @@ class Flows {
   [[nodiscard]] bool is_busy(const Decoy& decoy) const;
 
   LinkMeters link;
-  // When a record last left for a relay.
-  Instant last_spoke{};
 
  private:
-  [[nodiscard]] bool is_useful(const Flow& flow, Instant now) const;
   crypto::Tag tag_for(const IpAddress& address, Session* session, Instant now);
 
   Flow::Context context_;

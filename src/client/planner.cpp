@@ -186,12 +186,7 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     return choose_probe(now - session.doubted, decoys, now);
   }
   std::optional<Pick> pick;
-  // A relay that hears no acknowledgement sends the same bytes again, and a slow link has room for
-  // nothing else.
-  const bool owes_acks =
-      parts_.flows.link.down.is_slow() && session.tunnel->awaited() > 0 &&
-      now - std::max(parts_.flows.last_spoke, session.last_started) > kLongestDebt;
-  if (now - kLongestDebt > session.owing || owes_acks) {
+  if (now - kLongestDebt > session.owing) {
     session.owing = now;
     pick = choose_opener(decoys);
   } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
