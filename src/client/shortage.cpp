@@ -63,6 +63,8 @@ uint64_t carried(const tunnel::Tunnel& tunnel, Side sender) {
 
 }  // namespace
 
+bool can_bring_a_page(const Decoy& decoy) { return is_affordable(decoy, Side::kServer); }
+
 bool Shortage::Way::is_helped_by(const Decoy& decoy) const {
   return has_room(decoy, sender) || (degree == Degree::kHopeless && is_affordable(decoy, sender));
 }

@@ -4,6 +4,9 @@
 
 namespace refract::client {
 
+// Whether its visits bring a page at a price that a user can pay.
+bool can_bring_a_page(const Decoy& decoy);
+
 // Finds out when the decoys that work from this network have too little room, in either direction.
 //
 // Their profiles alone do not decide that, since a chat needs no more than a trickle. Nor does a

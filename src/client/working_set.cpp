@@ -1,5 +1,6 @@
 #include "client/working_set.hpp"
 
+#include "client/shortage.hpp"
 #include "wire/error.hpp"
 
 namespace refract::client {
@@ -55,11 +56,11 @@ void WorkingSet::note_round_trips() {
   }
 }
 
-// A site that is listed no more is visited only by users who have no other.
+// A site that is listed no more is visited only by users who have no other for their pages.
 void WorkingSet::forget_withdrawn() {
   const auto has_listed_worker = [&](const Group& group) {
     return std::ranges::any_of(group.members, [&](const auto& member) {
-      return member->works() && !candidate_of(*member).is_withdrawn;
+      return member->works() && !candidate_of(*member).is_withdrawn && can_bring_a_page(*member);
     });
   };
   if (std::ranges::any_of(groups_, has_listed_worker) && candidates_.forget_withdrawn()) {

@@ -63,6 +63,23 @@ class OnlyUploadsWork : public testing::Test {
   World world_{{uploads(), site({.host = "files.example"})}};
 };
 
+TEST_F(OnlyUploadsWork, ASiteThatWasUnlistedForAWhileServesAgain) {
+  ASSERT_EQ(page().whole, 1);
+  config::Bundle next = world_.bundle;
+  ++next.serial;
+  next.decoys.pop_back();
+  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next, world_.publisher)));
+  ASSERT_EQ(fetch(world_, 1, 0s, 300'000, 100'000).whole, 1);
+  ASSERT_EQ(world_.refreshed.size(), 1);
+  route_downloads(Route::kUntapped);
+  world_.run(10s);
+  ASSERT_EQ(page().failed, 1);
+
+  route_downloads(Route::kTapped);
+  world_.run(1min);
+  EXPECT_EQ(page().whole, 1);
+}
+
 TEST_F(OnlyUploadsWork, TheClientSaysSoRefusesStreamsAndStopsSpending) {
   route_downloads(Route::kUntapped);
   const Instant began = world_.now();

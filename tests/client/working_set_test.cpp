@@ -3,6 +3,7 @@
 
 #include "client/world.hpp"
 #include "cover/samples.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -288,6 +289,24 @@ TEST(WorkingSet, ASignInPageCostsANewUserNoDecoyInThisRunOrTheNext) {
     }
     EXPECT_TRUE(loads_page(world, 10s)) << user;
   }
+}
+
+TEST(WorkingSet, AnIdleClientThatIsServedDoesNotSayThatHandshakesFail) {
+  size_t said = 0;
+  for (uint64_t user = 0; user < 3; ++user) {
+    std::vector<Site> sites = catalogue();
+    sites.resize(30);
+    for (size_t index = 0; index < sites.size(); ++index) {
+      sites[index].route = index % 6 == 0 ? Route::kTapped : Route::kClosing;
+    }
+    World world(sites, user);
+    ASSERT_TRUE(loads_page(world, 45s));
+    world.statuses.clear();
+    world.client().open({"blocked.example", 443}, world.now());
+    world.run(1min);
+    said += std::ranges::count(world.statuses, Status::kHandshakesFail);
+  }
+  KNOWN_BUG(251, { EXPECT_EQ(said, 0); });
 }
 
 TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
