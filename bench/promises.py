@@ -17,17 +17,20 @@ from bench.report import parser, report
 _WHOLE_CHECK = [OVERLAPPING, "crashes", "absences", "stalls", "taps", "loss-1", "loss-2",
                 "busy-profiles", "dip", *[OVERLAPPING] * 2, *["dip"] * 4]
 _WHOLE_CHECK += [part for part in PARTS if part not in _WHOLE_CHECK]
-_FAILED_BEFORE = {329965: OVERLAPPING, 550217: OVERLAPPING, 550226: OVERLAPPING,
-                  694813: OVERLAPPING, 978635: "taps", 425243: "stalls", 267178: "dip",
-                  648225: "links"}
+# Each with its seed, and the users of one decoy that it had.
+_FAILED_BEFORE = [
+    *((OVERLAPPING, seed, 0) for seed in (329965, 550217, 550226, 694813)),
+    ("taps", 978635, 0), ("stalls", 425243, 0), ("dip", 267178, 0), ("links", 648225, 0),
+]
 
 
 def _run(args: Namespace) -> list[Run]:
     """Each lab has its own seed, cores and process, so that none delays another's faults."""
     share = len(os.sched_getaffinity(0)) // args.labs
-    fresh = dict(enumerate(args.part or _WHOLE_CHECK, args.seed))
-    return side_by_side([(share, partial(parts.run, part, seed, args.clients, args.seconds))
-                         for seed, part in (_FAILED_BEFORE if args.again else fresh).items()])
+    fresh = [(part, seed, args.narrow)
+             for seed, part in enumerate(args.part or _WHOLE_CHECK, args.seed)]
+    return side_by_side([(share, partial(parts.run, *run, args.clients, args.seconds))
+                         for run in (_FAILED_BEFORE if args.again else fresh)])
 
 
 def _load(paths: list[Path]) -> list[Run]:
@@ -43,6 +46,8 @@ def main() -> int:
                            help="in place of new seeds, the parts and seeds that have failed")
     arguments.add_argument("--seconds", type=float, help="of each part, in place of its own")
     arguments.add_argument("--clients", type=int, default=12)
+    arguments.add_argument("--narrow", type=int, default=1, metavar="N",
+                           help="further users, each with a gate on the way to one decoy only")
     arguments.add_argument("--labs", type=int, default=1, metavar="N",
                            choices=range(1, 1 + len(os.sched_getaffinity(0))),
                            help="parts at a time, each with a share of the cores")

@@ -32,6 +32,8 @@ class Options:
     # Shows users whose decoys take no uploads: pages took 1.91 times the direct time, against 1.65.
     # Off, since real sites are mixed. Turn it on to work on uploads. See journal/scheduler.md.
     get_only: bool = False
+    narrow: int = 0  # of the clients, the last so many pass a gate on the way to one decoy only
+    skewed: bool = False  # each relay's steady clock is up to a month ahead of the taps'
     shards: int = 1
     groups: int = 1  # route groups, among which the taps and the clients are dealt out
     visits: int = 0  # per decoy, to learn profiles from; 0 chooses by the lab's size

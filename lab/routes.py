@@ -51,6 +51,10 @@ def route(plan: Plan, conditions: Conditions, client: Host, decoy: Host) -> Rout
     usable = [name for name in turned if name not in conditions.avoided]
     if not usable:
         return Route()
+    if client.name in (each.name for each in plan.clients[::-1][:plan.options.narrow]):
+        if decoy != plan.random("narrow", client.name).choice(plan.decoys):
+            return Route()
+        drawn = "split"
     first, second = (name if name in usable else usable[-1] for name in (turned * 2)[:2])
     both = tuple(dict.fromkeys((first, second)))
     return {

@@ -58,18 +58,27 @@ def run(argv: Argv, stdin: str = "") -> str:
     return done.stdout
 
 
+def _change_network(call: str, *namespace: int) -> None:
+    if getattr(ctypes.CDLL(None, use_errno=True), call)(*namespace, CLONE_NEWNET) != 0:
+        raise LabError(f"cannot change networks: {call}: {os.strerror(ctypes.get_errno())}")
+
+
+@contextmanager
+def _away(call: str, *namespace: int) -> Iterator[None]:
+    with open("/proc/thread-self/ns/net") as home:
+        _change_network(call, *namespace)
+        try:
+            yield
+        finally:
+            _change_network("setns", home.fileno())
+
+
 @contextmanager
 def sealed() -> Iterator[None]:
     """This thread, and all that it starts, has a network of its own with only loopback."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    with open("/proc/thread-self/ns/net") as home:
-        if libc.unshare(CLONE_NEWNET) != 0:
-            raise LabError(f"cannot make a network: {os.strerror(ctypes.get_errno())}")
-        try:
-            run("ip link set lo up".split())
-            yield
-        finally:
-            libc.setns(home.fileno(), CLONE_NEWNET)
+    with _away("unshare"):
+        run("ip link set lo up".split())
+        yield
 
 
 def in_parallel(work: Callable[[Item], Result], items: Iterable[Item],
@@ -231,17 +240,8 @@ class Lab:
     @contextmanager
     def inside(self, host: Host | str) -> Iterator[None]:
         """Sockets that this thread opens meanwhile belong to the host, for good."""
-        def enter(namespace: int) -> None:
-            if ctypes.CDLL(None, use_errno=True).setns(namespace, CLONE_NEWNET) != 0:
-                raise LabError(f"cannot enter {_name(host)}: {os.strerror(ctypes.get_errno())}")
-
-        with open("/proc/thread-self/ns/net") as home:
-            with open(NAMESPACES / self.namespace(host)) as there:
-                enter(there.fileno())
-            try:
-                yield
-            finally:
-                enter(home.fileno())
+        with open(NAMESPACES / self.namespace(host)) as there, _away("setns", there.fileno()):
+            yield
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from lab.runtime import BIN, Argv, Lab, in_parallel, run
 JOB = "daemon"
 PROXY_PORT = 1080
 PROXY = f"socks5h://127.0.0.1:{PROXY_PORT}"
+_MONTH_SECONDS = 30 * 86400
 
 
 def state_dir(lab: Lab, host: Host) -> Path:
@@ -26,14 +27,17 @@ def flow_log(lab: Lab, client: Host) -> Path:
 
 
 def _command(lab: Lab, host: Host) -> Argv:
+    plan = lab.plan
     node = ["--fleet", fleet.fleet_file(lab), "--name", host.name]
-    if host in lab.plan.taps:
+    if host in plan.taps:
         return [BIN / "refract-tap", *node, "--pin-dir", state_dir(lab, host)]
-    if host in lab.plan.relays:
-        folder = BIN.parent / "sanitize" / "bin" if lab.plan.options.slow_relays else BIN
-        return [folder / "refract-relay", *node]
+    if host in plan.relays:
+        folder = BIN.parent / "sanitize" / "bin" if plan.options.slow_relays else BIN
+        ahead = plan.random("clock", host.name).randrange(1, _MONTH_SECONDS)
+        skew = ["unshare", "--time", f"--monotonic={ahead}"] if plan.options.skewed else []
+        return [*skew, folder / "refract-relay", *node]
     return [*fleet.client(lab), "--state", state_dir(lab, host), "--flow-log", flow_log(lab, host),
-            *lab.plan.options.client_flags]
+            *plan.options.client_flags]
 
 
 def daemon_hosts(lab: Lab) -> list[Host]:

@@ -3,15 +3,16 @@
 function(install_documents part)
   set(folder ${CMAKE_INSTALL_DATADIR}/doc/refract-${part})
   install(FILES ../LICENSE RENAME copyright DESTINATION ${folder} COMPONENT ${part})
-  install(FILES ../CHANGELOG.md ${ARGN} DESTINATION ${folder} COMPONENT ${part})
+  install(FILES ../CHANGELOG.md DESTINATION ${folder} COMPONENT ${part})
+  install(DIRECTORY ../docs/ DESTINATION ${folder} COMPONENT ${part})
 endfunction()
 
-install_documents(client ../docs/client.md)
+install_documents(client)
 install(FILES systemd/refract-client.service DESTINATION lib/systemd/user COMPONENT client)
 install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions COMPONENT client)
 
 if(REFRACT_STATION)
-  install_documents(station ../docs/station.md ../docs/decoys.md ../docs/formats.md)
+  install_documents(station)
   install(FILES systemd/refract-tap@.service systemd/refract-relay@.service
                 systemd/refract-survey.service systemd/refract-survey.timer
           DESTINATION lib/systemd/system COMPONENT station)

@@ -140,6 +140,7 @@ PARTS = {
     "busy-profiles": Part(partial(_lossy, 0), 180, replace(_LAB, busy_profiles=True)),
     "dip": Part(_dip, 60, replace(_LAB, relays=2)),
     "ends": Part(_scheduled(schedule.crashes_at_both_ends, varied=True), 150, _LAB),
+    "skew": Part(_overlapping, 100, replace(_LAB, relays=4, skewed=True)),
 }
 _SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
             "failures_after_dip")
@@ -155,9 +156,11 @@ def _lateness(lab: Lab) -> dict[str, list[float]]:
     }
 
 
-def run(name: str, seed: int, clients: int, seconds: float | None) -> Run:
+def run(name: str, seed: int, narrow: int, clients: int, seconds: float | None) -> Run:
+    """The `narrow` users come on top of the `clients`."""
     part = PARTS[name]
-    with session.running(f"{name}{seed}", replace(part.options, seed=seed, clients=clients)) as lab:
+    options = replace(part.options, seed=seed, clients=clients + narrow, narrow=narrow)
+    with session.running(f"{name}{seed}", options) as lab:
         verdict = part.play(lab, seconds or part.seconds)
         lateness = _lateness(lab)
     samples = {what: verdict.cases[what] for what in _SAMPLED}

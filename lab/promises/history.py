@@ -90,9 +90,9 @@ class History:
                    for fault in self._record.faults)
 
     def unplugged_gate(self, won: Step, start: int, end: int) -> bool:
-        """For long enough that it refuses its owners."""
+        """For long enough that its owners give it up."""
         return any(fault.kind == "unplug" and fault.host == won.sender
-                   and fault.end_ns - fault.start_ns >= SECOND
+                   and fault.end_ns - fault.start_ns >= 2 * SECOND
                    and max(start, won.time_ns) < fault.end_ns and fault.start_ns < end
                    for fault in self._record.faults)
 

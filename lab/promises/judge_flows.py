@@ -13,7 +13,7 @@ from lab.promises.record import Record, Row
 from lab.promises.verdict import Verdict
 
 # An open flow that has been silent for this long is hung. No visit pauses for so long.
-_HUNG = 15 * SECOND
+HUNG = 15 * SECOND
 # Nor does one pause for longer than this, so a later fault is not why it fell silent.
 _LONGEST_PAUSE = 12 * SECOND
 # By then a client has tried often enough for a tap to find that nobody serves its flow.
@@ -41,7 +41,7 @@ def _lost_its_reset(flow: Row) -> bool:
     """The client reset a flow that was in order, and its link lost that. A decoy would wait too."""
     stalled = first(flow, "stalled")
     resent = max(flow["events"].get("client_timeout", [0])) > min(stalled, flow["last_spoken_ns"])
-    return bool(first(flow, "rst_left_client") < min(stalled, flow["end_ns"]) + _HUNG
+    return bool(first(flow, "rst_left_client") < min(stalled, flow["end_ns"]) + HUNG
                 and first(flow, "client_fin", "client_alert") == NEVER and not resent
                 and (flow["server_acknowledged"] == flow["server_sent"] or stalled != NEVER))
 
@@ -78,7 +78,7 @@ class FlowJudge:
                 return True
             self._verdict.note("resets_not_taken", flow)
         is_open = min(told, first(flow, "client_rst")) == NEVER
-        if "stalled" not in flow["events"] and not (is_open and self._end - flow["end_ns"] > _HUNG):
+        if "stalled" not in flow["events"] and not (is_open and self._end - flow["end_ns"] > HUNG):
             return False
         if _lost_its_reset(flow):
             self._verdict.note("client_resets_lost", flow)
@@ -199,7 +199,7 @@ class FlowJudge:
         """Its ports' last flow left the taps, and so did its SYN. That flow's relay speaks on."""
         return "taken_over" in flow["events"] and self._history.began_untapped(flow) and any(
             (handoff := self._handoff(each)) and handoff.owners
-            and flow["start_ns"] - each["end_ns"] < _HUNG for each in self._earlier(flow))
+            and flow["start_ns"] - each["end_ns"] < HUNG for each in self._earlier(flow))
 
     def _judge_stale_answer(self, flow: Row) -> None:
         """A SYN drew an answer from an earlier connection. Only its owner may give that."""

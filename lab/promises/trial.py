@@ -8,7 +8,8 @@ from pathlib import Path
 from lab import links, station, traffic
 from lab.network import BLOCKED_NAME
 from lab.promises import record, schedule, trace
-from lab.promises.judge_flows import judge_flows
+from lab.promises.history import SECOND
+from lab.promises.judge_flows import HUNG, judge_flows
 from lab.promises.judge_streams import judge_streams
 from lab.promises.schedule import Fault
 from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
@@ -55,7 +56,8 @@ def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
             if bypass:
                 _leave_the_taps(lab)
             traffic.stop_ordinary(lab)
-        time.sleep(settle)
+        # A flow that a fault has silenced is convicted only if the record goes on for long enough.
+        time.sleep(max(settle, HUNG / SECOND + 1) if faults else settle)
     return judge(lab, faults)
 
 

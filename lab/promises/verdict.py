@@ -41,7 +41,7 @@ ALLOWED = {
     "client_resets_lost": "lossy-path: flows whose client's reset was lost",
     "resets_not_taken": "lossy-path: flows whose reset may have been lost",
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
-    "fallbacks_that_lost_a_packet": "held-watch: refused flows that lost a packet, and finished",
+    "fallbacks_that_lost_a_packet": "refused flows that lost a packet, and finished",
     "streams_cut_by_crash": "relay-lost: streams cut",
     "streams_cut_with_proxy": "client-lost: streams cut",
 }

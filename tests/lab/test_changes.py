@@ -13,11 +13,11 @@ from lab.runtime import BIN, wait_until
 from operated import Station
 
 
-@pytest.fixture(scope="module")
-def running(tmp_path_factory):
+@pytest.fixture
+def running(tmp_path):
     options = Options(taps=1, relays=1, clients=1, decoys=("news", "files"))
     with session.running("changes", options) as lab:
-        ours = Station(lab, tmp_path_factory.mktemp("station"))
+        ours = Station(lab, tmp_path)
         ours.set_up()
         ours.take_over()
         yield ours
@@ -26,11 +26,10 @@ def running(tmp_path_factory):
 def test_a_relay_refuses_an_egress_address_that_its_host_lacks(running):
     said = running.ctl("set", "relay0", "egress_addresses", "192.0.2.9", ok=False)
     assert "no interface has the address 192.0.2.9" in said and running.fetch()
-    running.ctl("set", "relay0", "egress_addresses", "[]")
 
 
 def test_decoys_at_one_address_are_counted_apart(running):
-    news, files = (running.lab.plan.host(name).addresses for name in ("news", "files"))
+    news = running.lab.plan.host("news").addresses
 
     def won():
         return {row["name"]: row["won"]
@@ -43,7 +42,6 @@ def test_decoys_at_one_address_are_counted_apart(running):
     running.start(running.lab.plan.clients[0])
     assert running.fetch()
     counted = won()
-    running.ctl("set", "files.example", "addresses", json.dumps(files))
     assert counted["news.example"] > 0 and counted["files.example"] == 0
 
 

@@ -7,15 +7,15 @@ from collections import Counter, defaultdict
 import pytest
 
 from bench.promise_runs import figures
-from bench.promise_runs.parts import PARTS, Run
+from bench.promise_runs.parts import Run
 from bench.spread.judge import met_a_dark_link
-from lab.backplane import Handoff, Step
-from lab.promises.judge_flows import judge_flows
+from lab.plan import Options, Plan
 from lab.promises.judge_streams import judge_streams
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
+from lab.routes import Conditions, route
 from lab.runtime import ROOT
-from test_judges import CLOSED, CUT, KEY, PLAN, S, WHOLE, facts, flow_violations, record
+from test_judges import CLOSED, CUT, PLAN, S, WHOLE, facts, flow_violations, record
 
 
 def missed(part, **counts):
@@ -85,14 +85,15 @@ def test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silen
     assert flow_violations("owned", events, faults=[stall]) == ["unanswered"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 54: the last 15 s go unjudged")
-def test_a_flow_that_falls_silent_at_the_end_of_a_run_is_convicted():
-    handoff, verdict = Handoff(KEY, 1, {}, {1: Step(11 * S, "tap0", "relay0")}, 99), Verdict()
-    flows = [facts({"taken_over": [11 * S]}), facts({}, client_port=1, end_ns=29 * S)]
-    judge_flows(record(flows=flows, handoffs={(KEY, 1): handoff}), verdict)
-    assert list(verdict.violations) == ["died_without_cause"]
+@pytest.mark.parametrize("seed", range(5))
+def test_a_narrow_user_passes_a_gate_to_one_decoy_and_changes_no_other_route(seed):
+    plain = Plan(Options(clients=3, routes="mixed", seed=seed))
+    plan = Plan(Options(clients=4, routes="mixed", seed=seed, narrow=1))
 
+    def routes(of):
+        return [[route(of, Conditions(), client, decoy) for decoy in of.decoys]
+                for client in of.clients]
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 51: no part skews a clock")
-def test_the_check_has_a_part_with_skewed_clocks():
-    assert "skew" in PARTS
+    *others, narrow = routes(plan)
+    assert others == routes(plain)
+    assert [each.kind for each in narrow if each.up] == ["split"]

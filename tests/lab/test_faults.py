@@ -1,8 +1,12 @@
 """A small run of `./run bench promises`: each fault once, on a tap and on a relay, under load."""
 
-from lab import session
+from dataclasses import replace
+from pathlib import Path
+
+from lab import session, station
 from lab.plan import Options
-from lab.promises import trial
+from lab.promises import record, trial
+from lab.promises.judge_flows import HUNG
 from lab.promises.schedule import Fault
 
 OPTIONS = Options(taps=2, relays=2, clients=4, routes="split", decoys=("news", "files", "app"))
@@ -22,6 +26,8 @@ def test_no_stream_is_lost_while_the_relays_live() -> None:
     )
     with session.running("faults", OPTIONS) as lab:
         verdict = trial.run(lab, faults, seconds=2, bypass=True, settle=1)
+        watched_until = max(flow["end_ns"] for flow in record.collect(lab, faults).flows)
+    assert watched_until > faults[-1].end_ns + HUNG, "a flow that it silenced could pass"
     assert verdict.violations == {}
     assert verdict.tells.keys().isdisjoint(STRAY), verdict.tells
     assert verdict.counts["handoffs"] > 20 and verdict.counts["ordinary"] > 0
@@ -32,8 +38,11 @@ def test_a_relay_crash_is_an_error_at_both_ends_and_a_successor_ends_its_flows()
     faults = one_after_another(
         ("kill", "relay0", "EMIT"), ("wipe", "relay1", ""), ("kill", "relay0", "CLAIM"),
     )
-    with session.running("crashes", OPTIONS) as lab:
+    with session.running("crashes", replace(OPTIONS, skewed=True)) as lab:
         verdict = trial.run(lab, faults, seconds=3, settle=8)
+        clocks = {Path(f"/proc/{lab.pid(node, station.JOB)}/timens_offsets").read_text()
+                  for node in lab.plan.nodes}
+    assert len(clocks) == 3, "the taps share a clock, and each relay has its own"
     assert verdict.violations == {}
     assert verdict.tells.keys().isdisjoint(STRAY), verdict.tells
     assert verdict.counts["orphans"] > 0 and verdict.counts["streams_cut_by_crash"] > 0

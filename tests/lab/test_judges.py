@@ -238,6 +238,7 @@ def test_a_flow_may_die_only_of_a_wiped_gate_or_a_long_cut(kind: str, host: str,
 
 @pytest.mark.parametrize("host, start, end, excused", [
     ("tap0", 12, 14, True), ("tap1", 12, 14, False), ("tap0", 5, 10, False),
+    ("tap0", 12, 13, False),
 ])
 def test_an_unplugged_gate_excuses_a_reset_for_a_client_that_still_waits(
         host: str, start: int, end: int, excused: bool) -> None:
