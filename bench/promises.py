@@ -21,6 +21,8 @@ _WHOLE_CHECK += [part for part in PARTS if part not in _WHOLE_CHECK]
 _FAILED_BEFORE = [
     *((OVERLAPPING, seed, 0) for seed in (329965, 550217, 550226, 694813)),
     ("taps", 978635, 0), ("stalls", 425243, 0), ("dip", 267178, 0), ("links", 648225, 0),
+    ("absences", 183473, 0), ("taps", 183475, 0), ("loss-2", 183477, 0), (OVERLAPPING, 183481, 0),
+    ("pairs", 183488, 0), ("changes", 183489, 0), ("ends", 183490, 0),
 ]
 
 

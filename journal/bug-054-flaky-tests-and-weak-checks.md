@@ -59,14 +59,15 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 - Under faults a stream may be dialled twice, and until it has brought a byte the failure of any relay that dialled excuses it. A needless move can pass.
 - `bench sim` wants two million handoffs, where it once wanted ten.
 
-## Open
+## The end of a run, and narrow users
 
-- A flow that falls silent in the last 15 s of a run is not convicted, and most lab tests are hardly longer.
-- `test_faults` asks only that recovery ends, and it and `test_operations` leave some tells out.
-- The check has 12 clients where it had 17, and no user with few decoys in every part.
+- A flow that fell silent in the last 15 s of a record was not convicted, and most lab tests were hardly longer. A judge cannot mend that, since a visit may pause for 12 s. So every record with a fault now goes on for 16 s after its load.
+- Every part has a thirteenth user again, who passes a gate to one decoy only. The check had 17 clients at first.
+- `test_changes.py` shared a lab that two of its tests left unready. Each has its own.
+- `test_faults` still asks only that recovery ends, and it and `test_operations` leave out the tells that open bugs cause.
 
 **One more, which failed a run of `.ci/run`.** `test_a_later_survey_changes_only_what_has_changed` reloaded nginx and surveyed at once. The old workers close their idle connections a
 tenth of a second later, and a site whose check met that was unlisted: 8 of 24 checks failed so when aimed at a reload. The test now waits for the old workers to go.
 A real site that reloads during its check is likewise unlisted until the next survey.
 
-**Tests.** `tests/lab/test_excuses.py`. Its `test_a_flow_that_falls_silent_at_the_end_of_a_run_is_convicted` is a strict expected failure, for the first of these.
+**Tests.** `tests/lab/test_excuses.py`, and the first test of `tests/lab/test_faults.py`.

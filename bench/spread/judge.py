@@ -79,6 +79,7 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
     verdict, losses = Verdict(), Losses(inventory.addresses, results)
     verdict.counts["datagrams_lost"] = losses.datagrams
     apps: dict[str, list[Row]] = {}
+    all_flows: list[Row] = []
     for edge in inventory.edges:
         plan, folder = inventory.edge_plan(edge), edge_folder(inventory, results, edge)
         *flows, totals = rows(folder / "flows.jsonl")
@@ -100,9 +101,10 @@ def judge(inventory: Inventory, results: Path, faults: list[Fault]) -> Verdict:
             if losses.explain_gap(edge, flow):
                 verdict.move(flow, "gap", "lost_between_machines")
         verdict.counts["wire_bytes"] += totals["bytes"]
+        all_flows += flows
         apps |= {host.name: rows(folder / f"{host.name}.streams.log") for host in plan.clients}
     origin = [row for path in results.rglob("origin.streams.log") for row in rows(path)]
-    judge_streams(replace(record, apps=apps, origin=origin), verdict)
+    judge_streams(replace(record, flows=all_flows, apps=apps, origin=origin), verdict)
     for log in results.rglob(f"*.{station.JOB}.log"):
         if found := re.findall(_PRIVATE, log.read_text()):
             verdict.note("logged", {log.name: found})

@@ -2,48 +2,49 @@
 
 import math
 from collections import defaultdict
+from itertools import pairwise
 from operator import itemgetter
+from typing import NamedTuple
 
-from lab.backplane import Step
 from lab.plan import client_host
-from lab.promises.history import SECOND
+from lab.promises.history import SECOND, key_of
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
 from lab.promises.streams import PATIENCE_SECONDS
 from lab.promises.verdict import Verdict
-
-# A client has this long to notice that its relay has died.
-_NOTICED = 5 * SECOND
 
 
 def _whole(end: Row) -> bool:
     return bool(end["end"] == end["due_end"] and end["received"] == end["expected"])
 
 
+class _Won(NamedTuple):
+    """A flow that a relay took over."""
+
+    relay: str
+    start_ns: int
+    end_ns: int
+
+
 def _was_moving(ends: list[Row]) -> bool:
-    """The end of the run stopped it, before any error, just as more bytes came."""
+    """The end of the run stopped it, before any error, just as more bytes came. An application that
+    only waited for its upload is stopped at any time, and the origin must get more after that."""
     failed = min((end for end in ends if not _whole(end)), key=itemgetter("end_ns"))
-    return bool(failed["end"] == "stopped" and failed["end_ns"] - failed["last_byte_ns"] < SECOND)
+    last_byte = max(failed["last_byte_ns"], ends[-1]["last_byte_ns"])
+    return bool(failed["end"] == "stopped" and failed["end_ns"] - last_byte < SECOND)
 
 
-def _relays_in_use(claims: list[Step], start: int, end: int) -> set[str]:
-    """Those that won a client's flows then, or just before it last started any."""
-    last = max((won.time_ns for won in claims if won.time_ns < start), default=start)
-    return {won.receiver for won in claims if last - _NOTICED < won.time_ns < end}
-
-
-def _crashed_under(ends: list[Row], crashes: list[Fault], claims: list[Step],
+def _crashed_under(ends: list[Row], crashes: list[Fault], flows: list[_Won],
                    nameless: list[Row]) -> bool:
     """A proxy takes bytes only once a relay has connected. So if the origin never read a stream's
-    name, it had a nameless connection meanwhile, from a relay that had the client's flows."""
+    name, it had a nameless connection meanwhile, from a relay that a flow could have asked."""
     start, end = ends[0]["start_ns"], min(each["end_ns"] for each in ends if not _whole(each))
-    if len(ends) > 1:
-        return any(fault.host == ends[1]["relay"] and start < fault.end_ns and fault.start_ns < end
-                   for fault in crashes)
-    callers = {each["relay"] for each in nameless if start < each["start_ns"] < end + SECOND}
-    return any(fault.host in callers
-               and fault.host in _relays_in_use(claims, min(start, fault.start_ns), fault.end_ns)
-               for fault in crashes if start < fault.end_ns + _NOTICED and fault.start_ns < end)
+    relays = {ends[1]["relay"]} if len(ends) > 1 else {
+        call["relay"] for call in nameless if start < call["start_ns"] < end + SECOND
+        for flow in flows
+        if flow.relay == call["relay"] and flow.start_ns < call["start_ns"] and start < flow.end_ns}
+    return any(fault.host in relays and start < fault.end_ns and fault.start_ns < end
+               for fault in crashes)
 
 
 def _lost_its_proxy(ends: list[Row], kills: list[Fault]) -> bool:
@@ -51,28 +52,34 @@ def _lost_its_proxy(ends: list[Row], kills: list[Fault]) -> bool:
     return any(ends[0]["start_ns"] < kill.end_ns and kill.start_ns < end for kill in kills)
 
 
-def _heard_too_late(ends: list[Row], kills: list[Fault]) -> bool:
-    """Of its proxy's death, or since any end of it last had a byte."""
-    killed = min((kill.start_ns for kill in kills if ends[0]["start_ns"] < kill.end_ns
-                  and kill.start_ns < ends[0]["end_ns"]), default=0)
-    since = max(killed, *(end[what] for end in ends for what in ("start_ns", "last_byte_ns")))
-    return any(end["end_ns"] - since >= PATIENCE_SECONDS * SECOND for end in ends)
+def _stood_still(ends: list[Row], kills: list[Fault]) -> bool:
+    """An end waited for a minute in which neither end got a byte, nor was the proxy killed."""
+    app = ends[0]
+    times = [kill.start_ns for kill in kills
+             if app["start_ns"] < kill.end_ns and kill.start_ns < app["end_ns"]]
+    for end in ends:
+        times += [end["start_ns"], *end["bytes_ns"], end["last_byte_ns"] or end["start_ns"]]
+    times.append(max(end["end_ns"] for end in ends))
+    return any(later - earlier >= PATIENCE_SECONDS * SECOND
+               for earlier, later in pairwise(sorted(times)))
 
 
-def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], claims: list[Step],
+def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], flows: list[_Won],
           nameless: list[Row]) -> str | None:
     app, *arrivals = ends
     if len(arrivals) > 1 or any(not e["intact"] or e["received"] > e["expected"] for e in ends):
         return "corrupt"
     if any(end["end"] == "eof" and not _whole(end) for end in ends):
         return "clean_cut"
+    if _stood_still(ends, kills):
+        return "silent_cut"
     if all(map(_whole, ends)):
         return None
     if _was_moving(ends):
         return "streams_unfinished"
-    if any(end["end"] in ("timeout", "stopped") for end in ends) or _heard_too_late(ends, kills):
+    if any(end["end"] in ("timeout", "stopped") for end in ends):
         return "silent_cut"
-    if _crashed_under(ends, crashes, claims, nameless):
+    if _crashed_under(ends, crashes, flows, nameless):
         return "streams_cut_by_crash"
     if _lost_its_proxy(ends, kills):
         return "streams_cut_with_proxy"
@@ -101,14 +108,14 @@ def _time_error(ends: list[Row], crashes: list[Fault], verdict: Verdict) -> None
             return
 
 
-def _judge_client(client: str, streams: list[list[Row]], faults: list[Fault], claims: list[Step],
+def _judge_client(client: str, streams: list[list[Row]], faults: list[Fault], flows: list[_Won],
                   nameless: list[Row], verdict: Verdict) -> None:
     crashes = [each for each in faults if each.crashes and each.host.startswith("relay")]
     kills = [each for each in faults if each.crashes and each.host == client]
     for ends in streams:
         verdict.counts["streams"] += 1
         verdict.counts["stream_bytes"] += sum(end["received"] for end in ends)
-        if kind := _kind(ends, crashes, kills, claims, nameless):
+        if kind := _kind(ends, crashes, kills, flows, nameless):
             verdict.note(kind, [{**ends[0], "client": client}, *ends[1:]])
         if kind == "streams_cut_by_crash" and len(ends) > 1 and not _whole(ends[0]):
             _time_error(ends, crashes, verdict)
@@ -122,12 +129,14 @@ def _judge_client(client: str, streams: list[list[Row]], faults: list[Fault], cl
 
 def judge_streams(record: Record, verdict: Verdict) -> None:
     relays = {address: host.name for host in record.plan.relays for address in host.addresses}
-    arrivals, claims = defaultdict(list), defaultdict(list)
+    arrivals, won = defaultdict(list), defaultdict(list)
     for end in record.origin:
         arrivals[end["id"]].append({**end, "relay": relays[end["peer"]]})
-    for handoff in record.handoffs.values():
-        if 1 in handoff.owners:
-            claims[handoff.flow.client_ip].append(handoff.owners[1])
+    for flow in record.flows:
+        handoff = record.handoffs.get((key_of(flow), flow["client_isn"]))
+        if handoff and 1 in handoff.owners:
+            won[flow["client_ip"]].append(_Won(handoff.owners[1].receiver, flow["start_ns"],
+                                               flow["end_ns"]))
     nameless = arrivals.pop(-1, [])  # cut before they could say which stream they were
     for end in nameless:
         if end["end"] == "eof":
@@ -135,6 +144,6 @@ def judge_streams(record: Record, verdict: Verdict) -> None:
     for client, apps in record.apps.items():
         address = client_host(int(client.removeprefix("client"))).addresses[0]
         streams = [[app, *arrivals.pop(app["id"], [])] for app in apps]
-        _judge_client(client, streams, record.faults, claims[address], nameless, verdict)
+        _judge_client(client, streams, record.faults, won[address], nameless, verdict)
     for unsent in arrivals.values():
         verdict.note("corrupt", unsent)

@@ -18,7 +18,7 @@ import struct
 import termios
 import time
 from contextlib import asynccontextmanager, suppress
-from dataclasses import asdict, astuple, dataclass, replace
+from dataclasses import asdict, astuple, dataclass, field, replace
 from enum import IntEnum
 from typing import AsyncIterator
 
@@ -60,6 +60,11 @@ class Order:
     seconds: float
     way: int = Way.UNVARIED
 
+    def awaits_upload(self, received: int) -> bool:
+        """Nothing is due to an application that has so much, until the origin has all of its."""
+        return received == (0 if self.way in (Way.ANSWER_AFTER_END, Way.ORIGIN_RESETS)
+                            else self.down)
+
     def patience(self, at_origin: bool) -> float:
         """A proxy may be killed at the end of its application's own pause. The judge then counts
         the origin's wait from the kill."""
@@ -76,6 +81,7 @@ class Record:
     intact: bool = True
     first_byte_ns: int = 0
     last_byte_ns: int = 0
+    bytes_ns: list[int] = field(default_factory=list)  # when some came, once a second at most
     end_ns: int = 0
     end: str = ""  # "eof", "error", "refused", "timeout", or "stopped" with the run
     due_end: str = "eof"  # "error" if the other end means to reset
@@ -113,7 +119,7 @@ async def _send_and_reset(link: socket.socket, order: Order, upward: bool) -> No
     _reset_on_close(link)
 
 
-async def _read(link: socket.socket, most: int, patience: float = PATIENCE_SECONDS) -> bytes:
+async def _read(link: socket.socket, most: int, patience: float | None = PATIENCE_SECONDS) -> bytes:
     async with asyncio.timeout(patience):
         return await asyncio.get_running_loop().sock_recv(link, most)
 
@@ -128,11 +134,18 @@ async def _read_exactly(link: socket.socket, size: int) -> bytes:
 
 
 async def _receive(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
+    def patience() -> float | None:
+        """A slow upload may take any time. The judge sees from both ends whether it moved."""
+        awaits = not upward and order.awaits_upload(record.received)
+        return None if awaits else order.patience(upward)
+
     is_slow = order.way == Way.SLOW_READERS
     if is_slow:
         await asyncio.sleep(_STALL_SECONDS)
-    while data := await _read(link, _CHUNK if is_slow else 1 << 18, order.patience(upward)):
+    while data := await _read(link, _CHUNK if is_slow else 1 << 18, patience()):
         record.last_byte_ns = time.time_ns()
+        if not record.bytes_ns or record.bytes_ns[-1] + 10**9 < record.last_byte_ns:
+            record.bytes_ns.append(record.last_byte_ns)
         record.first_byte_ns = record.first_byte_ns or record.last_byte_ns
         record.intact &= data == content(order.id, upward, record.received, len(data))
         record.received += len(data)

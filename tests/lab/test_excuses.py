@@ -79,6 +79,18 @@ def test_a_reset_must_arrive_and_follow_its_bytes(end, received, expected):
     assert stream_violations(app, WHOLE) == expected
 
 
+@pytest.mark.parametrize("seconds, end, told, expected", [
+    ([11, 50, 100], "eof", 101, []), ([11, 72, 100], "eof", 101, []),
+    ([11, 75, 100], "eof", 101, ["silent_cut"]), ([11, 50, 100], "eof", 160, ["silent_cut"]),
+    ([11, 50, 100], "stopped", 90, []), ([11, 50, 80], "stopped", 90, ["silent_cut"]),
+    ([11, 50, 100], "timeout", 74, ["silent_cut"]),
+])
+def test_an_application_may_await_its_upload_only_while_that_moves(seconds, end, told, expected):
+    times = [each * S for each in seconds]
+    origin = {**WHOLE, "bytes_ns": times, "last_byte_ns": times[-1], "end_ns": times[-1]}
+    assert stream_violations({**WHOLE, "end": end, "end_ns": told * S}, origin) == expected
+
+
 def test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silence():
     stall = Fault(0, "stall", "relay1", start_ns=22 * S - S // 10, end_ns=22 * S - S // 20)
     events = {**CLOSED, "unanswered": [13 * S, 22 * S]}

@@ -372,7 +372,7 @@ def test_only_leaving_the_taps_excuses_a_leak(change: Conditions, at: int,
 
 
 WHOLE = {"id": 1, "peer": PLAN.relays[0].ipv4, "start_ns": 10 * S, "end_ns": 15 * S,
-         "first_byte_ns": 11 * S, "last_byte_ns": 14 * S,
+         "first_byte_ns": 11 * S, "last_byte_ns": 14 * S, "bytes_ns": [11 * S],
          "expected": 9, "received": 9, "intact": True, "end": "eof", "due_end": "eof"}
 CUT = {**WHOLE, "received": 5, "end": "error"}
 NAMELESS = {**CUT, "id": -1, "start_ns": 11 * S}
@@ -406,8 +406,23 @@ def test_streams(app: Row, origin: list[Row], fault: str, expected: list[str]) -
     kind, _, host = fault.partition(" ")
     faults, verdict = [Fault(0, kind, host, start_ns=12 * S, end_ns=13 * S)], Verdict()
     handoffs = {(KEY, 1): Handoff(KEY, 1, {}, {1: Step(9 * S, "tap0", "relay0")})}
-    judge_streams(record(apps={"client0": [app]}, origin=origin, faults=faults, handoffs=handoffs),
-                  verdict)
+    judge_streams(record(apps={"client0": [app]}, origin=origin, faults=faults, handoffs=handoffs,
+                         flows=[facts({})]), verdict)
+    assert list(verdict.violations) == expected
+
+
+@pytest.mark.parametrize("start, end, expected", [
+    (1, 11, []), (8, 9, ["lost"]), (12, 15, ["lost"]),
+])
+def test_a_nameless_stream_is_excused_only_by_a_flow_that_could_have_opened_it(
+        start: int, end: int, expected: list[str]) -> None:
+    other = KEY._replace(client_port=1)
+    handoffs = {(KEY, 1): Handoff(KEY, 1, {}, {1: Step(start * S, "tap0", "relay0")}),
+                (other, 1): Handoff(other, 1, {}, {1: Step(9 * S, "tap0", "relay1")})}
+    flows = [facts({}, start_ns=start * S, end_ns=end * S), facts({}, client_port=1)]
+    crash, verdict = Fault(0, "wipe", "relay0", start_ns=12 * S, end_ns=13 * S), Verdict()
+    judge_streams(record(apps={"client0": [CUT]}, origin=[NAMELESS], faults=[crash],
+                         handoffs=handoffs, flows=flows), verdict)
     assert list(verdict.violations) == expected
 
 
