@@ -14,6 +14,6 @@ The marks travel as a decoy with no address, which 0.3.0 passes over, so the for
 | Names, or their hashes | A censor could test guesses, and learn of former decoys that it had never seen. Only one who holds the starter can match a mark. |
 | Mark the passing absences instead | Every survey would sign a bundle, and bug 192 would stay for users of older stations. |
 
-**Cost.** A user whose only way in opts out is cut off, as in 0.3.0. The marks are made from the site's profiles, which nodes do not keep, so a folder made by `recover` has none for earlier opt-outs.
+**Cost.** A user whose only way in opts out is cut off, as in 0.3.0.
 
 **Tests.** `RefreshTest.ASiteThatHasOptedOut*` and `AWithdrawnDecoyThatOptsOutLater*`, `Bundle.CarriesOptOuts*`, `test_a_site_that_opts_out_leaves_the_bundle_for_good`.

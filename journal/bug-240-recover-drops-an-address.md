@@ -8,7 +8,7 @@
 
 **Fix.** Its addresses are taken in too, after the chosen branch's, and each is named.
 
-**Cost.** An address that the chosen branch had dropped comes back; drop it again. A decoy has one port, so the other branch's is given up, and named.
-A decoy that the chosen branch has unlisted stays so, since a survey found it unfit.
+**Cost.** An address that the chosen branch had dropped comes back; drop it again.
+For its port, and one that is unlisted, see [bug 247](bug-247-chosen-branch-wins-a-shared-decoy.md).
 
 **Test.** `tests/operator/test_running.py`: `test_an_address_that_a_relay_gave_users_outlives_its_branch`.

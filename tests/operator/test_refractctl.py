@@ -256,6 +256,13 @@ def test_a_site_that_opts_out_leaves_the_bundle_for_good(ctl, listed, learned):
     assert ctl("bundle", "show", "bundle.txt") == shown
 
 
+def test_clients_are_told_of_a_site_that_opts_out_after_it_was_removed(ctl, listed):
+    ctl("decoy", "remove", "news.example")
+    assert "opted out" not in ctl("bundle", "show", "bundle.txt")
+    ctl("decoy", "opt-out", "news.example")
+    assert ctl("bundle", "show", "bundle.txt").count("opted out") == 1
+
+
 @pytest.mark.parametrize("words", [
     ["apply"], ["decoy", "add", "news.example", "--address=192.0.2.1", "--profile", "own.profile"]])
 def test_a_relay_still_reads_a_profile_that_was_replaced(ctl, listed, learned, tmp_path, words):

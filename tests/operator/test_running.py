@@ -297,13 +297,78 @@ def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
     assert listed["addresses"] == [*decoy["addresses"], "198.19.4.99"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 247: the chosen branch's settings of a decoy win")
 def test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted(ctl):
     name = ctl.decoys()[0]["name"]
     ctl.give_up_relays_branch(["bundle"], ["set", name, "unlisted", "true"])
     ctl("apply")
     assert name in ctl.handed_out()
+
+
+@pytest.mark.parametrize("port", [8443, 443])
+def test_the_operator_chooses_between_two_ports_of_a_decoy(ctl, port):
+    decoy = ctl.decoys()[0]
+    (ctl.root / "newer").write_bytes(padded(ctl.folder / decoy["profile"], 1))
+    ctl.give_up_relays_branch(["decoy", "add", decoy["name"], "--address", *decoy["addresses"],
+                               "--profile", ctl.root / "newer", "--port=8443"], ["bundle"])
+    before, held = files(ctl.folder), ctl.on_nodes()
+    assert "has port 8443 there and 443 here" in ctl("apply", ok=False)
+    assert (files(ctl.folder), ctl.on_nodes()) == (before, held)
+    if port == 443:
+        ctl("apply", "--give-up", "relay0")
+    else:
+        fleet, name = ctl.folder / "fleet.toml", f'name = "{decoy["name"]}"\n'
+        fleet.write_text(fleet.read_text().replace("port = 443\n", "").replace(
+            name, f"{name}port = {port}\n"))
+        ctl("apply")
+    listed = tomllib.loads((ctl.root / "relay0/fleet.toml").read_text())["decoy"][0]
+    assert listed.get("port", 443) == port
+    assert (ctl.root / "relay0" / listed["earlier_profiles"][0]).read_bytes() == (
+        ctl.root / "newer").read_bytes()
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_back):
+    name, fleet = ctl.decoys()[0]["name"], ctl.folder / "fleet.toml"
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    assert "--give-up relay0" in ctl("relay", "remove", "relay0", ok=False)
+    with ctl.not_reaching("relay0"):
+        assert "--give-up relay0" in ctl("export", "relay0", ctl.root / "anew", ok=False)
+        text = fleet.read_text()
+        fleet.write_text("\n\n".join(part for part in text.split("\n\n") if '"relay0"' not in part))
+        assert "--give-up relay0" in ctl("apply", ok=False)
+        fleet.write_text(text)
+        if not comes_back:
+            ctl("apply", "--give-up", "relay0", ok=False)
+    if comes_back:
+        ctl("apply")
+    ctl("relay", "remove", "relay0")
+    assert (name in fleet.read_text()) == comes_back
+
+
+def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "opt-out", name, ok=False)
+    ctl.restore()
+    with ctl.not_reaching("tap0"):
+        ctl("bundle", ok=False)
+    ctl("recover", "--from=relay0")
+    ctl("apply")
+    assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
+
+
+def test_a_recovered_folder_still_tells_clients_of_an_opt_out(ctl):
+    decoy = ctl.decoys()[0]
+    ctl("decoy", "opt-out", decoy["name"])
+    marks = [line for line in ctl.handed_out().splitlines() if "opted out" in line]
+    for folder in (ctl.folder, ctl.root / "relay0"):
+        (folder / decoy["profile"]).unlink()
+    ctl("recover")
+    ctl("bundle")
+    assert marks and ctl.handed_out().splitlines()[-len(marks):] == marks
 
 
 def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):

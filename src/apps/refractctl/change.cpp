@@ -6,6 +6,7 @@
 
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/new_profiles.hpp"
+#include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
@@ -185,6 +186,12 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
   require_drained_to_move(files, change, fleet);
+  for (const auto& [relay, id] : state.unheard) {
+    if (std::ranges::count(fleet.relays, relay, &config::Node::name) == 0) {
+      require_heard(state, relay);
+    }
+  }
+  note_former_starters(files, fleet, change.state, state);
   if (fleet.handoffs == release.last_switch.stopped) {
     // False is an order to stop, unless the nodes have been started since it was written.
     if (!fleet.handoffs && !Switch::of(files).stopped) {
@@ -200,7 +207,8 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   const uint8_t given = given_key(files, state).value_or(fleet.keys.front());
   const uint8_t key = nodes_have_keys || !lists(fleet.keys, given) ? fleet.keys.back() : given;
   next.holds_back = key != fleet.keys.back();
-  const config::Bundle station = check_fleet(files, fleet, key, state.sound);
+  config::Bundle station = check_fleet(files, fleet, key, state.sound);
+  station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
   if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
     changed[FleetFiles::kBundleName] = bundle;
@@ -272,13 +280,15 @@ bool outruns_copying(const FleetFiles& files, const config::Fleet& fleet) {
          !std::ranges::all_of(fleet.nodes(), takes_orders);
 }
 
-Change begin(const FleetFiles& files, std::vector<Holding> nodes) {
+Change begin(const FleetFiles& files, std::vector<Holding> nodes,
+             const std::set<std::string>& forgone) {
   const std::string name = files.fleet_path().string();
   config::FleetText text(io::read_text(files.fleet_path()), name);
   const State last = read_state(files);
+  require_current(last, files.fleet(), nodes);
   State state = last;
   Contents taken;
-  take_in_given_up(files, nodes, text, state, taken);
+  take_in_given_up(files, nodes, forgone, text, state, taken);
   return {config::parse_fleet(text.text(), name), last, std::move(nodes), text, taken, state};
 }
 
@@ -334,12 +344,12 @@ void require_current(const State& state, const config::Fleet& fleet,
   }
 }
 
-bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving) {
+bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving,
+                const std::set<std::string>& forgone) {
   const FolderLock lock(files);
   std::vector<config::Node> staying = files.fleet().nodes();
   std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
-  Change change = begin(files, visit(files, staying));
-  require_current(change.last, change.fleet, change.nodes);
+  Change change = begin(files, visit(files, staying), forgone);
   edit(change);
   Prepared saved = save(files, change, false);
   bool delivered = deliver(files, saved.release);
@@ -349,7 +359,7 @@ bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leav
         "has no node key, and run `refractctl key rotate --copied`.\n",
         saved.release.fleet.keys.back());
   } else if (saved.holds_back && delivered) {
-    saved = save(files, begin(files, change.nodes), true);
+    saved = save(files, begin(files, visit(files, staying), forgone), true);
     delivered = deliver(files, saved.release);
   }
   for (const uint8_t id : saved.release.state.retired) {

@@ -55,9 +55,11 @@ using Edit = std::function<void(Change&)>;
 
 // Makes the change if the result is valid and no node is ahead of the folder, and else leaves all
 // as it is. Then it renews the bundle and sends everything to the nodes. Returns false if one of
-// them did not take it. A node that is `leaving` has no say: it may have been stolen.
+// them did not take it. A node that is `leaving` has no say: it may have been stolen. What
+// cannot be taken in from the `forgone` relays is lost; see given_up.hpp.
 [[nodiscard]] bool try_change(const io::FleetFiles& files, const Edit& edit,
-                              std::string_view leaving = "");
+                              std::string_view leaving = "",
+                              const std::set<std::string>& forgone = {});
 
 // These throw Error instead.
 void change_fleet(const io::FleetFiles& files, const Edit& edit);

@@ -1,6 +1,9 @@
 #include "apps/refractctl/given_up.hpp"
 
+#include <absl/strings/str_join.h>
+
 #include "apps/refractctl/decoys.hpp"
+#include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
@@ -12,17 +15,19 @@ using config::quoted_list;
 using config::quoted_value;
 using io::FleetFiles;
 
-// A relay's files, as far as its state vouches for them.
+// A node's files, as far as its state vouches for them.
 class Branch {
  public:
   Branch(const FleetFiles& folder, const Holding& held)
       : folder_(folder),
         held_(held),
-        state_(parse_state(folder, fetch(folder, held.node, FleetFiles::kStateName))) {}
+        state_(parse_state(folder, fetch(folder, held.node, FleetFiles::kStateName))) {
+    if (state_.id != held.state) {
+      throw Error("its {} is not the one that it named", FleetFiles::kStateName);
+    }
+  }
 
-  [[nodiscard]] bool has(const std::string& name) const { return state_.files.contains(name); }
-
-  [[nodiscard]] std::string hash_of(const std::string& name) const { return state_.files.at(name); }
+  [[nodiscard]] const State& state() const { return state_; }
 
   [[nodiscard]] std::string read(const std::string& name) const {
     return vouched(name, fetch(folder_, held_.node, name));
@@ -34,17 +39,9 @@ class Branch {
         FleetFiles::kFleetName);
   }
 
-  // Copies a profile into the folder, and returns its name there.
-  [[nodiscard]] std::string archive(const std::string& name) const {
-    const std::string content = read(name);
-    std::string copy = archive_name(io::content_hash(content));
-    io::write_file(folder_.resolve(copy), content);
-    return copy;
-  }
-
  private:
   [[nodiscard]] std::string vouched(const std::string& name, std::string content) const {
-    if (!has(name) || state_.files.at(name) != io::content_hash(content)) {
+    if (!state_.files.contains(name) || state_.files.at(name) != io::content_hash(content)) {
       throw Error("its {} is not the one that it was sent", name);
     }
     return content;
@@ -55,128 +52,256 @@ class Branch {
   State state_;
 };
 
-void keep_profiles(const FleetFiles& folder, const Branch& branch, const config::Decoy& theirs,
-                   const config::Decoy& ours, config::FleetText& text) {
-  // The change's own edit may be about to replace a profile that is missing.
-  const auto copy_of = [&](const std::string& name) {
-    return archive_name(io::content_hash(folder.read(name).value_or("")));
-  };
-  std::set<std::string> played{copy_of(ours.profile)};
-  std::ranges::transform(ours.earlier_profiles, std::inserter(played, played.end()), copy_of);
-  std::vector<std::string> held{theirs.profile};
-  std::ranges::copy(theirs.earlier_profiles, std::back_inserter(held));
-  std::vector<std::string> names;
-  for (const std::string& name : held) {
-    if (const auto [copy, is_new] = played.insert(branch.archive(name)); is_new) {
-      names.push_back(*copy);
-    }
-  }
-  if (!names.empty()) {
-    std::ranges::copy(ours.earlier_profiles, std::back_inserter(names));
-    text.set(ours.name, {"earlier_profiles", quoted_list(names)});
-  }
-}
-
 std::string quoted_addresses(const std::vector<IpAddress>& addresses) {
   std::vector<std::string> texts(addresses.size());
   std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
   return quoted_list(texts);
 }
 
-void keep_addresses(const config::Decoy& theirs, const config::Decoy& ours,
-                    config::FleetText& text) {
-  std::vector<IpAddress> addresses = ours.addresses;
-  for (const IpAddress& address : theirs.addresses) {
-    if (std::ranges::count(addresses, address) == 0) {
-      addresses.push_back(address);
-      fmt::print("Took in the address {} of {}, since users may depend on it.\n",
-                 address.to_string(), ours.name);
-    }
-  }
-  if (addresses != ours.addresses) {
-    text.set(ours.name, {"addresses", quoted_addresses(addresses)});
-  }
-  if (theirs.port != ours.port) {
-    fmt::print("Port {} of {} is given up, since a decoy has only one.\n", theirs.port, ours.name);
-  }
+std::vector<std::string> profiles_of(const config::Decoy& decoy) {
+  std::vector<std::string> names{decoy.profile};
+  std::ranges::copy(decoy.earlier_profiles, std::back_inserter(names));
+  return names;
 }
 
-// Returns the new table, or nothing if the station's persona could not play it.
-std::optional<config::Decoy> keep_decoy(const FleetFiles& folder, const config::Fleet& fleet,
-                                        const Branch& branch, const config::Decoy& theirs,
-                                        config::FleetText& text) {
-  const std::string copy = branch.archive(theirs.profile);
-  const auto profile = cover::Profile::parse(as_bytes(io::read_file(folder.resolve(copy))));
-  if (const auto flaw = flaw_of(profile, tls::load_persona(persona_of(folder, fleet)))) {
-    fmt::print("{} is given up, since {}.\n", theirs.name, *flaw);
-    return std::nullopt;
-  }
-  text.add("decoy", {{"name", quoted_value(theirs.name)},
-                     {"addresses", quoted_addresses(theirs.addresses)},
-                     {"port", std::to_string(theirs.port)},
-                     {"profile", quoted_value(copy)},
-                     {"learned", std::to_string(theirs.learned)},
-                     {"max_flows", std::to_string(theirs.max_flows)}});
-  fmt::print("Took in {}, since users may depend on it.\n", theirs.name);
-  config::Decoy kept = theirs;
-  kept.profile = copy;
-  kept.earlier_profiles.clear();
-  return kept;
-}
+// The union of the folder and the branches that it takes in. It writes and says nothing until
+// finish().
+class Union {
+ public:
+  Union(const FleetFiles& folder, config::FleetText& text, State& state, Contents& files)
+      : folder_(folder), text_(text), state_(state), files_(files) {}
 
-void take_in(const FleetFiles& folder, const Branch& branch, config::FleetText& text, State& state,
-             Contents& files) {
-  const config::Fleet fleet = config::parse_fleet(text.text(), folder.fleet_path().string());
-  const config::Fleet other = branch.fleet();
-  for (const config::Decoy& theirs : other.opted_out) {
-    if (std::ranges::count(fleet.opted_out, theirs.name, &config::Decoy::name) == 0) {
-      fmt::print("{} stays opted out.\n", theirs.name);
+  void add_opt_outs(const Branch& branch) {
+    const config::Fleet fleet = parsed();
+    for (const config::Decoy& theirs : branch.fleet().opted_out) {
+      if (std::ranges::count(fleet.opted_out, theirs.name, &config::Decoy::name) == 0) {
+        news_ += fmt::format("{} stays opted out.\n", theirs.name);
+      }
+      opt_out_in(text_, fleet, theirs.name);
+      files_[record_name(theirs.name)] = std::nullopt;
     }
-    opt_out_in(text, fleet, theirs.name);
-    files[record_name(theirs.name)] = std::nullopt;
+    for (const auto& [host, marks] : branch.state().starters) {
+      state_.starters[host].insert(marks.begin(), marks.end());
+    }
   }
-  std::vector<config::Decoy> handed_out = other.decoys;
-  std::ranges::copy(other.unlisted, std::back_inserter(handed_out));
-  for (const config::Decoy& theirs : handed_out) {
-    std::optional<config::Decoy> ours;
-    if (const config::Decoy* table = fleet.find_decoy(theirs.name)) {
-      ours = *table;
-    } else if (!theirs.unlisted) {
-      ours = keep_decoy(folder, fleet, branch, theirs, text);
+
+  // Returns what has no union.
+  std::vector<std::string> add_decoys(const Branch& branch) {
+    const config::Fleet fleet = parsed();
+    const config::Fleet other = branch.fleet();
+    for (const std::vector<config::Decoy>* list : {&other.decoys, &other.unlisted}) {
+      for (const config::Decoy& theirs : *list) {
+        add_decoy(fleet, branch, theirs);
+      }
     }
-    if (!ours || ours->opted_out) {
-      continue;
+    return std::exchange(clashes_, {});
+  }
+
+  void note_loss(std::string_view node, std::string_view what) {
+    news_ += fmt::format("Gave up what {} may have given users: {}.\n", node, what);
+  }
+
+  void finish() const {
+    // The checks read them from the folder.
+    for (const auto& [name, content] : copies_) {
+      io::write_file(folder_.resolve(name), content);
     }
-    keep_addresses(theirs, *ours, text);
-    keep_profiles(folder, branch, theirs, *ours, text);
+    fmt::print("{}", news_);
+  }
+
+ private:
+  [[nodiscard]] config::Fleet parsed() const {
+    return config::parse_fleet(text_.text(), folder_.fleet_path().string());
+  }
+
+  // The change's own edit may be about to replace a profile that is missing.
+  [[nodiscard]] std::string read(const std::string& name) const {
+    return copies_.contains(name) ? copies_.at(name) : folder_.read(name).value_or("");
+  }
+
+  // Returns the name that a profile of the branch has in the folder.
+  std::string copy_of(const Branch& branch, const std::string& name) {
+    const std::string& hash = branch.state().files.at(name);
+    std::string copy = archive_name(hash);
+    if (io::content_hash(read(copy)) != hash) {
+      copies_[copy] = branch.read(name);
+    }
+    return copy;
+  }
+
+  // Notes a clash if the station's persona could not play it.
+  bool is_playable(const config::Fleet& fleet, const std::string& host, const std::string& name) {
+    const auto flaw = flaw_of(cover::Profile::parse(as_bytes(read(name))),
+                              tls::load_persona(persona_of(folder_, fleet)));
+    if (flaw) {
+      clashes_.push_back(fmt::format("{} cannot be listed here, since {}", host, *flaw));
+    }
+    return !flaw;
+  }
+
+  void add_decoy(const config::Fleet& fleet, const Branch& branch, const config::Decoy& theirs) {
+    const config::Decoy* table = fleet.find_decoy(theirs.name);
+    if (table != nullptr && table->opted_out) {
+      for (const std::string& name : profiles_of(theirs)) {
+        note_starter(state_, theirs.name, branch.read(name));
+      }
+      return;
+    }
+    const auto ours = table != nullptr ? *table : add_table(fleet, branch, theirs);
+    if (!ours) {
+      return;
+    }
+    if (!theirs.unlisted && theirs.port != ours->port) {
+      clashes_.push_back(
+          fmt::format("{} has port {} there and {} here", theirs.name, theirs.port, ours->port));
+    }
+    if (!theirs.unlisted && ours->unlisted && is_playable(fleet, ours->name, ours->profile)) {
+      text_.set(ours->name, {"unlisted", "false"});
+      news_ += fmt::format("Listed {} again, since users may depend on it.\n", ours->name);
+    }
+    add_addresses(theirs, *ours);
+    add_profiles(branch, theirs, *ours);
     // Goes by the state, since a change that was killed may have written the table already.
-    if (const std::string hash = branch.hash_of(theirs.profile);
+    if (const std::string& hash = branch.state().files.at(theirs.profile);
         ours->profile == archive_name(hash) &&
-        state.profiles.try_emplace(theirs.name, hash).second) {
-      if (const std::string record = record_name(theirs.name); branch.has(record)) {
-        files[record] = branch.read(record);
+        state_.profiles.try_emplace(theirs.name, hash).second) {
+      if (const std::string record = record_name(theirs.name);
+          branch.state().files.contains(record)) {
+        files_[record] = branch.read(record);
       }
     }
   }
+
+  std::optional<config::Decoy> add_table(const config::Fleet& fleet, const Branch& branch,
+                                         const config::Decoy& theirs) {
+    config::Decoy kept = theirs;
+    kept.profile = copy_of(branch, theirs.profile);
+    kept.earlier_profiles.clear();
+    if (!kept.unlisted && !is_playable(fleet, kept.name, kept.profile)) {
+      return std::nullopt;
+    }
+    text_.add("decoy", {{"name", quoted_value(kept.name)},
+                        {"addresses", quoted_addresses(kept.addresses)},
+                        {"port", std::to_string(kept.port)},
+                        {"profile", quoted_value(kept.profile)},
+                        {"learned", std::to_string(kept.learned)},
+                        {"max_flows", std::to_string(kept.max_flows)}});
+    if (kept.unlisted) {
+      text_.set(kept.name, {"unlisted", "true"});
+    }
+    news_ += fmt::format("Took in {}, since users may depend on it.\n", kept.name);
+    return kept;
+  }
+
+  void add_addresses(const config::Decoy& theirs, const config::Decoy& ours) {
+    std::vector<IpAddress> addresses = ours.addresses;
+    for (const IpAddress& address : theirs.addresses) {
+      if (std::ranges::count(addresses, address) == 0) {
+        addresses.push_back(address);
+        news_ += fmt::format("Took in the address {} of {}, since users may depend on it.\n",
+                             address.to_string(), ours.name);
+      }
+    }
+    if (addresses != ours.addresses) {
+      text_.set(ours.name, {"addresses", quoted_addresses(addresses)});
+    }
+  }
+
+  void add_profiles(const Branch& branch, const config::Decoy& theirs, const config::Decoy& ours) {
+    std::set<std::string> played;
+    for (const std::string& name : profiles_of(ours)) {
+      played.insert(archive_name(io::content_hash(read(name))));
+    }
+    std::vector<std::string> names;
+    for (const std::string& name : profiles_of(theirs)) {
+      if (const auto [copy, is_new] = played.insert(copy_of(branch, name)); is_new) {
+        names.push_back(*copy);
+      }
+    }
+    if (!names.empty()) {
+      std::ranges::copy(ours.earlier_profiles, std::back_inserter(names));
+      text_.set(ours.name, {"earlier_profiles", quoted_list(names)});
+    }
+  }
+
+  const FleetFiles& folder_;
+  config::FleetText& text_;
+  State& state_;
+  Contents& files_;
+  // The profiles that the folder lacks, by their names in it.
+  std::map<std::string, std::string> copies_;
+  std::vector<std::string> clashes_;
+  std::string news_;
+};
+
+// Returns what could not be taken in, or nothing. Throws Error if the node does not hand it over.
+std::string take_in(const FleetFiles& folder, const Holding& held, bool is_relay, Union& all) try {
+  const Branch branch(folder, held);
+  all.add_opt_outs(branch);
+  return is_relay ? absl::StrJoin(all.add_decoys(branch), "; ") : "";
+} catch (const Error& error) {
+  throw Error(
+      "nothing was changed: {0} may hold decoys or opt-outs that this folder lacks, but {1}; to "
+      "give them up, delete its {2}",
+      held.node.name, error.what(), FleetFiles::kStateName);
+}
+
+// A relay is heard once it names a state that is not given up, or another has handed over the one
+// that it named.
+void strike_off_heard(const std::vector<Holding>& nodes, State& state) {
+  for (const Holding& held : nodes) {
+    if (!held.failure && state.unheard.contains(held.node.name)) {
+      state.unheard[held.node.name] = held.state;
+      if (held.state.empty()) {
+        state.unheard.erase(held.node.name);
+      }
+    }
+  }
+  std::erase_if(state.unheard, [&](const auto& relay) {
+    return relay.second.empty() ? state.given_up.empty() : !state.given_up.contains(relay.second);
+  });
 }
 
 }  // namespace
 
+void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state) {
+  for (const config::Relay& relay : fleet.relays) {
+    state.unheard.try_emplace(relay.name);
+  }
+  strike_off_heard(nodes, state);
+}
+
 void take_in_given_up(const FleetFiles& folder, const std::vector<Holding>& nodes,
-                      config::FleetText& text, State& state, Contents& files) {
+                      const std::set<std::string>& forgone, config::FleetText& text, State& state,
+                      Contents& files) {
+  Union all(folder, text, state, files);
   for (const Holding& held : nodes) {
-    if (!held.fleet || !held.fleet->is_relay(held.node) || state.given_up.erase(held.state) == 0) {
+    if (!held.fleet || !state.given_up.contains(held.state)) {
       continue;
     }
-    try {
-      take_in(folder, Branch(folder, held), text, state, files);
-    } catch (const Error& error) {
-      throw Error(
-          "nothing was changed: {0} may have given users profiles that this folder lacks, but {1}; "
-          "to give them up, delete its {2}",
-          held.node.name, error.what(), FleetFiles::kStateName);
+    const std::string& name = held.node.name;
+    const bool is_relay = held.fleet->is_relay(held.node);
+    if (const std::string clashes = take_in(folder, held, is_relay, all); !clashes.empty()) {
+      if (!forgone.contains(name)) {
+        throw Error(
+            "nothing was changed: {0} has given users what this folder cannot keep beside its own: "
+            "{1}. Edit {2} to match and run `refractctl apply`, or lock those users out with "
+            "`refractctl apply --give-up {0}`",
+            name, clashes, FleetFiles::kFleetName);
+      }
+      all.note_loss(name, clashes);
+    }
+    if (is_relay) {
+      state.given_up.erase(held.state);
     }
   }
+  strike_off_heard(nodes, state);
+  for (const std::string& name : forgone) {
+    if (state.unheard.erase(name) > 0) {
+      all.note_loss(name, "it can now be removed or exported");
+    }
+  }
+  all.finish();
 }
 
 void require_taken_in(const State& state, const config::Fleet& fleet, const Holding& held) {
@@ -184,6 +309,15 @@ void require_taken_in(const State& state, const config::Fleet& fleet, const Hold
     throw Error("{} may have given users profiles that this folder lacks; {}", held.node.name,
                 held.fleet ? "run `refractctl apply` to take them in"
                            : "mend its fleet file, or delete its state.txt to give them up");
+  }
+}
+
+void require_heard(const State& state, const std::string& relay) {
+  if (state.unheard.contains(relay)) {
+    throw Error(
+        "{0} may have given users profiles that this folder lacks; run `refractctl apply` while it "
+        "is listed and answers, or lock those users out with `refractctl apply --give-up {0}`",
+        relay);
   }
 }
 

@@ -1,20 +1,30 @@
 #pragma once
 
 // `recover --from` gives up another folder's changes, but users may hold what that folder's relays
-// handed out. Those relays can be down at the time, so it is whichever change first meets one of
-// them that sees to it, before its own edit. Until then nothing overwrites such a relay.
+// handed out. So the folder takes in the union of the two, and what has no union is lost only on
+// the operator's word. Those relays can be down at the time, so it is whichever change first meets
+// one of them that sees to it, before its own edit. Until then such a relay is neither overwritten,
+// exported nor removed.
 
 #include "apps/refractctl/delivery.hpp"
 #include "config/fleet_text.hpp"
 
 namespace refract::ctl {
 
+// Notes in `state` which relays of `fleet` hold a state that it has given up, or did not say.
+void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state);
+
 // Adds to `text` and `files` the decoys, addresses, profiles and opt-outs of each relay whose state
-// was given up, and strikes that state off. Throws Error if such a relay does not hand them over.
+// was given up, and strikes that state off; and the opt-outs of each such tap. Throws Error if
+// something cannot be taken in, unless its node is among the `forgone`.
 void take_in_given_up(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
-                      config::FleetText& text, State& state, Contents& files);
+                      const std::set<std::string>& forgone, config::FleetText& text, State& state,
+                      Contents& files);
 
 // Throws Error if the node is a relay whose state was given up, and is not struck off yet.
 void require_taken_in(const State& state, const config::Fleet& fleet, const Holding& held);
+
+// Throws Error if the relay may hold such a state.
+void require_heard(const State& state, const std::string& relay);
 
 }  // namespace refract::ctl

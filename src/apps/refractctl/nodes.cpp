@@ -160,6 +160,7 @@ void add_nodes(CLI::App& app) {
     for (const Holding& held : nodes) {
       if (held.node.name == fleet.node(node->as<std::string>()).name) {
         require_taken_in(state, fleet, held);
+        require_heard(state, held.node.name);
       }
     }
     export_node(files, node->as<std::string>(), folder->as<std::string>());

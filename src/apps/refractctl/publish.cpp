@@ -43,26 +43,6 @@ std::string mark_of(const Stored& stored, const config::Decoy& decoy, std::strin
   return to_hex(ByteView(mark).first(8));
 }
 
-// One for each starter that users may hold. A site that has opted out needs no profile, and one
-// that is gone or damaged must hold up no change.
-std::vector<config::OptOut> opt_outs_of(const io::FleetFiles& files, const config::Fleet& fleet) {
-  std::vector<config::OptOut> marks;
-  for (const config::Decoy& decoy : fleet.opted_out) {
-    std::vector<std::string> names = decoy.earlier_profiles;
-    names.push_back(decoy.profile);
-    for (const std::string& name : names) {
-      try {
-        marks.push_back(config::opt_out_of(
-            cover::starter_profile(parse_profile(read_profile(files, decoy, name), decoy))));
-      } catch (const Error&) {
-        continue;
-      }
-    }
-  }
-  std::ranges::sort(marks);
-  return marks;
-}
-
 crypto::Key public_half(const config::NodeKeys& keys, uint8_t id) {
   return crypto::public_key(
       std::ranges::find(keys.station, id, &config::StationKey::id)->private_key);
@@ -110,8 +90,7 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
                         .station_key = key,
                         .tag_public = public_half(files.tap_keys(fleet), key),
                         .relay_public = public_half(files.relay_keys(fleet), key),
-                        .persona = persona_of(files, fleet),
-                        .opt_outs = opt_outs_of(files, fleet)};
+                        .persona = persona_of(files, fleet)};
   if (!fleet.roots.empty()) {
     bundle.roots = io::parse_file(files.resolve(fleet.roots), [](const std::string& pem) {
       if (pem.find("PRIVATE KEY") != std::string::npos) {

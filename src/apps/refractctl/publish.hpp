@@ -21,9 +21,9 @@ inline constexpr std::chrono::days kBundleLife{365};
 
 // Throws Error if a file that the fleet names is missing or bad.
 void check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, const State& last);
-// The same but for check_new_profiles(), and returns the station as a bundle with that key, no
-// serial and no dates. Profiles whose marks are in `sound` are not judged again. It leaves the
-// marks of this fleet's there.
+// The same but for check_new_profiles(), and returns the station as a bundle with that key, and no
+// serial, dates or opt-outs. Profiles whose marks are in `sound` are not judged again. It leaves
+// the marks of this fleet's there.
 config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fleet, uint8_t key,
                            std::set<std::string>& sound);
 

@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
@@ -75,7 +76,7 @@ std::optional<State> newest_state(const FleetFiles& files, const States& states)
   return std::nullopt;
 }
 
-// The state of the node `from`, made to follow all others.
+// The state of the node `from`, with all others given up. It is yet to be advanced.
 State impose_state(const FleetFiles& files, const Nodes& nodes, const States& states,
                    const std::string& from) {
   const auto named = std::ranges::find_if(
@@ -96,7 +97,6 @@ State impose_state(const FleetFiles& files, const Nodes& nodes, const States& st
       override_with(chosen, node, state);
     }
   }
-  chosen.advance(files);
   return chosen;
 }
 
@@ -132,6 +132,10 @@ struct Found {
   Contents files;
   // A file that the state cannot do without.
   std::optional<std::string> lacking;
+
+  [[nodiscard]] config::Fleet fleet() const {
+    return config::parse_fleet(files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
+  }
 };
 
 // Of whatever age: the folder's, and each relay's.
@@ -155,8 +159,7 @@ std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Nodes& no
 
 // Nodes get neither file, but any bundle may have what was in them.
 void find_persona_and_roots(const FleetFiles& files, const Nodes& nodes, Found& found) {
-  const config::Fleet fleet =
-      config::parse_fleet(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
+  const config::Fleet fleet = found.fleet();
   const std::vector<config::Bundle> bundles = all_bundles(files, nodes);
   const auto find = [&](const std::string& name, const std::string& hash,
                         std::string config::Bundle::* part,
@@ -223,9 +226,9 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   }
   const std::optional<State> newest = newest_state(files, states);
   Found found = newest ? find_files(files, nodes, *newest) : Found();
-  if (!newest || (found.lacking && std::ranges::count(nodes, from, [](const Holding& held) {
-                                     return held.node.name;
-                                   }) > 0)) {
+  const auto is_named = [&](const Holding& held) { return held.node.name == from; };
+  const bool imposes = !newest || (found.lacking && std::ranges::any_of(nodes, is_named));
+  if (imposes) {
     if (newest) {
       states["the newest state"] = *newest;
     }
@@ -236,6 +239,10 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
         "nothing was changed: no node that answers has the newest {}; copy it here from a node "
         "that has it, or give up the change that no relay got with `recover --from RELAY`",
         *found.lacking);
+  }
+  if (imposes) {
+    note_unheard(found.fleet(), nodes, found.state);
+    found.state.advance(files);
   }
   return found;
 }
@@ -264,7 +271,7 @@ void recover(const FleetFiles& files, const std::string& from) {
   const State& state = found.state;
   Contents& wanted = found.files;
   std::string text = wanted.at(FleetFiles::kFleetName).value();
-  const config::Fleet fleet = config::parse_fleet(text, FleetFiles::kFleetName);
+  const config::Fleet fleet = found.fleet();
   add_removals(files, fleet, nodes, wanted);
 
   const std::vector<config::Node> listed = fleet.nodes();

@@ -21,10 +21,14 @@ struct State {
   std::vector<std::string> earlier;
   // Those of them that `recover --from` gave up, until what their relays gave users is taken in.
   std::set<std::string> given_up;
+  // The relays that may hold one of those, each with its id, or with none if it has not said.
+  std::map<std::string, std::string> unheard;
   // Whatever any node is sent. The fleet file's hash is that of its text with handoffs on.
   io::Hashes files;
   // Of each decoy's profile, by host name.
   io::Hashes profiles;
+  // The marks of the starters that users may hold of sites that were removed or have opted out.
+  std::map<std::string, std::set<std::string>> starters;
   // The live station keys, and those that `key retire` has deleted.
   std::vector<uint8_t> keys;
   std::set<uint8_t> retired;
@@ -49,9 +53,9 @@ struct State {
   [[nodiscard]] std::string text() const;
 
   bool operator==(const State&) const = default;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(State, earlier, given_up, files, profiles, keys,
-                                              retired, serial, bundle_key, persona, roots, last_id,
-                                              sound)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(State, earlier, given_up, unheard, files, profiles,
+                                              starters, keys, retired, serial, bundle_key, persona,
+                                              roots, last_id, sound)
 };
 
 // Throws Error if the text is damaged, or was not made with this folder's publisher key.

@@ -47,8 +47,11 @@ void check(const io::FleetFiles& files) {
   check_against(files, fleet, read_unchecked_state(files));
 }
 
-void apply(const io::FleetFiles& files) {
-  change_fleet(files, [&](Change& change) { check_against(files, change.fleet, change.state); });
+void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up) {
+  std::set<std::string> forgone;
+  std::ranges::transform(given_up, std::inserter(forgone, forgone.end()), config::tidy);
+  const auto edit = [&](Change& change) { check_against(files, change.fleet, change.state); };
+  require_delivered(try_change(files, edit, "", forgone));
 }
 
 void set_value(const io::FleetFiles& files, const std::string& target, const std::string& key,
@@ -70,7 +73,19 @@ void add_command(CLI::App& parent, const char* name, const char* help,
 void add_station(CLI::App& app) {
   add_command(app, "init", "Make a new station's keys and fleet file", init);
   add_command(app, "check", "Check the fleet file and every file that it names", check);
-  add_command(app, "apply", "Send the fleet file, keys, profiles and bundle to the nodes", apply);
+  CLI::App* applying =
+      app.add_subcommand("apply", "Send the fleet file, keys, profiles and bundle to the nodes");
+  // It ends a refusal after `recover --from`; there is no gain to measure. Off, since it can lock
+  // users out. Give it when a refusal names it, and the relay or its port is gone for good. See
+  // journal/bug-247-chosen-branch-wins-a-shared-decoy.md.
+  const CLI::Option* forgone =
+      applying
+          ->add_option("--give-up",
+                       "Lose what cannot be taken in from these after `recover --from`")
+          ->type_name("RELAY")
+          ->expected(1, 1024)
+          ->take_all();
+  applying->callback([=] { apply_folder(fleet_files(*applying), forgone->results()); });
   add_command(app, "stop", "Stop new handoffs everywhere", stop_handoffs);
   add_command(app, "start", "Allow handoffs again", start_handoffs);
 

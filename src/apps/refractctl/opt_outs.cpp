@@ -1,0 +1,71 @@
+#include "apps/refractctl/opt_outs.hpp"
+
+#include "apps/refractctl/profile_history.hpp"
+#include "cover/profile.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+// A damaged copy holds up no change.
+config::Fleet last_sent(const io::FleetFiles& files) try {
+  return io::FleetFiles(files.resolve(kSentName)).fleet();
+} catch (const Error&) {
+  return {};
+}
+
+void note_file(const io::FleetFiles& files, const std::string& host, const std::string& name,
+               State& state) try {
+  note_starter(state, host, io::read_file(files.resolve(name)));
+} catch (const Error&) {
+  return;
+}
+
+}  // namespace
+
+void note_starter(State& state, const std::string& host, std::string_view profile) try {
+  if (const auto parsed = cover::Profile::parse(as_bytes(profile)); parsed.host == host) {
+    state.starters[host].insert(to_hex(config::opt_out_of(cover::starter_profile(parsed))));
+  }
+} catch (const Error&) {
+  return;
+}
+
+void note_former_starters(const io::FleetFiles& files, const config::Fleet& fleet,
+                          const State& before, State& state) {
+  const config::Fleet sent = last_sent(files);
+  for (const std::vector<config::Decoy>* list : {&fleet.opted_out, &sent.decoys, &sent.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      if (state.profiles.contains(decoy.name)) {
+        continue;
+      }
+      note_file(files, decoy.name, decoy.profile, state);
+      for (const std::string& name : decoy.earlier_profiles) {
+        note_file(files, decoy.name, name, state);
+      }
+    }
+  }
+  // A file of the operator's own may have been deleted or replaced since it was sent.
+  for (const auto& [host, hash] : before.profiles) {
+    if (!state.profiles.contains(host)) {
+      note_file(files, host, archive_name(hash), state);
+    }
+  }
+}
+
+std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State& state) {
+  std::vector<config::OptOut> marks;
+  for (const auto& [host, starters] : state.starters) {
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
+      continue;
+    }
+    for (const std::string& hex : starters) {
+      const Bytes mark = from_hex(hex).value();
+      marks.push_back(Reader(mark).array<sizeof(config::OptOut)>());
+    }
+  }
+  std::ranges::sort(marks);
+  return marks;
+}
+
+}  // namespace refract::ctl

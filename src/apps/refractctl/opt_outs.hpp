@@ -1,0 +1,22 @@
+#pragma once
+
+// A client keeps a decoy that is listed no more, unless the bundle has the mark of its starter.
+// Nodes keep no profile of such a site, so the state remembers the marks: they then outlive the
+// folder, and a removal that comes before the opt-out.
+
+#include "apps/refractctl/state.hpp"
+#include "config/bundle.hpp"
+
+namespace refract::ctl {
+
+// Passes over a profile that is damaged, or another site's, since that must hold up no opt-out.
+void note_starter(State& state, const std::string& host, std::string_view profile);
+
+// Notes the starters of the sites that have opted out, and of those that had a profile in `before`
+// and have none in `state`.
+void note_former_starters(const io::FleetFiles& files, const config::Fleet& fleet,
+                          const State& before, State& state);
+
+std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State& state);
+
+}  // namespace refract::ctl
