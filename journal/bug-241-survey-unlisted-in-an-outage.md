@@ -10,7 +10,7 @@
 addresses stay. If no address answers at all, the site is left as it was and the survey exits with 1. To excuse only ENETUNREACH would have missed an outage that drops packets, or a firewall that resets.
 A site that is not listed must still pass at every address.
 
-**What is left.** A fault on the survey's way that looks like the site's own answer at every address, such as a forged reset or a stalled handshake, still unlists it, unless most sites fail.
+For resets and stalls at every address, see [bug 254](bug-254-fault-on-the-way-unlists-a-site.md).
 
 **Cost.** A site that has gone silent for good stays listed until the operator removes it, and each survey exits with 1 meanwhile. A bad address of a good site stays too, with a warning. Clients lose tries on both.
 

@@ -178,6 +178,26 @@ def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path)
     assert other.listed() == before
 
 
+@pytest.mark.parametrize("fault", ["tcp flags syn", "tcp flags & psh == psh",
+                                   # The checks send five hellos, and the crawler the sixth.
+                                   "tcp flags syn numgen inc mod 99 >= 5", "no such name"])
+def test_a_fault_that_any_box_on_our_way_could_make_unlists_no_site(operator, tmp_path, fault):
+    other, before = operator.copy(tmp_path), operator.listed()
+    site, name = other.lab.plan.sites[0], other.names[0]
+    for record in other.folder.glob("surveys/*"):
+        if record.stem not in other.names[:2]:
+            record.unlink()
+    other.resolve(name, *([site.ipv6] if "tcp" in fault else []))
+    other.resolve(other.names[1], other.lab.plan.sites[1].ipv4)
+    try:
+        with ipv6_outage(other, f"{fault if 'tcp' in fault else ''} reject with tcp reset"):
+            said = other.ctl("decoy", "survey", *QUICK, ok=False)
+    finally:
+        for each, at in zip(other.names, other.lab.plan.sites[:2]):
+            other.resolve(each, *at.addresses)
+    assert "could not judge 1 site" in said and other.listed()[name] == before[name]
+
+
 def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
     ours, site, name = operator.copy(tmp_path), operator.lab.plan.sites[0], operator.names[0]
     cause, before = "it sends data without the DF bit", ours.listed()
@@ -187,7 +207,7 @@ def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
     ours.lab.output("docs", ["ip", "route", "change", *route, "mtu", "lock", 1500])
     try:
         said = ours.ctl("decoy", "check", name)
-        assert f"{site.ipv4}:443: {cause}" in said and f"without {site.ipv4}, is fine" in said
+        assert f"{site.ipv4}:443: {cause}" in said and f"\n{name} is fine" in said
         assert cause in ours.ctl("decoy", "check", name, "--address", site.ipv4, ok=False)
         assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK)
         assert ours.listed() == before

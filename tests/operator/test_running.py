@@ -52,12 +52,21 @@ class Operator:
         kill = ["strace", "-e", f"inject=fsync:signal=KILL:when={step}"]
         return "killed by SIGKILL" in self.run(*words, under=kill).stderr
 
-    def add_dead_site(self):
-        """Gives surveys the care of a site, at an address of this host where nothing listens."""
+    @contextmanager
+    def with_unfit_site(self):
+        """Gives surveys the care of a site, at an address of this host that offers no TLS 1.3."""
         site, fleet = self.decoys()[0], self.folder / "fleet.toml"
         fleet.write_text(fleet.read_text().replace(f'"{site["addresses"][0]}"', '"198.19.128.1"'))
         (self.folder / "surveys").mkdir()
         (self.folder / f"surveys/{site['name']}.json").write_text("{}")
+        command = ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", "openssl", "s_server",
+                   "-accept", "198.19.128.1:443", "-nocert", "-tls1_2", "-www"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+            try:
+                assert any("ACCEPT" in line for line in server.stdout)
+                yield
+            finally:
+                server.kill()
 
     def give_up_relays_branch(self, relays_change, taps_change):
         self("apply")
@@ -165,9 +174,9 @@ def test_no_relay_hands_out_a_key_before_it_is_copied_to_a_tap_that_takes_no_ord
 
 
 def test_a_survey_unlists_nothing_while_a_node_may_not_know_the_setting(ctl):
-    ctl.add_dead_site()
-    assert "may be too old" in ctl("decoy", "survey", ok=False)
-    assert "may be too old" not in ctl("decoy", "survey", ok=False)
+    with ctl.with_unfit_site():
+        assert "may be too old" in ctl("decoy", "survey", ok=False)
+        assert "may be too old" not in ctl("decoy", "survey", ok=False)
 
 
 @pytest.mark.parametrize("words, remedy",
@@ -419,8 +428,7 @@ def test_a_killed_removal_does_not_hold_up_a_stop_from_a_read_only_folder(ctl):
 
 def test_a_survey_unlists_nothing_while_a_node_cannot_say_how_old_it_is(ctl):
     ctl("apply")
-    ctl.add_dead_site()
-    with ctl.not_reaching("tap0"):
+    with ctl.with_unfit_site(), ctl.not_reaching("tap0"):
         assert "tap0 may be too old" in ctl("decoy", "survey", ok=False)
 
 

@@ -1,7 +1,5 @@
 // refractctl decoy check
 
-#include <absl/strings/str_join.h>
-
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -68,10 +66,10 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
   return addresses.empty() ? io::addresses_of(options.host).to_check : addresses;
 }
 
-// Returns what the verdict must add about them.
-std::string check_addresses(const Examiner& examiner, const Options& options, Findings& findings) {
+// An address without DF is only warned of, as in a survey: the bit may be cleared on our way alone.
+void check_addresses(const Examiner& examiner, const Options& options, Findings& findings) {
   const std::vector<IpAddress> addresses = addresses_to_check(options);
-  std::vector<std::string> useless;
+  size_t without_df = 0;
   for (const IpAddress& address : addresses) {
     const Endpoint server{address, options.port};
     const io::Probe probe = examiner.probe(options.host, server);
@@ -83,13 +81,12 @@ std::string check_addresses(const Examiner& examiner, const Options& options, Fi
                       "its DF bit was not checked, which needs root or CAP_NET_RAW");
     } else if (probe.may_fragment) {
       Findings::print("warn", server.to_string(), kMayFragment);
-      useless.push_back(address.to_string());
+      ++without_df;
     }
   }
-  if (useless.size() == addresses.size()) {
+  if (without_df == addresses.size()) {
     findings.note(false, options.host, "none of these addresses sets the DF bit");
   }
-  return useless.empty() ? "" : fmt::format(", without {},", absl::StrJoin(useless, " and "));
 }
 
 void check(const io::FleetFiles& files, Options options) {
@@ -97,14 +94,14 @@ void check(const io::FleetFiles& files, Options options) {
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;
-  const std::string proviso = check_addresses(examiner, options, findings);
+  check_addresses(examiner, options, findings);
   if (!options.captures.empty()) {
     check_visits(options, examiner.persona, findings);
   }
   if (!findings.clear()) {
     throw Error("{} cannot be listed", options.host);
   }
-  fmt::print("{}{} {}.\n", options.host, proviso,
+  fmt::print("{} {}.\n", options.host,
              options.captures.empty()
                  ? "is fine so far. Add --capture and --keylog to judge its TCP and its requests"
                  : "can be listed");

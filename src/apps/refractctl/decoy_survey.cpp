@@ -166,7 +166,8 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
     report(job, "warning", warning);
   }
 } catch (const std::exception& error) {
-  job.inconclusive = dynamic_cast<const io::Inconclusive*>(&error) != nullptr;
+  job.inconclusive = job.listed() ? dynamic_cast<const io::Unfit*>(&error) == nullptr
+                                  : dynamic_cast<const io::Inconclusive*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 

@@ -102,7 +102,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   habits.pause = pause_of(options);
   // Spares the site the visits that would show it.
   if (site.persona.name == "libcurl" && habits.cookies.size() < cover::kOfferRoom) {
-    throw Error(
+    throw io::Unfit(
         "it sets {} bytes of cookies, and an offer hides in {}; if its scripts set more, say how "
         "many with --cookie-bytes",
         habits.cookies.size(), cover::kOfferRoom);
@@ -110,11 +110,11 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   const cover::Learner::Result learned = learn_visits(site, habits);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
   if (!learned.warnings.empty()) {
-    throw Error("{}", learned.warnings.front());
+    throw io::Unfit("{}", learned.warnings.front());
   }
   cover::Profile profile = cover::Profile::parse(learned.profile);
   if (const auto flaw = flaw_of(profile, site.persona)) {
-    throw Error("{}", *flaw);
+    throw io::Unfit("{}", *flaw);
   }
   profile.yardstick_ns = yardstick / 1ns;
   profile.limits = io::probe_limits(site, profile, 1s * options.timeout_seconds);
@@ -127,7 +127,11 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
   io::Probe probe = examiner.probe(host, server);
   for (const Finding& finding : examiner.judge(probe, relay_ms)) {
     if (!finding.fine) {
-      throw Error("at {}, {}", server.address.to_string(), finding.text);
+      const std::string cause = fmt::format("at {}, {}", server.address.to_string(), finding.text);
+      if (probe.is_cut) {
+        throw Error("{}", cause);
+      }
+      throw io::Unfit("{}", cause);
     }
   }
   return probe;
@@ -135,13 +139,13 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
 
 using Passed = std::map<IpAddress, io::Probe>;
 
-// The way from here is not the users' way. So a site that they have fails only if an address
-// answers and none passes, and any other site if one address fails.
+// The way from here is not the users' way. So a site that they have is unfit only if every
+// address says so, and any other site fails if one address does.
 Passed check_all(const Examiner& examiner, const std::string& host,
                  const std::vector<IpAddress>& addresses, const SurveyOptions& options, bool in_use,
                  std::vector<std::string>& warnings) {
   Passed passed;
-  bool answered = false;
+  bool all_unfit = true;
   for (const IpAddress& address : addresses) {
     try {
       const io::Probe probe = check(examiner, host, {address, options.port}, options.relay_ms);
@@ -153,18 +157,18 @@ Passed check_all(const Examiner& examiner, const std::string& host,
       if (!in_use) {
         throw;
       }
-      answered |= dynamic_cast<const io::Unreachable*>(&error) == nullptr;
+      all_unfit &= dynamic_cast<const io::Unfit*>(&error) != nullptr;
       warnings.emplace_back(error.what());
     }
   }
   const std::string causes = absl::StrJoin(warnings, "; ");
-  if (passed.empty() && !answered) {
+  if (passed.empty() && !all_unfit) {
     throw io::Inconclusive("{}", causes);
   }
   if (passed.empty() || (!in_use && std::ranges::all_of(passed, [](const auto& each) {
         return each.second.may_fragment;
       }))) {
-    throw Error("{}", causes);
+    throw io::Unfit("{}", causes);
   }
   return passed;
 }

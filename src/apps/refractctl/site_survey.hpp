@@ -40,7 +40,7 @@ struct Surveyed {
 };
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
-// if it cannot be a decoy, and io::Inconclusive if this machine cannot tell.
+// if that fails; io/survey/verdict.hpp has the kinds.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table);

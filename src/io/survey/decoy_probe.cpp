@@ -115,6 +115,8 @@ Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::P
     if (!probe.failure && i == 0) {
       probe.failure = early_end(link, probe.round_trip);
     }
+    probe.is_cut = probe.failure && link.tls().state() != tls::Client::State::kFailed &&
+                   link.tls().state() != tls::Client::State::kClosed;
     probe.handshake_bytes = std::max(probe.handshake_bytes, link.received());
     probe.may_fragment |= copies.get() >= 0 && heard_data_without_df(copies, address);
     link.tls().close();

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "io/survey/verdict.hpp"
 #include "tls/client.hpp"
 #include "wire/address.hpp"
-#include "wire/error.hpp"
 
 namespace refract::io {
 
@@ -25,11 +25,8 @@ struct Probe {
   tls::Session session;
   // Why the TLS handshake did not finish, or the server then ended the connection.
   std::optional<std::string> failure;
-};
-
-// A failure that says nothing against the site, since the fault may be this machine's.
-struct Inconclusive : Error {
-  using Error::Error;
+  // It stalled or was cut, with no word in TLS.
+  bool is_cut = false;
 };
 
 struct Addresses {

@@ -17,13 +17,11 @@ Descriptor connect_to(const Endpoint& endpoint) {
   const timeval patience{.tv_sec = kPatience.count()};
   checked(setsockopt(link.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience),
           "set a timeout");
-  const std::string action = "connect to " + endpoint.to_string();
-  const int result = connect(link.get(), &address.any, address.size());
-  if (result != 0 && errno != ECONNREFUSED) {
+  if (connect(link.get(), &address.any, address.size()) != 0) {
     const int cause = errno == EINPROGRESS ? ETIMEDOUT : errno;
-    throw Unreachable("cannot {}: {}", action, std::generic_category().message(cause));
+    throw Error("cannot connect to {}: {}", endpoint.to_string(),
+                std::generic_category().message(cause));
   }
-  checked(result, action);
   return link;
 }
 

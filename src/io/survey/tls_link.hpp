@@ -18,17 +18,12 @@ struct Site {
   const tls::TrustStore& roots;
 };
 
-// Nothing came from the address itself, so the fault may be anywhere on the way.
-struct Unreachable : Error {
-  using Error::Error;
-};
-
 // One untagged TLS connection, on a socket that blocks.
 class TlsLink {
  public:
   enum class End : uint8_t { kNone, kFin, kReset };
 
-  // Throws Error if the address refuses the connection, and Unreachable if it does not answer.
+  // Throws Error if the address takes no connection.
   explicit TlsLink(const Site& site);
 
   // Why the handshake did not finish, if it did not.
