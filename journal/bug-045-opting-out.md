@@ -8,12 +8,14 @@
 
 **Fix.** An opted-out table needs only its name, and `opt-out` adds one. A 0.3.0 node refuses such a table.
 
-**Still open:** the last decoy. The only way to a client leads through a decoy in its bundle, so telling it to leave that site means using the site
-after it has said no, and a client with no decoy could never be told anything again. List another decoy first, and give users time to fetch it. The command now exits with 1 and says so.
+When the last decoy opts out, a bundle with no decoy and with its mark is signed. Relays send it over the flows that are under way. A client that gets it, that way or from its user,
+starts no more visits, refuses streams and says `no decoy`. It needs a new bundle from its user even if the site changes its mind. A 0.3.0 client refuses that bundle and keeps its old one.
+
+**Still open:** a client that has no flow at the time. The only way to it leads through a decoy in its bundle. The command exits with 1 and says so. List another decoy first, and give users time to fetch it.
 
 No fix can stop those visits. A client that was off during the opt-out has had no input since, so it must visit. If the station then leaves the flow plain, as the
-site has asked, the client sees exactly what it sees on a route with no tap, where it has to keep trying. Signing a bundle with no decoy would pass the test and tell no client:
-none could fetch it, and clients refuse such a bundle. A client that did store one could not come back if the site changed its mind.
+site has asked, the client sees exactly what it sees on a route with no tap, where it has to keep trying. To take such flows over for a while, and send the bundle by them,
+would use the site after it has said no, and 0.3.0 clients would go on browsing through it.
 
-**Test.** `tests/operator/test_refractctl.py`: `test_a_site_can_opt_out_before_it_is_listed`, and the expected failure
-`test_the_last_decoy_to_opt_out_leaves_the_bundle_too`.
+**Tests.** `test_a_site_can_opt_out_before_it_is_listed`, `test_the_last_decoy_to_opt_out_leaves_the_bundle_too`, `OptOutTest.AClientThatHearsOfTheLastDecoysStopsAndSaysWhy`, and the expected failure
+`OptOutTest.SoDoesOneThatHadNoFlowAtTheTime`.

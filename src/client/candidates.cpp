@@ -77,7 +77,7 @@ void Candidates::set_bundled(const config::Bundle& bundle) {
       fresh.push_back({decoy, same ? known->second.kind : kind_of(decoy.profile), true});
     }
   }
-  if (fresh.empty()) {
+  if (fresh.empty() && bundle.opt_outs.empty()) {
     throw Error("the bundle lists no decoy");
   }
   replace(std::move(fresh), true);

@@ -63,11 +63,14 @@ class Candidates {
 
   // Each replaces the last of its sort, and keeps what is known of decoys that stay. Those that
   // have worked and do not stay are withdrawn, unless the bundle says that they have opted out.
-  // Throws Error, and changes nothing, if a starter is bad or no decoy has an address.
+  // Throws Error, and changes nothing, if a starter is bad, or if no decoy has an address and no
+  // site has opted out.
   void set_bundled(const config::Bundle& bundle);
   void set_listed(const std::vector<config::Listing>& listings);
   // Returns whether there were any.
   bool forget_withdrawn();
+  // A decoy is known to have opted out only by its starter, so this is due when one arrives.
+  void forget_opted_out();
 
   std::map<std::string, Candidate, std::less<>>& by_name() { return all_; }
   [[nodiscard]] const std::map<std::string, Candidate, std::less<>>& by_name() const {
@@ -91,7 +94,6 @@ class Candidates {
 
  private:
   void replace(std::vector<Candidate> fresh, bool in_bundle);
-  void forget_opted_out();
 
   crypto::Random& random_;
   uint64_t place_;

@@ -143,6 +143,12 @@ void Client::plan(Instant now) {
   flows_.set_budget(allowance_ - spent_);
   flows_.report_breaks(now);
   decoys_.review(now);
+  if (decoys_.decoys().empty()) {
+    diagnosis_.handle_no_decoy();
+    streams_.fail_all(tunnel::Ending::kTunnelLost);
+    planner_.stop();
+    return;
+  }
   sessions_.review(now);
   review_shortage(now);
   const auto session = sessions_.current();

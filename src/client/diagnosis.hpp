@@ -24,6 +24,7 @@ class Diagnosis {
   }
 
   void set_shortage(Shortage::Degree shortage);
+  void handle_no_decoy() { set_reach(Status::kNoDecoy); }
 
   [[nodiscard]] Status status() const { return status_; }
   // The network or the station seems to be away.

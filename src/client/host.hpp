@@ -27,6 +27,8 @@ enum class Status : uint8_t {
   kLittleRoom,
   // The same, and so little that streams are refused.
   kNoRoom,
+  // The last has opted out.
+  kNoDecoy,
 };
 
 enum class Outcome : uint8_t {

@@ -102,6 +102,7 @@ const Decoy* WorkingSet::use_profile(ByteView stored) {
     if (candidate.listing.profile.empty()) {
       if (profile->id != candidate.profile) {
         candidate.listing.profile = to_bytes(stored);
+        candidates_.forget_opted_out();
       }
       return nullptr;
     }

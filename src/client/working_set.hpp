@@ -33,7 +33,7 @@ class WorkingSet {
 
   // Admits and drops members by how their flows have fared.
   void review(Instant now);
-  // Those that visits are chosen from. Never empty after a review.
+  // Those that visits are chosen from. Empty after a review only if the last has opted out.
   [[nodiscard]] const Decoys& decoys() const { return offered_; }
   // The decoy that gets a visit which was meant for `chosen`.
   std::shared_ptr<Decoy> stand_in(const std::shared_ptr<Decoy>& chosen);

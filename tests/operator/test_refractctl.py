@@ -397,8 +397,6 @@ def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
     assert "and needs 16" in ctl("decoy", "add", "news.example", "--address=192.0.2.1",
                                  "--profile", "few", ok=False)
     assert files(tmp_path).items() >= before.items()
-    assert "go on trying it" in ctl("decoy", "opt-out", "news.example", ok=False)
-    assert (tmp_path / "bundle.txt").read_bytes() == before["bundle.txt"]
 
 
 def test_a_name_of_endless_dots_is_refused(ctl, tmp_path):
@@ -451,12 +449,22 @@ def test_systemd_never_gives_up_on_a_node(kind):
     assert unit["Unit"].get("StartLimitIntervalSec") == "0"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 45: no bundle can reach the clients of a station with no decoy")
-def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed, tmp_path):
+def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed):
     ctl("decoy", "opt-out", "files.example")
-    traced(tmp_path, ["decoy", "opt-out", "news.example"])
-    assert "news.example" not in ctl("bundle", "show", "bundle.txt")
+    assert "go on trying it" in ctl("decoy", "opt-out", "news.example", ok=False)
+    shown = ctl("bundle", "show", "bundle.txt")
+    assert "news.example" not in shown and shown.count("opted out") == 2
+
+
+def test_a_station_that_lists_no_decoy_takes_only_opt_outs_from_users(ctl, listed, tmp_path):
+    fleet = tmp_path / "fleet.toml"
+    fleet.write_text(fleet.read_text().replace("[[decoy]]", "[[decoy]]\nunlisted = true"))
+    shown = ctl("bundle", "show", "bundle.txt")
+    ctl("apply")
+    assert ctl("bundle", "show", "bundle.txt") == shown
+    ctl("decoy", "opt-out", "news.example", ok=False)
+    shown = ctl("bundle", "show", "bundle.txt")
+    assert "files.example" in shown and "news.example" not in shown
 
 
 def test_alert_rules_pass_promtool():

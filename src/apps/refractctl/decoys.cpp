@@ -136,11 +136,10 @@ void require_left_alone(const io::FleetFiles& files, const std::string& host) {
     throw Error("{} has opted out, but not {}; if that is the same site, opt it out too", name,
                 fmt::join(akin, " or "));
   }
-  if (std::ranges::count(published(files).value_or(config::Bundle()).decoys, name,
-                         &config::Bundle::Decoy::name) > 0) {
+  if (fleet.decoys.empty() && !table->profile.empty() && published(files)) {
     throw Error(
-        "{} has opted out, but no decoy is left over which to tell clients, so they go on trying "
-        "it; list another, and give users the new bundle",
+        "{} has opted out, but no decoy is left over which to tell clients, so those that are not "
+        "connected now go on trying it; list another, and give users the new bundle",
         name);
   }
 }

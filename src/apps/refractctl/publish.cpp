@@ -152,7 +152,19 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
   const std::optional<config::Bundle> old = published(files);
   // A key is replaced only for users' sake.
   const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1;
-  if (!has_users || station.decoys.empty()) {
+  if (station.decoys.empty()) {
+    // Users keep what they have, in case it is listed again, but for the sites that have opted out.
+    if (!old || old->serial < state.serial) {
+      return std::nullopt;
+    }
+    const std::vector<config::OptOut> marks = station.opt_outs;
+    station = *old;
+    station.opt_outs = marks;
+    std::erase_if(station.decoys, [&](const config::Bundle::Decoy& decoy) {
+      return std::ranges::count(fleet.opted_out, decoy.name, &config::Decoy::name) > 0;
+    });
+  }
+  if (!has_users) {
     return std::nullopt;
   }
   if (old && !life) {

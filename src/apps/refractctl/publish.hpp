@@ -32,8 +32,8 @@ std::optional<config::Bundle> published(const io::FleetFiles& files);
 std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state);
 
 // The text of the next bundle.txt, if a `life` asks for one, or if users may have a bundle and the
-// folder's is missing or no longer describes the station. One with no decoy would be of no use to
-// anyone, so none is signed.
+// folder's is missing or no longer describes the station. While no decoy is listed, only an opt-out
+// changes it.
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
                                        std::optional<std::chrono::days> life);

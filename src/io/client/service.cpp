@@ -45,6 +45,8 @@ std::string_view describe(Status status) {
       return "no room: a relay answers, but no decoy that works from this network can carry a "
              "page, so connections are refused until one does. Try another network, or a newer "
              "bundle";
+    case Status::kNoDecoy:
+      return "no decoy: the bundle's sites have asked not to be used. Get a newer bundle";
     case Status::kNoStation:
       return "no station on this network: the decoys answer, but no relay does. Either no route to "
              "them passes a station, or HTTPS scanning or a tool such as GoodbyeDPI alters the "

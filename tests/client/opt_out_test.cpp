@@ -1,0 +1,68 @@
+// A site that has opted out is left alone, even by a client that has no other.
+
+#include "client/echo_client.hpp"
+#include "known_bug.hpp"
+
+namespace refract::client {
+namespace {
+
+class OptOutTest : public ClientTest {
+ protected:
+  OptOutTest() {
+    ++last_.serial;
+    for (const config::Bundle::Decoy& decoy : std::exchange(last_.decoys, {})) {
+      last_.opt_outs.push_back(config::opt_out_of(decoy.profile));
+    }
+  }
+
+  config::Bundle last_ = world_.bundle;
+};
+
+TEST_F(OptOutTest, AClientThatHearsOfTheLastDecoysStopsAndSaysWhy) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(last_, world_.publisher)));
+  ASSERT_TRUE(world_.run(30s, [&] { return !world_.refreshed.empty(); }));
+  world_.run(1s);
+
+  const size_t visits = flows();
+  EXPECT_TRUE(programs_[id].ending);
+  EXPECT_TRUE(programs_[open()].ending);
+  world_.run(2min);
+  EXPECT_EQ(flows(), visits);
+  EXPECT_EQ(client_.status(), Status::kNoDecoy);
+
+  world_.bundle = last_;
+  world_.restart_client();
+  world_.run(2min);
+  EXPECT_EQ(flows(), visits);
+  EXPECT_EQ(world_.client().status(), Status::kNoDecoy);
+}
+
+TEST_F(OptOutTest, SoDoesOneThatHadNoFlowAtTheTime) {
+  world_.newest_bundle = sign_bundle(last_, world_.publisher);
+  route_all(Route::kUntapped);
+  open();
+  const size_t visits = flows();
+  open();
+  KNOWN_BUG(45, { EXPECT_EQ(flows(), visits); });
+}
+
+TEST_F(OptOutTest, ARelayThatMissedTheChangeCannotListTheSiteAgain) {
+  config::Bundle bundle = world_.bundle;
+  const config::Bundle::Decoy gone = bundle.decoys.back();
+  bundle.decoys.pop_back();
+  bundle.opt_outs = {config::opt_out_of(gone.profile)};
+  crypto::Random random(1);
+  WorkingSet decoys(random);
+  decoys.adopt(bundle);
+  decoys.adopt(std::vector<config::Listing>{{gone.name, gone.port, gone.addresses}});
+  decoys.review(world_.now());
+  ASSERT_EQ(decoys.poll_wanted_starter(), gone.name);
+  decoys.use_profile(gone.profile);
+  decoys.review(world_.now());
+  EXPECT_EQ(std::ranges::count(decoys.decoys(), gone.name, &Decoy::name), 0);
+}
+
+}  // namespace
+}  // namespace refract::client
