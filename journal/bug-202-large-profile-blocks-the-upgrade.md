@@ -13,4 +13,4 @@ longer queues a message that is too large to leave. Clients then keep the starte
 `SessionTest.AProfileThatIsTooLargeToSendHoldsUpNoOtherMessage`.
 
 **In a survey** the size check at first refused the whole change, so one large profile also held up another site's move. A tester found that by reading. The survey now checks each profile as it learns it, and leaves
-only that site as it was. It was shown before and after in the lab, with 40 pages that each have 40 images with paths of 15,000 random letters. That takes over a minute, so the suite has no test of it.
+only that site as it was. It was shown before and after in the lab, with 40 pages that each have 40 images with paths of 15,000 random letters. That takes over a minute, so the suite tests only the check, in `SurveyedProfile.*`.

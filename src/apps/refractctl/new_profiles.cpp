@@ -5,10 +5,13 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "io/survey/profile_size.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
 namespace {
+
+using io::kLargestProfile;
 
 // Nothing for a bad file, which is check_fleet()'s to report.
 std::optional<cover::Profile> if_unprobed(const io::Path& path) try {

@@ -10,9 +10,6 @@
 
 namespace refract::ctl {
 
-// A relay sends it whole, as one message of a tunnel.
-inline constexpr size_t kLargestProfile = 8'000'000;
-
 // Throws Error if the profile at `path` was never probed, unless `host` is listed with it already.
 void require_probed(const io::FleetFiles& files, const config::Fleet& fleet, std::string_view host,
                     const io::Path& path);

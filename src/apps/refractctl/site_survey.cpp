@@ -5,12 +5,12 @@
 #include <set>
 
 #include "apps/refractctl/captures.hpp"
-#include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "cover/request_writer.hpp"
 #include "cover/summary.hpp"
 #include "io/survey/browsing.hpp"
 #include "io/survey/limits_probe.hpp"
+#include "io/survey/profile_size.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/yardstick.hpp"
 
@@ -231,11 +231,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   }
   const cover::Profile profile =
       learn(examiner, site, options, {pages, cookies_for(crawler, options)});
-  found.profile = profile.store();
-  if (found.profile.size() > kLargestProfile) {
-    throw io::Inconclusive("a client takes no profile of over {} MB; survey it with fewer --visits",
-                           kLargestProfile / 1'000'000);
-  }
+  found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
   return found;
 }

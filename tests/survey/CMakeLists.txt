@@ -1,0 +1,3 @@
+if(REFRACT_STATION)
+  refract_test(survey refract_io_survey)
+endif()
