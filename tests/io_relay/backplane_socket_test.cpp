@@ -75,22 +75,29 @@ TEST(BackplaneSocket, SendsJoinedEmitsToTheGatewayOfTheirRoute) {
   }).join();
 }
 
-// The receiver has a network of its own, and answers no ARP. So the kernel stays as it is between a
-// port's return and its next question.
+// A socket in a network of its own, which answers no ARP. This thread's port to it is `near`.
+std::unique_ptr<BackplaneSocket> across_a_cable(const Endpoint& local) {
+  const std::string set_up = fmt::format(R"(set -e
+    ip link add far address 02:00:00:00:00:07 type veth peer name near netns {}
+    ip link set far arp off up
+    ip address add {}/24 dev far)",
+                                         gettid(), local.address.to_string());
+  std::unique_ptr<BackplaneSocket> socket;
+  std::jthread([&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(std::system(set_up.c_str()), 0);
+    socket = std::make_unique<BackplaneSocket>(local);
+  }).join();
+  return socket;
+}
+
+// With no answer to its ARP, the kernel stays as it is between a port's return and its next
+// question.
 TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
   std::jthread([] {
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
     const Endpoint tap = *Endpoint::parse("198.19.0.2:7000");
-    const std::string make_cable = fmt::format(
-        "ip link add far address 02:00:00:00:00:07 type veth peer name near netns {}", gettid());
-    std::optional<BackplaneSocket> receiver;
-    std::jthread([&] {
-      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
-      ASSERT_EQ(std::system(make_cable.c_str()), 0);
-      ASSERT_EQ(std::system("ip link set far arp off up && ip address add 198.19.0.2/24 dev far"),
-                0);
-      receiver.emplace(tap);
-    }).join();
+    const auto receiver = across_a_cable(tap);
     ASSERT_TRUE(receiver);
     ASSERT_EQ(std::system(R"(set -e
       ip link set near up
@@ -117,6 +124,54 @@ TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
     std::this_thread::sleep_for(1010ms);
     EXPECT_TRUE(ping_arrives(200));
   }).join();
+}
+
+// The uplink leads to a host that has the tap's address too, and so gets all that goes astray.
+TEST(BackplaneSocket, SendsNothingByTheDefaultRouteWhileItsPortIsDown) {
+  // Without an Ethernet address, as in a tunnel, the kernel's stack takes every datagram.
+  for (const char* neighbour :
+       {"ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:08 dev port", "true"}) {
+    std::jthread([&] {
+      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+      const Endpoint tap = *Endpoint::parse("198.19.0.2:7000");
+      const auto outside = across_a_cable(tap);
+      ASSERT_TRUE(outside);
+      ASSERT_EQ(std::system(R"(set -e
+        ip link add port up type veth peer name switch
+        ip link set switch up
+        ip address add 198.19.0.1/24 dev port
+        ip link set near up
+        ip route add default dev near
+        ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near)"),
+                0);
+      ASSERT_EQ(std::system(neighbour), 0);
+      BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"));
+      const auto send = [&](BackplaneSocket& from, backplane::Kind kind, size_t size) {
+        Bytes message(size, 0x41);
+        message[offsetof(backplane::Header, kind)] = static_cast<uint8_t>(kind);
+        std::ranges::copy(message, from.datagram(tap, size).begin());
+        from.flush({});
+      };
+      send(sender, backplane::Kind::kPing, 100);
+      ASSERT_EQ(std::system("ip link set port down"), 0);
+      send(sender, backplane::Kind::kEmit, 200);
+      // The sender looks its hop up again after a second.
+      std::this_thread::sleep_for(1010ms);
+      send(sender, backplane::Kind::kPing, 300);
+      send(sender, backplane::Kind::kEmit, 400);
+
+      // A relay that has only ever had the default route may use it.
+      BackplaneSocket other(*Endpoint::parse("198.19.0.1:7001"));
+      send(other, backplane::Kind::kPing, 500);
+      Poller idle;
+      std::vector<size_t> arrived;
+      poll_until(idle, [&] {
+        outside->receive([&](ByteView datagram) { arrived.push_back(datagram.size()); });
+        return !arrived.empty();
+      });
+      EXPECT_EQ(arrived, std::vector<size_t>{500}) << neighbour;
+    }).join();
+  }
 }
 
 }  // namespace

@@ -58,10 +58,14 @@ void BackplaneSocket::send(std::span<const backplane::Datagram> datagrams) {
     if (asks) {
       way = {NextHop::to(datagram.to.address, way.hop), now()};
     }
-    if (way.hop && (!asks || way.hop->is_from_memory)) {
-      frames_.add(datagram, *way.hop);
+    const NextHop hop = way.hop.value_or(NextHop{});
+    if (hop.ethernet && (!asks || hop.is_from_memory)) {
+      frames_.add(datagram, hop.interface, *hop.ethernet);
     }
-    if (!way.hop || asks) {
+    // This fails if the interface is gone.
+    const uint32_t interface = htonl(hop.interface);
+    if ((!hop.ethernet || asks) &&
+        setsockopt(fd(), SOL_IP, IP_UNICAST_IF, &interface, sizeof interface) == 0) {
       frames_.flush();
       const SocketAddress to = SocketAddress::of(datagram.to);
       const Bytes bytes = datagram.bytes();

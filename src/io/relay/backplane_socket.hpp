@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "io/relay/frame_sender.hpp"
+#include "io/relay/next_hop.hpp"
 #include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
 

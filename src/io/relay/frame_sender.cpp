@@ -19,13 +19,14 @@ FrameSender::FrameSender(const Endpoint& local)
       socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "open a packet socket")) {}
 
-void FrameSender::add(const backplane::Datagram& datagram, const NextHop& hop) {
+void FrameSender::add(const backplane::Datagram& datagram, int interface,
+                      const ByteArray<6>& ethernet) {
   Frame& frame = frames_[count_];
   frame.to = {.sll_family = AF_PACKET,
               .sll_protocol = __builtin_bswap16(frame::kIpv4Type),
-              .sll_ifindex = hop.interface,
-              .sll_halen = sizeof hop.ethernet};
-  std::ranges::copy(hop.ethernet, frame.to.sll_addr);
+              .sll_ifindex = interface,
+              .sll_halen = sizeof ethernet};
+  std::ranges::copy(ethernet, frame.to.sll_addr);
 
   // The MAC covers every byte, so UDP needs no checksum.
   frame.ip_and_udp = {};

@@ -3,7 +3,6 @@
 #include <linux/if_packet.h>
 #include <sys/socket.h>
 
-#include "io/relay/next_hop.hpp"
 #include "io/station/descriptor.hpp"
 #include "wire/backplane/packer.hpp"
 
@@ -18,7 +17,7 @@ class FrameSender {
   FrameSender(FrameSender&&) = delete;
 
   // The datagram's bytes must stay until flush().
-  void add(const backplane::Datagram& datagram, const NextHop& hop);
+  void add(const backplane::Datagram& datagram, int interface, const ByteArray<6>& ethernet);
   void flush();
 
   [[nodiscard]] int fd() const { return socket_.get(); }

@@ -22,24 +22,26 @@ std::map<uint16_t, Bytes> ask_about(uint16_t type, const Header& header, ByteVie
 }  // namespace
 
 std::optional<NextHop> NextHop::to(const IpAddress& address, const std::optional<NextHop>& last) {
-  auto route =
-      ask_about(RTM_GETROUTE, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32}, address.raw());
-  if (!route.contains(RTA_OIF)) {
-    return std::nullopt;
+  rtmsg question{.rtm_family = AF_INET, .rtm_dst_len = 32};
+  auto route = ask_about(RTM_GETROUTE, question, address.raw());
+  question.rtm_flags = RTM_F_FIB_MATCH;
+  const bool is_default = !ask_about(RTM_GETROUTE, question, address.raw()).contains(RTA_DST);
+  if (!route.contains(RTA_OIF) || (is_default && last && !last->is_by_default_route)) {
+    return last;
   }
-  NextHop hop{.interface = raw::load<int>(route[RTA_OIF].data())};
+  NextHop hop{.interface = raw::load<int>(route[RTA_OIF].data()),
+              .is_by_default_route = is_default};
   auto neighbour =
       ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = AF_INET, .ndm_ifindex = hop.interface},
                 route.contains(RTA_GATEWAY) ? route[RTA_GATEWAY] : address.raw());
   const Bytes& ethernet = neighbour[NDA_LLADDR];
+  const ByteArray<6> loopbacks{};
   if (ethernet.empty() && last && last->interface == hop.interface) {
-    return NextHop{hop.interface, last->ethernet, true};
+    hop.ethernet = last->ethernet;
+    hop.is_from_memory = true;
+  } else if (ethernet.size() == loopbacks.size() && !std::ranges::equal(ethernet, loopbacks)) {
+    std::ranges::copy(ethernet, hop.ethernet.emplace().begin());
   }
-  // Loopback's is all zeros.
-  if (ethernet.size() != hop.ethernet.size() || std::ranges::equal(ethernet, hop.ethernet)) {
-    return std::nullopt;
-  }
-  std::ranges::copy(ethernet, hop.ethernet.begin());
   return hop;
 }
 

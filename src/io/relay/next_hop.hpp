@@ -9,12 +9,15 @@ namespace refract::io {
 // Where the kernel would send a frame for some IPv4 address.
 struct NextHop {
   int interface = 0;
-  ByteArray<6> ethernet{};
+  // Nothing if the way is not Ethernet, or the kernel has yet to find the neighbour.
+  std::optional<ByteArray<6>> ethernet;
+  bool is_by_default_route = false;
   // The kernel has forgotten it, as it does when the port loses its carrier. It asks only once a
   // second, so a cut would last that much longer for one who waited.
   bool is_from_memory = false;
 
-  // Nothing if the way there is not Ethernet, or the kernel has yet to find the neighbour.
+  // The default route never replaces another. A port that is down takes its routes with it, and
+  // users' packets would then leave by the uplink.
   static std::optional<NextHop> to(const IpAddress& address, const std::optional<NextHop>& last);
 };
 

@@ -1,0 +1,15 @@
+# Bug 278: with its backplane's port down, a relay sent users' packets out by its uplink
+
+**Found by** an independent tester (a model) that tested the core, as what [bug 187](bug-187-a-cut-outlasts-itself-by-arp.md) left.
+
+**How it showed.** The port was set down for 2.8 s on a relay with a default route. About 14,000 backplane datagrams left by the uplink, a third or more with a user's address in the clear.
+The relay was away for up to 3.9 s, and streams were reset in 3 of 19 cuts.
+
+**Cause.** A port that is down takes its routes with it. The shard then took the default route's next hop, and kept that for a second after the port was back.
+
+**Fix.** The default route never replaces a tap's own route: the shard keeps its last hop. What goes through the kernel's stack is tied to that hop's interface too, which covers a backplane in a tunnel.
+To bind the socket to the port that has its address was weighed. It would break a relay whose address is on loopback, and one with two ways to the backplane.
+
+**Cost.** A station that moves its taps from a route of their own to the default route, on another port, must restart its relays. A shard that starts while its port is down sends pings by the default route until it is up. They name no user.
+
+**Test.** `BackplaneSocket.SendsNothingByTheDefaultRouteWhileItsPortIsDown`.
