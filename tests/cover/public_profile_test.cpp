@@ -110,6 +110,13 @@ TEST(PublicProfile, KeepsNoSecretThatOneVisitorHadInAPath) {
   EXPECT_THAT(texts, Each(Not(testing::HasSubstr(kSecret))));
 }
 
+TEST(PublicProfile, KeepsNoSecretThatEndsInPaddingAsANameDoes) {
+  const auto texts =
+      texts_after(front_page, fmt::format("/index.html?utm_campaign=1&{}=", kSecret));
+  EXPECT_THAT(texts, testing::Contains("GET /index.html?utm_campaign=1&" +
+                                       std::string(kSecret.size() + 1, '0')));
+}
+
 TEST(PublicProfile, KeepsTheRandomNamesThatASiteGivesItsPages) {
   const auto texts = texts_after(article, fmt::format("/reset-password/{}", kSecret));
   for (size_t visit = 0; visit < 20; ++visit) {
