@@ -13,6 +13,9 @@ where eight in a row may never come. To play the flow at its own trip would repe
 **Cost.** Seven plain flows for each shard and route after such a change, and any flow that met a queue twice. In the simulator `unknown_distance` stayed at 35 of about 52,000 flows.
 The margin was 3 ms at first. With 0.5 ms the simulator refused no more flows (208 against 209, of 44,000), and with 1 ms a busy lab refused none of 459.
 
-**Open.** A way that grows by less than 1 ms is still played at its old length for up to seven flows: two trips cannot tell that from a server's own delays. A flow that is under way keeps its distance, since its decoy is silent and nothing measures its way.
+**Less than 1 ms.** Such a flow is now played later by its excess, less 150 µs. That refuses no further flow. Since bug 249's fix a new path costs five plain flows, and not seven.
 
-**Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength` and `NorIsOneThatHasBecomeALittleLonger`. `NorOneThatHasGrownByLessThanAMillisecond` is expected to fail.
+**Open.** A way that grows by less than its jitter is played at its old length until the median has moved: both of the flow's trips are ones that the old way gives too, so no rule can tell from them.
+A flow that is under way keeps its distance, since its decoy is silent and nothing measures its way.
+
+**Test.** `FirstFlight.ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength`, `NorIsOneThatHasBecomeALittleLonger` and `NorOneThatHasGrownByLessThanAMillisecond`. `DistancesTest.AWayThatHasGrownByLessThanItsJitter*` is expected to fail.

@@ -127,7 +127,7 @@ size_t Calibrations::handle_report(const backplane::Message& report, const Catal
     return 0;
   }
   // Where it fits this is the median that our own flows use, so its error cancels out.
-  const Duration round_trip = distances.round_trip(route.decoy, handshakes);
+  const Duration round_trip = distances.round_trip(route.decoy, handshakes.sorted());
   Calibration& calibration = *site->second.calibration;
   size_t used = 0;
   for (size_t kind = 1; kind < tcp::Reaction::kKinds; ++kind) {

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxRoutes = 1 << 14;
 constexpr size_t kEnoughErrors = 32;
 constexpr unsigned kStraysOfANewPath = 8;
+constexpr size_t kFewestOfAPath = 6;
 // For jitter, and for the error between two taps' clocks.
 constexpr Duration kSlack = 3ms;
 constexpr Duration kStrayMargin = 200us;
@@ -18,6 +19,14 @@ constexpr Duration kLoneSampleMargin = 600us;
 constexpr double kMedianStep = 0.403;
 // The same for two draws: 1 - sqrt(1/2).
 constexpr double kMedianStepOneWay = 0.293;
+
+Duration middle(std::span<const Duration> sorted) { return sorted[sorted.size() / 2]; }
+
+std::span<const Duration> around(std::span<const Duration> sorted, Duration centre,
+                                 Duration reach) {
+  return {std::ranges::lower_bound(sorted, centre - reach),
+          std::ranges::upper_bound(sorted, centre + reach)};
+}
 
 }  // namespace
 
@@ -64,9 +73,18 @@ bool FirstTrips::allow(Duration round_trip) const {
   return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
 }
 
-bool FirstTrips::exceed(Duration round_trip) const {
-  constexpr Duration kUnseen = 1ms;
-  return std::min(syn, hello) > round_trip + kUnseen;
+std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
+  // Later packets may be so much quicker than a handshake's.
+  constexpr Duration kWarmth = 150us;
+  constexpr Duration kMostExcess = 1ms;
+  const Duration least = distance.delay + distance.to_gate;
+  const Duration excess = quicker() - least - 2 * distance.jitter;
+  // Our own way to the gate is not the route's fault.
+  if ((distance.delay > 0s && !allow(least)) || excess > kMostExcess) {
+    return std::nullopt;
+  }
+  distance.delay += std::max(excess - kWarmth, 0ns);
+  return distance;
 }
 
 Distances::RoundTrips& Distances::round_trips_of(const Route& route) {
@@ -83,7 +101,11 @@ void Distances::add(const Route& route, const FirstTrips& trips) {
       {trips.hello, known.doubted, known.median.size() > 0 ? known.median.least() : trips.hello});
   if (trips.is_pair.value_or(trips.syn >= witness - kLoneSampleMargin)) {
     known.doubted = Duration::max();
-    add(route, trips.syn - FirstTrips::kColdStart);
+    within_flows_.try_emplace(route.decoy, kSamples).first->second.add(trips.hello - trips.syn);
+    // SYNs that met a queue must not pass for a longer path.
+    if (known.median.size() < kFewestOfAPath || trips.syn <= trips.hello + reach(route.decoy)) {
+      add(route, trips.syn - FirstTrips::kColdStart);
+    }
   } else if (!trips.is_pair.has_value()) {
     known.doubted = trips.syn;
   }
@@ -93,9 +115,13 @@ void Distances::add(const Route& route, Duration round_trip) {
   RoundTrips& known = round_trips_of(route);
   if (known.median.size() > 0) {
     steps_.try_emplace(route.decoy, kSamples).first->second.add(abs(round_trip - known.last));
-    errors_.try_emplace(route.decoy, 4 * kSamples)
-        .first->second.add(round_trip - this->round_trip(route.decoy, known.median));
-    const Duration error = abs(round_trip - known.median.value());
+    const auto path = path_of(route.decoy, known.median, round_trip);
+    // A lesser path may be made of stalls, and a much quicker sample is another path's.
+    if (2 * path.size() > known.median.size() && round_trip > middle(path) - reach(route.decoy)) {
+      errors_.try_emplace(route.decoy, 4 * kSamples)
+          .first->second.add(round_trip - this->round_trip(route.decoy, path));
+    }
+    const Duration error = abs(round_trip - middle(path));
     known.strays = error > jitter(route.decoy) + kStrayMargin ? known.strays + 1 : 0;
   }
   if (known.strays == kStraysOfANewPath) {
@@ -106,17 +132,17 @@ void Distances::add(const Route& route, Duration round_trip) {
   pooled_.try_emplace(route.decoy, 4 * kSamples).first->second.add(round_trip);
 }
 
-std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate, Duration step,
-                                           Duration offset) const {
+std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Duration to_gate,
+                                           Duration step, Duration offset) const {
   const auto known = routes_.find(route);
   if (known == routes_.end() || known->second.median.size() == 0) {
     return std::nullopt;
   }
-  const Median& own = known->second.median;
+  const auto own = path_of(route.decoy, known->second.median, trip);
   // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
-  // no answer comes much sooner than one that this very route has shown.
+  // no answer comes much sooner than one that this very path has shown.
   const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
-  const Duration soonest = std::max(own.least() - unseen - to_gate, 0ns);
+  const Duration soonest = std::max(own.front() - unseen - to_gate, 0ns);
   const Duration typical = std::max(round_trip(route.decoy, own) + offset - to_gate, soonest);
   // Each direction adds half the jitter on average.
   const Duration spread = std::min({jitter(route.decoy), typical / 2, typical - soonest});
@@ -128,19 +154,50 @@ std::optional<tcp::Distance> Distances::of(const Route& route, Duration to_gate,
       .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
 }
 
+// The samples of the path that `trip` is of, or all of them if too few lie near it.
+std::span<const Duration> Distances::path_of(const IpAddress& decoy, const Median& all,
+                                             Duration trip) const {
+  const Duration width = reach(decoy);
+  auto near = around(all.sorted(), trip, width);
+  // Or a trip at the edge of a path would cut off its other edge.
+  near = near.empty() ? near : around(all.sorted(), middle(near), width);
+  return near.size() >= kFewestOfAPath || 2 * near.size() > all.size() ? near : all.sorted();
+}
+
+// How far two round trips of one path lie apart at most.
+Duration Distances::reach(const IpAddress& decoy) const {
+  return 2 * jitter(decoy) + kLoneSampleMargin;
+}
+
 // A few samples give a poor median. Routes to one decoy are often equally long, so all of them
 // together stand in wherever the route's own samples do not contradict them.
-Duration Distances::round_trip(const IpAddress& decoy, const Median& own) const {
+Duration Distances::round_trip(const IpAddress& decoy, std::span<const Duration> own) const {
   // Three standard errors of the median of n samples are about 1.5 jitters / sqrt(n).
   const auto doubt = 1.5 * jitter(decoy) / std::sqrt(own.size());
   const auto all = pooled_.find(decoy);
-  const Duration pooled = all == pooled_.end() ? own.value() : all->second.value();
-  return abs(own.value() - pooled) <= doubt ? pooled : own.value();
+  const Duration pooled = all == pooled_.end() ? middle(own) : all->second.value();
+  return abs(middle(own) - pooled) <= doubt ? pooled : middle(own);
+}
+
+// Flows differ by their paths too, but one flow's two trips share a path. Those vary with the
+// server's own delays as well, so they give only a bound.
+Duration Distances::jitter(const IpAddress& decoy) const {
+  const Duration between = jitter_between_flows(decoy);
+  const auto within = within_flows_.find(decoy);
+  if (within == within_flows_.end()) {
+    return between;
+  }
+  const auto sorted = within->second.sorted();
+  const size_t quarter = sorted.size() / 4;
+  const Duration step = (sorted[sorted.size() - 1 - quarter] - sorted[quarter]) / 2;
+  // About three standard errors.
+  const double doubt = 3.5 / std::sqrt(sorted.size());
+  return std::min(between, duration_cast<Duration>(step * (1 + doubt) / kMedianStep));
 }
 
 // Too wide a jitter makes every burst late, because each packet waits for the slowest before it.
 // Stalls widen the steps between samples, which therefore serve only until there are enough.
-Duration Distances::jitter(const IpAddress& decoy) const {
+Duration Distances::jitter_between_flows(const IpAddress& decoy) const {
   if (const auto errors = errors_.find(decoy);
       errors != errors_.end() && errors->second.size() >= kEnoughErrors) {
     // The sum of two even draws lies a third of their width below its median, where it is below.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
 #include <vector>
 
 #include "tcp/connection.hpp"
@@ -20,6 +21,7 @@ class Median {
   // Zero before the first sample.
   [[nodiscard]] Duration value() const { return sorted_.empty() ? 0s : sorted_[size() / 2]; }
   [[nodiscard]] Duration least() const { return sorted_.empty() ? 0s : sorted_.front(); }
+  [[nodiscard]] std::span<const Duration> sorted() const { return sorted_; }
   // How far the lower half lies below it on average. No stall reaches that half.
   [[nodiscard]] Duration shortfall() const;
   [[nodiscard]] size_t size() const { return sorted_.size(); }
@@ -62,26 +64,28 @@ struct FirstTrips {
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);
   [[nodiscard]] bool allow(Duration round_trip) const;
-  // Whether both took clearly longer than that. Then it may be of another path, and a flow that was
-  // answered by it would be quicker than its own path can be.
-  [[nodiscard]] bool exceed(Duration round_trip) const;
+  [[nodiscard]] Duration quicker() const { return std::min(syn, hello); }
+  // The distance for this flow: lengthened if both trips took a little longer than it can. Nothing
+  // if they show that it is another path's.
+  [[nodiscard]] std::optional<tcp::Distance> fit(tcp::Distance distance) const;
 };
 
 // Learns each route's round trip and each decoy's jitter from many handshakes. A flow that took its
-// delay from its own handshake would repeat that one sample's error in every packet.
+// delay from its own handshake would repeat that one sample's error in every packet. A route may
+// have several paths, so that handshake only chooses among the route's samples.
 class Distances {
  public:
   // Adds the handshake's round trip, unless that may be too short.
   void add(const Route& route, const FirstTrips& trips);
   // `round_trip` runs from the SYN at the up tap to the SYN-ACK at the gate.
   void add(const Route& route, Duration round_trip);
-  // Nothing for a route without a sample. `to_gate` is our own delay to the gate, and `step` how
-  // much that typically changes from one packet to the next. `offset` is how much longer than a
-  // handshake's the round trips of later packets are.
-  [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration to_gate,
+  // For a flow that has shown `trip`. Nothing for a route without a sample. `to_gate` is our own
+  // delay to the gate, and `step` how much that typically changes from one packet to the next.
+  // `offset` is how much longer than a handshake's the round trips of later packets are.
+  [[nodiscard]] std::optional<tcp::Distance> of(const Route& route, Duration trip, Duration to_gate,
                                                 Duration step = {}, Duration offset = {}) const;
-  // Of a route to the decoy that has shown these samples.
-  [[nodiscard]] Duration round_trip(const IpAddress& decoy, const Median& own) const;
+  // Of a path to the decoy that has shown these samples, which are sorted.
+  [[nodiscard]] Duration round_trip(const IpAddress& decoy, std::span<const Duration> own) const;
 
  private:
   static constexpr size_t kSamples = 255;
@@ -96,7 +100,11 @@ class Distances {
   };
 
   RoundTrips& round_trips_of(const Route& route);
+  [[nodiscard]] std::span<const Duration> path_of(const IpAddress& decoy, const Median& all,
+                                                  Duration trip) const;
+  [[nodiscard]] Duration reach(const IpAddress& decoy) const;
   [[nodiscard]] Duration jitter(const IpAddress& decoy) const;
+  [[nodiscard]] Duration jitter_between_flows(const IpAddress& decoy) const;
 
   absl::flat_hash_map<Route, RoundTrips> routes_;
   absl::flat_hash_map<IpAddress, Median> pooled_;
@@ -104,6 +112,8 @@ class Distances {
   absl::flat_hash_map<IpAddress, Median> errors_;
   // How far each sample lay from the one before it on its route.
   absl::flat_hash_map<IpAddress, Median> steps_;
+  // How much longer each flow's hello took than its SYN.
+  absl::flat_hash_map<IpAddress, Median> within_flows_;
 };
 
 }  // namespace refract::relay

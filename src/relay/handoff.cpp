@@ -93,13 +93,12 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   }
   const Catalogue::Decoy* decoy = context_.settings->catalogue().at(trace.decoy);
   calibration_ = context_.calibrations.of(decoy != nullptr ? decoy->script->whole.host : "");
-  const auto distance =
-      context_.distances.of(route_, context_.departures.to_gate(gate),
-                            context_.departures.step(gate), calibration_->offset());
-  // Our own way to the gate is not the route's fault.
-  if (!trips || !distance ||
-      (distance->delay > 0s && !trips->allow(distance->delay + distance->to_gate)) ||
-      trips->exceed(distance->delay + distance->to_gate + 2 * distance->jitter)) {
+  const auto of_path =
+      trips ? context_.distances.of(route_, trips->quicker(), context_.departures.to_gate(gate),
+                                    context_.departures.step(gate), calibration_->offset())
+            : std::nullopt;
+  const auto distance = of_path ? trips->fit(*of_path) : std::nullopt;
+  if (!distance) {
     return Outcome::kUnknownDistance;
   }
   distance_ = *distance;

@@ -95,7 +95,7 @@ TEST(Calibration, NoOffsetMakesAnAnswerSoonerThanItsRouteAllows) {
   for (int i = 0; i < 100; ++i) {
     distances.add({}, 10ms);
   }
-  EXPECT_EQ(distances.of({}, 0us, 0us, -5ms)->delay, 9800us);
+  EXPECT_EQ(distances.of({}, 10ms, 0us, 0us, -5ms)->delay, 9800us);
 }
 
 // From a shard's first flow to its first emitted bytes after the request.

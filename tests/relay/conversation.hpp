@@ -27,7 +27,7 @@ class Conversation {
   void hello() {
     backplane::Tagged tagged{
         .flow = flow, .syn = passed(packet(kClient, tcp::kSyn, {})), .has_home = offer.tunnel != 0};
-    rig_.wait(trip_);
+    rig_.wait(trip_ + syn_lag);
     syn_ack_ = passed(packet(kDecoy, tcp::kSyn | tcp::kAck, {}));
     rig_.wait(3 * trip_);
     crypto::Envelope(kBackplaneKey)
@@ -182,6 +182,8 @@ class Conversation {
   tls::RecordCipher decoy_cipher{{.key = offer.server.key}};
   uint32_t decoy_packets = 0;
   backplane::Roughness roughness;
+  // How much longer the SYN's round trip is than the hello's.
+  Duration syn_lag{};
   // What both SYNs offer.
   uint16_t mss = 1460;
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.

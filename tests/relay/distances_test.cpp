@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "crypto/random.hpp"
+#include "known_bug.hpp"
 
 namespace refract::relay {
 namespace {
@@ -10,21 +11,30 @@ namespace {
 struct DistancesTest : testing::Test {
   void feed(int count, Duration least, Duration jitter) {
     for (int i = 0; i < count; ++i) {
-      distances.add(route,
-                    least + duration_cast<Duration>(jitter * (random.unit() + random.unit())));
+      distances.add(route, last = trip(least, jitter));
     }
   }
-  [[nodiscard]] tcp::Distance distance() const { return distances.of(route, 300us).value(); }
+  Duration trip(Duration least, Duration jitter) {
+    return least + duration_cast<Duration>(jitter * (random.unit() + random.unit()));
+  }
+  // What a flow with these trips is played at.
+  std::optional<tcp::Distance> play(Duration syn, Duration hello) {
+    const FirstTrips trips{.syn = syn, .hello = hello, .is_pair = true};
+    distances.add(route, trips);
+    return trips.fit(distances.of(route, trips.quicker(), 0us).value());
+  }
+  [[nodiscard]] tcp::Distance distance() const { return distances.of(route, last, 300us).value(); }
 
   crypto::Random random{1};
   const Route route{.up_tap = 1, .gate = 2};
   Distances distances;
+  Duration last{};
 };
 
 TEST_F(DistancesTest, KnowsNothingOfARouteWithoutASample) {
   feed(1, 10ms, 0ms);
   EXPECT_EQ(distance().delay, 9700us);
-  EXPECT_FALSE(distances.of({.up_tap = 2, .gate = 1}, 0ms));
+  EXPECT_FALSE(distances.of({.up_tap = 2, .gate = 1}, 10ms, 0ms));
 }
 
 TEST_F(DistancesTest, OneSlowSampleAmongFewMakesNoAnswerEarly) {
@@ -47,7 +57,7 @@ TEST_F(DistancesTest, StallsOnOneRouteMakeNoAnswerEarlyOnALongerOne) {
   const Route longer{.up_tap = 4, .gate = 2};
   for (int i = 0; i < 20; ++i) {
     distances.add(longer, 13ms);
-    ASSERT_GE(distances.of(longer, 0us)->delay, 12'400us) << i;
+    ASSERT_GE(distances.of(longer, 13ms, 0us)->delay, 12'400us) << i;
   }
 }
 
@@ -64,6 +74,7 @@ TEST_F(DistancesTest, RecoversDelayAndJitterDespiteStragglers) {
     feed(49, 10ms, 300us);
     feed(1, 50ms, 0ms);
   }
+  last = trip(10ms, 300us);
   EXPECT_NEAR((distance().delay + distance().jitter) / 1.0us, 10'000, 25);
   EXPECT_NEAR(distance().jitter / 1.0us, 300, 50);
 }
@@ -71,7 +82,7 @@ TEST_F(DistancesTest, RecoversDelayAndJitterDespiteStragglers) {
 TEST_F(DistancesTest, DrawsOnlyTheJitterThatOurOwnWayToTheGateDoesNotSupply) {
   feed(255, 10ms, 500us);
   // The median step of even draws up to 300 us. With draws up to 400 us they vary as 500 us do.
-  const tcp::Distance back = distances.of(route, 300us, 88us).value();
+  const tcp::Distance back = distances.of(route, last, 300us, 88us).value();
   EXPECT_NEAR(back.supplied / 1.0us, 100, 30);
   for (int i = 0; i < 100; ++i) {
     EXPECT_LE(abs(back.draw_jitter_back(random) - back.jitter / 2),
@@ -85,14 +96,61 @@ TEST_F(DistancesTest, ANewRouteBorrowsTheOthersMedianOnlyIfItFits) {
   const Route longer{.up_tap = 4, .gate = 2};
   distances.add(alike, 10'500us);
   distances.add(longer, 12ms);
-  EXPECT_EQ(distances.of(alike, 300us)->delay, distance().delay);
-  EXPECT_EQ(distances.of(longer, 0us)->delay + distance().jitter, 12ms);
+  EXPECT_EQ(distances.of(alike, 10'500us, 300us)->delay, distance().delay);
+  EXPECT_EQ(distances.of(longer, 12ms, 0us)->delay + distance().jitter, 12ms);
 }
 
 TEST_F(DistancesTest, FollowsAChangeOfPathWithinAFewHandshakes) {
   feed(500, 10ms, 300us);
   feed(12, 25ms, 300us);
   EXPECT_NEAR((distance().delay + distance().jitter) / 1.0us, 25'000, 200);
+}
+
+TEST_F(DistancesTest, EachOfTwoPathsIsPlayedAtItsOwnLength) {
+  for (const Duration gap : {2ms, 5ms, 20ms}) {
+    for (const double share_of_longer : {0.2, 0.5, 0.67, 0.9}) {
+      distances = {};
+      int plain = 0;
+      for (int i = 0; i < 400; ++i) {
+        const Duration least = 10ms + (random.unit() < share_of_longer ? gap : 0ms);
+        const Duration syn = trip(least, 300us);
+        const auto played = play(syn, trip(least, 300us));
+        plain += played ? 0 : 1;
+        if (played && i >= 100) {
+          ASSERT_NEAR(played->delay / 1.0us, least / 1.0us, 200) << share_of_longer << " " << i;
+        }
+      }
+      EXPECT_LE(plain, 10);
+    }
+  }
+}
+
+TEST_F(DistancesTest, AWideJitterOnOnePathIsPlayedInFullWhateverAFlowsOwnTrips) {
+  for (int i = 0; i < 600; ++i) {
+    const Duration syn = trip(10ms, 3ms);
+    const auto played = play(syn, trip(10ms, 3ms));
+    if (i >= 300) {
+      ASSERT_NEAR(played.value().delay / 1.0us, 10'000, 700) << i;
+      ASSERT_NEAR(played.value().jitter / 1.0us, 3000, 700) << i;
+    }
+  }
+}
+
+TEST_F(DistancesTest, AWayThatHasGrownByLessThanItsJitterIsNotPlayedAtItsOldLength) {
+  for (int i = 0; i < 255; ++i) {
+    const Duration syn = trip(10ms, 3ms);
+    play(syn, trip(10ms, 3ms));
+  }
+  // As likely on the old way as on one whose least round trip is 11 ms.
+  const Duration played = play(13500us, 13500us).value().delay;
+  KNOWN_BUG(141, { EXPECT_GT(played, 10800us); });
+}
+
+TEST_F(DistancesTest, SynsThatMetAQueueMakeNoPath) {
+  for (int i = 0; i < 100; ++i) {
+    play(i % 10 == 9 ? 13ms : 10ms, 10ms);
+  }
+  EXPECT_FALSE(play(13ms, 13ms));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -86,8 +85,7 @@ Duration earliness_after(Duration growth) {
 TEST(FirstFlight, NorIsOneThatHasBecomeALittleLonger) { EXPECT_EQ(earliness_after(1500us), 0s); }
 
 TEST(FirstFlight, NorOneThatHasGrownByLessThanAMillisecond) {
-  const Duration earliness = earliness_after(800us);
-  KNOWN_BUG(141, { EXPECT_LT(earliness, 200us); });
+  EXPECT_LT(earliness_after(800us), 200us);
 }
 
 TEST(FirstFlight, AFlowOnTheLongerOfTwoPathsIsNotPlayedByTheShorter) {
@@ -103,7 +101,7 @@ TEST(FirstFlight, AFlowOnTheLongerOfTwoPathsIsNotPlayedByTheShorter) {
       soonest = will && !is_short ? std::min<Duration>(soonest, will->round_trip) : soonest;
     }
   }
-  KNOWN_BUG(249, { EXPECT_LT(kLonger - soonest, 1ms); });
+  EXPECT_LT(kLonger - soonest, 1ms);
 }
 
 TEST(FirstFlight, EveryTapIsToldTheSynsTimestamp) {

@@ -115,7 +115,8 @@ TEST(Voice, MayCloseBeforeItHasSeenTheClientsFin) {
   Rig rig;
   size_t early = 0;
   for (uint32_t number = 0; number < 40; ++number) {
-    Conversation talk(rig, number, 10ms + 2ms * (number % 3));
+    Conversation talk(rig, number);
+    talk.syn_lag = 2ms * (number % 3);
     talk.offer_in_time();
     talk.answer_claim(Status::kOk);
     talk.acknowledge(Kind::kOwnReply, 1);
