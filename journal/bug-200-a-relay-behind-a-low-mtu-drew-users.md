@@ -12,6 +12,6 @@ Taps only compare that sign, so a station whose every path is a little short goe
 To count refusals such as `watch_late` lost for the reason given under [bug 135](bug-135-outdated-relay.md), and it would learn only from users whom it has failed.
 
 **Cost.** At most four datagrams of 2 KB a second from each shard, and one for each tap at its start. With many taps the fault and its repair take longer to notice: a quarter of a second for each tap.
-A path that is too narrow only from tap to relay is not seen, and the relay keeps the users that it has.
+The way back is bug 266. The relay keeps the users that it has.
 
 **Test.** `SilentGroup.SoItDoesWhereOnlyShortDatagramsPassThoughItHasNoFlow`.

@@ -22,6 +22,11 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.tap }} in time, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
+      - alert: RefractBackplaneTooNarrow
+        expr: refract_relay_tap_narrow == 1
+        for: 1m
+        annotations:
+          summary: "Long datagrams are lost between {{ $labels.instance }} and {{ $labels.tap }}, so new users go to other relays. The backplane needs an MTU of 2000 both ways."
       - alert: RefractFleetFilesDiffer
         expr: rate(refract_relay_handoffs_total{reason="fleet_differs"}[1m]) > 0
         for: 2m

@@ -89,9 +89,10 @@ uint32_t Admission::rank(const Settings& settings) const {
   const size_t most = settings.share(settings.self().max_tunnels);
   const uint64_t tunnels =
       uint64_t{Load::kAllTunnels} * std::min<size_t>(stats_.tunnels, most) / most;
-  // Just enough to lose to a relay with no miss, since one user's bad name can make any number.
+  // Just enough to lose to a relay with as many misses, since one user's bad name can make any
+  // number.
   const uint32_t vain_dials = std::min(settings.vain_dials().digits(reviewed_at_), 2U);
-  const uint32_t misses = std::max(settings.misses().digits(reviewed_at_), vain_dials);
+  const uint32_t misses = settings.misses().digits(reviewed_at_) + vain_dials;
   return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels),
               misses}
       .pack();

@@ -6,8 +6,8 @@
 
 namespace refract::relay {
 
-// Whether the longest datagram that a handoff may need reaches one tap. Pings are short, so they
-// pass a switch whose MTU is too low.
+// Whether the longest datagram that a handoff may need reaches one tap, and a long answer comes
+// back. Pings are short, so they pass a switch whose MTU is too low.
 class LengthTrial {
  public:
   // Says whether to send such a datagram now. A shard sends about four a second, to all its taps.

@@ -200,9 +200,13 @@ void Shard::count_taps(Instant now) {
   stats.taps_up = 0;
   stats.is_cut_off = true;
   stats.silent_taps.clear();
+  stats.narrow_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
     stats.taps_up += tap.is_live(now) ? 1 : 0;
     const bool is_late = !answers_in_time(tap, now);
+    if (!is_late && tap.long_datagrams.has_failed()) {
+      stats.narrow_taps.insert(id);
+    }
     Duration& late_for = late_for_[id];
     late_for = std::clamp<Duration>(late_for + (is_late ? backplane::kPingInterval : -kForgiven),
                                     0s, kWorthTelling);

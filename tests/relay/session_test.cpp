@@ -128,6 +128,17 @@ TEST_F(SessionTest, TapsAreToldOfDialsInVainUntilADestinationAnswers) {
   EXPECT_EQ(misses(), 0);
 }
 
+TEST_F(SessionTest, DialsInVainShowBesideTheMissesThatEveryRelayHas) {
+  const auto misses = [&] {
+    context.admission.review(*context.settings, now);
+    return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
+  };
+  context.settings->misses().add(12, now);
+  const uint32_t of_a_sound_relay = misses();
+  dial_in_vain(5);
+  EXPECT_EQ(misses(), of_a_sound_relay + 2);
+}
+
 TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAway) {
   dial_in_vain(50);
   bool is_sent_away = false;

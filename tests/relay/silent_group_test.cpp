@@ -49,8 +49,10 @@ TEST(SilentGroup, SoItDoesWhereOnlyShortDatagramsPassThoughItHasNoFlow) {
   rig.wait(1500ms);
   EXPECT_FALSE(looks_full_to(1));
   EXPECT_TRUE(looks_full_to(2));
+  EXPECT_EQ(rig.stats().narrow_taps, rig.narrow);
   rig.narrow = {};
   rig.wait(1100ms);
+  EXPECT_TRUE(rig.stats().narrow_taps.empty());
   EXPECT_FALSE(looks_full_to(2));
 }
 

@@ -86,6 +86,16 @@ TEST_P(Path, ATapSaysHowLongADatagramHasReachedItAndFitsItsClientPort) {
   }
 }
 
+TEST_P(Path, TheAnswerToALongDatagramTriesTheWayBack) {
+  const Measure sent{path->now()};
+  relay.port.send_padded(*relay.port.find(1), sent, kMaxDatagram, path->now());
+  relay.inbox.clear();
+  send(Interface::kBackplane, next_frame(relay));
+  const auto answer = take(relay);
+  EXPECT_GE(answer.body.size(), kMaxPacket);
+  EXPECT_EQ((Message{answer.header, answer.body}.as<Measure>().value().round), sent.round);
+}
+
 class Holding : public Path {
  protected:
   Holding() { own(20ms); }

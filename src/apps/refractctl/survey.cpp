@@ -41,6 +41,8 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.decoys[label(line, "decoy")].second = static_cast<uint64_t>(value);
     } else if (name == "tap_silent" && value > 0) {
       status.silent_taps.insert(label(line, "tap"));
+    } else if (name == "tap_narrow" && value > 0) {
+      status.narrow_taps.insert(label(line, "tap"));
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
     } else if (name == "load") {
@@ -64,6 +66,17 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
           "good, "
           "route traffic off its link and run `refractctl tap remove {2}`",
           tap.detail.empty() ? "" : "; ", relay->name, tap.name);
+    }
+  }
+}
+
+void note_narrow_taps(std::vector<NodeStatus>& nodes) {
+  for (NodeStatus& relay : nodes) {
+    if (!relay.narrow_taps.empty()) {
+      relay.detail += fmt::format(
+          "{}long datagrams are lost between it and {}, so new users go to other relays. The "
+          "backplane needs an MTU of 2000 both ways",
+          relay.detail.empty() ? "" : "; ", fmt::join(relay.narrow_taps, ", "));
     }
   }
 }
@@ -157,6 +170,7 @@ std::vector<NodeStatus> survey(const io::FleetFiles& files) {
   std::vector<NodeStatus> all(asked.size());
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
   note_silent_taps(all);
+  note_narrow_taps(all);
   return all;
 }
 

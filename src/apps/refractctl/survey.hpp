@@ -36,6 +36,8 @@ struct NodeStatus {
   std::map<std::string, std::pair<uint64_t, uint64_t>> decoys;
   // The taps that a relay does not hear.
   std::set<std::string> silent_taps;
+  // And those with which only short datagrams pass.
+  std::set<std::string> narrow_taps;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,

@@ -137,6 +137,10 @@ void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics&
     metrics.gauge("refract_relay_tap_silent", "1 while a shard keeps missing its answers",
                   stats.silent_taps.count(tap.id), {{"tap", tap.name}});
   }
+  for (const config::Tap& tap : fleet.taps) {
+    metrics.gauge("refract_relay_tap_narrow", "1 while only short datagrams pass to it or back",
+                  stats.narrow_taps.count(tap.id), {{"tap", tap.name}});
+  }
 }
 
 void report(const relay::Catalogue& catalogue, Metrics& metrics) {

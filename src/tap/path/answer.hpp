@@ -10,13 +10,16 @@
 
 namespace refract::tap {
 
-// The kernel checks a frame against the client port's MTU before it is split.
-inline void answer_measure(Exchange& exchange) {
+// The kernel checks a frame against the client port's MTU before it is split. The reply keeps as
+// much of the padding as XDP can send, so that it tries the way back too.
+inline bool answer_measure(Exchange& exchange) {
   const uint32_t size = exchange.host.size();
   const uint32_t limit = exchange.host.shared.longest_frame;
-  raw::assign(exchange.reply<backplane::Measure>(Kind::kMeasured),
-              exchange.request<backplane::Measure>());
-  exchange.scratch.header.number = (limit != 0 && limit < size ? limit : size) - kOuterSize;
+  backplane::Header& header = exchange.scratch.header;
+  header.kind = Kind::kMeasured;
+  header.size = std::min<uint32_t>(size - kBodyOffset, backplane::kMaxBody);
+  header.number = (limit != 0 && limit < size ? limit : size) - kOuterSize;
+  return exchange.host.load<backplane::kMaxBody>(kBodyOffset, &exchange.scratch.reply, header.size);
 }
 
 inline Verdict dispatch(Exchange exchange) {
@@ -43,7 +46,9 @@ inline Verdict dispatch(Exchange exchange) {
       return Verdict::kDrop;
     }
   } else if (header.kind == Kind::kMeasure) {
-    answer_measure(exchange);
+    if (!answer_measure(exchange)) {
+      return Verdict::kDrop;
+    }
   } else if (header.kind >= Kind::kHearsay) {
     if (!handle_hearsay(exchange)) {
       return Verdict::kDrop;
