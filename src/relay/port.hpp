@@ -4,6 +4,7 @@
 #include <span>
 
 #include "config/route_groups.hpp"
+#include "relay/idle_link.hpp"
 #include "relay/length_trial.hpp"
 #include "relay/loss_meter.hpp"
 #include "relay/ping_schedule.hpp"
@@ -44,7 +45,8 @@ class Port {
     bool is_refused = false;
     // By its last pong.
     bool has_link = true;
-    // It has been silent or without its link for kGateSilence. The shard sets it.
+    IdleLink idle_link;
+    // It has been silent or without a working link for kGateSilence. The shard sets it.
     bool is_away = false;
     // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
     uint64_t caught_up = 0;

@@ -145,6 +145,7 @@ class Voice final : private tcp::Host {
   bool continued_ = false;
   // Our first bytes may have gone into a dead link.
   bool start_is_in_doubt_ = false;
+  uint64_t acknowledged_ = written_;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;
