@@ -40,6 +40,21 @@ class Holes : public Path {
 // The kernel keeps no such exact times. `./run bench probes` tries it.
 INSTANTIATE_TEST_SUITE_P(Native, Holes, testing::Values("native"));
 
+TEST_P(Holes, AGateAlsoTellsTheLargestSegmentThatDidNotEndAWrite) {
+  const auto largest_after = [&](uint8_t flags, size_t size) {
+    path->wait(1s);
+    EXPECT_TRUE(passes(Side::kDecoy, ordinary_.packet(Side::kDecoy, flags, sent_, 0, Bytes(size))));
+    sent_ += static_cast<int64_t>(size);
+    told_for(flow);
+    tell(relay, Kind::kWatch, 0, bytes_of(Watch{flow.id}));
+    return take(relay).header.number;
+  };
+  EXPECT_EQ(largest_after(tcp::kAck | tcp::kPsh, 900), 0);
+  // Timestamps take 12 bytes of it.
+  EXPECT_EQ(largest_after(tcp::kAck, 1388), 1400);
+  EXPECT_EQ(largest_after(tcp::kAck, 500), 1400);
+}
+
 TEST_P(Holes, InOrdinaryFlowsGiveTheRatesOfTheirDecoyAlone) {
   for (int i = 0; i < 5000; ++i) {
     burst(i % 250 == 1 ? Fate::kLost : i % 100 == 0 ? Fate::kHeld : Fate::kInOrder);
