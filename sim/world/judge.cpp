@@ -189,6 +189,7 @@ void Judge::may_die(Connection& connection, std::string_view cause, Instant unti
 
 void Judge::client_passed(Connection& connection, const tcp::Segment& segment, bool tap_is_sound) {
   const Instant now = timeline_.now();
+  connection.last_asked = segment.end() != segment.seq ? now : connection.last_asked;
   connection.view.client_sent(segment, now);
   if (connection.handed_off == kNever || !tap_is_sound || segment.end() == segment.seq) {
     return;
@@ -319,7 +320,8 @@ void Judge::left(Connection& connection, bool while_reading) {
     return;
   } else if (may_have_lost_its_reset(connection)) {
     count("counted apart: lossy-path, stalls after a reset");
-  } else if (was_owed_a_reset(connection, timeline_.now())) {
+  } else if (was_owed_a_reset(connection, timeline_.now()) &&
+             connection.last_asked > connection.last_answered) {
     violation("P2 a flow stalled that every node had lost", connection);
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
     flaw("P2 a client waited after a successor's abort", connection);

@@ -67,6 +67,8 @@ struct Connection {
   // The taps that the client's packets have come to, and when last to one that was not ready.
   std::set<const TapNode*> crossed;
   Instant met_unready_tap = Instant::min();
+  // When bytes or a FIN of the client's last passed any tap.
+  Instant last_asked = Instant::min();
   // The last owner, and the relays that were offered the flow since. One that crashes is removed.
   std::set<const RelayNode*> keepers;
 

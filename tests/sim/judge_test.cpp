@@ -36,6 +36,20 @@ struct Outages : testing::Test {
   Connection& flow = judge.opened({}, true);
 };
 
+TEST_F(Outages, AFlowThatEveryNodeHasLostIsOwedAResetOnceItsClientHasAsked) {
+  judge.may_die(flow, "gate-wiped", timeline.now() + 1s);
+  flow.forgotten = true;
+  wait(30s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, IsEmpty());
+  tcp::Segment segment;
+  segment.flags = tcp::kAck | tcp::kFin;
+  judge.client_passed(flow, segment, false);
+  wait(30s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, SizeIs(1));
+}
+
 TEST_F(Outages, AResetAfterASilenceThatNothingExplainsIsAViolation) {
   wait(15s);
   lose_gates_link(7s);
