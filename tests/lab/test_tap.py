@@ -263,6 +263,16 @@ def test_a_backplane_port_that_is_made_anew_costs_the_link_nothing(rig: Rig) -> 
     assert result["tags_found"] > 0
 
 
+def test_no_message_leaves_by_another_port_than_the_backplane(rig: Rig) -> None:
+    """A port that goes down takes its routes along, and the default route then leads elsewhere."""
+    for command in ("link add uplink up type veth peer name outside", "link set outside up",
+                    f"route add {rig.outside.backplane} dev uplink"):
+        rig.lab.output(rig.tap, ["ip", *command.split()])
+    result = rig.play("tap", **LIGHT)
+    rig.lab.output(rig.tap, "ip link delete uplink".split())
+    assert result["tags_found"] > 0
+
+
 def test_detaching_forgets_everything(rig: Rig) -> None:
     rig.fill(300)
     rig.stop_daemon(signal.SIGTERM)

@@ -1,6 +1,7 @@
 #include "io/tap/port_keeper.hpp"
 
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -35,11 +36,13 @@ bool await_change(const Descriptor& changes) {
 
 }  // namespace
 
-PortKeeper::PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs)
+PortKeeper::PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs,
+                       const Descriptor& socket)
     : folder_(std::move(folder)),
       devices_(devices),
       maps_(maps),
       programs_(programs),
+      socket_(socket),
       changes_(subscribe_to_links()) {
   for (uint32_t i = 0; i < devices.size(); ++i) {
     names_[i] = devices[i].name();
@@ -82,6 +85,12 @@ void PortKeeper::keep_all() {
 void PortKeeper::note_attached(uint32_t interface, uint32_t index) {
   devices_[interface].follow(index);
   attached_[interface] = index;
+  // While that port is down, a default route would take users' addresses out by another.
+  if (interface == static_cast<uint32_t>(tap::Interface::kBackplane) && index != 0) {
+    const uint32_t port = htonl(index);
+    checked(setsockopt(socket_.get(), IPPROTO_IP, IP_UNICAST_IF, &port, sizeof port),
+            "send by the backplane port");
+  }
 }
 
 // A port that has the data path keeps it whatever fails here, since its link may still work.

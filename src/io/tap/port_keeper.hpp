@@ -13,7 +13,9 @@ namespace refract::io {
 // own thread, since a driver may take seconds to answer.
 class PortKeeper {
  public:
-  PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs);
+  // `socket` is the one that the daemon sends on.
+  PortKeeper(Path folder, Devices& devices, const Maps& maps, const Programs& programs,
+             const Descriptor& socket);
 
   [[nodiscard]] const Devices& devices() const { return devices_; }
   // The link ports that the data path is on, or 0.
@@ -31,6 +33,7 @@ class PortKeeper {
   Devices& devices_;
   const Maps& maps_;
   const Programs& programs_;
+  const Descriptor& socket_;
   Descriptor changes_;
   std::array<std::string, tap::kInterfaceCount> names_;
   std::array<size_t, tap::kInterfaceCount> mtus_{};

@@ -68,8 +68,8 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   }
 
   drop_privileges({CAP_BPF, CAP_NET_ADMIN});
+  ports_.emplace(pin_folder, devices_, maps_, programs_, socket_);
   std::ranges::for_each(checkers_, &CheckerThread::start);
-  ports_.emplace(pin_folder, devices_, maps_, programs_);
   housekeeping_.emplace(maps_.tables(), *ports_, socket_)
       .set_pass_link_state(self_.pass_link_state);
   housekeeping_->set_taps(fleet_.taps);
