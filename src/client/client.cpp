@@ -43,6 +43,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
       flow->decoy().last_heard = now;
+      alibi_.handle_word();
       sessions_.handle_word(*flow, now);
     }
     streams_.collect_events(*session);
@@ -115,6 +116,7 @@ void Client::handle_closed(SocketId socket, Instant now) {
 void Client::handle_network_change(Instant now) {
   decoys_.search_anew();
   shortage_.lift();
+  alibi_.handle_network_change();
   diagnosis_.handle_network_change();
   planner_.seek_by(now);
   planner_.replan_by(now);
@@ -234,6 +236,7 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   Decoy& decoy = flow.decoy();
   using enum Addresses::Verdict;
   const bool answered = setback == Flow::Setback::kNotTakenOver;
+  const bool excused = alibi_.excuses(decoy, decoys_.decoys(), now);
   // By its record until now, or a relay's death would discredit the decoy that shows it.
   const bool refused = answered && flow.session() && decoys_.is_dependable(decoy);
   if (answered && decoy.has_worked() && flow.session() &&
@@ -248,7 +251,7 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
     const auto verdict = answered ? decoy.addresses().met_no_station(flow.tried())
                                   : decoy.addresses().broke_down(flow.tried());
     if (verdict == kDown) {
-      decoys_.handle_unreachable(now);
+      decoys_.handle_unreachable(excused, now);
     } else if (setback == Flow::Setback::kUnreachable) {
       shortage_.repeat_trial();
     }
@@ -267,9 +270,9 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
   }
   using enum Diagnosis::Prospect;
   diagnosis_.handle_setback(setback,
-                            flows_.relay_speaks(now) ? kRelaySpeaks
-                            : decoys_.is_searching() ? kUntriedDecoys
-                                                     : kNone,
+                            excused || flows_.relay_speaks(now) ? kRelaySpeaks
+                            : decoys_.is_searching()            ? kUntriedDecoys
+                                                                : kNone,
                             errands_.bundle(), flows_.station().roots);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/alibi.hpp"
 #include "client/errands.hpp"
 #include "client/planner.hpp"
 
@@ -89,6 +90,7 @@ class Client : private Flow::Listener {
   Streams streams_;
   Sessions sessions_{streams_, decoys_};
   Shortage shortage_;
+  Alibi alibi_;
   Diagnosis diagnosis_;
   Errands errands_;
   Planner planner_;

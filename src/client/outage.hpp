@@ -11,9 +11,16 @@ namespace refract::client {
 // decoy that is blocked fails too, but then the next one answers at once.
 class Outage {
  public:
-  void handle_unreachable(Instant now) { since_ = std::min(since_, now); }
+  // Failures that are all `excused` are no outage, however far apart an idle tunnel's answers are.
+  void handle_unreachable(bool excused, Instant now) {
+    since_ = std::min(since_, now);
+    is_evident_ |= !excused;
+  }
   // Some decoy has been heard, past its handshake. Returns whether that ends an outage.
-  bool handle_answer(Instant now) { return std::exchange(since_, kNever) < now - kShortest; }
+  bool handle_answer(Instant now) {
+    const bool lasted = std::exchange(since_, kNever) < now - kShortest;
+    return std::exchange(is_evident_, false) && lasted;
+  }
   // None has been since a handshake failed.
   [[nodiscard]] bool is_suspected() const { return since_ != kNever; }
 
@@ -21,6 +28,7 @@ class Outage {
   static constexpr Duration kShortest = 1500ms;
 
   Instant since_ = kNever;
+  bool is_evident_ = false;
 };
 
 }  // namespace refract::client

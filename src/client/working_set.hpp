@@ -52,7 +52,7 @@ class WorkingSet {
   void met_station(const IpAddress& address, Instant now);
   // An outage of the user's own network is held against no decoy. handle_answer() is for anything
   // that surely comes from a decoy, and returns whether it ends an outage.
-  void handle_unreachable(Instant now) { outage_.handle_unreachable(now); }
+  void handle_unreachable(bool excused, Instant now) { outage_.handle_unreachable(excused, now); }
   bool handle_answer(Instant now);
   // The station has refused a flow, so no decoy's record is clean until it has won again.
   void handle_refusal();

@@ -3,7 +3,6 @@
 
 #include "client/world.hpp"
 #include "cover/samples.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -291,22 +290,38 @@ TEST(WorkingSet, ASignInPageCostsANewUserNoDecoyInThisRunOrTheNext) {
   }
 }
 
+std::vector<Site> five_of_thirty_work(Route others) {
+  std::vector<Site> sites = catalogue();
+  sites.resize(30);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    sites[index].route = index % 6 == 0 ? Route::kTapped : others;
+  }
+  return sites;
+}
+
 TEST(WorkingSet, AnIdleClientThatIsServedDoesNotSayThatHandshakesFail) {
-  size_t said = 0;
-  for (uint64_t user = 0; user < 3; ++user) {
-    std::vector<Site> sites = catalogue();
-    sites.resize(30);
-    for (size_t index = 0; index < sites.size(); ++index) {
-      sites[index].route = index % 6 == 0 ? Route::kTapped : Route::kClosing;
-    }
-    World world(sites, user);
+  for (uint64_t user = 0; user < 5; ++user) {
+    World world(five_of_thirty_work(user < 3    ? Route::kClosing
+                                    : user == 3 ? Route::kBlocked
+                                                : Route::kUntapped),
+                user);
     ASSERT_TRUE(loads_page(world, 45s));
     world.statuses.clear();
     world.client().open({"blocked.example", 443}, world.now());
+    const size_t before = world.dialled;
     world.run(1min);
-    said += std::ranges::count(world.statuses, Status::kHandshakesFail);
+    EXPECT_THAT(world.statuses, testing::IsEmpty()) << user;
+    EXPECT_LT(world.dialled - before, 1) << user;
   }
-  KNOWN_BUG(251, { EXPECT_EQ(said, 0); });
+}
+
+TEST(WorkingSet, ButSaysSoSoonOnceTheLastDecoysAreCutToo) {
+  World world(five_of_thirty_work(Route::kClosing));
+  ASSERT_TRUE(loads_page(world, 45s));
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(20s);
+  std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
+  EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kHandshakesFail; }));
 }
 
 TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
