@@ -42,6 +42,8 @@ class Flows {
   [[nodiscard]] Instant last_started() const { return last_started_; }
   [[nodiscard]] SocketId last_socket() const { return next_socket_ - 1; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
+  // A flow that asks for a new tunnel has connected, and its answer is not yet due.
+  [[nodiscard]] bool expects_greeting(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
   // As in Timeline, of all its flows and in order.
   [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,

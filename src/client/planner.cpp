@@ -95,7 +95,10 @@ bool Planner::may_start(Instant now) {
 // Parallel tries would each make a tunnel of their own, so a second starts only if the first is
 // slow, and they thin out for as long as none is taken over.
 void Planner::seek(Instant now) {
-  if (now < next_seek_ || !may_start(now)) {
+  // A first try's pause went by a guess at its round trip.
+  const bool awaits = parts_.sessions.all().empty() && !parts_.decoys.is_searching() &&
+                      parts_.flows.expects_greeting(now);
+  if (now < next_seek_ || awaits || !may_start(now)) {
     return;
   }
   const Decoys decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);

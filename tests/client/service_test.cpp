@@ -1,7 +1,6 @@
 // What a user can expect of the routes that they have, and what they cost the station.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -47,7 +46,7 @@ TEST(Client, TakesOneOfTheStationsTunnelsWhenItStarts) {
     return world.tunnels();
   };
   ASSERT_EQ(tunnels_with(20ms), 1);
-  KNOWN_BUG(48, { EXPECT_EQ(tunnels_with(300ms), 1); });
+  EXPECT_EQ(tunnels_with(300ms), 1);
 }
 
 }  // namespace
