@@ -31,6 +31,11 @@ constexpr Duration kMaxLagSample = 10ms;
 // Enough to chat and to browse slowly.
 constexpr size_t kFlowsOfALightUser = 4;
 constexpr size_t kStreamsOfALightUser = 12;
+// Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
+// users.
+constexpr size_t kFlowsPerSurplusTunnel = 16;
+// A silent tunnel holds its place for over a third of the time for which it is kept.
+constexpr size_t kTunnelsPerPlace = 3;
 // Entries outlast their flows by ten seconds, but are small by then.
 constexpr size_t kEntriesPerFlow = 3;
 constexpr size_t kSourceBuckets = 1 << 14;
@@ -81,14 +86,13 @@ double Admission::memory(const Settings& settings) const {
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
                   std::max({lag_ > kTolerableLag ? 1 : busy_, flows(settings), memory(settings),
-                            part(stats_.tunnels, settings.share(settings.self().max_tunnels))}));
+                            part(places_held(), settings.share(settings.self().max_tunnels))}));
 }
 
 uint32_t Admission::rank(const Settings& settings) const {
   using backplane::Load;
   const size_t most = settings.share(settings.self().max_tunnels);
-  const uint64_t tunnels =
-      uint64_t{Load::kAllTunnels} * std::min<size_t>(stats_.tunnels, most) / most;
+  const uint64_t tunnels = uint64_t{Load::kAllTunnels} * std::min(places_held(), most) / most;
   // Just enough to lose to a relay with as many misses, since one user's bad name can make any
   // number.
   const uint32_t vain_dials = std::min(settings.vain_dials().digits(reviewed_at_), 2U);
@@ -121,9 +125,15 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   return std::nullopt;
 }
 
-std::optional<Outcome> Admission::check_join(const Settings& settings,
-                                             size_t flows_of_tunnel) const {
-  return flows_of_tunnel < kFlowsOfALightUser ? std::nullopt : check_shortage(settings);
+std::optional<Outcome> Admission::check_join(const Settings& settings, size_t flows_of_tunnel,
+                                             bool is_surplus) const {
+  return flows_of_tunnel < kFlowsOfALightUser && !is_surplus ? std::nullopt
+                                                             : check_shortage(settings);
+}
+
+std::optional<Outcome> Admission::check_surplus(const Settings& settings) const {
+  return surplus_tunnels_ * kFlowsPerSurplusTunnel <= stats_.flows ? std::nullopt
+                                                                   : check_shortage(settings);
 }
 
 std::optional<Outcome> Admission::check_shortage(const Settings& settings) const {
@@ -140,8 +150,8 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
-  if (stats_.tunnels + promised_tunnels_ >= settings.share(settings.self().max_tunnels) &&
-      !replaces_one) {
+  if (const size_t places = settings.share(settings.self().max_tunnels);
+      places_held() + promised_tunnels_ >= places || stats_.tunnels >= kTunnelsPerPlace * places) {
     return Outcome::kTunnelLimit;
   }
   // The flow that asks may be counted already.
@@ -153,10 +163,6 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   }
   const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
   return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
-}
-
-bool Admission::is_at_tunnel_limit(const Settings& settings) const {
-  return stats_.tunnels >= settings.share(settings.self().max_tunnels);
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {

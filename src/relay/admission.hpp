@@ -32,12 +32,14 @@ class Admission {
 
   // Each gives the reason to refuse, or nothing.
   [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy);
-  [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings,
-                                                  size_t flows_of_tunnel) const;
-  // A shard that is draining or at its limit of tunnels still greets a client whose tunnel it has
-  // forgotten, who cannot otherwise know.
+  [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings, size_t flows_of_tunnel,
+                                                  bool is_surplus = false) const;
+  // A shard that is draining still greets a client whose tunnel it has forgotten, who cannot
+  // otherwise know.
   [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
                                                     bool replaces_one = false) const;
+  // So does one that has no room, with a surplus tunnel that takes no stream.
+  [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings) const;
   // Counts a new tunnel against its source, unless that is over its limit.
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);
@@ -45,7 +47,6 @@ class Admission {
   // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
-  [[nodiscard]] bool is_at_tunnel_limit(const Settings& settings) const;
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;
@@ -54,10 +55,15 @@ class Admission {
   size_t& flows_to(const Settings& settings, const Endpoint& decoy);
   // The gauge of tunnels that are admitted, and exist only once their first claim has won.
   size_t& promised_tunnels() { return promised_tunnels_; }
+  // The gauge of surplus tunnels, from when they are admitted.
+  size_t& surplus_tunnels() { return surplus_tunnels_; }
+  // The gauge of tunnels that exist, and hold none of the places of `max_tunnels`.
+  size_t& placeless_tunnels() { return placeless_tunnels_; }
 
  private:
   // Why the heaviest users get no further flows.
   [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
+  [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings) const;
@@ -65,6 +71,8 @@ class Admission {
 
   const Stats& stats_;
   size_t promised_tunnels_ = 0;
+  size_t surplus_tunnels_ = 0;
+  size_t placeless_tunnels_ = 0;
   // Tunnels so new that their load has yet to show. It decays.
   double newcomers_ = 0;
   Instant reviewed_at_;

@@ -242,7 +242,8 @@ std::optional<Outcome> Handoff::admit(Instant now) {
     return Outcome::kRepeatedTag;
   }
   if (session_) {
-    return context_.admission.check_join(settings, session_->tunnel()->flow_count());
+    return context_.admission.check_join(settings, session_->tunnel()->flow_count(),
+                                         session_->is_surplus());
   }
   // A token has no point to start a tunnel from.
   if (from_token_) {
@@ -254,10 +255,14 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   }
   station_key_ = *station_key;
   Admission& admission = context_.admission;
-  if (const auto refusal = admission.check_tunnel(settings, offer.tunnel != 0)) {
+  const bool replaces_one = offer.tunnel != 0;
+  const auto no_room = admission.check_tunnel(settings, replaces_one);
+  is_surplus_ = no_room && replaces_one;
+  if (const auto refusal = is_surplus_ ? admission.check_surplus(settings) : no_room) {
     return refusal;
   }
-  promised_tunnel_.emplace(admission.promised_tunnels());
+  promised_tunnel_.emplace(is_surplus_ ? admission.surplus_tunnels()
+                                       : admission.promised_tunnels());
   return admission.charge_source(settings, trace.client.address, now);
 }
 
@@ -310,10 +315,10 @@ Takeover Handoff::take() && {
   if (use_) {
     ++use_->won;
   }
-  return {std::move(*follower_),  tag_secret_,  std::move(*found_),
-          std::move(*preamble_),  distance_,    std::move(profile_),
-          std::move(session_),    station_key_, jitter_seed_,
-          std::move(calibration_)};
+  return {std::move(*follower_),   tag_secret_,  std::move(*found_),
+          std::move(*preamble_),   distance_,    std::move(profile_),
+          std::move(session_),     station_key_, jitter_seed_,
+          std::move(calibration_), is_surplus_};
 }
 
 }  // namespace refract::relay

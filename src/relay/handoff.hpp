@@ -22,6 +22,8 @@ struct Takeover {
   crypto::Key station_key;
   uint64_t jitter_seed = 0;
   std::shared_ptr<Calibration> calibration;
+  // Of the new tunnel, as in Session.
+  bool is_surplus = false;
 };
 
 // A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
@@ -95,6 +97,7 @@ class Handoff {
   bool is_counted_ = false;
   std::shared_ptr<Session> session_;
   crypto::Key station_key_{};
+  bool is_surplus_ = false;
   std::optional<Counted> promised_tunnel_;
 };
 

@@ -20,6 +20,7 @@ constexpr size_t kStreamsPerTurn = 4;
 // The streams that wait share what the rate limit allows in this time, so none waits much longer.
 constexpr Duration kRound = 250ms;
 constexpr size_t kTokensPerRequest = 32;
+constexpr size_t kMostVainDials = 8;
 constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
 constexpr Duration kRequestGap = 20ms;
@@ -35,13 +36,16 @@ tunnel::Limits limits_of(const config::Limits& limits) {
 
 }  // namespace
 
-Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now)
+Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
+                 bool is_surplus)
     : Timed(context.timers),
       context_(context),
       id_(id),
       started_(now),
-      is_surplus_(context.admission.is_at_tunnel_limit(*context.settings)),
+      is_surplus_(is_surplus),
       counted_(context.stats.tunnels),
+      surplus_(context.admission.surplus_tunnels(), is_surplus ? 1 : 0),
+      placeless_(context.admission.placeless_tunnels(), is_surplus ? 1 : 0),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
@@ -57,7 +61,7 @@ void Session::poke(Instant now) {
     return;
   }
   buffered_.set(tunnel_->buffered() + tunnel_->granted());
-  count_streams(now);
+  update_gauges(now);
   if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
     queued_ = true;
     context_.sessions.enqueue(shared_from_this(), now);
@@ -93,7 +97,7 @@ void Session::serve(Instant now) {
     return;
   }
   account();
-  count_streams(now);
+  update_gauges(now);
   queued_ = false;
   if (moves) {
     // Moving may have raised new events, and may have left streams for the next turn.
@@ -105,9 +109,28 @@ Instant Session::desertion() const {
   return std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
 }
 
-// Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
-void Session::count_streams(Instant now) {
+void Session::update_gauges(Instant now) {
+  // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
+  // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
+  placeless_.set(is_surplus_ || (deserted(now) && streams_.empty()) ? 1 : 0);
+}
+
+// If no user's dial is answered, our uplink may be dead, and taps give new tunnels to other relays.
+// The fault may be the destination's instead, so the client must be sure of being let in again.
+void Session::handle_dial(bool answered, Instant now) {
+  const Settings& settings = *context_.settings;
+  if (answered) {
+    settings.vain_dials().clear();
+    vain_dials_ = 0;
+    return;
+  }
+  settings.vain_dials().add(1, now);
+  if (++vain_dials_ >= kMostVainDials && settings.vain_dials().digits(now) > 1 &&
+      !context_.admission.check_tunnel(settings)) {
+    vain_dials_ = 0;
+    send_away();
+  }
 }
 
 // A client with streams stays in touch, or gives the tunnel up. One without may just be idle.
@@ -285,6 +308,8 @@ void Session::account() {
 void Session::end() {
   buffered_.set(0);
   counted_streams_.set(0);
+  surplus_.set(0);
+  placeless_.set(0);
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

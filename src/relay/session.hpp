@@ -11,18 +11,24 @@ namespace refract::relay {
 // The relay's end of one user's tunnel: its streams with their sockets, and its control messages.
 class Session final : public std::enable_shared_from_this<Session>, private Timed {
  public:
-  Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now);
+  Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
+          bool is_surplus = false);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const std::shared_ptr<tunnel::Tunnel>& tunnel() const { return tunnel_; }
   // It has been dropped, and its flows should carry only padding.
   [[nodiscard]] bool ended() const { return !counted_; }
+  // There was no room for it, and it only tells its client that an earlier tunnel is gone.
+  [[nodiscard]] bool is_surplus() const { return is_surplus_; }
 
   // The client has been out of touch for longer than it keeps a stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
 
   // Tells the client to open its new streams elsewhere.
   void send_away() { owe({tunnel::MessageType::kGoAway}); }
+
+  // Whether a stream's destination could be found and reached, if only to refuse.
+  void handle_dial(bool answered, Instant now);
 
   // Looks again, no later than this, at whether the client needs the bundle.
   void review_at(Instant at) { wake_at(at); }
@@ -48,7 +54,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   [[nodiscard]] Instant desertion() const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;
-  void count_streams(Instant now);
+  void update_gauges(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
@@ -63,9 +69,10 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   Context& context_;
   uint64_t id_;
   Instant started_;
-  // It is beyond `max_tunnels`, and only tells its client that an earlier tunnel is gone.
   bool is_surplus_;
   std::optional<Counted> counted_;
+  Counted surplus_;
+  Counted placeless_;
   Counted buffered_;
   Counted counted_streams_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
@@ -75,6 +82,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   std::vector<Owed> owed_;
   // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
+  // Since a destination last answered, or the client was sent away for them.
+  size_t vain_dials_ = 0;
   bool queued_ = false;
   RateLimit rate_;
   RateLimit requests_;

@@ -56,6 +56,26 @@ TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   });
 }
 
+TEST_F(AdmissionTest, FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes) {
+  stats.flows = 160;
+  admission.set_busy(0.9);
+  admission.surplus_tunnels() = 1000;
+  EXPECT_EQ(admission.check_surplus(*settings), std::nullopt);
+  admission.add_lag(5ms, 5s);
+  EXPECT_EQ(admission.check_surplus(*settings), Outcome::kOverloaded);
+  admission.surplus_tunnels() = 10;
+  EXPECT_EQ(admission.check_surplus(*settings), std::nullopt);
+  EXPECT_EQ(admission.check_join(*settings, 1, true), Outcome::kOverloaded);
+}
+
+TEST_F(AdmissionTest, SilentTunnelsHoldNoPlaceButAreBounded) {
+  const size_t places = settings->share(settings->self().max_tunnels);
+  stats.tunnels = admission.placeless_tunnels() = 3 * places - 1;
+  EXPECT_EQ(admission.check_tunnel(*settings), std::nullopt);
+  admission.placeless_tunnels() = ++stats.tunnels;
+  EXPECT_EQ(admission.check_tunnel(*settings), Outcome::kTunnelLimit);
+}
+
 // A processor cap looks like sleep.
 TEST_F(AdmissionTest, StallsCountThoughTheShardSeemsIdle) {
   const auto stall_for = [&](Duration stall, Duration period) {

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -43,8 +42,7 @@ TEST(Restart, ARelayWithNoTunnelToSpareGreetsItsFormerUsers) {
 TEST(Restart, ARelayWithNoFlowToSpareGreetsItsFormerUsers) {
   config::Fleet fleet = small_fleet();
   fleet.relays[0].max_flows = 2;
-  const bool greets = greets_a_former_user(fleet);
-  KNOWN_BUG(122, { EXPECT_TRUE(greets); });
+  EXPECT_TRUE(greets_a_former_user(fleet));
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include "as_daemon.hpp"
 #include "config/bundle.hpp"
-#include "known_bug.hpp"
 #include "relay/fake_egress.hpp"
 #include "relay/rig.hpp"
 #include "relay/station.hpp"
@@ -140,12 +139,26 @@ TEST_F(SessionTest, DialsInVainShowBesideTheMissesThatEveryRelayHas) {
 }
 
 TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAway) {
-  dial_in_vain(50);
-  bool is_sent_away = false;
-  while (const auto message = client->poll_message()) {
-    is_sent_away |= message->type == tunnel::MessageType::kGoAway;
+  dial_in_vain(7);
+  EXPECT_FALSE(client->poll_message());
+  dial_in_vain(1);
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+}
+
+TEST_F(SessionTest, AUserWhoseDestinationIsDownStaysWhileOthersAreAnswered) {
+  for (int round = 0; round < 20; ++round) {
+    dial_in_vain(1);
+    context.settings->vain_dials().clear();
   }
-  KNOWN_BUG(212, { EXPECT_TRUE(is_sent_away); });
+  EXPECT_FALSE(client->poll_message());
+}
+
+TEST_F(SessionTest, NorIsOneSentAwayWhoCouldNotComeBack) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  dial_in_vain(20);
+  EXPECT_FALSE(client->poll_message());
 }
 
 TEST_F(SessionTest, AnAnswerStillComesAfterTheClientsHalfClose) {
@@ -481,10 +494,7 @@ TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
 }
 
 TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
-  config::Fleet fleet = small_fleet();
-  fleet.relays[0].max_tunnels = 1;
-  context.settings = settings_of(fleet);
-  session = std::make_shared<Session>(context, 2, secret, now);
+  session = std::make_shared<Session>(context, 2, secret, now, true);
   context.sessions.add(session);
   far.attach(session->tunnel());
   id = client->open({"198.18.0.1", 443}).value();
@@ -495,6 +505,7 @@ TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
   far.detach();
   wait(11s);
   EXPECT_EQ(context.stats.tunnels, 1);
+  EXPECT_EQ(context.admission.surplus_tunnels() + context.admission.placeless_tunnels(), 0);
 }
 
 TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
@@ -506,8 +517,21 @@ TEST_F(SessionTest, AUserWhoHasVanishedForAMinuteKeepsNoNewcomerOut) {
   far.detach();
   ASSERT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
   wait(1min);
-  KNOWN_BUG(48, { EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt); });
-  wait(2min);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+
+  // It was only idle.
+  near.detach();
+  tunnel::Lane next_near{Role::kClient, tunnel::Secret{8}};
+  tunnel::Lane next_far{Role::kRelay, tunnel::Secret{8}};
+  ASSERT_TRUE(next_near.attach(client) && next_far.attach(session->tunnel()));
+  Bytes record(100);
+  next_near.seal(0, record, now);
+  next_far.open(0, record, now);
+  session->poke(now);
+  next_far.detach();
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+  wait(3min);
+  EXPECT_TRUE(session->ended());
   EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
 }
 
