@@ -167,7 +167,13 @@ void Client::review_shortage(Instant now) {
   if (diagnosis_.is_cut_off()) {
     shortage_.lift();
   }
-  shortage_.review(sessions_.current().get(), decoys_.decoys(), now);
+  const auto session = sessions_.current();
+  shortage_.review(session.get(), decoys_.decoys(), now);
+  // In this tunnel a newer bundle would wait behind profiles. In a new one it comes first.
+  if (shortage_.is_hopeless() && session && session->errands_answered &&
+      session->tunnel->settled() && now - session->greeted > Shortage::kRecheck) {
+    session->draining = true;
+  }
   diagnosis_.set_shortage(shortage_.degree());
   streams_.fail_starved(shortage_, now);
 }

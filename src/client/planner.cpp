@@ -144,13 +144,10 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
   const auto preferred = parts_.sessions.current();
   const bool awaited = preferred.get() == &session && parts_.streams.any_waiting();
   if (parts_.shortage.is_hopeless()) {
-    // Only a newer bundle or the catalogue can bring a better decoy.
-    const bool seeks = !session.errands_answered || parts_.decoys.seeks_carrier();
     const tunnel::Tunnel& tunnel = *session.tunnel;
-    // The streams that are left are served, but no profile is worth the price.
     const bool serves = awaited || !tunnel.settled();
-    return {.room = (seeks && parts_.shortage.is_in_demand(now) && tunnel.awaited() > 0) ||
-                    (serves && tunnel.unsent() + tunnel.awaited_by_streams() > 0),
+    return {.room = errands_in_shortage(session, now) > 0 ||
+                    (serves && tunnel.unsent() + parts_.shortage.worth_awaiting(tunnel, now) > 0),
             .contact = serves};
   }
   // Where room is scarce, profiles that nobody waits for could cost hundreds of megabytes.
@@ -159,6 +156,19 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
       .room = awaited || (in_use && !session.demand.quiet(*session.tunnel, now)),
       .contact = awaited || !session.tunnel->settled() || (session.doubted != kNever && !preferred),
       .answer = preferred.get() == &session && in_use && !session.errands_answered};
+}
+
+// Where room is hopeless no profile is worth its price. But a newer bundle or the catalogue can
+// bring a better decoy.
+uint64_t Planner::errands_in_shortage(const Session& session, Instant now) const {
+  const tunnel::Tunnel& tunnel = *session.tunnel;
+  if (!parts_.shortage.is_in_demand(now)) {
+    return 0;
+  }
+  if (!session.errands_answered) {
+    return tunnel.awaited(tunnel::kControlStream);
+  }
+  return parts_.decoys.seeks_carrier() ? tunnel.awaited() - tunnel.awaited_by_streams() : 0;
 }
 
 void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
@@ -255,6 +265,11 @@ Demand Planner::demand_of(Session& session, const Supply& supply, Instant now) {
       parts_.streams.any_talking(&session) || (preferred && parts_.streams.any_talking(nullptr));
   Demand demand = session.demand.predict(
       *session.tunnel, {talking, supply.room, parts_.flows.link, parts_.decoys.round_trip()}, now);
+  if (parts_.shortage.is_hopeless()) {
+    const auto worth = static_cast<float>(parts_.shortage.worth_awaiting(*session.tunnel, now));
+    demand.down =
+        std::min(demand.down, worth) + static_cast<float>(errands_in_shortage(session, now));
+  }
   // Where room is dear it is no cheaper later, so holding a large upload back would save nothing.
   if (demand.up > kLargeUpload && demand.up > demand.down) {
     demand.wire_per_useful = std::max(demand.wire_per_useful, price_upward(parts_.decoys.decoys()));

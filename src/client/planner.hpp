@@ -47,6 +47,7 @@ class Planner {
   void try_for_room(Instant now);
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;
+  [[nodiscard]] uint64_t errands_in_shortage(const Session& session, Instant now) const;
   std::optional<Pick> choose(Session& session, Needs needs, Instant now);
   std::optional<Pick> choose_probe(Duration doubt, Decoys playable, Instant now) const;
   Demand demand_of(Session& session, const Supply& supply, Instant now);

@@ -25,7 +25,7 @@ constexpr Bounds kDownward{5000, 100, 5000, 16'000, 20s};
 constexpr Duration kStarved = 8s;
 // A longer silence is an outage, or the relay's absence.
 constexpr Duration kSilence = 3s;
-// Only a tunnel that is in use brings a newer bundle, which may list better decoys.
+// What the decoys that work can carry may have changed.
 constexpr Duration kTryAnew = 1h;
 constexpr Duration kDemandLasts = 10s;
 // Trials thin out as a shortage goes on.
@@ -148,8 +148,15 @@ bool Shortage::starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const 
   });
 }
 
+uint64_t Shortage::worth_awaiting(const tunnel::Tunnel& tunnel, Instant now) const {
+  const uint64_t awaited = backlog(tunnel, Side::kServer);
+  const bool on_trial = ways_[1].degree == Degree::kHopeless && now < in_doubt_until_;
+  return on_trial && awaited >= kDownward.backlog ? 0 : awaited;
+}
+
 void Shortage::handle_demand(Instant now) {
-  if (now - std::exchange(demanded_, now) > kLongestTrialPause) {
+  if (now - std::exchange(demanded_, now) > kLongestTrialPause ||
+      now - in_doubt_until_ > kRecheck) {
     in_doubt_until_ = now + kDoubt;
   }
 }

@@ -22,6 +22,9 @@ class Shortage {
     kHopeless,
   };
 
+  // In a hopeless state a relay is asked for a newer bundle this often, while programs ask.
+  static constexpr Duration kRecheck = 10min;
+
   // `session` is the tunnel that takes new streams, or null.
   void review(const Session* session, const Decoys& decoys, Instant now);
   // On another network, or with none, it has to be found out anew.
@@ -32,6 +35,9 @@ class Shortage {
   [[nodiscard]] bool is_surely_hopeless(Instant now) const {
     return is_hopeless() && now >= in_doubt_until_;
   }
+  // How much of that tunnel's streams' backlog downward is worth its room. What will be reset
+  // unless a trial succeeds is not.
+  [[nodiscard]] uint64_t worth_awaiting(const tunnel::Tunnel& tunnel, Instant now) const;
   // That stream has a backlog in a direction that is hopeless.
   [[nodiscard]] bool starves(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
 

@@ -129,6 +129,38 @@ TEST_F(OnlyUploadsWork, TheFirstStreamAfterAPauseIsNotRefusedOnOldEvidence) {
   EXPECT_EQ(page().whole, 1);
 }
 
+TEST_F(OnlyUploadsWork, AndCostsLittleWhileTheCauseLasts) {
+  world_.up.bits_per_second = 10e6;
+  route_downloads(Route::kUntapped);
+  ASSERT_EQ(page().failed, 1);
+  world_.run(40s);
+  const size_t visits = world_.sites[0].flows;
+  for (int retry = 0; retry < 3; ++retry) {
+    ASSERT_EQ(page().failed, 1);
+    world_.run(40s);
+  }
+  EXPECT_LT(world_.sites[0].flows - visits, 3);
+}
+
+TEST(ScarceRoom, ANewerBundleReachesAUserWhoKeepsAsking) {
+  for (const Duration pause : {20s, 100s}) {
+    World world({uploads(), site({.host = "files.example"})});
+    world.up.bits_per_second = 2e6;
+    config::Bundle next = world.bundle;
+    ++next.serial;
+    world.bundle.decoys.pop_back();
+    world.restart_client();
+    const auto loads = [&] { return fetch(world, 1, 0s, 500, 300'000).whole == 1; };
+    ASSERT_FALSE(loads());
+    world.newest_bundle = sign_bundle(next, world.publisher);
+    world.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
+    world.tell_client(tunnel::MessageType::kBundle, as_bytes(world.newest_bundle));
+    for (const Instant end = world.now() + 15min; !loads(); world.run(pause)) {
+      ASSERT_LT(world.now(), end) << pause / 1s;
+    }
+  }
+}
+
 TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {
   route_downloads(Route::kUntapped);
   ASSERT_EQ(page().failed, 1);
