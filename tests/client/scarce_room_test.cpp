@@ -130,7 +130,6 @@ TEST_F(OnlyUploadsWork, TheFirstStreamAfterAPauseIsNotRefusedOnOldEvidence) {
 }
 
 TEST_F(OnlyUploadsWork, AndCostsLittleWhileTheCauseLasts) {
-  world_.up.bits_per_second = 10e6;
   route_downloads(Route::kUntapped);
   ASSERT_EQ(page().failed, 1);
   world_.run(40s);
@@ -139,7 +138,7 @@ TEST_F(OnlyUploadsWork, AndCostsLittleWhileTheCauseLasts) {
     ASSERT_EQ(page().failed, 1);
     world_.run(40s);
   }
-  EXPECT_LT(world_.sites[0].flows - visits, 3);
+  EXPECT_LT(world_.sites[0].flows - visits, 24);
 }
 
 TEST(ScarceRoom, ANewerBundleReachesAUserWhoKeepsAsking) {

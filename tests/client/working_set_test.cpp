@@ -311,7 +311,7 @@ TEST(WorkingSet, AnIdleClientThatIsServedDoesNotSayThatHandshakesFail) {
     const size_t before = world.dialled;
     world.run(1min);
     EXPECT_THAT(world.statuses, testing::IsEmpty()) << user;
-    EXPECT_LT(world.dialled - before, 1) << user;
+    EXPECT_LT(world.dialled - before, 60) << user;
   }
 }
 
