@@ -1,4 +1,4 @@
-# Bug 122: a relay that restarted while draining left streams hanging (partly open)
+# Bug 122: a relay that restarted while draining left streams hanging
 
 **Found** by an independent tester (a model) that tested the core.
 
@@ -11,9 +11,13 @@
 Another tester then showed the same at a relay that restarts and reaches `max_tunnels`. That now greets such flows too. Their tunnels take no stream, and go within 10 s of their last flow.
 A first try allowed only as many again as `max_tunnels`, and still left a third user hanging. The limits on flows, memory and sources bound them anyway.
 
-**Left.** A relay that is short of time, flows or memory still refuses the greeting, so those streams get their error after 45 s. Nothing is lost by that.
-A relay speaks only in a flow that it has taken over, and then owes that flow its whole visit. Having restarted, it cannot tell a former user's tunnel id from an invented one.
-So to greet there would let anyone spend what is kept for admitted users, and add load exactly where a relay promises to add none.
+**Short of time, flows or memory** a relay still refused the greeting. That was first left alone, since a restarted relay cannot tell a former user's tunnel id from an invented one, and a greeting takes a whole visit.
+But a former user who is refused tries every second for 45 s. Now any lack of room for a new tunnel gives such a flow a tunnel that takes no stream. While the shard refuses its heavy users' flows it keeps at most one of these for every 16 flows,
+and gives them no second flow, so invented ids take little from light users.
 
-**Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, `Restart.ARelayWithNoTunnelToSpareGreetsItsFormerUsers` and `SessionTest.ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes`.
-`Restart.ARelayWithNoFlowToSpareGreetsItsFormerUsers` is expected to fail.
+**Cost.** Between 80% and 90% of its flows, such greetings compete with admitted users, as any one of those can.
+
+**What no rule mends.** A relay speaks only in a flow that it has taken over. One that takes nobody's (7 ms late, or at `max_flows`) can say nothing until it takes one again.
+By reading, and not changed: if the relay stays away and every other is full, those refuse the flow at its hello, before they see that it names a tunnel. Its streams then wait for 45 s, in case their relay returns.
+
+**Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, `Restart.*`, `SessionTest.ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes` and `AdmissionTest.FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes`.

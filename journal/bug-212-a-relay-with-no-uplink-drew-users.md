@@ -11,7 +11,9 @@ The first of the four users now fails, and the others get their page. A relay di
 
 **Cost.** On a quiet relay, one user's bad names can send new users to a farther relay, until a dial succeeds or the count has faded. Where dials time out, the first sign takes 10 to 20 s.
 
-**Open.** The users that it has stay until the operator drains it, and one more is let in whenever the count has faded. To send them away on this count was considered and not built: it cannot tell a dead uplink from a lone user
-whose destination is down, and that user would get a new tunnel for every try.
+**The users that it has** at first stayed until it was drained. To send all away on that count would give a lone user whose destination is down a new tunnel for every try. So each tunnel counts too: its client is sent away after
+eight dials in vain in a row, if the relay's count stands at two or more and the relay has room to take that client back. Such a lone user gets a new tunnel for every eighth try, and keeps the streams that are open.
 
-**Tests.** `SessionTest.TapsAreToldOfDialsInVainUntilADestinationAnswers`, and `ARelayThatReachesNoDestinationSendsItsUsersAway`, which is expected to fail.
+**Limits.** Those eight tries fail. One more user is let in whenever the count has faded, and fares the same. A relay that has no room for a new tunnel sends nobody away.
+
+**Tests.** `SessionTest.TapsAreToldOfDialsInVainUntilADestinationAnswers`, `.ARelayThatReachesNoDestinationSendsItsUsersAway` and the two after it.

@@ -8,6 +8,6 @@
 
 **Fix.** After 30 s with no demand, the state refuses and resets nothing for 5 s.
 
-**Cost.** Where the cause is still there, such a first try fails after 5 s, and costs the visits of that time. Where several decoys would help and only some work, 5 s may not reach one of those.
+**Cost.** Where the cause is still there, such a first try fails after 5 s, and costs the visits of that time ([bug 270](bug-270-retries-in-no-room-were-dear.md)). Where several decoys would help and only some work, 5 s may not reach one of those.
 
 **Test.** `OnlyUploadsWork.TheFirstStreamAfterAPauseIsNotRefusedOnOldEvidence`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is kept until a listed decoy works that can bring a page. Trials then find it as soon as it is back.
 
-**Left.** In `no room`, a bundle that lists a site which the client has never known still waits for the next tunnel, or an hour. That is by reading, and has no test.
+A bundle that lists a site which the client has never known is [bug 271](bug-271-no-room-fetched-no-newer-bundle.md).
 
 **Test.** `OnlyUploadsWork.ASiteThatWasUnlistedForAWhileServesAgain`.
