@@ -19,7 +19,20 @@ That part caused bug 226 and is undone, so today's row is the tunnel's part alon
 | Both, with the final bound of 36 KB/s | 0; the longest wait was 44 s |
 
 **Still open.** Some streams are silent for a minute. Even with both parts, the first six or seven visits start before the link is known, and play to their end. They share it so thinly that bytes are still sent twice, and 8 to 12 of the 18 streams that ran three at a time were not whole after 100 s.
-A patience that follows the measured delay of acknowledgements is the next thing to try. A relay of 0.3.0 lacks the tunnel's part.
+A relay of 0.3.0 lacks the tunnel's part.
+
+**Tried since, and not kept.** The relay measured how long records take to reach the client's TCP, and let its 5 s of patience and its 600 ms for an overtaken flow grow with that, up to 20 s.
+It also sent lost bytes in the order in which their readers need them. A client started no heavy visit, and one flow a decoy, while two flows each had a record that kept arriving for over 1.5 s, which a frozen flow never has.
+
+| Three streams of 200 KB a user, for 110 s, side by side in one lab | Mean KB that came | Silent for 60 s |
+|---|---|---|
+| As it is: first run; second | 87; 95 | 0 of 9; 1 of 24 |
+| Patience | 134 | 0 of 9 |
+| Patience and order: first run; second | 140; 114 | 0 of 9; 6 of 24 |
+| The client's rule | 98 | 3 of 9 |
+| All three | 175 | 0 of 9 |
+
+Patience brings more bytes, but a reader's next ones also wait longer in a flow that crawls, and the larger run had more silence. All three together are the lead; nine streams show little, as the first run of patience and order did.
 
 **Cost.** An ended flow whose frames were never acknowledged stays on record for 30 s, not 5.
 
