@@ -11,7 +11,9 @@ since an idle shard of a large fleet hears one tap a tick. The kernel's receive 
 
 **Cost.** A wait that comes and goes reads lower than before; late timers still show it.
 
-**Open, and no fix is possible from a shard's side.** With one tap, a datagram that waited at the tap's port and one that waited at the relay's have the same stamp and the same time of arrival. So a shard treats both as load, or neither.
-Neither would let a relay with a full link take ever more users. Both refuses new users while claims through the only tap would be late anyway.
+**With one tap** this was first thought to have no fix, since a datagram that waited at the tap's port and one that waited at the relay's look the same. That holds for one datagram, but a full link delays all of them,
+and jitter spares some. So a lone tap's wait is the least of the last 80 to 160 ms. In a lab with one tap and a jitter of 8 and 15 ms, new users had got no page, and then got 8 of 8 at each.
 
-**Tests.** `Backlog.TheJitterOfSomeTapsLinksIsNoLoad`. The other two of that suite hold that a real wait still counts. `NorIsThatOfTheOnlyTaps` is expected to fail.
+That sees a full link up to 160 ms later. And jitter beyond the decoy's distance makes packets late, as it does with several taps: at 15 ms against 10, in a trial of this rule, 9 of 2,179 were over 10 ms late, and 1 of 2,683 with no jitter.
+
+**Tests.** `Backlog.TheJitterOfSomeTapsLinksIsNoLoad` and `NorIsThatOfTheOnlyTaps`. The rest of that suite holds that a real wait still counts.

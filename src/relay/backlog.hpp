@@ -7,12 +7,14 @@
 namespace refract::relay {
 
 // How long datagrams wait for a shard, on its link or in its socket. That wait is in every tap's
-// datagrams alike. What only some of them show is those taps' own trouble.
+// datagrams alike. What only some of them show is those taps' own trouble. A lone tap has
+// none to compare with, but a full link delays all its datagrams, and jitter spares some.
 class Backlog {
  public:
   // The tap's datagram took so much longer than its quickest.
   void note(uint16_t tap, Duration lag, Instant now) {
     latest_[tap] = {lag, now};
+    quickest_ = std::min(quickest_, lag);
     is_fresh_ = true;
   }
 
@@ -20,7 +22,11 @@ class Backlog {
   Duration take(Instant now) {
     absl::erase_if(latest_,
                    [&](const auto& each) { return each.second.at < now - backplane::kSilence; });
-    Duration least = Duration::max();
+    Duration least = latest_.size() == 1 ? std::min(quickest_, quickest_before_) : Duration::max();
+    if (period_began_ + backplane::kSilence <= now) {
+      period_began_ = now;
+      quickest_before_ = std::exchange(quickest_, Duration::max());
+    }
     for (const auto& [tap, sample] : latest_) {
       least = std::min(least, sample.lag);
     }
@@ -34,6 +40,9 @@ class Backlog {
   };
 
   absl::flat_hash_map<uint16_t, Sample> latest_;
+  Instant period_began_ = Instant::min();
+  Duration quickest_ = Duration::max();
+  Duration quickest_before_ = Duration::max();
   bool is_fresh_ = false;
 };
 

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "relay/rig.hpp"
 
 namespace refract::relay {
@@ -31,7 +30,20 @@ TEST(Backlog, NorIsThatOfTheOnlyTaps) {
   fleet.taps.resize(1);
   Rig rig(fleet);
   delay(rig, {1});
-  KNOWN_BUG(138, { EXPECT_LT(rig.stats().load, 0.1); });
+  EXPECT_LT(rig.stats().load, 0.1);
+}
+
+TEST(Backlog, AWaitThatAllOfTheOnlyTapsDatagramsShowCounts) {
+  Backlog backlog;
+  Instant now{1s};
+  Duration wait{};
+  for (const Duration lag : {0ms, 10ms}) {
+    for (const Instant end = now + 200ms; now < end; now += backplane::kPingInterval) {
+      backlog.note(1, lag, now);
+      wait = backlog.take(now);
+    }
+    EXPECT_EQ(wait, lag);
+  }
 }
 
 TEST(Backlog, AWaitThatEveryTapsDatagramsShowIsLoad) {
