@@ -9,7 +9,8 @@ No stream failed.
 Four failures with no flow open then set the state.
 
 **Fix.** While some decoy works, the failure of one that did not is evidence of nothing: it changes no state, and makes no outage. That ends when a decoy that worked fails too, or 10 s after the first such failure with no word from a relay.
-Plain visits to decoys off the station's routes come under the same rule, so they do not bring `no station on this network`.
+Plain visits to decoys off the station's routes come under the same rule.
+In the lab, four users of each version side by side for an idle minute said `handshakes fail` 20 times before and never after, and sent 134 and 45 packets into the filter.
 
 **Cost.** In a real outage the state waits for a working decoy to fail, or for those 10 s.
 
