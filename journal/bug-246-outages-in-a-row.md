@@ -1,4 +1,4 @@
-# Bug 246: the simulator's judge misreads outages that follow each other (open)
+# Bug 246: the simulator's judge misread outages that follow each other
 
 **Found by** the simulator with `--faults unplug-tap,reroute`, at c824d67. `--runs 250` had 1 violation in 95,502 handoffs, and `--busy 60 --runs 40` had 24 in 83,875. No decoy was heard.
 
@@ -22,13 +22,19 @@
 | 22, 95 | The flow dies with its gate's link. Its reset is lost on the backplane at 4.1, and three more tries reach no relay. |
 | 31, 836 | No try reaches the owner from 21.0 until 43.1, when the gate has been without its link for 0.6 s. The answer goes into that link. The flow lives, and has nothing to resend. |
 
-**Cause.** The resets are `gate-unreachable`, which is [bug 11](bug-011-flows-die-with-their-gate.md). `Judge::may_die` takes no fault for the cause of a silence that began over 10 s before it, even if a dark link explains that silence.
+**Cause.** The resets are `gate-unreachable`, which is [bug 11](bug-011-flows-die-with-their-gate.md). `Judge::may_die` took no fault for the cause of a silence that began over 10 s before it, even if a dark link explained that silence.
 
-The first four stalls are `dark-link`, with `lossy-path` or `lost-datagram` in two. `Judge::left` convicts any stall after a gate's lost link before it looks at those clauses.
+The first four stalls are `dark-link`, with `lossy-path` or `lost-datagram` in two. `Judge::left` convicted any stall after a gate's lost link before it looked at those clauses.
 The last is bug 11 too, and rightly reported: the client's try came by a sound tap, and its answer could take no other way than the gate.
 
-**No fix was built.** The judge errs towards alarm. To mend it is to widen two excuses, which must not then cover the last flow, or one that was silent before any fault.
+**Fix.** The judge accounts for each of the client's tries. A client is *in the dark* if a try met a dark link within 10 s of the flow's last packet, and every try that came by a working link was followed within 1 s by a loss
+on the backplane or the way to the client. An answer that goes into the gate's dead link is no such loss. Only then is a stall excused, or a fault taken as the cause of an older silence.
+The 10 s now count from the loss of carrier. That must last 2 s, as the clause says; the judge had been content with 1 s.
+
+A first version asked for this at the time of the flow's death, and still convicted seeds 22 and 28: the try that ends a flow comes by a working link, after the fault has begun.
+
+Seeds 13, 22, 28 and 229 then passed, and so did flow 895 of seed 36. All nine stalls of seed 31 were still reported, and three of seed 36. Flow 1103 of those was traced, and is like flow 836. Another fix had moved seed 27.
 
 The trace itself misled at first. It gave a long fault the length that was drawn for a short one, listed faults that were left out, and showed no losses. It now shows all three.
 
-**Test.** `Outages.AFlowMayDieWithItsGatesLinkAfterItsClientsWasDark` and `Outages.AFlowMayStallIfEveryTryMeetsADarkLink` are expected to fail. `Outages.AResetAfterASilenceThatNothingExplainsIsAViolation` must go on passing.
+**Test.** `Outages.*`.

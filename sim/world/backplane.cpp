@@ -193,9 +193,12 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
         trace(world_, datagram);
         receiver.handle_datagram(datagram);
       });
+  if (arrives) {
+    return;
+  }
   for (Connection* connection : connections) {
-    connection->losses += arrives ? 0 : 1;
-    if (!arrives && world_.traces(connection->id.key)) {
+    world_.judge.lost(*connection);
+    if (world_.traces(connection->id.key)) {
       world_.trace(fmt::format("    a packet to node {} is lost on the backplane", number + 1));
     }
   }

@@ -94,7 +94,7 @@ class Decoy::Visit {
     };
     if (std::ranges::any_of(connection_->crossed_wiped_tap, was_just_read)) {
       world_.judge.count("counted apart: dark-link, records that reached a silenced decoy");
-    } else if (connection_->handed_off != kNever && connection_->told.size() < world_.taps.size()) {
+    } else if (std::ranges::any_of(connection_->crossed_untold_tap, was_just_read)) {
       world_.judge.count(
           "harmless: a silenced decoy got a record past a tap that missed the owner");
     } else {

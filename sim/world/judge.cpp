@@ -41,6 +41,15 @@ bool died_with_cause(const Connection& connection) {
   return !connection.cause_of_death.empty() && connection.last_spoken < connection.cause_ended + 1s;
 }
 
+// A fault does not explain a silence that began long before it, so a dark link must.
+void note_cause(Connection& connection, std::string_view cause, Outage fault) {
+  if (connection.last_spoken > fault.from - kLongestPause ||
+      connection.dark_tries.explain(fault.from, kStall)) {
+    connection.cause_of_death = died_with_cause(connection) ? connection.cause_of_death : cause;
+    connection.cause_ended = std::max(connection.cause_ended, fault.until);
+  }
+}
+
 // Clause no-answer: a tap that is not ready resets nobody.
 bool was_owed_a_reset(const Connection& connection, Instant now) {
   return connection.forgotten && connection.met_unready_tap + kStall < now;
@@ -179,18 +188,25 @@ void Judge::cut_off(Connection& connection, Instant until) {
   }
 }
 
-// A fault does not explain a silence that began long before it.
-void Judge::may_die(Connection& connection, std::string_view cause, Instant until) {
-  if (connection.last_spoken > timeline_.now() - kLongestPause) {
-    connection.cause_of_death = died_with_cause(connection) ? connection.cause_of_death : cause;
-    connection.cause_ended = std::max(connection.cause_ended, until);
+// An owner counts a cut and the loss of carrier that follows it as one absence.
+void Judge::gate_has_no_link(Connection& connection, Instant from, Instant until) {
+  const Instant since = connection.cuts.goes_on(from) ? std::min(connection.cuts.from, from) : from;
+  if (Outage{since, timeline_.now()}.lasts(2s)) {
+    note_cause(connection, "gate-unreachable", {from, until});
   }
+}
+
+void Judge::may_die(Connection& connection, std::string_view cause, Instant until) {
+  note_cause(connection, cause, {timeline_.now(), until});
 }
 
 void Judge::client_passed(Connection& connection, const tcp::Segment& segment, bool tap_is_sound) {
   const Instant now = timeline_.now();
   connection.last_asked = segment.end() != segment.seq ? now : connection.last_asked;
   connection.view.client_sent(segment, now);
+  if (segment.end() != segment.seq) {
+    connection.dark_tries.note_passed(now);
+  }
   if (connection.handed_off == kNever || !tap_is_sound || segment.end() == segment.seq) {
     return;
   }
@@ -214,6 +230,7 @@ void Judge::server_passed(Connection& connection, const tcp::Segment& segment,
   const Instant now = timeline_.now();
   connection.last_answered = now;
   connection.unanswered_since = kNever;
+  connection.dark_tries.note_answer();
   connection.last_spoken = segment.flags == tcp::kRst ? connection.last_spoken : now;
   if (const auto what = connection.view.server_sent(segment, now, round_trip); !what.empty()) {
     flaw(fmt::format("{}: {}",
@@ -290,6 +307,16 @@ void Judge::met_dead_link(Connection& connection) {
   connection.first_met_dead_link = std::min(connection.first_met_dead_link, timeline_.now());
 }
 
+void Judge::try_met_dead_link(Connection& connection) {
+  const Instant now = timeline_.now();
+  connection.dark_tries.note_dark(connection.last_spoken <= now - kLongestPause, now);
+}
+
+void Judge::lost(Connection& connection) {
+  ++connection.losses;
+  connection.dark_tries.note_loss(timeline_.now());
+}
+
 void Judge::met_outage(Connection& connection) {
   connection.outage_from = std::min(connection.outage_from, timeline_.now());
   connection.outage_to = timeline_.now();
@@ -298,6 +325,7 @@ void Judge::met_outage(Connection& connection) {
 
 void Judge::client_read(Connection& connection) {
   connection.last_read = timeline_.now();
+  connection.dark_tries = {};
   connection.tries = connection.losses = 0;
 }
 
@@ -326,7 +354,9 @@ void Judge::left(Connection& connection, bool while_reading) {
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
     flaw("P2 a client waited after a successor's abort", connection);
   } else if (died_with_cause(connection) && connection.cause_of_death == "gate-unreachable") {
-    violation("P2 a flow stalled whose gate had lost its link", connection);
+    connection.dark_tries.explain(timeline_.now(), kStall)
+        ? count("counted apart: dark-link, stalls")
+        : violation("P2 a flow stalled whose gate had lost its link", connection);
   } else if (died_with_cause(connection)) {
     count("deaths: of those, the client waited until it gave up");
   } else if (connection.met_dead_link + kStall >= timeline_.now()) {

@@ -39,6 +39,38 @@ struct Outage {
   Instant until;
 };
 
+// What became of a client's tries since it last read. From the one before the first that met a dark
+// link, each that came by a working link must have been lost behind it, or its answer must.
+class DarkTries {
+ public:
+  void note_dark(bool was_long_silent, Instant now) {
+    if (!has_begun()) {
+      unexplained_ = was_long_silent ? Instant::min() : kNever;
+      // The last try's answer may have met that link.
+      note_loss(now);
+    }
+    last_dark_ = now;
+  }
+  void note_passed(Instant now) {
+    unexplained_ = std::min(unexplained_, std::exchange(passed_, now));
+  }
+  void note_answer() { passed_ = has_begun() ? passed_ : kNever; }
+  void note_loss(Instant now) { passed_ = passed_ > now - 1s ? kNever : passed_; }
+
+  // Whether that holds for every try until then, and one had met the dark within `span`.
+  [[nodiscard]] bool explain(Instant then, Duration span) const {
+    return last_dark_ + span >= then && std::min(unexplained_, passed_) > then;
+  }
+
+ private:
+  [[nodiscard]] bool has_begun() const { return last_dark_ != Instant::min(); }
+
+  Instant last_dark_ = Instant::min();
+  // The last try, unless it is accounted for, and the first of those before it that is not.
+  Instant passed_ = kNever;
+  Instant unexplained_ = kNever;
+};
+
 // What is known of one connection to a decoy, from outside the cores.
 struct Connection {
   enum class Censor : uint8_t { kNone, kFreezes, kResets, kWillAlter, kAltered };
@@ -64,6 +96,8 @@ struct Connection {
   std::set<uint16_t> told;
   // The client's bytes, as offsets from and to, that came to a tap that had lost the notice again.
   std::vector<std::pair<uint32_t, uint32_t>> crossed_wiped_tap;
+  // And those that came to one that had yet to take it.
+  std::vector<std::pair<uint32_t, uint32_t>> crossed_untold_tap;
   // The taps that the client's packets have come to, and when last to one that was not ready.
   std::set<const TapNode*> crossed;
   Instant met_unready_tap = Instant::min();
@@ -85,6 +119,7 @@ struct Connection {
   // When a packet of it, or its relay's, first and last came to a link that was down.
   Instant first_met_dead_link = kNever;
   Instant met_dead_link = Instant::min();
+  DarkTries dark_tries;
   // After the handoff, every tap that knew of it lost power and every keeper crashed.
   bool forgotten = false;
   // Every relay has failed while no tap knew the flows. It names a violation, and excuses none.
@@ -153,6 +188,8 @@ class Judge {
   void grant_taken_back(Connection& connection);
   // Its owner or its gate is cut off until then.
   void cut_off(Connection& connection, Instant until);
+  // Its gate's link has had no carrier since `from`, and has none until then.
+  void gate_has_no_link(Connection& connection, Instant from, Instant until);
   // A clause of the fault model lets the flow die of a fault that lasts until then.
   void may_die(Connection& connection, std::string_view cause, Instant until);
   // A tap has got a packet. A sound one is ready, and on the backplane.
@@ -167,6 +204,10 @@ class Judge {
   [[nodiscard]] Connection& newest(const FlowKey& key) { return *by_ports_[key].front(); }
   // A packet came to a tap that had lost power, and was not ready again.
   void met_dead_link(Connection& connection);
+  // That packet was the client's, and had bytes or a FIN.
+  void try_met_dead_link(Connection& connection);
+  // The backplane has lost one of its packets, or the path from the taps to the client has.
+  void lost(Connection& connection);
   // A dead link or a cut has dropped one of its packets.
   void met_outage(Connection& connection);
   void client_read(Connection& connection);

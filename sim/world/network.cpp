@@ -223,7 +223,7 @@ void Network::advance(const FlowKey& key, Side toward, size_t hop, Bytes packet)
       });
   if (!arrives && toward == Side::kClient) {
     trace_loss(key);
-    ++world_.judge.newest(key).losses;
+    world_.judge.lost(world_.judge.newest(key));
   }
 }
 

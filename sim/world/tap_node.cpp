@@ -105,11 +105,18 @@ void TapNode::note_client(Connection& connection, const tcp::Segment& segment) {
     connection.met_unready_tap = world_.now();
   }
   if (!has_link()) {
+    if (segment.end() != segment.seq) {
+      world_.judge.try_met_dead_link(connection);
+    }
     return;
   }
-  if (!has_caught_up() && connection.handed_off != kNever && !segment.payload.empty()) {
+  if (connection.handed_off != kNever && !segment.payload.empty()) {
     const uint32_t offset = segment.seq.value - connection.id.client_isn - 1;
-    connection.crossed_wiped_tap.emplace_back(offset, offset + segment.payload.size());
+    if (!has_caught_up()) {
+      connection.crossed_wiped_tap.emplace_back(offset, offset + segment.payload.size());
+    } else if (connection.gate != this && !connection.told.contains(1 + number_)) {
+      connection.crossed_untold_tap.emplace_back(offset, offset + segment.payload.size());
+    }
   }
   connection.crossed.insert(this);
   world_.faults->note_parted(connection);
@@ -283,7 +290,7 @@ void TapNode::unplug(Duration lasting) {
 void TapNode::note_unreachable() {
   for (Connection& connection : world_.judge.connections()) {
     if (connection.gate == this) {
-      world_.judge.may_die(connection, "gate-unreachable", unplugged_until_);
+      world_.judge.gate_has_no_link(connection, unplugged_since_, unplugged_until_);
     }
   }
   if (world_.now() < unplugged_until_) {

@@ -4,8 +4,6 @@
 
 #include <gmock/gmock.h>
 
-#include "known_bug.hpp"
-
 namespace refract::sim {
 namespace {
 
@@ -22,6 +20,18 @@ struct Outages : testing::Test {
   void wait(Duration time) { timeline.run_until(timeline.now() + time); }
   void lose_gates_link(Duration lasting) {
     judge.may_die(flow, "gate-unreachable", timeline.now() + lasting);
+  }
+  void try_in_the_dark(std::initializer_list<Duration> backoffs) {
+    for (const Duration backoff : backoffs) {
+      wait(backoff);
+      judge.try_met_dead_link(flow);
+      judge.met_dead_link(flow);
+    }
+  }
+  void try_by_a_sound_tap() {
+    tcp::Segment segment;
+    segment.flags = tcp::kAck | tcp::kFin;
+    judge.client_passed(flow, segment, true);
   }
   void reset() {
     tcp::Segment segment;
@@ -59,26 +69,78 @@ TEST_F(Outages, AResetAfterASilenceThatNothingExplainsIsAViolation) {
 }
 
 TEST_F(Outages, AFlowMayDieWithItsGatesLinkAfterItsClientsWasDark) {
-  for (const Duration backoff : {350ms, 700ms, 1400ms, 2800ms, 5600ms}) {
-    wait(backoff);
-    judge.met_dead_link(flow);
-  }
+  try_in_the_dark({350ms, 700ms, 1400ms, 2800ms, 5600ms});
   wait(4s);
   lose_gates_link(7s);
   wait(6s);
   reset();
-  KNOWN_BUG(246, { EXPECT_THAT(report.violations, IsEmpty()); });
+  EXPECT_THAT(report.violations, IsEmpty());
+}
+
+TEST_F(Outages, ADarkLinkExplainsNoSilenceThatBeganLongBeforeIt) {
+  try_in_the_dark({11s, 1s});
+  lose_gates_link(7s);
+  reset();
+  EXPECT_THAT(report.violations, SizeIs(1));
+}
+
+TEST_F(Outages, NorOneInWhichATryHadAlreadyDrawnNothing) {
+  try_by_a_sound_tap();
+  try_in_the_dark({3s, 6s});
+  wait(3s);
+  lose_gates_link(7s);
+  reset();
+  EXPECT_THAT(report.violations, SizeIs(1));
 }
 
 TEST_F(Outages, AFlowMayStallIfEveryTryMeetsADarkLink) {
   lose_gates_link(12s);
-  for (const Duration backoff : {350ms, 700ms, 1400ms, 2800ms, 5600ms, 11200ms}) {
-    wait(backoff);
-    judge.met_dead_link(flow);
-  }
+  try_in_the_dark({350ms, 700ms, 1400ms, 2800ms, 5600ms, 11200ms});
   wait(8s);
   judge.left(flow, false);
-  KNOWN_BUG(246, { EXPECT_THAT(report.violations, IsEmpty()); });
+  EXPECT_THAT(report.violations, IsEmpty());
+}
+
+TEST_F(Outages, OrIfTheOneTryThatDoesNotIsLost) {
+  lose_gates_link(12s);
+  try_in_the_dark({350ms, 700ms, 1400ms, 2800ms, 5600ms});
+  wait(11200ms);
+  try_by_a_sound_tap();
+  judge.lost(flow);
+  wait(8s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, IsEmpty());
+}
+
+TEST_F(Outages, ButNotIfTheAnswerToThatTryGoesIntoItsGatesDeadLink) {
+  lose_gates_link(12s);
+  try_in_the_dark({350ms, 700ms, 1400ms, 2800ms, 5600ms});
+  wait(11200ms);
+  try_by_a_sound_tap();
+  judge.met_dead_link(flow);
+  wait(1400ms);
+  lose_gates_link(7s);
+  wait(7s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, SizeIs(1));
+}
+
+TEST_F(Outages, NorIfOnlyTheOwnersPacketsMeetTheDarkLink) {
+  lose_gates_link(12s);
+  wait(11s);
+  judge.met_dead_link(flow);
+  wait(19s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, SizeIs(1));
+}
+
+TEST_F(Outages, AGatesLinkMustHaveBeenDownForTwoSeconds) {
+  const Instant from = timeline.now();
+  for (const Duration step : {1500ms, 500ms}) {
+    wait(step);
+    judge.gate_has_no_link(flow, from, from + 5s);
+    EXPECT_EQ(flow.cause_of_death.empty(), timeline.now() < from + 2s);
+  }
 }
 
 }  // namespace
