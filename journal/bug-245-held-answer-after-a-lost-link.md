@@ -1,4 +1,4 @@
-# Bug 245: after its gate's link is back, a new flow's answers wait for a retransmission (open)
+# Bug 245: after its gate's link is back, a new flow's answers waited for a retransmission
 
 **Found by** the simulator, as "a dead flow's segment drew no reset": `--faults unplug-tap,reroute --seed 191`, flows 10 and 13, at e510fda. Later changes moved the seed, and 179,377 handoffs at c824d67 had no such flow.
 
@@ -17,12 +17,20 @@
 So does a bare acknowledgement, whose sequence number would show a gap at the handoff. The wait ends at the next retransmission: within 2 s of the link's return if the gate was away for 2 s, and otherwise at the timer's own time.
 A censor sees a flow that answers late after a link's failure, as if its acknowledgements had been lost.
 
-**No fix was built.** The owner cannot know whether the censor has seen those bytes, and each prompt answer is wrong in one of the two cases:
+**Fix.** The owner answers the client's try with its first bytes, which also carry the acknowledgement. It does so once for each loss of the link, when the link is back, the bytes' timer has run out at least once,
+and the client's segment has data or a FIN and acknowledges none of them. If the bytes were lost, the censor sees a server that answers a request.
+
+This had been rejected, because the owner cannot know whether the censor has seen the bytes, and each prompt answer is wrong in one of the two cases:
 
 - The acknowledgement as it is shows a gap if the bytes were lost.
 - One with the first byte's sequence number goes back if they were seen.
-- To resend the bytes in answer to the client's segment is, if they were seen, a retransmission that neither a timer nor a duplicate acknowledgement explains.
+- To resend the bytes is, if they were seen, a retransmission that no timer explains.
 
-Silence fits both, since any path loses packets. A client's segment that was sent after the bytes were due and does not acknowledge them does not settle it, as they may have been lost behind the censor.
+But the third case now needs a second fault: the bytes passed the censor, were lost behind it, and the link failed before their repeat. And after a longer absence the owner already resends at a time that no timer explains.
+Silence was wrong in every such flow.
 
-**Test.** `Handed.AClientIsAnsweredAtOnceWhenTheLinkThatLostTheFirstBytesIsBack` is expected to fail.
+A SYN or a bare acknowledgement still draws nothing until the bytes have left again. A SYN says nothing of what the client has, so a censor could draw the retransmission with it. The first test of this bug used one, and so asked for too much.
+
+**Cost.** That early retransmission.
+
+**Test.** `LostStart.*`.

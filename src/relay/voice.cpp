@@ -88,6 +88,10 @@ void Voice::take_packet(ByteView packet, Instant at) {
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
   play(at + distance_.jitter);
   connection_.handle_packet(packet, at);
+  if (may_hurry_start_ && is_waiting_for_start(packet)) {
+    may_hurry_start_ = false;
+    connection_.resend_by(at);
+  }
   const size_t waiting = connection_.unacknowledged();
   count_in_flight();
   if (std::exchange(acknowledged_, written_ - waiting) < written_ - waiting) {
@@ -144,7 +148,7 @@ void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
   }
 }
 
-void Voice::handle_lost_link() { start_is_in_doubt_ = !inheritance_; }
+void Voice::handle_lost_link() { start_is_in_doubt_ = may_hurry_start_ = !inheritance_; }
 
 // At a drawn time, since real sockets do not learn of a route's return together.
 void Voice::try_again_soon(Instant now) {
@@ -391,6 +395,20 @@ MutableBytes Voice::reserve_packet(size_t size) {
   packet_is_lost_ = !late;
   packet_due_ = late > 0ns ? std::max(due_, now_) + *late : due_;
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
+}
+
+// Whether the client tries again, and lacks first bytes that we have already sent twice. Our
+// acknowledgement would lie beyond them, so only they can be its answer.
+bool Voice::is_waiting_for_start(ByteView packet) const {
+  if (!start_is_in_doubt_ || written_ - connection_.unacknowledged() > first_offset_ ||
+      connection_.timeouts() == 0) {
+    return false;
+  }
+  const Tap* gate = context_.port.find(notices_.gate());
+  const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
+  return gate != nullptr && gate->has_link && segment && segment->end() != segment->seq &&
+         segment->has(tcp::kAck) && !segment->has(tcp::kSyn) &&
+         segment->ack == first_byte_ + static_cast<int64_t>(first_offset_);
 }
 
 // The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes

@@ -116,6 +116,7 @@ class Voice final : private tcp::Host {
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
+  [[nodiscard]] bool is_waiting_for_start(ByteView packet) const;
   [[nodiscard]] bool would_show_gap(ByteView packet);
   void seal_packet();
   void settle();
@@ -145,6 +146,8 @@ class Voice final : private tcp::Host {
   bool continued_ = false;
   // Our first bytes may have gone into a dead link.
   bool start_is_in_doubt_ = false;
+  // Once for each loss of that link.
+  bool may_hurry_start_ = false;
   uint64_t acknowledged_ = written_;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};

@@ -190,7 +190,7 @@ void Sender::handle_timer() {
 }
 
 void Sender::resend_by(Instant at) {
-  if (timer_ == Timer::kRetransmit && backoff_ > 0) {
+  if (timer_ == Timer::kRetransmit && (backoff_ > 0 || timeouts_ > 0)) {
     deadline_ = std::min(deadline_, at);
     round_trip_.undo_backoff(std::exchange(backoff_, 0));
   }

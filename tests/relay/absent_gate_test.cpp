@@ -111,16 +111,40 @@ TEST_F(Handed, FirstBytesThatArrivedBeforeALinkWasLostHoldNothingBack) {
   EXPECT_THAT(passed(), testing::Not(IsEmpty()));
 }
 
-TEST_F(Handed, AClientIsAnsweredAtOnceWhenTheLinkThatLostTheFirstBytesIsBack) {
-  rig.unplugged = {Conversation::kGate};
-  rig.wait(1500ms);
-  rig.unplugged = {};
-  rig.wait(100ms);
-  rig.take(Kind::kEmit);
+// The first bytes and their repeats have gone into a dead link, which is now back.
+struct LostStart : Handed, testing::WithParamInterface<Duration> {
+  LostStart() {
+    rig.unplugged = {Conversation::kGate};
+    rig.wait(GetParam());
+    rig.unplugged = {};
+    rig.wait(30ms);
+    rig.take(Kind::kEmit);
+  }
+
+  tcp::Seq first = passed().at(0);
+};
+
+INSTANTIATE_TEST_SUITE_P(, LostStart, testing::Values(1500ms, 10s));
+
+TEST_P(LostStart, AClientThatTriesAgainIsAnsweredWithThoseBytesAtTheDecoysTime) {
+  const Bytes again = talk.client_packet(tcp::kAck, Bytes(1));
+  for (int copies = 0; copies < 3; ++copies) {
+    rig.send(Conversation::kUpTap, Kind::kDiverted, again);
+    rig.wait(1ms);
+  }
+  rig.wait(Conversation::kDecoyTrip / 2);
+  EXPECT_THAT(passed(), IsEmpty());
+  rig.wait(Conversation::kDecoyTrip / 4);
+  const auto answers = passed();
+  EXPECT_EQ(answers.at(0), first);
+  rig.wait(Conversation::kDecoyTrip);
+  EXPECT_THAT(passed(), testing::Not(testing::Contains(first)));
+}
+
+TEST_P(LostStart, AForgedSynDrawsNoRetransmission) {
   talk.from_client({}, tcp::kSyn, Kind::kDiverted);
-  rig.wait(10 * Conversation::kDecoyTrip);
-  ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty());
-  KNOWN_BUG(245, { EXPECT_THAT(passed(), testing::Not(IsEmpty())); });
+  rig.wait(2 * Conversation::kDecoyTrip);
+  EXPECT_THAT(passed(), IsEmpty());
 }
 
 }  // namespace
