@@ -14,8 +14,20 @@ In the model the decoy could also be heard. The relay's word, that it never used
 - So the gate does not take a successor's notice for a use of its grant (`ONLY_ASKS`). It resets no decoy until the successor speaks, which is after the other taps have answered.
 - A successor that is too late to speak also asks first, and only then releases the flow.
 
-That last rule holds only while the successor hears a second tap, which the model assumes (`HEARS_ANOTHER`). The code stops asking after twice a tap's silence. If its release then reaches only the gate,
-and the gate is wiped, the other taps take the first relay's word and pass the decoy. A reviewer (a model) found that by leaving the assumption out. No fix has been tried.
+That held only while the successor heard a second tap, which the model assumed. The code stopped asking after 160 ms. If its release then reached only the gate,
+and the gate was wiped, the other taps took the first relay's word and passed the decoy. A reviewer (a model) found that by leaving the assumption out.
+
+The assumption is now a rule of the code: an Orphan says that its grant is unused, and the winner goes on asking until a second tap has answered (`NO_LONE_RELEASE`). A search for other ways in which
+only the gate could know found three, each in a place where the model was kinder than the code. The model now has all three, and fails without each rule:
+
+| The way | The rule |
+|---|---|
+| The successor spoke after 160 ms. The model had let it hear every tap first. | It waits for a second tap to speak, too (`SECOND_TAP`). |
+| The gate itself had the client reset after 4.2 s with no relay. The model had let it end only a used grant. | It no longer does so on an unused one (`NO_LONE_RESET`). |
+| A first relay that had spoken was deposed, forgot the flow, and disowned the next stray. The model's relay never forgot. | It remembers a win that no second tap has acknowledged (`KEEPS_QUIET`). Nor does it disown a flow when it forgets a successor's claim. |
+
+Options that lost. To make every successor wait for a second tap would stall all of a dead relay's flows while the other of two taps is down. To drop the relay's word would hang every flow whose claim is open at a wipe.
+To have the gate refuse a lone release needs a new field in Release and Emit, which a relay of 0.3.0 would not set.
 
 Most held watches never had a claim: the relay died while it followed the flow, and the gate was wiped before anyone had asked it. Taps waited 250 ms before their first inquiry. They now ask as soon as the relay is lost.
 
@@ -24,6 +36,8 @@ disowns it after the wipe (`UNHEARD_WIN`, which is `late-owner`), when it releas
 (`RELAYS_WORD`, which is `held-watch`). A wipe is always needed. Only a gate that wrote its grants to disk could tell.
 
 **Cost.** A watch is also held when its relay lives and two taps are wiped before it ends. A relay that stalls for long enough to count as lost loses its open handoffs sooner; they stay plain.
+A flow whose relay is lost within a round trip of its grant is silent for as long as no successor hears a second tap (`no-second-tap`). The rules need both the gate and the relays to be upgraded.
 
-**Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
-`OpenClaim.NoDecoyIsHeardAfterASuccessorsRelease*`, `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.
+**Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `SecondTap.*`, `OpenClaim.AnOrphanSaysWhetherItsGrantWasUsed`, `OpenClaim.AGateHasNoClientReset*`,
+`Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
+`OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.

@@ -20,10 +20,16 @@
 #define may_expire (claims_over || !with(LOCAL_CLOCKS))
 #define knows_the_end(t) (taps[t].phase == NONE || taps[t].phase == RELEASED || taps[t].phase == CLOSED)
 #define knows_successor(t) (taps[t].epoch == 2)
+#define has_not_closed(t) (taps[t].phase != CLOSED)
 #define is_still_open(t) (taps[t].phase != CLOSED || taps[t].epoch == 2)
 #define has_relays_word (disowned && (!other_was_wiped || !with(ONE_FORGOT)))
-#define has_been_answered \
-  (alone || !is_tentative(gate) || silences((gate + 1) % TAPS) || silences((gate + 2) % TAPS))
+/* True whenever a relay may have heard a tap besides the gate acknowledge a win, or needs none. */
+#define has_second_tap \
+  (alone || other_was_wiped || silences((gate + 1) % TAPS) || silences((gate + 2) % TAPS))
+#define must_keep_asking (is_tentative(gate) && !has_second_tap)
+/* A relay that learns of a successor forgets the flow, and then disowns each stray. */
+#define disowns_its_win \
+  (!with(UNHEARD_WIN) || (succeeded && (has_second_tap || !with(KEEPS_QUIET))))
 #define is_quiet(t) (knows_the_end(t) && !taps[t].wiped)
 
 /* Answers that the relay has acted on are cleared, so that they do not tell states apart. */
@@ -106,7 +112,7 @@ end:
     }
   :: d_step { relay == CLAIMING && claim_answer == REFUSED -> give_up() }
   :: d_step {
-      (relay == CLAIMING || (relay == OWNING && !with(UNHEARD_WIN))) && gate_was_wiped ->
+      (relay == CLAIMING || (relay == OWNING && disowns_its_win)) && gate_was_wiped ->
       watch_sent = false; own_sent[1] = false; remembers[1] = false;
       disowned = true; move_on(DONE)
     }
@@ -140,14 +146,15 @@ end:
       remembers[2] = true
     }
   :: d_step {
-      own_sent[2] && !close_sent[2] && (all_taps(knows_successor) || !with(ASKING)) &&
+      own_sent[2] && !close_sent[2] && (!must_keep_asking || !with(SECOND_TAP)) &&
+      (all_taps(knows_successor) || all_taps(has_not_closed) || !with(ASKING)) &&
       (!reset_as_orphan || !with(LAST_SUCCESSION)) ->
       assert(all_taps(is_still_open)); /* that tap may have had the client reset */
       handle_emit(2)
     }
   :: d_step {
       own_sent[2] && !close_sent[2] &&
-      (has_been_answered || gate_was_wiped || !with(HEARS_ANOTHER)) -> close_sent[2] = true
+      (!must_keep_asking || !with(NO_LONE_RELEASE)) -> close_sent[2] = true
     }
   :: d_step {
       remembers[2] && may_lose ->
@@ -215,7 +222,10 @@ end:
     }
   :: d_step {
       /* Or through the gate, which may do so at any time. */
-      t == gate && taps[t].phase == OWNED && taps[t].used && !taps[t].wiped ->
+      t == gate && taps[t].phase == OWNED && !taps[t].wiped &&
+      (taps[t].used || !with(NO_LONE_RESET)) ->
+      acted = true;
+      taps[t].used = true;
       taps[t].phase = CLOSED;
       taps[t].muted = true;
       gate_has_reset = true

@@ -24,7 +24,10 @@
 #define GATE_DIES 220      /* a wiped gate never emits for a flow that it is told of */
 #define ASKING 221         /* a successor is mute until the taps have taken its owner notice */
 #define ONLY_ASKS 222      /* and that notice is no use of a grant to its gate */
-#define HEARS_ANOTHER 223  /* assumed: a second tap has that notice before the release is sent */
+#define SECOND_TAP 223     /* nor does it speak on an unused grant before a second tap has answered */
+#define NO_LONE_RELEASE 224 /* or release it */
+#define NO_LONE_RESET 225  /* nor does the gate have the client of such a grant reset */
+#define KEEPS_QUIET 226    /* a deposed relay disowns no win that only the gate may know of */
 #define TENTATIVE 230      /* an unused grant resets no decoy */
 #define UNCOPIED 231       /* and is copied as a watch */
 #define PATIENCE 232       /* a relay never releases a flow whose claim is unanswered */

@@ -81,7 +81,7 @@ byte losses = LOSSES; /* of a tap's or a relay's memory */
 
 /* The record that the assertions judge. */
 bool handed_off; /* false again if the grant dies unused */
-bool acted; /* a tap has had an owner's notice or packet */
+bool acted; /* a tap has had an owner's notice or packet, or has had the client reset */
 bool succeeded, gate_was_wiped, other_was_wiped, gate_has_reset;
 bool reset_as_orphan; /* through another tap, when no successor had come in time */
 byte heard_to; /* the highest decoy packet that any tap let through */

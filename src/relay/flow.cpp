@@ -45,7 +45,8 @@ void Flow::follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret
 
 void Flow::adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now) {
   // A gate that grants the claim unheard offers the flow to nobody else.
-  state_ = Adopting{.deadline = now + backplane::kOwnLease, .is_over = orphan.closed != 0};
+  state_ = Adopting{now + backplane::kOwnLease,
+                    {.is_over = orphan.closed != 0, .is_unused = orphan.is_unused != 0}};
   notices_.set_gate(gate.id);
   notices_.set_born(orphan.age.born(at));
   notices_.claim(
@@ -71,6 +72,13 @@ Voice* Flow::voice() const {
 bool Flow::is_gate_away() const {
   const Tap* gate = context_.port.find(notices_.gate());
   return gate != nullptr && gate->is_away;
+}
+
+// Rule C. To speak or to release would use the grant, and the gate must not be alone in knowing
+// that.
+bool Flow::must_keep_asking() const {
+  const auto* asking = std::get_if<Asking>(&state_);
+  return asking != nullptr && asking->estate.is_unused && notices_.lacks_second_tap();
 }
 
 bool Flow::put_off(const backplane::Message& message, const Tap& tap, Instant now) {
@@ -153,14 +161,15 @@ void Flow::handle_news(const Tap& tap, GateNews news, Instant now) {
   } else if (speaking != nullptr && news == kBack) {
     take_acks(now);
     speaking->voice->try_again_soon(now);
+  } else if (news == kAway && must_keep_asking()) {
+    std::get<Asking>(state_).estate.is_over = true;
   } else if (is<Asking, Speaking, TimeWait>() &&
              (news == kGone || (news == kAway && is_owed_an_answer))) {
     handle_refusal(0, now);
   } else if (news == kGone && is<Claiming, Adopting>()) {
     // Rule C. A successor may have spoken, so only the taps can tell whether the flow is plain.
     context_.stats.count(Outcome::kGateSilent);
-    notices_.disown(now);
-    forget();
+    disown(now);
   }
   decide(now);
   schedule(now);
@@ -170,9 +179,8 @@ void Flow::handle_news(const Tap& tap, GateNews news, Instant now) {
 void Flow::handle_failure(Instant now) {
   held_.clear();
   if (notices_.claim() != nullptr) {
-    notices_.disown(now);
-    forget();
-  } else if (is_following() || is_ours() || is<TimeWait>()) {
+    disown(now);
+  } else if (is_following() || (is_ours() && !must_keep_asking()) || is<TimeWait>()) {
     release(now);
   } else {
     forget();
@@ -195,7 +203,7 @@ bool Flow::takes_straggler(Instant now) {
     handle_refusal(0, now);
     schedule(now);
   } else if (auto* adopting = std::get_if<Adopting>(&state_)) {
-    adopting->is_over = true;
+    adopting->estate.is_over = true;
   }
   // A client that goes on so long after its RST does not hear the gate. That RST was then a second
   // tap's, which takes us for the decoy.
@@ -327,6 +335,7 @@ void Flow::handle_own_reply(const backplane::Message& message, const Tap& tap, I
     return handle_refusal(reply.epoch, now);
   }
   const bool was_awaited = notices_.acknowledge(Kind::kOwn, tap.id);
+  notices_.tell_gate_if_due(now);
   if (is<Speaking>()) {
     voice()->handle_progress(reply.client, std::min(tap.to_local(reply.client.advanced), now), now);
     voice()->fetch_missed(reply.client, *context_.port.find(tap.id), now);
@@ -371,7 +380,7 @@ void Flow::replay_held(Instant now) {
 }
 
 void Flow::decide(Instant now) {
-  if (is<Asking>() && notices_.settled(now)) {
+  if (is<Asking>() && notices_.settled(now) && !must_keep_asking()) {
     resume(now);
   }
   auto* following = std::get_if<Following>(&state_);
@@ -399,17 +408,18 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
   if (handoff != nullptr) {
     reply.will = notices_.claim()->will;
   }
-  notices_.own(reply, now);
-  if (handoff != nullptr && now - handoff->offered_at() <= backplane::kGateSilence) {
+  const bool asks = handoff == nullptr || now - handoff->offered_at() > backplane::kGateSilence;
+  notices_.own(reply, asks, now);
+  if (!asks) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};
   } else {
     // A first owner that is seconds late would send all that is due in one instant. So it succeeds
     // itself.
-    const bool is_over = handoff == nullptr && std::get<Adopting>(state_).is_over;
+    const Estate estate = handoff == nullptr ? std::get<Adopting>(state_).estate : Estate{};
     state_ =
-        Asking{std::make_unique<backplane::ClaimReply>(reply), now, now + kLongestAsking, is_over};
+        Asking{std::make_unique<backplane::ClaimReply>(reply), now, now + kLongestAsking, estate};
   }
   replay_held(now);
 }
@@ -417,7 +427,7 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
 void Flow::resume(Instant now) {
   const Asking& asking = std::get<Asking>(state_);
   Tap* gate = context_.port.find(notices_.gate());
-  if (asking.is_over) {
+  if (asking.estate.is_over) {
     // Rule B. To speak now might follow a reset.
     context_.stats.count(Outcome::kGateSilent);
     release(now);
@@ -461,6 +471,14 @@ void Flow::release(Instant now) {
   notices_.release(false, Remains::kSocket, now);
 }
 
+// A successor does not vouch for the first claim, which may have been its own.
+void Flow::disown(Instant now) {
+  if (is<Claiming>()) {
+    notices_.disown(now);
+  }
+  forget();
+}
+
 // Without a word to the taps: the flow is, or may be, another relay's.
 void Flow::forget() {
   state_ = Forgotten{};
@@ -472,9 +490,9 @@ void Flow::expire(Instant now) {
     give_up(handoff()->excuse(), now);
   } else if (auto* asking = std::get_if<Asking>(&state_)) {
     // A pause of our own does not count, but no run of them outlasts the taps' entries.
-    asking->deadline = context_.running_since + kLongestAsking;
+    asking->deadline = (must_keep_asking() ? now : context_.running_since) + kLongestAsking;
     if (asking->began + backplane::kOwnLease <= now) {
-      release(now);
+      must_keep_asking() ? forget() : release(now);
     } else if (asking->deadline <= now) {
       resume(now);
     }
@@ -512,7 +530,7 @@ void Flow::handle_timer(Instant now) {
     expire(now);
   }
   if (is<Forgotten>()) {
-    table_.erase(FlowKey(notices_.flow().key));
+    table_.erase(FlowKey(notices_.flow().key), now);
   } else {
     schedule(now);
   }

@@ -29,7 +29,7 @@ class Flow final : private Timed {
    public:
     virtual ~Table() = default;
     // Destroys the flow.
-    virtual void erase(const FlowKey& key) = 0;
+    virtual void erase(const FlowKey& key, Instant now) = 0;
   };
 
   Flow(Context& context, Table& table, const FlowId& id);
@@ -76,18 +76,24 @@ class Flow final : private Timed {
     Following following;
     Instant deadline;
   };
+  // What a successor is offered.
+  struct Estate {
+    // The gate has waited too long for one, so the flow is only released.
+    bool is_over = false;
+    // The first relay may not know that it won, and may tell the taps so.
+    bool is_unused = false;
+  };
   // A successor's claim is open.
   struct Adopting {
     Instant deadline;
-    // The gate has waited too long for one, so the flow is only released.
-    bool is_over = false;
+    Estate estate;
   };
   // A successor has won, but any tap may have closed the flow. It is mute until they have answered.
   struct Asking {
     std::unique_ptr<backplane::ClaimReply> won;
     Instant began;
     Instant deadline;
-    bool is_over = false;
+    Estate estate;
   };
   struct Speaking {
     std::unique_ptr<Voice> voice;
@@ -117,6 +123,7 @@ class Flow final : private Timed {
   [[nodiscard]] Handoff* handoff() const;
   [[nodiscard]] Voice* voice() const;
   [[nodiscard]] bool is_gate_away() const;
+  [[nodiscard]] bool must_keep_asking() const;
 
   void handle_timer(Instant now) override;
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
@@ -142,6 +149,7 @@ class Flow final : private Timed {
   void give_up(Outcome outcome, Instant now);
   void close(Instant now);
   void release(Instant now);
+  void disown(Instant now);
   void forget();
   void expire(Instant now);
 

@@ -135,7 +135,9 @@ void FlowTable::handle_packet(const backplane::Message& message, Tap& tap, Insta
   } else if (key && is_in_doubt) {
     context_.port.send(tap, backplane::Disowned{{*key}}, now);
   } else if (key && message.header.kind == Kind::kStray) {
-    context_.port.send(tap, backplane::Disowned{{*key}}, now);
+    if (const auto won = lone_wins_.find(*key); won == lone_wins_.end() || won->second < now) {
+      context_.port.send(tap, backplane::Disowned{{*key}}, now);
+    }
     seek_gate(message, *key, now);
   } else if (key && message.header.kind == Kind::kFromClient) {
     while (!early_.empty() && (early_.size() >= kMaxEarly || early_[0].at + kEarlyLife < now)) {
@@ -184,7 +186,7 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
     return;
   }
 
-  Flow& flow = replace(tagged->flow);
+  Flow& flow = replace(tagged->flow, now);
   flow.follow(*tagged, *secret, tap, now);
   backplane::Message hello{message.header, message.body.subspan(sizeof(backplane::Tagged))};
   hello.header.kind = Kind::kFromClient;
@@ -205,11 +207,21 @@ void FlowTable::handle_orphan(const backplane::Orphan& orphan, const Tap& gate, 
        (old->notices().flow() == orphan.flow && old->epoch() == orphan.epoch && old->is_ours()));
   if (!is_known && orphan.epoch < UINT16_MAX &&
       context_.admission.has_room_for_orphan(*context_.settings)) {
-    replace(orphan.flow).adopt(orphan, gate, at, now);
+    replace(orphan.flow, now).adopt(orphan, gate, at, now);
   }
 }
 
-void FlowTable::erase(const FlowKey& key) {
+// Only a flow that is cut off in its first round trip gets here, so there are few.
+void FlowTable::note_leaving(const Flow& flow, Instant now) {
+  const Notices& notices = flow.notices();
+  if (notices.epoch() == 1 && notices.lacks_second_tap()) {
+    absl::erase_if(lone_wins_, [&](const auto& each) { return each.second < now; });
+    lone_wins_[notices.flow().key] = notices.surely_over(now);
+  }
+}
+
+void FlowTable::erase(const FlowKey& key, Instant now) {
+  note_leaving(*find(key), now);
   flows_.erase(key);
   if (flows_.empty()) {
     flows_.rehash(0);
@@ -217,7 +229,10 @@ void FlowTable::erase(const FlowKey& key) {
   }
 }
 
-Flow& FlowTable::replace(const FlowId& id) {
+Flow& FlowTable::replace(const FlowId& id, Instant now) {
+  if (const Flow* old = find(id.key)) {
+    note_leaving(*old, now);
+  }
   Flow::Table& table = *this;
   return *(flows_[id.key] = std::make_unique<Flow>(context_, table, id));
 }

@@ -30,18 +30,22 @@ class FlowTable final : private Flow::Table {
     HeldPacket held;
   };
 
-  void erase(const FlowKey& key) override;
+  void erase(const FlowKey& key, Instant now) override;
   void seek_gate(const backplane::Message& stray, const FlowKey& key, Instant now);
   void handle_tagged(const backplane::Message& message, Tap& tap, Instant now);
   void handle_orphan(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
   bool is_second_copy(const backplane::Message& message, const Tap& tap);
   void handle_packet(const backplane::Message& message, Tap& tap, Instant now);
-  Flow& replace(const FlowId& id);
+  Flow& replace(const FlowId& id, Instant now);
+  void note_leaving(const Flow& flow, Instant now);
 
   Context& context_;
   absl::flat_hash_map<FlowKey, std::unique_ptr<Flow>> flows_;
   Stragglers stragglers_{context_};
   std::deque<Early> early_;
+  // Flows that are gone, and that we won with only their gates' knowledge. To disown one before its
+  // time here would tell a tap that still watches it that nobody has spoken (rule C).
+  absl::flat_hash_map<FlowKey, Instant> lone_wins_;
   std::array<size_t, 1024> recent_copies_{};
 };
 

@@ -23,8 +23,11 @@ class Notices {
   void claim(const backplane::Claim& claim, Instant in_time_until, Instant now);
   // The gate has answered the claim, or it can no longer win.
   void close_claim() { claim_.reset(); }
-  // The open claim has won.
-  void own(const backplane::ClaimReply& won, Instant now);
+  // The open claim has won. The gate resets the decoy once it has the notice, so an owner that need
+  // not ask tells it last (rule 8).
+  void own(const backplane::ClaimReply& won, bool asks, Instant now);
+  // Call when a tap has acknowledged that notice.
+  void tell_gate_if_due(Instant now);
   void note_silenced_data() { decoy_retries_ = true; }
   void note_client_end(uint32_t seq) { release_.client_end = seq; }
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
@@ -39,7 +42,7 @@ class Notices {
   void reassure(const Tap& tap, Instant now);
 
   void handle_timer(Instant now);
-  [[nodiscard]] Instant next_timer() const { return std::min(retry_at_, renew_at_); }
+  [[nodiscard]] Instant next_timer() const { return std::min({retry_at_, renew_at_, gate_due_}); }
 
   [[nodiscard]] const FlowId& flow() const { return flow_; }
   [[nodiscard]] backplane::Age age(Instant now) const {
@@ -65,11 +68,14 @@ class Notices {
   [[nodiscard]] bool outlives_an_entry(Instant now) const;
   // A tap that may have an entry for the flow has not, silent or not.
   [[nodiscard]] bool owed() const;
+  // We have won, and none of the taps besides the gate has acknowledged that. If the gate were
+  // wiped, they might find the flow plain (rule C).
+  [[nodiscard]] bool lacks_second_tap() const;
 
  private:
   [[nodiscard]] bool concerns(const config::Tap& tap) const;
   bool leaves_alone(const Tap& tap, Instant now);
-  void announce(backplane::Kind notice, Instant now);
+  void announce(backplane::Kind notice, Instant now, Instant gate_due = kNever);
   void send_notice(Tap& tap, Instant now);
   void send_claim(Instant now);
   void expect_reply(const Tap& tap, Instant now);
@@ -80,6 +86,7 @@ class Notices {
   absl::InlinedVector<uint16_t, 8> waiting_;
   uint16_t gate_ = 0;
   uint16_t epoch_ = 0;
+  bool has_second_tap_ = false;
   bool decoy_retries_ = false;
   uint8_t retries_ = 0;
   backplane::DecoyPath path_;
@@ -93,6 +100,8 @@ class Notices {
   Instant in_time_until_;
   Instant retry_at_ = kNever;
   Instant renew_at_ = kNever;
+  // While the notice is kept from the gate: until when at most.
+  Instant gate_due_ = kNever;
   std::unique_ptr<backplane::Claim> claim_;
   backplane::Release release_;
 };

@@ -72,6 +72,7 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     backplane::Orphan orphan;
     describe_entry(shared_, *entry, orphan, now);
     // A tentative grant too is succeeded at its epoch.
+    orphan.is_unused = static_cast<uint8_t>(orphan.epoch == 0);
     orphan.epoch = epoch;
     // Another tap may have had the client reset by now, and be gone when the successor asks.
     orphan.closed =

@@ -86,7 +86,8 @@ class Conversation {
 
   void acknowledge(backplane::Kind reply, uint16_t epoch) { acknowledge(rig_, reply, epoch); }
   void acknowledge(Rig& rig, backplane::Kind reply, uint16_t epoch) {
-    for (const uint16_t tap : {1, 2, 3}) {
+    // The gate is told last.
+    for (const uint16_t tap : {1, 3, 2}) {
       rig.send(tap, backplane::OwnReply{{.flow = flow, .epoch = epoch}}, reply);
     }
   }

@@ -1,5 +1,6 @@
 // Whether a segment draws a reset depends on the flow, and not on the tap that it crosses (rule A).
 
+#include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
 
 namespace refract::tap::test {
@@ -97,6 +98,23 @@ TEST_F(DeadFlow, AGateThatWasAwayLearnsWhetherASuccessorIsStillInTime) {
     }
   }
   EXPECT_THAT(closed_offers, testing::ElementsAre(std::pair(500ms, false), std::pair(3s, true)));
+}
+
+// Tap 1 does not hear the owner, and the gate is cut off when the answering relay would tell it.
+TEST_F(DeadFlow, AGateThatMissedTheClientsResetPassesNothingMore) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != kFirstRelay || to.address.bytes[15] != 1;
+  };
+  run(kOrphanLife + 1s);
+  silent = {2};
+  ASSERT_TRUE(is_answered_at(1));
+  silent = {};
+  run(1s);
+  to_client = 0;
+  Port& port = relays[kFirstRelay]->port;
+  port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
+  deliver();
+  KNOWN_BUG(260, { EXPECT_EQ(to_client, 0); });
 }
 
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {

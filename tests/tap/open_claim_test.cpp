@@ -63,16 +63,37 @@ TEST_F(OpenClaim, ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy) {
   EXPECT_EQ(taps[2]->counters()[Count::kResets], 0);
 }
 
-// A successor that hears no other tap stops asking, and releases the flow.
-TEST_F(OpenClaim, NoDecoyIsHeardAfterASuccessorsReleaseThatReachedOnlyTheGate) {
+TEST_F(OpenClaim, AnOrphanSaysWhetherItsGrantWasUsed) {
+  silent = {kFirstRelay};
+  run(2 * kSilence);
+  EXPECT_TRUE(received(Kind::kOrphan).at(0).as<Orphan>().is_unused);
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
-  tell(kFirstRelay + 1, {2}, Release{.flow = flow.id, .epoch = 2});
-  ASSERT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
-  ASSERT_EQ(taps[2]->counters()[Count::kResets], 1);
-  wipe(2);
-  tell(kFirstRelay, {1, 3}, Disowned{flow.id});
-  run(6s);
-  KNOWN_BUG(13, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
+  tell(kFirstRelay + 1, {2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
+  received(Kind::kOrphan);
+  silent = {kFirstRelay, kFirstRelay + 1};
+  run(2 * kSilence);
+  EXPECT_TRUE(received(Kind::kOrphan).at(0).as<Orphan>().is_unused) << "a successor only asks";
+
+  silent = {};
+  run(2 * kSilence);
+  ++flow.id.key.client.port;
+  hand_off();
+  received(Kind::kOrphan);
+  silent = {kFirstRelay};
+  run(2 * kSilence);
+  EXPECT_FALSE(received(Kind::kOrphan).at(0).as<Orphan>().is_unused);
+}
+
+// The relay is only paused, and no successor comes.
+TEST_F(OpenClaim, AGateHasNoClientResetWhoseGrantTheOthersMayFindUnused) {
+  silent = {kFirstRelay};
+  for (int tries = 0; tries < 4; ++tries) {
+    run(kOrphanLife / 2);
+    pass(2, Side::kClient, flow.up(600, Bytes(10)));
+  }
+  EXPECT_THAT(received(Kind::kStraggler), IsEmpty());
+  EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  EXPECT_EQ(taps[2]->counters()[Count::kResets], 0);
 }
 
 TEST_F(Fleet, AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied) {
@@ -83,6 +104,34 @@ TEST_F(Fleet, AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied) {
   wipe(2);
   run(6s);
   EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+// The owner has spoken, and waits for the other taps before it tells the gate.
+class UntoldGate : public OpenClaim {
+ protected:
+  UntoldGate() {
+    Port& port = relays[kFirstRelay]->port;
+    port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
+    deliver();
+  }
+
+  bool resets_decoy() {
+    EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+    return taps[2]->counters()[Count::kResets] != 0;
+  }
+};
+
+TEST_F(UntoldGate, ItResetsTheDecoyOnlyOnceItHasTheNotice) {
+  run(1s);
+  EXPECT_FALSE(resets_decoy());
+  tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 2});
+  EXPECT_TRUE(resets_decoy());
+}
+
+TEST_F(UntoldGate, OrOnceItNoLongerHearsTheOwner) {
+  deaf = 2;
+  run(2 * kSilence);
+  EXPECT_TRUE(resets_decoy());
 }
 
 // Tap 2 is the only one that carries the flow's client.

@@ -93,6 +93,10 @@ inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) 
     return layout.seq != entry.flow.client_isn &&
            std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
   }
+  // Rule C. Only this tap would know of the client's reset, and after its wipe the flow is plain.
+  if (entry.is_tentative()) {
+    return false;
+  }
   // A tap that no relay reaches or hears is itself the one that is away, and when it is back the
   // owners need a moment to tell it of their flows.
   return review_owner(shared, entry, now) > backplane::kOrphanLife &&

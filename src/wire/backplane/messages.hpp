@@ -340,7 +340,7 @@ struct Restore {
   uint16_t epoch = 0;  // 0 for a watched flow
   uint16_t gate = 0;
   uint8_t closed = 0;
-  uint8_t unused = 0;
+  uint8_t is_unused = 0;  // in an Orphan: the gate has not heard that anybody acted on its grant
   uint16_t orphaned = 0;  // the flow's age when it lost its relay, in 2^28 ns, or 0
   Age age;
   DecoyPath path;
