@@ -40,6 +40,9 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   }
   flows_.link.up.carried(flow->sent() - sent, now);
   spent_ += wire_size(flow->sent() - sent);
+  if (flow->session()) {
+    flow->session()->confirm_greeting();
+  }
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
       flow->decoy().last_heard = now;

@@ -34,8 +34,13 @@ struct Session {
   }
   [[nodiscard]] Instant last_heard() const { return std::max(greeted, tunnel->last_heard()); }
 
-  // A record has opened under its key, which only a relay can have.
-  [[nodiscard]] bool is_proved() const { return tunnel->last_heard() >= greeted; }
+  // Its greeting is believed once a record has opened under its key, which only a relay can have.
+  // A tunnel that was not needed has been dropped by then, and only its flow still hears that.
+  void confirm_greeting() const {
+    if (const auto old = replaces.lock(); old && tunnel->last_heard() >= greeted) {
+      old->forgotten = true;
+    }
+  }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
 

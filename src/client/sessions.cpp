@@ -134,11 +134,6 @@ void Sessions::wake_decoys_if_mute(Session& session, Instant now) {
 }
 
 void Sessions::review(Instant now) {
-  for (const auto& session : sessions_) {
-    if (const auto old = session->replaces.lock(); old && session->is_proved()) {
-      old->forgotten = true;
-    }
-  }
   const auto preferred = current();
   if (preferred) {
     seek_until_ = now;

@@ -37,6 +37,21 @@ TEST_F(ClientTest, AnIdleStreamFailsSoonAfterItsRelayHasLostPower) {
   EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
 }
 
+// The greeting that tells of the loss begins a tunnel that is not needed. Its proof comes later.
+TEST(Client, AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse) {
+  for (uint64_t user = 0; user < 3; ++user) {
+    World world({site({.upload = 2000, .download = 20'000, .calls = 8, .tickets = 0})}, user);
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    Client& client = world.client();
+    const StreamId id = client.open({"blocked.example", 443}, world.now());
+    world.run(20s);
+    ASSERT_GT(client.writable(id), 0);
+    world.kill_relay();
+    client.open({"blocked.example", 443}, world.now());
+    EXPECT_TRUE(world.run(5s, [&] { return client.ending(id) == Ending::kTunnelLost; })) << user;
+  }
+}
+
 TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {
   int late = 0;
   for (int visits = 1; visits <= 3; ++visits) {
