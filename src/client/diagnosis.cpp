@@ -39,10 +39,11 @@ void Diagnosis::handle_setback(Flow::Setback setback, Prospect prospect,
   // A scanner's root is trusted as public ones are, but no log takes its certificates. Nor does any
   // take those under a bundle's own roots.
   const bool scanned = bundle.roots.empty() && roots.unlogged_in_a_row() >= kUnloggedToReport;
-  const Status answered = scanned ? Status::kIntercepted : Status::kNoStation;
+  const auto unless_scanned = [&](Status other) { return scanned ? Status::kIntercepted : other; };
   set_reach(clock                         ? Status::kClockWrong
-            : seen(kNotTakenOver)         ? answered
+            : seen(kNotTakenOver)         ? unless_scanned(Status::kNoStation)
             : seen(kUntrustedCertificate) ? Status::kIntercepted
+            : seen(kOtherProtocol)        ? unless_scanned(Status::kHandshakesFail)
             : seen(kBadHandshake)         ? Status::kHandshakesFail
                                           : Status::kNoNetwork);
 }

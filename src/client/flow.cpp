@@ -478,9 +478,10 @@ void Flow::end(bool reset, Instant now) {
   if (std::exchange(ended_, true)) {
     return;
   }
-  set_back(visitor_     ? Setback::kNotTakenOver
-           : connected_ ? Setback::kBadHandshake
-                        : Setback::kUnreachable,
+  set_back(visitor_          ? Setback::kNotTakenOver
+           : is_misprofiled_ ? Setback::kOtherProtocol
+           : connected_      ? Setback::kBadHandshake
+                             : Setback::kUnreachable,
            now);
   // The kernel goes on delivering what a visit that ran to its end has written.
   if (visitor_ && visitor_->player().done() && !reset &&

@@ -39,6 +39,8 @@ class Flow {
     kBadHandshake,
     kUntrustedCertificate,
     kOutdatedCertificate,
+    // The handshake worked, but chose the other version of HTTP than the profile's.
+    kOtherProtocol,
     // The handshake worked, and then the decoy answered or nobody did.
     kNotTakenOver,
   };

@@ -26,6 +26,19 @@ TEST_F(RefreshTest, MayGoBackToTheSystemsRoots) {
   EXPECT_TRUE(echoes(open(), std::string(100'000, 'x'), 30s));
 }
 
+// The world's certificates have no timestamps from logs, as a scanner's have none.
+TEST_F(RefreshTest, UnderTheSystemsRootsAScannerIsNamedThoughItSpeaksAnotherProtocol) {
+  world_.machine_roots = std::exchange(next_.roots, {});
+  refresh();
+  for (Site& each : world_.sites) {
+    each.has_changed_protocol = true;
+  }
+  world_.lose_network(0s, false);
+  world_.statuses.clear();
+  world_.run(20s);
+  EXPECT_THAT(world_.statuses, testing::ElementsAre(Status::kIntercepted));
+}
+
 TEST_F(RefreshTest, OneThatCannotBeUsedIsNamed) {
   next_.persona = "lynx";
   refresh();
