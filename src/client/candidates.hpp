@@ -49,7 +49,7 @@ struct Candidate {
   bool is_member = false;
   // It is the one of its kind whose whole profile has been fetched.
   bool is_best = false;
-  // It has worked, and is listed no more. If no other works, it is the only way to a later list.
+  // It has worked, and is listed no more. It may be the only way to a later list.
   bool is_withdrawn = false;
 
   [[nodiscard]] bool untried() const { return !round_trip && failures == 0; }

@@ -63,7 +63,12 @@ uint64_t carried(const tunnel::Tunnel& tunnel, Side sender) {
 
 }  // namespace
 
-bool can_bring_a_page(const Decoy& decoy) { return is_affordable(decoy, Side::kServer); }
+bool can_load_a_page(const Decoys& decoys) {
+  return std::ranges::all_of(std::array{Side::kClient, Side::kServer}, [&](Side sender) {
+    return std::ranges::any_of(decoys,
+                               [&](const auto& each) { return is_affordable(*each, sender); });
+  });
+}
 
 bool Shortage::Way::is_helped_by(const Decoy& decoy) const {
   return has_room(decoy, sender) || (degree == Degree::kHopeless && is_affordable(decoy, sender));

@@ -4,8 +4,8 @@
 
 namespace refract::client {
 
-// Whether its visits bring a page at a price that a user can pay.
-bool can_bring_a_page(const Decoy& decoy);
+// Whether between them they carry a request and its answer, at a price that a user can pay.
+bool can_load_a_page(const Decoys& decoys);
 
 // Finds out when the decoys that work from this network have too little room, in either direction.
 //

@@ -56,14 +56,15 @@ void WorkingSet::note_round_trips() {
   }
 }
 
-// A site that is listed no more is visited only by users who have no other for their pages.
+// A site that is listed no more is kept until the others could fetch a list that has it again.
 void WorkingSet::forget_withdrawn() {
-  const auto has_listed_worker = [&](const Group& group) {
-    return std::ranges::any_of(group.members, [&](const auto& member) {
-      return member->works() && !candidate_of(*member).is_withdrawn && can_bring_a_page(*member);
+  Decoys listed;
+  for (const Group& group : groups_) {
+    std::ranges::copy_if(group.members, std::back_inserter(listed), [&](const auto& member) {
+      return member->works() && !candidate_of(*member).is_withdrawn;
     });
-  };
-  if (std::ranges::any_of(groups_, has_listed_worker) && candidates_.forget_withdrawn()) {
+  }
+  if (can_load_a_page(listed) && candidates_.forget_withdrawn()) {
     drop_unlisted();
   }
 }

@@ -80,6 +80,26 @@ TEST_F(OnlyUploadsWork, ASiteThatWasUnlistedForAWhileServesAgain) {
   EXPECT_EQ(page().whole, 1);
 }
 
+TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
+  World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
+               site({.host = "files.example"})});
+  ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).whole, 1);
+  config::Bundle next = world.bundle;
+  ++next.serial;
+  next.decoys.pop_back();
+  world.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next, world.publisher)));
+  ASSERT_EQ(fetch(world, 1, 0s, 100, 1'000'000).whole, 1);
+  ASSERT_EQ(world.refreshed.size(), 1);
+  ASSERT_FALSE(world.sites[0].seeds.empty());
+  world.sites[1].route = Route::kUntapped;
+  world.run(30s);
+  ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).failed, 1);
+
+  world.sites[1].route = Route::kTapped;
+  world.run(1min);
+  EXPECT_EQ(fetch(world, 1, 0s, 100, 100'000).whole, 1);
+}
+
 TEST_F(OnlyUploadsWork, TheClientSaysSoRefusesStreamsAndStopsSpending) {
   route_downloads(Route::kUntapped);
   const Instant began = world_.now();
