@@ -236,6 +236,28 @@ def test_a_port_that_is_renamed_is_still_the_port(rig: Rig, swapped: bool) -> No
     assert_unharmed(rig.play("tap", **LIGHT))
 
 
+def test_no_daemon_starts_with_the_sides_of_a_running_link_reversed(rig: Rig) -> None:
+    west, east = rig.port("tap", "west"), rig.port("tap", "east")
+
+    def swap() -> None:
+        for old, new in [(west, "other"), (east, west), ("other", east)]:
+            rig.lab.output(rig.tap, ["ip", "link", "set", old, "name", new])
+
+    rig.stop_daemon(signal.SIGKILL)
+    swap()
+    try:
+        for flags in (["--check"], []):
+            done = tap_command(rig, *flags)
+            assert done.returncode == 1
+            assert f"has {east} where the fleet file has {west}" in done.stderr
+        assert "xdp" in shown(rig, west) and "xdp" in shown(rig, east)
+    finally:
+        swap()
+        rig.start_daemon()
+    await_ports(rig)
+    assert_unharmed(rig.play("tap", **LIGHT))
+
+
 def test_a_port_that_cannot_have_the_data_path_stays_down(rig: Rig) -> None:
     port, far_end = rig.port("tap", "west"), rig.port("tap", "west", "o")
     rig.lab.output(rig.tap, ["ip", "link", "delete", port])

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
       const io::Path record = io::RecordFile::path_of(files, self);
       std::ignore = io::RecordFile(record);
       io::check_as_unit(files, fleet, self, {record});
+      io::running_maps(pin_folder, self);
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
                  files.tap_keys(fleet).station.size());
       return;

@@ -22,6 +22,15 @@ Descriptor open_link(const Path& folder, uint32_t interface) {
   return Descriptor(bpf_obj_get(link_path(folder, interface).c_str()));
 }
 
+// The index of the device that a pinned link is on, or 0 if either is gone.
+uint32_t linked_to(const Path& folder, uint32_t interface) {
+  bpf_link_info info{};
+  uint32_t size = sizeof info;
+  return bpf_obj_get_info_by_fd(open_link(folder, interface).get(), &info, &size) == 0
+             ? info.xdp.ifindex
+             : 0;
+}
+
 void add_link(const Path& folder, const Device& device, uint32_t interface, int program) {
   checked(bpf_obj_pin(make_link(device, program).get(), link_path(folder, interface).c_str()),
           "pin a link in " + folder.string());
@@ -91,16 +100,31 @@ Descriptor lock_folder(const Path& folder) {
   return lock;
 }
 
-bool is_attached(const Path& folder, const Devices& devices) {
+std::optional<Maps> running_maps(const Path& folder, const config::Tap& tap) {
+  const Devices devices = devices_of(tap);
+  bool is_whole = true;
   for (uint32_t i = 0; i < tap::kInterfaceCount; ++i) {
-    bpf_link_info info{};
-    uint32_t size = sizeof info;
-    if (bpf_obj_get_info_by_fd(open_link(folder, i).get(), &info, &size) != 0 ||
-        info.xdp.ifindex != devices[i].index()) {
-      return false;
+    const uint32_t index = linked_to(folder, i);
+    is_whole &= index != 0;
+    if (index != 0 && index != devices[i].index()) {
+      Device running("another port");
+      running.follow(index);
+      throw Error(
+          "the running data path has {} where the fleet file has {}: if a port was renamed, "
+          "correct "
+          "the file; to change ports, route traffic off the link and use --detach",
+          running.name(), devices[i].name());
     }
   }
-  return true;
+  if (!is_whole) {
+    return std::nullopt;
+  }
+  Maps maps(folder);
+  if (maps.shared().self.id.node != tap.id) {
+    throw Error("the running data path has id {}, not {}: use --detach to start empty",
+                maps.shared().self.id.node, tap.id);
+  }
+  return maps;
 }
 
 void attach(const Path& folder, const Devices& devices, const Maps& maps,

@@ -14,8 +14,10 @@ Descriptor make_link(const Device& device, int program);
 // Makes the folder, and keeps other processes out of it for as long as the result lives.
 Descriptor lock_folder(const Path& folder);
 
-// Whether a data path has been on these very interfaces ever since it was pinned.
-bool is_attached(const Path& folder, const Devices& devices);
+// The state of a data path that has been on this tap's ports ever since it was pinned, or nothing
+// if it has lost one. Throws Error if it has another port, id or layout: to replace a data path
+// that works takes an order.
+std::optional<Maps> running_maps(const Path& folder, const config::Tap& tap);
 
 // Attaches the programs, or swaps them for the attached ones between two packets.
 void attach(const Path& folder, const Devices& devices, const Maps& maps, const Programs& programs);

@@ -63,8 +63,10 @@ Descriptor make_map(const Shape& shape) {
 }
 
 [[noreturn]] void refuse_layout(const Path& folder) {
-  throw Error("the state in {} has another version's layout: drain this tap, then use --detach",
-              folder.string());
+  throw Error(
+      "the state in {} has another version's layout: route traffic off the link, drain the tap "
+      "while that version's daemon runs, stop it, and use --detach",
+      folder.string());
 }
 
 }  // namespace

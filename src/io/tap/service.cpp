@@ -83,17 +83,12 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
 
 Maps TapService::open_maps(const Path& pin_folder) {
   const auto geometry = tap::Geometry::for_flows(self_.max_flows);
-  if (is_attached(pin_folder, devices_)) {
-    Maps maps(pin_folder);
-    if (maps.shared().self.id.node != self_.id) {
-      throw Error("the running data path has id {}, not {}: use --detach to start empty",
-                  maps.shared().self.id.node, self_.id);
-    }
-    if (maps.shared().flow_buckets != geometry.flow_buckets) {
+  if (std::optional<Maps> maps = running_maps(pin_folder, self_)) {
+    if (maps->shared().flow_buckets != geometry.flow_buckets) {
       spdlog::warn("max_flows keeps its old value until the tap starts empty");
     }
     spdlog::info("taking over the running data path");
-    return maps;
+    return std::move(*maps);
   }
   spdlog::info("starting empty");
   detach(pin_folder);

@@ -1,0 +1,16 @@
+# Bug 286: after two link ports swapped names, the next daemon reversed the tap
+
+**Found** by an independent tester (a model) that tested the operator's tools.
+
+**Showed** on a restart before the fleet file was corrected. The daemon detached a working data path, started empty with its sides reversed, and said `ready`. The decoy was heard, and no user got a page.
+
+**Cause.** A data path on other interfaces than the fleet file's was taken for none. [Bug 239](bug-239-renamed-port-cut-the-link.md) had mended only the running daemon.
+
+**Fix.** A daemon refuses to start if a pinned link is alive on another interface than the file names, as it does for another id or layout. The data path goes on meanwhile, and `--check` says the same.
+To follow the pinned links silently was rejected: it would hide the wrong file until the next reboot.
+
+**Cost.** To move a tap to other interfaces now takes `--detach`. A restart did that unasked before, and killed its flows.
+
+**Left.** Ports that are made anew, as by a reboot, are known by name alone. If they come back swapped, that is a tap cabled the wrong way round, which nothing detects.
+
+**Test.** `test_no_daemon_starts_with_the_sides_of_a_running_link_reversed`.
