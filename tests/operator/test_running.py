@@ -446,3 +446,65 @@ def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
     ctl(kind, "remove", name)
     assert name not in (ctl.root / "relay0/fleet.toml").read_text()
     assert "lists no" in ctl(kind, "remove", name, ok=False)
+
+
+def list_anew(ctl, decoy, blocks):
+    """Returns the new profile."""
+    path = ctl.root / "newer"
+    path.write_bytes(padded(ctl.root / "relay0" / decoy["profile"], blocks))
+    ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path)
+    return path.read_bytes()
+
+
+def earlier_on_relay(ctl, name):
+    relay = ctl.root / "relay0"
+    table, = (decoy for decoy in tomllib.loads((relay / "fleet.toml").read_text())["decoy"]
+              if decoy["name"] == name)
+    return [(relay / profile).read_bytes() for profile in table.get("earlier_profiles", [])]
+
+
+@pytest.mark.parametrize("how", ["removed", "opted out", "restored"])
+def test_a_site_that_is_listed_again_has_its_earlier_profiles(ctl, how):
+    decoy = ctl.decoys()[0]
+    first = (ctl.folder / decoy["profile"]).read_bytes()
+    ctl("apply")
+    ctl.back_up()
+    second = list_anew(ctl, decoy, 1)
+    if how == "opted out":
+        ctl("decoy", "opt-out", decoy["name"])
+    ctl("decoy", "remove", decoy["name"])
+    if how == "restored":
+        ctl.restore()
+        ctl("recover")
+    ctl("bundle")
+    list_anew(ctl, decoy, 2)
+    assert earlier_on_relay(ctl, decoy["name"]) == [second, first]
+
+
+@pytest.mark.parametrize("between", [[], ["apply"]])
+def test_so_has_one_that_was_removed_before_the_first_state(ctl, between):
+    decoy = ctl.decoys()[0]
+    for path in (ctl.folder / "fleet.toml", ctl.folder / ".fleet.sent"):
+        path.write_text("\n\n".join(
+            table for table in path.read_text().split("\n\n") if decoy["name"] not in table))
+    if between:
+        ctl(*between)
+    list_anew(ctl, decoy, 1)
+    assert earlier_on_relay(ctl, decoy["name"]) == [(ctl.folder / decoy["profile"]).read_bytes()]
+
+
+def test_an_edit_after_a_kill_just_behind_the_new_state_is_sent(ctl):
+    ctl("apply")
+    ctl.back_up()
+    state = (ctl.folder / "state.txt").read_text()
+    for step in itertools.count(1):
+        assert ctl.killed(step, "key", "retire")
+        if (ctl.folder / "state.txt").read_text() != state:
+            break
+        ctl.restore()
+    fleet = ctl.folder / "fleet.toml"
+    assert fleet.read_text() != (ctl.folder / ".fleet.sent").read_text()
+    fleet.write_text(fleet.read_text() + "# edited\n")
+    ctl("apply")
+    assert (ctl.root / "relay0/fleet.toml").read_text() == fleet.read_text()
+    assert not (ctl.folder / ".fleet.replaced").exists()

@@ -247,11 +247,19 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   };
   next.writes = replace_fleet_file(files, release, changed);
   std::erase_if(changed, [](const Contents::value_type& file) { return !file.second; });
+  const auto sent = files.read(kSentName);
+  const bool replaces_sent = sent && sent != release.fleet_text;
+  if (replaces_sent) {
+    write(kReplacedName, io::content_hash(*sent));
+  }
   write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
     write(FleetFiles::kSwitchName, release.last_switch.text());
   }
   write(kSentName, release.fleet_text);
+  if (replaces_sent || exists(files.resolve(kReplacedName))) {
+    next.writes.push_back(files.to_write(kReplacedName, std::nullopt));
+  }
   for (const auto& [file, content] : changed) {
     write(file, content);
   }

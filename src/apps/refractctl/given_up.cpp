@@ -83,6 +83,12 @@ class Union {
     for (const auto& [host, marks] : branch.state().starters) {
       state_.starters[host].insert(marks.begin(), marks.end());
     }
+    for (const auto& [host, hashes] : branch.state().former) {
+      std::vector<std::string>& ours = state_.former[host];
+      std::ranges::copy_if(hashes, std::back_inserter(ours), [&](const std::string& hash) {
+        return std::ranges::count(ours, hash) == 0;
+      });
+    }
   }
 
   // Returns what has no union.

@@ -7,13 +7,6 @@
 namespace refract::ctl {
 namespace {
 
-// A damaged copy holds up no change.
-config::Fleet last_sent(const io::FleetFiles& files) try {
-  return io::FleetFiles(files.resolve(kSentName)).fleet();
-} catch (const Error&) {
-  return {};
-}
-
 void note_file(const io::FleetFiles& files, const std::string& host, const std::string& name,
                State& state) try {
   note_starter(state, host, io::read_file(files.resolve(name)));

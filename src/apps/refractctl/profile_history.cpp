@@ -1,5 +1,6 @@
 #include "apps/refractctl/profile_history.hpp"
 
+#include "cover/profile.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -34,6 +35,77 @@ io::Hashes last_profiles(const FleetFiles& folder, const std::vector<Holding>& n
           io::write_file(path, *content);
         }
       }
+    }
+  }
+  return hashes;
+}
+
+// By host and newest first, the hashes of the copies that the folder has.
+std::map<std::string, std::vector<std::string>> archived_profiles(const FleetFiles& folder) {
+  std::error_code none;
+  std::vector<io::Path> paths(std::filesystem::directory_iterator(folder.resolve("profiles"), none),
+                              {});
+  std::erase_if(paths, [](const io::Path& path) { return !is_regular_file(path); });
+  std::ranges::sort(paths, std::greater(),
+                    [](const io::Path& path) { return last_write_time(path); });
+  std::map<std::string, std::vector<std::string>> hashes;
+  for (const io::Path& path : paths) {
+    try {
+      const std::string content = io::read_file(path);
+      if (const std::string hash = io::content_hash(content);
+          path == folder.resolve(archive_name(hash))) {
+        hashes[cover::Profile::parse(as_bytes(content)).host].push_back(hash);
+      }
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return hashes;
+}
+
+// Notes the profiles of the sites that had some in `last`, and have none in `state`.
+void note_former(const FleetFiles& folder, const io::Hashes& last, State& state) {
+  std::optional<config::Fleet> sent;
+  for (const auto& [host, hash] : last) {
+    if (state.profiles.contains(host)) {
+      continue;
+    }
+    std::vector<std::string> hashes{hash};
+    if (!sent) {
+      sent = last_sent(folder);
+    }
+    if (const config::Decoy* table = sent->find_decoy(host)) {
+      std::vector<std::string> names = table->earlier_profiles;
+      names.insert(names.begin(), table->profile);
+      for (const std::string& name : names) {
+        if (state.files.contains(name) && state.files.at(name) != hash) {
+          hashes.push_back(state.files.at(name));
+        }
+      }
+    }
+    state.former[host].insert(state.former[host].begin(), hashes.begin(), hashes.end());
+  }
+}
+
+// Strikes a site that is listed again off the former ones, and returns those of its profiles that
+// can be had. A folder that was restored may lack some, but relays delete none.
+std::vector<std::string> take_former(const FleetFiles& folder, const std::vector<Holding>& nodes,
+                                     const std::string& host, State& state) {
+  const auto former = state.former.extract(host);
+  std::vector<std::string> hashes;
+  for (const std::string& hash : former ? former.mapped() : std::vector<std::string>()) {
+    const std::string name = archive_name(hash);
+    if (!exists(folder.resolve(name))) {
+      if (const auto copy = as_sent(folder, nodes, name); copy && io::content_hash(*copy) == hash) {
+        io::write_file(folder.resolve(name), *copy);
+      }
+    }
+    if (io::content_hash(folder.read(name).value_or("")) == hash) {
+      hashes.push_back(hash);
+    } else {
+      fmt::print(stderr,
+                 "warning: {} is lost, so users who have that profile of {} need the new bundle.\n",
+                 name, host);
     }
   }
   return hashes;
@@ -92,6 +164,14 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
   };
   config::Fleet fleet = config::parse_fleet(text.text(), folder.fleet_path().string());
   std::ranges::move(fleet.unlisted, std::back_inserter(fleet.decoys));
+  if (state.id.empty()) {
+    // Nothing else tells of the sites that were removed before the folder's first state.
+    state.former = archived_profiles(folder);
+    std::erase_if(state.former, [&](const auto& site) {
+      return last.contains(site.first) &&
+             std::ranges::count(fleet.decoys, site.first, &config::Decoy::name) > 0;
+    });
+  }
   state.profiles.clear();
   for (const config::Decoy& decoy : fleet.decoys) {
     const std::string& present = state.profiles[decoy.name] = archive(decoy.profile);
@@ -108,6 +188,10 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
         is_replaced = true;
       }
     }
+    for (const std::string& hash : take_former(folder, nodes, decoy.name, state)) {
+      is_replaced |= std::ranges::count(hashes, hash) == 0;
+      hashes.push_back(hash);
+    }
     if (!is_replaced) {
       continue;
     }
@@ -120,6 +204,7 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
     }
     text.set(decoy.name, {"earlier_profiles", config::quoted_list(names)});
   }
+  note_former(folder, last, state);
 }
 
 }  // namespace refract::ctl

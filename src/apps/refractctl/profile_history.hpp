@@ -14,8 +14,9 @@ std::string archive_name(std::string_view hash);
 void require_not_archive(const io::Path& path);
 
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
-// old one in `text` as an earlier one. It notes the present profiles in `state`, and adds to
-// `files` those that the folder has not archived yet. Throws Error if an old one is lost.
+// old one in `text` as an earlier one, also if the site had no table in between. It notes the
+// present and former profiles in `state`, and adds to `files` those that the folder has not
+// archived yet. Throws Error if an old one is lost.
 void keep_replaced_profiles(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
                             config::FleetText& text, State& state, Contents& files);
 

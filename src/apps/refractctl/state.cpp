@@ -30,7 +30,7 @@ State decode(std::string_view text) try {
 }
 
 // A backup that has no state, unpacked over a folder, leaves that folder's beside its own files.
-// The fleet file alone may differ, by an edit, and its copy alone, after a kill.
+// The fleet file may differ, by an edit, and its copy, if a kill came before that was replaced.
 bool is_of_another_time(const FleetFiles& files, const State& state) {
   const auto matches = [&](const char* name) {
     try {
@@ -40,8 +40,9 @@ bool is_of_another_time(const FleetFiles& files, const State& state) {
       return false;
     }
   };
-  return exists(files.resolve(kSentName)) && !matches(FleetFiles::kFleetName) &&
-         !matches(kSentName);
+  const auto sent = files.read(kSentName);
+  return sent && files.read(kReplacedName) != io::content_hash(*sent) &&
+         !matches(FleetFiles::kFleetName) && !matches(kSentName);
 }
 
 }  // namespace
@@ -98,6 +99,12 @@ State read_unchecked_state(const FleetFiles& files) {
   const auto text = files.read(FleetFiles::kStateName);
   const State state = text ? decode(*text) : State();
   return is_of_another_time(files, state) ? State() : state;
+}
+
+config::Fleet last_sent(const FleetFiles& files) try {
+  return FleetFiles(files.resolve(kSentName)).fleet();
+} catch (const Error&) {
+  return {};
 }
 
 Switch Switch::parse(std::string_view text) {

@@ -11,6 +11,11 @@ namespace refract::ctl {
 
 // A copy of the fleet file that nodes were last given.
 inline constexpr const char* kSentName = ".fleet.sent";
+// The hash of that copy, from before a change writes its state until it has replaced the copy.
+inline constexpr const char* kReplacedName = ".fleet.replaced";
+
+// What that copy says, or nothing if it is missing or damaged, which holds up no change.
+config::Fleet last_sent(const io::FleetFiles& files);
 
 // Everything that was checked and sent at one time. A node takes only a state that follows its own.
 // A counter would not do, since a restored folder overtakes it.
@@ -27,6 +32,8 @@ struct State {
   io::Hashes files;
   // Of each decoy's profile, by host name.
   io::Hashes profiles;
+  // Of the last profiles of the sites that were removed or have opted out, newest first.
+  std::map<std::string, std::vector<std::string>> former;
   // The marks of the starters that users may hold of sites that were removed or have opted out.
   std::map<std::string, std::set<std::string>> starters;
   // The live station keys, and those that `key retire` has deleted.
@@ -54,8 +61,8 @@ struct State {
 
   bool operator==(const State&) const = default;
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(State, earlier, given_up, unheard, files, profiles,
-                                              starters, keys, retired, serial, bundle_key, persona,
-                                              roots, last_id, sound)
+                                              former, starters, keys, retired, serial, bundle_key,
+                                              persona, roots, last_id, sound)
 };
 
 // Throws Error if the text is damaged, or was not made with this folder's publisher key.
