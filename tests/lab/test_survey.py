@@ -166,6 +166,15 @@ def test_an_outage_of_one_family_on_our_way_takes_no_address_away(operator, tmp_
     assert other.listed() == before
 
 
+@pytest.mark.parametrize("order", ["set {} unlisted true", "decoy remove {}"])
+def test_a_site_that_users_hold_is_listed_again_in_such_an_outage(operator, tmp_path, order):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    other.ctl(*order.format(name).split())
+    with ipv6_outage(other, "reject with icmpv6 no-route"):
+        other.ctl("decoy", "survey", name, *QUICK)
+    assert other.lab.plan.sites[0].ipv4 in other.listed()[name]["addresses"]
+
+
 def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path):
     other, before = operator.copy(tmp_path), operator.listed()
     site, name = other.lab.plan.sites[0], other.names[0]
@@ -214,8 +223,11 @@ def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
         ours.resolve(name, site.ipv4)
         assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK)
         assert ours.listed()[name]["addresses"] == [site.ipv4]
-        ours.ctl("decoy", "remove", name)
-        assert f"at {site.ipv4}, {cause}" in ours.ctl("decoy", "survey", name, *QUICK, ok=False)
+        fresh = Operator(ours.lab, tmp_path)
+        fresh.ctl("init")
+        fresh.ctl("set", "station", "persona", "libcurl")
+        fresh.ctl("set", "station", "roots", fresh.lab.ca_file)
+        assert f"at {site.ipv4}, {cause}" in fresh.ctl("decoy", "survey", name, *QUICK, ok=False)
     finally:
         ours.resolve(name, *site.addresses)
         ours.lab.output("docs", ["ip", "route", "change", *route])

@@ -33,6 +33,8 @@ struct Job {
   // Its table and its record when the survey began.
   std::optional<config::Decoy> table;
   std::optional<std::string> record;
+  // It is listed or once was, so users may have no other way in.
+  bool in_use = false;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
   // This machine could not tell.
@@ -148,8 +150,8 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
-  job.found =
-      survey_site(examiner, job.host, options, job.table ? record : std::nullopt, job.table);
+  job.found = survey_site(examiner, job.host, options, job.table ? record : std::nullopt, job.table,
+                          job.in_use);
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
@@ -229,8 +231,10 @@ void survey(const io::FleetFiles& files, const Options& options) {
   {
     const FolderLock lock(files);
     const config::Fleet fleet = files.fleet();
+    const State state = read_unchecked_state(files);
     for (const std::string& host : hosts_to_survey(files, options)) {
-      jobs.push_back(job_for(files, fleet, host));
+      Job& job = jobs.emplace_back(job_for(files, fleet, host));
+      job.in_use = job.table || job.record || state.former.contains(host);
     }
   }
   io::Browsing::check_host(examiner.persona);

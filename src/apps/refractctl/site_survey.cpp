@@ -196,13 +196,13 @@ std::vector<IpAddress> addresses_to_list(const io::Addresses& now, const Passed&
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::optional<config::Decoy>& table) {
+                     const std::optional<config::Decoy>& table, bool in_use) {
   examiner.require_consent(host);
   const std::vector<IpAddress> listed_at = table ? table->addresses : std::vector<IpAddress>();
   const io::Addresses addresses = io::addresses_of(host, listed_at);
   Surveyed found{.record = {options, io::wall_now().time_since_epoch() / 1s}};
-  const Passed passed = check_all(examiner, host, addresses.to_check, options,
-                                  table && !table->unlisted, found.warnings);
+  const Passed passed =
+      check_all(examiner, host, addresses.to_check, options, in_use, found.warnings);
   found.addresses = addresses_to_list(addresses, passed, listed_at);
   const auto& [visited, probe] = *std::ranges::max_element(passed, {}, [](const auto& each) {
     return std::pair(!each.second.may_fragment, each.first);
