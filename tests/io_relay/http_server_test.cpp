@@ -60,6 +60,11 @@ TEST_F(Ports, RefuseByTheHeadWhatCouldTakeMemory) {
   expect_both_to_answer();
 }
 
+TEST_F(Ports, AReplyThatLacksTheFileIsAnErrorOfOurs) {
+  EXPECT_THROW(content_of(ask_node(node, key, {{"fetch", "bundle.txt"}, {"text", ""}})), Error);
+  EXPECT_EQ(content_of({{"content", Json::binary({'o', 'k'})}}), "ok");
+}
+
 TEST_F(Ports, TakeALongRequestFromOneWhoHasTheKey) {
   EXPECT_EQ(ask_node(node, key, {{"text", std::string(3'000'000, 'a')}}).at("size"), 3'000'000);
 }

@@ -29,7 +29,7 @@ Json ask(const FleetFiles& files, const config::Node& node, const Json& request)
 }
 
 std::string fetch(const FleetFiles& files, const config::Node& node, const std::string& name) {
-  return std::string(as_text(ask(files, node, {{"fetch", name}}).at("content").get_binary()));
+  return io::content_of(ask(files, node, {{"fetch", name}}));
 }
 
 Holding look_at(const FleetFiles& files, const config::Node& node) {

@@ -85,6 +85,14 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   return *reply;
 }
 
+std::string content_of(const Json& reply) {
+  const auto content = reply.find("content");
+  if (content == reply.end() || !content->is_binary()) {
+    throw Error("it hands back no files; upgrade it");
+  }
+  return std::string(as_text(content->get_binary()));
+}
+
 bool takes_orders(const config::Node& node) {
   httplib::Client client(node.address.to_string(), node.port);
   client.set_connection_timeout(2s);

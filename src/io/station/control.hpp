@@ -17,6 +17,10 @@ using Json = nlohmann::json;
 // Throws Error if the node cannot be reached, or with the node's own words if it refuses.
 Json ask_node(const config::Node& node, const crypto::Key& key, const Json& request);
 
+// The file in a node's reply. Throws Error if there is none: a node that does not know a request
+// answers with its status.
+std::string content_of(const Json& reply);
+
 // Whether a control port answers there, under whatever key.
 bool takes_orders(const config::Node& node);
 
