@@ -508,3 +508,13 @@ def test_an_edit_after_a_kill_just_behind_the_new_state_is_sent(ctl):
     ctl("apply")
     assert (ctl.root / "relay0/fleet.toml").read_text() == fleet.read_text()
     assert not (ctl.folder / ".fleet.replaced").exists()
+
+
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+def test_a_node_whose_key_was_lost_takes_a_new_one_without_a_restart(ctl, node):
+    ctl("apply")
+    (ctl.folder / f"keys/node-{node}.key").unlink()
+    ctl("export", node, ctl.root / "anew")
+    shutil.copytree(ctl.root / "anew", ctl.root / node, dirs_exist_ok=True)
+    wait_until(lambda: "down" not in ctl.states(), "the node")
+    ctl("stop")

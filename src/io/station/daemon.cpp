@@ -23,6 +23,43 @@ sigset_t awaited_signals() {
 
 constexpr Duration kReloadRetry = 2s;
 
+// A node's control port, under the node key that its folder had last. A node whose key the operator
+// has lost cannot be drained, so it must take a new one without a restart.
+class Orders {
+ public:
+  Orders(const FleetFiles& files, config::Node self, ControlPort::Answer answer)
+      : files_(files), self_(std::move(self)), answer_(std::move(answer)) {
+    open();
+  }
+
+  void follow_key() try {
+    open();
+    failure_.clear();
+  } catch (const std::exception& error) {
+    if (std::exchange(failure_, error.what()) != error.what()) {
+      spdlog::error("cannot take orders under the folder's node key: {}", failure_);
+    }
+  }
+
+ private:
+  void open() {
+    if (!files_.exported(self_)) {
+      return;
+    }
+    if (const crypto::Key key = files_.key(FleetFiles::node_key(self_)); !port_ || key != key_) {
+      port_.emplace(self_, key, answer_);
+      key_ = key;
+    }
+  }
+
+  const FleetFiles& files_;
+  config::Node self_;
+  ControlPort::Answer answer_;
+  crypto::Key key_{};
+  std::optional<ControlPort> port_;
+  std::string failure_;
+};
+
 }  // namespace
 
 Daemon::Daemon(FleetFiles files)
@@ -149,11 +186,7 @@ Json Daemon::apply(const Json& request) {
 void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
                  const std::function<void()>& tend) {
   reload_ = std::move(reload_node);
-  std::optional<ControlPort> control;
-  if (files_.exported(self)) {
-    control.emplace(self, files_.key(FleetFiles::node_key(self)),
-                    [this, self](const Json& request) { return answer(self, request); });
-  }
+  Orders orders(files_, self, [this, self](const Json& request) { return answer(self, request); });
 
   const sigset_t signals = awaited_signals();
   constexpr timespec kPoll{.tv_nsec = 500'000'000};
@@ -164,6 +197,8 @@ void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
     if (signal == SIGINT || signal == SIGTERM) {
       return;
     }
+    // Not under the mutex, for which an order that the old port is serving may wait.
+    orders.follow_key();
     // A file that is being copied can be valid and yet lack nodes, so it has to hold still first.
     const std::scoped_lock lock(mutex_);
     const Stamps before = std::exchange(latest, stamps());
