@@ -11,7 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from lab.runtime import BIN, wait_until
+from lab import profiles
+from lab.plan import Options
+from lab.runtime import BIN, lab_name, wait_until
 from stored_day import on_day
 from test_refractctl import files, padded
 from test_released import HOST, STORED_AT
@@ -451,7 +453,8 @@ def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
 def list_anew(ctl, decoy, blocks):
     """Returns the new profile."""
     path = ctl.root / "newer"
-    path.write_bytes(padded(ctl.root / "relay0" / decoy["profile"], blocks))
+    probed = profiles.learned(f"{lab_name()}-again", Options(decoys=("news", "files")))["news"]
+    path.write_bytes(padded(probed, blocks))
     ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path)
     return path.read_bytes()
 
