@@ -48,6 +48,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       placeless_(context.admission.placeless_tunnels(), is_surplus ? 1 : 0),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
+      counted_as_bound_(context.stats.bound_tunnels, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(expiry());
@@ -112,6 +113,7 @@ Instant Session::desertion() const {
 void Session::update_gauges(Instant now) {
   // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
+  counted_as_bound_.set(tunnel_->counters().received > 0 && !tunnel_->peer_gives_notices() ? 1 : 0);
   // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
   placeless_.set(is_surplus_ || (deserted(now) && streams_.empty()) ? 1 : 0);
 }
@@ -310,6 +312,7 @@ void Session::end() {
   counted_streams_.set(0);
   surplus_.set(0);
   placeless_.set(0);
+  counted_as_bound_.set(0);
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

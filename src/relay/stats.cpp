@@ -52,6 +52,7 @@ Stats& Stats::operator+=(const Stats& other) {
   flows += other.flows;
   entries += other.entries;
   tunnels += other.tunnels;
+  bound_tunnels += other.bound_tunnels;
   streams += other.streams;
   buffered += other.buffered;
   in_flight += other.in_flight;

@@ -123,6 +123,8 @@ struct Stats {
   size_t flows = 0;
   size_t entries = 0;
   size_t tunnels = 0;
+  // Those whose client gives no notices, and would lose its next stream to a restart.
+  size_t bound_tunnels = 0;
   size_t streams = 0;
   // Read from destinations and not yet acknowledged by clients, or promised to clients as credit.
   size_t buffered = 0;

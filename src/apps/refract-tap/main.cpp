@@ -38,10 +38,10 @@ int main(int argc, char** argv) {
     }
     io::check_host(self, pin_folder);
     if (only_check) {
+      io::running_maps(pin_folder, self);
       const io::Path record = io::RecordFile::path_of(files, self);
       std::ignore = io::RecordFile(record);
       io::check_as_unit(files, fleet, self, {record});
-      io::running_maps(pin_folder, self);
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
                  files.tap_keys(fleet).station.size());
       return;

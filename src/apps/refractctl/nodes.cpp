@@ -114,14 +114,15 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
     const uint64_t flows = status.gated.value_or(status.flows);
-    if (flows + status.streams == 0) {
+    const uint64_t tunnels = status.bound.value_or(status.tunnels);
+    if (flows + status.streams + tunnels == 0) {
       fmt::print("{} is idle, and can be stopped.\n", name);
       require_delivered(delivered);
       return;
     }
     if (io::now() > deadline) {
-      throw Error("{} is draining, and still has {} flows and {} streams", name, flows,
-                  status.streams);
+      throw Error("{} is draining, and still has {} flows and {} streams{}", name, flows,
+                  status.streams, tunnels > 0 ? ", and tunnels that idle users count on" : "");
     }
     std::this_thread::sleep_for(250ms);
   }

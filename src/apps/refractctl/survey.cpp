@@ -45,6 +45,8 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.narrow_taps.insert(label(line, "tap"));
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
+    } else if (name == "bound_tunnels") {
+      status.bound = static_cast<uint64_t>(value);
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {

@@ -125,6 +125,8 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_flows", "Flows being followed or spoken for", stats.flows);
   metrics.gauge("refract_relay_entries", "Flows in the table, TIME-WAIT included", stats.entries);
   metrics.gauge("refract_relay_tunnels", "Tunnels", stats.tunnels);
+  metrics.gauge("refract_relay_bound_tunnels", "Tunnels whose client cannot move a new stream",
+                stats.bound_tunnels);
   metrics.gauge("refract_relay_streams", "Streams", stats.streams);
   metrics.gauge("refract_relay_buffered_bytes", "Bytes held for clients", stats.buffered);
   metrics.gauge("refract_relay_reserved_bytes", "Counted against max_megabytes", stats.reserved());
