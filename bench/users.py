@@ -59,13 +59,20 @@ def flows(lab: Lab, client: Host) -> int:
     return station.flow_log(lab, client).read_bytes().count(b"\n")
 
 
+def _is_tcp_socket(descriptor: Path) -> bool:
+    try:
+        return os.getxattr(descriptor, "system.sockprotoname").startswith(b"TCP")
+    except OSError:  # It is no socket, or has been closed meanwhile.
+        return False
+
+
 def wait_for_rest(lab: Lab, client: Host) -> None:
     """Until the client has played its visits out, so that all of their bytes are counted."""
     # /proc/net/tcp walks a table of the whole machine, which many waiting users cannot afford.
-    # At rest the proxy has one socket, its listener.
+    # At rest the proxy has one TCP socket, its listener.
     def resting() -> bool:
         files = Path(f"/proc/{_daemon(lab, client)}/fd").iterdir()
-        busy = sum(file.is_socket() for file in files) > 1
+        busy = sum(map(_is_tcp_socket, files)) > 1
         if busy:
             time.sleep(0.3)
         return not busy
