@@ -95,6 +95,8 @@ Timeline::Timeline(const cover::Visit& visit, Duration round_trip, uint64_t hori
   cover::PerSide<uint32_t> written{};
   // The first of the server's steps that does not arrive, nor does anything that it causes.
   size_t broken = SIZE_MAX;
+  // The client writes in order, so a step waits for all that those before it wait for.
+  size_t awaited = 0;
   while (ready(Side::kClient) || ready(Side::kServer)) {
     const Side side = ready(Side::kClient) ? Side::kClient : Side::kServer;
     const cover::Step& step = visit.steps[side][slots_[side].size()];
@@ -107,8 +109,8 @@ Timeline::Timeline(const cover::Visit& visit, Duration round_trip, uint64_t hori
     if (written.server >= horizon) {
       broken = std::min(broken, slots_.server.size());
     }
-    const bool arrives =
-        (side == Side::kServer ? slots_.server.size() + 1 : step.after_peer) <= broken;
+    awaited = std::max<size_t>(awaited, side == Side::kClient ? step.after_peer : 0);
+    const bool arrives = (side == Side::kServer ? slots_.server.size() + 1 : awaited) <= broken;
     const int room = arrives ? room_in(visit, side, slots_[side].size(), round_trip) : 0;
     slots_[side].push_back({at, static_cast<float>(room), written[side]});
     wire_bytes_ += arrives ? kPacketOverhead * step.size : 0;

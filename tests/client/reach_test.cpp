@@ -1,6 +1,7 @@
 // Networks and decoys that do not lead to a station.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -156,6 +157,23 @@ TEST_F(ClientTest, StreamsOutliveFlowsThatACensorFreezes) {
   }
   EXPECT_TRUE(echoes(open(), text, 200s));
   EXPECT_EQ(delivered_, text);
+}
+
+TEST(Client, StreamsOutliveAFreezeThoughItsOnlyDecoyServesLargeFiles) {
+  World world({site({.download = 1'500'000})});
+  world.sites[0].freeze_after = 20'000;
+  size_t arrived = 0;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    arrived += tunnel->peek(event.stream).size();
+    tunnel->consume(event.stream, tunnel->peek(event.stream).size());
+  };
+  world.application = [&](const Event& event) {
+    if (event.kind == Event::Kind::kReady) {
+      world.client().write(event.stream, Bytes(2000), world.now());
+    }
+  };
+  world.client().open({"blocked.example", 443}, world.now());
+  KNOWN_BUG(301, { EXPECT_TRUE(world.run(1min, [&] { return arrived == 2000; })); });
 }
 
 TEST(Client, CountsOnNoFrozenFlowThoughItsCallsGoOnByTheClock) {

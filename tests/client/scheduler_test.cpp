@@ -121,5 +121,14 @@ TEST(Timeline, AllowsForSlowStart) {
   EXPECT_NEAR(std::reduce(forecast.down.begin(), forecast.down.end()), 280e3, 1e3);
 }
 
+TEST(Timeline, HasNoRoomBehindARequestThatWaitsForARecordPastTheHorizon) {
+  cover::Visit visit;
+  visit.steps.client = {{.size = 500}, {.size = 500, .after_peer = 3}, {.size = 500}};
+  visit.steps.client[1].nominal = visit.steps.client[2].nominal = 1s;
+  visit.steps.server.assign(3, {.size = 14'000, .after_peer = 1});
+  EXPECT_GT(Timeline(visit, 100ms).room(cover::Side::kClient), 900);
+  EXPECT_EQ(Timeline(visit, 100ms, 20'000).room(cover::Side::kClient), 0);
+}
+
 }  // namespace
 }  // namespace refract::client
