@@ -18,7 +18,7 @@ To probe the decoy until it answers with a RST proves nothing behind a firewall 
 **Cost.** `max_flows` must count 270 s of handoffs, where it counted 10 s; the default holds 4,000 a second. A tap that is full refuses watches, and those flows stay plain. A new entry may read all 28 of its bucket.
 That broke taps sized by the old rule, and [bug 216](bug-216-expired-entries-fill-the-table.md) took the cost back.
 
-**What is left.** The flow is over 270 s old, and has no timestamps or has lost its place; or the tap has started empty since the entry expired, as only live entries are copied.
+**What is left.** The flow is over 270 s old, and has no timestamps or has lost its place; or the tap has started empty and no other can copy it the entry ([bug 293](bug-293-rebooted-gate-forgets.md)).
 Without timestamps the old socket's packet and a new connection's can be equal bit for bit at a tap that the new handshake did not cross, so P1 or P3 gives. To leave all such flows plain would still not help with the
 second: a socket may wait for any time, and a finite table must then refuse every flow for good or forget one.
 

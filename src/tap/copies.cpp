@@ -10,12 +10,25 @@ constexpr size_t kWindowOfAll = 512;
 constexpr size_t kLeastWindow = 32;
 constexpr Duration kMostPatience = 500ms;
 
+// Only the tap that hears a decoy try keeps its entry alive, and that may be the one that has lost
+// it. So expired entries count too.
+bool is_worth_a_copy(const Entry& entry, Instant now) {
+  return entry.is_live(now) ? entry.state().phase != Phase::kReleased : needs_remnant(entry, now);
+}
+
+// The data path may be giving the place to another flow, and half of each must not be sent.
 void send_copy(Courier& courier, Shared& shared, Peer& peer, const Entry& entry, Instant now) {
+  const Instant expires = entry.expires;
+  raw::fence();
   backplane::Restore copy;
   describe_entry(shared, entry, copy, now);
   const backplane::Header header{
       .kind = backplane::Kind::kRestore, .number = entry.syn_timestamp, .time = now};
-  courier.send(peer, header, backplane::bytes_of(copy));
+  const bool is_due = is_worth_a_copy(entry, now);
+  raw::fence();
+  if (is_due && expires != Instant{} && expires == entry.expires) {
+    courier.send(peer, header, backplane::bytes_of(copy));
+  }
 }
 
 }  // namespace
@@ -76,8 +89,9 @@ bool Copies::list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, I
   const auto found = std::ranges::find_if(*listed, [&](const config::Tap& each) {
     return each.id == tap.id.node && roster_part(each) == tap.roster_part;
   });
-  return sweep(tables_, receiver.listed_to, now, [&](const Entry& entry) {
-    if (found != listed->end() && !found->carries(entry.flow.key.client.address)) {
+  return sweep(tables_, receiver.listed_to, [&](const Entry& entry) {
+    if (!(lacks_all ? is_worth_a_copy(entry, now) : entry.is_live(now)) ||
+        (found != listed->end() && !found->carries(entry.flow.key.client.address))) {
       return;
     }
     const bool may_be_news =
@@ -93,8 +107,8 @@ bool Copies::advance(Receiver& receiver, Peer& tap, Instant now) {
   auto& untold = receiver.untold;
   auto& unanswered = receiver.unanswered;
   const auto is_needless = [&](const Entry* entry) {
-    return !entry->is_live(now) || entry->restored_to == static_cast<uint32_t>(receiver.boot) ||
-           entry->state().phase == Phase::kReleased;
+    return !is_worth_a_copy(*entry, now) ||
+           entry->restored_to == static_cast<uint32_t>(receiver.boot);
   };
   std::erase_if(unanswered, [&](const Sent& sent) { return is_needless(sent.entry); });
   const size_t window = std::max(kLeastWindow, kWindowOfAll / tables_.shared->taps.view().size());

@@ -9,26 +9,35 @@
 namespace refract::tap {
 
 template <typename Visit>
-void visit_live(const Tables& tables, size_t first_bucket, size_t end_bucket, Instant now,
-                Visit visit) {
+void visit_all(const Tables& tables, size_t first_bucket, size_t end_bucket, Visit visit) {
   for (size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
     for (size_t way = 0; way < Bucket::kWays; ++way) {
       Entry& entry = tables.flows[bucket * Bucket::kWays + way];
-      if (tables.flow_buckets[bucket].marks[way] != 0 && entry.is_live(now)) {
+      if (tables.flow_buckets[bucket].marks[way] != 0) {
         visit(entry);
       }
     }
   }
 }
 
+template <typename Visit>
+void visit_live(const Tables& tables, size_t first_bucket, size_t end_bucket, Instant now,
+                Visit visit) {
+  visit_all(tables, first_bucket, end_bucket, [&](Entry& entry) {
+    if (entry.is_live(now)) {
+      visit(entry);
+    }
+  });
+}
+
 // The thread that pings reads no more than this at a time: about a millisecond's worth.
 inline constexpr size_t kSweepBuckets = 1024;
 
-// Visits the next slice from `next` on. Returns whether that was the table's last.
+// Visits the next slice from `next` on, with its expired entries. Returns whether it was the last.
 template <typename Visit>
-bool sweep(const Tables& tables, size_t& next, Instant now, Visit visit) {
+bool sweep(const Tables& tables, size_t& next, Visit visit) {
   const size_t end = std::min(next + kSweepBuckets, tables.flow_buckets.size());
-  visit_live(tables, std::exchange(next, end), end, now, visit);
+  visit_all(tables, std::exchange(next, end), end, visit);
   return end == tables.flow_buckets.size();
 }
 

@@ -18,7 +18,11 @@ void Housekeeping::handle_timer(Instant now) {
   if (sweeps) {
     // A sweep that is under way goes on from where it is, so that no run of losses starves its end.
     const size_t from = swept_to_ %= tables_.flow_buckets.size();
-    sweep(tables_, swept_to_, now, [&](Entry& entry) { note(entry, now); });
+    sweep(tables_, swept_to_, [&](Entry& entry) {
+      if (entry.is_live(now)) {
+        note(entry, now);
+      }
+    });
     unswept_ -= std::min(unswept_, swept_to_ - from);
   }
   next_sweep_ = unswept_ > 0 ? now : kNever;

@@ -177,13 +177,17 @@ struct Remnant {
   uint16_t check = 0;  // more of the hash than its mark has
   int32_t until = 0;   // in the units of pauses
 
-  static Remnant of(const Entry& entry) {
+  static Remnant of(const Entry& entry) { return of(entry, entry.born); }
+
+  // Of an entry, or a notice.
+  template <typename Known>
+  static Remnant of(const Known& known, Instant born) {
     const uint32_t sent =
-        entry.client_end == 0 ? UINT32_MAX : entry.client_end - entry.flow.client_isn;
-    return {.client_isn = entry.flow.client_isn,
-            .next_seq = entry.next_seq,
+        known.client_end == 0 ? UINT32_MAX : known.client_end - known.flow.client_isn;
+    return {.client_isn = known.flow.client_isn,
+            .next_seq = known.next_seq,
             .client_bytes = static_cast<uint16_t>(std::min<uint32_t>(sent, UINT16_MAX)),
-            .until = units_of(entry.born + backplane::kLongLinger)};
+            .until = units_of(born + backplane::kLongLinger)};
   }
 
   [[nodiscard]] bool is_needed(Instant now) const { return units_of(now) < until; }

@@ -125,6 +125,12 @@ inline bool has_seen_end(Host& host, const Entry* entry, const Notice& notice, H
                                      has_accepted_other(host, notice.flow, hash, born));
 }
 
+// Such a copy makes an entry that has expired too: it takes no room from new flows, and does
+// nothing to a later connection on its ports.
+inline bool is_of_expired_entry(const Notice& notice) {
+  return notice.is_copy && notice.lease == 0s && notice.state.silences();
+}
+
 struct Outcome {
   Status status = Status::kOk;
   Entry* entry = nullptr;
@@ -171,13 +177,22 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     // A new flow can stay plain, but one that may have been claimed must find room.
     const bool may_spill = notice.state.silences() || notice.is_copy ||
                            (!ends && notice.age.born(now) < host.shared.started);
+    const bool was_kept =
+        entry != nullptr && entry->flow.client_isn == notice.flow.client_isn && entry->was_taken();
     entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
+    host.shared.decoys_used.add(notice.flow.key.decoy);
+    if (entry == nullptr && is_of_expired_entry(notice)) {
+      leave_remnant(host, hash, Remnant::of(notice, notice.age.born(now)));
+      return {};
+    }
     if (entry == nullptr) {
       host.scratch.counters.add(Count::kTableFull);
       return {notice.state.phase == Phase::kReleased ? Status::kOk : Status::kFull};
     }
-    host.shared.decoys_used.add(notice.flow.key.decoy);
-    start_entry(*entry, notice, now);
+    // Each tap sends its copy, and one may know numbers that another lacks.
+    if (!is_of_expired_entry(notice) || !was_kept) {
+      start_entry(*entry, notice, now);
+    }
     if (!host.shared.ready) {
       // The decoy may have been backing off behind this link while it was down.
       entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
@@ -209,7 +224,9 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     entry->orphaned = has_lost_its_relay(host.shared, *entry, now) ? notice.orphaned : 0;
   }
   raw::fence();
-  const Instant expires = now + lease_of(host, *entry, notice, now);
+  const Instant expires = !is_held && is_of_expired_entry(notice)
+                              ? entry->born
+                              : now + lease_of(host, *entry, notice, now);
   // A closed entry that has met stragglers keeps the time that they gave it.
   const bool keeps_time = was_closed || (is_held && notice.is_copy);
   entry->expires = keeps_time ? std::max(entry->expires, expires) : expires;
@@ -259,7 +276,7 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
   const FlowState state = entry.state();
   raw::assign(to.flow, entry.flow);
   to.owner_boot = entry.owner_boot;
-  // One that has expired lingers once more at the asker.
+  // One that has expired lingers once more at a tap that holds the flow.
   to.lease = entry.is_live(now) ? entry.expires - now : Duration{};
   to.owner = shared.peer(state.owner).id;
   to.epoch = entry.is_tentative() ? 0 : state.epoch;

@@ -248,14 +248,18 @@ inline bool handle_request(Exchange& exchange) {
     hear_disowned(exchange, entry);
     return false;
   }
+  if (kind == Kind::kRestoreReply) {
+    if (entry != nullptr && entry->flow.client_isn == flow.client_isn) {
+      hear_restore_reply(exchange, *entry);
+    }
+    return false;
+  }
   entry = holds(entry, flow, exchange.now) ? entry : nullptr;
   if (kind == Kind::kClaim) {
     return answer_claim(exchange, entry);
   }
   if (entry != nullptr && kind == Kind::kInquiryReply) {
     hear_inquiry(exchange.host, *entry, exchange.request<backplane::Inquiry>(), exchange.now);
-  } else if (entry != nullptr) {
-    hear_restore_reply(exchange, *entry);
   }
   return false;
 }

@@ -161,15 +161,14 @@ inline bool may_go(Host& host, const Entry& entry, Instant now) {
          !remnant_at(*shelf, raw::peek(shelf->index.turn) % Bucket::kWays).is_needed(now);
 }
 
-inline void leave_remnant(Host& host, const Entry& entry) {
-  const Hash hash = hash_of(host, entry.flow);
+inline void leave_remnant(Host& host, Hash hash, Remnant left) {
   Shelf* shelf = shelf_of(host, hash);
   if (shelf == nullptr) {
     return;
   }
   const uint64_t way = raw::fetch_add(shelf->index.turn, 1) % Bucket::kWays;
   Remnant& remnant = remnant_at(*shelf, way);
-  remnant = Remnant::of(entry);
+  remnant = left;
   remnant.check = hash.check();
   raw::poke(mark_at(shelf->index, way), hash.mark());
   raw::poke(host.shared.has_remnants, true);
@@ -206,7 +205,7 @@ inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash has
   }
   Entry* entry = host.flow(index * Bucket::kWays + way);
   if (entry != nullptr && needs_remnant(*entry, now)) {
-    leave_remnant(host, *entry);
+    leave_remnant(host, hash_of(host, entry->flow), Remnant::of(*entry));
   }
   raw::poke(mark_at(bucket, way), hash.mark());
   return entry;
