@@ -41,6 +41,7 @@ inline Verdict dispatch(Exchange exchange) {
     if (verdict != Verdict::kReply) {
       return verdict;
     }
+    to_boot = exchange.peer().channel.boot;  // it may now be for another
   } else if (header.kind == Kind::kCollect) {
     if (!answer_collect(exchange)) {
       return Verdict::kDrop;

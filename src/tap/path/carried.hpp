@@ -32,10 +32,29 @@ inline bool takes_stray(Entry& entry, const Layout& layout, Instant now) {
              kMostWatched;
 }
 
+// Readdresses a Reset to the flow's gate, if that is there. The way to the client crossed its link.
+inline bool hand_to_gate(Exchange& exchange, const Entry& entry) {
+  Scratch& scratch = exchange.scratch;
+  const uint32_t place = exchange.host.shared.find_peer({entry.gate});
+  const Peer& gate = exchange.host.shared.peer(place);
+  if (place == Shared::kNoPeer || gate.heard == Instant{} ||
+      exchange.now - gate.answered > backplane::kGateSilence ||
+      !exchange.host.load<backplane::kMaxPacket>(kBodyOffset, &scratch.reply,
+                                                 scratch.header.size)) {
+    return false;
+  }
+  scratch.header.number += backplane::reset_number(Instant(gate.clock_ahead));
+  reverse_ethernet(scratch.outer.data(), gate.ethernet.data());
+  exchange.sender = place;
+  return true;
+}
+
 // A host that has answered as one with no socket has nothing else to say.
 inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
-  if (!entry.is_live(exchange.now) || entry.state().phase != Phase::kClosed || entry.superseded ||
-      entry.link.size == 0 || !exchange.scratch.layout.has(Layout::kRst)) {
+  // A client's tries keep the entry alive only at the tap that they cross.
+  const bool is_handed_on = exchange.peer().is_tap;
+  if (!(is_handed_on || entry.is_live(exchange.now)) || entry.state().phase != Phase::kClosed ||
+      entry.superseded || !exchange.scratch.layout.has(Layout::kRst)) {
     return Verdict::kDrop;
   }
   // A kernel answers at once or never.
@@ -43,8 +62,13 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
                            exchange.scratch.header.number) > 0) {
     return Verdict::kDrop;
   }
-  if (exchange.is_gate_of(entry)) {
-    renew_link(exchange.host, entry, exchange.now);
+  const bool may_mislead = exchange.is_gate_of(entry) || is_handed_on || has_labels(entry.link);
+  if (may_mislead && !renew_link(exchange.host, entry, exchange.now) && !is_handed_on &&
+      hand_to_gate(exchange, entry)) {
+    return Verdict::kReply;
+  }
+  if (entry.link.size == 0) {
+    return Verdict::kDrop;
   }
   entry.emits = false;
   exchange.scratch.counters.add(Count::kResets);

@@ -4,6 +4,7 @@
 // the tap can end a flow by itself: no entry may hang its client, or eat a new connection (rule 9).
 
 #include "tap/path/compose.hpp"
+#include "tap/path/next_hops.hpp"
 #include "tap/path/owner.hpp"
 
 namespace refract::tap {
@@ -121,12 +122,15 @@ inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   }
 }
 
-// For a relay's reset in answer to the client's frame in scratch.
+// For a relay's reset in answer to the client's frame in scratch. Its labels may lead only onward.
 inline void note_way_back(Host& host, Entry& entry) {
   if (entry.gate != host.shared.self.id.node) {
     raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
     reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
     entry.link.size = host.scratch.layout.ip;
+    if (has_labels(entry.link)) {
+      want_next_hop(host, entry);
+    }
   }
 }
 

@@ -209,6 +209,10 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
                    notice.state.phase == Phase::kClosed;
     entry->announced = 1;
     entry->path = notice.path;
+    if (notice.gate == host.shared.self.id.node && !entry->emits && !is_of_expired_entry(notice)) {
+      // It has forgotten the way to a client that is about to need a reset.
+      want_next_hop(host, *entry);
+    }
     entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
     entry->client_end = entry->client_end != 0 ? entry->client_end : notice.client_end;
     entry->syn_timestamp = entry->syn_timestamp != 0 ? entry->syn_timestamp : notice.syn_timestamp;

@@ -56,16 +56,34 @@ inline void note_next_hop(Host& host) {
   }
 }
 
-// For a gate's flow whose client may not hear it. A header that is still in use stays, or a loss
-// would move the flow to another of two equal ways.
-inline void renew_link(Host& host, Entry& entry, Instant now) {
-  const uint64_t network = hash_of_network(host, entry.flow.key.client, entry.link.ttl);
-  NextHop& hop = next_hop_of(host, network);
-  hop.wanted = network;
-  if (hop.known == network && entry.born < hop.seen &&
-      !host.shared.link_headers.has(hash_of_link(host.shared, entry.link), now)) {
+// Whether it ends in an MPLS label, and not in the type of IPv4 or IPv6. The last label has a bit
+// set which neither type has.
+inline bool has_labels(const LinkHeader& link) {
+  const uint64_t at = raw::opaque(uint64_t{link.size} - 2);
+  return at < LinkHeader::kMaxSize && (link.bytes[at] & 1) != 0;
+}
+
+// Asks for the header of the next SYN-ACK to the flow's network, and returns that network.
+inline uint64_t want_next_hop(Host& host, const Entry& entry) {
+  const uint8_t ttl = entry.gate == host.shared.self.id.node ? entry.link.ttl : entry.path.ttl;
+  const uint64_t network = hash_of_network(host, entry.flow.key.client, ttl);
+  next_hop_of(host, network).wanted = network;
+  return network;
+}
+
+// For a flow whose client may not hear this tap. A header that is still in use stays, or a loss
+// would move the flow to another of two equal ways. Returns whether SYN-ACKs vouch for the result.
+inline bool renew_link(Host& host, Entry& entry, Instant now) {
+  const uint64_t network = want_next_hop(host, entry);
+  if (host.shared.link_headers.has(hash_of_link(host.shared, entry.link), now)) {
+    return true;
+  }
+  const NextHop& hop = next_hop_of(host, network);
+  const bool is_known = hop.known == network && entry.born < hop.seen;
+  if (is_known) {
     raw::assign(entry.link, hop.link);
   }
+  return is_known;
 }
 
 // Whether the owner's packet, in scratch, says nothing new after a pause, as at either end's

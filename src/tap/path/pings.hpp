@@ -81,6 +81,7 @@ inline void hear_pong(Exchange& exchange) {
     from.ready = pong.ready != 0;
     from.generation = pong.generation;
     from.answered = exchange.now;
+    from.clock_ahead = exchange.scratch.header.time - exchange.now;
   }
 }
 

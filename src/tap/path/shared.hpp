@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 31;
+inline constexpr uint32_t kLayoutVersion = 32;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -67,6 +67,8 @@ struct alignas(64) Peer {
   // When a tap's last pong came, and when another tap last heard a shard.
   Instant answered;
   Instant heard_elsewhere;
+  // Of a tap, less the time that its last pong took.
+  Duration clock_ahead{};
 
   backplane::Channel channel;
 

@@ -1,0 +1,24 @@
+# Bug 294: under MPLS a dead flow's client never got its reset (narrowed)
+
+**Found by** an independent tester (a model) that tested the taps and the handoff.
+
+**How it showed.** The links had a label for each direction, and a tap rebooted under load. 7 of 8 dead flows on symmetric routes, and 16 of 16 on split ones, drew nothing for up to 56 s. No stream was lost, but a censor sees the silence.
+
+**Cause.** Only a gate that remembered the flow had a header that leads to the client. Any other tap turned the client's own frame around, and so sent the RST under the labels that lead to the decoy.
+It is [bug 35](bug-035-reset-under-mpls.md) in the other direction.
+
+**Fix.** A tap no longer trusts a turned header that has labels.
+
+- It asks for the header of the next SYN-ACK to the client's network, as a gate does for [bug 82](bug-082-new-next-hop.md). A gate that starts empty asks as soon as it is told of the flow.
+- On a split route no such SYN-ACK may ever come, so until one has, the tap hands the RST to the gate. The gate passes it though its own entry has expired, since the client's tries keep only the other's alive.
+  Taps learn each other's clocks from pongs, so the gate still drops one that is 200 ms late.
+
+**Options that lost,** on paper. To learn from SYN-ACKs alone does nothing for split routes. To have the relay send the RST through every tap makes two of them.
+To keep the gate's header in every tap's entry would outlast a reboot, but takes 32 bytes more in Own and Restore, and a new version of the protocol.
+
+**Cost.** A RST that is handed on is later than the decoy's would be, by one trip between the two taps. The layout of the tap's state changes. Links without labels are served as before.
+
+**What is left.** The gate has rebooted or is away, and no connection to the client's network, from a server as many hops off, has been accepted across either link since. The user's own next flow is usually one.
+Until then no tap has a label that leads there, and the RST goes out under the client's.
+
+**Test.** `LabelledReset.*`. `ItArrivesThoughNoConnectionHasShownARebootedGateTheWay` is expected to fail.
