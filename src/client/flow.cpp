@@ -486,7 +486,7 @@ void Flow::end(bool reset, Instant now) {
   // The kernel goes on delivering what a visit that ran to its end has written.
   if (visitor_ && visitor_->player().done() && !reset &&
       position().server + kClosingSteps >= visitor_->player().visit().steps.server.size()) {
-    lane_.delivered(sent_);
+    lane_.delivered(sent_, now);
   }
   lane_.detach();
   const bool fell_back = visitor_ && visitor_->fell_back();

@@ -103,7 +103,7 @@ class TunnelRecords final : public Records {
     }
   }
 
-  void handle_delivered(uint64_t offset) override { lane_.delivered(offset); }
+  void handle_delivered(uint64_t offset, Instant at) override { lane_.delivered(offset, at); }
   void handle_stall() override { leave(); }
 
   void note(Footprint& footprint) const override {

@@ -101,7 +101,7 @@ void Voice::take_packet(ByteView packet, Instant at) {
   }
   // The tunnel counts whole records, so it need not hear of every segment.
   if (records_ && written_ - waiting >= reported_ + (waiting == 0 ? 1 : kDeliveryStep)) {
-    records_->handle_delivered(reported_ = written_ - waiting);
+    records_->handle_delivered(reported_ = written_ - waiting, at);
   }
 }
 

@@ -33,7 +33,7 @@ class Records {
   // A segment of the real decoy's, which the gate kept from the client.
   virtual void handle_silenced(const tcp::Segment& /*segment*/) {}
   // The client's TCP has every byte before `offset`.
-  virtual void handle_delivered(uint64_t /*offset*/) {}
+  virtual void handle_delivered(uint64_t /*offset*/, Instant /*at*/) {}
   // The flow has made no progress for several timeouts.
   virtual void handle_stall() {}
   virtual void note(Footprint& /*footprint*/) const {}

@@ -44,9 +44,9 @@ void Lane::greet(const Greeting& greeting) {
   greeting_bytes_ = greeting.encode();
 }
 
-void Lane::delivered(uint64_t offset) {
+void Lane::delivered(uint64_t offset, Instant at) {
   if (tunnel_) {
-    tunnel_->reached(id_, offset);
+    tunnel_->reached(id_, offset, at);
   }
 }
 

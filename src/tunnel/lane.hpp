@@ -61,8 +61,9 @@ class Lane {
   // `http` is all that such a record holds, be it with frames or not.
   void open_early(uint64_t end, ByteView http, Instant now);
 
-  // The peer's TCP has every byte before `offset`. Only a hint: it saves needless resending.
-  void delivered(uint64_t offset);
+  // The peer's TCP had every byte before `offset` by `at`. Only a hint: it saves needless
+  // resending.
+  void delivered(uint64_t offset, Instant at);
 
   void note(Footprint& footprint) const {
     if (tunnel_) {

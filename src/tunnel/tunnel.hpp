@@ -106,7 +106,7 @@ class Tunnel {
   [[nodiscard]] size_t flow_count() const { return ledger_.live_flows(); }
   // When the peer's last record arrived.
   [[nodiscard]] Instant last_heard() const { return last_heard_; }
-  // That, or about when its TCP last took one of ours.
+  // That, or when its TCP last took one of ours.
   [[nodiscard]] Instant last_contact() const { return std::max(last_heard_, last_reached_); }
 
   struct Counters {
@@ -160,8 +160,8 @@ class Tunnel {
   [[nodiscard]] bool worn() const { return past_flows_.size() >= kMostFlowsEver / 16; }
   bool add_flow(FlowId flow);
   void remove_flow(FlowId flow);
-  void reached(FlowId flow, uint64_t end) {
-    last_reached_ = now_;
+  void reached(FlowId flow, uint64_t end, Instant at) {
+    last_reached_ = std::max(last_reached_, at);
     ledger_.delivered(flow, end);
   }
   void note(FlowId flow, Footprint& footprint) {

@@ -132,7 +132,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     delivered_ += bytes;
     down->frozen = delivered_ > std::min(site_.freeze_after, reset_after_);
     if (lane_) {
-      lane_->delivered(delivered_);
+      lane_->delivered(delivered_, world_.now());
     }
   }
 

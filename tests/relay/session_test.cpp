@@ -328,6 +328,20 @@ TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   EXPECT_EQ(context.stats.tunnels + context.stats.streams + context.stats.buffered, 0);
 }
 
+TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPassedTheTap) {
+  const FakeEgress::Peer& peer = connect();
+  wait(5s);
+  const Instant passed = std::exchange(now, now + 8s);
+  Bytes record(kRecord);
+  far.seal(offset, record, now);
+  far.delivered(offset, passed);
+  far.detach();
+  wait(48s);
+  EXPECT_FALSE(peer.got_reset());
+  wait(3s);
+  EXPECT_TRUE(peer.got_reset());
+}
+
 TEST_F(SessionTest, AUserWhoseStreamsHaveEndedKeepsItsTunnelForAsLongAsItTrustsIt) {
   FakeEgress::Peer& peer = connect();
   peer.sent_fin = true;

@@ -138,7 +138,7 @@ class Storm {
     Pipe& pipe = up ? flow->up : flow->down;
     pipe.seal(22 + random_.below(1 << random_.below(15)), now_);
     if (random_.below(30) == 0) {
-      (up ? flow->client : flow->relay).delivered(pipe.sealed());
+      (up ? flow->client : flow->relay).delivered(pipe.sealed(), now_);
     }
     // The first flow is frozen.
     while (index > 0 && !pipe.empty() && random_.below(3) > 0) {

@@ -119,7 +119,7 @@ TEST_F(TunnelTest, ATcpAcknowledgementOnlyDelaysAResend) {
   const auto forged = pair_.flow();
   relay_.write(id, as_bytes("lost"));
   forged->down.seal(100);
-  forged->relay.delivered(forged->down.sealed());
+  forged->relay.delivered(forged->down.sealed(), {});
   flow_->down.carry(100);
   EXPECT_THAT(client_.peek(id), IsEmpty());
   flow_->down.carry(100, Instant(Ledger::kPatience + 1s));
@@ -146,7 +146,7 @@ TEST_F(TunnelTest, WhatAClosedSocketSwallowedIsSentAgainAtOnce) {
   const auto closed = pair_.flow();
   relay_.write(id, as_bytes("unread"));
   closed->down.seal(100);
-  closed->relay.delivered(closed->down.sealed());
+  closed->relay.delivered(closed->down.sealed(), {});
   closed->client.detach();
   exchange(1);
   EXPECT_EQ(as_text(client_.peek(id)), "unread");
@@ -188,7 +188,7 @@ TEST_F(TunnelTest, ARecordThatTheDecoysTicketDisplacedIsNotAcknowledged) {
   rerouted->down.seal(287);
   rerouted->down.displace();
   rerouted->down.carry(1000);
-  rerouted->relay.delivered(rerouted->down.sealed());
+  rerouted->relay.delivered(rerouted->down.sealed(), {});
   exchange(1);
   EXPECT_EQ(read_all(client_, id).size(), 500);
 }
