@@ -11,6 +11,8 @@ To follow the pinned links silently was rejected: it would hide the wrong file u
 
 **Cost.** To move a tap to other interfaces now takes `--detach`. A restart did that unasked before, and killed its flows.
 
-**Left.** Ports that are made anew, as by a reboot, are known by name alone. If they come back swapped, that is a tap cabled the wrong way round, which nothing detects.
+A reboot could swap the names too, by reading. So the tap's record has both link ports' names and Ethernet addresses, and the daemon refuses to start if a name that the fleet file has kept has gone to the other card.
 
-**Test.** `test_no_daemon_starts_with_the_sides_of_a_running_link_reversed`.
+**Left.** Nothing detects cables that were swapped, a tap that has lost its record, or names that a driver's reload swaps under a running daemon. Such a tap is like a route with no tap ([bug 10](bug-010-route-leaves-the-taps.md)).
+
+**Test.** `test_no_daemon_starts_with_the_sides_of_a_running_link_reversed`, and `test_nor_after_a_reboot_that_has_swapped_their_names`.

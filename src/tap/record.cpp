@@ -37,7 +37,7 @@ Record Record::parse(std::string_view text) {
   }
   Record record;
   for (const std::string& line : std::span(lines).subspan(1)) {
-    const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');
+    const std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
     const std::optional<Endpoint> decoy = Endpoint::parse(words.second);
     unsigned id = 0;
     if (words.first == "decoy" && decoy) {
@@ -45,8 +45,11 @@ Record Record::parse(std::string_view text) {
     } else if (words.first == "relay" && absl::SimpleAtoi(words.second, &id) && id > 0 &&
                id <= config::kMaxNodeId) {
       record.relays_[id] = {};
+    } else if (words.first == "port") {
+      const std::pair<std::string, std::string> port = absl::StrSplit(words.second, ' ');
+      record.sides_.push_back({port.first, port.second});
     } else {
-      throw Error("it has a line that names neither a relay nor a decoy");
+      throw Error("it has a line that names no port, relay or decoy");
     }
   }
   return record;
@@ -54,6 +57,9 @@ Record Record::parse(std::string_view text) {
 
 std::string Record::to_text() const {
   std::string text = fmt::format("{}\n", kHeading);
+  for (const Port& port : sides_) {
+    text += fmt::format("port {} {}\n", port.name, port.address);
+  }
   for (const auto& [id, item] : relays_) {
     text += fmt::format("relay {}\n", id);
   }
@@ -78,6 +84,20 @@ void Record::list(const config::Fleet& fleet) {
       decoys_[{address, decoy.port}] = {.is_listed = true};
     }
   }
+}
+
+void Record::set_sides(const Sides& sides) {
+  for (size_t side = 0; sides_.size() == sides.size() && side < sides.size(); ++side) {
+    const Port& port = sides[side];
+    if (port.name == sides_[side].name && port.address != sides_[side].address &&
+        port.address == sides_[1 - side].address) {
+      throw Error(
+          "{} was the other link port, {}, when this tap last ran; correct the fleet file, or if "
+          "the cables have moved too, delete the \"port\" lines of this tap's record",
+          port.name, sides_[1 - side].name);
+    }
+  }
+  sides_.assign(sides.begin(), sides.end());
 }
 
 void Record::age(Instant now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "config/fleet.hpp"
@@ -15,11 +16,21 @@ class Record {
   // Nothing ends the flows of a decoy that is unlisted, so this is longer than any visit.
   static constexpr Duration kDecoyLife = 1h;
 
+  struct Port {
+    std::string name;
+    // Its card's, which stays when a reboot deals out the names anew.
+    std::string address;
+  };
+  // Toward the clients, and toward the decoys.
+  using Sides = std::array<Port, 2>;
+
   // Throws Error.
   static Record parse(std::string_view text);
   [[nodiscard]] std::string to_text() const;
 
   void list(const config::Fleet& fleet);
+  // Throws Error if a name that is unchanged has gone to the other side's card.
+  void set_sides(const Sides& sides);
   // Call often. What is no longer listed starts to age at the next call, since no clock outlasts a
   // reboot.
   void age(Instant now);
@@ -33,6 +44,7 @@ class Record {
     Instant until = kNever;
   };
 
+  std::vector<Port> sides_;
   std::map<uint16_t, Item> relays_;
   std::map<Endpoint, Item> decoys_;
 };

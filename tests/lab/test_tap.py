@@ -236,15 +236,16 @@ def test_a_port_that_is_renamed_is_still_the_port(rig: Rig, swapped: bool) -> No
     assert_unharmed(rig.play("tap", **LIGHT))
 
 
+def swap_names(rig: Rig) -> None:
+    west, east = rig.port("tap", "west"), rig.port("tap", "east")
+    for old, new in [(west, "other"), (east, west), ("other", east)]:
+        rig.lab.output(rig.tap, ["ip", "link", "set", old, "name", new])
+
+
 def test_no_daemon_starts_with_the_sides_of_a_running_link_reversed(rig: Rig) -> None:
     west, east = rig.port("tap", "west"), rig.port("tap", "east")
-
-    def swap() -> None:
-        for old, new in [(west, "other"), (east, west), ("other", east)]:
-            rig.lab.output(rig.tap, ["ip", "link", "set", old, "name", new])
-
     rig.stop_daemon(signal.SIGKILL)
-    swap()
+    swap_names(rig)
     try:
         for flags in (["--check"], []):
             done = tap_command(rig, *flags)
@@ -252,10 +253,28 @@ def test_no_daemon_starts_with_the_sides_of_a_running_link_reversed(rig: Rig) ->
             assert f"has {east} where the fleet file has {west}" in done.stderr
         assert "xdp" in shown(rig, west) and "xdp" in shown(rig, east)
     finally:
-        swap()
+        swap_names(rig)
         rig.start_daemon()
     await_ports(rig)
     assert_unharmed(rig.play("tap", **LIGHT))
+
+
+def test_nor_after_a_reboot_that_has_swapped_their_names(rig: Rig) -> None:
+    west, east, file = rig.port("tap", "west"), rig.port("tap", "east"), fleet.fleet_file(rig.lab)
+    settings = file.read_text()
+    rig.stop_daemon(signal.SIGKILL)
+    assert tap_command(rig, "--detach").returncode == 0
+    swap_names(rig)
+    try:
+        for flags in (["--check"], []):
+            done = tap_command(rig, *flags)
+            assert done.returncode == 1 and "was the other link port" in done.stderr
+        file.write_text(settings.replace(west, "@").replace(east, west).replace("@", east))
+        assert tap_command(rig, "--check").returncode == 0
+    finally:
+        file.write_text(settings)
+        swap_names(rig)
+        rig.start_empty()
 
 
 def test_a_port_that_cannot_have_the_data_path_stays_down(rig: Rig) -> None:

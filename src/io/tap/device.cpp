@@ -53,6 +53,11 @@ uint64_t Device::drops() const {
   return 0;
 }
 
+std::string Device::ethernet_address() const {
+  const ifreq answer = ask(SIOCGIFHWADDR);
+  return to_hex({reinterpret_cast<const uint8_t*>(answer.ifr_hwaddr.sa_data), IFHWADDRLEN});
+}
+
 void Device::set_flag(int flag, bool on) const {
   ifreq request = ask(SIOCGIFFLAGS);
   request.ifr_flags = static_cast<short>(on ? request.ifr_flags | flag : request.ifr_flags & ~flag);
@@ -68,6 +73,11 @@ void Device::set_mtu(size_t mtu) const {
 Devices devices_of(const config::Tap& tap) {
   return {Device(tap.client_interface), Device(tap.decoy_interface),
           Device(tap.backplane_interface)};
+}
+
+tap::Record::Sides sides_of(const Devices& devices) {
+  return {{{devices[0].name(), devices[0].ethernet_address()},
+           {devices[1].name(), devices[1].ethernet_address()}}};
 }
 
 }  // namespace refract::io

@@ -11,6 +11,7 @@
 #include "config/fleet.hpp"
 #include "io/station/descriptor.hpp"
 #include "tap/path/shared.hpp"
+#include "tap/record.hpp"
 
 namespace refract::io {
 
@@ -37,6 +38,8 @@ class Device {
     return (ask(SIOCGIFFLAGS).ifr_flags & IFF_PROMISC) != 0;
   }
 
+  [[nodiscard]] std::string ethernet_address() const;
+
   // Frames that the card or its driver has lost, in either direction.
   [[nodiscard]] uint64_t drops() const;
 
@@ -59,5 +62,6 @@ class Device {
 // In the order of tap::Interface.
 using Devices = std::array<Device, tap::kInterfaceCount>;
 Devices devices_of(const config::Tap& tap);
+tap::Record::Sides sides_of(const Devices& devices);
 
 }  // namespace refract::io
