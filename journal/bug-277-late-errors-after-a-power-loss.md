@@ -1,6 +1,6 @@
 # Bug 277: after a relay lost power, some streams got their error late
 
-**Found** by the project's own promise check (part `absences`, seed 183473).
+**Partly fixed.** Found by the project's own promise check (part `absences`, seed 183473).
 
 **Showed** for 7 of 122 streams, after 5.05 to 5.71 s. The promise is 5 s, and 0.3.0 took 4.5 s at worst. The slowest client's probes had been won by other relays from 3.6 s on.
 
@@ -11,6 +11,8 @@ But a busy user has another tunnel by then, so the new one was dropped at once a
 
 **Wrong guess.** That taps had become slower to call a relay gone. The flows show that they were on time.
 
-**Left.** The error still waits for the record after the greeting, which in some visits is not the very next moment. Probes overlap, so the quickest decides.
+**Left.** The same seed was run again on five cores of a busy machine, where 28% of flows fell back. 11 of 112 streams, in three tunnels, still took 5.2 to 5.5 s.
+Each error now came within 0.35 s of the first probe that another relay won. But the probes before it had stayed plain, and some were 0.8 s apart, which fits the back-off after refusals.
+No bound can hold while relays refuse probes: the client then sees just what it sees when its relay lives and the station is overloaded, and there streams must be kept. Probes that ignored the back-off would shorten the tail and add to the overload; that was not tried.
 
-**Test.** `Client.AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. The seed is in `bench promises --again`.
+**Test.** `Client.AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. `*ThoughTheOthersRefuseItsProbes` is an expected failure. The seed is in `bench promises --again`.

@@ -52,6 +52,18 @@ TEST(Client, AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse
   }
 }
 
+TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersRefuseItsProbes) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.kill_relay();
+  world_.run(kLongestAbsence);
+  for (Site& each : world_.sites) {
+    each.refused = 1;
+  }
+  world_.run(2s);
+  KNOWN_BUG(277, { EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost); });
+}
+
 TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {
   int late = 0;
   for (int visits = 1; visits <= 3; ++visits) {
