@@ -48,7 +48,7 @@ Kind kind_of(ByteView starter) {
 // One that has worked gets a second try before any that is new.
 auto unlikeliness(const Candidate& each) {
   return std::tuple(each.round_trip ? each.failures / 2 : each.failures, !each.is_best,
-                    each.round_trip.value_or(Duration::max()), each.turn);
+                    each.round_trip.value_or(Duration::max()), each.is_excused, each.turn);
 }
 
 // Null if none is `eligible`.
@@ -111,6 +111,7 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
       each.failures = known->second.failures;
       each.failed = known->second.failed;
       each.is_best = known->second.is_best;
+      each.is_excused = known->second.is_excused;
     }
     all_.try_emplace(each.listing.name, each);
   }

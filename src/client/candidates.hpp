@@ -51,8 +51,11 @@ struct Candidate {
   bool is_best = false;
   // It has worked, and is listed no more. It may be the only way to a later list.
   bool is_withdrawn = false;
+  // It has failed, but perhaps while the station took no flow.
+  bool is_excused = false;
 
-  [[nodiscard]] bool untried() const { return !round_trip && failures == 0; }
+  [[nodiscard]] bool is_undecided() const { return !round_trip && failures == 0; }
+  [[nodiscard]] bool untried() const { return is_undecided() && !is_excused; }
 };
 
 // All the decoys that the client has been told of: the bundle's, and its part of the catalogue.

@@ -72,7 +72,7 @@ void Client::set_allowance(uint64_t bytes, Instant now) {
 
 void Client::handle_answer(Instant now) {
   if (decoys_.handle_answer(now)) {
-    planner_.seek_by(now);
+    planner_.seek_afresh(now);
     planner_.replan_by(now);
   }
 }
@@ -188,9 +188,9 @@ StreamId Client::open(const tunnel::Destination& destination, Instant now) {
     return id;
   }
   shortage_.handle_demand(now);
-  // A try costs nothing then, and the program may know that the network is back.
-  if (status() == Status::kNoNetwork) {
-    planner_.seek_by(now);
+  // Tries cost no visit then, and the program may know that the network is back.
+  if (diagnosis_.is_cut_off() && decoys_.suspects_outage()) {
+    planner_.hasten(now);
   }
   // A tunnel that has been idle for too long would only cost the stream time.
   sessions_.review(now);
@@ -268,9 +268,12 @@ void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
       decoy.failed(flow.started(), now);
     } else if (verdict == kDown) {
       decoy.broke_down(flow.started(), now);
-    } else if (setback == Flow::Setback::kUnreachable) {
-      planner_.seek_by(now);
-      return;
+    }
+    if (setback == Flow::Setback::kUnreachable) {
+      planner_.handle_unreachable(decoy, verdict == kDown, now);
+      if (verdict == kTryAnother) {
+        return;
+      }
     }
   }
   // Only decoys that did not work are tried then, so their failures are no news.

@@ -13,8 +13,11 @@ constexpr Duration kIdleTick = 250ms;
 constexpr Duration kProbeInterval = 400ms;
 // Then less often, but not while streams wait for it: they have only kLongestStall.
 constexpr Duration kLongestProbeInterval = 1s;
-// When no station answers, every so many tries use the bundle's own visits.
-constexpr unsigned kStarterEvery = 4;
+// When no station answers, every so many tries use the bundle's own visits. It is odd, so that
+// decoys which get every other turn have their share.
+constexpr unsigned kStarterEvery = 5;
+constexpr unsigned kFirstStarter = 3;
+constexpr unsigned kSpareTries = 3;
 // The first tunnel is sought unasked, so that the user learns at once whether there is a station.
 constexpr Duration kFirstSeek = 10s;
 // A relay that has been in doubt for this long is tried by every route.
@@ -71,6 +74,7 @@ void Planner::plan(Instant now) {
   try_for_room(now);
   if (parts_.sessions.current()) {
     first_seek_until_ = now;
+    served_had_turn_ = false;
   } else if (now < first_seek_until_ || parts_.sessions.wants_another(now)) {
     seek(now);
     replan_by(now + kBusyTick);
@@ -101,7 +105,15 @@ void Planner::seek(Instant now) {
   if (now < next_seek_ || awaits || !may_start(now)) {
     return;
   }
-  const Decoys decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);
+  // A trial that fails gives way to a fresh one, which is never at rest and may be the better
+  // opener. Decoys that have served get every other turn all the same.
+  const Decoys served = parts_.decoys.served();
+  Decoys decoys = served.empty() || served_had_turn_
+                      ? Decoys()
+                      : parts_.flows.playable(served, !parts_.decoys.is_searching(), now);
+  if (decoys.empty()) {
+    decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);
+  }
   const auto pick = std::ranges::any_of(parts_.sessions.all(), &Session::seems_dead)
                         ? choose_quick_opener(decoys)
                         : choose_opener(decoys);
@@ -109,18 +121,43 @@ void Planner::seek(Instant now) {
     return;
   }
   const auto& [decoy, index] = *pick;
-  const bool starter = parts_.diagnosis.setbacks() % kStarterEvery == kStarterEvery - 1;
+  served_had_turn_before_ = std::exchange(served_had_turn_, std::ranges::count(served, decoy) > 0);
+  const unsigned setbacks = parts_.diagnosis.setbacks();
+  const bool starter = setbacks % kStarterEvery == kFirstStarter;
   parts_.flows.start(decoy, starter ? decoy->starter_card() : decoy->play(index), nullptr, now);
+  last_try_ = decoy->last_flow;
   // The less likely an unknown decoy is to work, the less reason there is to wait for it.
   const float hope = parts_.decoys.hope();
   const Duration pause =
       !decoy->has_worked() && parts_.decoys.is_searching()
           ? std::chrono::round<Duration>(decoy->round_trip() * 6 * hope * hope) + kBusyTick
-          : decoy->round_trip() * (4 << std::min(parts_.diagnosis.setbacks() / 4, 3U));
+          : decoy->round_trip() *
+                (4 << std::min(setbacks / parts_.decoys.tries_at_each_pace(), 3U));
   // Every other turn is left to the tunnels that are in doubt.
   const Duration turn = parts_.sessions.all().empty() ? 0ns : 2 * scheduler_.spacing;
   next_seek_ = now + std::max({pause, parts_.sessions.pause(now), turn}) +
                Duration(parts_.random.below(pause.count() / 4));
+}
+
+void Planner::hasten(Instant now) {
+  spare_tries_ = kSpareTries;
+  seek_by(now);
+}
+
+void Planner::seek_afresh(Instant now) {
+  served_had_turn_ = served_had_turn_before_ = false;
+  hasten(now);
+}
+
+void Planner::handle_unreachable(const Decoy& decoy, bool is_down, Instant now) {
+  if (is_down && spare_tries_ == 0) {
+    return;
+  }
+  spare_tries_ -= is_down ? 1 : 0;
+  if (decoy.last_flow == last_try_) {
+    served_had_turn_ = served_had_turn_before_;
+  }
+  seek_by(now);
 }
 
 // Rests last for minutes, and so would a shortage after its cause has gone.

@@ -30,6 +30,13 @@ class Planner {
   void stop() { next_plan_ = kNever; }
   // The next try for a tunnel, if one is needed, waits no longer than this.
   void seek_by(Instant deadline) { next_seek_ = std::min(next_seek_, deadline); }
+  // The network may be back. The next try is due at once, and a few that do not connect are
+  // repeated at once too, since they may have gone to an address family that it lacks.
+  void hasten(Instant now);
+  // The same when it is back. The next try goes to a decoy that has served.
+  void seek_afresh(Instant now);
+  // A flow to `decoy` has not connected. `is_down` if no other of its addresses is left to try.
+  void handle_unreachable(const Decoy& decoy, bool is_down, Instant now);
 
  private:
   struct Needs {
@@ -57,6 +64,12 @@ class Planner {
   Instant next_plan_;
   Instant next_seek_;
   Instant first_seek_until_;
+  // The last try for a tunnel.
+  SocketId last_try_ = 0;
+  // Whether that, and the one before it, went to a decoy that has served.
+  bool served_had_turn_ = false;
+  bool served_had_turn_before_ = false;
+  unsigned spare_tries_ = 0;
 };
 
 }  // namespace refract::client

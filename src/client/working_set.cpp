@@ -14,6 +14,7 @@ constexpr size_t kMostTrials = 6;
 // After so many failures in a row the next member waits, twice as long each time.
 constexpr unsigned kPromptTrials = 24;
 constexpr unsigned kMostDoublings = 9;
+constexpr unsigned kFewTries = 4;
 // A member's visits between two that its challengers take.
 constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
@@ -162,6 +163,9 @@ void WorkingSet::review(Instant now) {
     }
     return;
   }
+  if (!knows_station() && has_run_out()) {
+    excuse_failures();
+  }
   for (size_t kind = 0; kind < kKinds; ++kind) {
     Group& group = groups_[kind];
     drop_failing(static_cast<Kind>(kind), now);
@@ -173,6 +177,37 @@ void WorkingSet::review(Instant now) {
     offered_.insert(offered_.end(), group.members.begin(),
                     sound ? group.members.begin() + 1 : group.members.end());
   }
+}
+
+bool WorkingSet::knows_station() const {
+  return station_met_at_ || std::ranges::any_of(candidates_.by_name(), [](const auto& entry) {
+           return entry.second.round_trip.has_value();
+         });
+}
+
+// Every decoy at hand has failed, and not for want of a network.
+bool WorkingSet::has_run_out() const {
+  const auto is_left = [](const auto& entry) {
+    const Candidate& each = entry.second;
+    return each.is_undecided() && !each.is_member && !each.listing.profile.empty();
+  };
+  const auto has_failed = [](const Group& group) {
+    return std::ranges::all_of(group.members, &Decoy::only_failed);
+  };
+  return !outage_.is_suspected() && std::ranges::all_of(groups_, has_failed) &&
+         std::ranges::none_of(candidates_.by_name(), is_left);
+}
+
+// Until some decoy has worked, one on an untapped route cannot be told from one whose flow the
+// station has refused. So each gets another try, after those that have had none.
+void WorkingSet::excuse_failures() {
+  for (auto& [name, candidate] : candidates_.by_name()) {
+    if (std::exchange(candidate.failures, 0) > 0) {
+      candidate.is_excused = true;
+      candidate.failed = Instant::min();
+    }
+  }
+  std::ranges::for_each(groups_, &Group::resume_trials);
 }
 
 // It has worked in this run, or was working when the last one ended.
@@ -339,6 +374,19 @@ Duration WorkingSet::round_trip() const {
       ->round_trip();
 }
 
+Decoys WorkingSet::served() const {
+  Decoys served;
+  std::ranges::copy_if(offered_, std::back_inserter(served), [&](const auto& decoy) {
+    return decoy->has_worked() || candidates_.by_name().at(decoy->name()).round_trip;
+  });
+  return served;
+}
+
+unsigned WorkingSet::tries_at_each_pace() const {
+  return knows_station() ? kFewTries
+                         : std::max<unsigned>(kFewTries, candidates_.by_name().size() / 3);
+}
+
 bool WorkingSet::is_dependable(const Decoy& decoy) const {
   const auto outdoes = [&](const auto& other) {
     const bool in_use = other->last_flow + kRecentFlows > decoy.last_flow;
@@ -356,7 +404,7 @@ void WorkingSet::handle_refusal() {
 
 bool WorkingSet::has_untried(Kind kind) const {
   return std::ranges::any_of(candidates_.by_name(), [&](const auto& entry) {
-    return entry.second.kind == kind && entry.second.untried() && !entry.second.is_member;
+    return entry.second.kind == kind && entry.second.is_undecided() && !entry.second.is_member;
   });
 }
 
@@ -394,6 +442,10 @@ bool WorkingSet::handle_answer(Instant now) {
 }
 
 void WorkingSet::met_station(const IpAddress& address, Instant now) {
+  if (!knows_station()) {
+    excuse_failures();
+    forget_failures();
+  }
   station_met_ = now;
   station_met_at_ = address;
   for (const auto& decoy : offered_) {
@@ -421,6 +473,7 @@ void WorkingSet::search_anew() {
   for (auto& [name, candidate] : candidates_.by_name()) {
     candidate.failures = 0;
     candidate.failed = Instant::min();
+    candidate.is_excused = false;
   }
   learned_ = true;
 }

@@ -39,6 +39,11 @@ class WorkingSet {
   std::shared_ptr<Decoy> stand_in(const std::shared_ptr<Decoy>& chosen);
   // Of the nearest that works.
   [[nodiscard]] Duration round_trip() const;
+  // Those of decoys() that have worked, in this run or an earlier one.
+  [[nodiscard]] Decoys served() const;
+  // After so many tries for a tunnel in vain, the next are half as frequent. It takes more to miss
+  // a station if no way to it is known.
+  [[nodiscard]] unsigned tries_at_each_pace() const;
   // It has worked, and has not done badly where another does well. So if it fails, the station is
   // more likely the cause.
   [[nodiscard]] bool is_dependable(const Decoy& decoy) const;
@@ -54,6 +59,7 @@ class WorkingSet {
   // that surely comes from a decoy, and returns whether it ends an outage.
   void handle_unreachable(bool excused, Instant now) { outage_.handle_unreachable(excused, now); }
   bool handle_answer(Instant now);
+  [[nodiscard]] bool suspects_outage() const { return outage_.is_suspected(); }
   // The station has refused a flow, so no decoy's record is clean until it has won again.
   void handle_refusal();
   // Decoys that used to work have more likely failed for want of a relay than by their own fault.
@@ -84,6 +90,9 @@ class WorkingSet {
   [[nodiscard]] bool is_proven(const Decoy& member) const;
   [[nodiscard]] bool is_sound(const Group& group, Instant now) const;
   [[nodiscard]] bool has_untried(Kind kind) const;
+  [[nodiscard]] bool knows_station() const;
+  [[nodiscard]] bool has_run_out() const;
+  void excuse_failures();
   void note_round_trips();
   void forget_withdrawn();
   void drop_unlisted();

@@ -3,6 +3,7 @@
 
 #include "client/world.hpp"
 #include "cover/samples.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -324,6 +325,15 @@ TEST(WorkingSet, ButSaysSoSoonOnceTheLastDecoysAreCutToo) {
   EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kHandshakesFail; }));
 }
 
+// A program tries every 5 s.
+void keep_trying(World& world, Duration span) {
+  for (const Instant until = world.now() + span; world.now() < until;) {
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(std::min<Duration>(5s, until - world.now()));
+    world.client().close(id, tunnel::Ending::kReset, world.now());
+  }
+}
+
 TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
   for (uint64_t user = 0; user < 2; ++user) {
     World world(sparse_bundle(user), user);
@@ -332,28 +342,91 @@ TEST(WorkingSet, AProgramThatConnectsAfterAnOutageIsServedAtOnce) {
     const Duration as_new = world.now() - began;
     const Instant back = world.now() + 3min + 700ms * user;
     world.lose_network(back - world.now(), true);
-    while (world.now() < back) {
-      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
-      world.run(std::min<Duration>(5s, back - world.now()));
-      world.client().close(id, tunnel::Ending::kReset, world.now());
-    }
+    keep_trying(world, back - world.now());
     const Instant asked = world.now();
     EXPECT_TRUE(loads_page(world, 20s)) << user;
     EXPECT_LE((world.now() - asked) / 1ms, (as_new + 500ms) / 1ms) << user;
   }
 }
 
+void refuse(World& world, double share) {
+  std::ranges::for_each(world.sites, [&](Site& site) { site.refused = share; });
+}
+
+std::vector<Site> bundle_where_only(std::initializer_list<size_t> work) {
+  std::vector<Site> sites = sparse_bundle(0);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    sites[index].route = std::ranges::count(work, index) > 0 ? Route::kTapped : Route::kUntapped;
+  }
+  return sites;
+}
+
+TEST(WorkingSet, AfterAnOutageTheDecoyThatServedIsTriedThoughOthersAreBetterOpeners) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(bundle_where_only({3 * user}), user);
+    ASSERT_TRUE(loads_page(world, 45s));
+    const Duration span = 70s + 2300ms * user;
+    const bool cuts_hellos = user % 2 == 0;
+    const std::vector<Site> beyond = world.sites;
+    world.lose_network(cuts_hellos ? 0s : span, true);
+    for (Site& site : world.sites) {
+      site.route = cuts_hellos ? Route::kClosing : site.route;
+    }
+    keep_trying(world, span);
+    std::ranges::copy(beyond, world.sites.begin());
+    EXPECT_TRUE(loads_page(world, 3s)) << user;
+  }
+}
+
+TEST(WorkingSet, RefusalsAtANewUsersStartCostItNoDecoy) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(sparse_bundle(user), user);
+    refuse(world, 1);
+    keep_trying(world, user % 2 == 0 ? 5s : 10s);
+    refuse(world, 0);
+    EXPECT_TRUE(loads_page(world, 10s)) << user;
+  }
+}
+
+TEST(WorkingSet, TheFirstDecoyThatWorksExcusesThoseThatWereRefusedBeforeIt) {
+  for (uint64_t user = 0; user < 2; ++user) {
+    World world(bundle_where_only({1, 2, 5, 8, 11, 14, 17, 20, 23}), user);
+    refuse(world, 1);
+    ASSERT_TRUE(world.run(5s, [&] { return !world.sites[1].heard.empty(); }));
+    world.run(300ms);
+    refuse(world, 0);
+    EXPECT_TRUE(loads_page(world, 10s)) << user;
+  }
+}
+
+TEST(WorkingSet, ANewUserIsServedSoonAfterAMinuteOfRefusals) {
+  World world(bundle_where_only({1}));
+  refuse(world, 1);
+  keep_trying(world, 1min);
+  refuse(world, 0);
+  KNOWN_BUG(308, { EXPECT_TRUE(loads_page(world, 10s)); });
+}
+
+TEST(WorkingSet, WithNoStationTheRoundsOfTheSearchGrowSlow) {
+  World world(bundle_where_only({}));
+  keep_trying(world, 1min);
+  const size_t first_minute = world.dialled;
+  EXPECT_LE(first_minute, 120);
+  keep_trying(world, 1min);
+  EXPECT_LE(world.dialled - first_minute, 26);
+}
+
 TEST(WorkingSet, AStreamOutlivesAStationThatTakesNoFlowForAWhile) {
   for (uint64_t user = 0; user < 4; ++user) {
     World world(sparse_bundle(user), user);
     ASSERT_TRUE(loads_page(world, 15s));
-    const auto refuse = [&](double share) {
+    const auto refusing = [&](double share) {
       return [&, share] {
         world.lose_network(0s, false);
-        std::ranges::for_each(world.sites, [&](Site& site) { site.refused = share; });
+        refuse(world, share);
       };
     };
-    EXPECT_LE(longest_stall_after(world, 10s + 10s * user, refuse(1), refuse(0)), 4s) << user;
+    EXPECT_LE(longest_stall_after(world, 10s + 10s * user, refusing(1), refusing(0)), 4s) << user;
   }
 }
 
@@ -364,11 +437,7 @@ TEST(WorkingSet, AnOutageCostsNoWorkingDecoyInThisRunOrTheNext) {
     const Duration span = user % 4 < 2 ? 45s : 10min;
     const Instant back = world.now() + span;
     world.lose_network(span, user % 2 == 0);
-    while (world.now() < back) {
-      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
-      world.run(std::min<Duration>(5s, back - world.now()));
-      world.client().close(id, tunnel::Ending::kReset, world.now());
-    }
+    keep_trying(world, back - world.now());
     if (user % 3 == 1) {
       world.client().handle_network_change(world.now());
     } else if (user % 3 == 2) {
