@@ -127,7 +127,7 @@ TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
 }
 
 // The uplink leads to a host that has the tap's address too, and so gets all that goes astray.
-TEST(BackplaneSocket, SendsNothingByTheDefaultRouteWhileItsPortIsDown) {
+TEST(BackplaneSocket, SendsNothingByAWiderRouteWhileItsPortIsDown) {
   // Without an Ethernet address, as in a tunnel, the kernel's stack takes every datagram.
   for (const char* neighbour :
        {"ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:08 dev port", "true"}) {
@@ -141,7 +141,7 @@ TEST(BackplaneSocket, SendsNothingByTheDefaultRouteWhileItsPortIsDown) {
         ip link set switch up
         ip address add 198.19.0.1/24 dev port
         ip link set near up
-        ip route add default dev near
+        ip route add 198.18.0.0/15 dev near
         ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near)"),
                 0);
       ASSERT_EQ(std::system(neighbour), 0);
@@ -160,7 +160,7 @@ TEST(BackplaneSocket, SendsNothingByTheDefaultRouteWhileItsPortIsDown) {
       send(sender, backplane::Kind::kPing, 300);
       send(sender, backplane::Kind::kEmit, 400);
 
-      // A relay that has only ever had the default route may use it.
+      // A relay that has only ever had the wider route may use it.
       BackplaneSocket other(*Endpoint::parse("198.19.0.1:7001"));
       send(other, backplane::Kind::kPing, 500);
       Poller idle;
@@ -172,6 +172,26 @@ TEST(BackplaneSocket, SendsNothingByTheDefaultRouteWhileItsPortIsDown) {
       EXPECT_EQ(arrived, std::vector<size_t>{500}) << neighbour;
     }).join();
   }
+}
+
+TEST(NextHop, MovesToAWiderRouteOnTheSamePort) {
+  std::jthread([] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(std::system(R"(set -e
+      ip link add port up type veth peer name switch
+      ip link set switch up
+      ip address add 198.19.0.1/24 dev port
+      ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:02 dev port
+      ip neighbour add 198.19.0.3 lladdr 02:00:00:00:00:03 dev port
+      ip route add 198.19.1.0/24 via 198.19.0.2
+      ip route add default via 198.19.0.3)"),
+              0);
+    const IpAddress tap = *IpAddress::parse("198.19.1.1");
+    const auto first = NextHop::to(tap, std::nullopt);
+    ASSERT_EQ(std::system("ip route delete 198.19.1.0/24"), 0);
+    EXPECT_EQ(first.value().ethernet.value().back(), 2);
+    EXPECT_EQ(NextHop::to(tap, first).value().ethernet.value().back(), 3);
+  }).join();
 }
 
 }  // namespace

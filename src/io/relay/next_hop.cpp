@@ -25,12 +25,18 @@ std::optional<NextHop> NextHop::to(const IpAddress& address, const std::optional
   rtmsg question{.rtm_family = AF_INET, .rtm_dst_len = 32};
   auto route = ask_about(RTM_GETROUTE, question, address.raw());
   question.rtm_flags = RTM_F_FIB_MATCH;
-  const bool is_default = !ask_about(RTM_GETROUTE, question, address.raw()).contains(RTA_DST);
-  if (!route.contains(RTA_OIF) || (is_default && last && !last->is_by_default_route)) {
+  auto match = ask_about(RTM_GETROUTE, question, address.raw());
+  if (!route.contains(RTA_OIF) || match.empty()) {
     return last;
   }
   NextHop hop{.interface = raw::load<int>(route[RTA_OIF].data()),
-              .is_by_default_route = is_default};
+              .prefix_length = raw::load<rtmsg>(match[0].data()).rtm_dst_len};
+  if (last && hop.prefix_length < last->prefix_length) {
+    if (hop.interface != last->interface) {
+      return last;
+    }
+    hop.prefix_length = last->prefix_length;
+  }
   auto neighbour =
       ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = AF_INET, .ndm_ifindex = hop.interface},
                 route.contains(RTA_GATEWAY) ? route[RTA_GATEWAY] : address.raw());

@@ -11,13 +11,14 @@ struct NextHop {
   int interface = 0;
   // Nothing if the way is not Ethernet, or the kernel has yet to find the neighbour.
   std::optional<ByteArray<6>> ethernet;
-  bool is_by_default_route = false;
+  // Of the narrowest route that has led by this interface.
+  uint8_t prefix_length = 0;
   // The kernel has forgotten it, as it does when the port loses its carrier. It asks only once a
   // second, so a cut would last that much longer for one who waited.
   bool is_from_memory = false;
 
-  // The default route never replaces another. A port that is down takes its routes with it, and
-  // users' packets would then leave by the uplink.
+  // A wider route by another port never replaces the last. A port that is down takes its routes
+  // with it, and users' packets would then leave by the uplink.
   static std::optional<NextHop> to(const IpAddress& address, const std::optional<NextHop>& last);
 };
 

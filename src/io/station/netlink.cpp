@@ -27,6 +27,7 @@ std::map<uint16_t, Bytes> ask_rtnetlink(uint16_t type, ByteView request, size_t 
       raw::load<nlmsghdr>(message.data()).nlmsg_type == NLMSG_ERROR) {
     return attributes;
   }
+  attributes[0] = to_bytes(ByteView(message).subspan(sizeof header, header_size));
   for (size_t at = sizeof header + header_size; at + sizeof(rtattr) <= message.size();) {
     const auto field = raw::load<rtattr>(&message[at]);
     attributes[field.rta_type] =
