@@ -11,9 +11,9 @@ The first of the four users now fails, and the others get their page. A relay di
 
 **Cost.** On a quiet relay, one user's bad names can send new users to a farther relay, until a dial succeeds or the count has faded. Where dials time out, the first sign takes 10 to 20 s.
 
-**The users that it has** at first stayed until it was drained. To send all away on that count would give a lone user whose destination is down a new tunnel for every try. So each tunnel counts too: its client is sent away after
-eight dials in vain in a row, if the relay's count stands at two or more and the relay has room to take that client back. Such a lone user gets a new tunnel for every eighth try, and keeps the streams that are open.
+**Still open.** The users that it has stay until it is drained, and one more is let in whenever the count has faded.
 
-**Limits.** Those eight tries fail. One more user is let in whenever the count has faded, and fares the same. A relay that has no room for a new tunnel sends nobody away.
+**Tried, and undone.** A relay sent a client away after eight dials in vain in a row, if no other user's had lately been answered and it had room to take that client back. That moved users off a dead relay in 4 s.
+But a page with eight dead names looks the same to a quiet relay, and sound users lost their place or landed on the dead relay (bug 309). A fix needs evidence that no user can make, such as a destination that the operator names for the relay to try.
 
-**Tests.** `SessionTest.TapsAreToldOfDialsInVainUntilADestinationAnswers`, `.ARelayThatReachesNoDestinationSendsItsUsersAway` and the two after it.
+**Tests.** `SessionTest.TapsAreToldOfDialsInVainUntilADestinationAnswers`. `.ARelayThatReachesNoDestinationSendsItsUsersAway` is expected to fail.

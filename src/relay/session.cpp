@@ -20,7 +20,6 @@ constexpr size_t kStreamsPerTurn = 4;
 // The streams that wait share what the rate limit allows in this time, so none waits much longer.
 constexpr Duration kRound = 250ms;
 constexpr size_t kTokensPerRequest = 32;
-constexpr size_t kMostVainDials = 8;
 constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
 constexpr Duration kRequestGap = 20ms;
@@ -116,23 +115,6 @@ void Session::update_gauges(Instant now) {
   counted_as_bound_.set(tunnel_->counters().received > 0 && !tunnel_->peer_gives_notices() ? 1 : 0);
   // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
   placeless_.set(is_surplus_ || (deserted(now) && streams_.empty()) ? 1 : 0);
-}
-
-// If no user's dial is answered, our uplink may be dead, and taps give new tunnels to other relays.
-// The fault may be the destination's instead, so the client must be sure of being let in again.
-void Session::handle_dial(bool answered, Instant now) {
-  const Settings& settings = *context_.settings;
-  if (answered) {
-    settings.vain_dials().clear();
-    vain_dials_ = 0;
-    return;
-  }
-  settings.vain_dials().add(1, now);
-  if (++vain_dials_ >= kMostVainDials && settings.vain_dials().digits(now) > 1 &&
-      !context_.admission.check_tunnel(settings)) {
-    vain_dials_ = 0;
-    send_away();
-  }
 }
 
 // A client with streams stays in touch, or gives the tunnel up. One without may just be idle.

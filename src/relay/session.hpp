@@ -27,9 +27,6 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // Tells the client to open its new streams elsewhere.
   void send_away() { owe({tunnel::MessageType::kGoAway}); }
 
-  // Whether a stream's destination could be found and reached, if only to refuse.
-  void handle_dial(bool answered, Instant now);
-
   // Looks again, no later than this, at whether the client needs the bundle.
   void review_at(Instant at) { wake_at(at); }
 
@@ -83,8 +80,6 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   std::vector<Owed> owed_;
   // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
-  // Since a destination last answered, or the client was sent away for them.
-  size_t vain_dials_ = 0;
   bool queued_ = false;
   RateLimit rate_;
   RateLimit requests_;

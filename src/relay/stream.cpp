@@ -22,6 +22,14 @@ Ending ending_of(Dialer::State failure) {
   }
 }
 
+void note_dial(Misses& vain_dials, Dialer::State state, Instant now) {
+  if (state == Dialer::State::kOpen || state == Dialer::State::kRefused) {
+    vain_dials.clear();
+  } else if (state == Dialer::State::kUnknownName || state == Dialer::State::kUnreachable) {
+    vain_dials.add(1, now);
+  }
+}
+
 }  // namespace
 
 Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
@@ -66,9 +74,7 @@ void Stream::dial(Instant now) {
     dialer_->dial(to.host, to.port, now);
   }
   const Dialer::State state = dialer_->advance(now);
-  if (state != Dialer::State::kDialing && state != Dialer::State::kForbidden) {
-    session_.handle_dial(state == Dialer::State::kOpen || state == Dialer::State::kRefused, now);
-  }
+  note_dial(context_.settings->vain_dials(), state, now);
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
     dialer_.reset();

@@ -4,6 +4,7 @@
 
 #include "as_daemon.hpp"
 #include "config/bundle.hpp"
+#include "known_bug.hpp"
 #include "relay/fake_egress.hpp"
 #include "relay/rig.hpp"
 #include "relay/station.hpp"
@@ -139,10 +140,27 @@ TEST_F(SessionTest, DialsInVainShowBesideTheMissesThatEveryRelayHas) {
 }
 
 TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAway) {
-  dial_in_vain(7);
+  dial_in_vain(50);
+  bool is_sent_away = false;
+  while (const auto message = client->poll_message()) {
+    is_sent_away |= message->type == tunnel::MessageType::kGoAway;
+  }
+  KNOWN_BUG(212, { EXPECT_TRUE(is_sent_away); });
+}
+
+TEST_F(SessionTest, AUserWhoAsksForDeadNamesKeepsTheTunnel) {
+  connect();
+  for (int name = 0; name < 20; ++name) {
+    id = client->open({"gone.example", 443}).value();
+    exchange();
+    egress.queries.back().answer({}, now);
+    exchange();
+    ASSERT_EQ(client->ending(id), Ending::kUnknownHost);
+  }
   EXPECT_FALSE(client->poll_message());
-  dial_in_vain(1);
-  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+  connect().unread = noise(100);
+  exchange();
+  EXPECT_EQ(read().size(), 100);
 }
 
 TEST_F(SessionTest, AUserWhoseDestinationIsDownStaysWhileOthersAreAnswered) {
