@@ -7,7 +7,8 @@
 **Cause.** In the run that was traced, the only tap was wiped and the owner killed while the client waited for bytes. The client sent nothing until it gave up. A dead flow can only answer, and no node even knew of this one.
 The judge counts the same wait as a death with a cause where some node remembers the flow, but here it asked first whether a reset was owed.
 
-**Fix.** A reset is owed only if bytes or a FIN of the client's have passed a tap since it was last answered. Otherwise the flow needs a cause of death, as any other does. Those 200 runs then had no such violation.
-The client's wait is real, and is what a server's crash does too.
+**Fix.** The first fix excused the stall unless bytes or a FIN of the client's had passed a tap since it was last answered. A reviewer (a model) undid that: this stall is the open part of
+[bug 3](bug-003-wiped-tap-did-not-wait.md), whose expected failure then passed with no change to the product. The judge convicts it again, and adds "and its client only waited" to its name.
+`Fleet.KeepsItsPromisesWithOneTap` reports that kind as an expected failure of bug 3, and fails on any other.
 
-**Test.** `Outages.AFlowThatEveryNodeHasLostIsOwedAResetOnceItsClientHasAsked`.
+**Test.** `Outages.AStallOfAFlowThatEveryNodeHasLost*`.

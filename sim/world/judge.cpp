@@ -348,9 +348,11 @@ void Judge::left(Connection& connection, bool while_reading) {
     return;
   } else if (may_have_lost_its_reset(connection)) {
     count("counted apart: lossy-path, stalls after a reset");
-  } else if (was_owed_a_reset(connection, timeline_.now()) &&
-             connection.last_asked > connection.last_answered) {
-    violation("P2 a flow stalled that every node had lost", connection);
+  } else if (was_owed_a_reset(connection, timeline_.now())) {
+    violation(connection.last_asked > connection.last_answered
+                  ? "P2 a flow stalled that every node had lost"
+                  : "P2 a flow stalled that every node had lost, and its client only waited",
+              connection);
   } else if (connection.aborted && connection.epoch > 1 && !scenario_.lone) {
     flaw("P2 a client waited after a successor's abort", connection);
   } else if (died_with_cause(connection) && connection.cause_of_death == "gate-unreachable") {

@@ -7,6 +7,8 @@
 namespace refract::sim {
 namespace {
 
+using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -46,18 +48,18 @@ struct Outages : testing::Test {
   Connection& flow = judge.opened({}, true);
 };
 
-TEST_F(Outages, AFlowThatEveryNodeHasLostIsOwedAResetOnceItsClientHasAsked) {
+TEST_F(Outages, AStallOfAFlowThatEveryNodeHasLostIsNamedByWhetherItsClientAsked) {
   judge.may_die(flow, "gate-wiped", timeline.now() + 1s);
   flow.forgotten = true;
   wait(30s);
   judge.left(flow, false);
-  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_THAT(report.violations, ElementsAre(HasSubstr("only waited")));
   tcp::Segment segment;
   segment.flags = tcp::kAck | tcp::kFin;
   judge.client_passed(flow, segment, false);
   wait(30s);
   judge.left(flow, false);
-  EXPECT_THAT(report.violations, SizeIs(1));
+  EXPECT_THAT(report.violations, ElementsAre(testing::_, HasSubstr("every node had lost: ")));
 }
 
 TEST_F(Outages, AResetAfterASilenceThatNothingExplainsIsAViolation) {

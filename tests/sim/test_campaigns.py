@@ -29,7 +29,8 @@ def test_no_client_waits_in_vain_when_its_gate_loses_its_link():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3: nobody is left to end it")
 def test_no_flow_stalls_that_every_node_has_lost():
     counts = campaign("wipe-tap,kill-relay,pause-relay", "--taps", 1, busy=10, runs=4)
-    assert "P2 a flow stalled that every node had lost" not in section(counts, "violation")
+    assert not any(kind.startswith("P2 a flow stalled that every node had lost")
+                   for kind in section(counts, "violation"))
 
 
 @pytest.mark.parametrize("seed", [63, 73, 88, 118, 240])
