@@ -1,4 +1,4 @@
-# Bug 245: after its gate's link is back, a new flow's answers waited for a retransmission
+# Bug 245: after its gate's link is back, a new flow's answers waited for a retransmission (partly open)
 
 **Found by** the simulator, as "a dead flow's segment drew no reset": `--faults unplug-tap,reroute --seed 191`, flows 10 and 13, at e510fda. Later changes moved the seed, and 179,377 handoffs at c824d67 had no such flow.
 
@@ -29,8 +29,8 @@ This had been rejected, because the owner cannot know whether the censor has see
 But the third case now needs a second fault: the bytes passed the censor, were lost behind it, and the link failed before their repeat. And after a longer absence the owner already resends at a time that no timer explains.
 Silence was wrong in every such flow.
 
-A SYN or a bare acknowledgement still draws nothing until the bytes have left again. A SYN says nothing of what the client has, so a censor could draw the retransmission with it. The first test of this bug used one, and so asked for too much.
+**Open.** A SYN or a bare acknowledgement still draws nothing until the bytes have left again. A SYN says nothing of what the client has, so a censor could draw the retransmission with it. But a decoy would answer it with a challenge ACK, so the silence tells too, as would each of the three answers above.
 
 **Cost.** That early retransmission.
 
-**Test.** `LostStart.*`.
+**Tests.** `LostStart.*`. `Handed.AForgedSynIsAnsweredWhen*` is expected to fail.

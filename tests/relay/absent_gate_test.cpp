@@ -111,6 +111,19 @@ TEST_F(Handed, FirstBytesThatArrivedBeforeALinkWasLostHoldNothingBack) {
   EXPECT_THAT(passed(), testing::Not(IsEmpty()));
 }
 
+// A decoy would send a challenge ACK.
+TEST_F(Handed, AForgedSynIsAnsweredWhenTheLinkThatLostTheFirstBytesIsBack) {
+  rig.unplugged = {Conversation::kGate};
+  rig.wait(1500ms);
+  rig.unplugged = {};
+  rig.wait(100ms);
+  rig.take(Kind::kEmit);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  rig.wait(10 * Conversation::kDecoyTrip);
+  ASSERT_THAT(rig.take<backplane::Release>(), IsEmpty());
+  KNOWN_BUG(245, { EXPECT_THAT(passed(), testing::Not(IsEmpty())); });
+}
+
 // The first bytes and their repeats have gone into a dead link, which is now back.
 struct LostStart : Handed, testing::WithParamInterface<Duration> {
   LostStart() {

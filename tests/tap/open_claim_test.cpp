@@ -96,6 +96,16 @@ TEST_F(OpenClaim, AGateHasNoClientResetWhoseGrantTheOthersMayFindUnused) {
   EXPECT_EQ(taps[2]->counters()[Count::kResets], 0);
 }
 
+TEST_F(OpenClaim, AClientHearsFromSomeoneThoughItsRelayIsLostBehindTheGrant) {
+  silent = {kFirstRelay};
+  for (int tries = 0; tries < 10; ++tries) {
+    run(3s);
+    pass(2, Side::kClient, flow.up(600, Bytes(10)));
+  }
+  const bool is_reset = !received(Kind::kStraggler).empty();
+  KNOWN_BUG(315, { EXPECT_TRUE(is_reset || pass(2, Side::kDecoy, flow.down(0, 100))); });
+}
+
 TEST_F(Fleet, AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied) {
   pass(2, Side::kDecoy, flow.syn_ack());
   tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
