@@ -62,6 +62,7 @@ A second reviewer (a model) read every changed test and judge, and found these. 
 ## The end of a run, and narrow users
 
 - A flow that fell silent in the last 15 s of a record was not convicted, and most lab tests were hardly longer. A judge cannot mend that, since a visit may pause for 12 s. So every record with a fault now goes on for 16 s after its load.
+  At first those seconds did not count, since the judge took the last packet for the record's end. The checker now writes down when it stopped.
 - Every part has a thirteenth user again, who passes a gate to one decoy only. The check had 17 clients at first.
 - `test_changes.py` shared a lab that two of its tests left unready. Each has its own.
 - `test_faults` still asks only that recovery ends, and it and `test_operations` leave out the tells that open bugs cause.

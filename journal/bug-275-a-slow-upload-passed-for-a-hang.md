@@ -12,4 +12,6 @@ All were users with no decoy for uploads, whose uploads moved at 0.5 to 3 KB a s
 **Fix.** The test was replaced. Each end notes when its bytes came, and a stream is convicted if an end is open for 60 s in which neither gets a byte. That now holds for streams that end whole too.
 An end to which bytes are due keeps its own limit. An application that the run's end stops while it waits is let off only if the origin was still getting bytes.
 
-**Test.** `test_an_application_may_await_its_upload_only_while_that_moves`. The five seeds are in `./run bench promises --again`.
+A reviewer (a model) found that this gave up the promise that no end waits so long. The wait is convicted again, as `long_wait`, and is the open [bug 314](bug-314-long-wait-for-an-upload.md).
+
+**Test.** `test_an_application_may_await_its_upload_for_under_a_minute`. The five seeds are in `./run bench promises --again`.

@@ -53,7 +53,7 @@ def _totals(runs: list[Run]) -> list[Figure]:
         Figure("real decoys' flows that the judge says no decoy could have sent",
                counts["tells_of_real_decoys"], at_most=0),
         bound("handoffs", "leak", "rewrite", "old_epoch", "died_without_cause", "unanswered"),
-        bound("streams", "corrupt", "lost", "clean_cut", "silent_cut"),
+        bound("streams", "corrupt", "lost", "clean_cut", "silent_cut", "long_wait"),
         bound("fallbacks", "broken_fallback", "unclaimed"),
         bound("ordinary", "harmed"),
         Figure("untapped-route: leaks", counts["not_hidden_leak"],

@@ -140,10 +140,15 @@ void watch(const Options& options) {
       watcher.handle(*place, *packet);
     }
   }
-  watcher.finish(std::chrono::system_clock::now().time_since_epoch().count());
+  const Time closed = std::chrono::system_clock::now().time_since_epoch().count();
+  watcher.finish(closed);
   pcap_stat totals{};
   pcap_stats(capture.get(), &totals);
-  out << nlohmann::json{{"packets", packets}, {"bytes", bytes}, {"missed", totals.ps_drop}} << '\n';
+  out << nlohmann::json{{"packets", packets},
+                        {"bytes", bytes},
+                        {"missed", totals.ps_drop},
+                        {"end_ns", closed}}
+      << '\n';
 }
 
 }  // namespace

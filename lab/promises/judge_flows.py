@@ -55,7 +55,7 @@ def gap_was_mended(flow: Row) -> bool:
 class FlowJudge:
     def __init__(self, record: Record, verdict: Verdict) -> None:
         self._record, self._verdict, self._history = record, verdict, History(record)
-        self._end = max(flow["end_ns"] for flow in record.flows)
+        self._end = record.totals["end_ns"]
         self._on_ports = defaultdict(list)
         for flow in sorted(record.flows, key=itemgetter("start_ns")):
             self._on_ports[key_of(flow)].append(flow)

@@ -117,6 +117,8 @@ def _judge_client(client: str, streams: list[list[Row]], faults: list[Fault], fl
         verdict.counts["stream_bytes"] += sum(end["received"] for end in ends)
         if kind := _kind(ends, crashes, kills, flows, nameless):
             verdict.note(kind, [{**ends[0], "client": client}, *ends[1:]])
+        if kind != "silent_cut" and ends[0]["longest_wait_ns"] >= PATIENCE_SECONDS * SECOND:
+            verdict.note("long_wait", [{**ends[0], "client": client}, *ends[1:]])
         if kind == "streams_cut_by_crash" and len(ends) > 1 and not _whole(ends[0]):
             _time_error(ends, crashes, verdict)
     answered = [(app, arrivals[0]["relay"]) for app, *arrivals in streams

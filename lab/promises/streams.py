@@ -82,6 +82,7 @@ class Record:
     first_byte_ns: int = 0
     last_byte_ns: int = 0
     bytes_ns: list[int] = field(default_factory=list)  # when some came, once a second at most
+    longest_wait_ns: int = 0  # in one read
     end_ns: int = 0
     end: str = ""  # "eof", "error", "refused", "timeout", or "stopped" with the run
     due_end: str = "eof"  # "error" if the other end means to reset
@@ -134,15 +135,18 @@ async def _read_exactly(link: socket.socket, size: int) -> bytes:
 
 
 async def _receive(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
-    def patience() -> float | None:
-        """A slow upload may take any time. The judge sees from both ends whether it moved."""
-        awaits = not upward and order.awaits_upload(record.received)
-        return None if awaits else order.patience(upward)
+    async def read(most: int) -> bytes:
+        """An application outwaits its upload, so that the judge also sees how that ends."""
+        awaits, began = not upward and order.awaits_upload(record.received), time.monotonic_ns()
+        try:
+            return await _read(link, most, None if awaits else order.patience(upward))
+        finally:
+            record.longest_wait_ns = max(record.longest_wait_ns, time.monotonic_ns() - began)
 
     is_slow = order.way == Way.SLOW_READERS
     if is_slow:
         await asyncio.sleep(_STALL_SECONDS)
-    while data := await _read(link, _CHUNK if is_slow else 1 << 18, patience()):
+    while data := await read(_CHUNK if is_slow else 1 << 18):
         record.last_byte_ns = time.time_ns()
         if not record.bytes_ns or record.bytes_ns[-1] + 10**9 < record.last_byte_ns:
             record.bytes_ns.append(record.last_byte_ns)

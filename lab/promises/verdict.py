@@ -16,6 +16,7 @@ VIOLATIONS = {
     "lost": "P2: streams lost with no relay crash",
     "clean_cut": "P2: cuts shown as a clean end",
     "silent_cut": "P2: cuts that the application never heard of",
+    "long_wait": "P2: applications that waited 60 s while only their upload moved",
     "died_without_cause": "P2: owned flows that stalled or were reset, with no cause",
     "unanswered": "P2: dead flows whose segments drew no reset",
     "harmed": "P3: ordinary flows harmed",

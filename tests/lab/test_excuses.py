@@ -7,15 +7,17 @@ from collections import Counter, defaultdict
 import pytest
 
 from bench.promise_runs import figures
-from bench.promise_runs.parts import Run
+from bench.promise_runs.parts import PARTS, Run
 from bench.spread.judge import met_a_dark_link
+from lab.backplane import Handoff, Step
 from lab.plan import Options, Plan
+from lab.promises.judge_flows import judge_flows
 from lab.promises.judge_streams import judge_streams
 from lab.promises.schedule import Fault
 from lab.promises.verdict import Verdict
 from lab.routes import Conditions, route
 from lab.runtime import ROOT
-from test_judges import CLOSED, CUT, PLAN, S, WHOLE, facts, flow_violations, record
+from test_judges import CLOSED, CUT, KEY, PLAN, S, WHOLE, facts, flow_violations, record
 
 
 def missed(part, **counts):
@@ -80,21 +82,34 @@ def test_a_reset_must_arrive_and_follow_its_bytes(end, received, expected):
 
 
 @pytest.mark.parametrize("seconds, end, told, expected", [
-    ([11, 50, 100], "eof", 101, []), ([11, 72, 100], "eof", 101, []),
+    ([11, 50, 72], "eof", 73, []), ([11, 50, 100], "stopped", 73, []),
+    ([11, 50, 100], "eof", 101, ["long_wait"]), ([11, 72, 100], "eof", 101, ["long_wait"]),
     ([11, 75, 100], "eof", 101, ["silent_cut"]), ([11, 50, 100], "eof", 160, ["silent_cut"]),
-    ([11, 50, 100], "stopped", 90, []), ([11, 50, 80], "stopped", 90, ["silent_cut"]),
+    ([11, 50, 100], "stopped", 90, ["long_wait"]), ([11, 50, 80], "stopped", 90, ["silent_cut"]),
     ([11, 50, 100], "timeout", 74, ["silent_cut"]),
 ])
-def test_an_application_may_await_its_upload_only_while_that_moves(seconds, end, told, expected):
+def test_an_application_may_await_its_upload_for_under_a_minute(seconds, end, told, expected):
     times = [each * S for each in seconds]
     origin = {**WHOLE, "bytes_ns": times, "last_byte_ns": times[-1], "end_ns": times[-1]}
-    assert stream_violations({**WHOLE, "end": end, "end_ns": told * S}, origin) == expected
+    app = {**WHOLE, "end": end, "end_ns": told * S, "longest_wait_ns": (told - 14) * S}
+    assert stream_violations(app, origin) == expected
 
 
 def test_a_stall_of_a_relay_that_never_got_the_segment_does_not_excuse_its_silence():
     stall = Fault(0, "stall", "relay1", start_ns=22 * S - S // 10, end_ns=22 * S - S // 20)
     events = {**CLOSED, "unanswered": [13 * S, 22 * S]}
     assert flow_violations("owned", events, faults=[stall]) == ["unanswered"]
+
+
+def test_a_flow_that_falls_silent_at_the_end_of_a_run_is_convicted_though_no_packet_follows():
+    handoff, verdict = Handoff(KEY, 1, {}, {1: Step(11 * S, "tap0", "relay0")}, 99), Verdict()
+    judge_flows(record(flows=[facts({"taken_over": [11 * S]})], handoffs={(KEY, 1): handoff},
+                       totals={"end_ns": 31 * S}), verdict)
+    assert list(verdict.violations) == ["died_without_cause"]
+
+
+def test_the_check_has_a_part_with_skewed_clocks():
+    assert PARTS["skew"].options.skewed
 
 
 @pytest.mark.parametrize("seed", range(5))

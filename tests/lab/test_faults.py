@@ -26,7 +26,7 @@ def test_no_stream_is_lost_while_the_relays_live() -> None:
     )
     with session.running("faults", OPTIONS) as lab:
         verdict = trial.run(lab, faults, seconds=2, bypass=True, settle=1)
-        watched_until = max(flow["end_ns"] for flow in record.collect(lab, faults).flows)
+        watched_until = record.collect(lab, faults).totals["end_ns"]
     assert watched_until > faults[-1].end_ns + HUNG, "a flow that it silenced could pass"
     assert verdict.violations == {}
     assert verdict.tells.keys().isdisjoint(STRAY), verdict.tells

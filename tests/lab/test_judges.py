@@ -25,8 +25,8 @@ CLOSED = {"client_fin": [14 * S], "server_fin": [15 * S]}
 
 
 def record(**fields: Any) -> Record:
-    empty: Row = {"flows": [], "totals": {}, "handoffs": {}, "proxy_flows": {}, "apps": {},
-                  "origin": [], "faults": [], "conditions": [(0, Conditions())]}
+    empty: Row = {"flows": [], "totals": {"end_ns": 99 * S}, "handoffs": {}, "proxy_flows": {},
+                  "apps": {}, "origin": [], "faults": [], "conditions": [(0, Conditions())]}
     return Record(PLAN, **{**empty, **fields})
 
 
@@ -373,6 +373,7 @@ def test_only_leaving_the_taps_excuses_a_leak(change: Conditions, at: int,
 
 WHOLE = {"id": 1, "peer": PLAN.relays[0].ipv4, "start_ns": 10 * S, "end_ns": 15 * S,
          "first_byte_ns": 11 * S, "last_byte_ns": 14 * S, "bytes_ns": [11 * S],
+         "longest_wait_ns": 3 * S,
          "expected": 9, "received": 9, "intact": True, "end": "eof", "due_end": "eof"}
 CUT = {**WHOLE, "received": 5, "end": "error"}
 NAMELESS = {**CUT, "id": -1, "start_ns": 11 * S}

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "tunnel/pair.hpp"
 
 namespace refract::tunnel {
@@ -128,6 +129,15 @@ TEST_P(StreamEndTest, WhoHasFinishedSeesTheEndOnlyOnceItsBytesAreDelivered) {
   EXPECT_EQ(sender_.ending, Ending::kFinished);
   EXPECT_EQ(reader_.ending, Ending::kFinished);
   EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, NobodyWaitsAMinuteForTheEndWhileItsBytesMoveSlowly) {
+  from_.unread = 1000;
+  from_.sent_fin = to_.sent_fin = true;
+  to_.appetite = 1;
+  run(1min);
+  ASSERT_GT(to_.got, 500);
+  KNOWN_BUG(314, { EXPECT_TRUE(from_.got_fin || sender_.ending); });
 }
 
 TEST_P(StreamEndTest, WhoIsStillSendingGetsTheFinAtOnce) {
