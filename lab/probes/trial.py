@@ -24,6 +24,8 @@ _SIGNIFICANCE = 1e-4
 _VISITS_PER_CLIENT = 3  # a second
 _FLOWS_END_WITHIN_SECONDS = 8
 _LONGEST_OVERTIME_SECONDS = 120
+# A server notices an altered hello itself if it asks for a second one, or is offered a ticket.
+_PROBES_OF_THE_PROGRAM = {*RECORD_PROBES, *SILENCE_PROBES, "altered hello", "altered session id"}
 
 
 @dataclass
@@ -43,6 +45,11 @@ class Reactions:
         tables = ([[each[reaction], each.total() - each[reaction]] for each in classes]
                   for reaction in self.ordinary | self.refracted)
         return any(fisher_exact(table)[1] < _SIGNIFICANCE for table in tables)
+
+
+def comparison(probe: str, decoy: str) -> str:
+    """The classes favour different decoys, so each server's program is compared with itself."""
+    return f"{probe} ({decoy})" if probe in _PROBES_OF_THE_PROGRAM else probe
 
 
 def _job(client: str) -> str:
@@ -126,10 +133,10 @@ def _sort(lab: Lab) -> dict[str, Reactions]:
         ordinary = {visit.get("client_port") for visit in traffic.visits_made(lab, client.name)}
         for line in lab.log(lab.plan.censor, _job(client.name)).read_text().split("\n")[1:-1]:
             result = json.loads(line)
-            flow, name = FlowKey(*result["flow"]), result["probe"]
-            name += f" ({decoys[flow.decoy_ip]})" if name in RECORD_PROBES | SILENCE_PROBES else ""
+            flow = FlowKey(*result["flow"])
+            name = comparison(result["probe"], decoys[flow.decoy_ip])
             # Meddling with a handshake keeps a tagged flow plain, and a visit from being logged.
-            early = name in HANDSHAKE_PROBES
+            early = result["probe"] in HANDSHAKE_PROBES
             # A visitor that is cut off outlasts the run, and a proxy does not.
             silent = result["probe"] in SILENCE_PROBES
             if outcomes.get(flow) == "refracted" or (early and flow in outcomes):

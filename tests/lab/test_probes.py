@@ -1,5 +1,7 @@
 """A probe draws from a relay a reaction that the decoy's own kernel gives too."""
 
+from collections import Counter, defaultdict
+
 from lab import session, station
 from lab.plan import Options
 from lab.probes import trial
@@ -36,10 +38,25 @@ def test_an_altered_raced_or_replayed_handshake_gets_what_it_gets_without_a_tag(
     assert len(compared) == len(HANDSHAKE_PROBES)
     for name, each in found.items():
         # With an altered hello the client cannot read the answer, and is the first to hang up.
-        goes_on = name in ("untouched handshake", "altered hello", "altered session id")
+        goes_on = name.startswith(("untouched handshake", "altered hello", "altered session id"))
         expected = "the server went on" if goes_on else "the server hung up"
         for reactions in (each.ordinary, each.refracted):
             assert reactions.keys() <= {expected}, name
     # The relay did see such handshakes, and takes over others.
     for outcome, reason in (("refused", "no_offer"), ("won", "")):
         assert counted[f'refract_relay_handoffs_total{{outcome="{outcome}",reason="{reason}"}}'] > 0
+
+
+def test_a_liking_for_one_decoy_is_no_reaction_to_an_altered_hello() -> None:
+    def differing(*seen):
+        found = defaultdict(trial.Reactions)
+        for decoy, ordinary, refracted in seen:
+            reactions = found[trial.comparison("altered hello", decoy)]
+            reactions.ordinary += ordinary
+            reactions.refracted += refracted
+        return [name for name, each in found.items() if each.differ()]
+
+    app = ("app", Counter(hung_up=26), Counter(hung_up=83))
+    assert not differing(app, ("news", Counter(went_on=58), Counter(went_on=28)))
+    assert differing(app, ("news", Counter(went_on=58), Counter(hung_up=28))) == [
+        "altered hello (news)"]
