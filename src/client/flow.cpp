@@ -187,6 +187,14 @@ uint64_t Flow::unspent() const {
   return whole - std::min(whole, sent_ + received_);
 }
 
+// A server may ask for a second hello, and a greeting may span records. So the wait lasts while the
+// flow gets on, up to a bound for one that trickles.
+bool Flow::expects_greeting(Instant now) const {
+  const Duration round_trip = decoy_->round_trip();
+  return !session_ && connected_ && !set_back_ && now - awaiting_since_ < 3 * round_trip &&
+         now - started_ < 8 * round_trip;
+}
+
 void Flow::handle_drained(Instant now) {
   blocked_ = false;
   awaiting_since_ = last_progress_ = now;

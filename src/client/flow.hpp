@@ -115,6 +115,8 @@ class Flow {
   // About what the rest of its visit will put on the wire.
   [[nodiscard]] uint64_t unspent() const;
   [[nodiscard]] Instant started() const { return started_; }
+  // It asks for a new tunnel and has connected, and its answer is not yet overdue.
+  [[nodiscard]] bool expects_greeting(Instant now) const;
 
  private:
   void handle_record(ByteView record, Instant now);

@@ -146,11 +146,8 @@ bool Flows::relay_speaks(Instant now) const {
 }
 
 bool Flows::expects_greeting(Instant now) const {
-  return std::ranges::any_of(flows_, [&](const auto& entry) {
-    const Flow& flow = *entry.second;
-    return !flow.session() && flow.connected() && flow.undecided() &&
-           now - flow.started() < 4 * flow.decoy().round_trip();
-  });
+  return std::ranges::any_of(
+      flows_, [&](const auto& entry) { return entry.second->expects_greeting(now); });
 }
 
 Supply Flows::supply_of(const Session& session, Instant now) const {

@@ -49,5 +49,17 @@ TEST(Client, TakesOneOfTheStationsTunnelsWhenItStarts) {
   EXPECT_EQ(tunnels_with(300ms), 1);
 }
 
+TEST(Client, TakesOneTooWhereAHandshakeNeedsAnotherRoundTrip) {
+  for (const Duration round_trip : {80ms, 150ms, 300ms}) {
+    World world(sites());
+    for (Site& each : world.sites) {
+      each.round_trip = round_trip;
+      each.handshake_delay = round_trip * 3 / 2;
+    }
+    world.run(10s);
+    EXPECT_EQ(world.tunnels(), 1) << round_trip / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace refract::client

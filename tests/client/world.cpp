@@ -176,7 +176,14 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     transcript_.add(record);
     const auto plain = tls_.handle_record(record);
     const Bytes output = tls_.outbox().take();
-    write(output);
+    if (received_ == 0 && site_.handshake_delay > 0ns) {
+      world_.agenda.at(world_.now() + site_.handshake_delay, [self = shared_from_this(), output] {
+        self->write(output);
+        self->down->pump();
+      });
+    } else {
+      write(output);
+    }
     if (received_ == 0) {
       check_tag(record);
       random_ = Reader(ByteView(output).subspan(kTagOffset)).array<32>();

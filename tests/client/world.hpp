@@ -33,6 +33,8 @@ struct Site {
   double refused = 0;
   // It now speaks the other version of HTTP than its profile's.
   bool has_changed_protocol = false;
+  // Its answer to a hello is this late, as when a server asks for a second one.
+  Duration handshake_delay{};
 
   // The body of each answer that the decoy itself gives.
   size_t answer_size = 2;
