@@ -118,7 +118,7 @@ void Flow::handle_message(const backplane::Message& message, Tap& tap, Instant n
     handle_packet(message, tap, now);
   } else if (kind == Kind::kWatchReply) {
     if (const auto reply = message.as<backplane::WatchReply>()) {
-      handle_watch_reply(*reply, message.header.number, tap, at, now);
+      handle_watch_reply(*reply, tap, at, now);
     }
   } else if (kind == Kind::kClaimReply) {
     if (const auto reply = message.as<backplane::ClaimReply>()) {
@@ -285,14 +285,14 @@ void Flow::handle_stray(ByteView packet, const Tap& tap, Instant now) {
   }
 }
 
-void Flow::handle_watch_reply(const backplane::WatchReply& reply, uint32_t number, const Tap& tap,
-                              Instant at, Instant now) {
+void Flow::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at,
+                              Instant now) {
   // Once the claim is out, a tap that has no room must be asked again.
   if (is<Claiming>() && reply.status == Status::kFull) {
     return;
   }
   if (notices_.acknowledge(Kind::kWatch, tap.id) && is_following()) {
-    handoff()->handle_watch_reply(reply, number, tap, at);
+    handoff()->handle_watch_reply(reply, tap, at);
     notices_.set_gate(handoff()->gate());
     replay_held(now);
   }

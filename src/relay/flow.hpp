@@ -129,8 +129,8 @@ class Flow final : private Timed {
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
-  void handle_watch_reply(const backplane::WatchReply& reply, uint32_t number, const Tap& tap,
-                          Instant at, Instant now);
+  void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at,
+                          Instant now);
   void handle_claim_reply(const backplane::ClaimReply& reply, const Tap& gate, Instant at,
                           Instant now);
   void handle_own_reply(const backplane::Message& message, const Tap& tap, Instant now);

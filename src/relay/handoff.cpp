@@ -47,8 +47,7 @@ Handoff::~Handoff() {
   }
 }
 
-void Handoff::handle_watch_reply(const backplane::WatchReply& reply, uint32_t number,
-                                 const Tap& tap, Instant at) {
+void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at) {
   first_watched_at_ = std::min(first_watched_at_, at);
   watched_at_ = std::max(watched_at_, at);
   if (reply.status == backplane::Status::kOutdated) {
@@ -57,7 +56,6 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, uint32_t nu
     failure_ = Outcome::kWatchRefused;
   } else if (reply.is_gate != 0 && route_.gate == 0) {
     follow(reply.syn_ack, tap);
-    mss_at_gate_ = static_cast<uint16_t>(number);
     context_.paths[{route_.decoy, tap.id}].update(reply.roughness);
   } else if (reply.is_gate != 0 && route_.gate != tap.id) {
     failure_ = Outcome::kManyGates;  // rule 2
@@ -189,8 +187,8 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!preamble_) {
     return Wait{};
   }
-  if (!context_.segment_sizes.limit(*follower_, mss_at_gate_, now) ||
-      !fits_backplane(tcp::Terms::of(follower_->trace()), notices.flow())) {
+  context_.segment_sizes.limit(*follower_);
+  if (!fits_backplane(tcp::Terms::of(follower_->trace()), notices.flow())) {
     return Outcome::kTcpTerms;
   }
   choose_reception();

@@ -38,8 +38,7 @@ class Handoff {
   ~Handoff();
 
   // A tap's first answer to the watch, given at `at`.
-  void handle_watch_reply(const backplane::WatchReply& reply, uint32_t number, const Tap& tap,
-                          Instant at);
+  void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at);
   // A copy of a packet, once following().
   void handle_copy(const backplane::Message& message, Instant at);
   // The gate has passed at least this many of the decoy's packets.
@@ -80,7 +79,6 @@ class Handoff {
 
   std::optional<tcp::Follower> follower_;
   uint8_t syn_ack_copies_ = 0;
-  uint16_t mss_at_gate_ = 0;
   uint64_t gate_boot_ = 0;
   Duration gate_clock_ahead_{};
   tcp::Distance distance_;

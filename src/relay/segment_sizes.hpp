@@ -16,9 +16,8 @@ class SegmentSizes {
   static Offer offer_of(const tcp::Trace& trace);
   // One of the decoy's segments was full at this MSS.
   void add(const Offer& offer, uint16_t mss);
-  // Limits a flow to what its decoy has shown: on that flow, or else lately on the same offer, or
-  // else to the gate on any flow. False if the size is in doubt, and the flow must stay plain.
-  [[nodiscard]] bool limit(tcp::Follower& follower, uint16_t seen_at_gate, Instant now);
+  // Limits a flow to what its decoy has shown: on that flow, or else lately on the same offer.
+  void limit(tcp::Follower& follower);
 
  private:
   static constexpr size_t kMostOffers = 1 << 16;
@@ -29,14 +28,7 @@ class SegmentSizes {
     uint8_t next = 0;
   };
 
-  // The gate's figure, and since when flows have been left plain to try it.
-  struct Doubt {
-    uint16_t mss = 0;
-    Instant since;
-  };
-
   absl::flat_hash_map<Offer, Recent> shown_;
-  absl::flat_hash_map<Offer, Doubt> doubted_;
 };
 
 }  // namespace refract::relay

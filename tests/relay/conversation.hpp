@@ -39,9 +39,9 @@ class Conversation {
   }
 
   void answer_watch(uint16_t tap, bool is_gate) {
-    const backplane::WatchReply reply{
-        .flow = flow, .is_gate = is_gate, .roughness = roughness, .syn_ack = syn_ack_};
-    rig_.send(tap, backplane::Kind::kWatchReply, backplane::bytes_of(reply), mss_at_gate);
+    rig_.send(tap,
+              backplane::WatchReply{
+                  .flow = flow, .is_gate = is_gate, .roughness = roughness, .syn_ack = syn_ack_});
   }
 
   // The decoy's flight, and the client's Finished.
@@ -187,8 +187,6 @@ class Conversation {
   Duration syn_lag{};
   // What both SYNs offer.
   uint16_t mss = 1460;
-  // The largest that the gate has seen on other flows.
-  uint16_t mss_at_gate = 0;
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.
   uint16_t full_segment = 0;
   std::optional<tcp::Timestamps> syn_timestamps;

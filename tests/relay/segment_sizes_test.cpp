@@ -12,11 +12,10 @@ using backplane::Kind;
 constexpr uint16_t kJumbo = 8961;
 
 struct SegmentSizesTest : testing::Test {
-  Conversation& offer(uint16_t mss, uint16_t full_segment, uint16_t mss_at_gate = 0) {
+  Conversation& offer(uint16_t mss, uint16_t full_segment) {
     Conversation& talk = talks.emplace_back(rig, talks.size());
     talk.mss = mss;
     talk.full_segment = full_segment;
-    talk.mss_at_gate = mss_at_gate;
     talk.offer_in_time();
     return talk;
   }
@@ -71,21 +70,20 @@ TEST_F(SegmentSizesTest, ASilencedAnswerShowsTheSizeToo) {
   EXPECT_EQ(largest_sent_to(offer(1460, 0)), 1400);
 }
 
-TEST_F(SegmentSizesTest, AClampThatOnlyTheGateHasSeenCountsOnceAPlainFlowHasBorneItOut) {
-  offer(1460, 0, 700);
-  EXPECT_TRUE(rig.take<backplane::Claim>().empty());
-  rig.wait(2s);
-  EXPECT_EQ(largest_sent_to(offer(1460, 0, 700)), 700);
+TEST_F(SegmentSizesTest, AFlowWithoutAnOfferSetsNoOtherFlowsSize) {
+  Conversation& visitor = talks.emplace_back(rig, 0);
+  visitor.full_segment = 536;
+  visitor.hello();
+  for (const uint16_t tap : {1, 2, 3}) {
+    visitor.answer_watch(tap, tap == Conversation::kGate);
+  }
+  visitor.handshake();
+  visitor.from_client(Bytes(400));
+  rig.send(Conversation::kGate, Kind::kSilenced, visitor.decoy_packet(Bytes(536)));
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 1460);
 }
 
-TEST_F(SegmentSizesTest, OtherClientsSmallOffersMakeNoFlowsSegmentsSmall) {
-  offer(1460, 0, 536);
-  EXPECT_TRUE(rig.take<backplane::Claim>().empty());
-  // That plain flow has passed the gate.
-  EXPECT_EQ(largest_sent_to(offer(1460, 0, 1460)), 1460);
-}
-
-TEST_F(SegmentSizesTest, AShardsFirstShortFlightKeepsToAClampThatItsGateHasYetToSeeToo) {
+TEST_F(SegmentSizesTest, AShardsFirstShortFlightKeepsToAClampThatItHasYetToSee) {
   const size_t first = largest_sent_to(offer(1460, 0));
   const size_t clamp = largest_sent_to(offer(1460, 700));
   KNOWN_BUG(83, { EXPECT_LE(first, clamp); });

@@ -40,19 +40,16 @@ class Holes : public Path {
 // The kernel keeps no such exact times. `./run bench probes` tries it.
 INSTANTIATE_TEST_SUITE_P(Native, Holes, testing::Values("native"));
 
-TEST_P(Holes, AGateAlsoTellsTheLargestSegmentThatDidNotEndAWrite) {
-  const auto largest_after = [&](uint8_t flags, size_t size) {
-    path->wait(1s);
-    EXPECT_TRUE(passes(Side::kDecoy, ordinary_.packet(Side::kDecoy, flags, sent_, 0, Bytes(size))));
-    sent_ += static_cast<int64_t>(size);
-    told_for(flow);
-    tell(relay, Kind::kWatch, 0, bytes_of(Watch{flow.id}));
-    return take(relay).header.number;
-  };
-  EXPECT_EQ(largest_after(tcp::kAck | tcp::kPsh, 900), 0);
-  // Timestamps take 12 bytes of it.
-  EXPECT_EQ(largest_after(tcp::kAck, 1388), 1400);
-  EXPECT_EQ(largest_after(tcp::kAck, 500), 1400);
+// Anybody may visit a decoy with a small MSS, so a relay must get no segment size from that.
+TEST_P(Holes, AVisitorsSmallSegmentsChangeNothingInAGatesAnswer) {
+  for (const uint8_t flags : std::array<uint8_t, 3>{tcp::kAck, tcp::kAck, tcp::kAck | tcp::kPsh}) {
+    EXPECT_TRUE(passes(Side::kDecoy, ordinary_.packet(Side::kDecoy, flags, sent_, 0, Bytes(524))));
+    sent_ += 524;
+  }
+  const Roughness told = told_for(flow);
+  EXPECT_EQ(told.loss + told.reordering + told.hold_us, 0);
+  tell(relay, Kind::kWatch, 0, bytes_of(Watch{flow.id}));
+  EXPECT_EQ(take(relay).header.number, 0);
 }
 
 TEST_P(Holes, InOrdinaryFlowsGiveTheRatesOfTheirDecoyAlone) {

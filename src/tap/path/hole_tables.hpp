@@ -30,8 +30,6 @@ struct HoleCounts {
   uint32_t reordered = 0;
   // Of the last reordered one. A mean would hide how the holds vary.
   uint16_t held_us = 0;
-  // The largest MSS that a segment in the middle of a write has filled.
-  uint16_t largest_mss = 0;
 };
 
 struct HoleTables {

@@ -26,29 +26,25 @@ inline HoleCounts* hole_counts_of(Shared& shared, const Endpoint& decoy) {
 }
 
 // `late` is by how much the segment missed its place in the stream.
-inline void count_segment(HoleCounts& counts, Duration late) {
+inline void count_segment(Shared& shared, const Endpoint& decoy, Duration late) {
   // Older segments fade, by half each time that so many have been counted.
   constexpr uint64_t kMemory = 1 << 19;
   // A later one was sent again.
   constexpr Duration kLongestHold = 10ms;
+  HoleCounts* counts = hole_counts_of(shared, decoy);
+  if (counts == nullptr) {
+    return;
+  }
   if (late > kLongestHold) {
-    ++counts.lost;
+    ++counts->lost;
   } else if (late > 0ns) {
-    ++counts.reordered;
-    counts.held_us = static_cast<uint64_t>(late.count()) / 1000;
+    ++counts->reordered;
+    counts->held_us = static_cast<uint64_t>(late.count()) / 1000;
   }
-  if (raw::fetch_add(counts.witnessed, 1) == kMemory) {
-    raw::fetch_add(counts.witnessed, 0 - kMemory / 2);
-    counts.lost /= 2;
-    counts.reordered /= 2;
-    counts.largest_mss = 0;
-  }
-}
-
-inline void note_size(HoleCounts& counts, const Layout& layout) {
-  const uint16_t mss = layout.end - layout.transport - frame::kTcpSize;
-  if (!layout.has(Layout::kPsh | Layout::kFin) && mss > counts.largest_mss) {
-    counts.largest_mss = mss;
+  if (raw::fetch_add(counts->witnessed, 1) == kMemory) {
+    raw::fetch_add(counts->witnessed, 0 - kMemory / 2);
+    counts->lost /= 2;
+    counts->reordered /= 2;
   }
 }
 
@@ -61,29 +57,23 @@ inline void note_segment(Host& host, Hash hash) {
   const Layout& layout = host.scratch.layout;
   const Instant now = host.now();
   SampledFlow& flow = host.shared.holes.flows[raw::opaque(hash.value) % HoleTables::kFlows];
-  const bool is_new = flow.hash != hash.value;
-  if (is_new && now - flow.last < (flow.has_hole ? +kLongestRepair : +kIdle)) {
-    return;
-  }
-  HoleCounts* counts = hole_counts_of(host.shared, layout.flow.key.decoy);
-  if (counts == nullptr) {
-    return;
-  }
-  note_size(*counts, layout);
-  if (is_new) {
+  if (flow.hash != hash.value) {
+    if (now - flow.last < (flow.has_hole ? +kLongestRepair : +kIdle)) {
+      return;
+    }
     flow.hash = hash.value;
     flow.has_hole = false;
   } else if (seq_before(layout.seq, flow.next_seq)) {
     if (flow.has_hole && layout.seq == flow.hole_seq) {
       flow.has_hole = false;
-      count_segment(*counts, now - flow.hole_due);
+      count_segment(host.shared, layout.flow.key.decoy, now - flow.hole_due);
     }
     return;
   } else if (flow.has_hole) {
     // One at a time. The segments behind it count for nothing, as their holes would not.
     flow.has_hole = now - flow.hole_due < kLongestRepair;
   } else if (layout.seq == flow.next_seq && now - flow.before_last < kNeighbours) {
-    count_segment(*counts, 0ns);
+    count_segment(host.shared, layout.flow.key.decoy, 0ns);
   } else if (layout.seq != flow.next_seq && now - flow.last < kNeighbours) {
     flow.has_hole = true;
     flow.hole_seq = flow.next_seq;
@@ -94,16 +84,20 @@ inline void note_segment(Host& host, Hash hash) {
   flow.last = now;
 }
 
-inline void read_roughness(const HoleCounts& counts, backplane::Roughness& into) {
+inline void read_roughness(Shared& shared, const Endpoint& decoy, backplane::Roughness& into) {
   // One hole among the first few segments says little.
   constexpr uint64_t kDoubt = 50;
+  const HoleCounts* counts = hole_counts_of(shared, decoy);
+  if (counts == nullptr) {
+    return;
+  }
   const auto share = [&](uint64_t count) {
     return std::min<uint64_t>(
-        count * backplane::Roughness::kWhole / (raw::peek(counts.witnessed) + kDoubt), UINT16_MAX);
+        count * backplane::Roughness::kWhole / (raw::peek(counts->witnessed) + kDoubt), UINT16_MAX);
   };
-  into.loss = share(counts.lost);
-  into.reordering = share(counts.reordered);
-  into.hold_us = counts.held_us;
+  into.loss = share(counts->lost);
+  into.reordering = share(counts->reordered);
+  into.hold_us = counts->held_us;
 }
 
 }  // namespace refract::tap

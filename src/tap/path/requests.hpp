@@ -71,10 +71,7 @@ inline void reply_to_watch(Exchange& exchange, Outcome outcome, const Handshake*
   body.is_gate = outcome.entry != nullptr && exchange.is_gate_of(*outcome.entry);
   if (syn_ack != nullptr) {
     raw::assign(body.syn_ack, syn_ack->packet);
-    if (const HoleCounts* counts = hole_counts_of(exchange.host.shared, body.flow.key.decoy)) {
-      read_roughness(*counts, body.roughness);
-      exchange.scratch.header.number = counts->largest_mss;
-    }
+    read_roughness(exchange.host.shared, body.flow.key.decoy, body.roughness);
   } else {
     exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
   }

@@ -237,7 +237,6 @@ struct Roughness {
   uint16_t hold_us = 0;  // of the last reordered one
 };
 
-// In a gate's, `number` is the largest MSS that it has seen the decoy fill on any flow, or 0.
 struct WatchReply {
   static constexpr Kind kKind = Kind::kWatchReply;
 
