@@ -1,4 +1,4 @@
-# Bug 191: a gate's link that fails unseen leaves its flows silent (partly open)
+# Bug 191: a gate's link that fails unseen leaves its flows silent (open)
 
 **Found by** an independent tester (a model) that tested taps and relays under load and faults. It is what [bug 81](bug-081-gate-without-link.md) left.
 
@@ -14,27 +14,23 @@ No stream was lost in the two runs where the tester looked.
 
 **Cause.** The owner learns of a lost link only from the pong, and the pong only from the daemon's look at the carrier. So the owner goes on speaking through the gate, and reassures the client's new tap at each try.
 
-**Fix.** The owner sees only that its packets go unacknowledged and that the client tries again. A censor who holds back a flow's packets shows it the same, and a reset would then name the user.
-So the sign begins at the gate: its data path notes whether any TCP segment crosses the link, and each pong says if none has for a second. That needs no daemon, and no censor can bring it about on a link that others use.
-An idle link may be sound, so a shard takes it for failed only with three more signs. The rest is bug 81's fix.
+**Why it is hard.** The owner sees only that its packets go unacknowledged and that the client tries again. A censor who holds back a flow's packets for a few seconds shows it the same, and a reset would then name the user.
+The sign must come from the gate, and concern the link and not a flow.
 
-| Sign | Without it |
-|---|---|
-| Since the link fell idle, none of the shard's flows at that gate has had new bytes acknowledged | The last flows on a sound link that the routes have left could be picked off |
-| The clients of two flows have each repeated a segment for a second | One flow's losses would do |
-| One of them has since been answered by the same decoy through another gate | A quiet station's flows, or all flows after an outage, would be reset |
+**A fix that was undone** (f61bb73). Each pong said if no TCP segment had crossed the link for a second. A shard took such a link for failed if none of its flows there had had new bytes acknowledged since,
+two had each repeated a segment for a second, and one of those clients had since been answered through another gate. On a link with nothing else, 0 of 12 and 0 of 16 flows were then silent. Another tester (a model) found two faults:
 
-The tester's script then had 0 of 12 silent flows for a failure beyond the tap, and 0 of 16 for a pulled cable with no daemon.
+- One TCP segment every 3 s, such as a routing protocol's keepalive, left 9 of 9 flows silent again. So would any traffic that the failure spares, and a carrier's link will mostly have some.
+- It reset sound flows after an outage, which was [bug 313](bug-313-resets-after-an-outage.md).
 
-Options that lost:
+To count only segments of listed decoys, or only SYN-ACKs, would mend the first, but a censor could then make a link look idle, and have its users' flows reset.
 
-- To watch for BFD or LACP frames. Not every link has them, so it needs a setting, and it sees nothing beyond the next router.
-- To count only SYN-ACKs, which the data path already times. A censor who blocked new connections for a few seconds could then have every user's flows reset.
-- To ask whether the client's tap has changed. With split routes only the way back moves.
+**Not built.** The most promising:
 
-**Cost.** The data path reads one more flag for each segment. Flows end 3 to 10 s after the failure, with a reset, as in bug 81. Taps of 0.3.0 never say that a link is idle, and its relays ignore the field.
-A censor who holds back all of a shard's flows at a gate, from the moment that its link carries nothing else and a route has left it, draws resets. That is the failure itself, as far as any node can see.
+- The data path notes when it last got any frame from the client's side. Routers that run BFD or LACP across the tap send some whether or not a route uses the link, and a pong can report the link as down when those stop.
+  That needs no daemon, and the rest is bug 81's fix. It sees a pulled cable, and a failure anywhere between the two routers.
+- Without such frames, silence proves nothing: a link may carry only the way back, or the routes may have left a sound one, through which flows go on today. So the tap must be told which links have them, or have seen them.
 
-**Open.** Flows stay silent if there is only one at that shard and gate, if the link fails after it has been idle and sound, or if their clients open nothing new to those decoys. The first two are just what a censor can stage, so no rule on these signs can cover them.
+It would not see a failure beyond the next router. Only probes to a host on the clients' side could, and a tap sends nothing of its own on its link.
 
-**Tests.** `tests/relay/idle_link_test.cpp`, whose last test is expected to fail, and `ChangingLink.APongSaysThatTheLinkIsIdle*`.
+**Test.** `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail. It shows the owner's side. A fix must give the rig's gate the new sign, and must not pass it without one.

@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kWindow = 128;
 
-bool reaches_clients(const Tap& tap) { return tap.has_link && !tap.idle_link.has_failed(); }
-
 }  // namespace
 
 void tell_flows(const Tap& gate, GateNews news, FlowTable& flows, Instant now) {
@@ -23,7 +21,7 @@ void CatchUp::handle_pong(Tap& tap, FlowTable& flows, Instant now) {
   if (std::exchange(had_link_, tap.has_link) && !tap.has_link) {
     tell_flows(tap, GateNews::kLinkDown, flows, now);
   }
-  if (reaches_clients(tap)) {
+  if (tap.has_link) {
     away_at_ = kNever;
     if (std::exchange(tap.is_away, false)) {
       tell_flows(tap, GateNews::kBack, flows, now);
@@ -34,7 +32,7 @@ void CatchUp::handle_pong(Tap& tap, FlowTable& flows, Instant now) {
 bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instant now) {
   const bool silent = !tap.is_live(now);
   // A tap that is deaf may still be heard, so only a pong counts.
-  if (silent || tap.pings.has_backed_off() || !reaches_clients(tap)) {
+  if (silent || tap.pings.has_backed_off() || !tap.has_link) {
     away_at_ = std::min(away_at_, now + backplane::kGateSilence);
   }
   if (away_at_ <= now && !context.has_just_woken(now) && !std::exchange(tap.is_away, true)) {

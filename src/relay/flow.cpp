@@ -240,19 +240,14 @@ void Flow::handle_packet(const backplane::Message& message, const Tap& tap, Inst
       voice->handle_packet(message.body, at, now);
     }
     if (header.number != backplane::kNoDoubt) {
-      handle_doubt(message, tap, now);
+      handle_doubt(tap, now);
     }
   }
 }
 
-void Flow::handle_doubt(const backplane::Message& message, const Tap& tap, Instant now) {
+void Flow::handle_doubt(const Tap& tap, Instant now) {
   if (auto* speaking = std::get_if<Speaking>(&state_)) {
     speaking->doubted_at = now;
-    Tap* gate = context_.port.find(notices_.gate());
-    const auto segment = tcp::parse_segment(message.body);
-    if (gate != nullptr && segment && message.header.number == backplane::kInDoubt) {
-      gate->idle_link.note_try(*segment, now);
-    }
   }
   notices_.reassure(tap, now);
 }

@@ -136,7 +136,7 @@ class Flow final : private Timed {
   void handle_own_reply(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_reply(backplane::Kind kind, const backplane::Reply& reply, const Tap& tap,
                     Instant now);
-  void handle_doubt(const backplane::Message& message, const Tap& tap, Instant now);
+  void handle_doubt(const Tap& tap, Instant now);
   void handle_refusal(uint16_t epoch, Instant now);
   void take_acks(Instant now);
   void replay_held(Instant now);

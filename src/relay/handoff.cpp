@@ -78,11 +78,6 @@ void Handoff::follow(const backplane::Passed& syn_ack, const Tap& gate) {
     return;
   }
   follower_.emplace(*first, syn_.time, *second, syn_ack_at);
-  for (auto& [id, tap] : context_.port.taps()) {
-    if (id != gate.id) {
-      tap.idle_link.note_other_way({first->source, first->destination});
-    }
-  }
 }
 
 // A flow answers by its route's distance, so that must agree with what the flow itself has shown.

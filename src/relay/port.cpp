@@ -247,7 +247,6 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
   tap.has_link = pong->link_is_down == 0;
-  tap.idle_link.note_pong(pong->link_is_idle != 0);
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;
   }

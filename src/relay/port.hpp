@@ -4,7 +4,6 @@
 #include <span>
 
 #include "config/route_groups.hpp"
-#include "relay/idle_link.hpp"
 #include "relay/length_trial.hpp"
 #include "relay/loss_meter.hpp"
 #include "relay/ping_schedule.hpp"
@@ -45,8 +44,7 @@ class Port {
     bool is_refused = false;
     // By its last pong.
     bool has_link = true;
-    IdleLink idle_link;
-    // It has been silent or without a working link for kGateSilence. The shard sets it.
+    // It has been silent or without its link for kGateSilence. The shard sets it.
     bool is_away = false;
     // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
     uint64_t caught_up = 0;

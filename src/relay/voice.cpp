@@ -92,14 +92,9 @@ void Voice::take_packet(ByteView packet, Instant at) {
     may_hurry_start_ = false;
     connection_.resend_by(at);
   }
+  // The tunnel counts whole records, so it need not hear of every segment.
   const size_t waiting = connection_.unacknowledged();
   count_in_flight();
-  if (std::exchange(acknowledged_, written_ - waiting) < written_ - waiting) {
-    if (Tap* gate = context_.port.find(notices_.gate())) {
-      gate->idle_link.note_delivery();
-    }
-  }
-  // The tunnel counts whole records, so it need not hear of every segment.
   if (records_ && written_ - waiting >= reported_ + (waiting == 0 ? 1 : kDeliveryStep)) {
     records_->handle_delivered(reported_ = written_ - waiting, at);
   }

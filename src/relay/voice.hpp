@@ -148,7 +148,6 @@ class Voice final : private tcp::Host {
   bool start_is_in_doubt_ = false;
   // Once for each loss of that link.
   bool may_hurry_start_ = false;
-  uint64_t acknowledged_ = written_;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
   tcp::Distance distance_;

@@ -160,5 +160,16 @@ TEST_P(LostStart, AForgedSynDrawsNoRetransmission) {
   EXPECT_THAT(passed(), IsEmpty());
 }
 
+// The gate's pongs go on as before, nothing that it passes arrives, and the routes have moved.
+TEST_F(Handed, AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen) {
+  for (const Duration backoff : {350ms, 700ms, 1400ms, 2800ms, 5600ms, 11200ms}) {
+    rig.wait(backoff);
+    talk.from_client({}, tcp::kAck, Kind::kDiverted, backplane::kInDoubt);
+  }
+  rig.wait(1s);
+  ASSERT_THAT(passed(), testing::Not(IsEmpty()));
+  KNOWN_BUG(191, { EXPECT_THAT(rig.take(Kind::kReset), testing::Not(IsEmpty())); });
+}
+
 }  // namespace
 }  // namespace refract::relay

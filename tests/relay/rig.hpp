@@ -86,7 +86,7 @@ class Rig : private backplane::Sink {
   FakeEgress egress;
   std::set<uint16_t> silent;
   std::set<uint16_t> unplugged;
-  // No frame crosses the links of these.
+  // These set their pongs' spare byte, as a tap would to say that nothing crosses its link.
   std::set<uint16_t> idle;
   // Only short datagrams reach these.
   std::set<uint16_t> narrow;
@@ -144,7 +144,7 @@ class Rig : private backplane::Sink {
                                   .echo = sent.header.time - pong_delays[tap],
                                   .ready = 1,
                                   .link_is_down = unplugged.contains(tap),
-                                  .link_is_idle = idle.contains(tap),
+                                  .unused = idle.contains(tap),
                                   .generation = generations[tap]});
       } else {
         ++unanswered_pings;

@@ -106,24 +106,6 @@ TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
   EXPECT_EQ(claim(relay, 0), Status::kUnknown);
 }
 
-TEST_P(ChangingLink, APongSaysThatTheLinkIsIdleUntilAnyServersSegmentCrossesIt) {
-  const auto says_idle = [&] {
-    const Effects answer = tell(relay, Kind::kPing, 0, bytes_of(Ping{}));
-    return answer.to_backplane.at(0).at(kBodyOffset + offsetof(Pong, link_is_idle)) != 0;
-  };
-  own_behind(flow);
-  Connection other = flow;
-  ++other.id.key.decoy.address.bytes.back();
-  for (const Side side : {Side::kClient, Side::kDecoy}) {
-    EXPECT_FALSE(says_idle());
-    shared().link_used_at -= 2 * kIdleLink;
-    emit(relay, 1, data());
-    EXPECT_TRUE(says_idle()) << "a relay's packets do not count";
-    EXPECT_TRUE(passes(side, other.packet(side, tcp::kAck, 0, 0)));
-  }
-  EXPECT_FALSE(says_idle());
-}
-
 TEST_P(ChangingLink, APongSaysThatTheLinkIsDownUntilTheDaemonsWordLapses) {
   const auto says_down = [&] {
     const Effects answer = tell(relay, Kind::kPing, 0, bytes_of(Ping{}));

@@ -172,9 +172,6 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
 // For the packet that scratch.layout describes.
 inline Verdict forward_located(Host& host, Side side) {
   const Layout& layout = host.scratch.layout;
-  if (!raw::peek(host.shared.link_is_used)) {
-    host.shared.link_is_used = true;
-  }
   const Hash hash = hash_of(host, layout.flow);
   if (side == Side::kDecoy && layout.payload_size() > 0 &&
       host.shared.decoys.contains(layout.flow.key.decoy)) {

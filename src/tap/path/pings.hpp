@@ -18,15 +18,6 @@ inline void note_shard_heard(Shared& shared, Instant now) {
   shared.shards_heard = now;
 }
 
-inline bool is_link_idle(Shared& shared, Instant now) {
-  if (raw::peek(shared.link_is_used)) {
-    shared.link_used_at = now;
-    raw::fence();
-    shared.link_is_used = false;
-  }
-  return now - shared.link_used_at > backplane::kIdleLink;
-}
-
 // Even a stale ping is answered, since the pong is how a restarted peer gets fresh again.
 inline void answer_ping(Exchange& exchange, bool fresh) {
   Shared& shared = exchange.host.shared;
@@ -68,7 +59,6 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.floor = from.channel.window.highest();
   pong.echo = echo;
   pong.link_is_down = is_link_down(shared, exchange.now);
-  pong.link_is_idle = is_link_idle(shared, exchange.now);
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
   pong.has_served = shared.has_served;

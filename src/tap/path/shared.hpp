@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 33;
+inline constexpr uint32_t kLayoutVersion = 34;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -208,10 +208,6 @@ struct Shared {
   Instant steady_since;
   // By then the owners have told us of what we missed in the last gap.
   Instant informed_at;
-
-  // Any TCP segment from the link sets the flag, which spares it the clock. A ping clears it.
-  alignas(64) bool link_is_used = false;
-  Instant link_used_at;
 
   // How many packets have been archived. Every emitting processor writes it, so it lies apart.
   alignas(64) uint32_t archived = 0;

@@ -59,8 +59,6 @@ inline constexpr Duration kOldestUnrenewed = 140s;
 // A gate that has been silent or without its link for so long is away. An owner then gives up each
 // flow whose client asks for an answer.
 inline constexpr Duration kGateSilence = 2s;
-// A link is idle when no TCP segment has come from either side for so long.
-inline constexpr Duration kIdleLink = 1s;
 // A tap that sees a client try again, or leave, asks whether the owner still serves the flow. The
 // owner's answer waits for a release to make it needless.
 inline constexpr Duration kDoubtAnswer = 100ms;

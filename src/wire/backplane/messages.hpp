@@ -199,7 +199,7 @@ struct Pong {
   uint8_t ready = 0;       // knows every live flow that could cross it
   uint8_t has_served = 0;  // as Ping::kHasServed
   uint8_t link_is_down = 0;
-  uint8_t link_is_idle = 0;  // for kIdleLink
+  uint8_t unused = 0;
   // Rises when its clients change, and asks to be told of all flows again.
   uint32_t generation = 0;
 };
