@@ -174,7 +174,7 @@ std::vector<Node> Fleet::nodes() const {
 }
 
 bool Fleet::is_relay(const Node& node) const {
-  return std::ranges::count(relays, node.id, &Relay::id) > 0;
+  return std::ranges::count(relays, node.name, &Relay::name) > 0;
 }
 
 const Decoy* Fleet::find_decoy(std::string_view name) const {

@@ -450,12 +450,12 @@ def test_a_removal_that_is_killed_finishes_when_it_is_run_again(ctl, kind):
     assert "lists no" in ctl(kind, "remove", name, ok=False)
 
 
-def list_anew(ctl, decoy, blocks):
+def list_anew(ctl, decoy, blocks, ok=True):
     """Returns the new profile."""
     path = ctl.root / "newer"
     probed = profiles.learned(f"{lab_name()}-again", Options(decoys=("news", "files")))["news"]
     path.write_bytes(padded(probed, blocks))
-    ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path)
+    ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path, ok=ok)
     return path.read_bytes()
 
 
@@ -521,3 +521,94 @@ def test_a_node_whose_key_was_lost_takes_a_new_one_without_a_restart(ctl, node):
     shutil.copytree(ctl.root / "anew", ctl.root / node, dirs_exist_ok=True)
     wait_until(lambda: "down" not in ctl.states(), "the node")
     ctl("stop")
+
+
+def test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("tap0"):
+        for words in ("drain relay0 --wait 0", "set relay0 id 70", "resume relay0"):
+            ctl(*words.split(), ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "remove", name, ok=False)
+    ctl("recover", "--from=tap0")
+    assert "with id 70" in ctl("apply", ok=False)
+    ctl("drain", "relay0", "--wait=5")
+    assert "id = 70" not in (ctl.root / "relay0/fleet.toml").read_text()
+    assert name in ctl.handed_out()
+
+
+def test_a_drain_does_not_carry_a_new_id_along(ctl):
+    ctl("apply")
+    fleet, held = ctl.folder / "fleet.toml", ctl.on_nodes()
+    old = tomllib.loads(fleet.read_text())["relay"][0]["id"]
+    fleet.write_text(fleet.read_text().replace(f"id = {old}\n", "id = 70\n"))
+    assert "is in use" in ctl("drain", "relay0", ok=False)
+    assert ctl.on_nodes() == held
+
+
+@pytest.mark.parametrize("removed_by", [["relay0"], ["tap0"], ["relay0", "tap0"]], ids="+".join)
+def test_the_newest_profile_of_each_branch_outlives_a_removal(ctl, removed_by):
+    decoy = ctl.decoys()[0]
+    for blocks in (1, 2, 3):
+        list_anew(ctl, decoy, blocks)
+    ctl.back_up()
+    newest = []
+    for blocks, node, other in ((4, "relay0", "tap0"), (5, "tap0", "relay0")):
+        ctl.restore()
+        with ctl.not_reaching(other):
+            newest.append(list_anew(ctl, decoy, blocks, ok=False))
+            if node in removed_by:
+                ctl("decoy", "remove", decoy["name"], ok=False)
+    ctl("recover", "--from=tap0")
+    ctl("apply")
+    if len(removed_by) == 2:
+        list_anew(ctl, decoy, 6)
+    present, = ((ctl.folder / table["profile"]).read_bytes() for table in ctl.decoys()
+                if table["name"] == decoy["name"])
+    assert {*newest} <= {present, *earlier_on_relay(ctl, decoy["name"])}
+
+
+@pytest.mark.parametrize("words", [[], ["--from=relay0"]])
+def test_recover_keeps_an_opt_out_that_no_node_got(ctl, words):
+    name = ctl.decoys()[0]["name"]
+    ctl("apply")
+    ctl.back_up()
+    ctl("bundle")
+    ctl.restore()
+    with ctl.not_reaching("tap0", "relay0"):
+        ctl("decoy", "opt-out", name, ok=False)
+    for _ in range(2):
+        assert f"{name} stays opted out" in ctl("recover", *words)
+    ctl("apply")
+    assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
+
+
+def test_recover_does_not_revive_an_opt_out_that_was_taken_back(ctl):
+    decoy = ctl.decoys()[0]
+    ctl("decoy", "opt-out", decoy["name"])
+    ctl.back_up()
+    ctl("decoy", "remove", decoy["name"])
+    list_anew(ctl, decoy, 1)
+    ctl.restore()
+    ctl("recover")
+    ctl("apply")
+    assert decoy["name"] in ctl.handed_out()
+
+
+def test_an_opt_out_of_the_last_decoy_finishes_after_a_kill_before_its_bundle(ctl):
+    name, *others = (decoy["name"] for decoy in ctl.decoys())
+    for other in others:
+        ctl("decoy", "remove", other)
+    ctl.back_up()
+    state = (ctl.folder / "state.txt").read_text()
+    for step in itertools.count(1):
+        assert ctl.killed(step, "decoy", "opt-out", name)
+        if (ctl.folder / "state.txt").read_text() != state:
+            break
+        ctl.restore()
+    assert name in ctl("bundle", "show", "bundle.txt")
+    ctl("apply")
+    assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()

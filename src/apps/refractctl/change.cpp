@@ -83,10 +83,23 @@ void require_drained_to_move(const FleetFiles& files, const Change& change,
   for (const auto& [name, was] : moved) {
     const Holding held = visit(files, {was}).front();
     const config::Node own = held.fleet ? held.fleet->node(name) : wanted.at(name);
-    if (place(own) != place(wanted.at(name)) && !own.draining) {
+    const config::Node& now = wanted.at(name);
+    if (place(own) == place(now) || own.draining) {
+      continue;
+    }
+    if (std::ranges::none_of(last_sent(files).nodes(), [&](const config::Node& sent) {
+          return sent.name == now.name && place(sent) == place(now);
+        })) {
       throw Error(
           "{0} is in use; run `refractctl drain {0}` before it gets a new id, address or port",
           name);
+    }
+    // The move was made without the node, so no drain could reach it but along with the move.
+    if (!now.draining) {
+      throw Error(
+          "{0} is in use with id {1}, address {2} and port {3}; edit {4} to match, or run "
+          "`refractctl drain {0}` and restart it, which can cost its streams",
+          name, own.id, own.address.to_string(), own.port, FleetFiles::kFleetName);
     }
   }
 }

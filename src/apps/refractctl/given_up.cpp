@@ -84,10 +84,7 @@ class Union {
       state_.starters[host].insert(marks.begin(), marks.end());
     }
     for (const auto& [host, hashes] : branch.state().former) {
-      std::vector<std::string>& ours = state_.former[host];
-      std::ranges::copy_if(hashes, std::back_inserter(ours), [&](const std::string& hash) {
-        return std::ranges::count(ours, hash) == 0;
-      });
+      state_.former[host] = interleaved(state_.former[host], hashes);
     }
   }
 

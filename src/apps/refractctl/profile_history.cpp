@@ -83,7 +83,7 @@ void note_former(const FleetFiles& folder, const io::Hashes& last, State& state)
         }
       }
     }
-    state.former[host].insert(state.former[host].begin(), hashes.begin(), hashes.end());
+    state.former[host] = interleaved(hashes, state.former[host]);
   }
 }
 
@@ -141,6 +141,16 @@ std::string archive_name(std::string_view hash) {
   return fmt::format("profiles/{}.profile", hash.substr(0, 16));
 }
 
+std::vector<std::string> interleaved(std::vector<std::string> ours,
+                                     const std::vector<std::string>& theirs) {
+  for (size_t i = 0; i < theirs.size(); ++i) {
+    if (std::ranges::count(ours, theirs[i]) == 0) {
+      ours.insert(ours.begin() + std::min((2 * i) + 1, ours.size()), theirs[i]);
+    }
+  }
+  return ours;
+}
+
 void require_not_archive(const io::Path& path) {
   if (is_regular_file(path) &&
       path.filename() == io::Path(archive_name(io::content_hash(io::read_file(path)))).filename()) {
@@ -188,14 +198,17 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
         is_replaced = true;
       }
     }
-    for (const std::string& hash : take_former(folder, nodes, decoy.name, state)) {
-      is_replaced |= std::ranges::count(hashes, hash) == 0;
-      hashes.push_back(hash);
-    }
-    if (!is_replaced) {
+    std::vector<std::string> former = take_former(folder, nodes, decoy.name, state);
+    std::erase_if(former,
+                  [&](const std::string& hash) { return std::ranges::count(hashes, hash) > 0; });
+    if (!is_replaced && former.empty()) {
       continue;
     }
-    const auto names = earlier_names(hashes, present, decoy.earlier_profiles.size());
+    // A site that had a table and former profiles too has them from two branches, and keeps all.
+    const bool is_union = last.contains(decoy.name);
+    hashes.insert(is_union ? hashes.begin() + 1 : hashes.end(), former.begin(), former.end());
+    const auto names = earlier_names(
+        hashes, present, decoy.earlier_profiles.size() + (is_union ? former.size() : 0));
     for (const std::string& name : names) {
       // The checks read it from the folder.
       if (const auto waiting = files.extract(name)) {

@@ -13,6 +13,10 @@ std::string archive_name(std::string_view hash);
 // Throws Error if that file is such a copy, which must stay as it is.
 void require_not_archive(const io::Path& path);
 
+// Merges two lists of hashes that are newest first, so that a cut spares the newest of each.
+std::vector<std::string> interleaved(std::vector<std::string> ours,
+                                     const std::vector<std::string>& theirs);
+
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
 // old one in `text` as an earlier one, also if the site had no table in between. It notes the
 // present and former profiles in `state`, and adds to `files` those that the folder has not

@@ -154,7 +154,7 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
   const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1;
   if (station.decoys.empty()) {
     // Users keep what they have, in case it is listed again, but for the sites that have opted out.
-    if (!old || old->serial < state.serial) {
+    if (!old) {
       return std::nullopt;
     }
     const std::vector<config::OptOut> marks = station.opt_outs;
@@ -163,6 +163,11 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
     std::erase_if(station.decoys, [&](const config::Bundle::Decoy& decoy) {
       return std::ranges::count(fleet.opted_out, decoy.name, &config::Decoy::name) > 0;
     });
+    // One that is not the newest, as after a kill, is signed again only for an opt-out's sake, and
+    // never to bring back an older key.
+    if (old->serial < state.serial && (station == *old || old->station_key != state.bundle_key)) {
+      return std::nullopt;
+    }
   }
   if (!has_users) {
     return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -263,6 +264,50 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nod
   }
 }
 
+// Whether the folder's last change is part of that state, or there is no telling.
+bool includes_folder(const FleetFiles& files, const State& state) try {
+  const State own = parse_state(files, files.read(FleetFiles::kStateName).value_or(""));
+  return state.follows(own.id) && !state.given_up.contains(own.id);
+} catch (const Error&) {
+  return true;
+}
+
+// The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
+std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& state) {
+  const config::Fleet sent = last_sent(files);
+  config::Fleet own;
+  try {
+    own = files.fleet();
+  } catch (const Error&) {
+    own = sent;
+  }
+  std::set<std::string> hosts;
+  for (const config::Decoy& decoy : own.opted_out) {
+    hosts.insert(decoy.name);
+  }
+  if (includes_folder(files, state)) {
+    for (const config::Decoy& decoy : sent.opted_out) {
+      hosts.erase(decoy.name);
+    }
+  }
+  return hosts;
+}
+
+// They stay as an edit of the fleet file, which the next change sends.
+void keep_opt_outs(const FleetFiles& files, Found& found) {
+  const config::Fleet fleet = found.fleet();
+  for (const std::string& host : unsent_opt_outs(files, found.state)) {
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
+      std::optional<std::string>& content = found.files.at(FleetFiles::kFleetName);
+      config::FleetText text(content.value(), FleetFiles::kFleetName);
+      opt_out_in(text, fleet, host);
+      content = text.text();
+      found.files[record_name(host)] = std::nullopt;
+      fmt::print("{} stays opted out; run `refractctl apply` to tell the nodes.\n", host);
+    }
+  }
+}
+
 void recover(const FleetFiles& files, const std::string& from) {
   const FolderLock lock(files);
   std::ignore = files.key("publisher");
@@ -285,13 +330,15 @@ void recover(const FleetFiles& files, const std::string& from) {
   if (fleet.handoffs == order.stopped) {
     text = with_handoffs(text, !order.stopped);
   }
-  wanted[FleetFiles::kFleetName] = wanted[kSentName] = text;
+  wanted[FleetFiles::kFleetName] = text;
+  keep_opt_outs(files, found);
   if (order != Switch()) {
     wanted[FleetFiles::kSwitchName] = order.text();
   }
 
   std::vector<io::FileWrite> writes;
-  if (const auto old = files.read(FleetFiles::kFleetName); old && old != text) {
+  if (const auto old = files.read(FleetFiles::kFleetName);
+      old && old != wanted.at(FleetFiles::kFleetName)) {
     writes.push_back({files.fleet_path().string() + ".old", old});
     fmt::print("The fleet file that was here is now {}.\n", writes.back().path.string());
   }
@@ -300,6 +347,8 @@ void recover(const FleetFiles& files, const std::string& from) {
       writes.push_back(files.to_write(name, content));
     }
   }
+  // After the fleet file, or a kill would make that one's old opt-outs look unsent.
+  writes.push_back(files.to_write(kSentName, text));
   // Last, so that the folder stays behind, and sends nothing, until it has the rest.
   writes.push_back(files.to_write(FleetFiles::kStateName, state.text()));
   io::write_files(writes);
