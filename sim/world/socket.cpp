@@ -10,16 +10,14 @@ using tcp::kFin;
 using tcp::kRst;
 using tcp::kSyn;
 
-constexpr int64_t kFlight = 44'800;
-constexpr int64_t kTimestampsSize = 12;
+constexpr int64_t kPayload = 1400;
+constexpr int64_t kFlight = 32 * kPayload;
 constexpr uint16_t kWindow = 2048;
 constexpr uint8_t kWindowScale = 7;
 constexpr Duration kFirstTimeout = 350ms;
 constexpr unsigned kMostTimeouts = 7;
 // Linux's TIME-WAIT, and its patience for the peer's FIN.
 constexpr Duration kLinger = 60s;
-
-uint16_t mss_of(const Endpoint& local) { return local.address.is_v4() ? 1460 : 1440; }
 
 }  // namespace
 
@@ -202,8 +200,8 @@ int64_t Socket::send_from(int64_t at) {
     send(kFin | kAck, at);
     return at + 1;
   }
-  const int64_t size = std::min(mss_of(local_) - kTimestampsSize,
-                                (at < sent_ ? std::min(sent_, data_end()) : data_end()) - at);
+  const int64_t size =
+      std::min(kPayload, (at < sent_ ? std::min(sent_, data_end()) : data_end()) - at);
   send(at + size == data_end() ? kAck | tcp::kPsh : kAck, at, ByteView(out_).subspan(at - 1, size));
   return at + size;
 }
@@ -222,7 +220,7 @@ void Socket::send(uint8_t flags, int64_t at, ByteView payload) {
   segment.flow_label = local_.address.is_v4() ? 0 : 1 + (isn_.value + paths_ * 7919) % 0xfffff;
   if (segment.has(kSyn)) {
     segment.window = 64240;
-    segment.mss = mss_of(local_);
+    segment.mss = local_.address.is_v4() ? 1460 : 1440;
     segment.window_scale = kWindowScale;
     segment.sack_permitted = true;
   }
