@@ -45,5 +45,22 @@ TEST(Restart, ARelayWithNoFlowToSpareGreetsItsFormerUsers) {
   EXPECT_TRUE(greets_a_former_user(fleet));
 }
 
+TEST(Restart, ATunnelThatOnlyGreetsGoesLongBeforeAnUnusedOne) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  Rig rig(fleet);
+  for (const uint32_t number : {0, 2}) {
+    Conversation talk(rig, number);
+    talk.offer.tunnel = number;
+    talk.offer_in_time();
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(backplane::Kind::kOwnReply, 1);
+    talk.from_client({}, tcp::kRst);
+  }
+  ASSERT_EQ(rig.stats().tunnels, 2);
+  rig.wait(11s);
+  EXPECT_EQ(rig.stats().tunnels, 1);
+}
+
 }  // namespace
 }  // namespace refract::relay
