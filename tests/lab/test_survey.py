@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import tomllib
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -58,10 +58,14 @@ class Operator:
             self.load(stock)
 
     def load(self, config):
-        """Waits for the old workers to go, since they close the connections that they have."""
+        """Ends the old workers, which would wait for the connections that an outage left open."""
         old = set(self.workers())
         (self.lab.dir / "sites/docs/nginx.conf").write_text(config)
         os.kill(self.lab.pid("docs", "server"), signal.SIGHUP)
+        wait_until(lambda: set(self.workers()) - old, "the server's new workers")
+        for worker in old & set(self.workers()):
+            with suppress(ProcessLookupError):
+                os.kill(int(worker), signal.SIGTERM)
         wait_until(lambda: not old & set(self.workers()), "the server's reload")
 
     def workers(self):
@@ -172,7 +176,27 @@ def test_a_site_that_users_hold_is_listed_again_in_such_an_outage(operator, tmp_
     other.ctl(*order.format(name).split())
     with ipv6_outage(other, "reject with icmpv6 no-route"):
         other.ctl("decoy", "survey", name, *QUICK)
-    assert other.lab.plan.sites[0].ipv4 in other.listed()[name]["addresses"]
+    assert other.listed()[name]["addresses"] == operator.listed()[name]["addresses"]
+
+
+@pytest.mark.parametrize("answer", ["drop", "reject with tcp reset"])
+def test_an_outage_is_not_taken_for_the_servers_timeout(operator, tmp_path, answer):
+    site, name = operator.lab.plan.sites[0], operator.names[0]
+    profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
+    before = profile.read_bytes()
+    command = operator.lab.command("operator", [BIN / "refractctl", "profile", "probe", profile,
+                                                "--address", site.ipv6, "--seconds", 50])
+
+    def only_waits():
+        """No connection with an odd record is silent for so long."""
+        sockets = operator.lab.output("operator", "ss -Htni state established".split())
+        return min(map(int, re.findall(r"lastrcv:(\d+)", sockets)), default=0) > 4000
+
+    with subprocess.Popen(command, cwd=operator.folder) as probe:
+        wait_until(only_waits, "the wait for the timeout", 45)
+        with ipv6_outage(operator, answer):
+            assert probe.wait() == 1
+    assert profile.read_bytes() == before
 
 
 def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path):
@@ -233,14 +257,39 @@ def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
         ours.lab.output("docs", ["ip", "route", "change", *route])
 
 
-def test_a_site_that_was_unlisted_comes_back_as_it_was(operator):
-    site, name = operator.lab.plan.sites[-1], operator.names[-1]
+def closed_to_robots(*names):
+    rules = (rf'if ($host = {name}) {{ return 200 "User-agent: *\nDisallow: /\n"; }}'
+             for name in names)
+    return f"location = /robots.txt {{ {' '.join(rules)} }}"
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_a_sites_refusal_of_the_crawler_does_not_unlist_it(operator, tmp_path, status):
+    other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
+    with other.serving(f"if ($host = {name}) {{ return {status}; }}", tmp_path / "log"):
+        said = other.ctl("decoy", "survey", *other.names[:2], *QUICK, ok=False)
+    assert f"status {status}" in said and other.listed() == before
+
+
+def test_every_kind_of_failure_counts_towards_the_fault_being_ours(operator, tmp_path):
+    other, before = operator.copy(tmp_path), operator.listed()
+    closed, unknown, _ = names = other.names[:3]
+    other.resolve(unknown)
+    try:
+        with other.serving(closed_to_robots(closed), tmp_path / "log"):
+            said = other.ctl("decoy", "survey", *names, *QUICK, ok=False)
+    finally:
+        other.resolve(unknown, *other.lab.plan.sites[1].addresses)
+    assert "none was unlisted" in said and other.listed() == before
+
+
+def test_a_site_that_was_unlisted_comes_back_as_it_was(operator, tmp_path):
+    name = operator.names[-1]
     operator.ctl("set", name, "max_flows", 500)
     before = operator.listed()
-    operator.resolve(name, operator.lab.plan.origin.ipv4)
-    operator.ctl("decoy", "survey", *QUICK)
+    with operator.serving(closed_to_robots(name), tmp_path / "log"):
+        operator.ctl("decoy", "survey", *QUICK)
     assert name not in operator.listed()
-    operator.resolve(name, *site.addresses)
     operator.ctl("decoy", "survey", *QUICK)
     after = operator.listed()
     assert not after[name].pop("unlisted", False)
@@ -280,9 +329,8 @@ def test_no_site_is_unlisted_that_no_survey_would_list_again(operator, tmp_path)
     other, name = operator.copy(tmp_path), operator.names[0]
     decoy = other.listed()[name]
     other.ctl("decoy", "add", name, "--address", *decoy["addresses"], "--profile", decoy["profile"])
-    other.resolve(name, other.lab.plan.origin.ipv4)
-    other.ctl("decoy", "survey", *other.names, *QUICK, ok=False)
-    other.resolve(name, *decoy["addresses"])
+    with other.serving(closed_to_robots(name), tmp_path / "log"):
+        other.ctl("decoy", "survey", *other.names, *QUICK, ok=False)
     assert name in other.listed()
 
 
@@ -315,14 +363,14 @@ def test_a_pages_scripts_send_only_get(operator, tmp_path):
     assert "GET /get" in requests and {line.split()[0] for line in requests} == {"GET"}
 
 
-def test_a_later_survey_changes_only_what_has_changed(operator):
+def test_a_later_survey_changes_only_what_has_changed(operator, tmp_path):
     same, moved, changed, gone = operator.names
     before = operator.listed()
     elsewhere = operator.lab.plan.sites[0].ipv4
     operator.resolve(moved, elsewhere)
-    operator.resolve(gone, operator.lab.plan.origin.ipv4)
-    operator.serve(changed, "/usr/share/doc/python3/html/tutorial")
-    said = operator.ctl("decoy", "survey", *QUICK)
+    with operator.serving(closed_to_robots(gone), tmp_path / "log"):
+        operator.serve(changed, "/usr/share/doc/python3/html/tutorial")
+        said = operator.ctl("decoy", "survey", *QUICK)
     after = operator.listed()
     assert after[same] == before[same] and f"unchanged  {same}" in said
     assert after[moved] == before[moved] | {"addresses": [elsewhere]}
@@ -334,7 +382,7 @@ def test_nothing_is_unlisted_when_the_fault_may_be_ours(operator):
     before = operator.listed()
     for name in operator.names:
         operator.resolve(name, operator.lab.plan.origin.ipv4)
-    assert "none was unlisted" in operator.ctl("decoy", "survey", *QUICK, ok=False)
+    assert "left as they were" in operator.ctl("decoy", "survey", *QUICK, ok=False)
     assert operator.listed() == before
 
 

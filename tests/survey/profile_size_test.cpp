@@ -18,7 +18,7 @@ TEST(SurveyedProfile, OneThatNoClientCouldBeSentIsHeldAgainstNoSite) {
     random.fill(path);
     profile.texts.emplace_back(as_text(path));
   }
-  EXPECT_THROW(store_surveyed(profile), Inconclusive);
+  EXPECT_THROW(store_surveyed(profile), Error);
 }
 
 }  // namespace

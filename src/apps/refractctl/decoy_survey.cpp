@@ -16,6 +16,7 @@
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
 #include "io/survey/browsing.hpp"
+#include "io/survey/verdict.hpp"
 
 namespace refract::ctl {
 namespace {
@@ -37,8 +38,8 @@ struct Job {
   bool in_use = false;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
-  // This machine could not tell.
-  bool inconclusive = false;
+  // It failed with io::Unfit.
+  bool unfit = false;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
   [[nodiscard]] bool moved() const {
@@ -50,7 +51,9 @@ struct Job {
     std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
     return texts;
   }
-  [[nodiscard]] bool failed() const { return listed() && !found && !inconclusive; }
+  [[nodiscard]] bool failed() const { return listed() && !found; }
+  [[nodiscard]] bool to_unlist() const { return listed() && unfit; }
+  [[nodiscard]] bool unjudged() const { return in_use && !found && !unfit; }
 };
 
 Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
@@ -168,8 +171,7 @@ void run(Job& job, const Examiner& examiner, const Options& given, bool by_name)
     report(job, "warning", warning);
   }
 } catch (const std::exception& error) {
-  job.inconclusive = job.listed() ? dynamic_cast<const io::Unfit*>(&error) == nullptr
-                                  : dynamic_cast<const io::Inconclusive*>(&error) != nullptr;
+  job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
@@ -180,7 +182,7 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_
     return false;
   }
   // Without a record, no later survey would list it again.
-  if (job.failed() && job.record && may_unlist) {
+  if (job.to_unlist() && job.record && may_unlist) {
     change.text.set(job.host, {"unlisted", "true"});
     report(job, "unlisted", "");
   } else if (job.found && (!job.listed() || job.moved() || !job.found->profile.empty())) {
@@ -214,7 +216,7 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_
   });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
   std::fflush(stdout);
-  if (too_old && std::ranges::any_of(jobs, &Job::failed)) {
+  if (too_old && std::ranges::any_of(jobs, &Job::to_unlist)) {
     throw Error(
         "no site was unlisted, since {} may be too old for that; upgrade it or bring it back, or "
         "run `refractctl decoy remove`{}",
@@ -259,16 +261,19 @@ void survey(const io::FleetFiles& files, const Options& options) {
       std::ranges::count_if(jobs, [](const Job& job) { return job.found.has_value(); });
   const bool our_fault = failed > working;
   const size_t dropped = save(files, jobs, !our_fault);
-  if (our_fault) {
+  if (our_fault && std::ranges::any_of(jobs, &Job::to_unlist)) {
     throw Error(
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
         "one, run `refractctl decoy remove`");
   }
-  if (const size_t count = std::ranges::count(jobs, true, &Job::inconclusive); count > 0) {
-    throw Error("this machine could not judge {} site(s), so they are left as they were", count);
+  if (const size_t count = std::ranges::count_if(jobs, &Job::unjudged); count > 0) {
+    throw Error(
+        "this machine could not judge {} site(s), so they are left as they were; if one is gone "
+        "for good, run `refractctl decoy remove`",
+        count);
   }
   if (by_name && working < jobs.size()) {
-    throw Error("{} of {} sites cannot be decoys", jobs.size() - working, jobs.size());
+    throw Error("{} of {} sites could not be listed", jobs.size() - working, jobs.size());
   }
   if (by_name && dropped > 0) {
     throw Error("{} of {} sites were changed meanwhile, and left as they are", dropped,

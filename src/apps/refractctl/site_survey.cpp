@@ -11,6 +11,7 @@
 #include "io/survey/browsing.hpp"
 #include "io/survey/limits_probe.hpp"
 #include "io/survey/profile_size.hpp"
+#include "io/survey/verdict.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/yardstick.hpp"
 
@@ -87,7 +88,7 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
   return learned;
 } catch (const std::exception& error) {
   const bool own_roots = site.persona.name == "chromium" && habits.roots.empty();
-  throw io::Inconclusive(
+  throw Error(
       "the visits as {} failed{}: {}", site.persona.name,
       own_roots
           ? ", perhaps since it trusts other roots than this machine (see the setting `roots`)"
@@ -114,7 +115,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   }
   cover::Profile profile = cover::Profile::parse(learned.profile);
   if (const auto flaw = flaw_of(profile, site.persona)) {
-    throw io::Unfit("{}", *flaw);
+    throw Error("{}", *flaw);
   }
   profile.yardstick_ns = yardstick / 1ns;
   profile.limits = io::probe_limits(site, profile, 1s * options.timeout_seconds);
@@ -127,11 +128,7 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
   io::Probe probe = examiner.probe(host, server);
   for (const Finding& finding : examiner.judge(probe, relay_ms)) {
     if (!finding.fine) {
-      const std::string cause = fmt::format("at {}, {}", server.address.to_string(), finding.text);
-      if (probe.is_cut) {
-        throw Error("{}", cause);
-      }
-      throw io::Unfit("{}", cause);
+      throw Error("at {}, {}", server.address.to_string(), finding.text);
     }
   }
   return probe;
@@ -139,13 +136,12 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
 
 using Passed = std::map<IpAddress, io::Probe>;
 
-// The way from here is not the users' way. So a site that they have is unfit only if every
-// address says so, and any other site fails if one address does.
+// The way from here is not the users' way. So a site that they have needs one address that
+// passes, and any other site needs all.
 Passed check_all(const Examiner& examiner, const std::string& host,
                  const std::vector<IpAddress>& addresses, const SurveyOptions& options, bool in_use,
                  std::vector<std::string>& warnings) {
   Passed passed;
-  bool all_unfit = true;
   for (const IpAddress& address : addresses) {
     try {
       const io::Probe probe = check(examiner, host, {address, options.port}, options.relay_ms);
@@ -157,18 +153,13 @@ Passed check_all(const Examiner& examiner, const std::string& host,
       if (!in_use) {
         throw;
       }
-      all_unfit &= dynamic_cast<const io::Unfit*>(&error) != nullptr;
       warnings.emplace_back(error.what());
     }
-  }
-  const std::string causes = absl::StrJoin(warnings, "; ");
-  if (passed.empty() && !all_unfit) {
-    throw io::Inconclusive("{}", causes);
   }
   if (passed.empty() || (!in_use && std::ranges::all_of(passed, [](const auto& each) {
         return each.second.may_fragment;
       }))) {
-    throw io::Unfit("{}", causes);
+    throw Error("{}", absl::StrJoin(warnings, "; "));
   }
   return passed;
 }
@@ -198,7 +189,10 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table, bool in_use) {
   examiner.require_consent(host);
-  const std::vector<IpAddress> listed_at = table ? table->addresses : std::vector<IpAddress>();
+  // Nothing tells where a removed site was listed, so its users may need any of its addresses.
+  const std::vector<IpAddress> listed_at = table    ? table->addresses
+                                           : in_use ? io::every_address_of(host)
+                                                    : std::vector<IpAddress>();
   const io::Addresses addresses = io::addresses_of(host, listed_at);
   Surveyed found{.record = {options, io::wall_now().time_since_epoch() / 1s}};
   const Passed passed =

@@ -40,7 +40,7 @@ struct Surveyed {
 };
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
-// if that fails; io/survey/verdict.hpp has the kinds. It is `in_use` if users may hold it.
+// if that fails; io::Unfit is the one kind that unlists. It is `in_use` if users may hold it.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table, bool in_use);

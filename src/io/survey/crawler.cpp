@@ -126,12 +126,12 @@ void Crawler::read_robots() {
   Answer robots = get(front_page_ + "robots.txt");
   for (int i = 0; i < kRedirects && !robots.redirect.empty(); ++i) {
     if (!robots.redirect.starts_with(front_page_)) {
-      throw Unfit("its robots.txt redirects to {}", robots.redirect);
+      throw Error("its robots.txt redirects to {}", robots.redirect);
     }
     robots = get(robots.redirect);
   }
   if (robots.status >= 500) {
-    throw Unfit("its robots.txt answers with status {}", robots.status);
+    throw Error("its robots.txt answers with status {}", robots.status);
   }
   closed_ = closed_paths(robots.status / 100 == 2 ? robots.body : "");
   if (!is_open(front_page_)) {
@@ -202,8 +202,8 @@ std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
     }
   }
   if (pages.empty()) {
-    throw answer.redirect.empty() ? Unfit("its front page answers with status {}", answer.status)
-                                  : Unfit("its front page redirects to {}", answer.redirect);
+    throw answer.redirect.empty() ? Error("its front page answers with status {}", answer.status)
+                                  : Error("its front page redirects to {}", answer.redirect);
   }
   return pages;
 }

@@ -66,7 +66,22 @@ int look_up(const std::string& host, int family, std::vector<IpAddress>& address
   return 0;
 }
 
+bool is_answer(int lookup_error) {
+  return lookup_error == 0 || lookup_error == EAI_NONAME || lookup_error == EAI_NODATA ||
+         lookup_error == EAI_ADDRFAMILY;
+}
+
 }  // namespace
+
+std::vector<IpAddress> every_address_of(const std::string& host) {
+  std::vector<IpAddress> all;
+  for (const int family : {AF_INET6, AF_INET}) {
+    if (const int error = look_up(host, family, all); !is_answer(error)) {
+      throw Error("cannot look up {}: {}", host, gai_strerror(error));
+    }
+  }
+  return all;
+}
 
 // Each family by itself, since a lookup of both succeeds if either does.
 Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed) {
@@ -79,7 +94,7 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
     });
     std::vector<IpAddress> found;
     if (const int error = look_up(host, family, found); error != 0) {
-      if (error != EAI_NONAME && error != EAI_NODATA && error != EAI_ADDRFAMILY) {
+      if (!is_answer(error)) {
         found = before;
       }
       cause = gai_strerror(error);
@@ -92,7 +107,7 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
     }
   }
   if (all.to_check.empty() && !all.out_of_reach.empty()) {
-    throw Inconclusive("this machine has no route to {}", host);
+    throw Error("this machine has no route to {}", host);
   }
   if (all.to_check.empty()) {
     throw Error("cannot look up {}: {}", host, cause);
@@ -115,8 +130,6 @@ Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::P
     if (!probe.failure && i == 0) {
       probe.failure = early_end(link, probe.round_trip);
     }
-    probe.is_cut = probe.failure && link.tls().state() != tls::Client::State::kFailed &&
-                   link.tls().state() != tls::Client::State::kClosed;
     probe.handshake_bytes = std::max(probe.handshake_bytes, link.received());
     probe.may_fragment |= copies.get() >= 0 && heard_data_without_df(copies, address);
     link.tls().close();

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "io/survey/verdict.hpp"
 #include "tls/client.hpp"
 #include "wire/address.hpp"
+#include "wire/error.hpp"
 
 namespace refract::io {
 
@@ -25,8 +25,6 @@ struct Probe {
   tls::Session session;
   // Why the TLS handshake did not finish, or the server then ended the connection.
   std::optional<std::string> failure;
-  // It stalled or was cut, with no word in TLS.
-  bool is_cut = false;
 };
 
 struct Addresses {
@@ -36,8 +34,10 @@ struct Addresses {
 };
 
 // By the system's resolver. Where it fails to answer for a family, the `listed` ones stand. Throws
-// Error if that leaves none to check, and Inconclusive if listed ones are then out of reach.
+// Error if that leaves none to check.
 Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& listed = {});
+// With a route or without. Throws Error unless DNS answers for both families.
+std::vector<IpAddress> every_address_of(const std::string& host);
 
 // Throws as TlsLink does if the address takes no connection.
 Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,

@@ -77,14 +77,20 @@ void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visi
 }
 
 // Nothing if the timer outlasts `patience`.
-std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profile& profile,
-                                            const cover::Visit& visit, size_t steps,
-                                            Duration patience) {
+std::optional<cover::Timeout> try_timeout(const Site& site, const cover::Profile& profile,
+                                          const cover::Visit& visit, size_t steps,
+                                          Duration patience) {
   TlsLink link(site);
   establish(link, site);
   play(link, profile, visit, steps);
   Instant silent_since = now();
+  link.keep_alive();
   std::vector<Heard> heard = listen(link, patience);
+  // Silence counts only if the server is heard after it.
+  for (const Instant waited = now();
+       link.end() == TlsLink::End::kNone && link.unheard_for() >= now() - waited;) {
+    std::ranges::copy(listen(link, kReaction), std::back_inserter(heard));
+  }
   if (link.end() == TlsLink::End::kNone) {
     return std::nullopt;
   }
@@ -93,6 +99,21 @@ std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profi
   const Instant gave_up = last == heard.end() ? now() : last->at;
   return cover::Timeout{static_cast<uint32_t>((gave_up - silent_since) / 1ms),
                         parting_of(link, {last, heard.end()})};
+}
+
+// Any box on the way can send a reset, so one counts only if it comes again at the same time.
+std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profile& profile,
+                                            const cover::Visit& visit, size_t steps,
+                                            Duration patience) {
+  auto first = try_timeout(site, profile, visit, steps, patience);
+  if (first && first->parting.resets && first->parting.records.empty()) {
+    const auto again = try_timeout(site, profile, visit, steps, patience + kLongestParting);
+    if (!again || std::chrono::abs(again->ms * 1ms - first->ms * 1ms) > kLongestParting) {
+      throw Error("a silent connection to {} was reset after {:.1f} s, and the next was not",
+                  site.host, first->ms / 1e3);
+    }
+  }
+  return first;
 }
 
 cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,

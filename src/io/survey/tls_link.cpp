@@ -25,16 +25,33 @@ Descriptor connect_to(const Endpoint& endpoint) {
   return link;
 }
 
+tcp_info info_of(const Descriptor& link) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  checked(getsockopt(link.get(), IPPROTO_TCP, TCP_INFO, &info, &size), "read TCP's state");
+  return info;
+}
+
 }  // namespace
 
 TlsLink::TlsLink(const Site& site)
     : random_(system_random()),
       socket_(connect_to(site.address)),
+      info_(info_of(socket_)),
       tls_(site.persona, site.roots, {site.host, random_.key(), random_.key(), {}, wall_now()},
-           random_, now()) {
-  socklen_t size = sizeof info_;
-  checked(getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info_, &size), "read TCP's state");
+           random_, now()) {}
+
+void TlsLink::keep_alive() {
+  const auto set = [&](int level, int option, int value) {
+    checked(setsockopt(socket_.get(), level, option, &value, sizeof value), "set a keepalive");
+  };
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
+
+Duration TlsLink::unheard_for() const { return info_of(socket_).tcpi_last_ack_recv * 1ms; }
 
 std::optional<std::string> TlsLink::shake_hands() {
   const Instant deadline = now() + kPatience;
@@ -61,6 +78,9 @@ std::optional<ByteView> TlsLink::next_record(Instant deadline) {
       break;
     }
     const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
+    if (size < 0 && errno != ECONNRESET && errno != EPIPE) {
+      throw Error("lost the way to the server: {}", std::generic_category().message(errno));
+    }
     end_ = size > 0 ? End::kNone : size == 0 ? End::kFin : End::kReset;
     input_ = ByteView(buffer_).first(std::max<ssize_t>(size, 0));
     received_ += input_.size();

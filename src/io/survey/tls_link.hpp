@@ -31,6 +31,11 @@ class TlsLink {
   // Nothing at the deadline, or at the end(). It stays valid until the next call.
   std::optional<ByteView> next_record(Instant deadline);
   void send(ByteView bytes);
+  // From now on TCP asks each second whether the server is there, which its program does not see.
+  // After three unanswered tries next_record() throws Error.
+  void keep_alive();
+  // Since the server's TCP last acknowledged anything.
+  [[nodiscard]] Duration unheard_for() const;
   // Sends what tls() has written.
   void flush() { send(tls_.poll_output()); }
 

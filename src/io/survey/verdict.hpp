@@ -4,14 +4,10 @@
 
 namespace refract::io {
 
-// An answer, in TLS or HTTP, rules the site out. Nothing else costs users a listed decoy: a reset,
-// a stall or a failed lookup may come from anywhere on the way.
+// The site itself has told robots to stay away, or users' visits to it would stand out. Nothing
+// else costs users a listed decoy: any other failure may be this machine's alone, and at worst
+// leaves their flows plain.
 struct Unfit : Error {
-  using Error::Error;
-};
-
-// A failure that says nothing even against a new site, since the fault may be this machine's.
-struct Inconclusive : Error {
   using Error::Error;
 };
 
