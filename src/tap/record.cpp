@@ -100,6 +100,11 @@ void Record::set_sides(const Sides& sides) {
   sides_.assign(sides.begin(), sides.end());
 }
 
+void Record::rename_sides(std::string clients, std::string decoys) {
+  sides_.at(0).name = std::move(clients);
+  sides_.at(1).name = std::move(decoys);
+}
+
 void Record::age(Instant now) {
   age_items(relays_, backplane::kLongLinger, now);
   age_items(decoys_, kDecoyLife, now);

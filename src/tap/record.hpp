@@ -31,6 +31,8 @@ class Record {
   void list(const config::Fleet& fleet);
   // Throws Error if a name that is unchanged has gone to the other side's card.
   void set_sides(const Sides& sides);
+  // The fleet file now has these names for the same cards.
+  void rename_sides(std::string clients, std::string decoys);
   // Call often. What is no longer listed starts to age at the next call, since no clock outlasts a
   // reboot.
   void age(Instant now);

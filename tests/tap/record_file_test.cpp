@@ -29,6 +29,14 @@ class RecordOnDisk : public testing::Test {
   RecordFile file{path};
 };
 
+TEST_F(RecordOnDisk, KnowsItsCardsByTheNamesThatTheFleetFileLastGaveThem) {
+  file.record().set_sides({{{"west", "01"}, {"east", "02"}}});
+  file.record().rename_sides("east", "west");
+  ASSERT_TRUE(file.save());
+  EXPECT_THROW(RecordFile(path).record().set_sides({{{"east", "02"}, {"west", "01"}}}), Error);
+  EXPECT_NO_THROW(RecordFile(path).record().set_sides({{{"east", "01"}, {"west", "02"}}}));
+}
+
 TEST_F(RecordOnDisk, IsPutBackIfDeleted) {
   remove(path);
   expect_it_back();

@@ -40,7 +40,7 @@ int main(int argc, char** argv) {
     if (only_check) {
       io::running_maps(pin_folder, self);
       const io::Path record = io::RecordFile::path_of(files, self);
-      io::RecordFile(record).record().set_sides(io::sides_of(io::devices_of(self)));
+      io::RecordFile(record).record().set_sides(io::sides_of(self, io::devices_of(self)));
       io::check_as_unit(files, fleet, self, {record});
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
                  files.tap_keys(fleet).station.size());

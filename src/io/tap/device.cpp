@@ -75,9 +75,9 @@ Devices devices_of(const config::Tap& tap) {
           Device(tap.backplane_interface)};
 }
 
-tap::Record::Sides sides_of(const Devices& devices) {
-  return {{{devices[0].name(), devices[0].ethernet_address()},
-           {devices[1].name(), devices[1].ethernet_address()}}};
+tap::Record::Sides sides_of(const config::Tap& tap, const Devices& devices) {
+  return {{{tap.client_interface, devices[0].ethernet_address()},
+           {tap.decoy_interface, devices[1].ethernet_address()}}};
 }
 
 }  // namespace refract::io

@@ -62,6 +62,6 @@ class Device {
 // In the order of tap::Interface.
 using Devices = std::array<Device, tap::kInterfaceCount>;
 Devices devices_of(const config::Tap& tap);
-tap::Record::Sides sides_of(const Devices& devices);
+tap::Record::Sides sides_of(const config::Tap& tap, const Devices& devices);
 
 }  // namespace refract::io

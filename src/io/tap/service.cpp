@@ -45,7 +45,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       socket_(bind_backplane(self_)),
       maps_(open_maps(pin_folder)),
       programs_(maps_) {
-  record_file_.record().set_sides(sides_of(devices_));
+  record_file_.record().set_sides(sides_of(self_, devices_));
   const config::NodeKeys keys = files_.tap_keys(fleet_);
   backplane_key_ = keys.backplane;
   tap::Shared& shared = maps_.shared();
@@ -125,6 +125,7 @@ bool TapService::reload() {
   fleet_ = fleet;
   running_ = self;
   record_file_.record().list(fleet);
+  record_file_.record().rename_sides(self.client_interface, self.decoy_interface);
   record_file_.save();
   return waits;
 }
