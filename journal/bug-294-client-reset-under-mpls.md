@@ -19,6 +19,9 @@ To keep the gate's header in every tap's entry would outlast a reboot, but takes
 **Cost.** A RST that is handed on is later than the decoy's would be, by one trip between the two taps. The layout of the tap's state changes. Links without labels are served as before.
 
 **What is left.** The gate has rebooted or is away, and no connection to the client's network, from a server as many hops off, has been accepted across either link since. The user's own next flow is usually one.
-Until then no tap has a label that leads there, and the RST goes out under the client's.
+Until then no tap has a label that leads there.
 
-**Test.** `LabelledReset.*`. `ItArrivesThoughNoConnectionHasShownARebootedGateTheWay` is expected to fail.
+**What the fix made worse.** A second tester (a model) used one label for both directions, where the turned header was right. A RST is now handed to a gate that answers pings but has lost its link or rebooted, and is lost: 48 of 48 dead flows were silent, and none before.
+The fix stays, since labels usually differ by direction, and then every such flow was silent. The lead is to hand on only to a gate that has a link, and has not restarted since the flow began.
+
+**Test.** `LabelledReset.*`. `ItArrivesThoughNoConnectionHasShownARebootedGateTheWay` and `ItArrivesThoughTheGateThatItIsHandedToHasRebooted` are expected to fail.

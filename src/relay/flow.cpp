@@ -330,7 +330,6 @@ void Flow::handle_own_reply(const backplane::Message& message, const Tap& tap, I
     return handle_refusal(reply.epoch, now);
   }
   const bool was_awaited = notices_.acknowledge(Kind::kOwn, tap.id);
-  notices_.tell_gate_if_due(now);
   if (is<Speaking>()) {
     voice()->handle_progress(reply.client, std::min(tap.to_local(reply.client.advanced), now), now);
     voice()->fetch_missed(reply.client, *context_.port.find(tap.id), now);
@@ -404,7 +403,7 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
     reply.will = notices_.claim()->will;
   }
   const bool asks = handoff == nullptr || now - handoff->offered_at() > backplane::kGateSilence;
-  notices_.own(reply, asks, now);
+  notices_.own(reply, now);
   if (!asks) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());

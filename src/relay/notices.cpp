@@ -9,8 +9,6 @@ using backplane::Kind;
 constexpr Duration kFirstPatience = 500us;
 constexpr Duration kSlowest = 500ms;
 constexpr unsigned kMaxDoublings = 10;
-// A tap that has not heard the owner for so long passes a SYN, whatever it has been told.
-constexpr Duration kLongestHold = backplane::kDoubtForSyn;
 
 }  // namespace
 
@@ -30,21 +28,10 @@ void Notices::claim(const backplane::Claim& claim, Instant in_time_until, Instan
   send_claim(now);
 }
 
-void Notices::own(const backplane::ClaimReply& won, bool asks, Instant now) {
+void Notices::own(const backplane::ClaimReply& won, Instant now) {
   won_at_ = won.next_seq;
   epoch_ = std::exchange(claim_, nullptr)->epoch;
-  announce(Kind::kOwn, now, asks ? kNever : now + kLongestHold);
-  tell_gate_if_due(now);
-}
-
-void Notices::tell_gate_if_due(Instant now) {
-  if (gate_due_ == kNever || (now < gate_due_ && !is_known_to_all())) {
-    return;
-  }
-  gate_due_ = kNever;
-  if (const Tap* gate = context_.port.find(gate_)) {
-    remind(*gate, now);
-  }
+  announce(Kind::kOwn, now);
 }
 
 void Notices::release(bool time_wait, backplane::Release::Remains of_client, Instant now) {
@@ -76,15 +63,14 @@ bool Notices::concerns(const config::Tap& tap) const {
   return tap.id == gate_ || context_.counts_on(tap, flow_.key.client.address);
 }
 
-void Notices::announce(Kind notice, Instant now, Instant gate_due) {
+void Notices::announce(Kind notice, Instant now) {
   notice_ = notice;
-  gate_due_ = gate_due;
   waiting_.clear();
   retries_ = 0;
   retry_at_ = kNever;
   renew_at_ = notice == Kind::kOwn ? now + backplane::kOwnRenewal : kNever;
   for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (concerns(listed) && (listed.id != gate_ || gate_due == kNever)) {
+    if (concerns(listed)) {
       waiting_.push_back(listed.id);
       send_notice(*context_.port.find(listed.id), now);
     }
@@ -128,7 +114,6 @@ void Notices::reassure(const Tap& tap, Instant now) {
 }
 
 void Notices::handle_timer(Instant now) {
-  tell_gate_if_due(now);
   if (renew_at_ <= now) {
     announce(notice_, now);
   } else if (retry_at_ <= now) {

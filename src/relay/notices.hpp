@@ -23,11 +23,8 @@ class Notices {
   void claim(const backplane::Claim& claim, Instant in_time_until, Instant now);
   // The gate has answered the claim, or it can no longer win.
   void close_claim() { claim_.reset(); }
-  // The open claim has won. The gate resets the decoy once it has the notice, so an owner that need
-  // not ask tells it last (rule 8).
-  void own(const backplane::ClaimReply& won, bool asks, Instant now);
-  // Call when a tap has acknowledged that notice.
-  void tell_gate_if_due(Instant now);
+  // The open claim has won.
+  void own(const backplane::ClaimReply& won, Instant now);
   void note_silenced_data() { decoy_retries_ = true; }
   void note_client_end(uint32_t seq) { release_.client_end = seq; }
   void release(bool time_wait, backplane::Release::Remains of_client, Instant now);
@@ -42,7 +39,7 @@ class Notices {
   void reassure(const Tap& tap, Instant now);
 
   void handle_timer(Instant now);
-  [[nodiscard]] Instant next_timer() const { return std::min({retry_at_, renew_at_, gate_due_}); }
+  [[nodiscard]] Instant next_timer() const { return std::min(retry_at_, renew_at_); }
 
   [[nodiscard]] const FlowId& flow() const { return flow_; }
   [[nodiscard]] backplane::Age age(Instant now) const {
@@ -75,7 +72,7 @@ class Notices {
  private:
   [[nodiscard]] bool concerns(const config::Tap& tap) const;
   bool leaves_alone(const Tap& tap, Instant now);
-  void announce(backplane::Kind notice, Instant now, Instant gate_due = kNever);
+  void announce(backplane::Kind notice, Instant now);
   void send_notice(Tap& tap, Instant now);
   void send_claim(Instant now);
   void expect_reply(const Tap& tap, Instant now);
@@ -100,8 +97,6 @@ class Notices {
   Instant in_time_until_;
   Instant retry_at_ = kNever;
   Instant renew_at_ = kNever;
-  // While the notice is kept from the gate: until when at most.
-  Instant gate_due_ = kNever;
   std::unique_ptr<backplane::Claim> claim_;
   backplane::Release release_;
 };

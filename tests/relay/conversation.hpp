@@ -86,8 +86,7 @@ class Conversation {
 
   void acknowledge(backplane::Kind reply, uint16_t epoch) { acknowledge(rig_, reply, epoch); }
   void acknowledge(Rig& rig, backplane::Kind reply, uint16_t epoch) {
-    // The gate is told last.
-    for (const uint16_t tap : {1, 3, 2}) {
+    for (const uint16_t tap : {1, 2, 3}) {
       rig.send(tap, backplane::OwnReply{{.flow = flow, .epoch = epoch}}, reply);
     }
   }

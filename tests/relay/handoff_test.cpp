@@ -233,7 +233,6 @@ TEST_F(HandoffTest, Rule5ClaimAndOwnerNoticeAreRepeatedUntilAnswered) {
   rig.wait(20ms);
   EXPECT_GT(rig.take<backplane::Own>().size(), 3);
   talk.acknowledge(Kind::kOwnReply, 1);
-  EXPECT_EQ(rig.take(Kind::kOwn).size(), 1) << "the gate's";
   rig.wait(1s);
   EXPECT_TRUE(rig.take<Claim>().empty() && rig.take<backplane::Own>().empty());
 }

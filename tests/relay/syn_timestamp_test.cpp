@@ -23,7 +23,6 @@ TEST(SynTimestamp, IsInTheOwnersNoticesThoughItsGateDoesNotRepeatIt) {
   talk.syn_timestamps = {.value = 77};
   talk.offer_in_time();
   talk.answer_claim(backplane::Status::kOk);
-  talk.acknowledge(Kind::kOwnReply, 1);
   expect_every_tap_is_told(rig, Kind::kOwn);
 }
 

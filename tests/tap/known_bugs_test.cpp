@@ -19,8 +19,7 @@ TEST_P(Path, ANewConnectionOnAnOwnedFlowsPortsLosesNoSyn) {
   KNOWN_BUG(31, { EXPECT_TRUE(passes(Side::kClient, flow.syn())); });
 }
 
-// Another tap is the gate. This one has missed the owner's notice for so long that the decoy's old
-// socket is gone.
+// Another tap is the gate, and has reset the decoy. The owner's notice to this one was lost.
 TEST_P(Path, AForgedSynDrawsNoSynAckAtATapThatHoldsOnlyTheWatch) {
   ASSERT_FALSE(ask<WatchReply>(relay, Watch{flow.id}).is_gate);
   flow.id.client_isn += 50'000'000;

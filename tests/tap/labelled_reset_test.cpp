@@ -118,5 +118,12 @@ TEST_F(LabelledReset, ItArrivesThoughNoConnectionHasShownARebootedGateTheWay) {
   KNOWN_BUG(294, { EXPECT_THAT(try_at(2), ElementsAre(reset_behind(kToClient))); });
 }
 
+TEST_F(LabelledReset, ItArrivesThoughTheGateThatItIsHandedToHasRebooted) {
+  take();
+  wipe(2);
+  run(2 * kRollCall);
+  KNOWN_BUG(294, { EXPECT_THAT(try_at(1), testing::SizeIs(1)); });
+}
+
 }  // namespace
 }  // namespace refract::tap::test

@@ -116,32 +116,14 @@ TEST_F(Fleet, AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied) {
   EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
-// The owner has spoken, and waits for the other taps before it tells the gate.
-class UntoldGate : public OpenClaim {
- protected:
-  UntoldGate() {
-    Port& port = relays[kFirstRelay]->port;
-    port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
-    deliver();
-  }
-
-  bool resets_decoy() {
-    EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
-    return taps[2]->counters()[Count::kResets] != 0;
-  }
-};
-
-TEST_F(UntoldGate, ItResetsTheDecoyOnlyOnceItHasTheNotice) {
-  run(1s);
-  EXPECT_FALSE(resets_decoy());
-  tell(kFirstRelay, {2}, Own{.flow = flow.id, .gate = 2});
-  EXPECT_TRUE(resets_decoy());
-}
-
-TEST_F(UntoldGate, OrOnceItNoLongerHearsTheOwner) {
-  deaf = 2;
-  run(2 * kSilence);
-  EXPECT_TRUE(resets_decoy());
+// A tap that lacks the notice passes an upload, and a decoy that lived on would acknowledge it with
+// numbers that no tap knows as that flow's.
+TEST_F(OpenClaim, AGateResetsTheDecoyOnceTheOwnerHasSpokenThoughNoTapHasItsNotice) {
+  Port& port = relays[kFirstRelay]->port;
+  port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
+  deliver();
+  EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  EXPECT_NE(taps[2]->counters()[Count::kResets], 0);
 }
 
 // Tap 2 is the only one that carries the flow's client.

@@ -90,10 +90,8 @@ struct alignas(64) Entry {
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
   // whether one of them, or this one, may have forgotten.
-  uint16_t blanks : 14 = 0;
+  uint16_t blanks : 15 = 0;
   uint16_t one_forgot : 1 = 0;
-  // A notice or a copy has said that a claim won. A first owner tells its gate last.
-  uint16_t announced : 1 = 0;
   union {
     uint32_t round = 0;
     // At the gate, which makes no inquiries: the IPv6 flow label before that of `last`, or 0.

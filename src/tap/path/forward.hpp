@@ -87,13 +87,6 @@ inline Verdict reset_decoy(Host& host) {
                                                                            : Verdict::kDrop;
 }
 
-// Rule 8. A tap that only watches passes a forged SYN, and the old socket must be there to refuse
-// it. It would refuse a new connection too, so a gate waits only for an owner that it hears.
-inline bool awaits_notice(Shared& shared, const Entry& entry, Instant now) {
-  return entry.announced == 0 && entry.state().phase == Phase::kOwned &&
-         shared.peer(entry.state().owner).is_live(now);
-}
-
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
 // RST, since any earlier one may have been lost or inexact.
 inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
@@ -112,7 +105,7 @@ inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
     entry.kept_to = layout.seq_end();
     return Verdict::kToBackplane;
   }
-  if (entry.is_tentative() || awaits_notice(host.shared, entry, now)) {
+  if (entry.is_tentative()) {
     return Verdict::kDrop;
   }
   entry.decoy_was_reset = true;

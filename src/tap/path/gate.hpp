@@ -61,7 +61,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
       entry.continued = false;
   entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
-  entry.longest_pause = entry.blanks = entry.announced = entry.orphaned = 0;
+  entry.longest_pause = entry.blanks = entry.orphaned = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
   entry.path = notice.path;
@@ -207,7 +207,6 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     // A successor only asks. If it has reached no other tap, they will take the first relay's word.
     entry->used |= !entry->emits || notice.is_copy || notice.state.epoch == 1 ||
                    notice.state.phase == Phase::kClosed;
-    entry->announced = 1;
     entry->path = notice.path;
     if (notice.gate == host.shared.self.id.node && !entry->emits && !is_of_expired_entry(notice)) {
       // It has forgotten the way to a client that is about to need a reset.
