@@ -18,7 +18,12 @@ TEST(SurveyedProfile, OneThatNoClientCouldBeSentIsHeldAgainstNoSite) {
     random.fill(path);
     profile.texts.emplace_back(as_text(path));
   }
-  EXPECT_THROW(store_surveyed(profile), Error);
+  try {
+    store_surveyed(profile);
+    ADD_FAILURE() << "it was stored";
+  } catch (const Error& error) {
+    EXPECT_TRUE(typeid(error) == typeid(Error)) << "Unfit would unlist the site";
+  }
 }
 
 }  // namespace
