@@ -9,6 +9,6 @@ The judge counts the same wait as a death with a cause where some node remembers
 
 **Fix.** The first fix excused the stall unless bytes or a FIN of the client's had passed a tap since it was last answered. A reviewer (a model) undid that: this stall is the open part of
 [bug 3](bug-003-wiped-tap-did-not-wait.md), whose expected failure then passed with no change to the product. The judge convicts it again, and adds "and its client only waited" to its name.
-`Fleet.KeepsItsPromisesWithOneTap` reports that kind as an expected failure of bug 3, and fails on any other.
+`Fleet.KeepsItsPromisesWithOneTap` is as strict as it was. Its seeds have no such flow today, but a change that moves them may bring one.
 
 **Test.** `Outages.AStallOfAFlowThatEveryNodeHasLost*`.

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "sim/world/scenario.hpp"
 
 namespace refract::sim {
@@ -46,14 +45,7 @@ TEST(Fleet, KeepsItsPromisesWithOneTap) {
   for (; scenario.seed <= 5; ++scenario.seed) {
     std::ranges::copy(simulate(scenario).violations, std::back_inserter(violations));
   }
-  const size_t waits = std::erase_if(violations, [](const std::string& line) {
-    return testing::Value(line, HasSubstr("every node had lost, and its client only waited"));
-  });
   EXPECT_THAT(violations, IsEmpty());
-  // About one seed in nine has such a flow.
-  if (waits > 0) {
-    KNOWN_BUG(3, { EXPECT_EQ(waits, 0); });
-  }
 }
 
 TEST(Fleet, SendsOnlyWhatTheDecoyCouldUnderLoneFaults) {
