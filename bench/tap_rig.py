@@ -208,13 +208,14 @@ class Rig:
             return int(text.split(field)[1].split()[0])
 
         process = Path(f"/proc/{self.daemon}")
-        size = 1024 * number((process / "status").read_text(), "RssAnon:")
+        own = 1024 * number((process / "status").read_text(), "RssAnon:")
+        maps = {}  # By id, since a map may have several descriptors.
         for descriptor in (process / "fdinfo").iterdir():
             # A connection for metrics may close meanwhile.
             with suppress(FileNotFoundError):
                 if "map_type:" in (text := descriptor.read_text()):
-                    size += number(text, "memlock:")
-        return size / 1e6
+                    maps[number(text, "map_id:")] = number(text, "memlock:")
+        return (own + sum(maps.values())) / 1e6
 
 
 @contextmanager
