@@ -1,0 +1,70 @@
+# What the fixes after 0.3.0 cost: the runs that failed or were spoilt
+
+The sound runs are on their subjects' pages, which [performance.md](../docs/performance.md#against-version-030) lists. All ran on 32-core AMD EPYC VMs without IFMA, slower than those of the full-size figures.
+The versions took turns, with seeds 7101, 7102 and 7103.
+
+## The tap at 40 Gbps
+
+`./run bench tap --rounds 1`. The wire carried 44 to 76 Gbps flat out, and the rig needs about 70, so the lanes' own queues were measured. Every run missed targets. No frame was harmed, and no other hello taken for a tag.
+The third run of 0.3.0 was offered only 35.5 Gbps.
+
+| | 0.3.0 | 62eb63f |
+|---|---|---|
+| The VM's wait for its host, s, with the relay's runs below | 348, 34, 54 | 79, 183, 12 |
+| Flat out, Gbps (the wire) | 50.4 (75.8), 41.7 (60.0), 34.7 (44.0) | 42.4 (61.7), 41.0 (59.9), 42.2 (64.1) |
+| Carried, Gbps | 38.4, 38.5, 33.2 | 38.8, 39.2, 38.4 |
+| The wire's own p99, µs | 87, 76, 69 | 72, 70, 71 |
+| Added at p99, µs: standard | 72, 69, 86 | 70, 69, 79 |
+| Paused | 80, 60, 65 | 57, 75, 76 |
+| Killed | 56, 75, 77 | 73, 72, 74 |
+| Upgraded | 67, 77, 67 | 81, 79, 78 |
+| No relay | 83, 67, 73 | 72, 68, 53 |
+| Flood | 53, 62, 15 | 28, 11, 6 |
+| Slow checker | 77, 73, 70 | 70, 38, 58 |
+| Full table | 55, 81, 79 | 45, 39, 79 |
+| Tags found, % | 88.3, 99.5, 78.4 | 99.4, 99.1, 99.7 |
+| Tokens found, % | 98.9, 100, 97.3 | 100, 100, 100 |
+| The same in the flood | 99.7, 100, 100 | 100, 100, 100 |
+| One core at 64 bytes, % of bare XDP: all for decoys | 82, 60, 77 | 75, 62, 90 |
+| None for decoys | 86, 78, 82 | 98, 75, 100 |
+| p99 at 100,000 frames/s, µs (bare XDP) | 15 (16), 12 (14), 26 (17) | 43 (16), 20 (18), 22 (15) |
+| Memory as reported, MB | 1,981 | 6,294 |
+
+The last figure is wrong. The daemon now keeps its programs loaded, and with them a second descriptor for each map, and the benchmark added up descriptors. It now counts each map once.
+Half of the figure fits the 2.5 KB for each of `max_flows` that the manual gives; it has not been measured again.
+
+## An overloaded shard
+
+`./run bench relay --only pages --taps 2 --rates 25` was far more than a shard of that machine carries.
+
+| | 0.3.0 | 62eb63f |
+|---|---|---|
+| Pages carried a second | 14.2, 15.2, 17.3 | 15.6, 16.7, 19.3 |
+| Failed, of 550 | 170, 0, 0 | 0, 0, 0 |
+| Median, against direct | 4.59, 4.50, 4.13 | 5.40, 4.60, 3.61 |
+| Wire | 3.03, 3.66, 3.37 | 3.04, 3.03, 3.17 |
+| Flows left plain, % | 11, 52, 44 | 50, 46, 37 |
+| Of those, refused as `unknown_distance` | 0, 0, 0 | 213, 310, 258 |
+| Shard, ms a page | 65, 64, 56 | 62, 58, 51 |
+| HAProxy in the bulk runs that followed, offloads off, Gbit/s | 1.83, 1.76, 1.79 | 1.61, 1.64, 1.68 |
+
+## Pages
+
+At b66f7db `./run bench pages` broke down: it waits until a client has only one socket, and the client had come to keep a netlink socket too. It now counts TCP sockets alone.
+
+At 916eb7f `bulk` and `crowd` then ran, but `browsing` had not ended when the run was stopped at 440 s. With 0.3.0 all three took 380 s. The cause was not traced.
+That part now also lets users with no decoy that has room try a page, which can take minutes. `kill`, the other parts and the other beds were not run.
+
+## Probes
+
+The rough path ran as a lab of its own, on 6 cores, and the other probes on 10.
+
+| | 0.3.0 | Later |
+|---|---|---|
+| Seed 7101, all probes: comparisons that differ | 0 of 71, on 3,432 ordinary and 2,943 refracted flows | 1 of 73, at b66f7db |
+| Seed 7102, `--probe 'altered hello' --seconds 25`: the server hung up, ordinary; refracted | 177 of 829; 156 of 314 | 179 of 833; 154 of 314, at 916eb7f |
+
+So the altered hello differed in both versions while all decoys were added up.
+
+An earlier run: `./run bench probes --seed 38417`, at 3274abf, tried all 37 probes on 4,169 ordinary and 3,457 refracted flows. **Of 69 comparisons one differed, the rough path**: 51% of ordinary flows showed reordering and 40% of refracted ones, and 25% and 27% showed loss.
+On three other seeds the shortfall was 5 points at most. Two causes are known, and mended since: that version reordered nothing in the first round trip after a pause, and held packets for a range of times where the lab's path has one ([journal](bug-022-too-little-reordering.md)). Timers and odd records did not differ.
