@@ -456,6 +456,17 @@ def test_the_last_decoy_to_opt_out_leaves_the_bundle_too(ctl, listed):
     assert "news.example" not in shown and shown.count("opted out") == 2
 
 
+def test_lifting_the_last_opt_out_leaves_a_bundle_that_clients_take(ctl, listed, learned):
+    ctl("decoy", "remove", "files.example")
+    ctl("decoy", "opt-out", "news.example", ok=False)
+    shown = ctl("bundle", "show", "bundle.txt")
+    ctl("decoy", "remove", "news.example")
+    assert ctl("bundle", "show", "bundle.txt") == shown and "opted out" in shown
+    ctl("decoy", "add", "news.example", "--address=192.0.2.1", "--profile", learned["news"])
+    shown = ctl("bundle", "show", "bundle.txt")
+    assert "news.example" in shown and "opted out" not in shown
+
+
 def test_a_station_that_lists_no_decoy_takes_only_opt_outs_from_users(ctl, listed, tmp_path):
     fleet = tmp_path / "fleet.toml"
     fleet.write_text(fleet.read_text().replace("[[decoy]]", "[[decoy]]\nunlisted = true"))

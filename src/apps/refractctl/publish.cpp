@@ -159,10 +159,13 @@ std::optional<std::string> next_bundle(const io::FleetFiles& files, const config
     }
     const std::vector<config::OptOut> marks = station.opt_outs;
     station = *old;
-    station.opt_outs = marks;
     std::erase_if(station.decoys, [&](const config::Bundle::Decoy& decoy) {
       return std::ranges::count(fleet.opted_out, decoy.name, &config::Decoy::name) > 0;
     });
+    // Clients refuse a bundle with neither a decoy nor a mark.
+    if (!station.decoys.empty() || !marks.empty()) {
+      station.opt_outs = marks;
+    }
     // One that is not the newest, as after a kill, is signed again only for an opt-out's sake, and
     // never to bring back an older key.
     if (old->serial < state.serial && (station == *old || old->station_key != state.bundle_key)) {
