@@ -117,6 +117,14 @@ TEST(PublicProfile, KeepsNoSecretThatEndsInPaddingAsANameDoes) {
                                        std::string(kSecret.size() + 1, '0')));
 }
 
+TEST(PublicProfile, KeepsNoPaddedSecretThatLooksLikeAWord) {
+  for (const std::string token : {"MFRGGZDFMZTWQZLKNNWGCYTPOA======", "qhzkwpXBTRA="}) {
+    const std::string zeros(token.size(), '0');
+    EXPECT_THAT(texts_after(front_page, fmt::format("/index.html?{0}&page=&{0}", token)),
+                testing::Contains(fmt::format("GET /index.html?{0}&page=&{0}", zeros)));
+  }
+}
+
 TEST(PublicProfile, KeepsTheRandomNamesThatASiteGivesItsPages) {
   const auto texts = texts_after(article, fmt::format("/reset-password/{}", kSecret));
   for (size_t visit = 0; visit < 20; ++visit) {

@@ -44,8 +44,9 @@ std::string request_line(const Head& request) {
     const size_t next = target.find_first_of("?;&", mark + 1);
     const size_t end = std::min(next, target.size());
     const size_t equals = target.find('=', mark);
-    // Base64 ends in '=' too.
-    const bool is_named = equals < end && !looks_random(target.substr(mark + 1, equals - mark - 1));
+    // Base32 and base64 end in '=' too.
+    const bool is_named = target.find_first_not_of('=', equals) < end &&
+                          !looks_random(target.substr(mark + 1, equals - mark - 1));
     const size_t value = 1 + (is_named ? equals : mark);
     if (end - value > kLongestKeptValue) {
       target.replace(value, end - value, end - value, '0');
