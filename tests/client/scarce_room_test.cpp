@@ -180,6 +180,37 @@ TEST(ScarceRoom, ANewerBundleReachesAUserWhoKeepsAsking) {
   }
 }
 
+// The bundle takes more room than one try buys. The tunnel is replaced in the tenth minute.
+TEST(ScarceRoom, ALargeBundleIsNotLateForAUserWhoAsksSeldom) {
+  const auto is_served = [](Duration pause) {
+    World world({uploads(), site({.host = "files.example"})});
+    world.up.bits_per_second = 2e6;
+    config::Bundle next = world.bundle;
+    ++next.serial;
+    crypto::Random noise(1);
+    next.opt_outs.resize(30'000 / sizeof(config::OptOut));
+    for (config::OptOut& mark : next.opt_outs) {
+      std::ranges::generate(mark, [&] { return static_cast<uint8_t>(noise.below(256)); });
+    }
+    world.bundle.decoys.pop_back();
+    world.restart_client();
+    const auto loads = [&] { return fetch(world, 1, 0s, 500, 300'000).whole == 1; };
+    EXPECT_FALSE(loads());
+    world.newest_bundle = sign_bundle(next, world.publisher);
+    world.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
+    world.tell_client(tunnel::MessageType::kBundle, as_bytes(world.newest_bundle));
+    for (const Instant end = world.now() + 11min; world.now() < end; world.run(pause)) {
+      if (loads()) {
+        return true;
+      }
+    }
+    return false;
+  };
+  ASSERT_TRUE(is_served(4s));
+  const bool seldom = is_served(60s);
+  KNOWN_BUG(333, { EXPECT_TRUE(seldom); });
+}
+
 TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {
   route_downloads(Route::kUntapped);
   ASSERT_EQ(page().failed, 1);

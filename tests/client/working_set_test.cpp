@@ -378,6 +378,25 @@ TEST(WorkingSet, AfterAnOutageTheDecoyThatServedIsTriedThoughOthersAreBetterOpen
   }
 }
 
+TEST(WorkingSet, WithNoStationTheStateStaysSoThoughMostDecoysAreBlocked) {
+  std::vector<Site> sites = sparse_bundle(0);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    sites[index].route = index % 6 == 0 ? Route::kUntapped : Route::kBlocked;
+  }
+  World world(sites);
+  Client& client = world.client();
+  const auto since_no_station = [&] {
+    return world.statuses.end() - std::ranges::find(world.statuses, Status::kNoStation);
+  };
+  for (const Instant end = world.now() + 2min; world.now() < end && since_no_station() < 2;) {
+    const StreamId id = client.open({"blocked.example", 443}, world.now());
+    world.run(333ms);
+    client.close(id, tunnel::Ending::kReset, world.now());
+  }
+  ASSERT_GT(since_no_station(), 0);
+  KNOWN_BUG(332, { EXPECT_EQ(since_no_station(), 1); });
+}
+
 TEST(WorkingSet, RefusalsAtANewUsersStartCostItNoDecoy) {
   for (uint64_t user = 0; user < 4; ++user) {
     World world(sparse_bundle(user), user);
