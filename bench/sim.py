@@ -11,8 +11,8 @@ from lab.runtime import BIN
 
 Counts = dict[str, int]
 # The other three kinds take turns with power losses and long cuts, and so make those rarer.
-_CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe-tap,power-tap,"
-                "long-cut-tap,reroute,freeze,reset,alter")
+CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe-tap,power-tap,"
+               "long-cut-tap,reroute,freeze,reset,alter")
 
 
 def simulate(*arguments: object, program: Path = BIN / "refract-sim",
@@ -71,8 +71,8 @@ def main() -> bool:
     common = ("--seed", options.seed * 10**6, "--runs", 10**6, "--minutes", options.minutes,
               "--jobs", options.jobs)
     campaigns = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common),
-                 "13 kinds, lone": simulate(*common, "--faults", _CORE_FAULTS, "--lone"),
-                 "13 kinds, overlapping": simulate(*common, "--faults", _CORE_FAULTS)}
+                 "13 kinds, lone": simulate(*common, "--faults", CORE_FAULTS, "--lone"),
+                 "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS)}
     handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
         *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),

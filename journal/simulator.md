@@ -63,3 +63,32 @@ The target is 5% of refracted bytes, which at 200 KB a flow is 10 KB.
 That is one real attempt, not three. What remains is 10.9 KB of copies a flow, much of it the sample visits' uploads and answers that pass before the
 claim takes effect. Two ideas were not built: telling a tap of the owner only once it reports a packet (a third of the notices), and copying only the headers of client
 packets that follow the offer.
+
+## The campaigns of version 0.3.0
+
+**Faults. The simulator meets its bar under lone faults, and misses it by two flows where they overlap**, in 10,010,756 handoffs at commit 3274abf on AMD EPYC VMs. The decoy was never heard,
+no stream had a wrong byte, hung or failed without cause, and no ordinary flow was harmed. A core makes 350 to 550 handoffs a second. The campaigns ran `refract-sim --minutes 24 --runs 50000`, and
+one of 40 runs filled the count. A seed replays only on the code that it ran on.
+
+| | `--lone` | Overlapping |
+|---|---|---|
+| First seeds | 803090000, 803190000, 803240000 | 803040000, 803140000 |
+| Runs; those that failed | 12,836; 0 | 20,545; **2** |
+| Handoffs; users' flows | 4,712,686; 5,193,611 | 5,298,070; 7,301,452 |
+| Flows that died: `gate-wiped`; `cut-off`; `no-successor` | 29,277; 14,270; 0 | 205,560; 66,064; 17 |
+| Segments excused by `open-claim` | 20 | 41 |
+| Flows with a violation | 0 | **2** |
+| Flows with a flaw | 0 | 24, or 0.03 in 10,000 |
+
+| Kind | Flows | Seed, flow | Cause |
+|---|---|---|---|
+| **Reset with no cause** | 1 | 803149889, 97 | A wiped tap took an owner notice before it knew that relay's boot, and so took it for restarted. Its copy went by custody and a second empty tap, came back 3.5 s later, and overrode the owner's word. An unknown boot now counts as no restart. |
+| **A segment drew nothing** | 1 | 803149317, 172 | The flow lived. After a cut of its gate, its relay took neither of two tries, most likely by playing its decoy's loss on both. It now spares tries that are 2 s apart. |
+| A client waits after a successor's abort | 13 | 803142182, 206 | In seven of nine traced, the relay that got the client's challenge was killed or paused before it answered. In two, the client's tap did not know of the end. |
+| A refused flow is reset | 4 | 803140727, 260 | `late-owner`, in all three traced |
+| A refused flow gets no page | 3 | 803042242, 111 | Two of those; and `held-watch`, when the gate was wiped and the tap on the way back then cut off |
+| An acknowledgement comes too soon | 3 | 803043249, 172 | The route moved or lost packets in the handshake. A SYN and a SYN-ACK that were not a pair probably gave its first round trip. |
+| A flow label returns | 2 | 803041257, 6 | In the one traced, an overtaken packet was the gate's last, and a successor took its label. IPv6 has no IP ID to show the order. |
+| A plain flow's IP ID goes back | 1 | 803046180, 217 | A stray waited 126 ms at a relay, and later packets passed it. |
+
+The causes of the last three kinds are mended too. The campaign has not been repeated. With the first two changes, at 0b1cb13, 76,229 handoffs had no violation (`--seed 6200000 --runs 120`, and `--lone --seed 6100000`).

@@ -1,0 +1,11 @@
+# Bug 336: a new connection waits behind an old socket that a cut-off tap holds back (open)
+
+**Found by** the simulator, once in 2.2 million handoffs under lone faults: seed 851888001404, flow 218, at b963709.
+
+**How it shows.** A tap was cut off for 10.7 s. A new connection took the ports of an earlier tagged flow, whose decoy still had its socket. That socket refused five SYNs, and its answers were dropped, so the client could not reset it. The tap reset the decoy once it was back, but the client gave up first.
+
+**Cause,** inferred from that trace; the earlier flow was not traced. The tap had only that flow's watch, and so could neither pass the decoy's packets nor reset it. That is the clause `held-watch`, met by a later connection ([bug 13](bug-013-late-owner-and-held-watch.md)).
+
+**Not tried.** To pass the packet may let the decoy be heard, and to reset it may end a plain flow.
+
+**Test.** `test_a_new_connection_gets_its_page_though_a_tap_that_is_cut_off_holds_its_ports`, expected to fail.
