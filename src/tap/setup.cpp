@@ -125,6 +125,13 @@ void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, cry
   shared.started = now;
 }
 
+void note_attached(Shared& shared, Instant now) {
+  // An empty tap has heard nothing until now. One that is ready has kept its memory.
+  if (!shared.ready) {
+    shared.started = now;
+  }
+}
+
 void recall(Shared& shared, const Record& record) {
   shared.has_served = true;
   for (const uint16_t id : record.relays()) {

@@ -24,6 +24,8 @@ struct Geometry {
 // For memory that is all zeros: the tap starts empty, under a new boot number.
 void start_empty(Shared& shared, const config::Tap& self, Geometry geometry, crypto::Random& random,
                  Instant now);
+// For each start of the daemon, once the data path is on its ports.
+void note_attached(Shared& shared, Instant now);
 
 // For a tap that starts empty and has run before, ahead of its first apply_fleet().
 void recall(Shared& shared, const Record& record);

@@ -53,6 +53,7 @@ void SoftTap::set_fleet(const config::Fleet& fleet) {
 }
 
 void SoftTap::start_daemon(Instant now) {
+  note_attached(*tables().shared, now);
   daemon_.reset(new Daemon{{tables(), keys_, random_.fork(), sink_},
                            {tables(), sink_, now},
                            {*tables().shared, sink_, now}});

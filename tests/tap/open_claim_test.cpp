@@ -46,6 +46,15 @@ TEST_F(OpenClaim, ItsRelaysWordEndsAWatchWhoseGateWasWiped) {
   EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
+TEST_F(OpenClaim, SoItDoesThoughAnotherTapsDaemonHasRestarted) {
+  taps[1]->kill_daemon();
+  taps[1]->start_daemon(now);
+  wipe(2);
+  tell(kFirstRelay, {1, 3}, Disowned{flow.id});
+  run(6s);
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
 TEST_F(OpenClaim, ItsRelaysWordIsNotEnoughIfASecondTapWasWipedThatASuccessorHadTold) {
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
   tell(kFirstRelay + 1, {1, 2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});

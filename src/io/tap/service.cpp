@@ -60,8 +60,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   }
   apply_fleet(shared, fleet_, self_, keys.backplane);
   attach(pin_folder, devices_, maps_, programs_);
-  // The roll call starts only now that pings can be heard.
-  shared.started = now();
+  tap::note_attached(shared, now());
   // Before any tag is checked. A tap that can keep no record cannot tell that it is new.
   record_file_.record().list(fleet_);
   if (!record_file_.save()) {

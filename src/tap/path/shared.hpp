@@ -172,6 +172,7 @@ struct Shared {
   // Secret, so that nobody can aim flows at one bucket.
   uint64_t hash_seed = 0;
   backplane::Identity self;
+  // It may have forgotten a flow that began earlier.
   Instant started;
 
   uint32_t address = 0;  // in network order
