@@ -23,6 +23,8 @@ _FAILED_BEFORE = [
     ("taps", 978635, 0), ("stalls", 425243, 0), ("dip", 267178, 0), ("links", 648225, 0),
     ("absences", 183473, 0), ("taps", 183475, 0), ("loss-2", 183477, 0), (OVERLAPPING, 183481, 0),
     ("pairs", 183488, 0), ("changes", 183489, 0), ("ends", 183490, 0),
+    (OVERLAPPING, 371724, 1), ("crashes", 371725, 1), ("absences", 371726, 1),
+    ("stalls", 371727, 1), (OVERLAPPING, 371734, 1), ("skew", 371744, 1),
 ]
 
 

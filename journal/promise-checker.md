@@ -272,3 +272,65 @@ On `6057fe1`, seeds 425240 and 329956 were stopped once both had failed, after 1
 |---|---|---|
 | 1 `old_epoch` | `overlapping` 329965 | The successor's first burst skipped IP IDs seven times in 4 ms. None repeated or went back, so nothing shows that the deposed relay was heard. A queue at the gate may have overflowed. |
 | 28 flows changed hands | `stalls` 425243 | All in one moment, between the two relays that were not being stalled. Other work had the lab's cores then, and its links ran up to half a second late. |
+
+## The check of version 0.3.0
+
+These runs are of version 0.3.0. Its judge let one flawed flow in 10,000 pass, and excused leaks through a tap that had been cut off (`left-out-tap`). Today's does neither.
+
+**The check passes on seed 694804, and fails on seed 978631**, where two flows stalled. In 153,116 handoffs it found no wrong or lost byte, no harmed ordinary flow, no gap, no refused flow without its page,
+and no leak outside the fault model. Commit 0b1cb13, with the parts spread over labs of 8 AMD EPYC cores with Linux 7.3, and summed:
+
+```sh
+./run bench promises --seed 694804; ./run bench promises --seed 978631
+```
+
+Each part ran once, but for `dip` 978642, whose first machine was shut down before it had a result. Four seeds on [two earlier commits](#the-checks-before-version-030) all failed.
+The runs had 2,404 faults, 21,095 refused flows, 38,348 ordinary flows and 395,941 streams. The links were up to 8 ms late at p99, and at worst about half a second.
+
+| Found | Part, seed | Cause |
+|---|---|---|
+| **2 `died_without_cause`** | `taps` 978635 | Their client's tap was cut off for 9.8 s, and the client backed off. Its next try drew nothing either, in one case during a brief cut of the gate. They were reset after 37 and 39 s of silence. |
+| 1 `header_break` | `overlapping` 694813 | A timestamp was out of order as its relay woke from a pause. That is 0.28 in 10,000 of that seed's flows, against a bar of 1. |
+
+An earlier seed's `old_epoch`, in which a successor's first burst skipped IP IDs, did not recur. It has the marks of lost Emits. Neither seed drew a user whose only gated decoy is `files` or `photos`. Three such users had failed before.
+
+With 95% confidence, and taking failures to be independent, leaks outside the model are below 20 in a million handoffs. Failures are below 8 in a million streams, 79 in a million ordinary flows, and 143 in a million refused flows.
+
+| Excused | Count |
+|---|---|
+| Leaks under `left-out-tap`; when the routes left the taps on purpose; other flaws under both | 228; 558; 1,351 |
+| `gate-wiped`; `cut-off` | 3,066; 1,304 |
+| `lossy-path`; `reused-ports`; `held-watch` | 25; 0; 22 |
+| `relay-lost`: streams cut | 11,783 |
+| Streams refused; unfinished | 11; 129 |
+
+| Part | Handoffs | Died | Fell back, with sound taps | Skipped IP IDs; ordinary | Changed flow label; ordinary |
+|---|---|---|---|---|---|
+| `overlapping` | 58,558 | 6.0% | 8.4% | 2.8%; 0 | 7.1%; 0.3% |
+| `crashes` | 17,444 | 0 | 13% | 0; 0 | 0.9%; 0.7% |
+| `absences` | 8,710 | 0 | 11% | 0; 0 | 1.2%; 0.6% |
+| `stalls` | 8,739 | 0 | 6.0% | 0; 0 | 0.8%; 0.2% |
+| `taps` | 12,678 | 6.6% | 1.8% (**2.3%** on one seed), or 9.1% of all with a gate | **0.7%; 0** | **2.2%; 0** |
+| `loss-1` | 11,185 | 0 | 0.3% | **0.7%; 0** | 0.8%; 0.4% |
+| `loss-2` | 8,035 | 0 | 0.8% | 0.9%; 0 | 0.6%; 0.2% |
+| `busy-profiles` | 8,393 | 0 | 0.04% | 0; 0 | 0.3%; 0.5% |
+| `dip` | 19,374 | 0 | 12% | 0; 0 | 0.2%; 0.4% |
+
+A packet that the backplane loses, or that a cut drops, has used its IP ID. The lab's links to the decoys lose nothing, so ordinary flows seldom skip one.
+
+| | Measured | Target |
+|---|---|---|
+| Flows that a stall moved, in 360 stalls | 0 | 0 |
+| Pages that failed, on ten seeds of the dip | 0 of 1,512. One user of 120 was counted apart, and lost a page. | None after 10 s |
+| The slowest error of 207 streams whose relay lost power | 4.5 s | 5 s |
+
+| After a crash | Lone | Target | Overlapping |
+|---|---|---|---|
+| Flows | 8,783 | | 9,882 |
+| ... with no successor; a break in their headers; an odd close | 0; 0; 0 | 0 | 0; 0; 0 |
+| ... whose client timed out first | 0.01% | 1% | 1.5% |
+| ... aborted | 0 | 2% | 0.6% |
+| Users | 783 | | 919 |
+| A new stream, p50; p99 | 0.75 s; 1.31 s | p99 2 s | 0.79 s; 5.2 s |
+
+On 3274abf, before the last fixes, the 277 lab tests passed on each of ten fresh 4-core VMs, five of them with busy profiles.
