@@ -25,6 +25,12 @@ _FAILED_BEFORE = [
     ("pairs", 183488, 0), ("changes", 183489, 0), ("ends", 183490, 0),
     (OVERLAPPING, 371724, 1), ("crashes", 371725, 1), ("absences", 371726, 1),
     ("stalls", 371727, 1), (OVERLAPPING, 371734, 1), ("skew", 371744, 1),
+    (OVERLAPPING, 620408, 1), ("stalls", 620411, 1), ("taps", 620412, 1),
+    ("busy-profiles", 620415, 1), ("pairs", 620425, 1), ("ends", 620427, 1), ("skew", 620428, 1),
+    (OVERLAPPING, 335815, 1), ("crashes", 335816, 1), ("absences", 335817, 1),
+    ("stalls", 335818, 1), ("taps", 335819, 1), ("loss-1", 335820, 1), ("loss-2", 335821, 1),
+    ("busy-profiles", 335822, 1), (OVERLAPPING, 335824, 1), ("one-tap", 335830, 1),
+    (OVERLAPPING, 335825, 1), ("pairs", 335832, 1), ("changes", 335833, 1), ("skew", 335835, 1),
 ]
 
 

@@ -33,7 +33,7 @@ Most held watches never had a claim: the relay died while it followed the flow, 
 
 **Why the rest has no fix.** Each case has a twin in which one packet of the relay's did pass, and no node that is left can tell the two apart. To treat the twin as plain breaks P1. The model fails when a relay that has heard its grant
 disowns it after the wipe (`UNHEARD_WIN`, which is `late-owner`), when it releases an open claim (`PATIENCE`), when a tap ends a watch unasked (`INQUIRY`), and when it believes a wiped gate without the relay's word
-(`RELAYS_WORD`, which is `held-watch`). A wipe is always needed. Only a gate that wrote its grants to disk could tell.
+(`RELAYS_WORD`, which is `held-watch`). These cases need a wipe, and only a gate that wrote its grants to disk could tell. A cut and a reroute hold a watch too: [bug 407](bug-407-watch-at-a-cut-off-tap.md).
 
 **Cost.** A watch is also held when its relay lives and two taps are wiped before it ends. A relay that stalls for long enough to count as lost loses its open handoffs sooner; they stay plain.
 A flow whose relay is lost within a round trip of its grant is silent for as long as no successor hears a second tap (`no-second-tap`). The rules need both the gate and the relays to be upgraded.

@@ -12,4 +12,7 @@ its grant back (`NO_TAKING_BACK`), and if the relay ends the flow (`NO_GUESSING`
 
 A reviewer (a model) worked out a third way: tell the other taps only after the gate has confirmed the first packet. A won flow then hangs if that confirmation is lost, and a gate that is wiped meanwhile leaks. Worked through again, it gains nothing: the confirmation is lost as often as the grant was, and the same client then hangs. It was not built.
 
-**Test.** `LoneGate.*`. With three taps, `OpenClaim.TheDecoyIsHeardAgainIfTheGateIsCutOffBehindItsGrant` is expected to fail.
+**If the claim itself is lost,** the flow is plain and passes its gate. But the relay releases nothing, so the other taps keep their watch, and the flow hangs if its way back moves onto one of them during the cut.
+The real programs did so in both runs in which the cut began 4 to 6 ms before a claim. The lab test of [bug 407](bug-407-watch-at-a-cut-off-tap.md) can meet this too, in an estimated 1 run in 40.
+
+**Test.** `LoneGate.*`. With three taps, `OpenClaim.TheDecoyIsHeardAgainIfTheGateIsCutOffBehindItsGrant` and `HeldWatch.APlainFlowOutlivesAMoveOffAGateThatMissedItsClaim` are expected to fail.

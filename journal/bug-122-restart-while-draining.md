@@ -18,6 +18,6 @@ and gives them no second flow, so invented ids take little from light users.
 **Cost.** Between 80% and 90% of its flows, such greetings compete with admitted users, as any one of those can.
 
 **What no rule mends.** A relay speaks only in a flow that it has taken over. One that takes nobody's (7 ms late, or at `max_flows`) can say nothing until it takes one again.
-By reading, and not changed: if the relay stays away and every other is full, those refuse the flow at its hello, before they see that it names a tunnel. Its streams then wait for 45 s, in case their relay returns.
+If the relay stays away and every other is full, its streams still wait for 45 s: that is bug 346.
 
 **Tests.** `Draining.ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers`, `Restart.*`, `SessionTest.ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes` and `AdmissionTest.FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes`.

@@ -8,6 +8,6 @@
 
 **Fix.** The browser loads an extension of two rules that blocks every method but GET. A visit in which another got through all the same is left out
 of the profile. Turning scripts off would have lost the cookies that they set. Cost: a surveyed visit lacks the POSTs of a real one. A profile that an
-earlier survey learned keeps its POSTs until it is learned again.
+earlier survey learned keeps its POSTs until the next survey ([bug 413](bug-413-posts-outlived-a-survey.md)).
 
 **Test.** `tests/lab/test_survey.py`: `test_a_pages_scripts_send_only_get`.

@@ -12,5 +12,5 @@ fetches it back. Mending it unasked was dropped, since a refused change would th
 from a relay, at the cost of one request for each. A relay of 0.3.0, or one with no node key, cannot be read, so there a profile that is overwritten
 before the first `apply` is still lost; the upgrade begins with `apply`.
 
-**Test.** `tests/operator/test_running.py`: `test_the_only_copy_of_a_listed_profile_is_not_lost` and
+**Test.** `tests/operator/test_earlier_profiles.py`: `test_the_only_copy_of_a_listed_profile_is_not_lost` and
 `test_a_profile_that_was_replaced_before_the_first_state_is_kept`.

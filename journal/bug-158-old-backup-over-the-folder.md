@@ -11,5 +11,5 @@ for.
 bundle's serial, would have refused a folder whose command was killed. Only `key replace-backplane` changes the backplane key; if it is killed
 half-way, it has to be run again, and `apply` says so. The guide moves the old folder away first.
 
-**Test.** `tests/operator/test_running.py`: `test_a_backup_with_no_state_that_is_unpacked_over_the_folder_sends_nothing` and
+**Test.** `tests/operator/test_recovery.py`: `test_a_backup_with_no_state_that_is_unpacked_over_the_folder_sends_nothing` and
 `test_a_replaced_backplane_key_does_not_come_back`.

@@ -9,4 +9,4 @@
 **Fix.** A missing bundle is left for the next change to sign, with the persona and roots that the folder has. For any other file, `--from RELAY`
 gives the unfinished change up, unless users have its key. That is not done unasked, since a relay that is down may have the change.
 
-**Test.** `tests/operator/test_running.py`: `test_a_folder_is_recovered_after_a_change_that_reached_only_the_taps`.
+**Test.** `tests/operator/test_recovery.py`: `test_a_folder_is_recovered_after_a_change_that_reached_only_the_taps`.

@@ -8,4 +8,4 @@
 
 **Fix.** Records are deleted first. A kill just after that left the site listed and out of the surveys' care, which is [bug 201](bug-201-killed-remove-is-half-done.md).
 
-**Test.** `tests/operator/test_running.py`: `test_a_removal_that_is_killed_leaves_no_record_to_list_the_site_again_by`.
+**Test.** `tests/operator/test_killed_commands.py`: `test_a_removal_that_is_killed_leaves_no_record_to_list_the_site_again_by`.

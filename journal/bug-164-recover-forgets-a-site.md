@@ -8,4 +8,4 @@
 
 **Fix.** A state holds every record, so relays keep these too.
 
-**Test.** `tests/operator/test_running.py`: `test_recover_keeps_the_record_of_a_site_that_has_no_table`.
+**Test.** `tests/operator/test_recovery.py`: `test_recover_keeps_the_record_of_a_site_that_has_no_table`.

@@ -10,7 +10,7 @@
 | A pulled cable, while the tap's daemon is killed | 19 of 20 |
 | A pulled cable, with the daemon running | 0 of 16 |
 
-No stream was lost in the two runs where the tester looked.
+No stream was lost in the two runs where the tester looked. By reading, tagged flows that are still in their handshake stall too, as in [bug 380](bug-380-watch-behind-a-dead-link.md).
 
 **Cause.** The owner learns of a lost link only from the pong, and the pong only from the daemon's look at the carrier. So the owner goes on speaking through the gate, and reassures the client's new tap at each try.
 

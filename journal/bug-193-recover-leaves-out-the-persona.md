@@ -10,5 +10,5 @@ silently given an older persona. The roots went the same way.
 **Fix.** The state holds their hashes. `recover` takes each from the folder or from any bundle that has it, and otherwise treats it as any other
 missing file. Taking them from the newest bundle to be had was dropped: it would overwrite a newer file in the folder with an older one.
 
-**Test.** `tests/operator/test_running.py`: `test_recover_finds_the_persona_and_roots_in_an_older_bundle` and
+**Test.** `tests/operator/test_recovery.py`: `test_recover_finds_the_persona_and_roots_in_an_older_bundle` and
 `test_recover_does_not_take_older_roots_for_those_that_no_relay_got`.

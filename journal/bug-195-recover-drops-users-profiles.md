@@ -12,4 +12,4 @@ opt-outs, checked against that relay's signed state. Fetching them in `recover` 
 **Cost.** A decoy that the chosen branch had removed comes back, and is named; remove it again. One that the station's persona cannot play is
 given up, and named. A relay that is removed, or exported anew, before any change has met it takes its profiles with it.
 
-**Test.** `tests/operator/test_running.py`: `test_what_a_relay_gave_users_outlives_its_branch`.
+**Test.** `tests/operator/test_branches.py`: `test_what_a_relay_gave_users_outlives_its_branch`.

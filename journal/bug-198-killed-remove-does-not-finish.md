@@ -8,4 +8,4 @@
 
 **Fix.** It goes on if the last sent fleet file, a node or the bundle still has the name. For the key, see [bug 201](bug-201-killed-remove-is-half-done.md).
 
-**Test.** `tests/operator/test_running.py`: `test_a_removal_that_is_killed_finishes_when_it_is_run_again`.
+**Test.** `tests/operator/test_killed_commands.py`: `test_a_removal_that_is_killed_finishes_when_it_is_run_again`.

@@ -12,4 +12,4 @@ a relay too, since copying its folder would do the same.
 
 **Cost.** That command exits with 1, and a second `apply` is needed. The taps lack the other branch's decoys until then.
 
-**Test.** `tests/operator/test_running.py`: `test_a_given_up_relay_that_answers_late_is_not_overwritten`.
+**Test.** `tests/operator/test_branches.py`: `test_a_given_up_relay_that_answers_late_is_not_overwritten`.

@@ -11,4 +11,4 @@
 **Cost.** An address that the chosen branch had dropped comes back; drop it again.
 For its port, and one that is unlisted, see [bug 247](bug-247-chosen-branch-wins-a-shared-decoy.md).
 
-**Test.** `tests/operator/test_running.py`: `test_an_address_that_a_relay_gave_users_outlives_its_branch`.
+**Test.** `tests/operator/test_branches.py`: `test_an_address_that_a_relay_gave_users_outlives_its_branch`.

@@ -11,5 +11,5 @@ Deleting only what has no listed owner would not do: `relay add` and `decoy add`
 damaged, the note waits. The tester also saw, by reading, that such a note in a read-only folder would fail `stop` before it told any node. It did;
 `stop` now leaves the note alone.
 
-**Test.** `tests/operator/test_running.py`: `test_an_edit_after_a_killed_removal_costs_no_listed_node_its_key` and
+**Test.** `tests/operator/test_killed_commands.py`: `test_an_edit_after_a_killed_removal_costs_no_listed_node_its_key` and
 `test_a_killed_removal_does_not_hold_up_a_stop_from_a_read_only_folder`.

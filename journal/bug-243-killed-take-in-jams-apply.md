@@ -12,4 +12,4 @@ That alone failed: `apply` had a check of its own, against the state on disk. It
 
 **Cost.** The second run needs an answer from that relay, as the first did. Without one, `decoy remove` clears the refusal.
 
-**Test.** `tests/operator/test_running.py`: `test_taking_in_a_branch_finishes_after_a_kill`.
+**Test.** `tests/operator/test_killed_commands.py`: `test_taking_in_a_branch_finishes_after_a_kill`.

@@ -8,4 +8,4 @@
 
 **Fix.** The branch is taken in first, and the edit is made to the result, so every command acts as it would after an `apply`. The exception is gone.
 
-**Test.** `tests/operator/test_running.py`: `test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once`.
+**Test.** `tests/operator/test_branches.py`: `test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once`.

@@ -23,5 +23,5 @@ A change that is refused later still leaves the copies, as a refused `decoy add`
 **Cost.** A site that a survey had rightly unlisted is listed until the next survey. Until the operator chooses a port, no change but `stop` and `start` is made.
 A relay that was never exported when `recover --from` ran may need `--give-up` before its first export. A relay that only the other folder lists is not asked.
 
-**Tests.** In `tests/operator/test_running.py`: `test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted`, `test_the_operator_chooses_between_two_ports_of_a_decoy` and
+**Tests.** In `tests/operator/test_branches.py`: `test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted`, `test_the_operator_chooses_between_two_ports_of_a_decoy` and
 `test_a_given_up_relay_is_neither_removed_nor_exported_unheard`.

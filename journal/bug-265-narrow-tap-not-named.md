@@ -9,4 +9,4 @@
 **Fix.** The gauge `tap_narrow`, a line in `status` and an alert name the relay, the tap and the MTU. To count it in `tap_silent` would be wrong: such a tap's flows are not left plain, that alert advises removing the tap,
 and a station whose every path is a little short would fail `/health` while it works.
 
-**Test.** `SilentGroup.SoItDoesWhereOnlyShortDatagramsPassThoughItHasNoFlow`.
+**Test.** `SilentGroup.SoItDoesWhereOnlyShortDatagramsPassThoughItHasNoFlow`, and `test_status_names_the_tap_to_which_long_datagrams_are_lost`.

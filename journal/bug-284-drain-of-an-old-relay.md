@@ -10,4 +10,4 @@
 
 **Cost.** Such a drain takes up to 150 s longer.
 
-**Test.** The tester's script, on a relay of 0.3.0. The tests have no such program, so none shows it.
+**Test.** `test_a_drain_waits_for_bound_tunnels_and_for_all_of_a_relay_that_cannot_tell`, in which a stand-in serves a relay's metrics without the count, as 0.3.0 does.

@@ -11,7 +11,7 @@ To follow the pinned links silently was rejected: it would hide the wrong file u
 
 **Cost.** To move a tap to other interfaces now takes `--detach`. A restart did that unasked before, and killed its flows.
 
-A reboot could swap the names too, by reading. So the tap's record has both link ports' names and Ethernet addresses, and the daemon refuses to start if a name that the fleet file has kept has gone to the other card. At first a reload did not renew the names, and a second tester (a model) reversed a tap by a swap, a corrected file and a reboot.
+A reboot could swap the names too, by reading. So the tap's record has both link ports' names and Ethernet addresses, and the daemon refuses to start if a name that the fleet file has kept has gone to the other card. At first a reload did not renew the names, and a second tester (a model) reversed a tap by a swap, a corrected file and a reboot. That fix caused [bug 353](bug-353-exchanged-ports-refused.md).
 
 **Left.** Nothing detects cables that were swapped, a tap that has lost its record, or names that a driver's reload swaps under a running daemon. Such a tap is like a route with no tap ([bug 10](bug-010-route-leaves-the-taps.md)).
 

@@ -21,7 +21,9 @@ To keep the gate's header in every tap's entry would outlast a reboot, but takes
 **What is left.** The gate has rebooted or is away, and no connection to the client's network, from a server as many hops off, has been accepted across either link since. The user's own next flow is usually one.
 Until then no tap has a label that leads there.
 
-**What the fix made worse.** A second tester (a model) used one label for both directions, where the turned header was right. A RST is now handed to a gate that answers pings but has lost its link or rebooted, and is lost: 48 of 48 dead flows were silent, and none before.
-The fix stays, since labels usually differ by direction, and then every such flow was silent. The lead is to hand on only to a gate that has a link, and has not restarted since the flow began.
+**What the fix made worse.** A second tester (a model) used one label for both directions, where the turned header was right. A RST was handed to a gate that answered pings but had lost its link or rebooted, and was lost: 48 of 48 dead flows were silent, and none before.
+
+Pongs already tell both. So a gate without a link is handed none, and one that has restarted since the flow began only every other. To hand that one none would undo the fix where it has learnt the way again, which no other tap can know.
+The same runs then reset 20 of 20 and 16 of 16. After a gate's restart, every other RST may still be lost.
 
 **Test.** `LabelledReset.*`. `ItArrivesThoughNoConnectionHasShownARebootedGateTheWay` and `ItArrivesThoughTheGateThatItIsHandedToHasRebooted` are expected to fail.

@@ -2,10 +2,34 @@
 
 **Found by** the promise check, on seed 183471. It was first taken for a flaw of the check ([bug 275](bug-275-a-slow-upload-passed-for-a-hang.md)). A reviewer (a model) saw that it breaks a promise.
 
-**How it shows.** A program has half-closed and has its whole answer, and its upload moves at 0.5 to 3 KB a second. It gets no byte, no end and no error for over 60 s. No byte is lost.
+**How it shows.** A program has half-closed and has its whole answer, and its upload moves at 0.2 to 3 KB a second. It gets no byte, no end and no error for over 60 s. No byte is lost.
 
 **Cause.** The fix of [bug 12](bug-012-cut-upload-without-error.md) holds the end back until the upload has been delivered, and the proxy accepts more than such a user can send in a minute.
 
-**Why it is open.** To show the end sooner brings back bug 12, which is worse, and a reset cuts a sound stream. To accept fewer bytes from a program whose upload is slow might shorten the wait, and has not been tried.
+**Why it is open.** To show the end sooner brings back bug 12, which is worse, and a reset cuts a sound stream. The third way, to accept fewer bytes, was tried and fails.
+
+**The limit.** A program's writes return once its own kernel has the bytes. The proxy can shrink that buffer only through the MSS that it offers. On Linux 7.3 with default settings, a program could write this much to a listener that read nothing:
+
+| The listener | Bytes |
+|---|---|
+| As it is | 4,265,984 |
+| With the least receive buffer | 1,718,784 |
+| ... and an MSS of 1,460; 536; 88 | 36,864; 35,108; 40,660 |
+
+So under about 600 bytes a second no proxy can keep the wait below a minute. Of the 20 cases of seed 371724, 10 moved at 169 to 332 bytes a second, and six of those had under 35 KB in all, which no back-pressure reaches.
+
+**The attempt.** The listener had the least receive buffer and an MSS of 1,460. A stream could hold what its relay had acknowledged in the last 10 to 20 s, and at least 4 KiB.
+Each build ran once, on two cores: `--part loss-2 --seed 371730 --clients 1 --narrow 6 --seconds 120`, and three uploads of each size by each of two ordinary users.
+
+| | Unchanged | With back-pressure |
+|---|---|---|
+| `long_wait` | 4, of 137 to 198 s | 4, of 60 to 102 s |
+| Their uploads | 26 to 126 KB, at 83 to 89 bytes a second | 14 to 23 KB, at 190 to 280 |
+| `silent_cut`; `lost` | 0; 3 | 1; 4 |
+| An ordinary upload of 100 KB | 0.3 to 0.9 s | 1.5 to 3.6 s |
+| ... of 2 MB | 1.5 to 2.7 s | 4.4 to 8.1 s |
+
+The waits are of different streams at different rates, so their lengths do not compare. The `silent_cut` was not traced. Ordinary uploads probably suffer because the planner chooses visits by the bytes that wait in the tunnel.
+Back-pressure also weakens bug 12's fix: a program that is still blocked in writing has not half-closed, so it is shown the destination's FIN at once. The attempt was dropped.
 
 **Tests.** `*.NobodyWaitsAMinuteForTheEnd*` is expected to fail. The promise check reports `long_wait`.

@@ -14,4 +14,4 @@ To have the folder take the node's place back by itself lost: it would undo a mo
 
 **Cost.** Such a drain moves the node at once, which can cost its streams. The refusal says so.
 
-**Tests.** In `tests/operator/test_running.py`: `test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained`, and for the guard `test_a_drain_does_not_carry_a_new_id_along`.
+**Tests.** In `tests/operator/test_branches.py`: `test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained`, and for the guard `test_a_drain_does_not_carry_a_new_id_along` in `test_running.py`.

@@ -11,4 +11,4 @@ Never to cut would have been simpler, but the list would then grow with each rem
 
 **Cost.** Relays keep up to four more profiles of such a site. If both branches removed it and each relearned it more than once, the three that are kept are shared between them.
 
-**Test.** `test_the_newest_profile_of_each_branch_outlives_a_removal` in `tests/operator/test_running.py`.
+**Test.** `test_the_newest_profile_of_each_branch_outlives_a_removal` in `tests/operator/test_earlier_profiles.py`.

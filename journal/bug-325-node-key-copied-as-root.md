@@ -8,4 +8,4 @@
 
 **Fix.** The guide's row now has the `chown`. The relay cannot mend this itself, since it has no right to root's files, and keys must not be readable by all.
 
-**Test.** None in the suite, since only the guide changed. The tester's case passes with that step, with `setpriv` in place of systemd.
+**Test.** `test_the_guides_chown_lets_a_relay_read_a_new_key_that_another_user_copied_in` runs the guide's own command. The tester's case passes with that step too, with `setpriv` in place of systemd.

@@ -11,4 +11,4 @@ To keep every one would have had an old backup revive opt-outs that were taken b
 
 **Cost.** A folder that was both restored and changed revives such an opt-out, and says so.
 
-**Tests.** In `tests/operator/test_running.py`: `test_recover_keeps_an_opt_out_that_no_node_got` and `test_recover_does_not_revive_an_opt_out_that_was_taken_back`.
+**Tests.** In `tests/operator/test_recovery.py`: `test_recover_keeps_an_opt_out_that_no_node_got` and `test_recover_does_not_revive_an_opt_out_that_was_taken_back`.

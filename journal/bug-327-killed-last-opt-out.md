@@ -10,4 +10,4 @@
 
 **Cost.** If the newest bundle is lost everywhere while no decoy is listed, an opt-out gives users the unlisted decoys of an older one.
 
-**Test.** `test_an_opt_out_of_the_last_decoy_finishes_after_a_kill_before_its_bundle` in `tests/operator/test_running.py`.
+**Test.** `test_an_opt_out_of_the_last_decoy_finishes_after_a_kill_before_its_bundle` in `tests/operator/test_killed_commands.py`.

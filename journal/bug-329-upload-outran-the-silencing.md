@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone: it traded a leak that needs a forgery for one that needs none. The gate resets the decoy as soon as the grant is used.
 
-**A lead.** By reading, the same can happen if the notice and every RST to the decoy are lost together. An entry that is not superseded could go by the decoy's own sequence number. That was not tried.
+The same could happen if the notice and every RST to the decoy were lost together, which is [bug 338](bug-338-upload-behind-lost-resets.md).
 
 **Test.** `OpenClaim.AGateResetsTheDecoyOnceTheOwnerHasSpokenThoughNoTapHasItsNotice`.

@@ -7,9 +7,19 @@
 
 **Cause,** by reading. `Diagnosis` judges by the last 12 setbacks. `Planner::hasten` and its spare tries fill them with blocked decoys' failures, so the last `kNotTakenOver` drops out.
 
-**No fix was built.** A longer memory, in count or in time, would name a real outage later. Undoing the fix of bug 302 would bring back waits of 40 s for a page, which is worse than a wrong state while nothing can be served.
+**The attempt** kept the decoy that last answered as a witness. It got a try after six others had failed, and a client with no tunnel left `no station` only if it failed or was silent for 5 s.
+That ended the flapping: 379 wrong states in 108 runs of the model became none, and in the lab three users had none where three beside them had eight. But it cost more visits, and named some outages later.
+Means in the model, before and after, for programs that connect three times a second:
 
-**Lead.** A failure of a decoy that has never answered on this network is no news. Leave `no station` only when one that did answer has failed, and give such a one a try when an outage is suspected.
-That could also keep `suspects_outage` from causing the extra visits.
+| 40 of 48 decoys | Visits in two minutes | Seconds to name a lost route | A silent network | Cut hellos |
+|---|---|---|---|---|
+| answer too | 115, 115 | 2.1, 1.7 | 17, 14 | 4.9, 3.2 |
+| are refused | 24, 58 | 0.7, 1.3 | 9, 15 | 4.2, 2.7 |
+| have their hellos cut | 17, 51 | 0.5, 0.2 | 11, 8 | 3.5, 3.2 |
+| are silent | 14, 50 | 0.6, 1.3 | 2.5, 5.3 | 1.2, 2.0 |
+
+For users who had been served before, handshakes that stall were named 3 to 9 s later. The cause of that was not found: the limit of 5 s took back only part of it.
+
+**Why it costs.** Only a whole visit shows that the network is still there, so a state that is both true and fresh takes a visit for each pause. Today's early verdicts count blocked decoys' failures from before the outage.
 
 **Test.** The expected failure `WorkingSet.WithNoStationTheStateStaysSoThoughMostDecoysAreBlocked`.

@@ -1,22 +1,25 @@
-# Bug 333: in `no room` a user who asks seldom gets a newer bundle late
+# Bug 333: in `no room` a user who asks seldom gets a newer bundle late (open)
 
-**Open. Found** by an independent tester (a model) that tried to break the fix of bug 271.
+**Found** by an independent tester (a model) that tried to break the fix of bug 271.
 
-**Shows** for users who reach only a site for uploads, when a new bundle lists one that would serve. Those who asked every 4 s had it after ten minutes. Of five who asked every 35 or 60 s,
-two had it 2 to 3 minutes later, and three had none when the runs ended, 3 and 5 minutes later. From the tenth minute each retry cost 5 to 29 MB, where it had cost 1 to 6.
+**Showed** for users who reach only a site for uploads, when a new bundle lists one that would serve. Those who asked every 4 s had it after ten minutes. Of five who asked every 35 or 60 s,
+two had it 2 to 3 minutes later, and three had none when the runs ended, 3 and 5 minutes later. The delay grows with the bundle, which is why the test of bug 271 missed it.
 
-In the model the delay grows with the bundle, which is why the test of bug 271 missed it. Seconds until the first page:
+**Cause.** Room for the bundle was bought only for 10 s after each try. The model showed a worse case too: in a pause of over two minutes the tunnel lapses, so each try began the bundle anew, and none finished it.
 
-| Bundle | Pauses of 4 s | 35 s | 60 s |
-|---|---|---|---|
-| 4 KB | 588 | 602 | 646 |
-| 52 KB | 610 | 678 | 712 |
-| 100 KB | 630 | 718 | 777 |
+**The attempt, since undone.** A new tunnel's bundle was fetched whether or not a program still asked, until the tunnel had brought 256 KB. Seconds to the first page in the model, and visits to the site for uploads, before and after:
 
-**Cause,** by reading. `Planner::errands_in_shortage` buys room for the bundle only for the 10 s of `Shortage::is_in_demand` after each try, and the page that cannot load shares that room.
+| Bundle | Pauses of 4 s | 35 s | 60 s | 200 s |
+|---|---|---|---|---|
+| 52 KB, seconds | 631, 631 | 699, 659 | 733, 668 | over 1,500, 427 |
+| 116 KB, seconds | 659, 659 | 739, 699 | 799, 668 | over 1,500, 428 |
+| 116 KB, visits | 204, 204 | 280, 276 | 253, 239 | 387, 204 |
+| 645 KB, seconds | 851, 851 | 1300, 1139 | 1512, 1384 | over 1,500 in both |
+| 645 KB, visits | 706, 706 | 888, 854 | 758, 827 | 393, 1285 |
 
-**No fix was built.** The obvious one spends cover while no program asks, as in bug 270, and needs a bound and a measurement first.
+In the lab all four users had their page, 573 to 693 s after the listing.
 
-**Lead.** Once a new tunnel's bundle has begun to arrive, fetch it to its end whatever the demand, within a limit of bytes.
+**Why it lost.** Behind a censor that resets flows, it made idle clients visit without end ([bug 379](bug-379-visits-without-end-for-a-bundle.md)). A late bundle is the lesser harm.
+A bound of 45 s in place of the one in bytes was not tried. At the rate measured it would still allow 260 visits after each try.
 
-**Test.** The expected failure `ScarceRoom.ALargeBundleIsNotLateForAUserWhoAsksSeldom`.
+**Tests.** The expected failures `ScarceRoom.ALargeBundleIsNotLateForAUserWhoAsksSeldom` and `.AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries`.

@@ -8,4 +8,4 @@
 
 **What was done.** The changelog's upgrade says to upgrade such a tap next. The code is unchanged, since none is kept just for old programs.
 
-**Test.** None: it needs the programs of 0.3.0.
+**Test.** None can exist. What is slow is the tap of 0.3.0, which the tests do not build, and today's programs are unchanged, so there is no fix to take out.

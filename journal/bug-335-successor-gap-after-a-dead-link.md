@@ -1,11 +1,16 @@
-# Bug 335: a successor leaves a gap where the first bytes met a dead link (open)
+# Bug 335: a successor leaves a gap where the first bytes met a dead link (narrowed)
 
 **Found by** the simulator, once in 3.6 million handoffs: seed 851888000568, flow 141, at b963709.
 
-**How it shows.** The gate's link failed 3 ms before the owner's first bytes, and the owner was killed 40 ms later. When the link was back, the client first heard a successor's acknowledgement 10,966 bytes past the decoy's last byte.
+**How it showed.** The gate's link failed 3 ms before the owner's first bytes, and the owner was killed 40 ms later. When the link was back, the client first heard a successor's acknowledgement 10,966 bytes past the decoy's last byte.
 
-**Cause,** by the trace and by reading. An owner that may have lost its first bytes sends nothing beyond them ([bug 81](bug-081-gate-without-link.md)). A successor begins after the last byte that its gate passed, and does not know that the client has had none.
+**Cause,** by the trace and by reading. An owner that may have lost its first bytes sends nothing beyond them ([bug 81](bug-081-gate-without-link.md)). A successor begins after the last byte that its gate passed, and did not keep that rule.
 
-**Not tried.** A successor could hold back all but the first bytes whenever no tap reports that any were acknowledged.
+**Fix.** A successor that finds the gate's link down, or sees it fail, keeps the same rule from the will's handoff point. On that seed the client now first hears the first bytes, in answer to its next try.
+To do so after every succession would stall flows whose first bytes are merely on their way.
 
-**Test.** `test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link`, expected to fail.
+**What is left.** The link is back before the successor begins, or no tap has told it how far the client has come.
+
+**Cost.** That of [bug 245](bug-245-held-answer-after-a-lost-link.md), now for successors too.
+
+**Test.** `LostBeforeSuccession.*` and `test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link`. The two named `NothingPassesThough*` are expected to fail.

@@ -68,3 +68,29 @@ So the altered hello differed in both versions while all decoys were added up.
 
 An earlier run: `./run bench probes --seed 38417`, at 3274abf, tried all 37 probes on 4,169 ordinary and 3,457 refracted flows. **Of 69 comparisons one differed, the rough path**: 51% of ordinary flows showed reordering and 40% of refracted ones, and 25% and 27% showed loss.
 On three other seeds the shortfall was 5 points at most. Two causes are known, and mended since: that version reordered nothing in the first round trip after a pause, and held packets for a range of times where the lab's path has one ([journal](bug-022-too-little-reordering.md)). Timers and odd records did not differ.
+
+## The fixes of bugs 391, 395, 411, 412, 416 and 417
+
+Together they show no clear cost. Three runs of each commit in turn, on a 32-core AMD EPYC VM with Linux 6.18.44. The fixes of bugs 426 to 428 came later, and were not timed.
+
+`./run bench pages --seed 7351 --visits 120 --beds mixed --only bulk crowd`, with the transfers cut to 20 MB down and 4 MB up. No page failed. Every run of both commits missed the targets for the median page, the lossless rates and the transfers' wire bytes.
+
+| | 1cacc36 | 87f84b4 |
+|---|---|---|
+| Crowd's page: median, s | 4.20, 3.90, 4.33 | 4.42, 4.21, 4.12 |
+| p90, s | 8.47, 8.32, 8.01 | 7.46, 8.12, 7.56 |
+| p99, s | 9.52, 9.28, 9.35 | 10.8, 9.41, 9.11 |
+| Wire per useful byte | 1.97, 1.91, 1.92 | 1.90, 1.83, 1.84 |
+| Download, Mbit/s | 30.1, 23.8, 27.7 | 28.6, 28.7, 29.5 |
+| Upload, Mbit/s | 5.44, 5.05, 4.85 | 5.20, 4.73, 5.50 |
+| Client's CPU, % | 10.7, 11.2, 10.6 | 9.66, 10.1, 10.5 |
+| Client's memory, MB | 19.5, 19.4, 19.5 | 19.3, 19.4, 20.2 |
+
+`./run bench tap --only standard --seed 7101`, with `LINK_GBPS` at 20. No frame was harmed. Every run missed the targets for tags found, flows sent and rate.
+
+| | 1cacc36 | 87f84b4 |
+|---|---|---|
+| Flat out, Gbit/s | 52.8, 57.0, 54.4 | 58.0, 57.7, 59.1 |
+| The bare wire, Gbit/s | 77.2, 82.9, 85.1 | 87.3, 86.5, 88.5 |
+| Added at p99, µs | 7.7, 11.0, 9.6 | 9.9, 10.6, 9.6 |
+| Tags found, % | 99.78, 99.98, 99.67 | 99.98, 99.98, 99.97 |

@@ -334,3 +334,101 @@ A packet that the backplane loses, or that a cut drops, has used its IP ID. The 
 | A new stream, p50; p99 | 0.75 s; 1.31 s | p99 2 s | 0.79 s; 5.2 s |
 
 On 3274abf, before the last fixes, the 277 lab tests passed on each of ten fresh 4-core VMs, five of them with busy profiles.
+
+## The first two checks of version 0.4.0
+
+**The check fails on both seeds.** In 179,513 handoffs and 496,999 streams it found no wrong or repeated byte, no cut that looked clean, no leak on a tapped route, no gap, no harmed ordinary flow and no packet that no decoy sends.
+What it did find is below. Both ran as `./run bench promises --labs 4 --seed N` on one 32-core AMD EPYC VM, the second beside builds and one small lab. The links were up to 4 ms late at p99, and at worst half a second.
+The first had no `skew` and no narrow user.
+
+| | Seed 183471, at 62eb63f | Seed 371724, at 09a18c8 | Cause |
+|---|---|---|---|
+| Handoffs; streams | 84,109; 232,924 | 95,404; 264,075 | |
+| Refused flows; ordinary flows; faults | 17,750; 22,583; 1,335 | 22,106; 25,237; 1,427 | |
+| **Waits of over 60 s behind a slow upload** | 25 | 20 | Users with no decoy for uploads ([bug 314](bug-314-long-wait-for-an-upload.md)) |
+| **`lost`** | 2 | 14 | The 2 were the [judge's mistake](bug-276-a-crash-was-not-seen-as-the-cause.md). The 14 were reset as users of `photos` alone were told `no room` (bug 7). |
+| **`broken_fallback`** | 0 | 3 | `held-watch`: the gate was wiped, and its relay or a second tap failed too (bugs 13 and [337](bug-337-restart-passed-for-a-wipe.md)) |
+| **Flows that changed hands in `stalls`** | 0 | 11 | All in one moment, from a relay that was not being stalled. That lab's backplane ran up to half a second late (bug 15). |
+| **Slowest error after a power loss**; target 5 s | 5.7 s; 7 of 122 late | 6.0 s; 4 of 145 late | Bug 277. The second run's were not traced. |
+| Pages that failed in the dips | 0 of 707 | 0 of 736 | Not counting 1 and 30 that no decoy could carry, as the client said |
+| Streams refused; unfinished | 0; 3 | 6,049; 5 | All but 92 were of users who had been told `no room`. Those, in `one-tap` and `pairs`, were not traced. |
+
+| Excused | 183471 | 371724 |
+|---|---|---|
+| Leaks when the routes left the taps on purpose; other flaws then | 249; 404 | 381; 718 |
+| `gate-wiped`; `cut-off`; `gate-unreachable`; `no-successor` | 1,269; 247; 149; 48 | 1,855; 400; 100; 26 |
+| `lossy-path` | 13 | 13 |
+| Streams cut: `relay-lost`; `client-lost` | 4,495; 180 | 5,975; 168 |
+
+Each cell below has both seeds. **Skipped IP IDs miss their goal** in `taps` and `loss-1`, and changed flow labels in `taps` (bug 21). No ordinary flow skipped an IP ID, and at most 1.3% changed their label.
+In `loss-1` of the first seed, most skips came before the shards had noticed the loss, or in bursts at one relay, which had probably grown too busy to repeat its datagrams.
+
+| Part | Died, % | Fell back with sound taps, % | Skipped IP IDs, % | Changed flow label, % |
+|---|---|---|---|---|
+| `overlapping` | 5.4; 5.9 | 8.8; 7.7 | 2.9; 3.4 | 6.2; 7.0 |
+| `crashes` | 0; 0 | 9.0; 11 | 0; 0 | 0.8; 1.1 |
+| `taps` | 7.8; 7.5 | 0.5; 0.5 | **3.3; 2.9** | **6.6; 4.4** |
+| `links` | 6.4; 3.4 | 0; 0.3 | 1.4; 7.5 | 1.7; 2.4 |
+| `loss-1` | 0; 0 | 0.7; 0.5 | **5.9; 2.9** | 0.9; 0.7 |
+| `loss-2` | 0; 0 | 2.6; 1.4 | 16; 8.4 | 1.1; 0.5 |
+| `busy-profiles` | 0; 0 | 0.08; 0.07 | 0; 0 | 0; 0.4 |
+
+| After a crash | Lone | Target | Overlapping |
+|---|---|---|---|
+| Flows | 3,234; 9,676 | | 3,328; 5,983 |
+| ... with no successor, or an odd close | 0; 0 | 0 | 0; 0 |
+| ... with a break in their headers | 0; 0 | 0 | 0; 2, which skipped an IP ID as their relay lost power |
+| ... whose client timed out first, % | 0.03; 0.19 | 1 | 1.9; 1.1 |
+| ... aborted, % | 0.03; 0 | 2 | 0.03; 0.17 |
+| A new stream at p99, s | 1.79; 1.87 | 2 | 12.4; 14.4 |
+
+## The third check of version 0.4.0
+
+**The check fails.** In 93,583 handoffs and 265,043 streams it found no wrong or repeated byte, no cut that looked clean, no leak on a tapped route, no gap and no harmed ordinary flow. What it did find is below.
+It ran as `./run bench promises --labs 4 --seed 620408` at commit cb4ab3c on one 32-core AMD EPYC VM, beside builds and small labs, with 1,424 faults, 21,271 refused flows and 25,247 ordinary ones. The links were 4 ms late at p99, and at worst 131.
+
+| Found | Count | Cause |
+|---|---|---|
+| **Waits of over 60 s behind a slow upload** | 28 | [Bug 314](bug-314-long-wait-for-an-upload.md) |
+| **`lost`** | 13 | All were of users who were told `no room` (bug 7). |
+| **`silent_cut`** | 1 | A destination waited 60 s for the end, while such a user's download crawled. |
+| **`broken_fallback`** | 1 | Its gate was wiped for 8 s at the claim, and its relay was killed meanwhile (bug 13). |
+| **`header_break`** | 1 | A relay's first packet was overtaken by 1.2 ms, where 1 is allowed. It was not traced further. |
+| Streams refused; unfinished | 8,544; 9 | All but 25 were of users who were told `no room`. **Three, of the narrow user, fail `busy-profiles`**, and were not traced. |
+| Flows that changed hands in `stalls` | 0 | |
+| Slowest error after a power loss; target 5 s | 4.5 s, of 125 | |
+| Pages that failed in the dips | 0 of 795 | Not counting 56 that no decoy could carry, as the client said |
+
+| Excused | Count |
+|---|---|
+| Leaks when the routes left the taps on purpose; other flaws then | 488; 948 |
+| `gate-wiped`; `cut-off`; `gate-unreachable`; `no-successor` | 2,571; 323; 400; 23 |
+| `lossy-path`; `reused-ports` | 15; 1 |
+| Streams cut: `relay-lost`; `client-lost` | 6,031; 247 |
+
+**Skipped IP IDs miss their goal** in `taps` and `loss-1`, and changed flow labels in `taps` (bug 21). No ordinary flow skipped an IP ID, and at most 1.3% changed their label.
+
+| Part | Died, % | Fell back with sound taps, % | Skipped IP IDs, % | Changed flow label, % |
+|---|---|---|---|---|
+| `overlapping` | 8.5 | 8.0 | 4.7 | 4.7 |
+| `crashes` | 0 | 12 | 0 | 1.0 |
+| `taps` | 6.7 | 0.6 | **1.8** | **2.5** |
+| `links` | 7.9 | 2.4 | 5.2 | 5.2 |
+| `loss-1` | 0 | 1.2 | **9.1** | 0.2 |
+| `loss-2` | 0 | 1.6 | 13 | 0.4 |
+| `busy-profiles` | 0 | 0.3 | 0 | 0 |
+
+| After a crash | Lone | Target | Overlapping |
+|---|---|---|---|
+| Flows | 3,674 | | 4,821 |
+| ... with no successor, or an odd close | 0 | 0 | 0 |
+| ... with a break in their headers | 0 | 0 | 2 |
+| ... whose client timed out first, % | 0 | 1 | 1.4 |
+| ... aborted, % | 0 | 2 | 0.12 |
+| A new stream at p99, s | 1.46 | 2 | 15.0 |
+
+## A machine that is suspended fails the lab's tests
+
+In one run of CI, `test_no_stream_is_lost_while_the_relays_live` reported harmed flows, and `test_a_crowd_loads_its_pages_through_the_station` two unfinished pages. The virtual machine had been suspended for a snapshot while both ran.
+In the first record the schedule and the traced flows stand still for 12.3 s, and real decoys' TCP timestamps break at the end of that. The kernel's log has the snapshot at the end of the second test, and other labs saw the same gaps.
+Captures and the crowd's deadlines go by the wall clock, which jumped. No test was changed.

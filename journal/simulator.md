@@ -92,3 +92,19 @@ one of 40 runs filled the count. A seed replays only on the code that it ran on.
 | A plain flow's IP ID goes back | 1 | 803046180, 217 | A stray waited 126 ms at a relay, and later packets passed it. |
 
 The causes of the last three kinds are mended too. The campaign has not been repeated. With the first two changes, at 0b1cb13, 76,229 handoffs had no violation (`--seed 6200000 --runs 120`, and `--lone --seed 6100000`).
+
+## The first campaign of version 0.4.0
+
+**Faults. `./run bench sim --seed 851888 --minutes 2` fails, on 28 flows in 3,638,580 handoffs** (commit b963709, a 32-core AMD EPYC VM). The decoy was never heard,
+and no stream had a wrong byte, hung or failed without cause. A seed replays only on the code that it ran on.
+
+| | All faults, lone | Overlapping | 13 kinds, lone | Overlapping |
+|---|---|---|---|---|
+| Handoffs | 974,901 | 708,518 | 1,178,824 | 776,337 |
+| Flows that died: `gate-wiped`; `cut-off` | 4,486; 991 | 17,951; 3,630 | 7,878; 1,716 | 23,519; 6,390 |
+| ... `gate-unreachable`; `no-successor` | 1,416; 78 | 3,241; 94 | 0; 0 | 0; 9 |
+| **A refused flow got no page** | 0 | 8 | [1](bug-336-old-socket-behind-a-cut-tap.md) | 17 |
+| **A gap at the handoff** | 0 | [1](bug-335-successor-gap-after-a-dead-link.md) | 0 | 0 |
+| **A client waited after a successor's abort** | 0 | 1 | 0 | 0 |
+
+Four of the 25 refused flows under overlapping faults were looked at. Each had a tap wiped during its watch, as in `held-watch`. The wait after an abort (seed 851888001216, flow 54) was not traced.

@@ -74,4 +74,5 @@ The counts for 6.1 and 6.12 are from Debian 12's kernels under QEMU.
 | Both | 216,000 | 822,000 |
 | **The notice in scratch memory, which is not tracked** (09f6a48) | 72,000 | 101,000 |
 
-On 6.18 it takes 102,000. The largest program is now the client side's, at 184,000. Nothing older than 6.1 was tried.
+On 6.18 it takes 102,000. The largest program was then the client side's, at 184,000. Nothing older than 6.1 was tried.
+Later fixes used up that room: [bug 350](bug-350-verifier-refused-the-tap.md).

@@ -15,6 +15,8 @@ from lab.promises.schedule import Fault
 from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
 from lab.runtime import ROOT, Lab
 
+# A flow that a fault has silenced is convicted only if the record goes on for so long.
+_SETTLE_SECONDS = HUNG / SECOND + 1
 _WARM_UP_SECONDS = 4
 _TRACED = (*VIOLATIONS, *TELLS, "resets_not_taken", "tells_of_real_decoys")
 
@@ -43,9 +45,11 @@ def _judge_logs(lab: Lab, verdict: Verdict) -> None:
 
 
 def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
-        bypass: bool = False, settle: float = 20, traced: bool = False,
+        bypass: bool = False, settle: float = _SETTLE_SECONDS, traced: bool = False,
         varied: bool = False) -> Verdict:
     """Keeps `streams` going through each proxy, during the faults and for `seconds` after."""
+    if faults and settle < _SETTLE_SECONDS:
+        raise ValueError(f"faults need at least {_SETTLE_SECONDS:g} s to settle")
     seed = lab.plan.seed
     with record.watching(lab), trace.recording(lab) if traced else nullcontext():
         traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
@@ -56,8 +60,7 @@ def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
             if bypass:
                 _leave_the_taps(lab)
             traffic.stop_ordinary(lab)
-        # A flow that a fault has silenced is convicted only if the record goes on for long enough.
-        time.sleep(max(settle, HUNG / SECOND + 1) if faults else settle)
+        time.sleep(settle)
     return judge(lab, faults)
 
 

@@ -34,6 +34,14 @@ HeaderList make_headers(const Request& request) {
   return {list, curl_slist_free_all};
 }
 
+// Room for the whole answer. When one HTTP/2 stream's buffer fills, libcurl 7.88 can overlook what
+// it has already read for another, until the server next sends something.
+long buffer_size(const Request& request) {
+  constexpr size_t kIfUnknown = 1 << 20;
+  return static_cast<long>(std::min<size_t>(
+      request.answer_size.value_or(kIfUnknown) + CURL_MAX_WRITE_SIZE, CURL_MAX_READ_SIZE));
+}
+
 int whole_milliseconds(Duration duration) {
   return static_cast<int>(std::chrono::floor<std::chrono::milliseconds>(duration).count());
 }
@@ -163,6 +171,7 @@ void Browser::start(const Request& request) {
     set(CURLOPT_COOKIE, options_.cookie.c_str());
   }
   set(CURLOPT_PIPEWAIT, 1L);
+  set(CURLOPT_BUFFERSIZE, buffer_size(request));
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_FAILONERROR, 1L);
   set(CURLOPT_TIMEOUT_MS, long{whole_milliseconds(options_.timeout)});

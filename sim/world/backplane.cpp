@@ -134,6 +134,12 @@ void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
   }
 }
 
+void Node::cut_until(Instant until) {
+  const uint64_t ways = world_.dice.below(4);
+  mute_until = ways == 0 ? mute_until : std::max(mute_until, until);
+  deaf_until = ways == 1 ? deaf_until : std::max(deaf_until, until);
+}
+
 void Node::flush() {
   outlet_.flush(world_.now());
   departure_.set(outlet_.next_timer());

@@ -32,6 +32,8 @@ class Node {
     return local == kNever ? kNever : std::max(local, local_now()) - clock_ahead_;
   }
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
+  // One way or both, by chance. A cut that lasts longer goes on.
+  void cut_until(Instant until);
   // Sends what is due, and the rest in its time.
   void flush();
 

@@ -109,9 +109,7 @@ void RelayNode::pause(Duration lasting) {
 
 void RelayNode::cut(Duration lasting) {
   const Instant until = world_.now() + lasting;
-  const uint64_t ways = world_.dice.below(4);
-  mute_until = ways == 0 ? mute_until : until;
-  deaf_until = ways == 1 ? deaf_until : until;
+  cut_until(until);
   note_absence(until);
 }
 

@@ -67,7 +67,6 @@ void Socket::handle(const tcp::Segment& segment) {
   }
   const int64_t at = segment.seq - peer_isn_;
   if (segment.has(kRst) && at == received_) {
-    heard_reset_ = !over();
     return vanish();
   }
   // A bare acknowledgement that is behind gets an answer, as old bytes do.
@@ -109,7 +108,6 @@ void Socket::handle_syn(const tcp::Segment& segment) {
       output_(*refusal);
     }
   } else if (segment.has(kRst) && segment.has(kAck)) {
-    heard_reset_ = true;
     vanish();
   } else if (segment.has(kSyn)) {
     peer_isn_ = segment.seq;

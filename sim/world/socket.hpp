@@ -35,7 +35,6 @@ class Socket {
   // It no longer answers.
   [[nodiscard]] bool gone() const { return gone_; }
   [[nodiscard]] bool heard_fin() const { return fin_at_ != 0 && received_ > fin_at_; }
-  [[nodiscard]] bool heard_reset() const { return heard_reset_; }
   [[nodiscard]] bool sent_reset() const { return sent_reset_; }
   // Two segments gave different bytes for one sequence number.
   [[nodiscard]] bool contradicted() const { return contradicted_; }
@@ -89,7 +88,6 @@ class Socket {
   bool closed_ = false;
   bool notified_ = false;
   bool gone_ = false;
-  bool heard_reset_ = false;
   bool sent_reset_ = false;
   bool contradicted_ = false;
 };

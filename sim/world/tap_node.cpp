@@ -261,12 +261,7 @@ void TapNode::pause(Duration lasting) {
   settle();
 }
 
-void TapNode::cut(Duration lasting) {
-  const Instant until = world_.now() + lasting;
-  const uint64_t ways = world_.dice.below(4);
-  mute_until = ways == 0 ? mute_until : until;
-  deaf_until = ways == 1 ? deaf_until : until;
-}
+void TapNode::cut(Duration lasting) { cut_until(world_.now() + lasting); }
 
 void TapNode::lose_power(Duration lasting) {
   ports_went_down_ = true;

@@ -11,6 +11,17 @@ constexpr int kLives = 3;
 
 }  // namespace
 
+std::vector<Endpoint> endpoints_of(const config::Bundle::Decoy& listing,
+                                   std::span<const Endpoint> others) {
+  std::vector<Endpoint> all;
+  all.reserve(listing.addresses.size() + others.size());
+  for (const IpAddress& address : listing.addresses) {
+    all.push_back({address, listing.port});
+  }
+  all.insert(all.end(), others.begin(), others.end());
+  return all;
+}
+
 template <typename Wanted>
 bool Addresses::bring_forward(Wanted wanted) {
   const auto found = std::ranges::find_if(turns_, wanted);
@@ -20,18 +31,18 @@ bool Addresses::bring_forward(Wanted wanted) {
   return found != turns_.end();
 }
 
-Addresses::Addresses(const std::vector<IpAddress>& listed) {
-  turns_.reserve(listed.size());
-  for (const IpAddress& address : listed) {
-    turns_.push_back({address});
+Addresses::Addresses(const std::vector<Endpoint>& endpoints) {
+  turns_.reserve(endpoints.size());
+  for (const Endpoint& endpoint : endpoints) {
+    turns_.push_back({endpoint});
   }
   // As browsers do, prefer IPv6.
-  bring_forward([](const Turn& turn) { return !turn.address.is_v4(); });
+  bring_forward([](const Turn& turn) { return !turn.is_v4(); });
 }
 
-void Addresses::met_station(const IpAddress& address) {
-  if (!current_works() || address == current()) {
-    bring_forward([&](const Turn& turn) { return turn.address == address; });
+void Addresses::met_station(const Endpoint& endpoint) {
+  if (!current_works() || endpoint == current()) {
+    bring_forward([&](const Turn& turn) { return turn.endpoint == endpoint; });
     std::ranges::for_each(turns_, [](Turn& turn) { turn.tried = false; });
     turns_.front().lives = kLives;
     answered_in_round_ = false;
@@ -41,7 +52,7 @@ void Addresses::met_station(const IpAddress& address) {
 
 void Addresses::follow(const IpAddress& address) {
   if (!has_own_news_) {
-    bring_forward([&](const Turn& turn) { return turn.address.is_v4() == address.is_v4(); });
+    bring_forward([&](const Turn& turn) { return turn.is_v4() == address.is_v4(); });
   }
 }
 
@@ -66,19 +77,18 @@ Addresses::Verdict Addresses::met_no_station(const Try& tried) {
   }
   answered_in_round_ = true;
   for (Turn& turn : turns_) {
-    turn.tried |= turn.address.is_v4() == current().is_v4();
+    turn.tried |= turn.is_v4() == turns_.front().is_v4();
   }
   return pass_turn();
 }
 
 Addresses::Verdict Addresses::pass_turn() {
   ++turns_passed_;
-  const bool was_v4 = current().is_v4();
-  turns_.front() = {.address = current(), .tried = true};
+  const bool was_v4 = turns_.front().is_v4();
+  turns_.front() = {.endpoint = current(), .tried = true};
   has_own_news_ = true;
   std::ranges::rotate(turns_, turns_.begin() + 1);
-  if (bring_forward(
-          [&](const Turn& turn) { return !turn.tried && turn.address.is_v4() != was_v4; }) ||
+  if (bring_forward([&](const Turn& turn) { return !turn.tried && turn.is_v4() != was_v4; }) ||
       bring_forward([](const Turn& turn) { return !turn.tried; })) {
     return Verdict::kTryAnother;
   }

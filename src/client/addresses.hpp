@@ -1,15 +1,21 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "config/bundle.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
 namespace refract::client {
 
-// Which of a decoy's addresses to dial. IPv4 and IPv6 take different routes, and either may lead
-// nowhere or past no tap. So the one that meets a station is kept, and otherwise they take turns.
-// A decoy has failed only when a whole round of turns has.
+// Those of `listing`, and then `others`.
+std::vector<Endpoint> endpoints_of(const config::Bundle::Decoy& listing,
+                                   std::span<const Endpoint> others);
+
+// Which of a decoy's addresses to dial, each with its port. IPv4 and IPv6 take different routes,
+// and either may lead nowhere or past no tap. So the one that meets a station is kept, and
+// otherwise they take turns. A decoy has failed only when a whole round of turns has.
 class Addresses {
  public:
   // What to hold against the decoy. A round is judged by the try that got furthest.
@@ -18,19 +24,19 @@ class Addresses {
   // One flow's use of an address. It speaks only for the turn in which it began: an old SYN that is
   // never answered says nothing of the later ones.
   struct Try {
-    IpAddress address;
+    Endpoint endpoint;
     unsigned turn = 0;
 
     bool operator==(const Try&) const = default;
   };
 
-  explicit Addresses(const std::vector<IpAddress>& listed);
+  explicit Addresses(const std::vector<Endpoint>& endpoints);
 
-  [[nodiscard]] const IpAddress& current() const { return turns_.front().address; }
+  [[nodiscard]] const Endpoint& current() const { return turns_.front().endpoint; }
   [[nodiscard]] Try next_try() const { return {current(), turns_passed_}; }
   [[nodiscard]] bool current_works() const { return turns_.front().lives > 0; }
 
-  void met_station(const IpAddress& address);
+  void met_station(const Endpoint& endpoint);
   // Some other decoy's `address` has met a station. With nothing better to go by, so will ours of
   // that family.
   void follow(const IpAddress& address);
@@ -44,11 +50,13 @@ class Addresses {
 
  private:
   struct Turn {
-    IpAddress address;
+    Endpoint endpoint;
     // In this round.
     bool tried = false;
     // How many failures in a row it is still forgiven, for having worked.
     int lives = 0;
+
+    [[nodiscard]] bool is_v4() const { return endpoint.address.is_v4(); }
   };
 
   Verdict pass_turn();

@@ -51,6 +51,48 @@ auto unlikeliness(const Candidate& each) {
                     each.round_trip.value_or(Duration::max()), each.is_excused, each.turn);
 }
 
+// Keeps a few of each family of the `known` endpoints that it lacks.
+void withdraw_endpoints(Candidate& each, const std::vector<Endpoint>& known) {
+  for (const Endpoint& endpoint : known) {
+    const size_t of_family =
+        std::ranges::count(each.withdrawn_endpoints, endpoint.address.is_v4(),
+                           [](const Endpoint& kept) { return kept.address.is_v4(); });
+    if (of_family < config::kMaxListedAddresses / 2 &&
+        std::ranges::count(each.endpoints(), endpoint) == 0) {
+      each.withdrawn_endpoints.push_back(endpoint);
+    }
+  }
+}
+
+// What the bundle does not say of where it is. A listing has one port, so this may take several.
+std::vector<config::Listing> stored_listings(const Candidate& each) {
+  const std::string& name = each.listing.name;
+  // With no id, the next run's catalogue shows again that the starter is outdated.
+  const uint32_t profile = each.is_outdated ? 0 : each.profile;
+  std::vector<config::Listing> listings;
+  for (const auto& [address, port] : each.withdrawn_endpoints) {
+    if (listings.empty() || listings.back().port != port) {
+      listings.push_back({name, port, {}, profile});
+    }
+    listings.back().addresses.push_back(address);
+  }
+  if (!each.in_bundle) {
+    listings.insert(listings.begin(),
+                    {name, each.listing.port, config::few_of(each.listing.addresses), profile});
+  }
+  return listings;
+}
+
+void write_record(Writer& out, const Candidate& each, ByteView listing, ByteView starter) {
+  out.prefixed(1, as_bytes(each.listing.name))
+      .u16(each.round_trip.value_or(0ms) / 1ms)
+      .u8(std::min(each.failures, 255U))
+      .u8(static_cast<uint8_t>(each.kind))
+      .u8((each.is_best ? kBest : 0) | (each.is_withdrawn ? kWithdrawn : 0))
+      .prefixed(2, listing)
+      .prefixed(3, starter);
+}
+
 // Null if none is `eligible`.
 Candidate* least(auto& all, auto eligible, auto rank) {
   Candidate* best = nullptr;
@@ -90,12 +132,15 @@ void Candidates::set_listed(const std::vector<config::Listing>& listings) {
   for (const config::Listing& listing : listings) {
     const auto known = all_.find(listing.name);
     if (!listing.addresses.empty() && (known == all_.end() || !known->second.in_bundle)) {
-      const bool same = known != all_.end() && known->second.profile == listing.profile;
-      fresh.push_back({{listing.name, listing.addresses, listing.port,
-                        same ? known->second.listing.profile : Bytes()},
-                       kind_of(listing),
-                       false,
-                       listing.profile});
+      Candidate& each =
+          fresh.emplace_back(Candidate{{listing.name, listing.addresses, listing.port},
+                                       kind_of(listing),
+                                       false,
+                                       listing.profile});
+      if (known != all_.end()) {
+        each.listing.profile = known->second.listing.profile;
+        each.is_outdated = known->second.is_outdated || known->second.profile != listing.profile;
+      }
     }
   }
   replace(std::move(fresh), false);
@@ -105,20 +150,25 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
   auto old = std::exchange(all_, {});
   for (Candidate& each : fresh) {
     each.turn = random_.u64();
-    if (const auto known = old.find(each.listing.name);
-        known != old.end() && known->second.listing.addresses == each.listing.addresses) {
+    if (const auto known = old.find(each.listing.name); known != old.end()) {
       each.round_trip = known->second.round_trip;
-      each.failures = known->second.failures;
-      each.failed = known->second.failed;
       each.is_best = known->second.is_best;
-      each.is_excused = known->second.is_excused;
+      if (known->second.in_bundle || known->second.is_worth_keeping()) {
+        withdraw_endpoints(each, known->second.endpoints());
+      }
+      // Other addresses are another chance.
+      if (known->second.endpoints() == each.endpoints()) {
+        each.failures = known->second.failures;
+        each.failed = known->second.failed;
+        each.is_excused = known->second.is_excused;
+      }
     }
     all_.try_emplace(each.listing.name, each);
   }
   for (auto& [name, each] : old) {
     if (each.in_bundle != in_bundle) {
       all_.try_emplace(name, std::move(each));
-    } else if (each.round_trip) {
+    } else if (each.in_bundle || each.is_worth_keeping()) {
       each.in_bundle = each.is_member = false;
       each.is_withdrawn = true;
       all_.try_emplace(name, std::move(each));
@@ -126,6 +176,16 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
   }
 }
 
+void Candidates::set_starter(Candidate& candidate, ByteView starter) {
+  if (!candidate.listing.profile.empty()) {
+    candidate.kind = kind_of(starter);
+  }
+  candidate.listing.profile = to_bytes(starter);
+  candidate.is_outdated = candidate.is_member = false;
+  forget_opted_out();
+}
+
+// A decoy is known to have opted out only by its starter.
 void Candidates::forget_opted_out() {
   std::erase_if(all_, [&](const auto& entry) {
     const Candidate& each = entry.second;
@@ -135,7 +195,14 @@ void Candidates::forget_opted_out() {
 }
 
 bool Candidates::forget_withdrawn() {
-  return std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; }) > 0;
+  bool any = std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; }) > 0;
+  for (auto& [name, each] : all_) {
+    if (!std::exchange(each.withdrawn_endpoints, {}).empty()) {
+      each.is_member = false;
+      any = true;
+    }
+  }
+  return any;
 }
 
 Candidate* Candidates::likeliest(Kind kind) {
@@ -207,18 +274,18 @@ Bytes Candidates::store() const {
   Writer out;
   out.u8(kStoredVersion).u64(place_);
   for (const auto& [name, each] : all_) {
-    if (each.untried()) {
+    if (each.untried() && !each.is_withdrawn && each.withdrawn_endpoints.empty()) {
       continue;
     }
-    const config::Listing listing{name, each.listing.port, each.listing.addresses, each.profile};
-    const bool whole = !each.in_bundle;
-    out.prefixed(1, as_bytes(name))
-        .u16(each.round_trip.value_or(0ms) / 1ms)
-        .u8(std::min(each.failures, 255U))
-        .u8(static_cast<uint8_t>(each.kind))
-        .u8((each.is_best ? kBest : 0) | (each.is_withdrawn ? kWithdrawn : 0))
-        .prefixed(2, whole ? config::write_listings({&listing, 1}) : Bytes())
-        .prefixed(3, whole && each.round_trip ? each.listing.profile : Bytes());
+    const std::vector<config::Listing> listings = stored_listings(each);
+    if (listings.empty()) {
+      write_record(out, each, {}, {});
+    }
+    ByteView starter =
+        !each.in_bundle && each.is_worth_keeping() ? each.listing.profile : ByteView();
+    for (const config::Listing& listing : listings) {
+      write_record(out, each, config::write_listings({&listing, 1}), std::exchange(starter, {}));
+    }
   }
   return out.take();
 }
@@ -242,8 +309,8 @@ void Candidates::restore(ByteView stored) {
     if (!in.ok() || kind >= kKinds) {
       break;
     }
-    if (listings && listings->size() == 1 && !listings->front().addresses.empty()) {
-      const config::Listing& listing = listings->front();
+    const auto listing = listings && listings->size() == 1 ? listings->front() : config::Listing();
+    if (!listing.addresses.empty()) {
       all_.try_emplace(name, Candidate{{name, listing.addresses, listing.port, to_bytes(starter)},
                                        static_cast<Kind>(kind),
                                        false,
@@ -254,6 +321,7 @@ void Candidates::restore(ByteView stored) {
       found->second.failures = failures;
       found->second.is_best = (flags & kBest) != 0;
       found->second.is_withdrawn = (flags & kWithdrawn) != 0 && !found->second.in_bundle;
+      withdraw_endpoints(found->second, endpoints_of({name, listing.addresses, listing.port}, {}));
     }
   }
   forget_opted_out();

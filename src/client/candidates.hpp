@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/addresses.hpp"
 #include "config/bundle.hpp"
 #include "config/catalogue.hpp"
 #include "crypto/random.hpp"
@@ -49,13 +50,22 @@ struct Candidate {
   bool is_member = false;
   // It is the one of its kind whose whole profile has been fetched.
   bool is_best = false;
-  // It has worked, and is listed no more. It may be the only way to a later list.
+  // It is listed no more, but may be the only way to a later list.
   bool is_withdrawn = false;
+  // Likewise these, whose address or port a list has taken away.
+  std::vector<Endpoint> withdrawn_endpoints;
+  // Its starter is of an earlier profile than the catalogue's, and may be the only way to the new.
+  bool is_outdated = false;
   // It has failed, but perhaps while the station took no flow.
   bool is_excused = false;
 
+  [[nodiscard]] std::vector<Endpoint> endpoints() const {
+    return endpoints_of(listing, withdrawn_endpoints);
+  }
   [[nodiscard]] bool is_undecided() const { return !round_trip && failures == 0; }
   [[nodiscard]] bool untried() const { return is_undecided() && !is_excused; }
+  [[nodiscard]] bool is_worth_keeping() const { return round_trip || is_withdrawn; }
+  [[nodiscard]] bool wants_starter() const { return listing.profile.empty() || is_outdated; }
 };
 
 // All the decoys that the client has been told of: the bundle's, and its part of the catalogue.
@@ -65,15 +75,15 @@ class Candidates {
   explicit Candidates(crypto::Random& random) : random_(random), place_(random.u64()) {}
 
   // Each replaces the last of its sort, and keeps what is known of decoys that stay. Those that
-  // have worked and do not stay are withdrawn, unless the bundle says that they have opted out.
+  // do not stay are withdrawn if they have worked or were in a bundle, unless they have opted out.
   // Throws Error, and changes nothing, if a starter is bad, or if no decoy has an address and no
   // site has opted out.
   void set_bundled(const config::Bundle& bundle);
   void set_listed(const std::vector<config::Listing>& listings);
-  // Returns whether there were any.
+  // Decoys and endpoints. Returns whether there were any.
   bool forget_withdrawn();
-  // A decoy is known to have opted out only by its starter, so this is due when one arrives.
-  void forget_opted_out();
+  // It is no member afterwards, and is gone if the starter shows that it has opted out.
+  void set_starter(Candidate& candidate, ByteView starter);
 
   std::map<std::string, Candidate, std::less<>>& by_name() { return all_; }
   [[nodiscard]] const std::map<std::string, Candidate, std::less<>>& by_name() const {
@@ -97,6 +107,7 @@ class Candidates {
 
  private:
   void replace(std::vector<Candidate> fresh, bool in_bundle);
+  void forget_opted_out();
 
   crypto::Random& random_;
   uint64_t place_;

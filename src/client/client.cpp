@@ -23,7 +23,11 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       errands_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, shortage_, diagnosis_, random},
                options.scheduler, now) {
-  decoys_.restore(options.learned);
+  if (options.former) {
+    decoys_.restore(options.learned, *options.former, errands_.bundle());
+  } else {
+    decoys_.restore(options.learned);
+  }
   decoys_.review(now);
 }
 
@@ -39,7 +43,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     flow->handle_failure(now);
   }
   flows_.link.up.carried(flow->sent() - sent, now);
-  spent_ += wire_size(flow->sent() - sent);
+  spend(flow->sent() - sent);
   if (flow->session()) {
     flow->session()->confirm_greeting();
   }
@@ -63,6 +67,14 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   flows_.settle(socket);
   planner_.replan_by(now + 10ms);
 }
+
+void Client::spend(uint64_t bytes) {
+  const uint64_t prepaid = std::min(wire_size(bytes), overcounted_);
+  overcounted_ -= prepaid;
+  spent_ += wire_size(bytes) - prepaid;
+}
+
+void Client::handle_unsent(uint64_t bytes) { overcounted_ += wire_size(bytes); }
 
 void Client::set_allowance(uint64_t bytes, Instant now) {
   if (std::exchange(allowance_, bytes) != bytes) {
@@ -98,7 +110,7 @@ Duration Client::draw_wake_up(SocketId socket) {
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   flows_.link.down.carried(bytes.size(), now);
-  spent_ += wire_size(bytes.size());
+  spend(bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
     flow.handle_data(bytes, now);
     // A sign-in page accepts connections too, and answers hellos.
@@ -232,8 +244,8 @@ void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
   }
   flow.decoy().succeeded();
   flow.decoy().raced(true, flow.started(), now);
-  flow.decoy().addresses().met_station(flow.tried().address);
-  decoys_.met_station(flow.tried().address, now);
+  flow.decoy().addresses().met_station(flow.tried().endpoint);
+  decoys_.met_station(flow.tried().endpoint.address, now);
   errands_.expect_tickets(std::move(reader));
   sessions_.handle_proof(now);
   diagnosis_.handle_proof();

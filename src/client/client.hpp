@@ -10,6 +10,8 @@ struct Options {
   Scheduler scheduler;
   // What poll_learned() last gave in an earlier run, if anything.
   Bytes learned;
+  // The bundle of that run, if this one has a newer.
+  std::optional<config::Bundle> former;
 };
 
 // The client without its sockets and clock: applications' streams in, flows to decoys out.
@@ -40,6 +42,8 @@ class Client : private Flow::Listener {
   void handle_drained(SocketId socket, Instant now);
   // A FIN, a reset, or a failure to connect.
   void handle_closed(SocketId socket, Instant now);
+  // A socket was closed with this much that it had taken and never sent.
+  void handle_unsent(uint64_t bytes);
   // What was learned of which decoys work no longer holds.
   void handle_network_change(Instant now);
 
@@ -77,6 +81,7 @@ class Client : private Flow::Listener {
  private:
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
+  void spend(uint64_t bytes);
   void plan(Instant now);
   void review_shortage(Instant now);
   void handle_answer(Instant now);
@@ -95,6 +100,8 @@ class Client : private Flow::Listener {
   Errands errands_;
   Planner planner_;
   uint64_t spent_ = 0;
+  // It pays for the next bytes, so that spent() never goes back.
+  uint64_t overcounted_ = 0;
   uint64_t allowance_ = UINT64_MAX;
 };
 

@@ -11,11 +11,13 @@ Duration rest(unsigned doublings) { return 125ms * (1 << std::min(doublings, kMo
 
 }  // namespace
 
-Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely)
+Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely,
+             std::span<const Endpoint> withdrawn)
     : listing_(std::move(listing)),
       starter_(std::make_shared<const cover::Profile>(cover::Profile::parse(listing_.profile))),
       random_(std::move(random)),
-      addresses_(listing_.addresses),
+      endpoints_(endpoints_of(listing_, withdrawn)),
+      addresses_(endpoints_),
       likely_(likely) {
   set_profile(starter_);
 }

@@ -16,12 +16,14 @@ namespace refract::client {
 class Decoy {
  public:
   // Throws Error if the starter profile is bad. Flows to one that is not `likely` to work are not
-  // counted on until one has.
-  Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely = true);
+  // counted on until one has. It is dialled at `withdrawn` too, after what is listed.
+  Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely = true,
+        std::span<const Endpoint> withdrawn = {});
 
   [[nodiscard]] const config::Bundle::Decoy& listing() const { return listing_; }
   [[nodiscard]] const std::string& name() const { return listing_.name; }
-  [[nodiscard]] Endpoint endpoint() const { return {addresses_.current(), listing_.port}; }
+  [[nodiscard]] Endpoint endpoint() const { return addresses_.current(); }
+  [[nodiscard]] const std::vector<Endpoint>& endpoints() const { return endpoints_; }
   Addresses& addresses() { return addresses_; }
   [[nodiscard]] const cover::Profile& profile() const { return *profile_; }
   void set_profile(std::shared_ptr<const cover::Profile> profile);
@@ -87,6 +89,7 @@ class Decoy {
   std::optional<Duration> round_trip_;
   tunnel::Horizon horizon_;
 
+  std::vector<Endpoint> endpoints_;
   Addresses addresses_;
   bool likely_;
   bool worked_ = false;

@@ -232,7 +232,7 @@ void Flow::handle_closed(Instant now) {
     end(false, now);
     return;
   }
-  spent_ = true;
+  spent_ = closed_ = true;
   visitor_->handle_close(now);
   play(now);
 }
@@ -329,6 +329,8 @@ void Flow::handle_own_record(const tunnel::Lane::Opened& opened, size_t size, In
   }
   if (opened.kind == Kind::kGreeting) {
     accept_greeting(now);
+  } else if (opened.kind == Kind::kDetached) {
+    spent_ = true;
   } else if (opened.kind == Kind::kFiller && !std::exchange(orphaned_, true) && session_) {
     context_.listener.handle_filler(*this, now);
   }
@@ -403,6 +405,10 @@ void Flow::play(Instant now) {
     }
     flush();
     pause_upload();
+  }
+  // No room will come.
+  if (blocked_ && closed_) {
+    end(false, now);
   }
 }
 

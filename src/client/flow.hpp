@@ -90,9 +90,7 @@ class Flow {
 
   [[nodiscard]] bool ended() const { return ended_; }
   // Its SYN is unanswered, and the decoy's turn has passed to another address.
-  [[nodiscard]] bool is_raced() const {
-    return !connected_ && try_.address != decoy_->endpoint().address;
-  }
+  [[nodiscard]] bool is_raced() const { return !connected_ && try_.endpoint != decoy_->endpoint(); }
   // Neither taken over nor given up yet.
   [[nodiscard]] bool undecided() const { return !proved_ && !set_back_; }
   [[nodiscard]] bool connected() const { return connected_; }
@@ -182,8 +180,10 @@ class Flow {
   bool overdue_ = false;
   bool orphaned_ = false;
   bool break_reported_ = false;
-  // The decoy speaks, or the server has closed.
+  // The decoy speaks, the server has closed, or the flow is out of its tunnel.
   bool spent_ = false;
+  // By the server, or by a reset.
+  bool closed_ = false;
   bool ended_ = false;
 };
 

@@ -55,9 +55,10 @@ class Host {
 
   // Answered by handle_connected() or handle_closed().
   virtual void connect(SocketId socket, const Endpoint& decoy) = 0;
-  // Takes all of `bytes` as one write. False if some had to be queued; handle_drained() follows.
+  // Takes all of `bytes` as one write. False if some had to be queued; handle_drained() follows,
+  // or handle_closed() if the connection has failed.
   virtual bool send(SocketId socket, ByteView bytes) = 0;
-  // Whether poll() would call the socket writable. If not, handle_drained() follows.
+  // Whether poll() would call the socket writable. If not, the same follows.
   virtual bool is_writable(SocketId /*socket*/) { return true; }
   // The last word on a socket, said exactly once. A close that is no reset sends what is queued.
   virtual void close(SocketId socket, bool reset, const FlowReport& report) = 0;

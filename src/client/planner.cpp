@@ -32,7 +32,8 @@ constexpr Duration kCostlyPause = 1200ms;
 // Where only large, short visits work, listening without a break would take megabits a second. It
 // gets 640 kbit/s, and pushes are late.
 constexpr Duration kIdleByte = 12500ns;
-// Credit and the ends of streams wait this long for room in flows that are started anyway.
+// Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
+// started anyway.
 constexpr Duration kLongestDebt = 3s;
 constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
@@ -210,7 +211,8 @@ uint64_t Planner::errands_in_shortage(const Session& session, Instant now) const
 
 void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   session->tunnel->expire(now);
-  session->owing = session->tunnel->owes_frames() ? std::min(session->owing, now) : kNever;
+  const bool owes = session->tunnel->owes_frames() || session->tunnel->owes_answer();
+  session->owing = owes ? std::min(session->owing, now) : kNever;
   if (!session->tunnel->settled()) {
     session->last_unsettled = now;
   }

@@ -67,7 +67,7 @@ struct Session {
   Instant next_listener{};
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly = false;
-  // Since then it has had frames without data to send.
+  // Since then it has had frames without data to send, or a probe to answer.
   Instant owing = kNever;
   // Since then it has had bytes to send, and has sent no more than `sent_before`.
   Instant mute_since = kNever;

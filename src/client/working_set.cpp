@@ -32,6 +32,14 @@ constexpr float kUnprovedRate = 0.94F;
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
                                Kind::kPages, Kind::kLightPages, Kind::kDownloads};
 
+bool works_as_listed(Decoy& member, const Candidate& candidate) {
+  const std::vector<Endpoint>& withdrawn = candidate.withdrawn_endpoints;
+  const Addresses& addresses = member.addresses();
+  return member.works() && !candidate.is_withdrawn &&
+         (withdrawn.empty() ||
+          (addresses.current_works() && std::ranges::count(withdrawn, addresses.current()) == 0));
+}
+
 }  // namespace
 
 void WorkingSet::adopt(const config::Bundle& bundle) {
@@ -57,12 +65,13 @@ void WorkingSet::note_round_trips() {
   }
 }
 
-// A site that is listed no more is kept until the others could fetch a list that has it again.
+// A site, address or port that is listed no more is kept until the others could fetch a list that
+// has it again.
 void WorkingSet::forget_withdrawn() {
   Decoys listed;
   for (const Group& group : groups_) {
     std::ranges::copy_if(group.members, std::back_inserter(listed), [&](const auto& member) {
-      return member->works() && !candidate_of(*member).is_withdrawn;
+      return works_as_listed(*member, candidate_of(*member));
     });
   }
   if (can_load_a_page(listed) && candidates_.forget_withdrawn()) {
@@ -75,7 +84,9 @@ void WorkingSet::drop_unlisted() {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     std::erase_if(groups_[kind].members, [&](const auto& member) {
       const auto found = candidates_.by_name().find(member->name());
-      if (found == candidates_.by_name().end() || found->second.listing != member->listing()) {
+      if (found == candidates_.by_name().end() ||
+          found->second.endpoints() != member->endpoints() ||
+          found->second.listing.profile != member->listing().profile) {
         return true;
       }
       found->second.kind = static_cast<Kind>(kind);
@@ -87,6 +98,22 @@ void WorkingSet::drop_unlisted() {
 }
 
 void WorkingSet::restore(ByteView stored) { candidates_.restore(stored); }
+
+void WorkingSet::restore(ByteView stored, const config::Bundle& former,
+                         const config::Bundle& present) {
+  // Or `former` would withdraw what only the later bundle lists.
+  candidates_.by_name().clear();
+  try {
+    adopt(former);
+  } catch (const Error&) {
+    // A bad bundle must not bar the one that mends it.
+    adopt(present);
+    restore(stored);
+    return;
+  }
+  restore(stored);
+  adopt(present);
+}
 
 std::optional<Bytes> WorkingSet::poll_learned() {
   return unreached_.empty() && std::exchange(learned_, false) ? std::optional(candidates_.store())
@@ -101,11 +128,10 @@ const Decoy* WorkingSet::use_profile(ByteView stored) {
       return nullptr;
     }
     Candidate& candidate = found->second;
-    if (candidate.listing.profile.empty()) {
-      if (profile->id != candidate.profile) {
-        candidate.listing.profile = to_bytes(stored);
-        candidates_.forget_opted_out();
-      }
+    if (candidate.wants_starter() && profile->id != candidate.profile &&
+        profile->recordings.size() <= cover::kStarterRecordings) {
+      candidates_.set_starter(candidate, stored);
+      drop_unlisted();
       return nullptr;
     }
     const Decoys& members = group_of(candidate.kind).members;
@@ -151,6 +177,11 @@ Decoys WorkingSet::settled() const {
 
 void WorkingSet::review(Instant now) {
   forget_withdrawn();
+  for (const Group& group : groups_) {
+    for (const auto& member : group.members) {
+      ask_for_starter(candidate_of(*member), now);
+    }
+  }
   offered_.clear();
   if (keeps_all()) {
     for (auto& [name, candidate] : candidates_.by_name()) {
@@ -244,7 +275,7 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
     }
     ++candidate.failures;
     candidate.failed = now;
-    if (!candidate.round_trip && !candidate.in_bundle) {
+    if (!candidate.in_bundle && !candidate.is_worth_keeping()) {
       candidate.listing.profile = Bytes();
     }
     drop(group, member);
@@ -289,6 +320,11 @@ void WorkingSet::keep_nearest(Group& group) {
 
 void WorkingSet::fill(Kind kind, Instant now) {
   Group& group = group_of(kind);
+  // The best is out only for a new address or starter, so it waits for no pause and no trial.
+  if (Candidate* best = is_sound(group, now) ? nullptr : candidates_.likeliest(kind);
+      best != nullptr && best->is_best) {
+    admit(*best, now);
+  }
   if (!group.members.empty() && now < group.next_admission) {
     return;
   }
@@ -320,21 +356,26 @@ void WorkingSet::fill(Kind kind, Instant now) {
   }
 }
 
-// If it has no starter yet, that is asked for instead.
+void WorkingSet::ask_for_starter(Candidate& candidate, Instant now) {
+  if (candidate.wants_starter() && candidate.asked < now - kAskAgain) {
+    candidate.asked = now;
+    std::erase(wanted_, candidate.listing.name);
+    wanted_.push_back(candidate.listing.name);
+  }
+}
+
+// If it has no starter yet, that is only asked for.
 bool WorkingSet::admit(Candidate& candidate, Instant now) {
+  ask_for_starter(candidate, now);
   if (candidate.listing.profile.empty()) {
-    if (candidate.asked < now - kAskAgain) {
-      candidate.asked = now;
-      std::erase(wanted_, candidate.listing.name);
-      wanted_.push_back(candidate.listing.name);
-    }
     return false;
   }
   const bool likely =
       candidate.failures == 0 && (candidate.round_trip || candidates_.hope() > 0.5F);
   try {
     group_of(candidate.kind)
-        .members.push_back(std::make_shared<Decoy>(candidate.listing, random_.fork(), likely));
+        .members.push_back(std::make_shared<Decoy>(candidate.listing, random_.fork(), likely,
+                                                   candidate.withdrawn_endpoints));
   } catch (const Error&) {
     // It was damaged on the disk.
     candidate.listing.profile = Bytes();

@@ -20,6 +20,8 @@ class WorkingSet {
   void adopt(const config::Bundle& bundle);
   void adopt(const std::vector<config::Listing>& listed);
   void restore(ByteView stored);
+  // For what was stored under a `former` bundle: as if that run had gone on to adopt `present`.
+  void restore(ByteView stored, const config::Bundle& former, const config::Bundle& present);
   // What is to be stored, if that has changed.
   std::optional<Bytes> poll_learned();
   uint64_t place() { return candidates_.place(); }
@@ -99,6 +101,7 @@ class WorkingSet {
   void drop_failing(Kind kind, Instant now);
   void keep_nearest(Group& group);
   void fill(Kind kind, Instant now);
+  void ask_for_starter(Candidate& candidate, Instant now);
   bool admit(Candidate& candidate, Instant now);
   void drop(Group& group, const std::shared_ptr<Decoy>& member);
 

@@ -1,8 +1,22 @@
 #include "config/catalogue.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "crypto/key.hpp"
 
 namespace refract::config {
+
+std::vector<IpAddress> few_of(const std::vector<IpAddress>& addresses) {
+  std::vector<IpAddress> kept;
+  for (const IpAddress& address : addresses) {
+    if (std::cmp_less(std::ranges::count(kept, address.is_v4(), &IpAddress::is_v4),
+                      kMaxListedAddresses / 2)) {
+      kept.push_back(address);
+    }
+  }
+  return kept;
+}
 
 Bytes write_listings(std::span<const Listing> listings) {
   Writer out;

@@ -32,6 +32,9 @@ struct Listing {
   bool operator==(const Listing&) const = default;
 };
 
+// As many as a listing holds. A site with many addresses keeps some of each family.
+std::vector<IpAddress> few_of(const std::vector<IpAddress>& addresses);
+
 Bytes write_listings(std::span<const Listing> listings);
 // Nothing if they are malformed, or pass the limits above.
 std::optional<std::vector<Listing>> read_listings(ByteView body);

@@ -1,7 +1,6 @@
 #include "config/fleet.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
 
 #include <set>
 
@@ -16,10 +15,7 @@ constexpr unsigned kMost = 100'000'000;
 std::string read_name(Section& section) {
   std::string name;
   section.required("name", name);
-  name = tidy(name);
-  if (name.ends_with('.')) {
-    name.pop_back();
-  }
+  name = host_name(name);
   const auto allowed = [](char c) {
     return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_';
   };
@@ -178,10 +174,8 @@ bool Fleet::is_relay(const Node& node) const {
 }
 
 const Decoy* Fleet::find_decoy(std::string_view name) const {
-  const std::string tidied = tidy(name);
-  const std::string host(absl::StripSuffix(tidied, "."));
   for (const std::vector<Decoy>* list : {&decoys, &opted_out, &unlisted}) {
-    if (const auto found = std::ranges::find(*list, host, &Decoy::name); found != list->end()) {
+    if (const auto found = std::ranges::find(*list, name, &Decoy::name); found != list->end()) {
       return &*found;
     }
   }

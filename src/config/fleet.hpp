@@ -129,7 +129,7 @@ struct Fleet {
   [[nodiscard]] std::vector<Node> nodes() const;
   [[nodiscard]] bool is_relay(const Node& node) const;
 
-  // In use or not. Null if the file has no such table.
+  // In use or not, by its host_name(). Null if the file has no such table.
   [[nodiscard]] const Decoy* find_decoy(std::string_view name) const;
 
   // These throw Error for a name that is not listed.

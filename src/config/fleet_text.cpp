@@ -26,8 +26,7 @@ const toml::table* entry(const toml::table& top, std::string_view kind, std::str
   }
   for (const toml::node& item : *list->as_array()) {
     const toml::node* own = child(*item.as_table(), "name");
-    const std::string found = own != nullptr ? tidy(own->value_or("")) : "";
-    if (found == tidy(name) || found == tidy(name) + ".") {
+    if (own != nullptr && host_name(own->value_or("")) == host_name(name)) {
       return item.as_table();
     }
   }

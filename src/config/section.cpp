@@ -53,6 +53,11 @@ std::string tidy(std::string_view text) {
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
 }
 
+std::string host_name(std::string_view text) {
+  const std::string name = tidy(text);
+  return name.substr(0, name.find_last_not_of('.') + 1);
+}
+
 Section::Section(const toml::table& table, std::string title)
     : table_(&table), title_(std::move(title)) {
   for (const auto& [key, node] : table) {

@@ -16,6 +16,8 @@ toml::table parse_toml(std::string_view text, std::string_view file);
 
 // Lower case, with no white space around it.
 std::string tidy(std::string_view text);
+// The one spelling of a host's name: tidy, and without the dot that DNS puts last.
+std::string host_name(std::string_view text);
 
 // Reads one table of a TOML file into typed fields. Keys match in any letter case, and every
 // complaint names the file and the line.

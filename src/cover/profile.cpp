@@ -8,7 +8,6 @@ namespace {
 constexpr uint64_t kTopRank = UINT16_MAX;
 constexpr size_t kClientPlaces = 3;
 
-constexpr size_t kStarterRecordings = 12;
 constexpr size_t kStarterQuantiles = 9;
 
 // Copies the entries of a table that are asked for, and numbers them anew.

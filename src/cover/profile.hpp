@@ -236,6 +236,9 @@ inline constexpr size_t kPools = 9;
 // Whether the server mostly sends close_notify to a client that closes without a reset.
 bool parts_with_alert(const Profile& profile);
 
+// The most that a starter has. No station lists a whole profile with so few.
+inline constexpr size_t kStarterRecordings = 12;
+
 // The stored form of a few of the profile's visits, small enough for a bundle. It depends on the
 // profile alone, so a relay derives it too, and finds either one by its id.
 Bytes starter_profile(const Profile& profile);

@@ -8,18 +8,6 @@ namespace {
 
 constexpr uint32_t kSummaryDraws = 64;
 
-// A site with many addresses keeps some of each family.
-std::vector<IpAddress> few_of(const std::vector<IpAddress>& addresses) {
-  std::vector<IpAddress> kept;
-  for (const IpAddress& address : addresses) {
-    if (std::cmp_less(std::ranges::count(kept, address.is_v4(), &IpAddress::is_v4),
-                      config::kMaxListedAddresses / 2)) {
-      kept.push_back(address);
-    }
-  }
-  return kept;
-}
-
 config::Listing listing_of(const Catalogue::Decoy& decoy) {
   const auto clamp = [](uint64_t value) {
     return static_cast<uint32_t>(std::min<uint64_t>(value, UINT32_MAX));
@@ -27,7 +15,7 @@ config::Listing listing_of(const Catalogue::Decoy& decoy) {
   const cover::Summary& mean = decoy.script->summary;
   return {.name = decoy.listed.name,
           .port = decoy.listed.port,
-          .addresses = few_of(decoy.listed.addresses),
+          .addresses = config::few_of(decoy.listed.addresses),
           .profile = decoy.script->whole.id,
           .up = clamp(mean.bytes.client),
           .down = clamp(mean.bytes.server),

@@ -402,9 +402,8 @@ void Flow::win(backplane::ClaimReply reply, Instant at, Instant now) {
   if (handoff != nullptr) {
     reply.will = notices_.claim()->will;
   }
-  const bool asks = handoff == nullptr || now - handoff->offered_at() > backplane::kGateSilence;
   notices_.own(reply, now);
-  if (!asks) {
+  if (handoff != nullptr && now - handoff->offered_at() <= backplane::kGateSilence) {
     context_.stats.count(Outcome::kWon);
     context_.stats.claim_time.add(at - handoff->offered_at());
     state_ = Speaking{take_over(context_, notices_, std::move(*handoff).take(), now)};

@@ -138,7 +138,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   }
   // Other taps hold the decoy's packets back for the gate, until the flow is released.
   if (const Tap* gate = context_.port.find(route_.gate);
-      context_.is_silent(gate, now) || gate->channel.boot != gate_boot_) {
+      context_.is_silent(gate, now) || !gate->has_link || gate->channel.boot != gate_boot_) {
     return Outcome::kNoGate;
   }
   if (!follower_->knows_terms()) {

@@ -117,12 +117,11 @@ void Session::update_gauges(Instant now) {
   placeless_.set(is_surplus_ || (deserted(now) && streams_.empty()) ? 1 : 0);
 }
 
-// A client with streams stays in touch, or gives the tunnel up. One without may just be idle.
 Instant Session::expiry() const {
   if (is_surplus_) {
     return started_ + kSurplusLife;
   }
-  if (!tunnel_->settled() && tunnel_->peer_gives_notices()) {
+  if (tunnel_->expects_contact()) {
     return desertion();
   }
   const Duration life = tunnel_->counters().received > 0 ? kIdleLife : kUnusedLife;

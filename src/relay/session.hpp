@@ -16,7 +16,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const std::shared_ptr<tunnel::Tunnel>& tunnel() const { return tunnel_; }
-  // It has been dropped, and its flows should carry only padding.
+  // It has been dropped, and its flows should leave the tunnel.
   [[nodiscard]] bool ended() const { return !counted_; }
   // There was no room for it, and it only tells its client that an earlier tunnel is gone.
   [[nodiscard]] bool is_surplus() const { return is_surplus_; }

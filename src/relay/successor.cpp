@@ -88,6 +88,7 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
                    .player = cover::Player::resume(std::move(visit), offsets, now, began),
                    .records = std::make_unique<FillerRecords>(will->filler_key, counted),
                    .offset = static_cast<uint64_t>(sent),
+                   .handoff_at = will->handoff_at,
                    .silent_since = gate.to_local(won.last.time)};
   tcp::LastHeaders last{.next_seq = header->seq,
                         .ack = header->ack,
@@ -109,7 +110,12 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
   tcp::Legacy legacy = will->legacy;
   // Linux draws a new label at a timeout, and never goes back.
   legacy.terms.flow_label = header->flow_label;
-  return std::make_unique<Voice>(context, notices, std::move(part), legacy, last, distance, now);
+  auto voice =
+      std::make_unique<Voice>(context, notices, std::move(part), legacy, last, distance, now);
+  if (!gate.has_link) {
+    voice->handle_lost_link();
+  }
+  return voice;
 }
 
 }  // namespace refract::relay

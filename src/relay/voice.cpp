@@ -47,6 +47,7 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
       first_byte_(legacy.first_byte),
       written_(part.offset),
       filled_(part.offset),
+      handoff_at_(part.handoff_at),
       distance_(distance),
       connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
                   distance, *this, context.random) {
@@ -143,7 +144,7 @@ void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
   }
 }
 
-void Voice::handle_lost_link() { start_is_in_doubt_ = may_hurry_start_ = !inheritance_; }
+void Voice::handle_lost_link() { start_is_in_doubt_ = may_hurry_start_ = true; }
 
 // At a drawn time, since real sockets do not learn of a route's return together.
 void Voice::try_again_soon(Instant now) {
@@ -392,10 +393,10 @@ MutableBytes Voice::reserve_packet(size_t size) {
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
-// Whether the client tries again, and lacks first bytes that we have already sent twice. Our
+// Whether the client tries again, and lacks first bytes that were already sent twice. Our
 // acknowledgement would lie beyond them, so only they can be its answer.
 bool Voice::is_waiting_for_start(ByteView packet) const {
-  if (!start_is_in_doubt_ || written_ - connection_.unacknowledged() > first_offset_ ||
+  if (!start_is_in_doubt_ || written_ - connection_.unacknowledged() > handoff_at_ ||
       connection_.timeouts() == 0) {
     return false;
   }
@@ -403,19 +404,18 @@ bool Voice::is_waiting_for_start(ByteView packet) const {
   const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
   return gate != nullptr && gate->has_link && segment && segment->end() != segment->seq &&
          segment->has(tcp::kAck) && !segment->has(tcp::kSyn) &&
-         segment->ack == first_byte_ + static_cast<int64_t>(first_offset_);
+         segment->ack == first_byte_ + static_cast<int64_t>(handoff_at_);
 }
 
 // The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
-// beyond our first bytes until those are acknowledged, or have left again over a sound link.
+// beyond the first owner's first bytes until they are acknowledged, or resent over a sound link.
 bool Voice::would_show_gap(ByteView packet) {
-  start_is_in_doubt_ =
-      start_is_in_doubt_ && written_ - connection_.unacknowledged() <= first_offset_;
+  start_is_in_doubt_ = start_is_in_doubt_ && written_ - connection_.unacknowledged() <= handoff_at_;
   if (!start_is_in_doubt_) {
     return false;
   }
   const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
-  const bool is_beyond = segment.seq > first_byte_ + static_cast<int64_t>(first_offset_);
+  const bool is_beyond = segment.seq > first_byte_ + static_cast<int64_t>(handoff_at_);
   start_is_in_doubt_ = is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
   return is_beyond;
 }

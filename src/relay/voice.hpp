@@ -49,7 +49,8 @@ class Voice final : private tcp::Host {
     std::unique_ptr<Records> records;
     // The bytes of the TCP stream that were sent before this voice's first.
     uint64_t offset = 0;
-    // For a successor: when the flow's last packet passed.
+    // For a successor: the decoy's own among those, and when the flow's last packet passed.
+    uint64_t handoff_at = 0;
     Instant silent_since;
     // For the few flows that time themselves.
     std::unique_ptr<OwnTimer> timer;
@@ -71,7 +72,7 @@ class Voice final : private tcp::Host {
   void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
   // Asks a tap that was cut off for the client's next bytes, if it has kept them.
   void fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now);
-  // The gate's link has lost its carrier, and perhaps what we sent just before.
+  // The gate's link has lost its carrier, and perhaps what was sent just before.
   void handle_lost_link();
   // The gate is back, and our timer may have backed off beyond the client's patience.
   void try_again_soon(Instant now);
@@ -143,8 +144,9 @@ class Voice final : private tcp::Host {
   uint64_t written_;
   uint64_t filled_;
   uint64_t first_offset_ = filled_;
+  uint64_t handoff_at_ = filled_;
   bool continued_ = false;
-  // Our first bytes may have gone into a dead link.
+  // The first bytes after that may have gone into a dead link.
   bool start_is_in_doubt_ = false;
   // Once for each loss of that link.
   bool may_hurry_start_ = false;

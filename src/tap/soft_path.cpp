@@ -24,10 +24,9 @@ void send_datagram_in(ByteView frame, backplane::Sink& sink) {
 void SoftPath::handle_frame(Interface from, ByteView frame, Instant now) {
   using enum Verdict;
   Host host(tables_, scratch_, ring_, copy_with_headroom(frame, buffer_), now);
-  const Verdict verdict = from == Interface::kClient ? forward_from_client(host)
-                          : from == Interface::kDecoy
-                              ? forward_from_decoy(host, [&] { return forward_unusual(host); })
-                              : answer(host, [&] { return emit_next(host); });
+  const Verdict verdict = from == Interface::kClient  ? forward_from_client(host)
+                          : from == Interface::kDecoy ? forward_from_decoy(host)
+                                                      : answer(host);
   if (from == Interface::kClient && verdict == kToBackplane && hold(host)) {
     return;
   }

@@ -124,39 +124,45 @@ bool ids_count_up(const Trace& trace) {
          static_cast<uint16_t>(sent[2].header.ip_id - sent[1].header.ip_id) == 1;
 }
 
-std::string find_obstacle(std::span<const Trace* const> traces, const HabitsLearner::Result& fit) {
+struct Obstacle {
+  std::string text;
+  bool may_be_the_path = false;
+};
+
+Obstacle find_obstacle(std::span<const Trace* const> traces, const HabitsLearner::Result& fit) {
   constexpr double kLeastAccuracy = 0.5;
   const auto most = [&](auto&& holds) {
     return 2 * std::ranges::count_if(traces, [&](const Trace* trace) { return holds(*trace); }) >
            std::ssize(traces);
   };
   if (traces.empty()) {
-    return "the capture has no whole TCP handshake with it";
+    return {"the capture has no whole TCP handshake with it", true};
   }
   if (most([](const Trace& trace) { return trace.from_decoy.front().header.has(kCwr); })) {
-    return "its connections use accurate ECN";
+    return {"its connections use accurate ECN"};
   }
   if (most(is_proxied)) {
-    return "a SYN proxy answers for it, so no relay would take its connections over";
+    return {"a SYN proxy answers for it, so no relay would take its connections over", true};
   }
   if (!most(ids_count_up)) {
-    return "its IP IDs do not count up as Linux's do";
+    return {"its IP IDs do not count up as Linux's do"};
   }
   if (fit.window_accuracy < kLeastAccuracy) {
-    return fmt::format("only {:.0f}% of its TCP windows are what Linux would send",
-                       100 * fit.window_accuracy);
+    return {fmt::format("only {:.0f}% of its TCP windows are what Linux would send",
+                        100 * fit.window_accuracy)};
   }
   if (fit.start_accuracy < kLeastAccuracy) {
-    return fmt::format(
+    return {fmt::format(
         "its receive window starts to grow as that of Linux 6.18 or 7.3 does in only {:.0f}% of "
         "its connections",
-        100 * fit.start_accuracy);
+        100 * fit.start_accuracy)};
   }
   if (fit.pause_accuracy < kLeastAccuracy) {
-    return fmt::format("only {:.0f}% of the pauses in its sending are CUBIC's, so it may use BBR",
-                       100 * fit.pause_accuracy);
+    return {fmt::format("only {:.0f}% of the pauses in its sending are CUBIC's, so it may use BBR",
+                        100 * fit.pause_accuracy),
+            true};
   }
-  return "";
+  return {};
 }
 
 }  // namespace
@@ -231,7 +237,9 @@ HabitsLearner::Result HabitsLearner::finish() const {
   habits.keepalive = find_keepalive(traces);
   Result result{habits, "", accuracy(traces, habits, window_score),
                 accuracy(traces, habits, start_score), accuracy(traces, habits, pause_score)};
-  result.obstacle = find_obstacle(traces, result);
+  const Obstacle obstacle = find_obstacle(traces, result);
+  result.obstacle = obstacle.text;
+  result.may_be_the_path = obstacle.may_be_the_path;
   return result;
 }
 

@@ -22,6 +22,8 @@ class HabitsLearner {
     double start_accuracy = 0;
     // The share of its pauses in slow start that a full window explains.
     double pause_accuracy = 0;
+    // The path to the capture could have made the obstacle. A slow link spaces packets as BBR does.
+    bool may_be_the_path = false;
   };
 
   // Takes every packet to or from one decoy, in the capture's order. `packet` starts at the IP

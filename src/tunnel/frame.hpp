@@ -48,6 +48,8 @@ struct Frame {
   uint64_t offset = 0;
 
   [[nodiscard]] bool is_ack() const { return type == Type::kAck || type == Type::kLastAck; }
+  // Credit that allows nothing. It only asks for an ack.
+  [[nodiscard]] bool is_probe() const { return type == Type::kCredit && offset == 0; }
   [[nodiscard]] size_t header_size() const;
   void write(SpanWriter& out) const;
   // Nothing if it is malformed.

@@ -64,8 +64,25 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
     tunnel_->pack(id_, offset + record.size(), content, now);
   } else {
     std::ranges::fill(content, 0);
+    say_detached(content);
   }
   protect(Content::kFrames, offset, record);
+}
+
+// A flow's own last ack. It claims no byte: records that were opened since have not been read.
+void Lane::say_detached(MutableBytes content) const {
+  const Frame last{.type = Frame::Type::kLastAck, .id = id_};
+  if (role_ == Role::kRelay && tunnel_cipher_ && content.size() >= last.header_size()) {
+    SpanWriter out(content);
+    last.write(out);
+  }
+}
+
+// A last ack that comes by another flow would not do: it may overtake records that hold frames.
+bool Lane::says_detached(ByteView frames) const {
+  Reader in(frames);
+  const auto first = Frame::read(in);
+  return first && first->type == Frame::Type::kLastAck && first->id == id_;
 }
 
 void Lane::seal_alert(uint64_t offset, MutableBytes record, tls::Alert alert) {
@@ -121,8 +138,14 @@ std::optional<Lane::Opened> Lane::open(uint64_t offset, ByteView record, Instant
     opened.alert = static_cast<tls::Alert>(plain[1]);
   } else if (content == Content::kGreeting && fresh) {
     opened.kind = hear_greeting(plain.subspan(1));
-  } else if (content == Content::kFrames && fresh && trusted && tunnel_) {
-    tunnel_->unpack(id_, end, plain.subspan(1), now);
+  } else if (content == Content::kFrames && fresh && trusted) {
+    if (tunnel_) {
+      tunnel_->unpack(id_, end, plain.subspan(1), now);
+    }
+    if (!tunnel_ || says_detached(plain.subspan(1))) {
+      detach();
+      opened.kind = Opened::Kind::kDetached;
+    }
   }
   return opened;
 }

@@ -25,6 +25,8 @@ class Lane {
       kGreeting,
       // At the client: a successor speaks, so the relay is dead or was paused.
       kFiller,
+      // The flow is out of its tunnel, and the rest of its visit carries nothing.
+      kDetached,
     };
     Kind kind = Kind::kFrames;
     std::optional<tls::Alert> alert;
@@ -41,6 +43,7 @@ class Lane {
   // False if the tunnel has ever had this flow, or has too many. Until then records hold padding.
   bool attach(std::shared_ptr<Tunnel> tunnel);
   // The flow carries no more frames. What the peer has not got goes out again on other flows.
+  // The relay's further records say so, since its client may be listening on no other.
   void detach();
   // At the relay, on a tunnel's first flow, and on a flow that names an unknown tunnel (after which
   // it is the first flow of a new one): the next records carry this.
@@ -80,6 +83,8 @@ class Lane {
 
   [[nodiscard]] crypto::Siv greeting_cipher() const;
   [[nodiscard]] uint16_t length_mask(uint64_t end) const;
+  [[nodiscard]] bool says_detached(ByteView frames) const;
+  void say_detached(MutableBytes content) const;
   void protect(Content content, uint64_t offset, MutableBytes record);
   std::optional<Opened> open_filler(uint64_t offset, ByteView record);
   Opened::Kind hear_greeting(ByteView part);

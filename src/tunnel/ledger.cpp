@@ -88,7 +88,7 @@ void Ledger::end_flow(FlowId id, Sink lost) {
   Flow& flow = *find(id);
   flow.live = false;
   --live_flows_;
-  owe_ack(flow);
+  owe_ack(flow, false);
   if (flow.delivered < flow.sent.size()) {
     stall(flow, lost);
   }
@@ -220,16 +220,16 @@ void Ledger::note(FlowId id, Footprint& footprint) {
   footprint.add(uncopied_.data(), (uncopied_.size() + 1) * sizeof(Uncopied));
 }
 
-void Ledger::received(FlowId id, uint64_t end) {
+void Ledger::received(FlowId id, uint64_t end, bool is_probe) {
   Flow& flow = *find(id);
   flow.read = end;
-  owe_ack(flow);
+  owe_ack(flow, is_probe);
 }
 
-void Ledger::owe_ack(const Flow& flow) {
+void Ledger::owe_ack(const Flow& flow, bool awaited) {
   const auto owed = std::ranges::find(owed_acks_, flow.id, &OwedAck::flow);
   (owed != owed_acks_.end() ? *owed : owed_acks_.emplace_back()) = {flow.id, kAckRepeats,
-                                                                    !flow.live, flow.read};
+                                                                    !flow.live, awaited, flow.read};
 }
 
 void Ledger::write_acks(SpanWriter& out, size_t most, Acks which) {
@@ -246,6 +246,7 @@ void Ledger::write_acks(SpanWriter& out, size_t most, Acks which) {
       break;
     }
     ack.write(out);
+    next->awaited = false;
     next->repeats -= which == Acks::kUncounted ? 0 : 1;
   }
   std::erase_if(owed_acks_, [](const OwedAck& ack) { return ack.repeats == 0; });

@@ -59,7 +59,11 @@ class Ledger {
   void offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy);
 
   // A record that needs an acknowledgement has been read.
-  void received(FlowId id, uint64_t end);
+  void received(FlowId id, uint64_t end, bool is_probe);
+  // The last such record of a live flow was a probe, and no record has carried the answer.
+  [[nodiscard]] bool owes_answer() const {
+    return std::ranges::any_of(owed_acks_, &OwedAck::awaited);
+  }
   // Writes at most `most` bytes of acknowledgements, the longest owed first. An acknowledgement is
   // not itself acknowledged; instead it is repeated where there is room to spare.
   void write_acks(SpanWriter& out, size_t most, Acks which);
@@ -104,6 +108,7 @@ class Ledger {
     FlowId flow = 0;
     uint8_t repeats = 0;
     bool last = false;
+    bool awaited = false;
     uint64_t read = 0;
   };
 
@@ -121,7 +126,7 @@ class Ledger {
 
   Flow* find(FlowId id);
   void stall(Flow& flow, Sink lost);
-  void owe_ack(const Flow& flow);
+  void owe_ack(const Flow& flow, bool awaited);
   void forget(const Flow& flow);
   Flow* oldest_uncopied(FlowId except);
 

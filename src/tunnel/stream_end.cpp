@@ -8,6 +8,8 @@ namespace {
 // A reader's progress has to be asked for. The longer it has made none, the more seldom.
 constexpr Duration kSoonestLook = 5ms;
 constexpr Duration kLatestLook = 1s;
+// Longer than a client pauses, and kPatience before it gives a tunnel up.
+constexpr Duration kOutage = 15s;
 
 }  // namespace
 
@@ -16,11 +18,15 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
   const bool answered = tunnel.delivered(id) || (lost && tunnel.may_go_unacknowledged(id));
   const Parts parts{tunnel, id, connection, answered};
   next_look_ = kNever;
-  const bool fin_is_due = !passed_fin_ && tunnel.ending(id) == Ending::kFinished;
+  const bool fin_is_due = !passed_fin_ && (dismissed_ || tunnel.ending(id) == Ending::kFinished);
   finished_ =
       finished_ || connection.has_finished() || (fin_is_due && connection.insight().finished);
   const bool in_doubt = !answered && (finished_ || tunnel.unacknowledged(id) > 0);
   cut_ |= lost && (in_doubt || !tunnel.received_whole(id) || tunnel.failing(id));
+  count_patience(parts, now);
+  if (dismissed_) {
+    pass_fin(parts);
+  }
 
   bool over = false;
   if (connection.broken() &&
@@ -33,11 +39,35 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
       return Ending::kFinished;
     }
     over = lost;
+  } else if (dismissed_ && tunnel.has_receipt(id) && connection.undelivered() == 0) {
+    over = pass_departure(parts, now);
   } else {
     // It has gone, and lost nothing. Said any sooner, that would hurry the reader of its bytes.
     over = connection.broken() && tunnel.has_receipt(id);
   }
   return over ? std::optional(Ending::kReset) : std::nullopt;
+}
+
+// One who is blocked in writing waits all through an outage, and must not wait anew for its error.
+void StreamEnd::count_patience(const Parts& parts, Instant now) {
+  auto& [tunnel, id, connection, answered] = parts;
+  const bool is_blocked = !finished_ && connection.readable() && tunnel.writable(id) == 0;
+  const Instant start = is_blocked ? tunnel.last_contact() + kOutage : kNever;
+  const bool runs = cut_ || tunnel.failing(id) || start <= now;
+  if (std::exchange(patience_runs_, runs) != runs) {
+    progressed_ = kNever;
+  }
+  if (start <= now) {
+    awaits_reader(parts, now);
+  } else {
+    next_look_ = start;
+  }
+}
+
+void StreamEnd::pass_fin(const Parts& parts) {
+  if ((parts.answered || !finished_) && !std::exchange(passed_fin_, true)) {
+    parts.connection.finish();
+  }
 }
 
 // The bytes that came before it may have no room yet. Their reader's end decides how long to wait.
@@ -50,10 +80,7 @@ bool StreamEnd::pass_own_error(const Parts& parts) {
 }
 
 bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
-  if (!std::exchange(failing_, true)) {
-    progressed_ = kNever;
-  }
-  if (awaits_reader(parts, parts.connection.insight().unread, now)) {
+  if (awaits_reader(parts, now)) {
     // One who is still sending may be blocked in that, and would never read.
     const bool can_wait =
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
@@ -70,21 +97,32 @@ bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {
   if (tunnel.ending(id) != Ending::kFinished) {
     return false;
   }
-  if ((answered || !finished_) && !std::exchange(passed_fin_, true)) {
-    connection.finish();
-  }
+  pass_fin(parts);
   if (answered && !std::exchange(complete_, true)) {
     connection.close();
   }
-  if (awaits_reader(parts, 0, now)) {
+  if (awaits_reader(parts, now)) {
     return false;
   }
   tunnel.give_receipt(id);
   return passed_fin_;
 }
 
-bool StreamEnd::awaits_reader(const Parts& parts, size_t unread, Instant now) {
+// As a closed socket does, this answers more bytes with a reset, and leaves a quiet peer some time.
+bool StreamEnd::pass_departure(const Parts& parts, Instant now) {
+  const uint64_t consumed = parts.tunnel.consumed(parts.id);
+  if (departed_ == kNever) {
+    departed_ = now;
+    consumed_at_departure_ = consumed;
+    parts.connection.close();
+  }
+  next_look_ = departed_ + kPatience;
+  return consumed > consumed_at_departure_ || now >= next_look_;
+}
+
+bool StreamEnd::awaits_reader(const Parts& parts, Instant now) {
   const size_t undelivered = parts.connection.undelivered();
+  const size_t unread = patience_runs_ ? parts.connection.insight().unread : 0;
   const std::tuple progress{parts.tunnel.consumed(parts.id), undelivered, unread};
   if (undelivered == 0 && parts.tunnel.peek(parts.id).empty()) {
     progressed_ = kNever;

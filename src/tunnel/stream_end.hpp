@@ -14,6 +14,7 @@ namespace refract::tunnel {
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every kPatience.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
+//   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
 class StreamEnd {
  public:
@@ -28,6 +29,9 @@ class StreamEnd {
 
   // Ends with an error, after what the connection has been given.
   void cut() { cut_ = true; }
+  // The connection has been given all that it will get, so its FIN is due. Its own is then the last
+  // that can be heard of it, and counts as its going.
+  void dismiss() { dismissed_ = true; }
 
  private:
   struct Parts {
@@ -38,15 +42,22 @@ class StreamEnd {
     bool answered;
   };
 
+  void count_patience(const Parts& parts, Instant now);
+  void pass_fin(const Parts& parts);
   // Each returns whether the stream is over.
   static bool pass_own_error(const Parts& parts);
   bool pass_peers_error(const Parts& parts, Instant now);
   bool pass_clean_end(const Parts& parts, Instant now);
+  bool pass_departure(const Parts& parts, Instant now);
   // Notes any progress, and whether the reader has bytes left to take.
-  bool awaits_reader(const Parts& parts, size_t unread, Instant now);
+  bool awaits_reader(const Parts& parts, Instant now);
 
   // Nothing more is expected from the tunnel, and the end is an error.
   bool cut_ = false;
+  bool dismissed_ = false;
+  // When a dismissed connection was first found gone, and what had been taken from the tunnel then.
+  Instant departed_ = kNever;
+  uint64_t consumed_at_departure_ = 0;
   // The connection's other side is known to send no more.
   bool finished_ = false;
   bool passed_fin_ = false;
@@ -55,7 +66,7 @@ class StreamEnd {
   std::tuple<uint64_t, size_t, size_t> progress_;
   Instant progressed_ = kNever;
   Instant next_look_ = kNever;
-  bool failing_ = false;
+  bool patience_runs_ = false;
 };
 
 }  // namespace refract::tunnel

@@ -101,13 +101,17 @@ class Tunnel {
   [[nodiscard]] bool peer_gives_notices() const {
     return has_heard(kControlStream, Frame::kGivesNotices);
   }
+  // The peer is a client that stays in touch, or gives the tunnel up. Any other may just be idle.
+  [[nodiscard]] bool expects_contact() const {
+    return role_ == Role::kRelay && !settled() && peer_gives_notices();
+  }
   // Bytes that have credit, or a stream's end, have yet to reach the peer.
   [[nodiscard]] bool has_more_to_tell() const;
   [[nodiscard]] size_t flow_count() const { return ledger_.live_flows(); }
   // When the peer's last record arrived.
   [[nodiscard]] Instant last_heard() const { return last_heard_; }
-  // That, or when its TCP last took one of ours.
-  [[nodiscard]] Instant last_contact() const { return std::max(last_heard_, last_reached_); }
+  // That, unless it may have been held up for long, or when its TCP last took one of ours.
+  [[nodiscard]] Instant last_contact() const { return last_contact_; }
 
   struct Counters {
     // Stream bytes sent for the first time, and sent again.
@@ -141,6 +145,8 @@ class Tunnel {
   [[nodiscard]] uint64_t longest_backlog() const;
   // Whether credit or the end of a stream waits for a record.
   [[nodiscard]] bool owes_frames() const { return !due_.empty(); }
+  // The peer doubts that a flow's records arrive, and leaves them empty until it has an ack.
+  [[nodiscard]] bool owes_answer() const { return ledger_.owes_answer(); }
 
   // Some stream has waited for its turn so long that further ones would starve them all.
   [[nodiscard]] bool is_congested() const { return is_stuck(small_) || is_stuck(bulk_); }
@@ -161,7 +167,7 @@ class Tunnel {
   bool add_flow(FlowId flow);
   void remove_flow(FlowId flow);
   void reached(FlowId flow, uint64_t end, Instant at) {
-    last_reached_ = std::max(last_reached_, at);
+    last_contact_ = std::max(last_contact_, at);
     ledger_.delivered(flow, end);
   }
   void note(FlowId flow, Footprint& footprint) {
@@ -283,7 +289,7 @@ class Tunnel {
   // Of the last expire().
   Instant now_{};
   Instant last_heard_{};
-  Instant last_reached_{};
+  Instant last_contact_{};
   bool has_control_bytes_ = false;
   bool broken_ = false;
 };

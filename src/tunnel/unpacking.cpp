@@ -7,11 +7,17 @@ namespace {
 
 // Bounds, for each stream allowed, the gaps among the ids used and the frames that are owed.
 constexpr size_t kSlackPerStream = 16;
+// A client leaves a silent flow after this long, and its kernel goes on trying to deliver the rest.
+constexpr Duration kHeldUp = 30s;
 
 }  // namespace
 
 void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
   last_heard_ = now;
+  // A client that is still there keeps the tunnel only if it gets a record, which its TCP tells.
+  if (!expects_contact() || now < last_contact_ + kHeldUp) {
+    last_contact_ = std::max(last_contact_, now);
+  }
   const size_t buffered = buffered_;
   bool credited = false;
   for (Reader in(frames); !in.empty() && !broken_;) {
@@ -22,7 +28,7 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
       handle_ack(*frame, now);
     } else if (frame->type != Frame::Type::kPadding) {
       handle_stream_frame(*frame, in.bytes(frame->length));
-      ledger_.received(flow, end);
+      ledger_.received(flow, end, frame->is_probe());
       credited |= frame->type == Frame::Type::kCredit;
     }
   }

@@ -137,6 +137,16 @@ TEST_F(ClientTest, TheEndOfItsLastStreamReachesTheRelay) {
   EXPECT_TRUE(world_.run(10s, [&] { return heard == Ending::kReset; }));
 }
 
+TEST_F(ClientTest, AFlowThatWasResetDoesNotWaitForRoomInItsSocket) {
+  const StreamId id = open();
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(echoes(id, "still there", 40s));
+    ASSERT_GT(client_.flow_count(), 0);
+    world_.reset_flows();
+    ASSERT_TRUE(world_.run(5s, [&] { return world_.reset_sockets.empty(); })) << round;
+  }
+}
+
 TEST_F(ClientTest, AStreamThatIsNeverAnsweredFails) {
   const StreamId old = open();
   ASSERT_TRUE(echoes(old, "before"));

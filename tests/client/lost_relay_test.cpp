@@ -64,6 +64,17 @@ TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersRefus
   KNOWN_BUG(277, { EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost); });
 }
 
+TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersAreFull) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.fleet_is_full = true;
+  world_.kill_relay();
+  const auto has_failed = [&] { return programs_[id].ending == Ending::kTunnelLost; };
+  const bool is_in_time = world_.run(5s, has_failed);
+  ASSERT_TRUE(world_.run(kLongestStall, has_failed));
+  KNOWN_BUG(346, { EXPECT_TRUE(is_in_time); });
+}
+
 TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {
   int late = 0;
   for (int visits = 1; visits <= 3; ++visits) {

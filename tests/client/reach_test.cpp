@@ -159,6 +159,29 @@ TEST_F(ClientTest, StreamsOutliveFlowsThatACensorFreezes) {
   EXPECT_EQ(delivered_, text);
 }
 
+TEST(Client, ListensOnNoFlowThatItsRelayHasTakenOutOfTheTunnel) {
+  World world({site({.host = "calls.example", .upload = 8000, .download = 3000, .calls = 20}),
+               site({.host = "pushes.example", .download = 100, .calls = 1, .pushes = 1000})});
+  std::function<void()> push;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    push = [tunnel, id = event.stream] { tunnel->write(id, as_bytes("news")); };
+  };
+  std::string heard;
+  world.application = [&](const Event& event) {
+    if (const ByteView bytes = world.client().peek(event.stream); !bytes.empty()) {
+      heard += as_text(bytes);
+      world.client().consume(event.stream, bytes.size());
+    }
+  };
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(60s);
+  ASSERT_TRUE(push);
+  world.drop_flows_from_tunnels();
+  push();
+  world.run(3s);
+  EXPECT_EQ(heard, "news");
+}
+
 TEST(Client, StreamsOutliveAFreezeThoughItsOnlyDecoyServesLargeFiles) {
   World world({site({.download = 1'500'000})});
   world.sites[0].freeze_after = 20'000;

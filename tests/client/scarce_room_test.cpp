@@ -161,54 +161,72 @@ TEST_F(OnlyUploadsWork, AndCostsLittleWhileTheCauseLasts) {
   EXPECT_LT(world_.sites[0].flows - visits, 24);
 }
 
-TEST(ScarceRoom, ANewerBundleReachesAUserWhoKeepsAsking) {
-  for (const Duration pause : {20s, 100s}) {
-    World world({uploads(), site({.host = "files.example"})});
-    world.up.bits_per_second = 2e6;
-    config::Bundle next = world.bundle;
-    ++next.serial;
-    world.bundle.decoys.pop_back();
-    world.restart_client();
-    const auto loads = [&] { return fetch(world, 1, 0s, 500, 300'000).whole == 1; };
-    ASSERT_FALSE(loads());
-    world.newest_bundle = sign_bundle(next, world.publisher);
-    world.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
-    world.tell_client(tunnel::MessageType::kBundle, as_bytes(world.newest_bundle));
-    for (const Instant end = world.now() + 15min; !loads(); world.run(pause)) {
-      ASSERT_LT(world.now(), end) << pause / 1s;
-    }
-  }
-}
-
-// The bundle takes more room than one try buys. The tunnel is replaced in the tenth minute.
-TEST(ScarceRoom, ALargeBundleIsNotLateForAUserWhoAsksSeldom) {
-  const auto is_served = [](Duration pause) {
-    World world({uploads(), site({.host = "files.example"})});
+// A user in `no room`, whose bundle lists only the site for uploads. The newer one has the other
+// too, and `padding` bytes more. In the user's tunnel it waits behind a profile.
+class AwaitsABundle {
+ public:
+  explicit AwaitsABundle(size_t padding = 0) {
     world.up.bits_per_second = 2e6;
     config::Bundle next = world.bundle;
     ++next.serial;
     crypto::Random noise(1);
-    next.opt_outs.resize(30'000 / sizeof(config::OptOut));
+    next.opt_outs.resize(padding / sizeof(config::OptOut));
     for (config::OptOut& mark : next.opt_outs) {
       std::ranges::generate(mark, [&] { return static_cast<uint8_t>(noise.below(256)); });
     }
     world.bundle.decoys.pop_back();
     world.restart_client();
-    const auto loads = [&] { return fetch(world, 1, 0s, 500, 300'000).whole == 1; };
     EXPECT_FALSE(loads());
     world.newest_bundle = sign_bundle(next, world.publisher);
     world.tell_client(tunnel::MessageType::kProfile, Bytes(300'000));
     world.tell_client(tunnel::MessageType::kBundle, as_bytes(world.newest_bundle));
-    for (const Instant end = world.now() + 11min; world.now() < end; world.run(pause)) {
+  }
+
+  bool loads() { return fetch(world, 1, 0s, 500, 300'000).whole == 1; }
+
+  // It asks again after each `pause`.
+  bool is_served(Duration pause, Duration within) {
+    for (const Instant end = world.now() + within; world.now() < end; world.run(pause)) {
       if (loads()) {
         return true;
       }
     }
     return false;
-  };
-  ASSERT_TRUE(is_served(4s));
-  const bool seldom = is_served(60s);
-  KNOWN_BUG(333, { EXPECT_TRUE(seldom); });
+  }
+
+  World world{{uploads(), site({.host = "files.example"})}};
+};
+
+TEST(ScarceRoom, ANewerBundleReachesAUserWhoKeepsAsking) {
+  for (const Duration pause : {20s, 100s}) {
+    EXPECT_TRUE(AwaitsABundle().is_served(pause, 15min)) << pause / 1s;
+  }
+}
+
+// The bundle takes more room than one try buys. The tunnel is replaced in the tenth minute, or
+// lapses in each of the longest pauses.
+TEST(ScarceRoom, ALargeBundleIsNotLateForAUserWhoAsksSeldom) {
+  ASSERT_TRUE(AwaitsABundle(30'000).is_served(4s, 11min));
+  for (const Duration pause : {60s, 200s}) {
+    const bool served = AwaitsABundle(30'000).is_served(pause, 11min);
+    KNOWN_BUG(333, { EXPECT_TRUE(served) << pause / 1s; });
+  }
+}
+
+TEST(ScarceRoom, ABundleDrawsNoVisitsWhileNobodyAsks) {
+  AwaitsABundle user(400'000);
+  user.world.run(200s);
+  ASSERT_FALSE(user.loads());
+  user.world.run(45s);
+  const size_t visits = user.world.sites[0].flows;
+  user.world.run(20min);
+  EXPECT_EQ(user.world.sites[0].flows, visits);
+  EXPECT_THAT(user.world.refreshed, testing::IsEmpty());
+}
+
+TEST(ScarceRoom, AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries) {
+  const bool served = AwaitsABundle(400'000).is_served(200s, 25min);
+  KNOWN_BUG(333, { EXPECT_TRUE(served); });
 }
 
 TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {

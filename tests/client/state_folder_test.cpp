@@ -52,6 +52,18 @@ TEST_F(StateFolderTest, ARefreshOutlivesTheUsersOwnCopy) {
   EXPECT_THAT(admitting(bundle(5), kToday + 24h * 200), ThrowsMessage<Error>(HasSubstr("expired")));
 }
 
+TEST_F(StateFolderTest, ANewerBundleReplacesTheOneInUseOnlyOnce) {
+  EXPECT_EQ(state_.replaced_by(bundle(5)), std::nullopt);
+  const config::Bundle given = admitting(bundle(5))();
+  EXPECT_EQ(state_.replaced_by(bundle(5)), std::nullopt);
+  EXPECT_EQ(state_.replaced_by(bundle(6)), given);
+  state_.save_refreshed(bundle(7));
+  EXPECT_EQ(state_.replaced_by(bundle(7)), std::nullopt);
+  EXPECT_EQ(state_.replaced_by(bundle(8)), config::open_bundle(bundle(7)));
+  admitting(bundle(8))();
+  EXPECT_EQ(state_.replaced_by(bundle(8)), std::nullopt);
+}
+
 TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
   EXPECT_THROW(admitting(bundle(1, 2), kToday + 24h * 200)(), Error);
   EXPECT_EQ(admitting(bundle(5))().serial, 5);

@@ -30,7 +30,7 @@ std::vector<Site> catalogue() {
   return kAll;
 }
 
-bool loads_page(World& world, Duration within) {
+bool loads_page(World& world, Duration within, Duration then = 10s) {
   world.destination = [](const auto& tunnel, const tunnel::Event& event) {
     if (event.kind == tunnel::Event::Kind::kOpened) {
       tunnel->write(event.stream, Bytes(kPage));
@@ -47,7 +47,7 @@ bool loads_page(World& world, Duration within) {
     return received == kPage;
   });
   client.close(id, tunnel::Ending::kReset, world.now());
-  world.run(10s);
+  world.run(then);
   return loaded;
 }
 
@@ -190,7 +190,7 @@ TEST(WorkingSet, LeavesAHopelessPartOfTheCatalogueWhileOneOfItIsOnTrial) {
   WorkingSet decoys(random);
   decoys.adopt(world.bundle);
   decoys.restore(failed.store());
-  decoys.use_profile(world.sites.back().profile);
+  decoys.use_profile(starter_profile(cover::Profile::parse(world.sites.back().profile)));
   decoys.review(world.now());
   ASSERT_EQ(std::ranges::count(decoys.decoys(), part.back().name, &Decoy::name), 1);
 
@@ -424,6 +424,41 @@ TEST(WorkingSet, ANewUserIsServedSoonAfterAMinuteOfRefusals) {
   keep_trying(world, 1min);
   refuse(world, 0);
   KNOWN_BUG(308, { EXPECT_TRUE(loads_page(world, 10s)); });
+}
+
+// Twelve sites of one kind, of which the user reaches only the first. One bundle lacks that. The
+// next, given by hand, adds it and withdraws ten, and the station refuses that run's first 15 s.
+Duration wait_for_a_page_among_withdrawn_sites(uint64_t user) {
+  std::vector<Site> sites;
+  for (size_t index = 0; index < 12; ++index) {
+    sites.push_back(catalogue()[3 * index]);
+    sites.back().route = index == 0 ? Route::kTapped : Route::kBlocked;
+  }
+  World world(sites, user);
+  const auto all = world.bundle.decoys;
+  world.bundle.decoys.assign(all.begin() + 1, all.end());
+  world.restart_client();
+  keep_trying(world, 5s);
+  const config::Bundle former = world.bundle;
+  world.bundle.decoys.assign(all.begin(), all.begin() + 2);
+  world.restart_client(former);
+  refuse(world, 1);
+  keep_trying(world, 15s);
+  refuse(world, 0);
+  const Instant back = world.now();
+  for (bool loaded = false; !loaded && world.now() < back + 90s;) {
+    loaded = loads_page(world, 5s, 0s);
+  }
+  return world.now() - back;
+}
+
+// A site that has never worked may have to wait 30 s for its next try in any case.
+TEST(WorkingSet, DeadWithdrawnSitesDoNotDelayTheFirstPage) {
+  Duration longest{};
+  for (uint64_t user = 0; user < 4; ++user) {
+    longest = std::max(longest, wait_for_a_page_among_withdrawn_sites(user));
+  }
+  KNOWN_BUG(430, { EXPECT_LT(longest / 1s, 30); });
 }
 
 TEST(WorkingSet, WithNoStationTheRoundsOfTheSearchGrowSlow) {

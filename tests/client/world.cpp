@@ -125,6 +125,12 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     }
   }
 
+  void leave_tunnel() {
+    if (lane_) {
+      lane_->detach();
+    }
+  }
+
   // The client's kernel resets a server that goes on sending.
   void abandon() { reset_after_ = delivered_ + kSendBuffer; }
 
@@ -139,6 +145,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   std::shared_ptr<Pipe> up;
   std::shared_ptr<Pipe> down;
   bool blocked = false;
+  bool is_closed = false;
 
  private:
   void write(ByteView bytes) {
@@ -334,7 +341,8 @@ World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
   restart_client();
 }
 
-void World::restart_client() {
+void World::restart_client(std::optional<config::Bundle> former) {
+  options_.former = std::move(former);
   if (client_) {
     options_.learned = client_->poll_learned().value_or(options_.learned);
   }
@@ -417,6 +425,23 @@ void World::lose_network(Duration span, bool route_is_gone) {
   }
   offline_until_ = now() + span;
   route_is_gone_ = route_is_gone;
+}
+
+void World::reset_flows() {
+  for (const auto& [socket, far] : std::exchange(far_ends_, {})) {
+    far->orphan();
+    far->up->frozen = far->down->frozen = true;
+    if (!far->is_closed) {
+      reset_sockets.insert(socket);
+      client_->handle_closed(socket, now());
+    }
+  }
+}
+
+void World::drop_flows_from_tunnels() {
+  for (const auto& [socket, far] : far_ends_) {
+    far->leave_tunnel();
+  }
 }
 
 uint16_t World::chosen_relay() const { return now() < left_ + kUnnoticed ? relay_ - 1 : relay_; }
@@ -537,7 +562,7 @@ bool World::send(SocketId socket, ByteView bytes) {
   }
   const auto found = far_ends_.find(socket);
   if (found == far_ends_.end()) {
-    return true;
+    return !reset_sockets.contains(socket);
   }
   FarEnd& far = *found->second;
   far.up->write(bytes);
@@ -547,8 +572,10 @@ bool World::send(SocketId socket, ByteView bytes) {
 }
 
 void World::close(SocketId socket, bool /*reset*/, const FlowReport& report) {
+  reset_sockets.erase(socket);
   if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {
     outcomes.push_back(report.outcome);
+    found->second->is_closed = true;
     found->second->abandon();
     found->second->up->close();
     found->second->up->pump();

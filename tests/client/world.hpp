@@ -2,6 +2,8 @@
 
 // The real client against a stand-in for decoys and station, in virtual time.
 
+#include <set>
+
 #include "client/client.hpp"
 #include "client/network.hpp"
 #include "sim/tls_server/tls_server.hpp"
@@ -60,8 +62,9 @@ class World : private Host {
   bool run(Duration limit, const std::function<bool()>& done = [] { return false; });
   [[nodiscard]] Instant now() const { return agenda.now(); }
   Client& client() { return *client_; }
-  // A new run of the client, with what the last one has stored.
-  void restart_client();
+  // A new run of the client, with what the last one has stored. `former` is that run's bundle, if
+  // `bundle` is newer.
+  void restart_client(std::optional<config::Bundle> former = {});
 
   // Successors finish its flows, further ones stay plain for `span`, and another relay gets the
   // new tunnels. After kRelayGone, taps give that one its flows too.
@@ -71,6 +74,10 @@ class World : private Host {
   // The user's own link carries nothing for `span`. Flows under way are lost. New ones fail at once
   // if the route is gone too, and otherwise get no answer.
   void lose_network(Duration span, bool route_is_gone);
+  // The censor resets every flow, after which its socket takes nothing.
+  void reset_flows();
+  // As a relay does after two TCP timeouts. The flows recover, and their visits play on.
+  void drop_flows_from_tunnels();
   // As a relay says it.
   void tell_client(tunnel::MessageType type, ByteView body);
   [[nodiscard]] size_t tunnels() const { return tunnels_.size(); }
@@ -98,6 +105,8 @@ class World : private Host {
   std::function<void(const Event&)> application = [](const Event&) {};
   std::function<void(const std::shared_ptr<tunnel::Tunnel>&, const tunnel::Event&)> destination;
 
+  // Those that the client has yet to close.
+  std::set<SocketId> reset_sockets;
   std::vector<Outcome> outcomes;
   std::vector<Status> statuses;
   std::vector<std::string> refreshed;

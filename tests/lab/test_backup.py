@@ -2,6 +2,7 @@
 
 import shutil
 import tomllib
+from contextlib import contextmanager
 
 import pytest
 
@@ -13,9 +14,9 @@ from operated import Station
 OPTIONS = Options(taps=1, relays=2, clients=1, decoys=("news", "files"))
 
 
-@pytest.fixture(scope="module")
-def running(tmp_path_factory):
-    with session.running("backup", OPTIONS) as lab:
+@contextmanager
+def new_station(name, tmp_path_factory):
+    with session.running(name, OPTIONS) as lab:
         ours = Station(lab, tmp_path_factory.mktemp("nodes"))
         ours.master = tmp_path_factory.mktemp("master")
         ours.set_up()
@@ -23,15 +24,32 @@ def running(tmp_path_factory):
         yield ours
 
 
+@pytest.fixture(scope="module")
+def running(tmp_path_factory):
+    with new_station("backup", tmp_path_factory) as ours:
+        yield ours
+
+
 @pytest.fixture
-def restore(running, tmp_path):
-    """Backs the operator's folder up now, and puts it back when called."""
+def untouched(tmp_path_factory):
+    """A station that still has its first key, and whose client has its first bundle."""
+    with new_station("untouched", tmp_path_factory) as ours:
+        yield ours
+
+
+def back_up(running, tmp_path):
+    """Backs the operator's folder up now. The result puts it back when called."""
     def put_back():
         shutil.rmtree(running.master)
         shutil.copytree(tmp_path / "backup", running.master)
 
     shutil.copytree(running.master, tmp_path / "backup")
     return put_back
+
+
+@pytest.fixture
+def restore(running, tmp_path):
+    return back_up(running, tmp_path)
 
 
 def contents(folder):
@@ -55,7 +73,8 @@ def start_node(running, name):
     running.start(running.lab.plan.host(name))
 
 
-def test_a_restored_folder_sends_nothing_until_it_has_caught_up(running, restore):
+def test_a_restored_folder_sends_nothing_until_it_has_caught_up(untouched, tmp_path):
+    running, restore = untouched, back_up(untouched, tmp_path)
     client = running.lab.plan.clients[0]
     running.ctl("key", "rotate")
     log = running.lab.log(client, station.JOB)

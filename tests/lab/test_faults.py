@@ -25,7 +25,7 @@ def test_no_stream_is_lost_while_the_relays_live() -> None:
         ("pause", "relay0", "CLAIM_REPLY"), ("cut", "relay1", ""),
     )
     with session.running("faults", OPTIONS) as lab:
-        verdict = trial.run(lab, faults, seconds=2, bypass=True, settle=1)
+        verdict = trial.run(lab, faults, seconds=2, bypass=True)
         watched_until = record.collect(lab, faults).totals["end_ns"]
     assert watched_until > faults[-1].end_ns + HUNG, "a flow that it silenced could pass"
     assert verdict.violations == {}
@@ -39,7 +39,7 @@ def test_a_relay_crash_is_an_error_at_both_ends_and_a_successor_ends_its_flows()
         ("kill", "relay0", "EMIT"), ("wipe", "relay1", ""), ("kill", "relay0", "CLAIM"),
     )
     with session.running("crashes", replace(OPTIONS, skewed=True)) as lab:
-        verdict = trial.run(lab, faults, seconds=3, settle=8)
+        verdict = trial.run(lab, faults, seconds=3)
         clocks = {Path(f"/proc/{lab.pid(node, station.JOB)}/timens_offsets").read_text()
                   for node in lab.plan.nodes}
     assert len(clocks) == 3, "the taps share a clock, and each relay has its own"

@@ -231,6 +231,8 @@ def test_the_status_page_in_a_browser(running, tmp_path):
         "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--no-first-run",
         "--disable-background-networking", f"--user-data-dir={tmp_path}",
         "--virtual-time-budget=3000", "--dump-dom", "http://127.0.0.1:9400/"])
+    lab.stop("operator", "page")
+    running.start(lab.plan.host("relay1"))
     assert "2 of 2 taps ready · 1 of 2 relays ready" in shown
     assert '<tr class="down"><td>relay1</td><td>down: no answer' in shown
     assert "The bundle expires on" in shown

@@ -120,6 +120,30 @@ def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) 
         assert read_all(site) == b""
 
 
+def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:
+    with forwarded(lab, "HEAD {} HTTP/1.1\r\n\r\n") as (program, site):
+        site.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+        assert read_all(program).startswith(b"HTTP/1.1 200 ")
+        program.close()
+        assert read_all(site) == b""
+        with pytest.raises(ConnectionError):
+            for _ in range(600):
+                site.sendall(b"more")
+                time.sleep(0.1)
+
+
+def test_a_cut_upload_is_an_error_though_its_site_has_answered_early(lab: Lab) -> None:
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 500000\r\n\r\n") as (program, site):
+        program.sendall(bytes(500_000))
+        program.shutdown(socket.SHUT_WR)
+        site.sendall(b"HTTP/1.1 204 Taken\r\n\r\n")
+        assert program.recv(1) == b"H"
+        site.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        site.close()
+        with pytest.raises(ConnectionError):
+            read_all(program)
+
+
 def test_an_upload_with_malformed_chunks_fails_at_both_ends(lab: Lab) -> None:
     with forwarded(lab, "PUT {} HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n") as ends:
         ends[0].sendall(b"five\r\n")
@@ -197,7 +221,7 @@ def test_either_end_may_half_close_first(lab: Lab, server: socket.socket, first:
     app, code = socks(lab, "blocked.example", PORT, early=b"early ")
     far = server.accept()[0]
     far.settimeout(60)
-    assert (code, far.recv(6, socket.MSG_WAITALL)) == (0, b"early ")
+    assert (code, b"".join(far.recv(1) for _ in range(6))) == (0, b"early ")
     ends = [app, far] if first == "application" else [far, app]
     with app, far, ThreadPoolExecutor() as pool:
         for writer, reader in (ends, reversed(ends)):
@@ -335,3 +359,4 @@ def test_the_documented_firefox_set_up_leaks_nothing(lab: Lab, tmp_path: Path) -
     control = leaks_after(dialog, 120)
     assert control < math.inf, "with the settings of its dialog alone it does leak"
     assert leaks_after(documented, 8 + 2 * control) == math.inf
+    lab.stop("origin", "site")

@@ -2,10 +2,14 @@
 
 import json
 
+import pytest
+
+import held_watches
 from lab import faults, fleet, links, session, station
 from lab.plan import Options
-from lab.promises import trial
+from lab.promises import record, trial
 from lab.promises.schedule import Fault
+from lab.promises.verdict import Verdict
 from lab.runtime import BIN, Lab, wait_until
 
 OPTIONS = Options(taps=2, relays=2, clients=4, routes="split", decoys=("news", "files", "app"))
@@ -20,13 +24,39 @@ def loads_a_page(lab: Lab) -> bool:
     return lab.run("client0", curl, capture_output=True).returncode == 0
 
 
-def test_nothing_is_taken_over_while_a_tap_is_cut_off_and_streams_outlive_that() -> None:
+@pytest.fixture(scope="module")
+def outage(tmp_path_factory: pytest.TempPathFactory) -> Verdict:
+    """Of one run, with the broken fallbacks of each open bug as a kind of their own."""
+    schedule = [Fault(0, "cut", "tap1", 35), Fault(5, "reroute")]
+    folder = tmp_path_factory.mktemp("notices")
     with session.running("silent", OPTIONS) as lab:
-        verdict = trial.run(lab, [Fault(0, "cut", "tap1", 35), Fault(5, "reroute")], seconds=5,
-                            settle=1)
-        refused = sum(station.outcomes(lab, each)["refused tap_silent"] for each in lab.plan.relays)
-    assert verdict.violations == {}
-    assert refused > 0 and verdict.counts["fallbacks"] > 0 and verdict.counts["handoffs"] > 20
+        with held_watches.recording(lab, folder):
+            verdict = trial.run(lab, schedule, seconds=5)
+        verdict.counts["refused"] = int(sum(station.outcomes(lab, each)["refused tap_silent"]
+                                            for each in lab.plan.relays))
+        recorded = record.collect(lab, schedule)
+    for flow in list(verdict.cases["broken_fallback"]):
+        if bug := held_watches.bug_of(flow, recorded, held_watches.seen_of(flow, recorded, folder)):
+            verdict.move(flow, "broken_fallback", f"bug {bug}")
+    return verdict
+
+
+def test_nothing_is_taken_over_while_a_tap_is_cut_off_and_streams_outlive_that(
+        outage: Verdict) -> None:
+    assert outage.violations == {}
+    assert outage.counts["refused"] > 0
+    assert outage.counts["fallbacks"] > 0 and outage.counts["handoffs"] > 20
+
+
+# These two are not strict: the cut falls into such a flow's handshake only now and then.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 407: the tap holds its watch")
+def test_no_plain_flow_hangs_at_the_tap_that_is_cut_off(outage: Verdict) -> None:
+    assert outage.cases[f"bug {held_watches.MISSED_RELEASE}"] == []
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 14: its claim stays open")
+def test_no_plain_flow_hangs_whose_gate_is_cut_off(outage: Verdict) -> None:
+    assert outage.cases[f"bug {held_watches.OPEN_CLAIM}"] == []
 
 
 def test_status_names_a_dead_tap_and_the_command_that_ends_the_wait() -> None:

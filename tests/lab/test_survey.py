@@ -6,12 +6,15 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import tomllib
+import zlib
 from contextlib import contextmanager, suppress
+from unittest import mock
 
 import pytest
 
-from lab import network, session
+from lab import links, network, session, wiring
 from lab.plan import Options
 from lab.runtime import BIN, run, wait_until
 
@@ -30,6 +33,11 @@ class Operator:
                             capture_output=True, text=True)
         assert (done.returncode == 0) == ok, done.stdout + done.stderr
         return done.stdout + done.stderr
+
+    def start(self):
+        self.ctl("init")
+        self.ctl("set", "station", "persona", "libcurl")
+        self.ctl("set", "station", "roots", self.lab.ca_file)
 
     def listed(self):
         decoys = tomllib.loads((self.folder / "fleet.toml").read_text()).get("decoy", [])
@@ -86,27 +94,42 @@ class Operator:
 
 
 @pytest.fixture(scope="module")
-def operator(tmp_path_factory):
-    with session.running("survey", OPTIONS) as lab:
-        ours = Operator(lab, tmp_path_factory.mktemp("survey"))
-        ours.lookups("files")
-        ours.ctl("init")
-        ours.ctl("set", "station", "persona", "libcurl")
-        ours.ctl("set", "station", "roots", lab.ca_file)
-        yield ours
+def lab():
+    with session.running("survey", OPTIONS) as running:
+        Operator(running, None).lookups("files")
+        yield running
 
 
-def test_a_file_of_names_is_listed_and_a_bad_one_is_named(operator):
-    first, *others = wanted = sorted(operator.names, reverse=True)
+@pytest.fixture(scope="module")
+def first_survey(lab, tmp_path_factory):
+    """An operator who has listed every site from an untidy file, and what the survey said."""
+    ours = Operator(lab, tmp_path_factory.mktemp("survey"))
+    ours.start()
+    first, *others = sorted(ours.names, reverse=True)
     lines = ["\ufeff# ours", "rank,site", f"1.0,HTTPS://{first.upper()}/",
              ", ".join(["#N/A", *others]), first, "blocked.example"]
-    (operator.folder / "names").write_text("\r\n".join(lines))
-    said = operator.ctl("decoy", "survey", "--file", "names", *QUICK, ok=False)
+    (ours.folder / "names").write_text("\r\n".join(lines))
+    said = ours.ctl("decoy", "survey", "--file", "names", *QUICK, ok=False)
+    ours.ctl("bundle")
+    return ours, said
+
+
+@pytest.fixture
+def operator(first_survey, tmp_path_factory):
+    """A test may change its folder, and how names resolve."""
+    ours = first_survey[0].copy(tmp_path_factory.mktemp("operator"))
+    hosts = ours.hosts.read_text()
+    yield ours
+    ours.hosts.write_text(hosts)
+    ours.lookups("files")
+
+
+def test_a_file_of_names_is_listed_and_a_bad_one_is_named(first_survey):
+    operator, said = first_survey
     assert said.count("good for") == 4 and "refused    blocked.example" in said
     assert 'Left out 4 number(s) or word(s) with no dot, such as "rank"' in said
     assert "1 of 5 sites" in said
-    assert list(operator.listed()) == wanted
-    operator.ctl("bundle")
+    assert list(operator.listed()) == sorted(operator.names, reverse=True)
 
 
 @pytest.mark.parametrize("word", ["localhost", "12", "198.19.4.15"])
@@ -122,8 +145,6 @@ def test_a_failed_lookup_is_no_move(operator):
     operator.resolve(name, site.ipv4)
     operator.lookups("files dns")
     said = operator.ctl("decoy", "survey", name, *QUICK)
-    operator.lookups("files")
-    operator.resolve(name, *site.addresses)
     assert f"unchanged  {name}" in said and operator.listed() == before
 
 
@@ -137,7 +158,6 @@ def test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it(operator,
                              cwd=other.folder, capture_output=True, text=True)
     finally:
         other.lab.output("operator", ["ip", "-6", "route", "del", "unreachable", site.ipv6])
-        other.resolve(name, *site.addresses)
     assert name in other.listed()
     assert said.returncode == 1 and "no route" in said.stdout
 
@@ -163,10 +183,7 @@ def test_an_outage_of_one_family_on_our_way_takes_no_address_away(operator, tmp_
             "decoy", "survey", name, *QUICK)
         assert other.listed() == before
         other.resolve(name, site.ipv4, other.lab.plan.origin.ipv6)
-        try:
-            other.ctl("decoy", "survey", name, *QUICK)
-        finally:
-            other.resolve(name, *site.addresses)
+        other.ctl("decoy", "survey", name, *QUICK)
     assert other.listed() == before
 
 
@@ -199,15 +216,114 @@ def test_an_outage_is_not_taken_for_the_servers_timeout(operator, tmp_path, answ
     assert profile.read_bytes() == before
 
 
+def keep_alive_in(profile):
+    """By docs/cover.md and docs/tcp.md: the habits come first behind the head."""
+    return int.from_bytes(zlib.decompress(profile.read_bytes()[21:])[21:23], "big")
+
+
+@pytest.fixture(scope="module")
+def surveyed(lab, tmp_path_factory):
+    """The profile of a server that sends no TCP keep-alive."""
+    other, name = Operator(lab, tmp_path_factory.mktemp("surveyed")), "docs.example"
+    other.start()
+    with other.serving("keepalive_timeout 2s;", other.folder / "log"):
+        other.ctl("decoy", "survey", name, "--visits", 20, "--pause", 0)
+    return other.folder / other.listed()[name]["profile"]
+
+
+def test_a_probe_learns_a_servers_tcp_keep_alive(operator, surveyed, tmp_path):
+    other, site = operator.copy(tmp_path), operator.lab.plan.sites[0]
+    profile = shutil.copy(surveyed, tmp_path / "new")
+    assert keep_alive_in(profile) == 0, "neither its close nor an answer to ours is one"
+    # On a new port, since a reload keeps the options of a socket that listens already.
+    with other.serving("listen 8443 ssl http2 so_keepalive=2:2:9; keepalive_timeout 7s;",
+                       tmp_path / "log"):
+        other.ctl("profile", "probe", profile, "--address", site.ipv4, "--port", 8443)
+    assert keep_alive_in(profile) == 2
+    for seconds, left in (1, 2), (7, 0):
+        other.ctl("profile", "probe", profile, "--address", site.ipv4, "--seconds", seconds)
+        assert keep_alive_in(profile) == left, "only a long silence shows that it is switched off"
+
+
+def test_a_site_that_allows_three_connections_is_listed(operator, tmp_path):
+    other, name = Operator(operator.lab, tmp_path), operator.names[0]
+    other.start()
+    other.lab.output("docs", ["nft", "-f", "-"],
+                     "table inet few { chain in { type filter hook input priority 0; "
+                     "tcp dport 443 ct state new ct count over 3 reject with tcp reset; }; }")
+    try:
+        other.ctl("decoy", "survey", name, "--visits", 20, "--pause", 0, "--seconds", 3)
+    finally:
+        other.lab.output("docs", ["nft", "delete", "table", "inet", "few"])
+    assert name in other.listed()
+
+
+LOSE_AN_ACK_AFTER_SILENCE = """table inet lossy {
+  set recent { type inet_service; flags dynamic, timeout; timeout 2s; }
+  chain out {
+    type filter hook output priority 0
+    tcp dport 8443 tcp flags == ack tcp sport != @recent update @recent { tcp sport } drop
+    tcp dport 8443 update @recent { tcp sport }
+  }
+}
+"""
+LOSE_THE_FIRST_KEEP_ALIVE = """table inet lossy {
+  set recent { type inet_service; flags dynamic, timeout; timeout 2s; }
+  chain in {
+    type filter hook input priority 0
+    tcp sport 8443 tcp flags == ack tcp dport != @recent numgen inc mod 1000 == 0 drop
+    tcp sport 8443 update @recent { tcp dport }
+  }
+}
+"""
+LOSE_RECORDS_AFTER_SILENCE = """table inet lossy {
+  set recent { type inet_service; flags dynamic, timeout; timeout 2s; }
+  set hit { type inet_service; flags dynamic, timeout; timeout 1s; }
+  chain in {
+    type filter hook input priority 0
+    tcp sport 8443 tcp flags & psh == psh tcp dport != @recent add @hit { tcp dport }
+    tcp sport 8443 update @recent { tcp dport }
+    tcp sport 8443 tcp flags & psh == psh tcp dport @hit drop
+  }
+}
+"""
+
+
+def keep_alive_learned(operator, surveyed, folder, settings, loss):
+    lab, profile = operator.lab, shutil.copy(surveyed, folder / "new")
+    with operator.serving(f"listen 8443 ssl http2 so_keepalive={settings}; keepalive_timeout 7s;",
+                          folder / "log"):
+        lab.output("operator", ["nft", "-f", "-"], loss)
+        try:
+            operator.ctl("profile", "probe", profile, "--address", lab.plan.sites[0].ipv4,
+                         "--port", 8443)
+        finally:
+            lab.output("operator", "nft delete table inet lossy".split())
+    return keep_alive_in(profile)
+
+
+def test_a_lost_ack_does_not_shorten_the_keep_alive_that_a_probe_learns(operator, surveyed,
+                                                                        tmp_path):
+    assert keep_alive_learned(operator, surveyed, tmp_path, "4:1:9", LOSE_AN_ACK_AFTER_SILENCE) >= 4
+
+
+@pytest.mark.parametrize("settings", ["3:3:9", "3:60:9"], ids=["repeated", "not repeated"])
+def test_a_lost_keep_alive_is_not_taken_for_a_later_one_or_none(operator, surveyed, tmp_path,
+                                                                settings):
+    learned = keep_alive_learned(operator, surveyed, tmp_path, settings, LOSE_THE_FIRST_KEEP_ALIVE)
+    assert 3 <= learned < 6
+
+
+def test_a_fin_behind_lost_records_is_not_taken_for_a_keep_alive(operator, surveyed, tmp_path):
+    assert keep_alive_learned(operator, surveyed, tmp_path, "off", LOSE_RECORDS_AFTER_SILENCE) == 0
+
+
 def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path):
     other, before = operator.copy(tmp_path), operator.listed()
     site, name = other.lab.plan.sites[0], other.names[0]
     other.resolve(name, site.ipv6)
-    try:
-        with ipv6_outage(other, "drop"):
-            assert "could not judge 1 site" in other.ctl("decoy", "survey", *QUICK, ok=False)
-    finally:
-        other.resolve(name, *site.addresses)
+    with ipv6_outage(other, "drop"):
+        assert "could not judge 1 site" in other.ctl("decoy", "survey", *QUICK, ok=False)
     assert other.listed() == before
 
 
@@ -222,13 +338,39 @@ def test_a_fault_that_any_box_on_our_way_could_make_unlists_no_site(operator, tm
             record.unlink()
     other.resolve(name, *([site.ipv6] if "tcp" in fault else []))
     other.resolve(other.names[1], other.lab.plan.sites[1].ipv4)
-    try:
-        with ipv6_outage(other, f"{fault if 'tcp' in fault else ''} reject with tcp reset"):
-            said = other.ctl("decoy", "survey", *QUICK, ok=False)
-    finally:
-        for each, at in zip(other.names, other.lab.plan.sites[:2]):
-            other.resolve(each, *at.addresses)
+    with ipv6_outage(other, f"{fault if 'tcp' in fault else ''} reject with tcp reset"):
+        said = other.ctl("decoy", "survey", *QUICK, ok=False)
     assert "could not judge 1 site" in said and other.listed()[name] == before[name]
+
+
+@contextmanager
+def slow_way(operator, site):
+    whole = wiring.internet
+
+    def slowed(plan, conditions):
+        table = whole(plan, conditions)
+        table["links"][f"{site.name}>operator/0"].update(mbit_s=5, buffer_ms=100)
+        return table
+
+    try:
+        with mock.patch.object(wiring, "internet", slowed), links.changing(operator.lab):
+            pass
+        yield
+    finally:
+        with links.changing(operator.lab):
+            pass
+
+
+def test_pauses_that_look_like_bbrs_unlist_no_site_and_list_none(operator, tmp_path):
+    other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
+    new = Operator(operator.lab, tmp_path)
+    new.start()
+    other.outdate(name)
+    with slow_way(other, other.lab.plan.sites[0]):
+        said = other.ctl("decoy", "survey", *QUICK, ok=False)
+        assert "BBR" in new.ctl("decoy", "survey", name, *QUICK, ok=False)
+    assert "BBR" in said and "could not judge 1 site" in said
+    assert other.listed() == before and not new.listed()
 
 
 def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
@@ -253,7 +395,6 @@ def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
         fresh.ctl("set", "station", "roots", fresh.lab.ca_file)
         assert f"at {site.ipv4}, {cause}" in fresh.ctl("decoy", "survey", name, *QUICK, ok=False)
     finally:
-        ours.resolve(name, *site.addresses)
         ours.lab.output("docs", ["ip", "route", "change", *route])
 
 
@@ -271,15 +412,105 @@ def test_a_sites_refusal_of_the_crawler_does_not_unlist_it(operator, tmp_path, s
     assert f"status {status}" in said and other.listed() == before
 
 
+NOTICE = 'default_type text/html; return 200 "<p>Back soon</p>";'
+
+
+LEARNS_ERRORS = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                  reason="bug 357: a survey takes error pages for the site")
+TRUSTS_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                  reason="bug 359: a survey takes a notice for the site")
+
+
+@pytest.mark.parametrize("settings", [
+    pytest.param("location = /robots.txt { return 429; }", id="robots", marks=LEARNS_ERRORS),
+    pytest.param(r"location ~ ^/(?!index).+\.html$ { return 503; }", id="crawl",
+                 marks=LEARNS_ERRORS),
+    pytest.param("if ($http_user_agent ~ ^Mozilla) { return 429; }", id="visits",
+                 marks=LEARNS_ERRORS),
+    pytest.param(f"add_header Set-Cookie id={'x' * 300}; {NOTICE}", id="notice",
+                 marks=TRUSTS_NOTICE),
+    pytest.param("if ($host = NAME) { return 200 soon; }", id="notice without cookies",
+                 marks=TRUSTS_NOTICE)])
+def test_a_passing_state_is_not_taken_for_the_site(operator, tmp_path, settings):
+    other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
+    other.outdate(name)
+    with other.serving(settings.replace("NAME", name), tmp_path / "log"):
+        said = other.ctl("decoy", "survey", *other.names[:2], *QUICK, ok=False)
+    assert other.listed() == before and "left as they were" in said
+
+
+@TRUSTS_NOTICE
+def test_a_notice_that_goes_up_after_the_crawl_is_not_learned(operator, tmp_path):
+    other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
+    other.outdate(name)
+    # The first visitor's request opens this log, and so makes the file.
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o777)
+        with other.serving(
+                f"location / {{ if ($http_user_agent ~ ^Mozilla) {{ access_log {folder}/$scheme; }}"
+                f" }} if (-f {folder}/https) {{ return 200 soon; }}", tmp_path / "log"):
+            said = other.ctl("decoy", "survey", name, *QUICK, ok=False)
+    assert other.listed() == before and "left as they were" in said
+
+
+@TRUSTS_NOTICE
+def test_a_notice_does_not_unlist_a_site_of_one_small_page(operator, tmp_path):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    record = other.folder / f"surveys/{name}.json"
+    record.write_text(json.dumps(json.loads(record.read_text())
+                                 | {"sizes": {f"https://{name}/": 2 * len("soon")}}))
+    with other.serving(f"if ($host = {name}) {{ return 200 soon; }}", tmp_path / "log"):
+        other.lab.run("operator", [BIN / "refractctl", "decoy", "survey", *other.names[:2], *QUICK],
+                      cwd=other.folder)
+    assert name in other.listed()
+
+
+def test_a_page_that_always_fails_does_not_keep_a_site_unlisted(operator, tmp_path):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    other.ctl("set", name, "unlisted", "true")
+    with other.serving("location = /download.html { return 500; }", tmp_path / "log"):
+        other.ctl("decoy", "survey", name, *QUICK)
+    assert "GET /download.html" in (tmp_path / "log").read_text() and name in other.listed()
+
+
+@pytest.mark.parametrize("status", [200, 500])
+def test_a_site_is_followed_though_it_has_gained_small_or_broken_pages(operator, tmp_path, status):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    was, now = other.lab.plan.sites[:2]
+    other.outdate(name)
+    links = "".join(f"<a href=/about/{i}>x</a>" for i in range(5))
+    other.resolve(name, now.ipv4)
+    with other.serving(f"sub_filter <body> '<body>{links}'; "
+                       f"location /about/ {{ return {status} small; }}", tmp_path / "log"):
+        other.ctl("decoy", "survey", name, *QUICK)
+    assert "GET /about/4" in (tmp_path / "log").read_text()
+    assert other.listed()[name]["addresses"] == [now.ipv4]
+    old, new = ((at.folder / at.listed()[name]["profile"]).read_bytes() for at in (operator, other))
+    assert new != old
+
+
+def test_a_site_that_was_rebuilt_small_and_without_cookies_is_unlisted(operator, tmp_path):
+    other, name = operator.copy(tmp_path), operator.names[0]
+    with other.serving(f"if ($host = {name}) {{ return 200 rebuilt; }}", tmp_path / "log"):
+        other.ctl("decoy", "survey", *QUICK)
+    assert set(other.listed()) == set(operator.names) - {name}
+
+
+def test_a_site_that_opens_only_its_front_page_stays_listed(operator, tmp_path):
+    other, name, log = operator.copy(tmp_path), operator.names[0], tmp_path / "log"
+    (robots := other.lab.dir / "sites/docs/robots").write_text(
+        "User-agent: *\nDisallow: /\nAllow: /$\n")
+    with other.serving(f"location = /robots.txt {{ alias {robots}; }}", log):
+        assert f"relearned  {name}" in other.ctl("decoy", "survey", name, *QUICK)
+    assert set(log.read_text().splitlines()) == {"GET /robots.txt", "GET /index.html"}
+
+
 def test_every_kind_of_failure_counts_towards_the_fault_being_ours(operator, tmp_path):
     other, before = operator.copy(tmp_path), operator.listed()
     closed, unknown, _ = names = other.names[:3]
     other.resolve(unknown)
-    try:
-        with other.serving(closed_to_robots(closed), tmp_path / "log"):
-            said = other.ctl("decoy", "survey", *names, *QUICK, ok=False)
-    finally:
-        other.resolve(unknown, *other.lab.plan.sites[1].addresses)
+    with other.serving(closed_to_robots(closed), tmp_path / "log"):
+        said = other.ctl("decoy", "survey", *names, *QUICK, ok=False)
     assert "none was unlisted" in said and other.listed() == before
 
 
@@ -361,6 +592,19 @@ def test_a_pages_scripts_send_only_get(operator, tmp_path):
                       cwd=tmp_path)
     requests = log.read_text().splitlines()
     assert "GET /get" in requests and {line.split()[0] for line in requests} == {"GET"}
+
+
+@pytest.mark.parametrize("by_name", [True, False])
+def test_a_profile_with_another_method_is_learned_anew(operator, by_name):
+    """As a survey of 0.3.0 could leave it."""
+    name = operator.names[0]
+    stored = (operator.folder / operator.listed()[name]["profile"]).read_bytes()
+    body = zlib.decompress(stored[21:]).replace(b"GET /", b"PUT /", 1)
+    (operator.folder / "old.profile").write_bytes(stored[:21] + zlib.compress(body))
+    operator.ctl("set", name, "profile", "old.profile")
+    survey = ["decoy", "survey", *[name] * by_name, *QUICK]
+    assert f"relearned  {name}: its profile held requests other than GET" in operator.ctl(*survey)
+    assert f"unchanged  {name}" in operator.ctl(*survey)
 
 
 def test_a_later_survey_changes_only_what_has_changed(operator, tmp_path):

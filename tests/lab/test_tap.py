@@ -6,7 +6,7 @@ import signal
 import struct
 import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 import pytest
 
@@ -271,6 +271,56 @@ def test_nor_after_a_reboot_that_has_swapped_their_names(rig: Rig) -> None:
             assert done.returncode == 1 and "was the other link port" in done.stderr
         file.write_text(settings.replace(west, "@").replace(east, west).replace("@", east))
         assert tap_command(rig, "--check").returncode == 0
+    finally:
+        file.write_text(settings)
+        swap_names(rig)
+        rig.start_empty()
+
+
+def exchange_ports_in_the_file(rig: Rig) -> None:
+    west, east, file = rig.port("tap", "west"), rig.port("tap", "east"), fleet.fleet_file(rig.lab)
+    log = rig.lab.log(rig.tap, station.JOB)
+    logged = len(log.read_text())
+    file.write_text(file.read_text().replace(west, "@").replace(east, west).replace("@", east))
+    os.kill(rig.daemon, signal.SIGHUP)
+    wait_until(lambda: "applied" in log.read_text()[logged:], "a reload")
+
+
+@pytest.mark.parametrize("steps, starts", [
+    ([exchange_ports_in_the_file], True),
+    ([swap_names, exchange_ports_in_the_file], False),
+    ([exchange_ports_in_the_file, swap_names], False),
+], ids=["to move them", "after a swap of names", "before a swap of names"])
+def test_link_ports_exchanged_in_the_file_may_change_cards_only_if_that_was_meant(
+        rig: Rig, steps: list[Callable[[Rig], None]], starts: bool) -> None:
+    file = fleet.fleet_file(rig.lab)
+    settings = file.read_text()
+    try:
+        for step in steps:
+            step(rig)
+        rig.stop_daemon(signal.SIGTERM)
+        assert tap_command(rig, "--detach").returncode == 0
+        if swap_names in steps:
+            swap_names(rig)  # as a reboot may
+        done = tap_command(rig, "--check")
+        assert (done.returncode == 0) == starts, done.stderr
+        assert starts or "was the other link port" in done.stderr
+    finally:
+        file.write_text(settings)
+        rig.start_empty()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 353: the swap hides the exchange, and the tap keeps its cards")
+def test_a_swap_of_names_at_the_next_boot_does_not_undo_an_exchange_unnoticed(rig: Rig) -> None:
+    file = fleet.fleet_file(rig.lab)
+    settings = file.read_text()
+    exchange_ports_in_the_file(rig)
+    rig.stop_daemon(signal.SIGTERM)
+    tap_command(rig, "--detach").check_returncode()
+    swap_names(rig)
+    try:
+        assert tap_command(rig, "--check").returncode == 1
     finally:
         file.write_text(settings)
         swap_names(rig)

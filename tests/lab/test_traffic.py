@@ -1,8 +1,11 @@
 """The lab's visits and pages follow their stated laws, and their byte checks can fail."""
 
 import json
+import signal
 import subprocess
+import time
 from collections import defaultdict
+from pathlib import Path
 from typing import Any, Iterator
 
 import numpy as np
@@ -46,6 +49,19 @@ def test_each_visit_is_one_connection_with_the_right_bytes(lab: Lab) -> None:
                                         "--decoy", *decoys]))
     assert {visit["decoy"] for visit in made} == set(decoys)
     assert {(visit["ok"], visit["connections"]) for visit in made} == {(True, 1)}
+
+
+def test_a_visitor_that_is_held_up_overlooks_no_answer(lab: Lab, tmp_path: Path) -> None:
+    """One that did would wait until HAProxy hangs up, and then need a second connection."""
+    visit = [LAB_WEB, "visit", "--visits", 150, "--rate", 15, "--seed", 2, "--decoy", "wiki"]
+    with (tmp_path / "visits").open("w") as output:
+        visitor = subprocess.Popen(lab.command("client0", visit), stdout=output)
+    while visitor.poll() is None:
+        for how, seconds in ((signal.SIGSTOP, 0.15), (signal.SIGCONT, 0.02)):
+            visitor.send_signal(how)
+            time.sleep(seconds)
+    made = lines((tmp_path / "visits").read_text())
+    assert [(each["ok"], each["connections"]) for each in made] == [(True, 1)] * 150
 
 
 @pytest.mark.parametrize("act", [

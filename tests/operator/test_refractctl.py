@@ -125,6 +125,16 @@ def test_no_other_command_takes_a_key_out(ctl, listed, tmp_path, keys):
     assert files(tmp_path) == before
 
 
+@pytest.mark.parametrize("keys", ["[1]", "[2]"])
+def test_an_export_takes_no_live_key_out(ctl, listed, tmp_path, keys):
+    ctl("key", "rotate")
+    ctl("export", "tap0", "out")
+    fleet, before = tmp_path / "fleet.toml", files(tmp_path / "out")
+    fleet.write_text(fleet.read_text().replace("keys = [1, 2]", f"keys = {keys}"))
+    assert "only `refractctl key retire`" in ctl("export", "tap0", "out", ok=False)
+    assert files(tmp_path / "out") == before
+
+
 def test_an_export_loses_a_retired_key(ctl, listed, tmp_path):
     ctl("export", "tap0", "out")
     (tmp_path / "keys/node-tap0.key").unlink()
@@ -232,6 +242,30 @@ def test_a_site_can_opt_out_before_it_is_listed(ctl, learned):
     assert "opted out" in ctl(*add, ok=False)
     ctl("decoy", "remove", "news.example")
     ctl(*add)
+
+
+@pytest.mark.parametrize("command", ["add", "import", "remove", "opt-out"])
+def test_a_name_with_a_last_dot_takes_its_site_from_the_surveys(ctl, listed, learned, tmp_path,
+                                                                command):
+    record = tmp_path / "surveys/news.example.json"
+    record.parent.mkdir()
+    record.write_text("{}")
+    shutil.copy(learned["news"], tmp_path / "news.example.profile")
+    (tmp_path / "list").write_text("News.Example. 192.0.2.9")
+    words = {"add": ["News.Example.", "--address=192.0.2.9", "--profile", learned["news"]],
+             "import": ["list"]}
+    ctl("decoy", command, *words.get(command, ["News.Example."]))
+    assert not record.exists()
+
+
+def test_set_takes_a_name_with_a_last_dot(ctl, listed, tmp_path):
+    ctl("set", "News.Example.", "max_flows", "50")
+    assert "max_flows = 50" in (tmp_path / "fleet.toml").read_text()
+
+
+def test_a_last_dot_does_not_get_a_check_past_an_opt_out(ctl):
+    ctl("decoy", "opt-out", "news.example")
+    assert "opted out" in ctl("decoy", "check", "news.example.", "--address=192.0.2.1", ok=False)
 
 
 def test_an_opt_out_fails_while_its_site_may_be_listed_under_another_name(ctl, listed):

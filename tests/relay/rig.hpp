@@ -17,8 +17,11 @@ class Rig : private backplane::Sink {
     Bytes body;
   };
 
-  explicit Rig(const config::Fleet& fleet = small_fleet(), uint64_t seed = 1)
-      : random_(seed), shard_(settings_with_decoy(fleet), 0, *this, egress, random_, {}, now) {
+  explicit Rig(const config::Fleet& fleet = small_fleet(), uint64_t seed = 1,
+               Bytes profile = stored_profile())
+      : profile_(std::move(profile)),
+        random_(seed),
+        shard_(settings_with_decoy(fleet), 0, *this, egress, random_, {}, now) {
     wait(2 * backplane::kSilence);
   }
 
@@ -101,9 +104,9 @@ class Rig : private backplane::Sink {
   size_t throws_beyond = SIZE_MAX;
 
  private:
-  static std::shared_ptr<Settings> settings_with_decoy(const config::Fleet& fleet) {
+  [[nodiscard]] std::shared_ptr<Settings> settings_with_decoy(const config::Fleet& fleet) const {
     auto settings = settings_of(fleet);
-    settings->catalogue().add_decoy(fleet.decoys.front(), stored_profile());
+    settings->catalogue().add_decoy(fleet.decoys.front(), profile_);
     return settings;
   }
 
@@ -158,6 +161,7 @@ class Rig : private backplane::Sink {
   std::map<backplane::Kind, std::vector<Sent>> sent_;
   std::map<uint16_t, backplane::Channel> channels_;
   std::map<uint16_t, uint64_t> wipes_;
+  Bytes profile_;
   crypto::Random random_;
   Shard shard_;
 };

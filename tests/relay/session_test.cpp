@@ -346,6 +346,18 @@ TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   EXPECT_EQ(context.stats.tunnels + context.stats.streams + context.stats.buffered, 0);
 }
 
+TEST_F(SessionTest, ADestinationThatIsBlockedInWritingIsResetAsSoon) {
+  FakeEgress::Peer& peer = connect();
+  peer.undelivered = 1000;
+  peer.unread = Bytes(10'000'000);
+  peer.become(Socket::State::kOpen, now);
+  far.detach();
+  wait(56s);
+  ASSERT_FALSE(peer.unread.empty() || peer.got_reset());
+  wait(3s);
+  EXPECT_TRUE(peer.got_reset());
+}
+
 TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPassedTheTap) {
   const FakeEgress::Peer& peer = connect();
   wait(5s);
@@ -358,6 +370,46 @@ TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPass
   EXPECT_FALSE(peer.got_reset());
   wait(3s);
   EXPECT_TRUE(peer.got_reset());
+}
+
+TEST_F(SessionTest, RecordsThatWereHeldUpThroughAnOutageDoNotProlongADestinationsWait) {
+  const FakeEgress::Peer& peer = connect();
+  client->write(id, as_bytes("late"));
+  wait(52s);
+  exchange();
+  far.detach();
+  EXPECT_EQ(as_text(peer.received), "late");
+  wait(7s);
+  EXPECT_TRUE(peer.got_reset());
+}
+
+TEST_F(SessionTest, NorDoesAFlowThatItsClientStillReadsWhenItHasGivenTheTunnelUp) {
+  const FakeEgress::Peer& peer = connect();
+  wait(52s);
+  client->close(id, Ending::kReset);
+  Bytes record(kRecord);
+  far.seal(offset, record, now);
+  far.delivered(offset + kRecord, now);
+  far.detach();
+  wait(7s);
+  KNOWN_BUG(360, { EXPECT_TRUE(peer.got_reset()); });
+}
+
+TEST_F(SessionTest, AClientWhoseTcpTakesARecordAfterAnOutageKeepsItsStreams) {
+  const FakeEgress::Peer& peer = connect();
+  wait(44s);
+  exchange();
+  far.delivered(offset, now);
+  wait(56s);
+  EXPECT_FALSE(peer.got_reset());
+}
+
+TEST_F(SessionTest, AnIdleClientsFirstRecordIsEnoughForItsNewStream) {
+  exchange();
+  wait(100s);
+  const FakeEgress::Peer& peer = connect();
+  wait(56s);
+  EXPECT_FALSE(peer.got_reset());
 }
 
 TEST_F(SessionTest, AUserWhoseStreamsHaveEndedKeepsItsTunnelForAsLongAsItTrustsIt) {

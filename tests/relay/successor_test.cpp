@@ -25,6 +25,64 @@ TEST_F(VoiceTest, ASuccessorCompletesAHalfSentRecordAndTheVisit) {
   EXPECT_EQ(heir.stats()[Outcome::kSucceeded], 1);
 }
 
+// The gate took the dead relay's first bytes for sent, but its link had just failed.
+struct LostBeforeSuccession : VoiceTest {
+  // Returns what the gate is to pass once its link is back, and a SYN has asked for an answer.
+  std::vector<Rig::Sent> answers_if_client_has(std::optional<int64_t> bytes,
+                                               bool link_is_still_down = true) {
+    rig.wait(20ms);
+    const tcp::Seq first = tcp::parse_segment(rig.peek(Kind::kEmit).at(0).body).value().seq;
+    heir.unplugged = {Conversation::kGate};
+    if (!link_is_still_down) {
+      heir.wait(rig.now + 40ms - heir.now);
+      heir.unplugged = {};
+    }
+    inherit_after(3, heir, 60ms);
+    EXPECT_GT(last.seq, first);
+    talk.acknowledge(heir, Kind::kOwnReply, 2);
+    if (bytes) {
+      heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                          {.advanced = heir.now,
+                                                           .seq_end = last.ack.value,
+                                                           .ack = (first + *bytes).value,
+                                                           .known = 1,
+                                                           .window = 60'000}});
+    }
+    heir.wait(30ms);
+    heir.unplugged = {};
+    heir.wait(30ms);
+    heir.take(Kind::kEmit);
+    heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kSyn, {}));
+    heir.wait(Conversation::kDecoyTrip);
+    auto sent = heir.take(Kind::kEmit);
+    EXPECT_FALSE(sent.empty());
+    std::erase_if(sent, [&](const Rig::Sent& each) {
+      return each.header.number != backplane::emit_number(talk.flow, 2);
+    });
+    return sent;
+  }
+
+  Rig heir{small_fleet(), 2};
+};
+
+TEST_F(LostBeforeSuccession, NothingPassesBeyondBytesThatTheClientLacks) {
+  EXPECT_TRUE(answers_if_client_has(0).empty());
+}
+
+TEST_F(LostBeforeSuccession, NothingIsHeldBackIfItHasAnyOfThem) {
+  EXPECT_FALSE(answers_if_client_has(1).empty());
+}
+
+TEST_F(LostBeforeSuccession, NothingPassesThoughTheLinkWasBackBeforeTheSuccessorBegan) {
+  const auto answers = answers_if_client_has(0, false);
+  KNOWN_BUG(335, { EXPECT_TRUE(answers.empty()); });
+}
+
+TEST_F(LostBeforeSuccession, NothingPassesThoughNoTapKnowsHowFarTheClientHasCome) {
+  const auto answers = answers_if_client_has(std::nullopt);
+  KNOWN_BUG(335, { EXPECT_TRUE(answers.empty()); });
+}
+
 TEST_F(VoiceTest, ASuccessorNeverSpeaksIfAnyTapHasClosedTheFlow) {
   Rig heir(small_fleet(), 2);
   inherit_after(1, heir, 100ms);

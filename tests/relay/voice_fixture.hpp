@@ -11,7 +11,9 @@ namespace refract::relay {
 struct VoiceTest : testing::Test {
   using Opened = tunnel::Lane::Opened;
 
-  VoiceTest() {
+  explicit VoiceTest(const Bytes& profile = Rig::stored_profile())
+      : rig(small_fleet(), 1, profile) {
+    talk.offer.profile = cover::Profile::parse(profile).id;
     talk.offer_in_time();
     claim = rig.take<backplane::Claim>().at(0);
     talk.answer_claim(backplane::Status::kOk);

@@ -41,11 +41,11 @@ TEST(Fleet, KeepsItsPromisesWhileTheFleetFileChangesOrOneWayIsLost) {
 TEST(Fleet, KeepsItsPromisesWithOneTap) {
   Scenario scenario = brief({kWipeTap, kPauseRelay, kKillRelay});
   scenario.taps = 1;
-  std::vector<std::string> violations;
   for (; scenario.seed <= 5; ++scenario.seed) {
-    std::ranges::copy(simulate(scenario).violations, std::back_inserter(violations));
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty()) << "seed " << scenario.seed;
+    EXPECT_GT(report.counts["handoffs"], 0) << "seed " << scenario.seed;
   }
-  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST(Fleet, SendsOnlyWhatTheDecoyCouldUnderLoneFaults) {

@@ -159,6 +159,53 @@ TEST_P(Path, ALongTransferEitherWayIsKnownToATapThatHasSeenNoneOfIt) {
       << "a later connection's";
 }
 
+TEST_P(Path, AClientThatHasUploadedByAnotherLinkIsResetAtTheTapThatItLeft) {
+  for (const uint32_t end : {0U, flow.id.client_isn + 9'000'000}) {
+    ++flow.id.key.client.port;
+    ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 3000});
+    from_client(flow.up(600, Bytes(10)));
+    age(2s);
+    ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}, .client_end = end});
+    expect_client_reset(flow.packet(Side::kClient, tcp::kAck, 300'000, 5000, Bytes(10)));
+    expect_client_reset(flow.packet(Side::kClient, tcp::kAck, 8'000'000, 900'000, Bytes(10)));
+  }
+}
+
+TEST_P(Path, ATapThatAClientHasLeftPassesALaterConnectionThatBeganOnAnotherLink) {
+  const auto passes_at = [&](int64_t seq, int64_t ack) {
+    return passes(Side::kClient, flow.packet(Side::kClient, tcp::kAck, seq, ack, Bytes(10)));
+  };
+  for (const bool has_reset : {false, true}) {
+    ++flow.id.key.client.port;
+    ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 3000});
+    from_client(flow.up(600, {}));
+    if (has_reset) {
+      from_client(flow.packet(Side::kClient, tcp::kRst, 600, 0));
+    }
+    ask(relay, Release{flow.id, 1});
+    age(2s);
+    EXPECT_TRUE(passes_at(30'000'000, 30'000'000)) << "by Linux's clock";
+    EXPECT_TRUE(passes_at(1'000'000, 1'000'000'000)) << "only the client's number fits";
+    EXPECT_TRUE(passes_at(1'000'000'000, 5000)) << "only the decoy's number fits";
+  }
+  EXPECT_TRUE(passes_at(1'000'000, 5000)) << "both fit, but the old client has gone";
+}
+
+TEST_P(Path, TheFirstBytesOfAClientThatIsBackFromAnotherLinkRaiseADoubt) {
+  ask(relay, Own{.flow = flow.id, .gate = 2});
+  const auto expect_doubt = [&](uint32_t offset, uint32_t doubt) {
+    from_client(flow.up(offset, Bytes(10)));
+    expect_carried(relay, Kind::kDiverted, flow.up(offset, Bytes(10)), doubt);
+  };
+  expect_doubt(600, kInDoubt);
+  ask(relay, Own{.flow = flow.id, .gate = 2});
+  expect_doubt(700, kNoDoubt);  // behind a loss
+  age(2s);
+  expect_doubt(710, kNoDoubt);  // after a pause
+  age(2s);
+  expect_doubt(50'000, kInDoubt);
+}
+
 TEST_P(Path, AResetHasTheDecoysTtlThoughTheTapMissedTheOwner) {
   ask<WatchReply>(relay, Watch{flow.id});
   ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});

@@ -53,8 +53,9 @@ Bytes shortest_quote(const Connection& flow, Bytes packet) {
 class DecoySide : public Path {
  protected:
   // The RST that the tap sends the decoy.
-  Bytes draw_reset() {
-    const Bytes frame = from_decoy(flow.down(1000, 0)).to_decoy.at(0);
+  Bytes draw_reset(int64_t heard = 600) {
+    const Bytes frame =
+        from_decoy(flow.packet(Side::kDecoy, tcp::kAck, 1000, heard)).to_decoy.at(0);
     return to_bytes(ByteView(frame).subspan(frame::kEthernetSize));
   }
 
@@ -93,6 +94,11 @@ TEST_P(DecoySide, NoErrorAboutATapsResetIsHeard) {
     from_client(flow.packet(Side::kClient, tcp::kSyn, kFar, 0));
     expect_silence();
   }
+}
+
+TEST_P(DecoySide, NorIsOneAboutTheResetOfADecoyThatHasHeardAnUpload) {
+  own_at_gate();
+  expect_error(false, kPathErrors, draw_reset(500'000));
 }
 
 TEST_P(DecoySide, ATapThatHasOnlyTheWatchSilencesThoseErrorsToo) {

@@ -35,7 +35,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   void wipe(uint16_t id) {
     const auto record = taps.contains(id) ? std::optional(taps[id]->record()) : std::nullopt;
     taps[id] = std::make_unique<SoftTap>(fleet, fleet.taps[id - 1].name, tap_keys(), random.fork(),
-                                         static_cast<SoftTap::Sink&>(*this), now, kWall, record);
+                                         static_cast<SoftTap::Sink&>(*this), now + ahead[id], kWall,
+                                         record);
   }
 
   void deliver() {
@@ -49,7 +50,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
           continue;
         }
         if (taps.contains(id) && !silent.contains(id)) {
-          taps[id]->handle_datagram(bytes, now);
+          taps[id]->handle_datagram(bytes, now + ahead[id]);
         } else if (relays.contains(id) &&
                    !(silent.contains(id) && header.kind == Kind::kPingRequest)) {
           relays[id]->receive(bytes, now);
@@ -73,7 +74,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
       }
       for (auto& [id, tap] : taps) {
         if (id != daemonless) {
-          tap->handle_timer(now);
+          tap->handle_timer(now + ahead[id]);
         }
       }
       deliver();
@@ -83,7 +84,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   // Says whether the client got anything.
   bool pass(uint16_t tap, Side from, ByteView packet) {
     to_client = 0;
-    taps[tap]->handle_frame(from, flow.frame(from, packet), now);
+    taps[tap]->handle_frame(from, flow.frame(from, packet), now + ahead[tap]);
     deliver();
     return to_client > 0;
   }
@@ -148,6 +149,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   config::Fleet fleet = small_fleet();
   crypto::Random random{1};
   Instant now{1h};
+  // Of a tap's clock.
+  std::map<uint16_t, Duration> ahead;
   std::map<uint16_t, std::unique_ptr<SoftTap>> taps;
   std::map<uint16_t, std::unique_ptr<MockRelay>> relays;
   std::map<uint16_t, uint32_t> loads;

@@ -77,6 +77,16 @@ TEST_F(LabelledReset, ATapThatKnowsNoWayBackHandsItToTheGateWhoseEntryMayHaveExp
   }
 }
 
+TEST_F(LabelledReset, ItIsInTimeAtAGateWhoseClockIsAhead) {
+  ahead[2] = 10min;
+  wipe(2);
+  run(2 * kRollCall);
+  take();
+  release();
+  run(kRollCall);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient)));
+}
+
 TEST_F(LabelledReset, TheGateDropsOneThatHasWaitedInAQueue) {
   take();
   release();
@@ -109,6 +119,38 @@ TEST_F(LabelledReset, WithoutLabelsItGoesBackAsTheClientsFrameCame) {
   take();
   release();
   EXPECT_THAT(try_at(1, "8100 0007 0800"), ElementsAre(reset_behind("8100 0007 0800")));
+}
+
+TEST_F(LabelledReset, AGateWithoutALinkIsHandedNone) {
+  take();
+  release();
+  run(2s);
+  taps[2]->tables().shared->link_down_until = now + 1s;
+  run(kRollCall);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToDecoy))) << "right if one label serves both";
+  run(1s);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient)));
+}
+
+TEST_F(LabelledReset, AGateThatHasRebootedIsHandedOnlyEveryOther) {
+  take();
+  wipe(2);
+  run(2 * kRollCall);
+  try_at(1);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToDecoy))) << "right if one label serves both";
+  accept_next_flow(2);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient)));
+}
+
+TEST_F(LabelledReset, OneThatRebootedBeforeTheFlowBeganIsHandedAll) {
+  wipe(2);
+  run(2 * kRollCall);
+  take();
+  release();
+  run(2s);
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient)));
+  }
 }
 
 TEST_F(LabelledReset, ItArrivesThoughNoConnectionHasShownARebootedGateTheWay) {

@@ -7,6 +7,8 @@ namespace refract::tap::test {
 namespace {
 
 constexpr uint32_t kSynTime = 0xffff'ff00;  // so that it wraps
+constexpr uint32_t kUpload = 500'000;
+constexpr int64_t kLater = 300'000'000;
 
 class OldSocket : public Path {
  protected:
@@ -19,8 +21,8 @@ class OldSocket : public Path {
   }
 
   // The decoy's, when the last that it heard of the client was so long after the SYN.
-  Bytes echoing(Duration since_syn, uint8_t flags = tcp::kAck) {
-    const Bytes model = flow.packet(Side::kDecoy, flags, 1000, 600);
+  Bytes echoing(Duration since_syn, uint8_t flags = tcp::kAck, int64_t heard = 600) {
+    const Bytes model = flow.packet(Side::kDecoy, flags, 1000, heard);
     tcp::Segment segment = tcp::parse_segment(model).value();
     segment.timestamps = {7, kSynTime + static_cast<uint32_t>(since_syn / 1ms)};
     return to_packet(segment);
@@ -29,6 +31,20 @@ class OldSocket : public Path {
   bool draws_reset(const Bytes& packet) {
     const Effects effects = from_decoy(packet);
     return effects.to_client.empty() && effects.to_decoy.size() == 1;
+  }
+
+  // The decoy's, once a tap that had only the watch has let an upload through.
+  [[nodiscard]] Bytes after_upload() const {
+    return flow.packet(Side::kDecoy, tcp::kAck, 1000, kUpload);
+  }
+
+  // The decoy's, on a later connection whose handshake took another link.
+  [[nodiscard]] Bytes later_data() const {
+    return flow.packet(Side::kDecoy, tcp::kAck, kLater, kLater, Bytes(100));
+  }
+
+  [[nodiscard]] Bytes later_reset() const {
+    return flow.packet(Side::kDecoy, tcp::kRst, kLater + 100, 0);
   }
 
   // Offers the table more flows than it holds, and says how many watches it stored.
@@ -96,6 +112,111 @@ TEST_P(OldSocket, ALaterConnectionPassesThoughItsHandshakeTookAnotherLink) {
   age(kSequenceWrap);
   EXPECT_TRUE(passes(Side::kDecoy, echoing(kSequenceWrap))) << "with both of the old numbers";
   EXPECT_TRUE(passes(Side::kClient, flow.up(600, Bytes(10))));
+}
+
+TEST_P(OldSocket, ItsResetPassesWhileTheEntryLivesIfItsDataHas) {
+  take_and_close();
+  ASSERT_TRUE(passes(Side::kDecoy, later_data()));
+  EXPECT_TRUE(passes(Side::kDecoy, later_reset()));
+  EXPECT_TRUE(draws_reset(echoing(300ms))) << "the old socket is still silenced";
+}
+
+TEST_P(OldSocket, ItsResetPassesThoughNoDataHas) {
+  take_and_close();
+  KNOWN_BUG(416, { EXPECT_TRUE(passes(Side::kDecoy, later_reset())); });
+}
+
+// A host with no socket answers with no data, whatever numbers a forged segment has.
+TEST_P(OldSocket, NoAnswerWithoutDataShowsALaterConnection) {
+  take_and_close();
+  from_decoy(flow.packet(Side::kDecoy, tcp::kRst | tcp::kAck, kLater, kLater));
+  EXPECT_THAT(from_decoy(later_reset()).to_client, IsEmpty());
+}
+
+TEST_P(OldSocket, NorDoesDataWhileTheFlowIsOwned) {
+  own_at_gate();
+  from_decoy(later_data());
+  EXPECT_THAT(from_decoy(later_reset()).to_client, IsEmpty());
+}
+
+TEST_P(OldSocket, OneThatHasHeardAnUploadIsNotHeardAtItsGate) {
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    own_at_gate();
+    EXPECT_TRUE(draws_reset(after_upload()));
+    EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 3'000'000, kUpload)))
+        << "the decoy's own number is another connection's";
+  }
+}
+
+TEST_P(OldSocket, NorAtATapThatHasOnlyTheWatch) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  EXPECT_THAT(from_decoy(after_upload()).to_client, IsEmpty());
+  expect_carried(relay, Kind::kStray, after_upload());
+}
+
+TEST_P(OldSocket, NorOnceItsEntryHasExpiredOrLostItsPlace) {
+  take_and_close();
+  age(2 * kLinger);
+  EXPECT_TRUE(draws_reset(after_upload()));
+  age(2 * kLinger);
+  watch_many();
+  EXPECT_TRUE(draws_reset(after_upload()));
+}
+
+TEST_P(OldSocket, ItsGateKnowsOneThatHasHeardAsMuchAsTheOwner) {
+  const Bytes acknowledgement = flow.packet(Side::kDecoy, tcp::kAck, 1000, 50'000'000);
+  own_at_gate();
+  EXPECT_TRUE(passes(Side::kDecoy, acknowledgement)) << "the client cannot have come so far";
+  emit(relay, 1, flow.packet(Side::kDecoy, tcp::kAck, 1000, 49'600'000));
+  EXPECT_TRUE(draws_reset(acknowledgement));
+}
+
+// A RST has the number that the socket last acknowledged. Under a paced upload the socket has moved
+// on by the time that it arrives, and ignores it.
+TEST_P(OldSocket, OneThatOutrunsEachResetIsNeverHeardAtItsGate) {
+  constexpr int64_t kFlight = 100'000, kAll = 20 * kFlight;
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    own_at_gate();
+    for (int64_t heard = kFlight; heard <= kAll; heard += kFlight) {
+      const Bytes acknowledgement = flow.packet(Side::kDecoy, tcp::kAck, 1000, heard);
+      ASSERT_TRUE(draws_reset(acknowledgement)) << heard;
+      emit(relay, 1, acknowledgement);
+    }
+    ask(relay, Release{flow.id, 1});
+    EXPECT_TRUE(draws_reset(flow.packet(Side::kDecoy, tcp::kAck, 1000, kAll, Bytes(24))));
+    EXPECT_TRUE(draws_reset(flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 1024, kAll)));
+    const Bytes reset = flow.packet(Side::kDecoy, tcp::kRst | tcp::kAck, 1025, kAll);
+    EXPECT_THAT(from_decoy(reset).to_client, IsEmpty());
+  }
+}
+
+TEST_P(OldSocket, AnotherTapKnowsOneThatHasHeardALongUpload) {
+  ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 1001});
+  const Bytes acknowledgement = flow.packet(Side::kDecoy, tcp::kAck, 1000, 1'000'000);
+  KNOWN_BUG(338, { EXPECT_TRUE(draws_reset(acknowledgement)); });
+}
+
+// With SYN cookies, the decoy's new numbers may lie anywhere.
+TEST_P(OldSocket, AConnectionThatTakesAnUploadsPortsFromTimeWaitPasses) {
+  take_and_close();
+  ask(relay, Release{.flow = flow.id, .epoch = 1, .client_end = flow.id.client_isn + 2 + kUpload});
+  const Bytes later = flow.packet(Side::kDecoy, tcp::kAck, 1000, kUpload + 65'538);
+  EXPECT_TRUE(passes(Side::kDecoy, later));
+  age(2 * kLinger);
+  EXPECT_TRUE(passes(Side::kDecoy, later));
+  watch_many();
+  EXPECT_TRUE(passes(Side::kDecoy, later));
+  EXPECT_TRUE(draws_reset(after_upload()));
+}
+
+TEST_P(OldSocket, SoDoesOneWhoseNumbersHaveWrappedToThoseOfALiveEntrysUpload) {
+  take_and_close();
+  age(kSequenceWrap);
+  ASSERT_TRUE(draws_reset(echoing(300ms)));
+  EXPECT_TRUE(passes(Side::kDecoy, echoing(kSequenceWrap, tcp::kAck, kUpload)));
+  EXPECT_TRUE(draws_reset(echoing(300ms, tcp::kAck, kUpload)));
 }
 
 TEST_P(OldSocket, AFlowThatStayedPlainIsNeverSilenced) {

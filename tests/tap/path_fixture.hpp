@@ -13,6 +13,19 @@ using namespace backplane;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+inline void expect_reset(const Connection& flow, const Effects& effects) {
+  EXPECT_THAT(effects.to_client, IsEmpty());
+  ASSERT_EQ(effects.to_decoy.size(), 1);
+  const Bytes link = flow.frame(Side::kClient, {});
+  const ByteView frame = effects.to_decoy[0];
+  EXPECT_EQ(to_bytes(frame.first(link.size())), link);
+  const auto reset = tcp::parse_segment(frame.subspan(link.size()));
+  ASSERT_TRUE(reset) << "a bad checksum or length";
+  EXPECT_EQ((FlowKey{reset->source, reset->destination}), flow.id.key);
+  EXPECT_EQ(reset->flags, tcp::kRst);
+  EXPECT_EQ(reset->seq.value, flow.id.client_isn + 601);
+}
+
 // One tap and two relays. Every test runs natively and in the kernel.
 class Path : public testing::TestWithParam<std::string> {
  protected:
@@ -37,6 +50,7 @@ class Path : public testing::TestWithParam<std::string> {
     for (Entry& entry : path->tables().flows) {
       entry.expires -= time;
       entry.born -= time;
+      entry.client.advanced -= entry.client.known == 0 ? 0s : time;
       entry.doubt -= entry.doubt == Instant{} ? 0s : time;
       entry.silenced_at -= time.count() >> kPauseUnitBits;
     }

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "known_bug.hpp"
 #include "tcp/oracle.hpp"
 
 namespace refract::tcp::test {
@@ -75,6 +76,18 @@ TEST(HabitsLearner, DISABLED_RecordsBbr) {
   EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
 }
 
+TEST(HabitsLearner, DISABLED_RecordsNearBbr) {
+  record({.one_way = 6ms, .turns = {{60ms, 600, 1ms, {100'000}}}, .congestion_control = "bbr"})
+      .save(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/near_bbr.gz");
+}
+
+// Over a round trip of 12 ms, BBR paces its segments less than 2 ms apart.
+TEST(HabitsLearner, NamesBbrAtANearDecoy) {
+  const auto result = learn("near_bbr");
+  ASSERT_EQ(result.window_accuracy, 1);
+  KNOWN_BUG(421, { EXPECT_THAT(result.obstacle, HasSubstr("BBR")); });
+}
+
 TEST(HabitsLearner, FindsKeepAliveProbes) {
   EXPECT_EQ(learn("keepalive").habits.keepalive, 1s);
   EXPECT_EQ(learn("zero_window").habits.keepalive, 0s);
@@ -88,6 +101,14 @@ TEST(HabitsLearner, NamesWhatItCannotMimic) {
               HasSubstr("accurate ECN"));
   EXPECT_THAT(learn("upload", [](Segment& s) { s.window = 1024 + s.ack.value % 97; }).obstacle,
               HasSubstr("windows"));
+}
+
+TEST(HabitsLearner, TellsWhichObstaclesThePathCanMake) {
+  EXPECT_TRUE(learn("bbr").may_be_the_path);
+  EXPECT_TRUE(HabitsLearner().finish().may_be_the_path);
+  EXPECT_FALSE(learn("upload").may_be_the_path);
+  EXPECT_FALSE(learn("upload", [](Segment& s) { s.ip_id = 0; }).may_be_the_path);
+  EXPECT_FALSE(learn("upload", [](Segment& s) { s.flags |= kCwr; }).may_be_the_path);
 }
 
 }  // namespace

@@ -116,6 +116,30 @@ TEST_F(LaneTest, AnAlertTakesTheRoomOfTlssOwn) {
   EXPECT_EQ(flow_.client.open(0, record, {})->alert, tls::Alert::kBadRecordMac);
 }
 
+TEST_F(LaneTest, ADetachedFlowSaysSoAndAcknowledgesNothingThatItDropped) {
+  Pair pair;
+  const auto flow = pair.flow();
+  EXPECT_EQ(flow->down.carry(200)->kind, Kind::kFrames);
+  flow->relay.detach();
+  const StreamId id = pair.client->open(kSomewhere).value();
+  flow->up.carry(200);
+  EXPECT_EQ(flow->down.carry(22)->kind, Kind::kFrames);
+  EXPECT_EQ(flow->down.carry(28)->kind, Kind::kDetached);
+  EXPECT_EQ(pair.client->flow_count(), 0);
+  pair.flow()->up.carry(200);
+  ASSERT_THAT(events(*pair.relay), testing::Contains(Event::Kind::kOpened));
+  EXPECT_EQ(pair.relay->destination(id).host, kSomewhere.host);
+}
+
+TEST_F(LaneTest, ALastAckByAnotherFlowLeavesRecordsUnderWayTheirFrames) {
+  Pair pair;
+  const auto flow = pair.flow();
+  flow->down.seal(200);
+  flow->relay.detach();
+  pair.flow()->down.carry(200);
+  EXPECT_EQ(flow->down.deliver()->kind, Kind::kFrames);
+}
+
 TEST_F(LaneTest, FillerDetachesTheFlow) {
   Pair pair;
   flow_.client.attach(pair.client);

@@ -31,7 +31,7 @@ struct Outsider final : Connection {
     return count;
   }
   void finish() override { got_fin = true; }
-  void close() override {}
+  void close() override { closed = true; }
 
   void take() {
     const size_t count = sent_reset ? 0 : std::min(queued, appetite);
@@ -49,6 +49,7 @@ struct Outsider final : Connection {
   bool saw_fin = false;
   bool sent_reset = false;
   bool got_fin = false;
+  bool closed = false;
 };
 
 struct End {
@@ -92,7 +93,7 @@ class StreamEndTest : public testing::TestWithParam<Role> {
 
   void run(Duration span) {
     for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
-      if (!sender_.lost && !reader_.lost) {
+      if (!is_out_ && !sender_.lost && !reader_.lost) {
         flow_->up.carry(16'000, now_);
         flow_->down.carry(16'000, now_);
       }
@@ -104,6 +105,7 @@ class StreamEndTest : public testing::TestWithParam<Role> {
   [[nodiscard]] bool settled() const { return pair_.client->settled() && pair_.relay->settled(); }
 
   Instant now_{1s};
+  bool is_out_ = false;
   Pair pair_{kLimits, kLimits};
   std::unique_ptr<TestFlow> flow_ = pair_.flow();
   End client_{*pair_.client};
@@ -182,6 +184,60 @@ TEST_P(StreamEndTest, AnErrorGetsPastAStreamThatIsFullBothWays) {
   EXPECT_TRUE(settled());
 }
 
+TEST_P(StreamEndTest, WhoIsBlockedInWritingWaitsNoMinuteForTheErrorOfAnOutage) {
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(5s);
+  sender_.lost = true;
+  run(45s);
+  reader_.lost = true;
+  run(15s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, OneWhoReadsSlowlyMeanwhileGetsEveryByte) {
+  from_.unread = kLittle;
+  to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(5s);
+  sender_.lost = true;
+  for (to_.inside.unread = 100'000; to_.inside.unread > 0; to_.inside.unread -= 10'000) {
+    run(StreamEnd::kPatience - 2s);
+    reader_.lost = now_ > Instant(50s);
+  }
+  to_.appetite = kLittle;
+  run(1s);
+  EXPECT_EQ(to_.got, kLittle);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, AnOutageThatIsOverTakesNothingFromAStalledReadersTime) {
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(5s);
+  is_out_ = true;
+  run(44s);
+  is_out_ = false;
+  flow_->relay.delivered(flow_->down.sealed(), now_);
+  run(1s);
+  reader_.lost = true;
+  run(StreamEnd::kPatience - 1s);
+  EXPECT_EQ(reader_.ending, std::nullopt);
+}
+
+TEST_P(StreamEndTest, NorDoesAnyOutageFromOneWhoIsNotBlockedInWriting) {
+  from_.unread = kLittle;
+  to_.appetite = 0;
+  run(5s);
+  sender_.lost = true;
+  run(45s);
+  reader_.lost = true;
+  run(StreamEnd::kPatience - 1s);
+  to_.appetite = kLittle;
+  run(1s);
+  EXPECT_EQ(to_.got, kLittle);
+}
+
 TEST_P(StreamEndTest, ASenderThatFinishedAndWentHurriesNoReader) {
   from_.unread = kMuch;
   from_.sent_fin = from_.sent_reset = true;
@@ -192,6 +248,56 @@ TEST_P(StreamEndTest, ASenderThatFinishedAndWentHurriesNoReader) {
   EXPECT_EQ(to_.got, kMuch);
   EXPECT_TRUE(to_.got_fin);
   EXPECT_TRUE(settled()) << "though the reader never closed";
+}
+
+TEST_P(StreamEndTest, OneThatWasDismissedHasGoneOnceItFinishes) {
+  sender_.rule.dismiss();
+  run(5min);
+  EXPECT_EQ(sender_.ending, std::nullopt);
+  from_.sent_fin = true;
+  run(StreamEnd::kPatience - 1s);
+  EXPECT_TRUE(from_.closed && to_.got_fin);
+  EXPECT_EQ(reader_.ending, std::nullopt);
+  run(2s);
+  EXPECT_TRUE(settled()) << "though the other side never closed";
+}
+
+TEST_P(StreamEndTest, OneThatWasDismissedLosesNothingEitherWay) {
+  from_.unread = kMuch;
+  from_.queued = 1000;
+  from_.sent_fin = true;
+  from_.appetite = to_.appetite = 0;
+  sender_.rule.dismiss();
+  run(5min);
+  to_.appetite = kMuch;
+  run(5min);
+  EXPECT_EQ(to_.got, kMuch);
+  EXPECT_EQ(sender_.ending, std::nullopt);
+  from_.appetite = 1000;
+  run(StreamEnd::kPatience + 1s);
+  EXPECT_TRUE(from_.closed && settled());
+}
+
+TEST_P(StreamEndTest, OneThatWasDismissedWhileItSendsGetsItsFinAtOnce) {
+  from_.unread = kMuch;
+  to_.appetite = 0;
+  sender_.rule.dismiss();
+  run(100ms);
+  EXPECT_TRUE(from_.got_fin);
+}
+
+TEST_P(StreamEndTest, OneThatWasDismissedWhenItHadFinishedGetsItsFinOnceAllIsDelivered) {
+  from_.unread = kMuch;
+  from_.inside.finished = true;
+  to_.appetite = 0;
+  sender_.rule.dismiss();
+  run(1min);
+  EXPECT_FALSE(from_.got_fin);
+  from_.sent_fin = true;
+  to_.appetite = kMuch;
+  run(20s);
+  EXPECT_EQ(to_.got, kMuch);
+  EXPECT_TRUE(from_.got_fin);
 }
 
 TEST_P(StreamEndTest, WhatIsSentToOneThatWentIsAnError) {

@@ -181,6 +181,81 @@ TEST_F(TunnelTest, RecordsPastWhereFlowsBreakCarryNothingUntilOneArrives) {
   EXPECT_GT(read_all(client_, id).size(), 5900);
 }
 
+TEST_F(TunnelTest, AnAnswerIsOwedOnlyToAProbeOnAFlowThatGoesOn) {
+  relay_.write(open(), Bytes(100'000, 'x'));
+  for (int count = 0; count < 3; ++count) {
+    pair_.flow()->down.seal(8000);
+  }
+  const auto listener = pair_.flow();
+  listener->down.carry(2000);
+  EXPECT_FALSE(client_.owes_answer());
+  listener->down.carry(8000);
+  EXPECT_TRUE(client_.owes_answer());
+  pair_.flow()->up.seal(100);
+  EXPECT_FALSE(client_.owes_answer());
+  listener->down.carry(100);
+  EXPECT_TRUE(client_.owes_answer()) << "the first answer was lost";
+  listener->client.detach();
+  EXPECT_FALSE(client_.owes_answer());
+}
+
+// A listener with no room upward acknowledges nothing, so all that it has read is sent again.
+class UnansweredPushes : public TunnelTest {
+ protected:
+  static constexpr size_t kPushSize = 70;
+
+  // One record, with room for one push and a little more. Returns how many bytes were new.
+  size_t listen() {
+    now_ += 500ms;
+    flow_->down.carry(120, now_);
+    flow_->relay.delivered(flow_->down.sealed(), now_);
+    return read_all(client_, id_).size();
+  }
+
+  void hear(size_t pushes) {
+    for (size_t count = 0; count < pushes; ++count) {
+      relay_.write(id_, Bytes(kPushSize));
+      ASSERT_EQ(listen() + listen() + listen() + listen(), kPushSize);
+    }
+  }
+
+  // The flow dies under one more push. Returns how many records of the next flow bring it.
+  size_t records_for_a_lost_push() {
+    relay_.write(id_, Bytes(kPushSize));
+    for (int count = 0; count < 4; ++count) {
+      flow_->down.seal(120, now_ += 500ms);
+    }
+    flow_->relay.detach();
+    flow_ = pair_.flow();
+    size_t records = 0;
+    for (size_t heard = 0; heard < kPushSize && records < 1000; ++records) {
+      heard += listen();
+    }
+    return records;
+  }
+
+  const StreamId id_ = open();
+  Instant now_{};
+};
+
+TEST_F(UnansweredPushes, ALostPushComesSoonAfterAFewOthers) {
+  hear(2);
+  EXPECT_LE(records_for_a_lost_push(), 10);
+}
+
+// Lost frames join the queue at its front while their stream holds little, and then at its back.
+TEST_F(UnansweredPushes, ALostPushIsNotOvertakenByThoseThatArrived) {
+  ASSERT_NO_FATAL_FAILURE(hear(40));
+  const size_t records = records_for_a_lost_push();
+  KNOWN_BUG(429, { EXPECT_LE(records, 10); });
+}
+
+TEST_F(UnansweredPushes, ALostPushIsNotQueuedBehindThoseThatArrived) {
+  ASSERT_NO_FATAL_FAILURE(hear(100));
+  const size_t records = records_for_a_lost_push();
+  KNOWN_BUG(429, { EXPECT_LE(records, 10); });
+}
+
 TEST_F(TunnelTest, ARecordThatTheDecoysTicketDisplacedIsNotAcknowledged) {
   const StreamId id = open();
   const auto rerouted = pair_.flow();

@@ -34,13 +34,11 @@ std::vector<uint8_t> live_keys(const FleetFiles& files, const State& last) {
 // Users depend on the station keys, so none is dropped or exchanged by the way.
 void note_keys(const FleetFiles& files, const Change& change, Release& release) {
   State& state = release.state;
-  for (const uint8_t id : live_keys(files, change.last)) {
-    if (!lists(release.fleet.keys, id)) {
-      if (!change.retires) {
-        throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
-      }
-      state.retired.insert(id);
-    }
+  if (change.retires) {
+    const std::vector<uint8_t> live = live_keys(files, change.last);
+    state.retired.insert(live.begin(), live.end());
+  } else {
+    require_live_keys(files, change.last, release.fleet);
   }
   state.keys = release.fleet.keys;
   std::erase_if(state.retired, [&](uint8_t id) { return lists(state.keys, id); });
@@ -190,7 +188,7 @@ struct Prepared {
 // locked out.
 Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_keys) {
   const std::string name = files.fleet_path().string();
-  Prepared next{{change.state, change.last_switch(files)}};
+  Prepared next{{change.state, latest_switch(Switch::of(files), change.nodes)}};
   Release& release = next.release;
   State& state = release.state;
   config::FleetText text = change.text;
@@ -223,7 +221,13 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   config::Bundle station = check_fleet(files, fleet, key, state.sound);
   station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
-  if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life)) {
+  const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
+    return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
+  };
+  const bool has_new_opt_out = lacks_opt_out(last_sent(files)) ||
+                               std::ranges::any_of(change.nodes, lacks_opt_out, &Holding::fleet);
+  if (const auto bundle =
+          next_bundle(files, fleet, station, state, change.bundle_life, has_new_opt_out)) {
     changed[FleetFiles::kBundleName] = bundle;
     next.signs = true;
   }
@@ -319,20 +323,16 @@ FolderLock::FolderLock(const FleetFiles& files, const std::function<void()>& bef
     : folder_(open(files.resolve(".").c_str(), O_RDONLY | O_CLOEXEC)) {
   if (flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
     before_waiting();
-    flock(folder_.get(), LOCK_EX);
+    // Also says why the folder did not open.
+    const io::Path path = files.resolve(".");
+    folder_ = io::Descriptor(
+        io::checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()));
+    io::checked(flock(folder_.get(), LOCK_EX), "lock " + path.string());
   }
 }
 
 FolderLock::FolderLock(const FleetFiles& files) : FolderLock(files, [] {}) {
   finish_deletions(files);
-}
-
-Switch Change::last_switch(const FleetFiles& folder) const {
-  Switch latest = Switch::of(folder);
-  for (const Holding& held : nodes) {
-    latest = std::max(latest, held.last_switch);
-  }
-  return latest;
 }
 
 bool Change::lingers(const FleetFiles& folder,
@@ -361,6 +361,14 @@ void require_current(const State& state, const config::Fleet& fleet,
           "the older, copy in a relay's files and a tap's keys, and if not, stop {0} and export it "
           "again",
           held.node.name, key);
+    }
+  }
+}
+
+void require_live_keys(const FleetFiles& files, const State& last, const config::Fleet& fleet) {
+  for (const uint8_t id : live_keys(files, last)) {
+    if (!lists(fleet.keys, id)) {
+      throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
     }
   }
 }

@@ -43,8 +43,6 @@ struct Change {
   // journal/bug-161-rotate-passes-a-keyless-tap.md.
   bool copied = false;
 
-  // The latest order to stop or to start that the folder or a node knows of.
-  [[nodiscard]] Switch last_switch(const io::FleetFiles& folder) const;
   // Whether that holds of the fleet file that was last sent, or of any node's. A command that was
   // killed has left those behind the folder's own.
   [[nodiscard]] bool lingers(const io::FleetFiles& folder,
@@ -69,5 +67,8 @@ void change_setting(const io::FleetFiles& files, std::string_view target,
 // Throws Error if one of the nodes holds what the folder has not seen.
 void require_current(const State& state, const config::Fleet& fleet,
                      const std::vector<Holding>& nodes);
+
+// Throws Error if the fleet lacks a station key that has not been retired.
+void require_live_keys(const io::FleetFiles& files, const State& last, const config::Fleet& fleet);
 
 }  // namespace refract::ctl

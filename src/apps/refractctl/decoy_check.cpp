@@ -89,8 +89,7 @@ void check_addresses(const Examiner& examiner, const Options& options, Findings&
   }
 }
 
-void check(const io::FleetFiles& files, Options options) {
-  options.host = config::tidy(options.host);
+void check(const io::FleetFiles& files, const Options& options) {
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;
@@ -113,7 +112,7 @@ void add_decoy_check(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.get_subcommand("decoy")->add_subcommand(
       "check", "Say whether a site can be listed, and if not, why. Run it beside a tap");
-  command->add_option("HOST", options->host)->required();
+  command->add_option("HOST", options->host)->required()->transform(config::host_name);
   command->add_option("--address", options->addresses, "Its addresses; by default those in DNS");
   command->add_option("--port", options->port)->capture_default_str();
   command->add_option("--relay-ms", options->relay_ms, "The round trip from the taps to the relays")

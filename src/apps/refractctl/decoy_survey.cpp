@@ -15,6 +15,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
+#include "cover/profile.hpp"
 #include "io/survey/browsing.hpp"
 #include "io/survey/verdict.hpp"
 
@@ -46,11 +47,7 @@ struct Job {
     return table && found &&
            (table->addresses != found->addresses || table->port != found->record.port);
   }
-  [[nodiscard]] std::vector<std::string> addresses() const {
-    std::vector<std::string> texts(found->addresses.size());
-    std::ranges::transform(found->addresses, texts.begin(), &IpAddress::to_string);
-    return texts;
-  }
+  [[nodiscard]] std::vector<std::string> addresses() const { return texts_of(found->addresses); }
   [[nodiscard]] bool failed() const { return listed() && !found; }
   [[nodiscard]] bool to_unlist() const { return listed() && unfit; }
   [[nodiscard]] bool unjudged() const { return in_use && !found && !unfit; }
@@ -147,14 +144,35 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
           pick("seconds", &SurveyOptions::timeout_seconds)};
 }
 
-void run(Job& job, const Examiner& examiner, const Options& given, bool by_name) try {
+// Surveys of 0.3.0 let a page's scripts send anything, and users repeat what a profile holds.
+bool holds_only_get(const io::Path& stored) try {
+  const cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(stored)));
+  const auto is_other = [&](const cover::Part& part) {
+    return part.kind == cover::Part::Kind::kHead && !profile.texts[part.text].starts_with("GET ");
+  };
+  const auto has_other = [&](const cover::Scene& scene) {
+    return std::ranges::any_of(scene.parts, is_other);
+  };
+  return std::ranges::none_of(profile.recordings, [&](const cover::Recording& visit) {
+    return std::ranges::any_of(visit.scenes.client, has_other) ||
+           std::ranges::any_of(visit.scenes.server, has_other) || has_other(visit.ending);
+  });
+} catch (const Error&) {
+  // A bad file is check_fleet()'s to report, unless the survey replaces it.
+  return true;
+}
+
+void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const Options& given,
+         bool by_name) try {
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
-  job.found = survey_site(examiner, job.host, options, job.table ? record : std::nullopt, job.table,
-                          job.in_use);
+  const bool posts = record && job.table && !holds_only_get(files.resolve(job.table->profile));
+  job.found = survey_site(examiner, job.host, options, job.table && !posts ? record : std::nullopt,
+                          job.table, job.in_use);
+  job.found->news.insert(0, posts ? "its profile held requests other than GET; " : "");
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
@@ -250,7 +268,7 @@ void survey(const io::FleetFiles& files, const Options& options) {
   std::ranges::generate(workers, [&] {
     return std::jthread([&] {
       for (size_t i = next++; i < jobs.size(); i = next++) {
-        run(jobs[i], examiner, options, by_name);
+        run(files, jobs[i], examiner, options, by_name);
       }
     });
   });

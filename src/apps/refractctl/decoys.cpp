@@ -32,7 +32,7 @@ struct Listing {
 
 // A site that is listed or removed by hand is no longer the surveys' to change.
 void forget_survey(Change& change, std::string_view host) {
-  change.files[record_name(io::Path(config::tidy(host)).filename().string())] = std::nullopt;
+  change.files[record_name(io::Path(host).filename().string())] = std::nullopt;
 }
 
 void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listings) {
@@ -42,9 +42,8 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
       if (profile.empty()) {
         throw Error("nothing was changed: {} is empty", listing.profile.string());
       }
-      list_decoy(files, change,
-                 {config::tidy(listing.host), listing.addresses, profile, listing.port});
-      require_probed(files, change.fleet, config::tidy(listing.host), listing.profile);
+      list_decoy(files, change, {listing.host, listing.addresses, profile, listing.port});
+      require_probed(files, change.fleet, listing.host, listing.profile);
       forget_survey(change, listing.host);
     }
   });
@@ -64,7 +63,7 @@ Listing read_row(const std::vector<std::string>& words) {
     if (IpAddress::parse(word)) {
       listing.addresses.push_back(word);
     } else if (std::regex_match(word, like_name)) {
-      listing.host = listing.host.empty() ? config::tidy(word) : listing.host;
+      listing.host = listing.host.empty() ? config::host_name(word) : listing.host;
     } else if (std::regex_match(word, like_address)) {
       throw Error("\"{}\" is not an address", word);
     }
@@ -90,12 +89,12 @@ std::vector<Listing> read_list(const io::Path& path) {
 void remove_decoy(const io::FleetFiles& files, const std::string& host) {
   const auto lists = [&](const config::Fleet& fleet) { return fleet.find_decoy(host) != nullptr; };
   const auto is_bundled = [&] {
-    return std::ranges::count(published(files).value_or(config::Bundle()).decoys,
-                              config::tidy(host), &config::Bundle::Decoy::name) > 0;
+    return std::ranges::count(published(files).value_or(config::Bundle()).decoys, host,
+                              &config::Bundle::Decoy::name) > 0;
   };
   change_fleet(files, [&](Change& change) {
     // A site can be in the surveys' care and have no table.
-    if (lists(change.fleet) || !(exists(files.resolve(record_name(config::tidy(host)))) ||
+    if (lists(change.fleet) || !(exists(files.resolve(record_name(host))) ||
                                  change.lingers(files, lists) || is_bundled())) {
       change.text.remove("decoy", host);
     }
@@ -136,7 +135,8 @@ void require_left_alone(const io::FleetFiles& files, const std::string& host) {
     throw Error("{} has opted out, but not {}; if that is the same site, opt it out too", name,
                 fmt::join(akin, " or "));
   }
-  if (fleet.decoys.empty() && !table->profile.empty() && published(files)) {
+  if (fleet.decoys.empty() && !table->profile.empty() &&
+      given_key(files, read_unchecked_state(files))) {
     throw Error(
         "{} has opted out, but no decoy is left over which to tell clients, so those that are not "
         "connected now go on trying it; list another, and give users the new bundle",
@@ -156,6 +156,12 @@ void opt_out(const io::FleetFiles& files, const std::string& host) {
 }
 
 }  // namespace
+
+std::vector<std::string> texts_of(const std::vector<IpAddress>& addresses) {
+  std::vector<std::string> texts(addresses.size());
+  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
+  return texts;
+}
 
 void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& decoy) {
   const config::Decoy* old = change.fleet.find_decoy(decoy.host);
@@ -191,7 +197,7 @@ void opt_out_in(FleetText& text, const config::Fleet& fleet, std::string_view ho
   if (const config::Decoy* known = fleet.find_decoy(host)) {
     text.set(known->name, {"opted_out", "true"});
   } else {
-    text.add("decoy", {{"name", config::quoted_value(config::tidy(host))}, {"opted_out", "true"}});
+    text.add("decoy", {{"name", config::quoted_value(host)}, {"opted_out", "true"}});
   }
 }
 
@@ -223,7 +229,7 @@ void add_decoys(CLI::App& app) {
   CLI::App* add = decoy->add_subcommand(
       "add", "List a decoy, or give a listed one new addresses and a new profile");
   const auto listing = std::make_shared<Listing>();
-  add->add_option("HOST", listing->host)->required();
+  add->add_option("HOST", listing->host)->required()->transform(config::host_name);
   add->add_option("--address", listing->addresses, "Its IPv4 and IPv6 addresses")->required();
   add->add_option("--profile", listing->profile, "From `refractctl profile learn`")->required();
   add->add_option("--port", listing->port, "Its port (443)");
@@ -236,12 +242,13 @@ void add_decoys(CLI::App& app) {
   import->callback([=] { list_decoys(fleet_files(*import), read_list(list->as<std::string>())); });
 
   CLI::App* remove = decoy->add_subcommand("remove", "Unlist a decoy");
-  const CLI::Option* removed = remove->add_option("HOST")->required();
+  const CLI::Option* removed = remove->add_option("HOST")->required()->transform(config::host_name);
   remove->callback([=] { remove_decoy(fleet_files(*remove), removed->as<std::string>()); });
 
   CLI::App* opting_out =
       decoy->add_subcommand("opt-out", "Stop using a site, and refuse to list it again");
-  const CLI::Option* site = opting_out->add_option("HOST")->required();
+  const CLI::Option* site =
+      opting_out->add_option("HOST")->required()->transform(config::host_name);
   opting_out->callback([=] { opt_out(fleet_files(*opting_out), site->as<std::string>()); });
 }
 

@@ -53,15 +53,7 @@ class Branch {
 };
 
 std::string quoted_addresses(const std::vector<IpAddress>& addresses) {
-  std::vector<std::string> texts(addresses.size());
-  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
-  return quoted_list(texts);
-}
-
-std::vector<std::string> profiles_of(const config::Decoy& decoy) {
-  std::vector<std::string> names{decoy.profile};
-  std::ranges::copy(decoy.earlier_profiles, std::back_inserter(names));
-  return names;
+  return quoted_list(texts_of(addresses));
 }
 
 // The union of the folder and the branches that it takes in. It writes and says nothing until

@@ -17,15 +17,18 @@ std::vector<Holding> switch_nodes(const FleetFiles& files, const Switch& order) 
 }
 
 // The fleet file comes first: with `handoffs = false` it orders a stop by itself.
-void note(const FleetFiles& files, Switch order, const std::vector<Holding>& nodes) {
-  for (const Holding& held : nodes) {
-    order = std::max(order, held.last_switch);
-  }
+void note(const FleetFiles& files, const Switch& given, const std::vector<Holding>& nodes,
+          bool reached_all) try {
+  const Switch order = latest_switch(given, nodes);
   const io::Path& path = files.fleet_path();
   io::write_files(
       std::array{files.to_write(FleetFiles::kFleetName,
                                 with_handoffs(io::read_text(path), !order.stopped, path.string())),
                  files.to_write(FleetFiles::kSwitchName, order.text())});
+} catch (const Error& error) {
+  throw Error("{} {}, but this folder could not note it: {}",
+              reached_all ? "the nodes have" : "not all nodes have",
+              given.stopped ? "stopped" : "started", error.what());
 }
 
 }  // namespace
@@ -43,12 +46,7 @@ void stop_handoffs(const FleetFiles& files) {
       ++missed;
     }
   }
-  try {
-    note(files, order, nodes);
-  } catch (const Error& error) {
-    throw Error("{} stopped, but this folder could not note it: {}",
-                missed == 0 ? "the nodes have" : "not all nodes have", error.what());
-  }
+  note(files, order, nodes, missed == 0);
   if (missed > 0) {
     throw Error(
         "{} of {} nodes were not stopped; run `refractctl stop` again when they are back, and copy "
@@ -62,12 +60,7 @@ void start_handoffs(const FleetFiles& files) {
   const Switch order = Switch::of(files).then(false);
   const std::vector<Holding> nodes = switch_nodes(files, order);
   const bool all = report_failures(files, nodes);
-  try {
-    note(files, order, nodes);
-  } catch (const Error& error) {
-    throw Error("{} started, but this folder could not note it: {}",
-                all ? "the nodes have" : "not all nodes have", error.what());
-  }
+  note(files, order, nodes, all);
   if (!all) {
     throw Error("not every node has started; run `refractctl start` again when they are back");
   }

@@ -112,6 +112,13 @@ std::vector<Holding> visit_all(const FleetFiles& files, const Visit& then) {
   return all;
 }
 
+Switch latest_switch(Switch order, const std::vector<Holding>& nodes) {
+  for (const Holding& held : nodes) {
+    order = std::max(order, held.last_switch);
+  }
+  return order;
+}
+
 bool goes_to(bool relay, std::string_view name) {
   const bool is_tags = name.starts_with("keys/tag-");
   return relay ? !is_tags

@@ -41,6 +41,9 @@ std::vector<Holding> visit(const io::FleetFiles& files, const std::vector<config
 // every node that one of those lists. A node that has moved is found at any of its addresses.
 std::vector<Holding> visit_all(const io::FleetFiles& files, const Visit& then = {});
 
+// The latest of this order and the nodes' own.
+Switch latest_switch(Switch order, const std::vector<Holding>& nodes);
+
 // Whether a file of the state goes to relays, or to taps.
 bool goes_to(bool relay, std::string_view name);
 

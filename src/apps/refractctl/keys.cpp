@@ -13,12 +13,20 @@ namespace {
 
 using io::FleetFiles;
 
+bool bundle_has(const FleetFiles& files, uint8_t key) {
+  const std::optional<config::Bundle> bundle = published(files);
+  return bundle && bundle->station_key == key;
+}
+
 // Why a user who connects now might not end up with the newest key, as far as nodes can say.
 std::optional<std::string> unfinished(const FleetFiles& files, const Change& change) {
   const uint8_t key = change.fleet.keys.back();
-  const std::optional<config::Bundle> bundle = published(files);
-  if (!bundle || bundle->station_key != key) {
+  if (!bundle_has(files, key)) {
     return fmt::format("{} does not hold key {} yet", files.bundle_path().string(), key);
+  }
+  if (published(files).value().serial < change.last.serial) {
+    return fmt::format("users may hold a bundle that {} cannot replace",
+                       files.bundle_path().string());
   }
   const io::Hashes hashes = files.hashes();
   for (const Holding& held : change.nodes) {
@@ -47,11 +55,16 @@ void rotate(const FleetFiles& files, bool copied) {
       const unsigned next = keys[0] % UINT8_MAX + 1;
       files.make_station_key(next);
       change.text.set("station", {"keys", fmt::format("[{}, {}]", keys[0], next)});
-    } else if (!unfinished(files, change)) {
+    } else if (bundle_has(files, keys[1])) {
       throw Error(
-          "key {} is still live; run `refractctl key retire` first, once users have had time to "
-          "fetch key {}",
+          "no new key was made: key {} is still live; run `refractctl key retire` first, once "
+          "users have had time to fetch key {}",
           keys[0], keys[1]);
+    } else {
+      fmt::print(
+          "This makes no new key, but goes on with the rotation to key {}. If that may be stolen, "
+          "retire key {} afterwards and rotate again.\n",
+          keys[1], keys[0]);
     }
   });
   const std::vector<uint8_t> keys = files.fleet().keys;

@@ -158,6 +158,7 @@ void add_nodes(CLI::App& app) {
     const State state = read_state(files);
     const std::vector<Holding> nodes = visit(files, fleet.nodes());
     require_current(state, fleet, nodes);
+    require_live_keys(files, state, fleet);
     for (const Holding& held : nodes) {
       if (held.node.name == fleet.node(node->as<std::string>()).name) {
         require_taken_in(state, fleet, held);

@@ -14,6 +14,23 @@ void note_file(const io::FleetFiles& files, const std::string& host, const std::
   return;
 }
 
+// Version 0.3.0 noted no starter. Only the folder's copies and its last fleet file tell of them.
+void note_starters_before_first_state(const io::FleetFiles& files, const config::Fleet& sent,
+                                      State& state) {
+  for (const auto& [host, hashes] : archived_profiles(files)) {
+    for (const std::string& hash : hashes) {
+      if (!state.profiles.contains(host) || state.profiles.at(host) != hash) {
+        note_file(files, host, archive_name(hash), state);
+      }
+    }
+  }
+  for (const config::Decoy& decoy : sent.decoys) {
+    for (const std::string& name : decoy.earlier_profiles) {
+      note_file(files, decoy.name, name, state);
+    }
+  }
+}
+
 }  // namespace
 
 void note_starter(State& state, const std::string& host, std::string_view profile) try {
@@ -27,14 +44,23 @@ void note_starter(State& state, const std::string& host, std::string_view profil
 void note_former_starters(const io::FleetFiles& files, const config::Fleet& fleet,
                           const State& before, State& state) {
   const config::Fleet sent = last_sent(files);
+  if (before.id.empty()) {
+    note_starters_before_first_state(files, sent, state);
+  }
   for (const std::vector<config::Decoy>* list : {&fleet.opted_out, &sent.decoys, &sent.unlisted}) {
     for (const config::Decoy& decoy : *list) {
       if (state.profiles.contains(decoy.name)) {
         continue;
       }
-      note_file(files, decoy.name, decoy.profile, state);
-      for (const std::string& name : decoy.earlier_profiles) {
+      for (const std::string& name : profiles_of(decoy)) {
         note_file(files, decoy.name, name, state);
+      }
+    }
+  }
+  for (const auto& [host, hashes] : state.former) {
+    if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) > 0) {
+      for (const std::string& hash : hashes) {
+        note_file(files, host, archive_name(hash), state);
       }
     }
   }
@@ -42,6 +68,17 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
   for (const auto& [host, hash] : before.profiles) {
     if (!state.profiles.contains(host)) {
       note_file(files, host, archive_name(hash), state);
+    }
+  }
+  // A user may hold a starter for longer than relays keep its profile.
+  for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      if (const auto last = before.profiles.find(decoy.name);
+          last == before.profiles.end() || last->second != state.profiles.at(decoy.name)) {
+        for (const std::string& name : decoy.earlier_profiles) {
+          note_file(files, decoy.name, name, state);
+        }
+      }
     }
   }
 }

@@ -13,7 +13,8 @@ namespace refract::ctl {
 void note_starter(State& state, const std::string& host, std::string_view profile);
 
 // Notes the starters of the sites that have opted out, and of those that had a profile in `before`
-// and have none in `state`.
+// and have none in `state`. Of a site with another profile than before, it notes the earlier ones.
+// A folder's first state gets those of all the profiles that it has had.
 void note_former_starters(const io::FleetFiles& files, const config::Fleet& fleet,
                           const State& before, State& state);
 

@@ -1,10 +1,9 @@
 // refractctl profile learn | show
 
-#include <absl/strings/ascii.h>
-
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/profile_history.hpp"
+#include "config/section.hpp"
 #include "cover/draw.hpp"
 #include "cover/summary.hpp"
 #include "io/system/files.hpp"
@@ -27,7 +26,7 @@ struct LearnOptions {
 
 void learn(const LearnOptions& options) {
   require_not_archive(options.out);
-  const std::string host = absl::AsciiStrToLower(absl::StripAsciiWhitespace(options.host));
+  const std::string host = config::host_name(options.host);
   // Measured first, before the work of learning has heated the machine.
   const Duration yardstick =
       options.elsewhere ? 0ns : io::Yardstick(io::Yardstick::kThorough).read();

@@ -40,29 +40,6 @@ io::Hashes last_profiles(const FleetFiles& folder, const std::vector<Holding>& n
   return hashes;
 }
 
-// By host and newest first, the hashes of the copies that the folder has.
-std::map<std::string, std::vector<std::string>> archived_profiles(const FleetFiles& folder) {
-  std::error_code none;
-  std::vector<io::Path> paths(std::filesystem::directory_iterator(folder.resolve("profiles"), none),
-                              {});
-  std::erase_if(paths, [](const io::Path& path) { return !is_regular_file(path); });
-  std::ranges::sort(paths, std::greater(),
-                    [](const io::Path& path) { return last_write_time(path); });
-  std::map<std::string, std::vector<std::string>> hashes;
-  for (const io::Path& path : paths) {
-    try {
-      const std::string content = io::read_file(path);
-      if (const std::string hash = io::content_hash(content);
-          path == folder.resolve(archive_name(hash))) {
-        hashes[cover::Profile::parse(as_bytes(content)).host].push_back(hash);
-      }
-    } catch (const Error&) {
-      continue;
-    }
-  }
-  return hashes;
-}
-
 // Notes the profiles of the sites that had some in `last`, and have none in `state`.
 void note_former(const FleetFiles& folder, const io::Hashes& last, State& state) {
   std::optional<config::Fleet> sent;
@@ -75,9 +52,7 @@ void note_former(const FleetFiles& folder, const io::Hashes& last, State& state)
       sent = last_sent(folder);
     }
     if (const config::Decoy* table = sent->find_decoy(host)) {
-      std::vector<std::string> names = table->earlier_profiles;
-      names.insert(names.begin(), table->profile);
-      for (const std::string& name : names) {
+      for (const std::string& name : profiles_of(*table)) {
         if (state.files.contains(name) && state.files.at(name) != hash) {
           hashes.push_back(state.files.at(name));
         }
@@ -115,8 +90,8 @@ void require_archived(const FleetFiles& folder, const std::string& host, const s
   if (io::content_hash(folder.read(archive_name(hash)).value_or("")) != hash) {
     throw Error(
         "{} no longer holds the profile that users of {} have; move it elsewhere, fetch the old "
-        "one "
-        "with `refractctl recover` or from a relay's folder, and list the new one with `decoy add`",
+        "one with `refractctl recover` or from a relay's folder, and list the new one with `decoy "
+        "add`",
         archive_name(hash), host);
   }
 }
@@ -137,8 +112,36 @@ std::vector<std::string> earlier_names(const std::vector<std::string>& hashes,
 
 }  // namespace
 
+std::vector<std::string> profiles_of(const config::Decoy& decoy) {
+  std::vector<std::string> names{decoy.profile};
+  std::ranges::copy(decoy.earlier_profiles, std::back_inserter(names));
+  return names;
+}
+
 std::string archive_name(std::string_view hash) {
   return fmt::format("profiles/{}.profile", hash.substr(0, 16));
+}
+
+std::map<std::string, std::vector<std::string>> archived_profiles(const FleetFiles& folder) {
+  std::error_code none;
+  std::vector<io::Path> paths(std::filesystem::directory_iterator(folder.resolve("profiles"), none),
+                              {});
+  std::erase_if(paths, [](const io::Path& path) { return !is_regular_file(path); });
+  std::ranges::sort(paths, std::greater(),
+                    [](const io::Path& path) { return last_write_time(path); });
+  std::map<std::string, std::vector<std::string>> hashes;
+  for (const io::Path& path : paths) {
+    try {
+      const std::string content = io::read_file(path);
+      if (const std::string hash = io::content_hash(content);
+          path == folder.resolve(archive_name(hash))) {
+        hashes[cover::Profile::parse(as_bytes(content)).host].push_back(hash);
+      }
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return hashes;
 }
 
 std::vector<std::string> interleaved(std::vector<std::string> ours,
@@ -158,6 +161,26 @@ void require_not_archive(const io::Path& path) {
         "{} is the station's own copy, which users who were away need; work on another file, and "
         "list that with `refractctl decoy add`",
         path.string());
+  }
+}
+
+void note_sent_profiles(const FleetFiles& folder, State& state, Contents& files) {
+  const config::Fleet sent = last_sent(folder);
+  for (const config::Decoy& decoy : sent.decoys) {
+    try {
+      const std::string content = io::read_file(folder.resolve(decoy.profile));
+      const std::string hash = io::content_hash(content);
+      if (std::ranges::count(state.files, hash, &io::Hashes::value_type::second) == 0 &&
+          cover::Profile::parse(as_bytes(content)).host == decoy.name) {
+        // Last, so that it displaces none that the nodes have handed out.
+        if (auto& former = state.former[decoy.name]; std::ranges::count(former, hash) == 0) {
+          former.push_back(hash);
+        }
+        files[archive_name(hash)] = content;
+      }
+    } catch (const Error&) {
+      continue;
+    }
   }
 }
 

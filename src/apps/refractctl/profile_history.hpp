@@ -7,8 +7,14 @@
 
 namespace refract::ctl {
 
+// The files of its present profile and its earlier ones, newest first.
+std::vector<std::string> profiles_of(const config::Decoy& decoy);
+
 // Where the folder keeps the profile that has this hash, whatever else it is called.
 std::string archive_name(std::string_view hash);
+
+// By host and newest first, the hashes of the copies that the folder has.
+std::map<std::string, std::vector<std::string>> archived_profiles(const io::FleetFiles& folder);
 
 // Throws Error if that file is such a copy, which must stay as it is.
 void require_not_archive(const io::Path& path);
@@ -16,6 +22,10 @@ void require_not_archive(const io::Path& path);
 // Merges two lists of hashes that are newest first, so that a cut spares the newest of each.
 std::vector<std::string> interleaved(std::vector<std::string> ours,
                                      const std::vector<std::string>& theirs);
+
+// For a folder whose last change is given up: notes among the former profiles of `state` those that
+// it last listed, so that the next change keeps them. Adds their copies to `files`.
+void note_sent_profiles(const io::FleetFiles& folder, State& state, Contents& files);
 
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
 // old one in `text` as an earlier one, also if the site had no table in between. It notes the

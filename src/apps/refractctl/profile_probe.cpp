@@ -51,11 +51,14 @@ void probe(const io::FleetFiles& files, const Options& options) {
   if (!address) {
     throw Error("\"{}\" is not an address", options.address);
   }
-  profile.limits = io::probe_limits(examiner.site(profile.host, {*address, options.port}), profile,
-                                    1s * options.seconds);
+  io::probe_limits(examiner.site(profile.host, {*address, options.port}), profile,
+                   1s * options.seconds);
   profile.version = cover::Profile::kNewestVersion;
   io::write_file(options.file, as_text(profile.store()));
   print(profile.limits);
+  const auto keepalive = profile.habits.keepalive.count();
+  fmt::print("{:17} {}\n", "TCP keep-alive",
+             keepalive == 0 ? "none" : fmt::format("after {} s", keepalive));
 }
 
 }  // namespace

@@ -148,15 +148,17 @@ std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state
 
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
-                                       std::optional<std::chrono::days> life) {
+                                       std::optional<std::chrono::days> life,
+                                       bool has_new_opt_out) {
   const std::optional<config::Bundle> old = published(files);
   // A key is replaced only for users' sake.
   const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1;
-  if (station.decoys.empty()) {
+  // If the last bundle is lost, one with no decoy is still signed to tell users of an opt-out.
+  if (station.decoys.empty() && !old && !has_new_opt_out) {
+    return std::nullopt;
+  }
+  if (station.decoys.empty() && old) {
     // Users keep what they have, in case it is listed again, but for the sites that have opted out.
-    if (!old) {
-      return std::nullopt;
-    }
     const std::vector<config::OptOut> marks = station.opt_outs;
     station = *old;
     std::erase_if(station.decoys, [&](const config::Bundle::Decoy& decoy) {

@@ -33,9 +33,9 @@ std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state
 
 // The text of the next bundle.txt, if a `life` asks for one, or if users may have a bundle and the
 // folder's is missing or no longer describes the station. While no decoy is listed, only an opt-out
-// changes it.
+// changes it, and only a new one has a missing one replaced.
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
-                                       std::optional<std::chrono::days> life);
+                                       std::optional<std::chrono::days> life, bool has_new_opt_out);
 
 }  // namespace refract::ctl

@@ -34,6 +34,26 @@ States states_of(const FleetFiles& files, Nodes& nodes) {
   return states;
 }
 
+// Nothing if it is missing or damaged.
+std::optional<State> own_state(const FleetFiles& files) try {
+  return parse_state(files, files.read(FleetFiles::kStateName).value_or(""));
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::string bundle_hash(const State& state) {
+  const auto found = state.files.find(FleetFiles::kBundleName);
+  return found != state.files.end() ? found->second : "";
+}
+
+// A user who holds another branch's bundle is offered only a higher serial. Unless the state's
+// bundle has one, this makes the next change sign anew.
+void outrank(State& state, uint64_t serial, const std::string& hash) {
+  if (serial > state.serial || (serial == state.serial && hash != bundle_hash(state))) {
+    state.serial = serial + 1;
+  }
+}
+
 // Makes a state that follows another branch too, whose changes are given up.
 void override_with(State& chosen, const std::string& node, const State& other) {
   const std::string key = FleetFiles::key_file(fmt::format("tag-{}", other.bundle_key));
@@ -50,7 +70,7 @@ void override_with(State& chosen, const std::string& node, const State& other) {
     }
   }
   chosen.given_up.insert(other.given_up.begin(), other.given_up.end());
-  chosen.serial = std::max(chosen.serial, other.serial);
+  outrank(chosen, other.serial, bundle_hash(other));
   chosen.last_id = std::max(chosen.last_id, other.last_id);
 }
 
@@ -219,16 +239,34 @@ Found find_files(const FleetFiles& files, const Nodes& nodes, const State& state
   return found;
 }
 
+// The folder may have signed a bundle while it reached no node. Either file may be all that is left
+// of that. Returns whether the state has changed.
+bool outrank_folder(const FleetFiles& files, State& state) {
+  const uint64_t before = state.serial;
+  if (const std::optional<State> own = own_state(files)) {
+    outrank(state, own->serial, bundle_hash(*own));
+  }
+  for (const config::Bundle& bundle : all_bundles(files, {})) {
+    if (bundle.publisher == crypto::verifying_key(files.key("publisher"))) {
+      outrank(state, bundle.serial, io::content_hash(io::read_file(files.bundle_path())));
+    }
+  }
+  return state.serial != before;
+}
+
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
 Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
+  const auto is_named = [&](const Holding& held) { return held.node.name == from; };
+  if (!from.empty() && std::ranges::none_of(nodes, is_named)) {
+    throw Error("nothing was changed: no node is named {}", from);
+  }
   States states = states_of(files, nodes);
   if (states.empty()) {
     throw Error("no node that answers holds a state");
   }
   const std::optional<State> newest = newest_state(files, states);
   Found found = newest ? find_files(files, nodes, *newest) : Found();
-  const auto is_named = [&](const Holding& held) { return held.node.name == from; };
-  const bool imposes = !newest || (found.lacking && std::ranges::any_of(nodes, is_named));
+  const bool imposes = !newest || (found.lacking && !from.empty());
   if (imposes) {
     if (newest) {
       states["the newest state"] = *newest;
@@ -243,6 +281,14 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   }
   if (imposes) {
     note_unheard(found.fleet(), nodes, found.state);
+  }
+  const bool is_outranked = outrank_folder(files, found.state);
+  if (is_outranked) {
+    fmt::print(
+        "Users may hold a later bundle from this folder; run `refractctl apply` to replace it.\n");
+    note_sent_profiles(files, found.state, found.files);
+  }
+  if (imposes || is_outranked) {
     found.state.advance(files);
   }
   return found;
@@ -265,11 +311,9 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nod
 }
 
 // Whether the folder's last change is part of that state, or there is no telling.
-bool includes_folder(const FleetFiles& files, const State& state) try {
-  const State own = parse_state(files, files.read(FleetFiles::kStateName).value_or(""));
-  return state.follows(own.id) && !state.given_up.contains(own.id);
-} catch (const Error&) {
-  return true;
+bool includes_folder(const FleetFiles& files, const State& state) {
+  const std::optional<State> own = own_state(files);
+  return !own || (state.follows(own->id) && !state.given_up.contains(own->id));
 }
 
 // The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
@@ -323,10 +367,7 @@ void recover(const FleetFiles& files, const std::string& from) {
   std::erase_if(nodes, [&](const Holding& held) {
     return std::ranges::count(listed, held.node.name, &config::Node::name) == 0;
   });
-  Switch order = Switch::of(files);
-  for (const Holding& held : nodes) {
-    order = std::max(order, held.last_switch);
-  }
+  const Switch order = latest_switch(Switch::of(files), nodes);
   if (fleet.handoffs == order.stopped) {
     text = with_handoffs(text, !order.stopped);
   }

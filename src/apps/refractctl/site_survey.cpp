@@ -110,15 +110,18 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   }
   const cover::Learner::Result learned = learn_visits(site, habits);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
+  if (learned.may_be_the_path) {
+    throw Error("{}; or the cause is on the way from here", learned.warnings.front());
+  }
   if (!learned.warnings.empty()) {
-    throw io::Unfit("{}", learned.warnings.front());
+    throw io::Unfit("{}", absl::StrJoin(learned.warnings, "; "));
   }
   cover::Profile profile = cover::Profile::parse(learned.profile);
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
   }
   profile.yardstick_ns = yardstick / 1ns;
-  profile.limits = io::probe_limits(site, profile, 1s * options.timeout_seconds);
+  io::probe_limits(site, profile, 1s * options.timeout_seconds);
   return profile;
 }
 
@@ -204,13 +207,14 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const tls::Session& session = probe.session;
 
   const io::Site site = examiner.site(host, {visited, options.port});
-  io::Crawler crawler(host, site.address, examiner.pem, pause_of(options) / 2);
+  auto crawler =
+      std::make_unique<io::Crawler>(host, site.address, examiner.pem, pause_of(options) / 2);
   found.record.traits = fmt::format(
-      "\"{}\" with {}, suite {:x} and group {:x}", crawler.get(crawler.front_page()).server,
+      "\"{}\" with {}, suite {:x} and group {:x}", crawler->get(crawler->front_page()).server,
       session.protocol.empty() ? "http/1.1" : session.protocol,
       static_cast<unsigned>(session.suite), static_cast<unsigned>(session.group));
   if (listed) {
-    const auto change = change_in(crawler, *listed, found.record);
+    const auto change = change_in(*crawler, *listed, found.record);
     if (!change) {
       found.record = *listed;
       static_cast<SurveyOptions&>(found.record) = options;
@@ -219,12 +223,14 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     found.news = *change + "; ";
   }
 
-  const std::vector<io::Crawler::Page> pages = crawler.find_pages(kPages);
+  const std::vector<io::Crawler::Page> pages = crawler->find_pages(kPages);
   for (const io::Crawler::Page& page : std::span(pages).first(std::min(pages.size(), kSamples))) {
     found.record.sizes[page.url] = page.size;
   }
-  const cover::Profile profile =
-      learn(examiner, site, options, {pages, cookies_for(crawler, options)});
+  const std::string cookies = cookies_for(*crawler, options);
+  // Its idle connection would count against a site's limit.
+  crawler.reset();
+  const cover::Profile profile = learn(examiner, site, options, {pages, cookies});
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
   return found;

@@ -34,7 +34,7 @@ struct State {
   io::Hashes profiles;
   // Of the last profiles of the sites that were removed or have opted out, newest first.
   std::map<std::string, std::vector<std::string>> former;
-  // The marks of the starters that users may hold of sites that were removed or have opted out.
+  // The marks of the starters that users may hold of profiles that are listed no more.
   std::map<std::string, std::set<std::string>> starters;
   // The live station keys, and those that `key retire` has deleted.
   std::vector<uint8_t> keys;

@@ -65,8 +65,7 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
     if (relay != nodes.end()) {
       tap.detail += fmt::format(
           "{0}{1} does not hear it in time, and leaves its route group plain. If {2} is gone for "
-          "good, "
-          "route traffic off its link and run `refractctl tap remove {2}`",
+          "good, route traffic off its link and run `refractctl tap remove {2}`",
           tap.detail.empty() ? "" : "; ", relay->name, tap.name);
     }
   }

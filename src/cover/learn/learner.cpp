@@ -121,6 +121,7 @@ Learner::Result Learner::finish() && {
 
   const tcp::HabitsLearner::Result habits = habits_.finish();
   std::vector<std::string> warnings = warnings_about(cutter, habits.obstacle);
+  const bool may_be_the_path = habits.may_be_the_path && warnings.size() == 1;
   Profile profile = std::move(cutter).finish();
   profile.host = host_;
   profile.protocol = protocol;
@@ -129,7 +130,8 @@ Learner::Result Learner::finish() && {
           .visits = profile.recordings.size(),
           .skipped = std::move(skipped_),
           .stalled = {stalls.at(Side::kClient), stalls.at(Side::kServer)},
-          .warnings = std::move(warnings)};
+          .warnings = std::move(warnings),
+          .may_be_the_path = may_be_the_path};
 }
 
 }  // namespace refract::cover

@@ -19,6 +19,8 @@ class Learner {
     PerSide<bool> stalled;
     // What an operator should know before listing the decoy.
     std::vector<std::string> warnings;
+    // There is only one, and the path to the capture could have caused it.
+    bool may_be_the_path = false;
   };
 
   explicit Learner(std::string host) : host_(std::move(host)) {}

@@ -1,7 +1,9 @@
 #include "io/client/decoy_socket.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <asio/post.hpp>
@@ -48,6 +50,14 @@ Instant answered_at(Socket& socket, Instant asked) {
   const bool measured = info.tcpi_rtt != 0 && info.tcpi_total_retrans == 0;
   return measured ? std::min(now(), asked + info.tcpi_rtt * 1us) : now();
 }
+
+int readiness(Socket& socket) {
+  pollfd state{.fd = socket.native_handle(), .events = POLLOUT};
+  poll(&state, 1, 0);
+  return state.revents;
+}
+
+bool has_failed(Socket& socket) { return !socket.is_open() || (readiness(socket) & POLLHUP) != 0; }
 
 // The port is left to connect(), since bind() draws others and a censor could see that.
 bool bind_address(Socket& socket, const IpAddress& address) {
@@ -147,16 +157,11 @@ void DecoySocket::read() {
   }
 }
 
-// A connection that has failed takes everything; the failure reaches the core by way of read().
-size_t DecoySocket::write(ByteView bytes) {
-  std::error_code error;
-  const size_t size = socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error);
-  return error && error != asio::error::would_block ? bytes.size() : size;
-}
-
+// A connection that has failed stays full; the failure reaches the core by way of read().
 bool DecoySocket::send(ByteView bytes) {
   if (queued_.empty()) {
-    bytes = bytes.subspan(write(bytes));
+    std::error_code error;
+    bytes = bytes.subspan(socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error));
     if (bytes.empty()) {
       return true;
     }
@@ -167,8 +172,7 @@ bool DecoySocket::send(ByteView bytes) {
 }
 
 bool DecoySocket::is_writable() {
-  pollfd room{.fd = socket_.native_handle(), .events = POLLOUT};
-  if (poll(&room, 1, 0) != 0) {
+  if (readiness(socket_) == POLLOUT) {
     return true;
   }
   await_room();
@@ -177,12 +181,10 @@ bool DecoySocket::is_writable() {
 
 void DecoySocket::await_room() {
   socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](std::error_code) {
-    if (!send(std::exchange(queued_, {}))) {
-      return;
-    }
+    const bool is_drained = !has_failed(socket_) && send(std::exchange(queued_, {}));
     if (closing_) {
       close(false);
-    } else {
+    } else if (is_drained) {
       loop_.core().handle_drained(id_, now());
       loop_.settle();
     }
@@ -195,7 +197,13 @@ void DecoySocket::close(bool reset) {
   if (reset) {
     socket_.set_option(Socket::linger(true, 0), ignored);
   }
-  if (reset || queued_.empty()) {
+  const bool drops_rest = reset || has_failed(socket_);
+  if (drops_rest && local_ && socket_.is_open()) {
+    int unsent = 0;
+    ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent);
+    loop_.core().handle_unsent(unsent + queued_.size());
+  }
+  if (drops_rest || queued_.empty()) {
     socket_.close(ignored);
   }
 }

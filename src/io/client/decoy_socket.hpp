@@ -29,7 +29,6 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   void pause_reading(Instant until);
   void read();
   void await_room();
-  size_t write(ByteView bytes);
 
   Loop& loop_;
   client::SocketId id_;

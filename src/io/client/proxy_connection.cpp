@@ -125,7 +125,7 @@ void ProxyConnection::download() {
     program_.queue(http->read_end());
   }
   if (http != nullptr && http->has_answered() && http->error().empty()) {
-    program_.finish();
+    end_.dismiss();
   }
 }
 

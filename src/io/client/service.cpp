@@ -12,6 +12,7 @@
 #include "io/client/decoy_socket.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/saver.hpp"
+#include "io/client/source_watch.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
@@ -93,13 +94,18 @@ size_t most_connections() {
 
 class Service : private client::Host {
  public:
-  Service(const config::Bundle& bundle, const StateFolder& state, const ClientSettings& settings)
+  Service(const config::Bundle& bundle, const std::optional<config::Bundle>& former,
+          const StateFolder& state, const ClientSettings& settings)
       : state_(state),
         password_(settings.password),
         sources_(settings.sources),
         spending_(state.read(Note::kSpent), settings.daily_cap),
-        core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys)))}, *this,
-              random_, now()) {
+        core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former},
+              *this, random_, now()) {
+    // The former bundle is about to be forgotten, and then only the notes have what is withdrawn.
+    if (const auto learned = former ? core_.poll_learned() : std::nullopt) {
+      state.save(Note::kDecoys, as_text(*learned));
+    }
     std::vector<config::Bundle::Decoy> in_use;
     for (const auto& decoy : core_.decoys()) {
       in_use.push_back(decoy->listing());
@@ -195,9 +201,8 @@ class Service : private client::Host {
 
   void connect(client::SocketId id, const Endpoint& decoy) override {
     sockets_[id] = std::make_shared<DecoySocket>(io_, loop_, id, decoy);
-    sockets_[id]->connect(sources_, [this](const IpAddress& local) {
-      const auto before = std::exchange(local_addresses_[local.is_v4() ? 0 : 1], local);
-      if (before && before != local) {
+    sockets_[id]->connect(sources_, [this, decoy](const IpAddress& local) {
+      if (source_watch_.shows_change(local, decoy)) {
         core_.handle_network_change(now());
       }
     });
@@ -227,6 +232,8 @@ class Service : private client::Host {
 
   void bundle_refreshed(std::string_view text) override {
     spdlog::info("received a newer bundle");
+    // First, since only the notes have the sites and addresses that this bundle withdraws.
+    take_notes();
     saver_.save("bundle", [this, text = std::string(text)] { state_.save_refreshed(text); });
   }
 
@@ -256,7 +263,7 @@ class Service : private client::Host {
   std::ofstream flow_log_;
   Yardstick yardstick_;
   Duration clock_offset_ = clock_offset();
-  std::array<std::optional<IpAddress>, 2> local_addresses_;
+  SourceWatch source_watch_{io_};
 };
 
 }  // namespace
@@ -264,7 +271,7 @@ class Service : private client::Host {
 void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings) {
   std::unique_ptr<Service> service;
   state.admit(bundle, wall_now(), [&](const config::Bundle& admitted) {
-    service = std::make_unique<Service>(admitted, state, settings);
+    service = std::make_unique<Service>(admitted, state.replaced_by(bundle), state, settings);
   });
   if (!settings.flow_log.empty()) {
     service->log_flows(settings.flow_log);

@@ -55,6 +55,20 @@ std::vector<std::pair<Path, config::Bundle>> refreshed_bundles(const Path& folde
   return bundles;
 }
 
+// `given`, and what each newer bundle from the tunnel has made of it, oldest first.
+std::vector<std::pair<Path, config::Bundle>> with_refreshes(const Path& folder,
+                                                            const config::Bundle& given) {
+  std::vector<std::pair<Path, config::Bundle>> choices{{{}, given}};
+  for (auto refreshed = refreshed_bundles(folder, given.publisher); !refreshed.empty();
+       refreshed.pop_back()) {
+    const config::Bundle& last = choices.back().second;
+    if (const auto& [path, next] = refreshed.back(); next.serial > last.serial) {
+      choices.emplace_back(path, client::no_worse_than(last, next));
+    }
+  }
+  return choices;
+}
+
 }  // namespace
 
 StateFolder::StateFolder(Path path) : path_(std::move(path)) {
@@ -98,14 +112,7 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
     }
   }
   // The user's own copy stays as it was when a refresh arrives, and must go on working.
-  std::vector<std::pair<Path, config::Bundle>> choices{{{}, offered}};
-  for (auto refreshed = refreshed_bundles(path_, offered.publisher); !refreshed.empty();
-       refreshed.pop_back()) {
-    const config::Bundle& last = choices.back().second;
-    if (const auto& [path, next] = refreshed.back(); next.serial > last.serial) {
-      choices.emplace_back(path, client::no_worse_than(last, next));
-    }
-  }
+  auto choices = with_refreshes(path_, offered);
   for (;; choices.pop_back()) {
     config::check_fresh(choices.back().second, now);
     try {
@@ -125,6 +132,16 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
   spdlog::info("publisher {}{}", config::fingerprint(offered.publisher),
                given ? "" : " (first use: from now on only this publisher is accepted)");
   return choices.back().second;
+}
+
+std::optional<config::Bundle> StateFolder::replaced_by(std::string_view text) const {
+  const uint64_t serial = config::open_bundle(text).serial;
+  const auto given = stored_bundle(path_ / kGiven);
+  if (!given || given->serial >= serial) {
+    return std::nullopt;
+  }
+  const config::Bundle last = with_refreshes(path_, *given).back().second;
+  return last.serial < serial ? std::optional(last) : std::nullopt;
 }
 
 bool StateFolder::has_publisher() const { return exists(path_ / kGiven); }

@@ -28,6 +28,8 @@ class StateFolder {
   config::Bundle admit(
       std::string_view text, WallTime now,
       const std::function<void(const config::Bundle&)>& use = [](auto&) {}) const;
+  // The bundle that has been in use, if `text` is newer. Only until that is admitted.
+  [[nodiscard]] std::optional<config::Bundle> replaced_by(std::string_view text) const;
   [[nodiscard]] bool has_publisher() const;
   // Earlier ones are kept for as long as they have something that it lacks.
   void save_refreshed(std::string_view text) const;

@@ -9,7 +9,6 @@
 #include "io/relay/shard_thread.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/host_check.hpp"
-#include "io/station/http_server.hpp"
 #include "io/station/monitor.hpp"
 #include "io/system/program.hpp"
 
@@ -170,7 +169,8 @@ void check_relay(const FleetFiles& files, const std::string& name) {
 
 void run_relay(const FleetFiles& files, const std::string& name) {
   use_huge_pages();
-  Daemon daemon(files);
+  // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp).
+  Daemon daemon(files, Daemon::Keyless::kListens);
   std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
   check_egress(settings->self(), {});
   // For the monitor's threads.
@@ -183,14 +183,6 @@ void run_relay(const FleetFiles& files, const std::string& name) {
     shards.push_back(std::make_unique<ShardThread>(settings, index));
   }
   drop_privileges({});
-  // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp). So
-  // a relay that takes no orders listens there too, and turns callers away: they would fill the
-  // kernel's queue.
-  std::optional<HttpServer> control_port;
-  if (!files.exported(settings->self())) {
-    control_port.emplace(Endpoint{settings->self().address, settings->self().port},
-                         HttpServer::Routes{});
-  }
   for (const auto& shard : shards) {
     shard->start();
   }

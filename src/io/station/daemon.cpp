@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "io/station/http_server.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
 #include "wire/invariant.hpp"
@@ -27,9 +28,13 @@ constexpr Duration kReloadRetry = 2s;
 // has lost cannot be drained, so it must take a new one without a restart.
 class Orders {
  public:
-  Orders(const FleetFiles& files, config::Node self, ControlPort::Answer answer)
+  Orders(const FleetFiles& files, config::Node self, Daemon::Keyless keyless,
+         ControlPort::Answer answer)
       : files_(files), self_(std::move(self)), answer_(std::move(answer)) {
     open();
+    if (!port_ && keyless == Daemon::Keyless::kListens) {
+      keyless_port_.emplace(Endpoint{self_.address, self_.port}, HttpServer::Routes{});
+    }
   }
 
   void follow_key() try {
@@ -47,6 +52,7 @@ class Orders {
       return;
     }
     if (const crypto::Key key = files_.key(FleetFiles::node_key(self_)); !port_ || key != key_) {
+      keyless_port_.reset();
       port_.emplace(self_, key, answer_);
       key_ = key;
     }
@@ -57,13 +63,16 @@ class Orders {
   ControlPort::Answer answer_;
   crypto::Key key_{};
   std::optional<ControlPort> port_;
+  // Turns callers away, since they would fill the kernel's queue.
+  std::optional<HttpServer> keyless_port_;
   std::string failure_;
 };
 
 }  // namespace
 
-Daemon::Daemon(FleetFiles files)
+Daemon::Daemon(FleetFiles files, Keyless keyless)
     : files_(std::move(files)),
+      keyless_(keyless),
       seen_(stamps()),
       applied_(files_.hashes()),
       challenge_(to_hex(system_random().key())) {
@@ -186,7 +195,8 @@ Json Daemon::apply(const Json& request) {
 void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
                  const std::function<void()>& tend) {
   reload_ = std::move(reload_node);
-  Orders orders(files_, self, [this, self](const Json& request) { return answer(self, request); });
+  Orders orders(files_, self, keyless_,
+                [this, self](const Json& request) { return answer(self, request); });
 
   const sigset_t signals = awaited_signals();
   constexpr timespec kPoll{.tv_nsec = 500'000'000};

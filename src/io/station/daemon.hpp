@@ -14,7 +14,10 @@ namespace refract::io {
 // signals that it waits for.
 class Daemon {
  public:
-  explicit Daemon(FleetFiles files);
+  // What the control port does until the node has a node key.
+  enum class Keyless : uint8_t { kClosed, kListens };
+
+  explicit Daemon(FleetFiles files, Keyless keyless = Keyless::kClosed);
 
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
   // and about a second after a change to the fleet file or the bundle; never twice at once. If that
@@ -40,6 +43,7 @@ class Daemon {
   Json apply(const Json& request);
 
   FleetFiles files_;
+  Keyless keyless_;
   std::function<bool()> reload_;
   std::mutex mutex_;
   Stamps seen_;

@@ -1,11 +1,8 @@
 #include "io/survey/crawler.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <fnmatch.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/xpath.h>
 
@@ -18,6 +15,7 @@
 namespace refract::io {
 namespace {
 
+constexpr std::string_view kProduct = "libcurl";
 constexpr size_t kMaxBody = 20 << 20;
 constexpr size_t kMaxObjects = 60;
 
@@ -72,30 +70,6 @@ std::string connect_to_option(const std::string& host, const Endpoint& address) 
   return fmt::format("{}::{}", host, address.to_string());
 }
 
-std::vector<std::string> closed_paths(std::string_view robots) {
-  std::vector<std::string> closed;
-  bool ours = false;
-  bool in_rules = true;
-  for (const std::string& line :
-       std::vector<std::string>(absl::StrSplit(std::string(robots), absl::ByAnyChar("\r\n")))) {
-    std::pair<std::string, std::string> field =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::MaxSplits(':', 1));
-    auto& [name, value] = field;
-    absl::AsciiStrToLower(&name);
-    absl::StripAsciiWhitespace(&value);
-    if (absl::StrContains(name, "user-agent")) {
-      ours = (ours && !in_rules) || value == "*";
-      in_rules = false;
-    } else if (absl::StrContains(name, "allow")) {
-      in_rules = true;
-      if (ours && absl::StrContains(name, "disallow") && !value.empty()) {
-        closed.push_back(value);
-      }
-    }
-  }
-  return closed;
-}
-
 Crawler::Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
                  Duration pause)
     : front_page_(resolve(fmt::format("https://{}:{}/", host, address.port), "/")),
@@ -113,7 +87,7 @@ Crawler::Crawler(const std::string& host, const Endpoint& address, const std::st
   set(CURLOPT_PROXY, "");
   set(CURLOPT_COOKIEFILE, "");
   set(CURLOPT_ACCEPT_ENCODING, "");
-  set(CURLOPT_USERAGENT, "libcurl/" LIBCURL_VERSION);
+  set(CURLOPT_USERAGENT, fmt::format("{}/{}", kProduct, LIBCURL_VERSION).c_str());
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TIMEOUT, 30L);
   set(CURLOPT_WRITEFUNCTION, keep);
@@ -133,20 +107,14 @@ void Crawler::read_robots() {
   if (robots.status >= 500) {
     throw Error("its robots.txt answers with status {}", robots.status);
   }
-  closed_ = closed_paths(robots.status / 100 == 2 ? robots.body : "");
+  robots_ = Robots(robots.status / 100 == 2 ? robots.body : "", kProduct);
   if (!is_open(front_page_)) {
     throw Unfit("its robots.txt asks robots to stay away");
   }
 }
 
 bool Crawler::is_open(const std::string& url) const {
-  return url.starts_with(front_page_) &&
-         std::ranges::none_of(closed_, [&](const std::string& rule) {
-           const std::string pattern = absl::StrReplaceAll(
-               rule.ends_with('$') ? rule.substr(0, rule.size() - 1) : rule + "*",
-               {{"?", "\\?"}, {"[", "\\["}});
-           return fnmatch(pattern.c_str(), url.c_str() + front_page_.size() - 1, 0) == 0;
-         });
+  return url.starts_with(front_page_) && robots_.allows(url.substr(front_page_.size() - 1));
 }
 
 Crawler::Answer Crawler::get(const std::string& url) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "io/survey/robots.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -48,7 +49,7 @@ class Crawler {
   void read_robots();
 
   std::string front_page_;
-  std::vector<std::string> closed_;
+  Robots robots_;
   Duration pause_;
   List route_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
@@ -56,8 +57,5 @@ class Crawler {
 
 // curl's words for visiting `host` at `address`, whatever DNS says.
 std::string connect_to_option(const std::string& host, const Endpoint& address);
-
-// The start of each path that robots.txt closes to all robots, with its wildcards.
-std::vector<std::string> closed_paths(std::string_view robots);
 
 }  // namespace refract::io

@@ -17,6 +17,8 @@ constexpr Duration kLongestParting = 3s;
 constexpr Duration kReaction = 100ms;
 constexpr uint8_t kMostOddRecords = 40;
 constexpr Duration kLongestAnswer = 60s;
+// One that lasts so long fails the probe: see TlsLink::keep_alive.
+constexpr Duration kLongestOutage = 5s;
 
 struct Heard {
   Instant at;
@@ -116,6 +118,65 @@ std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profi
   return first;
 }
 
+using IdleTimeout = std::shared_future<std::optional<cover::Timeout>>;
+
+bool is_over(const IdleTimeout& wait) { return wait.wait_for(0s) == std::future_status::ready; }
+
+// The silence that the server's first TCP keep-alive ends, which a loss or a delay of ours can only
+// lengthen. A later one may be a repeat, which a lost answer draws sooner. On a connection of its
+// own, where no keep-alive of ours draws an answer.
+// Zero if none comes though two of the profile's were due, and nothing if there is no telling.
+std::optional<std::chrono::seconds> try_keepalive(const Site& site, const cover::Profile& profile,
+                                                  const cover::Visit& visit, Duration patience,
+                                                  const IdleTimeout& idle) {
+  constexpr uint8_t kEstablished = 1;
+  TlsLink link(site);
+  establish(link, site);
+  play(link, profile, visit, visit.ending.client);
+  bool is_overdue = false;
+  Instant looked = now();
+  Instant silent_since = looked - link.unheard_for();
+  const Instant deadline = looked + patience;
+  for (tcp_info was = link.present_info(); looked < deadline;) {
+    if (is_over(idle)) {
+      // Throws if the way to the server has failed, which this connection would not notice.
+      idle.get();
+    }
+    listen(link, kReaction);
+    const Instant looked_before = std::exchange(looked, now());
+    const tcp_info is = link.present_info();
+    if (is.tcpi_state != kEstablished) {
+      break;
+    }
+    if (is.tcpi_segs_in != was.tcpi_segs_in) {
+      const auto silence = std::chrono::floor<std::chrono::seconds>(now() - silent_since);
+      // A FIN behind a lost record has no data either, but comes out of order.
+      const bool is_bare = is.tcpi_data_segs_in == was.tcpi_data_segs_in &&
+                           is.tcpi_rcv_ooopack == was.tcpi_rcv_ooopack;
+      if (is_bare && was.tcpi_unacked == 0 && silence > 0s) {
+        return silence;
+      }
+      silent_since = looked_before;
+    }
+    is_overdue = is_overdue || looked - silent_since > 2 * profile.habits.keepalive + 1s;
+    was = is;
+  }
+  return is_overdue ? std::optional(0s) : std::nullopt;
+}
+
+// The shortest silence that any try saw ended. Zero only if every try says so.
+std::optional<std::chrono::seconds> keepalive_of(
+    std::span<const std::optional<std::chrono::seconds>> tries) {
+  // An empty optional is less than zero.
+  auto least = std::ranges::min(tries);
+  for (const auto& silence : tries) {
+    if (silence > 0s && (least <= 0s || silence < least)) {
+      least = silence;
+    }
+  }
+  return least;
+}
+
 cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,
                                const cover::Visit& visit, cover::Oddity oddity) {
   TlsLink link(site);
@@ -150,7 +211,7 @@ cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile
 
 }  // namespace
 
-cover::Limits probe_limits(const Site& site, const cover::Profile& profile, Duration patience) {
+void probe_limits(const Site& site, cover::Profile& profile, Duration patience) {
   crypto::Random random = system_random();
   const cover::Visit visit = draw(profile, cover::Seed::fresh(profile, false, random));
   const auto time = [&](size_t steps) {
@@ -158,8 +219,11 @@ cover::Limits probe_limits(const Site& site, const cover::Profile& profile, Dura
                       [&, steps] { return probe_timeout(site, profile, visit, steps, patience); });
   };
   const auto body = std::ranges::find(visit.parts, cover::Part::Kind::kBody, &cover::Part::kind);
-  auto idle = time(visit.ending.client);
-  auto unfinished = body == visit.parts.end() ? decltype(idle)() : time(body->step);
+  const std::shared_future idle = time(visit.ending.client).share();
+  auto unfinished = body == visit.parts.end() ? decltype(time(0))() : time(body->step);
+  const auto watch = [&, idle] { return try_keepalive(site, profile, visit, patience, idle); };
+  const Instant began = now();
+  auto first_watch = std::async(std::launch::async, watch);
   // A short wait says little, and must not make a relay hang up sooner than servers do.
   const auto beyond_patience = [&](const cover::Timeout& usual) {
     return cover::Timeout{static_cast<uint32_t>(
@@ -170,12 +234,23 @@ cover::Limits probe_limits(const Site& site, const cover::Profile& profile, Dura
   for (size_t odd = 0; odd < cover::kOddities; ++odd) {
     limits.odd[odd] = probe_tolerance(site, profile, visit, static_cast<cover::Oddity>(odd));
   }
+  // The first keep-alive may be lost. This watch takes the odd records' place among our
+  // connections, and begins so much later that one outage does not hit both.
+  first_watch.wait_for(began + kLongestOutage - now());
+  std::vector keepalives{watch()};
+  // A long timer fires late by up to a step of the server's timer wheel, and least so if it is set
+  // just after another has fired.
+  if (keepalives.back() > 0s && !is_over(idle)) {
+    keepalives.push_back(watch());
+  }
+  keepalives.push_back(first_watch.get());
   limits.idle = idle.get().value_or(beyond_patience(limits.idle));
   limits.unfinished = unfinished.valid()
                           ? unfinished.get().value_or(beyond_patience(limits.unfinished))
                           : limits.idle;
   limits.idle.ms += limits.is_probed() ? 0 : 1;
-  return limits;
+  profile.habits.keepalive = keepalive_of(keepalives).value_or(profile.habits.keepalive);
+  profile.limits = limits;
 }
 
 }  // namespace refract::io

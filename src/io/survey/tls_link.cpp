@@ -51,7 +51,9 @@ void TlsLink::keep_alive() {
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-Duration TlsLink::unheard_for() const { return info_of(socket_).tcpi_last_ack_recv * 1ms; }
+tcp_info TlsLink::present_info() const { return info_of(socket_); }
+
+Duration TlsLink::unheard_for() const { return present_info().tcpi_last_ack_recv * 1ms; }
 
 std::optional<std::string> TlsLink::shake_hands() {
   const Instant deadline = now() + kPatience;

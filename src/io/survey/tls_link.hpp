@@ -44,6 +44,7 @@ class TlsLink {
   [[nodiscard]] size_t received() const { return received_; }
   // As it was after the TCP handshake.
   [[nodiscard]] const tcp_info& info() const { return info_; }
+  [[nodiscard]] tcp_info present_info() const;
 
  private:
   crypto::Random random_;

@@ -124,14 +124,23 @@ bool TapService::reload() {
   fleet_ = fleet;
   running_ = self;
   record_file_.record().list(fleet);
-  record_file_.record().rename_sides(self.client_interface, self.decoy_interface);
-  record_file_.save();
+  save_record();
   return waits;
+}
+
+// A port and the fleet file may get a new name in either order. Names that other cards bear say
+// where the tap is to move, and nothing about these.
+void TapService::save_record() {
+  if (devices_[0].name() == running_.client_interface &&
+      devices_[1].name() == running_.decoy_interface) {
+    record_file_.record().rename_sides(running_.client_interface, running_.decoy_interface);
+  }
+  record_file_.save();
 }
 
 void TapService::tend() {
   record_file_.record().age(now());
-  record_file_.save();
+  save_record();
   try {
     list_running_shards(maps_.shared(), fleet_, running_);
   } catch (const Error& error) {

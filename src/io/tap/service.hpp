@@ -24,6 +24,7 @@ class TapService {
 
  private:
   Maps open_maps(const Path& pin_folder);
+  void save_record();
   void collect(Metrics& metrics) const;
   [[nodiscard]] std::optional<std::string> trouble() const;
 

@@ -70,9 +70,15 @@ inline bool is_for_tap(const Host& host) {
          raw::load_be16(ip + frame::kIpv4Size + 2) == host.shared.port;
 }
 
-// `emit_next` is for emit_all().
-template <typename EmitNext>
-Verdict answer(Host& host, EmitNext emit_next) {
+// The Verdict for a stray that has been unwrapped.
+REFRACT_VERIFIED_ONCE uint32_t forward_stray(Context context) {
+  return static_cast<uint32_t>(with_host(context, [](Host& host) {
+    return locate_whole_frame(host, Side::kDecoy) ? forward_located(host, Side::kDecoy)
+                                                  : Verdict::kDrop;
+  }));
+}
+
+inline Verdict answer(Host& host) {
   // The outer headers, and the first message's version and kind.
   constexpr uint32_t kStart = kOuterSize + offsetof(backplane::Header, size);
   if (!host.load<kStart>(0, &host.scratch.outer, std::min(+kStart, host.size())) ||
@@ -80,18 +86,14 @@ Verdict answer(Host& host, EmitNext emit_next) {
     return Verdict::kToKernel;
   }
   if (static_cast<Kind>(host.scratch.outer[kStart - 1]) == Kind::kEmit) {
-    return emit_all(host, emit_next);
+    return emit_all(host);
   }
   const uint32_t sender = authenticate(host, kOuterSize);
   if (sender == Shared::kNoPeer) {
     return Verdict::kDrop;
   }
   const Verdict verdict = dispatch({host, host.scratch, static_cast<uint16_t>(sender), host.now()});
-  if (verdict != Verdict::kAsFromDecoy) {
-    return verdict;
-  }
-  return locate_whole_frame(host, Side::kDecoy) ? forward_located(host, Side::kDecoy)
-                                                : Verdict::kDrop;
+  return verdict == Verdict::kAsFromDecoy ? static_cast<Verdict>(forward_stray(host)) : verdict;
 }
 
 }  // namespace refract::tap

@@ -74,4 +74,10 @@ inline Found find_archived(Host& host, uint32_t serial, uint32_t seq) {
   return {.rest = serial};
 }
 
+REFRACT_VERIFIED_ONCE uint64_t search_archive(Context context, uint32_t serial, uint32_t seq) {
+  return with_host(context, [&](Host& host) {
+    return std::bit_cast<uint64_t>(find_archived(host, serial, seq));
+  });
+}
+
 }  // namespace refract::tap

@@ -16,29 +16,41 @@ inline bool unwrap(Host& host, const Entry& entry) {
 
 // Other taps may hold a watch for longer than its gate. Until its place is used again, an expired
 // entry still shows that no claim won.
-inline bool takes_stray(Entry& entry, const Layout& layout, Instant now) {
+inline bool takes_stray(const Scratch& scratch, Entry& entry, Instant now) {
   // The bound ends a loop through a tap downstream that does not know it is in series.
   constexpr uint32_t kMostWatched = 1024;
   // A stray may go to every tap, and so to the gate of an earlier flow on its ports.
-  if (!could_be_of(entry, layout)) {
+  if (!could_be_of(scratch, entry, now)) {
     return false;
   }
   const FlowState state = entry.state();
   if (entry.is_live(now)) {
     return state.phase != Phase::kWatched || state.packets < kMostWatched;
   }
-  return !state.silences() && layout.has(Layout::kAck) &&
+  return !state.silences() && scratch.layout.has(Layout::kAck) &&
          FlowState::of(raw::fetch_add(entry.state_word, FlowState::kOnePacket)).packets <
              kMostWatched;
 }
 
-// Readdresses a Reset to the flow's gate, if that is there. The way to the client crossed its link.
-inline bool hand_to_gate(Exchange& exchange, const Entry& entry) {
+// Whether a gate can be expected to reach the flow's client. One that has restarted can only if a
+// SYN-ACK has shown it the way, which no other tap knows. So it gets every other RST.
+inline bool may_deliver(const Peer& gate, Entry& entry, Instant now) {
+  if (gate.heard == Instant{} || now - gate.answered > backplane::kGateSilence || !gate.has_link) {
+    return false;
+  }
+  if (gate.restarted < entry.born) {
+    return true;
+  }
+  entry.gate_had_its_turn = !entry.gate_had_its_turn;
+  return entry.gate_had_its_turn;
+}
+
+// Readdresses a Reset to the flow's gate. The way to the client crossed its link.
+inline bool hand_to_gate(Exchange& exchange, Entry& entry) {
   Scratch& scratch = exchange.scratch;
   const uint32_t place = exchange.host.shared.find_peer({entry.gate});
   const Peer& gate = exchange.host.shared.peer(place);
-  if (place == Shared::kNoPeer || gate.heard == Instant{} ||
-      exchange.now - gate.answered > backplane::kGateSilence ||
+  if (place == Shared::kNoPeer || !may_deliver(gate, entry, exchange.now) ||
       !exchange.host.load<backplane::kMaxPacket>(kBodyOffset, &scratch.reply,
                                                  scratch.header.size)) {
     return false;
@@ -47,6 +59,11 @@ inline bool hand_to_gate(Exchange& exchange, const Entry& entry) {
   reverse_ethernet(scratch.outer.data(), gate.ethernet.data());
   exchange.sender = place;
   return true;
+}
+
+// Away from the gate the header is the client's own, turned round. Labels may lead only onward.
+inline bool knows_way_back(Host& host, Entry& entry, Instant now) {
+  return !has_labels(entry.link) || renew_link(host, entry, now);
 }
 
 // A host that has answered as one with no socket has nothing else to say.
@@ -62,9 +79,10 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
                            exchange.scratch.header.number) > 0) {
     return Verdict::kDrop;
   }
-  const bool may_mislead = exchange.is_gate_of(entry) || is_handed_on || has_labels(entry.link);
-  if (may_mislead && !renew_link(exchange.host, entry, exchange.now) && !is_handed_on &&
-      hand_to_gate(exchange, entry)) {
+  if (is_handed_on || exchange.is_gate_of(entry)) {
+    // The header is the SYN-ACK's, and may be out of date.
+    renew_link(exchange.host, entry, exchange.now);
+  } else if (!knows_way_back(exchange.host, entry, exchange.now) && hand_to_gate(exchange, entry)) {
     return Verdict::kReply;
   }
   if (entry.link.size == 0) {
@@ -82,8 +100,8 @@ inline Verdict answer_recall(Host& host, const Entry& entry, bool is_gate) {
   if (!is_gate && !is_clients) {
     return Verdict::kDrop;
   }
-  const Found found =
-      find_archived(host, header.number != 0 ? header.number : entry.archived, scratch.layout.seq);
+  const auto found = std::bit_cast<Found>(search_archive(
+      host, header.number != 0 ? header.number : entry.archived, scratch.layout.seq));
   if (found.size != 0) {
     scratch.counters.add(Count::kRecalled);
   }
@@ -107,7 +125,7 @@ inline Verdict handle_carried(Exchange& exchange) {
   const bool is_live = entry != nullptr && entry->is_live(exchange.now);
   switch (kind) {
     case Kind::kStray:
-      return is_gate && takes_stray(*entry, layout, exchange.now) && unwrap(host, *entry)
+      return is_gate && takes_stray(host.scratch, *entry, exchange.now) && unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy
                  : Verdict::kDrop;
     case Kind::kRecall:
@@ -118,7 +136,7 @@ inline Verdict handle_carried(Exchange& exchange) {
       return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;
     case Kind::kStraggler:
       // Another tap has closed the flow, and its client is about to be reset.
-      if (is_gate && is_live && belongs(*entry, layout)) {
+      if (is_gate && is_live && belongs(*entry, layout, exchange.now)) {
         close_owned(*entry, raw::peek(entry->state_word));
       }
       return Verdict::kDrop;

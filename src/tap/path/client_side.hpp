@@ -9,12 +9,30 @@
 
 namespace refract::tap {
 
+// How far a client's number may have moved on by another link.
+inline constexpr uint32_t kMostElsewhere = 1 << 26;
+
+inline bool ack_follows(const backplane::ClientProgress& client, const Layout& layout) {
+  return !layout.has(Layout::kAck) || layout.ack - client.ack + (1U << 18) < kMostElsewhere;
+}
+
 // Whether both of the segment's numbers are near those of the client's last one here. It may have
 // acknowledged much more by another link.
 inline bool follows(const backplane::ClientProgress& client, const Layout& layout) {
   const auto near = [](uint32_t a, uint32_t b) { return a - b + (1U << 18) < 1U << 19; };
-  return client.known != 0 && near(layout.seq, client.seq_end) &&
-         (!layout.has(Layout::kAck) || layout.ack - client.ack + (1U << 18) < 1U << 26);
+  return client.known != 0 && near(layout.seq, client.seq_end) && ack_follows(client, layout);
+}
+
+// Whether this tap has not seen what the client sent before the segment: it has seen nothing, or
+// the client has been away and has sent more by another link.
+inline bool is_new_here(const backplane::ClientProgress& client, const Layout& layout,
+                        Instant now) {
+  // In this time Linux's initial numbers move on by far more than belongs() would guess.
+  constexpr Duration kLeastAbsence = 1s;
+  return client.known == 0 ||
+         (client.known != backplane::ClientProgress::kReset &&
+          now - client.advanced > kLeastAbsence &&
+          layout.seq - client.seq_end - 1 < kMostElsewhere && ack_follows(client, layout));
 }
 
 // Whether one of the client's numbers is of a connection that took the ports out of TIME-WAIT.
@@ -26,9 +44,10 @@ inline bool is_past_end(const Entry& entry, uint32_t number) {
 // Whether a segment is of the entry's connection. A route may bring a flow to this tap at any
 // point, and so it may a later connection whose SYN took another link. Both numbers of that one
 // have moved on with the clock (RFC 6528), while a transfer moves only one far.
-inline bool belongs(const Entry& entry, const Layout& layout) {
+inline bool belongs(const Entry& entry, const Layout& layout, Instant now) {
   constexpr uint32_t kMostUnseen = 4 << 20;
-  const bool may_guess = entry.client.known == 0 || entry.state().phase != Phase::kClosed;
+  const bool may_guess =
+      entry.state().phase != Phase::kClosed || is_new_here(entry.client, layout, now);
   const bool is_near = layout.seq - entry.flow.client_isn < kMostUnseen ||
                        (entry.next_seq != 0 && layout.has(Layout::kAck) &&
                         layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
@@ -77,10 +96,10 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
 
 // A client that tries again, or leaves, may have nobody to answer it. The first bytes that a tap
 // sees of it may be its last try but one.
-inline bool raises_doubt(const Entry& entry, const Layout& layout) {
+inline bool raises_doubt(const Entry& entry, const Layout& layout, Instant now) {
   return layout.has(Layout::kFin | Layout::kRst) ||
-         (layout.payload_size() > 0 &&
-          (entry.client.known == 0 || !seq_before(entry.client.seq_end, layout.seq_end())));
+         (layout.payload_size() > 0 && (is_new_here(entry.client, layout, now) ||
+                                        !seq_before(entry.client.seq_end, layout.seq_end())));
 }
 
 // The censor can forge a SYN, so only the owner's silence shows that a flow is over. A new
@@ -137,8 +156,8 @@ inline void note_way_back(Host& host, Entry& entry) {
 inline Verdict divert(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   host.scratch.counters.add(Count::kDiverted);
-  const bool is_ours = belongs(entry, layout);
-  if (entry.doubt == Instant{} ? !is_ours || raises_doubt(entry, layout) : is_ours) {
+  const bool is_ours = belongs(entry, layout, now);
+  if (entry.doubt == Instant{} ? !is_ours || raises_doubt(entry, layout, now) : is_ours) {
     entry.doubt = entry.doubt == Instant{} ? now : entry.doubt;
     entry.expires = std::max(entry.expires, now + backplane::kLongestBackoff);
   }
@@ -158,7 +177,7 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
 inline Verdict divert_straggler(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
   entry.superseded |= layout.has(Layout::kSyn) && layout.seq != entry.flow.client_isn;
-  if (layout.is_icmp || !belongs(entry, layout)) {
+  if (layout.is_icmp || !belongs(entry, layout, now)) {
     return Verdict::kToDecoy;
   }
   if (layout.seq_end() != layout.seq) {
@@ -192,7 +211,7 @@ inline Verdict from_client(Host& host, Entry& entry, Instant now) {
       return divert_straggler(host, entry, now);
     case Phase::kWatched:
       // The owner acknowledges these bytes too, so a successor must know of them.
-      if (belongs(entry, host.scratch.layout)) {
+      if (belongs(entry, host.scratch.layout, now)) {
         record_client(host.scratch, entry.client, now);
       }
       host.scratch.counters.add(Count::kMirrored);

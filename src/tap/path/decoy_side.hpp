@@ -9,8 +9,15 @@
 
 namespace refract::tap {
 
-// Before a handoff a client sends little, and after it the decoy hears nothing more.
-inline constexpr uint32_t kMostBeforeHandoff = 128 << 10;
+// Whether the entry's old socket could acknowledge that. A gate sees how far the owner has
+// acknowledged an upload, and the decoy can be only a flight ahead.
+inline bool may_have_heard(const Entry& entry, uint32_t number) {
+  constexpr uint32_t kMostAhead = 512 << 10;
+  const uint32_t first = entry.flow.client_isn;
+  return Remnant::of(entry).may_have_heard(number) ||
+         (entry.acknowledged != 0 && !is_past_end(entry, number) &&
+          number - first <= entry.acknowledged - first + kMostAhead);
+}
 
 // Whether an ICMP error is one that the packet drew on its way, whatever the decoy's sockets: it
 // was too big, too old or malformed. Any other tells that it was refused.
@@ -49,7 +56,7 @@ inline bool locate_quote(Host& host, uint32_t start, uint32_t end) {
 // numbers it quotes, and so is silenced for as long: until a new connection has the ports.
 inline bool betrays(const Entry& entry, const Layout& quote, bool about_path) {
   const bool is_reset = quote.flags == Layout::kRst;
-  return (is_reset && quote.seq - entry.flow.client_isn <= kMostBeforeHandoff) ||
+  return (is_reset && may_have_heard(entry, quote.seq)) ||
          (!about_path && !entry.superseded && !quote.has(Layout::kSyn));
 }
 

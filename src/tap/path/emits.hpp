@@ -76,20 +76,22 @@ inline bool emit_next(Host& host) {
   return scratch.emits.next < host.size();
 }
 
+REFRACT_VERIFIED_ONCE uint32_t emit_next_packet(Context context) {
+  return with_host(context, emit_next);
+}
+
 inline bool cut_out(Host& host, Cuts::Part part) {
   return host.cut_to(part.end) && host.move_front(part.start);
 }
 
-// `next` runs emit_next(), in XDP as a function that the kernel verifies only once.
-template <typename Next>
-Verdict emit_all(Host& host, Next next) {
+inline Verdict emit_all(Host& host) {
   Scratch& scratch = host.scratch;
   Emits& emits = scratch.emits;
   emits.now = host.now();
   emits.next = kOuterSize;
   emits.deposed = Shared::kNoPeer;
   emits.cuts.count = 0;
-  for (size_t i = 0; i < backplane::kMostJoined && next(); ++i) {
+  for (size_t i = 0; i < backplane::kMostJoined && emit_next_packet(host) != 0; ++i) {
   }
   const uint32_t count = emits.cuts.count;
   if (count == 1) {

@@ -43,8 +43,9 @@ inline uint32_t describe(Host& host, Entry& entry, Side side, Instant now) {
     header.kind = state.silences() ? Kind::kDiverted : Kind::kFromClient;
     if (state.phase == Phase::kOwned && entry.doubt != Instant{}) {
       const Layout& layout = host.scratch.layout;
-      header.number = layout.is_icmp || belongs(entry, layout) ? backplane::kInDoubt
-                                                               : backplane::kOfAnotherConnection;
+      header.number = layout.is_icmp || belongs(entry, layout, now)
+                          ? backplane::kInDoubt
+                          : backplane::kOfAnotherConnection;
     }
   } else if (entry.gate != host.shared.self.id.node) {
     header.kind = Kind::kStray;

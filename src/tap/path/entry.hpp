@@ -90,8 +90,10 @@ struct alignas(64) Entry {
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
   // whether one of them, or this one, may have forgotten.
-  uint16_t blanks : 15 = 0;
+  uint16_t blanks : 14 = 0;
   uint16_t one_forgot : 1 = 0;
+  // The client's last RST was handed to a gate that has restarted.
+  bool gate_had_its_turn : 1 = false;
   union {
     uint32_t round = 0;
     // At the gate, which makes no inquiries: the IPv6 flow label before that of `last`, or 0.
@@ -168,10 +170,12 @@ struct alignas(64) Bucket {
 // What is kept of a flow that was taken over, if its entry's place is needed before the flow is
 // kLongLinger old: enough to know its decoy's old socket until then.
 struct Remnant {
+  static constexpr uint32_t kByteUnit = 8;
+
   uint32_t client_isn = 0;
   uint32_t next_seq = 0;
-  // From the client's SYN to its FIN, or else the most that fits.
-  uint16_t client_bytes = 0;
+  // From the client's SYN to its FIN, in those units, or else the most that fits: 512 KiB.
+  uint16_t client_sent = 0;
   uint16_t check = 0;  // more of the hash than its mark has
   int32_t until = 0;   // in the units of pauses
 
@@ -184,15 +188,15 @@ struct Remnant {
         known.client_end == 0 ? UINT32_MAX : known.client_end - known.flow.client_isn;
     return {.client_isn = known.flow.client_isn,
             .next_seq = known.next_seq,
-            .client_bytes = static_cast<uint16_t>(std::min<uint32_t>(sent, UINT16_MAX)),
+            .client_sent = static_cast<uint16_t>(std::min<uint32_t>(sent / kByteUnit, UINT16_MAX)),
             .until = units_of(born + backplane::kLongLinger)};
   }
 
   [[nodiscard]] bool is_needed(Instant now) const { return units_of(now) < until; }
-  // Whether the old socket could acknowledge that. A connection that takes the ports out of
-  // TIME-WAIT starts over a window beyond the FIN.
+  // Whether the old socket could acknowledge that. A tap that lacks the owner's notice lets it hear
+  // an upload. A connection that takes the ports out of TIME-WAIT starts a window beyond the FIN.
   [[nodiscard]] bool may_have_heard(uint32_t number) const {
-    return number - client_isn <= uint32_t{client_bytes} + UINT16_MAX;
+    return number - client_isn <= client_sent * kByteUnit + UINT16_MAX;
   }
 
  private:

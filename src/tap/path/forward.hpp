@@ -122,7 +122,6 @@ inline void mirror_again(Host& host, Hash hash, FlowState state, Side side) {
 }
 
 inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
-  const Layout& layout = host.scratch.layout;
   FlowState state = entry.state();
   const bool is_gate = entry.gate == host.shared.self.id.node;
   if (state.phase == Phase::kWatched && is_gate) {
@@ -134,7 +133,9 @@ inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
       return Verdict::kToClientAndBackplane;
     }
   }
-  if (state.phase == Phase::kReleased || !could_be_of(entry, layout)) {
+  if (state.phase == Phase::kReleased || !could_be_of(host.scratch, entry, now)) {
+    // Only a socket sends data, so this shows a later connection as well as its SYN-ACK would.
+    entry.superseded |= state.phase == Phase::kClosed && host.scratch.layout.payload_size() > 0;
     return Verdict::kToClient;
   }
   if (state.silences()) {
@@ -247,9 +248,11 @@ inline Verdict forward_unusual(Host& host) {
   return verdict;
 }
 
-// `unusual` runs forward_unusual(), in XDP as a function that the kernel verifies only once.
-template <typename Unusual>
-Verdict forward_from_decoy(Host& host, Unusual unusual) {
+REFRACT_VERIFIED_ONCE uint32_t judge_unusual(Context context) {
+  return static_cast<uint32_t>(with_host(context, forward_unusual));
+}
+
+inline Verdict forward_from_decoy(Host& host) {
   const Layout& layout = host.scratch.layout;
   if (locate_whole_frame(host, Side::kDecoy) && !layout.is_fragment) {
     if (layout.has(Layout::kSyn)) {
@@ -260,7 +263,7 @@ Verdict forward_from_decoy(Host& host, Unusual unusual) {
   const bool may_be_of_a_flow = layout.is_fragment || layout.has_extensions ||
                                 layout.protocol == frame::kIcmp ||
                                 layout.protocol == frame::kIcmpv6;
-  return may_be_of_a_flow ? unusual() : Verdict::kToClient;
+  return may_be_of_a_flow ? static_cast<Verdict>(judge_unusual(host)) : Verdict::kToClient;
 }
 
 }  // namespace refract::tap

@@ -58,7 +58,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.state_word = notice.state.word();
   entry.gate = 0;
   entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
-      entry.continued = false;
+      entry.continued = entry.gate_had_its_turn = false;
   entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = entry.orphaned = 0;
@@ -121,8 +121,9 @@ inline bool has_seen_end(Host& host, const Entry* entry, const Notice& notice, H
            (entry->state().phase == Phase::kClosed && notice.state.phase != Phase::kClosed);
   }
   const Instant born = notice.age.born(now);
-  return notice.state.silences() && ((entry != nullptr && born < entry->born) ||
-                                     has_accepted_other(host, notice.flow, hash, born));
+  return notice.state.silences() &&
+         ((entry != nullptr && born < entry->born) ||
+          has_accepted_other(host, hash.value, born.time_since_epoch().count()) != 0);
 }
 
 // Such a copy makes an entry that has expired too: it takes no room from new flows, and does

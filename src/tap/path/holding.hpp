@@ -99,6 +99,8 @@ inline bool hold(Host& host) {
   return true;
 }
 
+REFRACT_VERIFIED_ONCE uint32_t hold_packet(Context context) { return with_host(context, hold); }
+
 // A shard keeps its queue for good. Those that ask when none is left get their ACKs one by one.
 inline Queue* queue_of(Host& host, Peer& shard) {
   if (shard.queue == 0 && host.shared.queues_given < host.shared.queues) {

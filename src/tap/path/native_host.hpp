@@ -98,4 +98,15 @@ class Host {
   Instant now_;
 };
 
+// The kernel's verifier walks inlined code again for each state that leads to it, and gives up at a
+// million instructions. A function marked so is walked once. It takes a Context and at most four
+// integers, and returns an integer.
+#define REFRACT_VERIFIED_ONCE inline
+using Context = Host&;
+
+template <typename Step>
+auto with_host(Context context, Step step) {
+  return step(context);
+}
+
 }  // namespace refract::tap

@@ -12,20 +12,8 @@ inline bool is_far_from_decoy(uint32_t next_seq, const Layout& layout) {
   return next_seq != 0 && next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
 }
 
-// Whether the decoy's packet could be of the entry's connection. Initial sequence numbers move on
-// by about 15,000 a millisecond (RFC 6528).
-inline bool could_be_of(const Entry& entry, const Layout& layout) {
-  if (!layout.has(Layout::kAck)) {
-    return !entry.superseded;
-  }
-  // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
-  return layout.ack - entry.flow.client_isn <= kMostBeforeHandoff &&
-         !is_past_end(entry, layout.ack) &&
-         !(entry.superseded && is_far_from_decoy(entry.next_seq, layout));
-}
-
-// The old socket has heard nothing since the handoff, so it echoes a time soon after the SYN's. A
-// connection that has its sequence numbers because they have wrapped echoes a far later one.
+// The old socket last heard its client near the handoff, so it echoes a time soon after the SYN's.
+// A connection that has its sequence numbers because they have wrapped echoes a far later one.
 inline bool echoes_old_time(const Scratch& scratch, const Entry& entry) {
   constexpr uint32_t kMostTicks = backplane::kLongestBackoff / 1ms;
   const uint8_t* tcp = frame::at(scratch.head, scratch.layout.transport);
@@ -33,17 +21,39 @@ inline bool echoes_old_time(const Scratch& scratch, const Entry& entry) {
          raw::load_be32(tcp + 28) - entry.syn_timestamp < kMostTicks;
 }
 
-// Whether the packet has both of the numbers of a socket that has heard nothing since the handoff.
-inline bool has_old_numbers(const Remnant& flow, const Layout& layout) {
+// Whether the packet goes on from the decoy's own numbers on the flow.
+inline bool continues_decoy(uint32_t next_seq, const Layout& layout) {
   return (layout.flags & (Layout::kSyn | Layout::kAck)) == Layout::kAck &&
-         flow.may_have_heard(layout.ack) && !is_far_from_decoy(flow.next_seq, layout);
+         !is_far_from_decoy(next_seq, layout);
+}
+
+// Whether the decoy's packet in scratch is beyond doubt of the entry's connection.
+inline bool is_surely_of(const Scratch& scratch, const Entry& entry, Instant now) {
+  return continues_decoy(entry.next_seq, scratch.layout) &&
+         may_have_heard(entry, scratch.layout.ack) &&
+         (now - entry.born < backplane::kLongLinger || echoes_old_time(scratch, entry));
+}
+
+// Whether it could be. An acknowledgement of the flow's first bytes is enough, since initial
+// sequence numbers move on by about 15,000 a millisecond (RFC 6528).
+inline bool could_be_of(const Scratch& scratch, const Entry& entry, Instant now) {
+  constexpr uint32_t kMostBeforeHandoff = 128 << 10;
+  const Layout& layout = scratch.layout;
+  if (!layout.has(Layout::kAck)) {
+    return !entry.superseded;
+  }
+  if (layout.ack - entry.flow.client_isn > kMostBeforeHandoff) {
+    return is_surely_of(scratch, entry, now);
+  }
+  // A replayed SYN opens a connection that only the decoy's own numbers tell from the old one.
+  return !is_past_end(entry, layout.ack) &&
+         !(entry.superseded && is_far_from_decoy(entry.next_seq, layout));
 }
 
 // The decoy may have missed every RST, and its tries have been lost for any time. If the packet in
-// scratch is beyond doubt its old socket's, the expired entry lives again, as a closed one.
+// scratch is its old socket's, the expired entry lives again, as a closed one.
 inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Instant now) {
-  if (!entry.was_taken() || !has_old_numbers(Remnant::of(entry), scratch.layout) ||
-      (now - entry.born >= backplane::kLongLinger && !echoes_old_time(scratch, entry))) {
+  if (!entry.was_taken() || !is_surely_of(scratch, entry, now)) {
     return;
   }
   close_owned(entry, raw::peek(entry.state_word));
@@ -55,8 +65,9 @@ inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Instant 
 inline bool is_of_remnant(Host& host, Hash hash) {
   const Layout& layout = host.scratch.layout;
   return host.shared.decoys_used.contains(layout.flow.key.decoy) &&
-         has_remnant(host, hash,
-                     [&](const Remnant& each) { return has_old_numbers(each, layout); });
+         has_remnant(host, hash, [&](const Remnant& each) {
+           return continues_decoy(each.next_seq, layout) && each.may_have_heard(layout.ack);
+         });
 }
 
 }  // namespace refract::tap

@@ -70,6 +70,11 @@ inline void hear_pong(Exchange& exchange) {
   if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
     from.ready = pong.ready != 0;
     from.generation = pong.generation;
+    from.has_link = pong.link_is_down == 0;
+    if (from.answering_boot != 0 && from.answering_boot != pong.boot) {
+      from.restarted = exchange.now;
+    }
+    from.answering_boot = pong.boot;
     from.answered = exchange.now;
     from.clock_ahead = exchange.scratch.header.time - exchange.now;
   }

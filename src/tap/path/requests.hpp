@@ -64,17 +64,20 @@ inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& no
   notice.is_copy = true;
 }
 
-inline void reply_to_watch(Exchange& exchange, Outcome outcome, const Handshake* syn_ack) {
+inline void reply_to_watch(Exchange& exchange, Outcome outcome) {
   auto& body = exchange.reply<backplane::WatchReply>();
   raw::assign(body.flow, exchange.request<FlowId>());
   body.status = outcome.status;
   body.is_gate = outcome.entry != nullptr && exchange.is_gate_of(*outcome.entry);
-  if (syn_ack != nullptr) {
-    raw::assign(body.syn_ack, syn_ack->packet);
-    read_roughness(exchange.host.shared, body.flow.key.decoy, body.roughness);
-  } else {
-    exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
-  }
+  exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
+}
+
+// For the reply in scratch.
+inline void add_syn_ack(Exchange& exchange, const Handshake& syn_ack) {
+  auto& body = *reinterpret_cast<backplane::WatchReply*>(&exchange.scratch.reply);
+  exchange.scratch.header.size = sizeof body;
+  raw::assign(body.syn_ack, syn_ack.packet);
+  read_roughness(exchange.host.shared, body.flow.key.decoy, body.roughness);
 }
 
 inline void reply_to_own(Exchange& exchange, Outcome outcome) {
@@ -85,29 +88,11 @@ inline void reply_to_own(Exchange& exchange, Outcome outcome) {
   }
 }
 
-inline bool answer_notice(Exchange& exchange, Hash hash) {
+// For the notice in scratch.
+inline bool apply_and_reply(Exchange exchange, Hash hash, bool declines) {
   Shared& shared = exchange.host.shared;
   const Kind kind = exchange.scratch.header.kind;
   Notice& notice = exchange.scratch.notice;
-  raw::clear(notice);
-  raw::assign(notice.flow, exchange.request<FlowId>());
-  notice.state = {.owner = exchange.sender};
-  notice.owner_boot = exchange.peer().channel.boot;
-  notice.path = {};
-  notice.syn_timestamp = exchange.scratch.header.number;
-  const Handshake* syn_ack = nullptr;
-  if (kind == Kind::kWatch) {
-    syn_ack = read_watch(exchange, notice, hash);
-  } else if (kind == Kind::kOwn) {
-    read_own(exchange.request<backplane::Own>(), notice);
-  } else if (kind == Kind::kRelease) {
-    read_release(exchange.request<backplane::Release>(), notice);
-  } else {
-    read_copy(shared, exchange.request<backplane::Restore>(), notice);
-  }
-
-  // A tap that starts no handoffs still takes the watches that keep other gates' promises.
-  const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
   // A copy of a watch may be older than the watch's end.
   const bool ignores = notice.is_copy && shared.is_informed() && !notice.state.silences();
   const Phase asked = notice.state.phase;
@@ -134,7 +119,7 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
     outcome.status = Status::kUnknown;
   }
   if (kind == Kind::kWatch) {
-    reply_to_watch(exchange, outcome, syn_ack);
+    reply_to_watch(exchange, outcome);
   } else if (kind == Kind::kOwn) {
     reply_to_own(exchange, outcome);
   } else {
@@ -142,6 +127,46 @@ inline bool answer_notice(Exchange& exchange, Hash hash) {
         notice.flow, kind == Kind::kRelease ? Kind::kReleaseReply : Kind::kRestoreReply, outcome);
   }
   return outcome.status != Status::kMoved;
+}
+
+REFRACT_VERIFIED_ONCE uint32_t settle_notice(Context context, uint16_t sender, int64_t now,
+                                             uint64_t hash, uint32_t declines) {
+  return with_host(context, [&](Host& host) {
+    return apply_and_reply({host, host.scratch, sender, Instant(Duration(now))}, Hash{hash},
+                           declines != 0);
+  });
+}
+
+inline bool answer_notice(Exchange& exchange, Hash hash) {
+  Shared& shared = exchange.host.shared;
+  const Kind kind = exchange.scratch.header.kind;
+  Notice& notice = exchange.scratch.notice;
+  raw::clear(notice);
+  raw::assign(notice.flow, exchange.request<FlowId>());
+  notice.state = {.owner = exchange.sender};
+  notice.owner_boot = exchange.peer().channel.boot;
+  notice.path = {};
+  notice.syn_timestamp = exchange.scratch.header.number;
+  const Handshake* syn_ack = nullptr;
+  if (kind == Kind::kWatch) {
+    syn_ack = read_watch(exchange, notice, hash);
+  } else if (kind == Kind::kOwn) {
+    read_own(exchange.request<backplane::Own>(), notice);
+  } else if (kind == Kind::kRelease) {
+    read_release(exchange.request<backplane::Release>(), notice);
+  } else {
+    read_copy(shared, exchange.request<backplane::Restore>(), notice);
+  }
+
+  // A tap that starts no handoffs still takes the watches that keep other gates' promises.
+  const bool declines = syn_ack != nullptr && !shared.starts_handoffs;
+  const bool replies =
+      settle_notice(exchange.host, exchange.sender, exchange.now.time_since_epoch().count(),
+                    hash.value, declines) != 0;
+  if (syn_ack != nullptr) {
+    add_syn_ack(exchange, *syn_ack);
+  }
+  return replies;
 }
 
 // An entry that has expired still tells how its watch ended. The gate ends one that is open, or the

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 35;
+inline constexpr uint32_t kLayoutVersion = 37;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -53,6 +53,7 @@ struct alignas(64) Peer {
   bool accepting = false;
   bool lossy = false;
   bool ready = false;
+  bool has_link = false;
   uint8_t memory = 0;
   uint8_t last_shard = 0;
   uint16_t roster = 0;
@@ -69,6 +70,9 @@ struct alignas(64) Peer {
   Instant heard_elsewhere;
   // Of a tap, less the time that its last pong took.
   Duration clock_ahead{};
+  // The boot in that pong, and when one last came with another, or zero.
+  uint64_t answering_boot = 0;
+  Instant restarted;
 
   backplane::Channel channel;
 

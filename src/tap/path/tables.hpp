@@ -175,11 +175,10 @@ inline void leave_remnant(Host& host, Hash hash, Remnant left) {
   raw::fence();
 }
 
-// An expired entry of a locked bucket that now bears the hash's mark, or null if none may go. Those
-// that may yet have to silence a decoy go last and oldest first. Unless the need is `urgent`, only
-// if that forgets no flow before its time.
-inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, bool urgent,
-                            Instant now) {
+// The way of an expired entry, or kWays or more if none may go. Those that may yet have to silence
+// a decoy go last and oldest first. Unless the need is `urgent`, only if that forgets no flow
+// before its time.
+inline uint32_t choose_way(Host& host, uint32_t index, bool urgent, Instant now) {
   // A birth, with the way in its low bits. It lies in scratch, which the verifier does not track.
   constexpr int64_t kWayBits = 31;
   int64_t& oldest = host.scratch.oldest_way;
@@ -199,7 +198,20 @@ inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash has
       raw::poke(oldest, birth);
     }
   }
-  const uint64_t way = raw::peek(oldest) & kWayBits;
+  return raw::peek(oldest) & kWayBits;
+}
+
+REFRACT_VERIFIED_ONCE uint32_t free_way(Context context, uint32_t index, uint32_t urgent,
+                                        int64_t now) {
+  return with_host(context, [&](Host& host) {
+    return choose_way(host, index, urgent != 0, Instant(Duration(now)));
+  });
+}
+
+// An expired entry of a locked bucket that now bears the hash's mark, or null if none may go.
+inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash hash, bool urgent,
+                            Instant now) {
+  const uint64_t way = free_way(host, index, urgent, now.time_since_epoch().count());
   if (way >= Bucket::kWays) {
     return nullptr;
   }
@@ -256,13 +268,17 @@ inline Handshake* find_handshake(Host& host, const FlowId& flow, Hash hash, Side
                            [&](const Handshake& each) { return each.side == side; });
 }
 
-// Whether the decoy has accepted another connection on the flow's ports since then.
-inline bool has_accepted_other(Host& host, const FlowId& flow, Hash hash, Instant since) {
-  const auto is_later = [&](const Handshake& each) {
-    return each.side == Side::kDecoy && each.flow.client_isn != flow.client_isn &&
-           since < each.packet.time;
-  };
-  return find_handshake_if(host, flow, hash, is_later) != nullptr;
+// Whether the decoy has accepted another connection on the ports of the notice in scratch since
+// then.
+REFRACT_VERIFIED_ONCE uint32_t has_accepted_other(Context context, uint64_t hash, int64_t since) {
+  return with_host(context, [&](Host& host) {
+    const FlowId& flow = host.scratch.notice.flow;
+    const auto is_later = [&](const Handshake& each) {
+      return each.side == Side::kDecoy && each.flow.client_isn != flow.client_isn &&
+             Instant(Duration(since)) < each.packet.time;
+    };
+    return find_handshake_if(host, flow, Hash{hash}, is_later) != nullptr;
+  });
 }
 
 // The oldest in the bucket, given to the hash's flow.

@@ -15,10 +15,26 @@ inline bool load_head(Host& host, uint32_t offset, uint32_t size) {
   return host.load<Head::kSize>(offset, &host.scratch.head.bytes, std::min(size, Head::kSize));
 }
 
+REFRACT_VERIFIED_ONCE uint32_t step_over_chain(Context context) {
+  constexpr int kMostInAPage = 4096 / 8;
+  return with_host(context, [](Host& host) {
+    Layout& layout = host.scratch.layout;
+    uint8_t* header = host.scratch.outer.data();
+#pragma GCC unroll 1
+    for (int count = 0; count < kMostInAPage && frame::is_in_chain(raw::peek(layout.protocol));
+         ++count) {
+      if (!host.load<8>(raw::peek(layout.transport), header, 8) ||
+          !frame::step_over(header, layout)) {
+        return false;
+      }
+    }
+    return true;
+  });
+}
+
 // Takes scratch.layout past a chain, which may be as long as the frame. The head was loaded from
 // `base`, while `transport` then counts from the frame's start. False for a later fragment.
 inline bool find_transport(Host& host, uint32_t base) {
-  constexpr int kMostInAPage = 4096 / 8;
   Layout& layout = host.scratch.layout;
   const uint8_t* ip = frame::at(host.scratch.head, layout.ip);
   if (ip[0] >> 4 != 6) {
@@ -28,16 +44,7 @@ inline bool find_transport(Host& host, uint32_t base) {
   layout.forget_kind();
   layout.protocol = ip[6];
   layout.transport = base + layout.ip + frame::kIpv6Size;
-  uint8_t* header = host.scratch.outer.data();
-#pragma GCC unroll 1
-  for (int count = 0; count < kMostInAPage && frame::is_in_chain(raw::peek(layout.protocol));
-       ++count) {
-    if (!host.load<8>(raw::peek(layout.transport), header, 8) ||
-        !frame::step_over(header, layout)) {
-      return false;
-    }
-  }
-  return true;
+  return step_over_chain(host) != 0;
 }
 
 // Reads the TCP header at layout.transport. Fragments and quotes may end eight bytes into it, and

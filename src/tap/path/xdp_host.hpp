@@ -28,6 +28,9 @@ T* look_up(MapName& map, uint32_t index) {
   return call<T*>(BPF_FUNC_map_lookup_elem, &map, &index);
 }
 
+#define REFRACT_VERIFIED_ONCE extern "C" [[gnu::noinline]]
+using Context = xdp_md*;
+
 class Host {
  public:
   Host(xdp_md* context, Shared& memory, Scratch& working)
@@ -35,6 +38,8 @@ class Host {
 
   Shared& shared;
   Scratch& scratch;
+
+  operator Context() const { return context_; }
 
   static Instant now() { return Instant(Duration(call<int64_t>(BPF_FUNC_ktime_get_ns))); }
 
@@ -111,5 +116,19 @@ class Host {
 
   xdp_md* context_;
 };
+
+// The look-ups never fail.
+template <typename Step>
+auto with_host(Context context, Step step) {
+  auto* memory = look_up<Shared>(shared, 0);
+  auto* working = look_up<Scratch>(scratch, 0);
+  using Result = std::invoke_result_t<Step, Host&>;
+  if (memory == nullptr || working == nullptr) {
+    return Result{};
+  }
+  // A caller would not pass an argument that the optimiser finds unused, and the verifier wants it.
+  Host host(raw::opaque(context), *memory, *working);
+  return step(host);
+}
 
 }  // namespace refract::tap

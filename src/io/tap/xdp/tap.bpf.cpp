@@ -49,17 +49,6 @@ int carry_out_answer(Verdict verdict, uint32_t parts) {
   }
 }
 
-template <typename Step>
-int run(xdp_md* context, Step step) {
-  auto* memory = look_up<Shared>(shared, 0);
-  auto* working = look_up<Scratch>(scratch, 0);
-  if (memory == nullptr || working == nullptr) {
-    return XDP_ABORTED;
-  }
-  Host host(context, *memory, *working);
-  return step(host);
-}
-
 }  // namespace
 }  // namespace refract::tap
 
@@ -67,40 +56,30 @@ using namespace refract::tap;
 
 extern "C" {
 
-// The kernel verifies a global function once, and not on every path that leads to it.
-[[gnu::noinline]] int hold_packet(xdp_md* context) { return run(context, hold); }
-[[gnu::noinline]] int emit_next_packet(xdp_md* context) { return run(context, emit_next); }
-[[gnu::noinline]] int judge_unusual(xdp_md* context) {
-  return run(context, [](Host& host) { return static_cast<int>(forward_unusual(host)); });
-}
-
 [[gnu::section("xdp")]] int tap_client(xdp_md* context) {
-  return run(context, [&](Host& host) {
+  return with_host(context, [](Host& host) {
     const Verdict verdict = forward_from_client(host);
-    const bool is_held = verdict == Verdict::kToBackplane && hold_packet(context) != 0;
+    const bool is_held = verdict == Verdict::kToBackplane && hold_packet(host) != 0;
     return carry_out(is_held ? Verdict::kDrop : verdict);
   });
 }
 
 [[gnu::section("xdp")]] int tap_decoy(xdp_md* context) {
-  return run(context, [&](Host& host) {
-    return carry_out(
-        forward_from_decoy(host, [&] { return static_cast<Verdict>(judge_unusual(context)); }));
-  });
+  return with_host(context, [](Host& host) { return carry_out(forward_from_decoy(host)); });
 }
 
 [[gnu::section("xdp")]] int tap_backplane(xdp_md* context) {
-  return run(context, [&](Host& host) {
-    const Verdict verdict = answer(host, [&] { return emit_next_packet(context) != 0; });
+  return with_host(context, [](Host& host) {
+    const Verdict verdict = answer(host);
     return carry_out_answer(verdict, host.scratch.emits.cuts.count);
   });
 }
 
 [[gnu::section("xdp/devmap")]] int tap_split(xdp_md* context) {
-  return run(context, [](Host& host) { return take_own_part(host) ? XDP_PASS : XDP_DROP; });
+  return with_host(context, [](Host& host) { return take_own_part(host) ? XDP_PASS : XDP_DROP; });
 }
 
 [[gnu::section("xdp/devmap")]] int tap_egress(xdp_md* context) {
-  return run(context, [](Host& host) { return encapsulate(host) ? XDP_PASS : XDP_DROP; });
+  return with_host(context, [](Host& host) { return encapsulate(host) ? XDP_PASS : XDP_DROP; });
 }
 }

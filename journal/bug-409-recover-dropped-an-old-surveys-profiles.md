@@ -1,0 +1,19 @@
+# Bug 409: `recover` dropped the profiles of a survey that outlived the upgrade
+
+**Found** by an independent tester (a model) of the operator's tools.
+
+**Showed** when a daily survey of 0.3.0 was still running at step 1 of the upgrade. It relearned the sites, wrote all but `state.txt`, and delivered to the old relays.
+The tools then asked for `recover`. After that and `apply`, every user who had taken the survey's bundle got only `unknown_profile`.
+
+**Cause.** Step 1 stopped the timer, but not its service. And `recover` saw that users may hold a later bundle from the folder ([bug 374](bug-374-recover-forgets-the-folders-serial.md)), but kept none of its profiles.
+
+**Fix.** Step 1 stops the service too. Where `recover` outranks the folder's bundle, it notes the profiles that the folder last listed among the state's former ones, and the next change lists them as earlier ones.
+The state advanced in that case already, so no other `recover` changes.
+
+**Left.** If that survey changed no site of the bundle, nothing is outranked, and its profiles of catalogue sites are dropped. Sites and addresses that only it listed are given up.
+A `recover` that is killed between replacing `.fleet.sent` and writing the state loses the note.
+
+**Cost.** A site may have one more earlier profile.
+
+**Test.** `test_recover_keeps_the_profiles_of_a_bundle_that_an_old_survey_signed`.
+`test_recover_keeps_the_profile_of_a_catalogue_site_that_an_old_survey_relearned` is an expected failure for the first case that is left. With the site in 48th place, and so in the bundle, it passes.

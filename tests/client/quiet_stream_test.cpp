@@ -1,0 +1,77 @@
+// Streams on which the user says nothing, while one long visit with no room upward listens.
+
+#include "client/echo_client.hpp"
+#include "known_bug.hpp"
+
+namespace refract::client {
+namespace {
+
+class LongListener : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
+      relay_ = tunnel;
+      far_id_ = event.stream;
+      was_told_ |= tunnel->failing(event.stream);
+    };
+    id_ = client_.open({"blocked.example", 443}, world_.now());
+    world_.run(30s);
+    ASSERT_TRUE(relay_);
+  }
+
+  // Returns how long the bytes take.
+  Duration push(size_t size) {
+    const Instant began = world_.now();
+    relay_->write(far_id_, Bytes(size));
+    EXPECT_TRUE(world_.run(5min, [&] {
+      while (const size_t part = client_.peek(id_).size()) {
+        client_.consume(id_, part);
+        size -= part;
+      }
+      return size == 0;
+    }));
+    return world_.now() - began;
+  }
+
+  void freeze_flows_after(uint64_t bytes) {
+    for (Site& each : world_.sites) {
+      each.freeze_after = bytes;
+    }
+  }
+
+  World world_{{sites()[kFiles], sites()[kCalls],
+                site({.host = "feed.example", .download = 100, .calls = 1, .pushes = 300})},
+               GetParam()};
+  Client& client_ = world_.client();
+  StreamId id_ = 0;
+  std::shared_ptr<tunnel::Tunnel> relay_;
+  tunnel::StreamId far_id_ = 0;
+  bool was_told_ = false;
+};
+
+TEST_P(LongListener, PushesGoOnOnceTheCensorHasStoppedBreakingFlows) {
+  freeze_flows_after(8000);
+  world_.reset_flows();
+  push(60'000);
+  world_.reset_flows();
+  freeze_flows_after(UINT64_MAX);
+  for (int count = 0; count < 20; ++count) {
+    world_.run(5s);
+    ASSERT_LT(push(8), 8s) << count;
+  }
+}
+
+TEST_P(LongListener, AtTheDailyCapADestinationWaitsNoLongerThanForAClientThatHasGone) {
+  client_.set_allowance(client_.spent(), world_.now());
+  world_.run(1s);
+  ASSERT_EQ(client_.ending(id_), Ending::kOverLimit);
+  client_.close(id_, Ending::kReset, world_.now());
+  const Instant reset = world_.now();
+  world_.run(10min);
+  KNOWN_BUG(418, { EXPECT_TRUE(was_told_ || relay_->last_contact() < reset + 2s); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LongListener, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace refract::client

@@ -1,0 +1,109 @@
+"""An operator of running nodes, and the mishaps that tests give them."""
+
+import json
+import shutil
+import subprocess
+import tomllib
+from contextlib import contextmanager
+
+from lab import profiles
+from lab.plan import Options
+from lab.runtime import BIN, lab_name
+from stored_day import on_day
+from test_refractctl import files, padded
+from test_released import STORED_AT
+
+
+class Operator:
+    def __init__(self, root, host):
+        self.root, self.folder, self.host = root, root / "station", host
+
+    def run(self, *words, under=()):
+        return subprocess.run(
+            ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", *on_day(STORED_AT["0.3.0"]), *under,
+             BIN / "refractctl", *words], cwd=self.folder, capture_output=True, text=True)
+
+    def __call__(self, *words, ok=True):
+        done = self.run(*words)
+        assert done.returncode == (0 if ok else 1), done.stdout + done.stderr
+        return done.stdout + done.stderr
+
+    def states(self):
+        return {node["state"] for node in json.loads(self("status", "--json"))["nodes"]}
+
+    def decoys(self):
+        return tomllib.loads((self.folder / "fleet.toml").read_text())["decoy"]
+
+    @contextmanager
+    def not_reaching(self, *names):
+        keys = {key: key.read_text() for name in names
+                for key in [self.folder / f"keys/node-{name}.key"]}
+        for key in keys:
+            key.write_text("0" * 64)
+        yield
+        for key, text in keys.items():
+            key.write_text(text)
+
+    def killed(self, step, *words):
+        """Whether the command had that many syncs to be killed at."""
+        kill = ["strace", "-e", f"inject=fsync:signal=KILL:when={step}"]
+        return "killed by SIGKILL" in self.run(*words, under=kill).stderr
+
+    @contextmanager
+    def with_unfit_site(self):
+        """Gives surveys the care of a site, on this host, that asks robots to stay away."""
+        site, fleet = self.decoys()[0], self.folder / "fleet.toml"
+        fleet.write_text(fleet.read_text().replace(f'"{site["addresses"][0]}"', '"198.19.128.1"'))
+        (self.folder / "surveys").mkdir()
+        (self.folder / f"surveys/{site['name']}.json").write_text('{"relay_ms": -9, "pause": 0}')
+        (self.root / "robots.txt").write_text("User-agent: *\nDisallow: /\n")
+        subprocess.run([*on_day("2020-01-01 00:00:00"), "openssl", "req", "-x509", "-days", "9999",
+                        "-noenc", "-newkey", "rsa:2048", "-keyout", "site.key", "-out", "site.pem",
+                        "-subj", "/CN=site", "-addext", f"subjectAltName=DNS:{site['name']}"],
+                       cwd=self.root, check=True)
+        with open(self.folder / tomllib.loads(fleet.read_text())["station"]["roots"], "a") as roots:
+            roots.write((self.root / "site.pem").read_text())
+        command = ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", "openssl", "s_server",
+                   "-accept", "198.19.128.1:443", "-cert", "site.pem", "-key", "site.key", "-WWW"]
+        with subprocess.Popen(command, cwd=self.root, stdout=subprocess.PIPE, text=True) as server:
+            try:
+                assert any("ACCEPT" in line for line in server.stdout)
+                yield
+            finally:
+                server.kill()
+
+    def give_up_relays_branch(self, relays_change, taps_change):
+        self("apply")
+        self.back_up()
+        with self.not_reaching("tap0"):
+            self(*relays_change, ok=False)
+        self.restore()
+        with self.not_reaching("relay0"):
+            self(*taps_change, ok=False)
+        self("recover", "--from=tap0")
+
+    def handed_out(self):
+        return self("bundle", "show", self.root / "relay0/bundle.txt")
+
+    def on_nodes(self):
+        return [files(self.root / name) for name in ("tap0", "relay0")]
+
+    def back_up(self):
+        return shutil.copytree(self.folder, self.root / "backup")
+
+    def restore(self):
+        shutil.rmtree(self.folder)
+        shutil.copytree(self.root / "backup", self.folder)
+
+
+def another_profile(blocks):
+    probed = profiles.learned(f"{lab_name()}-again", Options(decoys=("news", "files")))["news"]
+    return padded(probed, blocks)
+
+
+def list_anew(ctl, decoy, blocks, ok=True):
+    """Returns the new profile."""
+    path = ctl.root / "newer"
+    path.write_bytes(another_profile(blocks))
+    ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path, ok=ok)
+    return path.read_bytes()

@@ -1,0 +1,148 @@
+"""What survives when the nodes have gone two ways and one branch is given up."""
+
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab.runtime import wait_until
+from test_refractctl import files, padded
+
+
+@pytest.mark.parametrize("away", [[], ["relay0"]])
+def test_what_a_relay_gave_users_outlives_its_branch(ctl, away):
+    relearned, kept, gone = ctl.decoys()
+    ctl("apply")
+    ctl.back_up()
+    newer = padded(ctl.folder / relearned["profile"], 1)
+    (ctl.folder / "newer").write_bytes(newer)
+    with ctl.not_reaching("tap0"):
+        ctl("set", relearned["name"], "profile", "newer", ok=False)
+        ctl("decoy", "opt-out", gone["name"], ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "remove", kept["name"], ok=False)
+    ctl("recover", "--from=tap0")
+    with ctl.not_reaching(*away):
+        ctl("apply", ok=not away)
+    ctl("apply")
+    now = {decoy["name"]: decoy for decoy in ctl.decoys()}
+    assert newer in [(ctl.root / "relay0" / name).read_bytes()
+                     for name in now[relearned["name"]].get("earlier_profiles", [])]
+    assert kept["name"] in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+    assert now[gone["name"]]["opted_out"]
+    ctl("decoy", "remove", kept["name"])
+    assert kept["name"] not in ctl("bundle", "show", ctl.root / "relay0/bundle.txt")
+
+
+def test_a_given_up_relay_that_answers_late_is_not_overwritten(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    state, held = (ctl.folder / "state.txt").read_text(), files(ctl.root / "relay0")
+    slowly = ["strace", "-e", "inject=fsync:delay_exit=300000"]
+    with ThreadPoolExecutor() as pool, ctl.not_reaching("relay0"):
+        change = pool.submit(ctl.run, "bundle", under=slowly)
+        wait_until(lambda: (ctl.folder / "state.txt").read_text() != state, "the new state")
+    assert change.result().returncode == 1
+    assert files(ctl.root / "relay0") == held
+    assert "refractctl apply" in ctl("export", "relay0", ctl.root / "anew", ok=False)
+    ctl("apply")
+    assert name in ctl.handed_out()
+    ctl("export", "relay0", ctl.root / "anew")
+
+
+def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
+    decoy = ctl.decoys()[0]
+    ctl.give_up_relays_branch(["set", decoy["name"], "addresses", '["198.19.4.99"]'], ["bundle"])
+    ctl("apply")
+    listed = tomllib.loads((ctl.root / "tap0/fleet.toml").read_text())["decoy"][0]
+    assert listed["addresses"] == [*decoy["addresses"], "198.19.4.99"]
+
+
+def test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["set", name, "unlisted", "true"])
+    ctl("apply")
+    assert name in ctl.handed_out()
+
+
+@pytest.mark.parametrize("port", [8443, 443])
+def test_the_operator_chooses_between_two_ports_of_a_decoy(ctl, port):
+    decoy = ctl.decoys()[0]
+    (ctl.root / "newer").write_bytes(padded(ctl.folder / decoy["profile"], 1))
+    ctl.give_up_relays_branch(["decoy", "add", decoy["name"], "--address", *decoy["addresses"],
+                               "--profile", ctl.root / "newer", "--port=8443"], ["bundle"])
+    before, held = files(ctl.folder), ctl.on_nodes()
+    assert "has port 8443 there and 443 here" in ctl("apply", ok=False)
+    assert (files(ctl.folder), ctl.on_nodes()) == (before, held)
+    if port == 443:
+        ctl("apply", "--give-up", "relay0")
+    else:
+        fleet, name = ctl.folder / "fleet.toml", f'name = "{decoy["name"]}"\n'
+        fleet.write_text(fleet.read_text().replace("port = 443\n", "").replace(
+            name, f"{name}port = {port}\n"))
+        ctl("apply")
+    listed = tomllib.loads((ctl.root / "relay0/fleet.toml").read_text())["decoy"][0]
+    assert listed.get("port", 443) == port
+    assert (ctl.root / "relay0" / listed["earlier_profiles"][0]).read_bytes() == (
+        ctl.root / "newer").read_bytes()
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_back):
+    name, fleet = ctl.decoys()[0]["name"], ctl.folder / "fleet.toml"
+    ctl("relay", "add", "relay9", "--address", "198.19.129.9")
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    assert "--give-up relay0" in ctl("relay", "remove", "relay0", ok=False)
+    with ctl.not_reaching("relay0"):
+        assert "--give-up relay0" in ctl("export", "relay0", ctl.root / "anew", ok=False)
+        text = fleet.read_text()
+        fleet.write_text("\n\n".join(part for part in text.split("\n\n") if '"relay0"' not in part))
+        assert "--give-up relay0" in ctl("apply", ok=False)
+        fleet.write_text(text)
+        if not comes_back:
+            ctl("apply", "--give-up", "relay0", ok=False)
+    if comes_back:
+        ctl("apply")
+    ctl("relay", "remove", "relay0")
+    assert (name in fleet.read_text()) == comes_back
+
+
+def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "opt-out", name, ok=False)
+    ctl.restore()
+    with ctl.not_reaching("tap0"):
+        ctl("bundle", ok=False)
+    ctl("recover", "--from=relay0")
+    ctl("apply")
+    assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
+
+
+def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl.give_up_relays_branch(["bundle"], ["decoy", "remove", name])
+    ctl("decoy", "remove", name)
+    assert name not in ctl.handed_out()
+    ctl("apply")
+    assert name not in ctl.handed_out()
+
+
+def test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained(ctl):
+    name = ctl.decoys()[0]["name"]
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("tap0"):
+        for words in ("drain relay0 --wait 0", "set relay0 id 70", "resume relay0"):
+            ctl(*words.split(), ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("decoy", "remove", name, ok=False)
+    ctl("recover", "--from=tap0")
+    assert "with id 70" in ctl("apply", ok=False)
+    ctl("drain", "relay0", "--wait=5")
+    assert "id = 70" not in (ctl.root / "relay0/fleet.toml").read_text()
+    assert name in ctl.handed_out()

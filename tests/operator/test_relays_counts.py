@@ -1,0 +1,44 @@
+"""What refractctl makes of a relay's metrics. A stand-in serves the pages that the relay quotes."""
+
+import subprocess
+
+import pytest
+
+
+@pytest.fixture
+def report(ctl):
+    pages = ctl.root / "pages"
+    pages.mkdir()
+    (pages / "health").write_text("ready\n")
+
+    def write(*samples):
+        (pages / "metrics").write_text("".join(f"refract_relay_{each}\n" for each in samples))
+
+    inside = ["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net"]
+    command = [*inside, "/usr/bin/python3", "-u", "-m", "http.server", "-b", "198.19.128.1", "9401"]
+    ctl("apply")
+    with subprocess.Popen(command, cwd=pages, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            assert "Serving" in server.stdout.readline()
+            subprocess.run([*inside, "nft", """table ip stand_in { chain output {
+                type nat hook output priority -100
+                ip daddr 198.19.128.1 tcp dport 9400 dnat to 198.19.128.1:9401
+            }; }"""], check=True)
+            yield write
+        finally:
+            server.kill()
+
+
+def test_a_drain_waits_for_bound_tunnels_and_for_all_of_a_relay_that_cannot_tell(ctl, report):
+    for samples in (["tunnels 2"], ["tunnels 2", "bound_tunnels 1"]):
+        report(*samples)
+        assert "tunnels that idle users count on" in ctl("drain", "relay0", "--wait=0", ok=False)
+    for samples in (["tunnels 0"], ["tunnels 2", "bound_tunnels 0"]):
+        report(*samples)
+        assert "is idle" in ctl("drain", "relay0", "--wait=0")
+
+
+def test_status_names_the_tap_to_which_long_datagrams_are_lost(ctl, report):
+    for count in (0, 1):
+        report(f'tap_narrow{{tap="tap0"}} {count}')
+        assert ctl("status").count("long datagrams are lost between it and tap0") == count
