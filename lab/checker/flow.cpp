@@ -44,8 +44,9 @@ std::optional<Time> Transit::leave(const Packet& packet) {
 void Transit::expire(Time time) {
   for (; !waiting_.empty() && waiting_.front().second < time; waiting_.pop_front()) {
     const Time entered = waiting_.front().second;
-    if (missing_.empty() ||
-        (missing_.size() < kMostEventsOfAKind && entered - missing_.back() > kSecond / 20)) {
+    if (missing_.size() == kMostEventsOfAKind) {
+      missing_.back() = entered;
+    } else if (missing_.empty() || entered - missing_.back() > kSecond / 20) {
       missing_.push_back(entered);
     }
   }

@@ -34,7 +34,7 @@ class Transit {
   // Gives up the packets that entered before `time`.
   void expire(Time time);
 
-  // When the first few that were given up entered. Those close together count as one.
+  // When the first few that were given up entered, and the last. Those close together count as one.
   [[nodiscard]] const std::vector<Time>& missing() const { return missing_; }
 
  private:

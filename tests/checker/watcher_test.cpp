@@ -181,6 +181,15 @@ TEST_F(WatcherTest, AChangedPacketIsBothMissingAndForged) {
   EXPECT_THAT(events(), UnorderedElementsAre("missing_up", "forged_to_decoy"));
 }
 
+TEST_F(WatcherTest, TheLastOfManyLossesIsReported) {
+  for (int i = 0; i < 40; ++i) {
+    now_ += kSecond;
+    watcher_.handle(Place::kLeavingDecoy, down(6, "lost"));
+  }
+  events();
+  EXPECT_EQ(reports_[0]["events"]["missing_down"].back(), now_);
+}
+
 TEST_F(WatcherTest, AClientThatRepeatsItselfTimedOut) {
   carry_up(up(1, "GET"));
   carry_up(up(1, "GET"));
