@@ -22,5 +22,7 @@ That broke taps sized by the old rule, and [bug 216](bug-216-expired-entries-fil
 Without timestamps the old socket's packet and a new connection's can be equal bit for bit at a tap that the new handshake did not cross, so P1 or P3 gives. To leave all such flows plain would still not help with the
 second: a socket may wait for any time, and a finite table must then refuse every flow for good or forget one.
 
+A client that speaks after the entry has expired is [bug 440](bug-440-a-sleeping-client-drew-the-decoys-reset.md). What that leaves counts as this bug.
+
 **Test.** `OldSocket.*`, `Path.ADecoyIsNotHeardWhoseResetAndRetriesWereAllLostForAWhile` and `test_no_decoy_is_heard_after_routes_stayed_on_a_dead_link`.
 `OldSocket.OneWithoutTimestampsIsNotHeardEither` ends in an expected failure.

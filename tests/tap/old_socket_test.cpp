@@ -1,4 +1,5 @@
-// A decoy that has missed its resets, and speaks after the flow's entry has expired.
+// A decoy that has missed its resets, or a client that has slept, speaks after the flow's entry has
+// expired.
 
 #include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
@@ -26,6 +27,24 @@ class OldSocket : public Path {
     tcp::Segment segment = tcp::parse_segment(model).value();
     segment.timestamps = {7, kSynTime + static_cast<uint32_t>(since_syn / 1ms)};
     return to_packet(segment);
+  }
+
+  // The client's, when the last that it heard was sent so long after the handoff.
+  Bytes client_echoing(Duration since_handoff, uint8_t flags = tcp::kAck, int64_t sent = 600) {
+    constexpr uint32_t kServerTime = 0xffff'ff00;
+    const Bytes model = flow.packet(Side::kClient, flags, sent, 1000);
+    tcp::Segment segment = tcp::parse_segment(model).value();
+    segment.timestamps = {7, kServerTime + static_cast<uint32_t>(since_handoff / 1ms)};
+    return to_packet(segment);
+  }
+
+  // At the client's tap, whose relay gives the flow up.
+  void sleep_after(const Bytes& last_segment, Duration asleep) {
+    ask<WatchReply>(relay, Watch{flow.id});
+    from_client(last_segment);
+    ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+    ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
+    age(asleep);
   }
 
   bool draws_reset(const Bytes& packet) {
@@ -101,6 +120,39 @@ TEST_P(OldSocket, OneWithoutTimestampsIsNotHeardEither) {
   EXPECT_TRUE(draws_reset(flow.down(1000, 100)));
   age(10min);
   KNOWN_BUG(32, { EXPECT_TRUE(draws_reset(flow.down(1000, 100))); });
+}
+
+TEST_P(OldSocket, AClientThatHasSleptIsResetByARelayAndNotByTheDecoy) {
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    sleep_after(client_echoing(0s), 290s);
+    expect_client_reset(client_echoing(300ms, tcp::kFin | tcp::kAck));
+    age(8h);
+    expect_client_reset(client_echoing(300ms));
+  }
+}
+
+TEST_P(OldSocket, OneWithoutTimestampsThatHasSleptDrawsNoResetFromTheDecoy) {
+  const Bytes model = client_echoing(0s);
+  tcp::Segment segment = tcp::parse_segment(model).value();
+  segment.timestamps.reset();
+  sleep_after(to_packet(segment), 290s);
+  KNOWN_BUG(32, { EXPECT_FALSE(passes(Side::kClient, to_packet(segment))); });
+}
+
+TEST_P(OldSocket, ALaterConnectionPassesOnTheSleepingClientsPorts) {
+  sleep_after(client_echoing(0s), 290s);
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(kSequenceWrap))) << "with the old numbers";
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(1s, tcp::kAck, kLater)));
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(1s, tcp::kSyn)));
+}
+
+TEST_P(OldSocket, SoDoesAClientWhoseFlowStayedPlain) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  from_client(client_echoing(0s));
+  ask(relay, Release{flow.id});
+  age(290s);
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(0s)));
 }
 
 TEST_P(OldSocket, ALaterConnectionPassesThoughItsHandshakeTookAnotherLink) {

@@ -61,8 +61,12 @@ inline bool has_timestamps(const uint8_t* tcp) {
   return tcp[12] >> 4 >= 8 && raw::load_be32(tcp + 20) == kTimestampsFirst;
 }
 
-inline void record_client(const Scratch& scratch, backplane::ClientProgress& client, Instant now) {
+// The timestamp that such a header echoes, in units of 256 ticks: about a quarter of a second.
+inline uint16_t echo_of(const uint8_t* tcp) { return raw::load_be32(tcp + 28) >> 8; }
+
+inline void record_client(const Scratch& scratch, Entry& entry, Instant now) {
   const Layout& layout = scratch.layout;
+  backplane::ClientProgress& client = entry.client;
   if (layout.has(Layout::kRst) && (client.known == 0 || layout.seq == client.seq_end)) {
     // Or a successor would wait for a client that has gone.
     client.advanced = now;
@@ -87,6 +91,7 @@ inline void record_client(const Scratch& scratch, backplane::ClientProgress& cli
   }
   const uint8_t* tcp = frame::at(scratch.head, layout.transport);
   client.timestamp = has_timestamps(tcp) ? raw::load_be32(tcp + 24) : 0;
+  entry.client_echo = echo_of(tcp);
   // Or a successor would answer it sooner than the decoy could have.
   client.advanced = client.ack != layout.ack ? now : client.advanced;
   client.ack = layout.ack;
@@ -168,7 +173,7 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   if (is_ours && entry.doubt != Instant{}) {
     note_way_back(host, entry);
   }
-  record_client(host.scratch, entry.client, now);
+  record_client(host.scratch, entry, now);
   return Verdict::kToBackplane;
 }
 
@@ -212,7 +217,7 @@ inline Verdict from_client(Host& host, Entry& entry, Instant now) {
     case Phase::kWatched:
       // The owner acknowledges these bytes too, so a successor must know of them.
       if (belongs(entry, host.scratch.layout, now)) {
-        record_client(host.scratch, entry.client, now);
+        record_client(host.scratch, entry, now);
       }
       host.scratch.counters.add(Count::kMirrored);
       return Verdict::kToDecoyAndBackplane;

@@ -56,7 +56,7 @@ inline constexpr int kPauseUnitBits = 28;
 // there, so a paused daemon can hold nothing up.
 struct alignas(64) Entry {
   FlowId flow;
-  // An expired entry does nothing, until its decoy's old socket speaks (old_socket.hpp).
+  // An expired entry does nothing, until an old socket of its flow speaks (old_socket.hpp).
   Instant expires;
   uint64_t state_word = 0;
   uint16_t gate = 0;  // a node, or 0 while unknown
@@ -64,9 +64,11 @@ struct alignas(64) Entry {
   bool decoy_was_reset = false;
   uint32_t next_seq = 0;
 
-  // Silenced data between these two goes to the relay.
-  uint32_t kept_to = 0;
+  // The last `unkept` bytes before `keep_to` go to the relay when they are silenced.
   uint32_t keep_to = 0;
+  uint16_t unkept = 0;
+  // The server's timestamp that the client last echoed, if `client` has a timestamp (echo_of).
+  uint16_t client_echo = 0;
   backplane::ClientProgress client;
   // Copies of the decoy's packets that have left for the relay. Never more than the state's count.
   uint32_t copies = 0;

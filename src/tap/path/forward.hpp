@@ -100,9 +100,11 @@ inline Verdict silence(Host& host, Entry& entry, FlowState state, Instant now) {
   note_silenced(entry, now);
   if (state.phase == Phase::kClosed) {
     entry.expires = std::max(entry.expires, now + linger_of(entry));
-  } else if (entry.keep_to != entry.kept_to && layout.payload_size() > 0 &&
-             seq_before(entry.kept_to, layout.seq_end()) && seq_before(layout.seq, entry.keep_to)) {
-    entry.kept_to = layout.seq_end();
+  } else if (entry.unkept != 0 && layout.payload_size() > 0 &&
+             seq_before(entry.keep_to - entry.unkept, layout.seq_end()) &&
+             seq_before(layout.seq, entry.keep_to)) {
+    entry.unkept =
+        seq_before(layout.seq_end(), entry.keep_to) ? entry.keep_to - layout.seq_end() : 0;
     return Verdict::kToBackplane;
   }
   if (entry.is_tentative()) {
@@ -173,8 +175,8 @@ inline Verdict forward_located(Host& host, Side side) {
   }
   if (Entry* entry = find_entry(host, layout.flow, hash)) {
     const Instant now = host.now();
-    if (side == Side::kDecoy && !entry->is_live(now)) {
-      revive_for_old_socket(host.scratch, *entry, now);
+    if (!entry->is_live(now)) {
+      revive_for_old_socket(host.scratch, *entry, side, now);
     }
     if (entry->is_live(now) &&
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {

@@ -59,9 +59,9 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.gate = 0;
   entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
       entry.continued = entry.gate_had_its_turn = false;
-  entry.next_seq = entry.acknowledged = entry.kept_to = entry.keep_to = entry.client_end = 0;
+  entry.next_seq = entry.acknowledged = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
-  entry.longest_pause = entry.blanks = entry.orphaned = 0;
+  entry.longest_pause = entry.blanks = entry.orphaned = entry.unkept = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
   entry.path = notice.path;
@@ -318,7 +318,7 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
     if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {
       return Status::kMoved;
     }
-    entry.kept_to = entry.next_seq;
+    entry.unkept = claim.keep_bytes;
     entry.keep_to = entry.next_seq + claim.keep_bytes;
   }
   // The daemon must never see a new owner beside the old one's boot, which looks like a restart.

@@ -1,7 +1,8 @@
 #pragma once
 
-// How a tap tells the packets of a silenced decoy's socket from those of a later connection on the
-// same ports, while the flow's entry lives, after it has expired, and once only a remnant is left.
+// How a tap tells the packets of a refracted flow's old sockets, the decoy's and the client's, from
+// those of a later connection on the same ports: while the flow's entry lives, after it has
+// expired, and once only a remnant is left.
 
 #include "tap/path/decoy_side.hpp"
 
@@ -50,10 +51,25 @@ inline bool could_be_of(const Scratch& scratch, const Entry& entry, Instant now)
          !(entry.superseded && is_far_from_decoy(entry.next_seq, layout));
 }
 
-// The decoy may have missed every RST, and its tries have been lost for any time. If the packet in
-// scratch is its old socket's, the expired entry lives again, as a closed one.
-inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Instant now) {
-  if (!entry.was_taken() || !is_surely_of(scratch, entry, now)) {
+// Whether the client's packet in scratch goes on from the last that this tap saw of the flow. The
+// old socket has heard little since. A connection that has its numbers because they have wrapped
+// echoes a time that is minutes later.
+inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
+  constexpr uint16_t kMostUnechoed = 40;  // 10 s
+  const Layout& layout = scratch.layout;
+  const uint8_t* tcp = frame::at(scratch.head, layout.transport);
+  return !layout.is_icmp && !entry.superseded && follows(entry.client, layout) &&
+         (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) == Layout::kAck &&
+         !is_past_end(entry, layout.seq) && entry.client.timestamp != 0 && has_timestamps(tcp) &&
+         static_cast<uint16_t>(echo_of(tcp) - entry.client_echo) < kMostUnechoed;
+}
+
+// The decoy may have missed every RST, and its tries have been lost for any time. The client's
+// computer may have slept, and would draw the decoy's RST. If the packet in scratch is of either
+// old socket, the expired entry lives again, as a closed one.
+inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Side side, Instant now) {
+  if (!entry.was_taken() || !(side == Side::kDecoy ? is_surely_of(scratch, entry, now)
+                                                   : is_of_old_client(scratch, entry))) {
     return;
   }
   close_owned(entry, raw::peek(entry.state_word));
