@@ -38,6 +38,7 @@ class Driver::Socket : public relay::Socket {
   [[nodiscard]] bool has_finished() const override { return at_end_; }
   [[nodiscard]] bool broken() const override { return false; }
   [[nodiscard]] size_t undelivered() const override { return 0; }
+  [[nodiscard]] size_t backlog() const override { return 0; }
 
   size_t read(MutableBytes room) override {
     room = room.first(std::min(room.size(), unread_));

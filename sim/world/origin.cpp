@@ -43,6 +43,7 @@ class Origin::Socket : public relay::Socket {
   [[nodiscard]] bool has_finished() const override { return at_end_; }
   [[nodiscard]] bool broken() const override { return broken_; }
   [[nodiscard]] size_t undelivered() const override { return 0; }
+  [[nodiscard]] size_t backlog() const override { return available_; }
 
   size_t read(MutableBytes room) override {
     room = room.first(std::min(room.size(), available_));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "wire/bytes.hpp"
@@ -13,8 +14,8 @@ class Connection {
  public:
   // What the other side has done that its TCP may not show for a long time.
   struct Insight {
-    // Bytes that its TCP has acknowledged, and that it has yet to read.
-    size_t unread = 0;
+    // Bytes that its TCP has acknowledged, and that it has yet to read, if that can be seen.
+    std::optional<size_t> unread;
     // It has finished sending, though its FIN may wait behind bytes in its own kernel.
     bool finished = false;
   };
@@ -32,6 +33,8 @@ class Connection {
   // Bytes that were written, and that the other side's TCP has not acknowledged. Nothing signals a
   // change.
   [[nodiscard]] virtual size_t undelivered() const = 0;
+  // Bytes that have arrived, and wait for read().
+  [[nodiscard]] virtual size_t backlog() const = 0;
   // Empty unless the other side is on this machine. It takes several system calls.
   [[nodiscard]] virtual Insight insight() const { return {}; }
 

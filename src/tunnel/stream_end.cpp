@@ -10,6 +10,8 @@ constexpr Duration kSoonestLook = 5ms;
 constexpr Duration kLatestLook = 1s;
 // Longer than a client pauses, and kPatience before it gives a tunnel up.
 constexpr Duration kOutage = 15s;
+// Less than any TCP's first window, so one who has sent no more than this is not blocked.
+constexpr size_t kSurelyUnblocked = 32 << 10;
 
 }  // namespace
 
@@ -84,9 +86,15 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
     // One who is still sending may be blocked in that, and would never read.
     const bool can_wait =
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
-    return !can_wait && now - progressed_ >= kPatience;
+    return !can_wait && now - progressed_ >= patience(parts);
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
+}
+
+Duration StreamEnd::patience(const Parts& parts) const {
+  const bool is_seen = std::get<std::optional<size_t>>(progress_).has_value();
+  const bool may_be_blocked = !finished_ && parts.connection.backlog() > kSurelyUnblocked;
+  return is_seen || may_be_blocked ? kPatience : kBlindPatience;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {
@@ -122,7 +130,7 @@ bool StreamEnd::pass_departure(const Parts& parts, Instant now) {
 
 bool StreamEnd::awaits_reader(const Parts& parts, Instant now) {
   const size_t undelivered = parts.connection.undelivered();
-  const size_t unread = patience_runs_ ? parts.connection.insight().unread : 0;
+  const auto unread = patience_runs_ ? parts.connection.insight().unread : std::nullopt;
   const std::tuple progress{parts.tunnel.consumed(parts.id), undelivered, unread};
   if (undelivered == 0 && parts.tunnel.peek(parts.id).empty()) {
     progressed_ = kNever;

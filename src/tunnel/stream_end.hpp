@@ -13,12 +13,15 @@ namespace refract::tunnel {
 // - A clean end waits for its reader without limit. One who has finished sending gets it only once
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every kPatience.
+//   A reader on another machine shows that only as its window reopens, which can take minutes. It
+//   gets kBlindPatience, unless it may be blocked in writing, and so would never read.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
 class StreamEnd {
  public:
   static constexpr Duration kPatience = 30s;
+  static constexpr Duration kBlindPatience = 15min;
 
   // Call it after moving bytes, on any news of the stream or the connection, and at next_look().
   // `lost` says that the tunnel's other end has been given up. Once this returns an ending, close
@@ -49,6 +52,7 @@ class StreamEnd {
   bool pass_peers_error(const Parts& parts, Instant now);
   bool pass_clean_end(const Parts& parts, Instant now);
   bool pass_departure(const Parts& parts, Instant now);
+  [[nodiscard]] Duration patience(const Parts& parts) const;
   // Notes any progress, and whether the reader has bytes left to take.
   bool awaits_reader(const Parts& parts, Instant now);
 
@@ -63,7 +67,7 @@ class StreamEnd {
   bool passed_fin_ = false;
   bool complete_ = false;
   // What had been taken from the tunnel, not been delivered, and not been read, at `progressed_`.
-  std::tuple<uint64_t, size_t, size_t> progress_;
+  std::tuple<uint64_t, size_t, std::optional<size_t>> progress_;
   Instant progressed_ = kNever;
   Instant next_look_ = kNever;
   bool patience_runs_ = false;

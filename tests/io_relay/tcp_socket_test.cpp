@@ -66,6 +66,15 @@ TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {
   EXPECT_FALSE(ours->broken());
 }
 
+TEST_F(TcpSocketTest, CountsWhatWaitsToBeRead) {
+  establish();
+  send(theirs.get(), "a backlog", 9, 0);
+  ASSERT_TRUE(poll_until(poller, [&] { return ours->readable(); }));
+  ByteArray<2> room;
+  ours->read(room);
+  EXPECT_EQ(ours->backlog(), 7);
+}
+
 TEST_F(TcpSocketTest, ResetsUnlessClosed) {
   establish();
   ours.reset();

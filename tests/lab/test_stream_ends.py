@@ -145,11 +145,18 @@ class Story:
                 link.sendall(words)
             if self.stayer_speaks == "and half-closes":
                 link.shutdown(socket.SHUT_WR)
+            if self.stayer_reads == "never" and self.stayer_speaks == "first":
+                return flood(link)
+            if self.stayer_reads == "never" and not self.program_leaves:
+                return await_error(link)
             if self.stayer_reads == "never":
-                return flood(link) if self.stayer_speaks == "first" else await_error(link)
+                # A relay cannot tell it from a slow reader, so its error waits behind its bytes.
+                time.sleep(35)
+                return read(link)[1]
             if self.stayer_reads == "after a stall":
-                # An error waits for 30 s, and a clean end for ever.
-                time.sleep(35 if self.leaves_by in ("half-close", "close") else 5)
+                # An error waits 30 s for a program, and longer for a destination.
+                is_clean = self.leaves_by in ("half-close", "close")
+                time.sleep(35 if is_clean or self.program_leaves else 5)
             heard = read(link, pause=0.2 * (self.stayer_reads == "slowly"))
             if self.stayer_speaks == "last":
                 link.sendall(words)

@@ -83,6 +83,7 @@ class FakeEgress final : public Egress {
     [[nodiscard]] bool has_finished() const override { return peer.sent_fin; }
     [[nodiscard]] bool broken() const override { return peer.sent_reset; }
     [[nodiscard]] size_t undelivered() const override { return peer.undelivered; }
+    [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
     size_t read(MutableBytes room) override {
       const auto count = std::min(std::ssize(room), std::ssize(peer.unread));

@@ -17,6 +17,7 @@ struct Outsider final : Connection {
   [[nodiscard]] bool ended() const override { return saw_fin; }
   [[nodiscard]] bool broken() const override { return sent_reset; }
   [[nodiscard]] size_t undelivered() const override { return queued; }
+  [[nodiscard]] size_t backlog() const override { return unread; }
   [[nodiscard]] Insight insight() const override { return inside; }
 
   size_t read(MutableBytes room) override {
@@ -44,7 +45,8 @@ struct Outsider final : Connection {
   size_t unread = 0;
   size_t queued = 0;
   size_t got = 0;
-  Insight inside;
+  // It is on this machine, unless a test clears this.
+  Insight inside{.unread = 0};
   bool sent_fin = false;
   bool saw_fin = false;
   bool sent_reset = false;
@@ -201,7 +203,7 @@ TEST_P(StreamEndTest, OneWhoReadsSlowlyMeanwhileGetsEveryByte) {
   from_.appetite = to_.appetite = 0;
   run(5s);
   sender_.lost = true;
-  for (to_.inside.unread = 100'000; to_.inside.unread > 0; to_.inside.unread -= 10'000) {
+  for (to_.inside.unread = 100'000; to_.inside.unread > 0; *to_.inside.unread -= 10'000) {
     run(StreamEnd::kPatience - 2s);
     reader_.lost = now_ > Instant(50s);
   }
@@ -342,12 +344,55 @@ TEST_P(StreamEndTest, AnErrorWaitsForAReaderWhoseWindowStaysShut) {
   from_.unread = kLittle;
   from_.sent_reset = true;
   to_.appetite = 0;
-  for (to_.inside.unread = 100'000; to_.inside.unread > 0; to_.inside.unread -= 10'000) {
+  for (to_.inside.unread = 100'000; to_.inside.unread > 0; *to_.inside.unread -= 10'000) {
     run(StreamEnd::kPatience - 2s);
   }
   to_.appetite = kLittle;
   run(1s);
   EXPECT_EQ(to_.got, kLittle);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, AnErrorWaitsForAReaderElsewhereWhoseWindowOpensOnlyEveryFewMinutes) {
+  to_.inside = {};
+  from_.unread = kMuch;
+  from_.sent_reset = true;
+  to_.appetite = 0;
+  run(1s);
+  // It says a little meanwhile, as HTTP/2 does.
+  to_.unread = 1000;
+  for (size_t step = 0; step < kMuch / Outsider::kSendBuffer; ++step) {
+    run(5min);
+    to_.appetite = Outsider::kSendBuffer;
+    run(100ms);
+    to_.appetite = 0;
+  }
+  run(1s);
+  EXPECT_EQ(to_.got, kMuch);
+  EXPECT_FALSE(to_.got_fin);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, AReaderElsewhereThatHasHungHoldsItsStreamOnlySoLong) {
+  to_.inside = {};
+  from_.unread = kMuch;
+  from_.sent_reset = true;
+  to_.appetite = 0;
+  run(StreamEnd::kBlindPatience - 1s);
+  EXPECT_EQ(reader_.ending, std::nullopt);
+  run(3s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+  EXPECT_TRUE(settled());
+}
+
+TEST_P(StreamEndTest, OneElsewhereThatIsBlockedInWritingGetsItsErrorSoon) {
+  to_.inside = {};
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(1min);
+  from_.sent_reset = true;
+  run(StreamEnd::kPatience + 1s);
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 

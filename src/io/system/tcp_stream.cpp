@@ -57,6 +57,12 @@ size_t TcpStream::undelivered() const {
   return std::max(count - (sent_fin_ ? 1 : 0), 0);
 }
 
+size_t TcpStream::backlog() const {
+  int count = 0;
+  ioctl(fd_, FIONREAD, &count);
+  return count;
+}
+
 size_t TcpStream::scatter(std::span<const MutableBytes> rooms) {
   absl::InlinedVector<iovec, 8> pieces;
   ssize_t size = 0;

@@ -22,6 +22,7 @@ class TcpStream : public virtual tunnel::Connection {
   [[nodiscard]] bool ended() const override { return exhausted_ && has_finished_; }
   [[nodiscard]] bool broken() const override { return broken_; }
   [[nodiscard]] size_t undelivered() const override;
+  [[nodiscard]] size_t backlog() const override;
 
   size_t read(MutableBytes room) override { return scatter({&room, 1}); }
   size_t scatter(std::span<const MutableBytes> rooms) override;
