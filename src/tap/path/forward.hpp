@@ -80,11 +80,16 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   }
 }
 
+REFRACT_VERIFIED_ONCE uint32_t turn_against_decoy(Context context) {
+  return with_host(context, [](Host& host) {
+    host.scratch.counters.add(Count::kResets);
+    const FlowKey& key = host.scratch.layout.flow.key;
+    return turn_into_reset(host, key.client, key.decoy, 64) && relabel(host);
+  });
+}
+
 inline Verdict reset_decoy(Host& host) {
-  host.scratch.counters.add(Count::kResets);
-  const FlowKey& key = host.scratch.layout.flow.key;
-  return turn_into_reset(host, key.client, key.decoy, 64) && relabel(host) ? Verdict::kToDecoy
-                                                                           : Verdict::kDrop;
+  return turn_against_decoy(host) != 0 ? Verdict::kToDecoy : Verdict::kDrop;
 }
 
 // A packet of the decoy that must not reach the client. One that is not for the relay becomes a
