@@ -15,6 +15,8 @@ from bench.tap_rig import Result, Rig
 from lab import fleet, station
 from lab.runtime import BIN, wait_until
 
+pytestmark = pytest.mark.alone
+
 LIGHT = dict(seconds=0.5, rate=20_000, hellos=500, flows=5_000, tagged=0.2)
 
 
@@ -29,10 +31,10 @@ def assert_unharmed(result: Result) -> None:
     assert result["unexpected"] == result["false_tags"] == 0
 
 
-def tap_command(rig: Rig, *flags: object) -> subprocess.CompletedProcess[str]:
+def tap_command(rig: Rig, *flags: object, under=()) -> subprocess.CompletedProcess[str]:
     argv = [BIN / "refract-tap", "--fleet", fleet.fleet_file(rig.lab), "--name", rig.tap.name,
             "--pin-dir", station.state_dir(rig.lab, rig.tap), *flags]
-    return rig.lab.run(rig.tap, argv, capture_output=True, text=True, timeout=30)
+    return rig.lab.run(rig.tap, [*under, *argv], capture_output=True, text=True, timeout=30)
 
 
 def has_carrier(rig: Rig, side: str) -> bool:
@@ -112,6 +114,15 @@ def test_the_check_names_all_that_the_host_lacks(rig: Rig) -> None:
     for fault in ("lacks CAP_BPF", "not on a BPF file system", "no interface has the address",
                   f"there is no interface {rig.port('tap', 'west')}"):
         assert fault in said
+
+
+def test_the_check_fails_if_the_kernel_refuses_a_program(rig: Rig) -> None:
+    strace = ["strace", "--trace=bpf"]
+    calls = [line for line in tap_command(rig, "--check", under=strace).stderr.splitlines()
+             if line.startswith("bpf(")]
+    load, = (n for n, call in enumerate(calls, 1) if 'prog_name="tap_backplane"' in call)
+    check = tap_command(rig, "--check", under=[*strace, f"--inject=bpf:error=E2BIG:when={load}+"])
+    assert check.returncode == 1 and "the kernel refused the XDP program" in check.stderr
 
 
 def test_a_running_daemon_puts_its_record_back(rig: Rig) -> None:

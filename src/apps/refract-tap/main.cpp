@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
     }
     io::check_host(self, pin_folder);
     if (only_check) {
+      io::check_kernel();
       io::running_maps(pin_folder, self);
       const io::Path record = io::RecordFile::path_of(files, self);
       io::RecordFile(record).record().set_sides(io::sides_of(self, io::devices_of(self)));

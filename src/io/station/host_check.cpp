@@ -11,14 +11,13 @@
 
 namespace refract::io {
 
-bool HostCheck::need_capability(int capability, std::string_view name) {
+void HostCheck::need_capability(int capability, std::string_view name) {
   const std::unique_ptr<_cap_struct, decltype(&cap_free)> held(cap_get_proc(), cap_free);
   cap_flag_value_t value = CAP_CLEAR;
   cap_get_flag(held.get(), capability, CAP_EFFECTIVE, &value);
   if (value != CAP_SET) {
     lacks(fmt::format("the process lacks {}", name));
   }
-  return value == CAP_SET;
 }
 
 bool HostCheck::need_address(const IpAddress& address) {

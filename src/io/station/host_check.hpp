@@ -14,8 +14,8 @@ class HostCheck {
   void lacks(std::string fault) { faults_.push_back(std::move(fault)); }
   // Something that the node can run with, at a price.
   void caution(std::string risk) { cautions_.push_back(std::move(risk)); }
-  // Each returns whether the host has it.
-  bool need_capability(int capability, std::string_view name);
+  void need_capability(int capability, std::string_view name);
+  // Returns whether the host has it.
   bool need_address(const IpAddress& address);
 
   [[nodiscard]] const std::vector<std::string>& faults() const { return faults_; }

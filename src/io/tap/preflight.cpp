@@ -1,25 +1,20 @@
 #include "io/tap/preflight.hpp"
 
-#include <bpf/libbpf.h>
 #include <linux/capability.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
 #include "io/system/files.hpp"
 #include "io/tap/cards.hpp"
+#include "io/tap/programs.hpp"
 
 namespace refract::io {
 namespace {
 
-void check_kernel(HostCheck& host) {
-  bool privileged = host.need_capability(CAP_NET_ADMIN, "CAP_NET_ADMIN");
-  privileged &= host.need_capability(CAP_BPF, "CAP_BPF");
-  privileged &= host.need_capability(CAP_PERFMON, "CAP_PERFMON");
-  // The newest feature that the data path uses.
-  if (privileged &&
-      libbpf_probe_bpf_helper(BPF_PROG_TYPE_XDP, BPF_FUNC_xdp_load_bytes, nullptr) != 1) {
-    host.lacks("the kernel lacks XDP, or is older than Linux 5.18");
-  }
+void check_capabilities(HostCheck& host) {
+  host.need_capability(CAP_NET_ADMIN, "CAP_NET_ADMIN");
+  host.need_capability(CAP_BPF, "CAP_BPF");
+  host.need_capability(CAP_PERFMON, "CAP_PERFMON");
 }
 
 void check_pin_folder(const Path& folder, HostCheck& host) {
@@ -54,11 +49,17 @@ void check_interfaces(const config::Tap& tap, HostCheck& host) {
 
 void check_host(const config::Tap& tap, const Path& pin_folder) {
   HostCheck host;
-  check_kernel(host);
+  check_capabilities(host);
   check_pin_folder(pin_folder, host);
   check_interfaces(tap, host);
   host.need_address(tap.address);
   host.finish(tap.name);
+}
+
+void check_kernel() {
+  // The smallest tables, since a running tap may hold most of the memory.
+  const Maps maps(tap::Geometry::for_flows(1));
+  const Programs loaded(maps);
 }
 
 }  // namespace refract::io

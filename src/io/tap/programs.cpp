@@ -41,7 +41,8 @@ Programs::Programs(const Maps& maps) : object_(nullptr, bpf_object__close) {
     checked(bpf_map__reuse_fd(map, maps.fd(bpf_map__name(map))), "hand a map to the XDP program");
   }
   if (bpf_object__load(object_.get()) != 0) {
-    throw Error("the kernel refused the XDP program:\n{}", complaints);
+    throw Error("the kernel refused the XDP program, which needs Linux 5.18 or later:\n{}",
+                complaints);
   }
 }
 
