@@ -37,3 +37,8 @@ No frame was harmed. Every run missed the targets for tags found, flows sent (5.
 **Seen on the way.** On Debian's 6.12.117 every test that needs the tap's answer fails, with the old code too. The tap's veth counts each as `XDP_TX`, and the far end, which has GRO on and no program, never gets it. A program that only returns `XDP_TX` loses its frames there likewise, and not on 7.3. Nothing was changed for it.
 
 **Test.** `Verifier.WalksEachProgramWellWithinItsLimit` holds every program under 300,000. The old code exceeds that on all four kernels.
+
+**Later.** Nothing ran that test on another kernel, and within two days fixes had taken `tap_decoy` to 330,000 on 6.1, and 203,000 on 6.18. `./run test` now boots 6.1, 6.12 and 6.18. With the decoy's
+reset as a global function it takes 128,000 to 130,000 on all of them, and on 7.2. A silenced packet pays one more call; no other does. The far ends of the tests' veths now run a program that passes
+everything, and all 163 tests pass on those kernels. The guest's clock counts instructions (`-icount`), which takes 50 to 65 s in place of 35 to 45, but makes the host's load invisible to the tests.
+`refract-tap --check` had only probed for one helper, and so approved a host on which the tap could not start. It now loads the programs.

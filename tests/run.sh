@@ -1,5 +1,5 @@
 #!/bin/bash
-# The stages of `./run test`, all by default: ./run test [style] [tidy] [units] [model] [programs]
+# The stages of `./run test`, all by default: ./run test [style] [tidy] [model] [kernels] [units] [programs]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 python=/usr/bin/python3
@@ -32,13 +32,18 @@ units() {
 # Each search wants a core, and a few gigabytes.
 model() { $python -m pytest -q -n $(((cores + 2) / 3)) tests/model; }
 
-# The real programs, most of them in labs. A lab wants about eight cores to itself.
+# Debian 12's two, and the one whose verifier has counted most.
+kernels() { xargs -n 1 -P "$cores" tests/tap/on_kernel.sh <<<'6.1 6.12 6.18'; }
+
+# The real programs, most of them in labs. tests/conftest.py gives each worker four cores of its own.
 programs() {
   finish_background
-  $python -m pytest -q -n $(((cores + 7) / 8)) --dist loadfile --durations 5 --ignore tests/model
+  local pytest=($python -m pytest -q --durations 5 --ignore tests/model)
+  "${pytest[@]}" -m alone
+  "${pytest[@]}" -m 'not alone' -n $((cores < 8 ? 1 : cores / 4)) --dist loadfile
 }
 
-# tidy and model wait for no clock, so they take the cores that the unit tests leave idle.
+# These wait for no clock, so they take the cores that the unit tests leave idle.
 declare -A background
 start_background() {
   (renice -n 19 $BASHPID >/dev/null; "$1") >"build/$1.out" 2>&1 &
@@ -57,10 +62,10 @@ finish_background() {
 }
 trap 'finish_background' EXIT
 
-(($#)) || set -- style tidy model units programs
+(($#)) || set -- style tidy model kernels units programs
 for stage; do
   case $stage in
-    tidy | model) start_background "$stage" ;;
+    tidy | model | kernels) start_background "$stage" ;;
     style | units | programs)
       echo "== $stage (at $SECONDS s)"
       "$stage"

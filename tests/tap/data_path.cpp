@@ -11,6 +11,7 @@
 #include "io/tap/attachment.hpp"
 #include "io/tap/ring_reader.hpp"
 #include "tap/frames.hpp"
+#include "tap/pass_everything.hpp"
 #include "tap/soft_path.hpp"
 
 namespace refract::tap::test {
@@ -51,7 +52,6 @@ io::Devices make_sealed_devices() {
     for name in west east back; do
       ip link add $name mtu 3400 up type veth peer name $name-far mtu 3400
       ip link set $name-far up
-      ethtool -K $name-far gro on
     done)";
   if (std::system(script) != 0) {
     throw Error("cannot make the veths");
@@ -62,7 +62,8 @@ io::Devices make_sealed_devices() {
 // The far end of a veth. libpcap puts back the VLAN tags that the kernel takes off.
 class FarEnd {
  public:
-  explicit FarEnd(const std::string& name) : handle_(pcap_create(name.c_str(), error_.data())) {
+  explicit FarEnd(const std::string& name)
+      : link_(pass_everything(name)), handle_(pcap_create(name.c_str(), error_.data())) {
     pcap_set_immediate_mode(handle_, 1);
     pcap_set_snaplen(handle_, 3500);
     if (pcap_activate(handle_) < 0 || pcap_setnonblock(handle_, 1, error_.data()) != 0) {
@@ -86,6 +87,7 @@ class FarEnd {
   }
 
  private:
+  io::Descriptor link_;
   std::array<char, PCAP_ERRBUF_SIZE> error_{};
   pcap_t* handle_;
 };

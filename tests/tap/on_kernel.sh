@@ -1,19 +1,17 @@
 #!/bin/bash
 # Runs the data path's tests on another kernel, whose verifier may refuse what this one's accepts.
-# Usage: tests/tap/on_kernel.sh linux-image-VERSION.deb
-# Where Debian splits a kernel, give its linux-binary and linux-modules packages instead.
-# It needs qemu-system-x86, busybox-static and cpio. `apt-get download` fetches a kernel's package.
+# Usage: tests/tap/on_kernel.sh SERIES [FILTER], such as 6.12 'Verifier.*'.
 set -euo pipefail
+here=$(dirname "$0")
+kernel=$("$here/fetch_kernel.sh" "$1")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 root=$work/root
-mkdir -p "$root"/{bin,proc,sys,dev,tools}
-for package in "$@"; do
-  dpkg -x "$package" "$work/kernel"
-done
-cp "$(find "$work/kernel" -name 'veth.ko*')" "$root/veth.ko"
+mkdir -p "$root"/{bin,proc,sys,dev,tools,usr}
+cp "$(find "$kernel" -name 'veth.ko*')" "$root/veth.ko"
 cp /bin/busybox "$root/bin"
-for program in "$(dirname "$0")/../../build/bin/tap_test" "$(which ip)" "$(which ethtool)"; do
+cp /bin/dash "$root"
+for program in "$here/../../build/bin/tap_test" "$(which ip)"; do
   cp "$program" "$root/tools"
   ldd "$program" | grep -o '/[^ ]*' | xargs cp --parents -t "$root"
 done
@@ -25,14 +23,16 @@ mkdir /new && mount -t tmpfs root /new && cp -a /bin /lib* /usr /tools /veth.ko 
 mkdir /new/proc /new/sys && mount -t proc proc /new/proc && mount -t sysfs sys /new/sys
 rm /new/bin/sh && cp /dash /new/bin/sh
 PATH=/tools:/bin exec switch_root /new /bin/sh -c \
-  'uname -r; insmod /veth.ko; tap_test --gtest_filter="*/kernel:Verifier.*"
+  'echo; uname -sr; insmod /veth.ko
+   tap_test --gtest_brief=1 --gtest_color=no
    echo "exit $?"; poweroff -f'
 INIT
 chmod +x "$root/init"
-cp /bin/dash "$root/dash"
-mkdir -p "$root/usr"
 (cd "$root" && find . | cpio --quiet -o -H newc) >"$work/initrd"
-timeout 600 qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu max -m 2G -smp 2 -nic none -nographic \
-  -no-reboot -kernel "$(find "$work/kernel" -type f -name 'vmlinuz*')" -initrd "$work/initrd" \
-  -append 'console=ttyS0 quiet panic=-1' </dev/null | tee "$work/log"
-grep -q '^exit 0' "$work/log"
+# The guest's clock counts its instructions, so no test notices how busy this machine is.
+timeout 900 qemu-system-x86_64 -icount shift=0,sleep=off -cpu max -m 2G -nic none -display none \
+  -serial stdio -no-reboot -kernel "$(find "$kernel" -type f -name 'vmlinuz*' -size +1M | head -n 1)" \
+  -initrd "$work/initrd" \
+  -append "console=ttyS0 quiet panic=-1 GTEST_FILTER=${2:-*/kernel:Verifier.*}" </dev/null >"$work/log" || true
+grep -aq '^exit 0' "$work/log" || { cat "$work/log" && exit 1; }
+grep -aE '^Linux|verified|PASSED' "$work/log"
