@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Callable, Iterator
 
 from bench.affinity import confined_to
-from lab import fleet, lifecycle, station
+from lab import evidence, fleet, lifecycle, station
 from lab.errors import LabError
 from lab.plan import Host, Options
 from lab.runtime import BIN, Lab, lab_dir, lab_name, run
@@ -226,6 +226,7 @@ def running(lanes: int, max_flows: int) -> Iterator[Rig]:
         for part in ("log", "pid"):
             (lab_dir(name) / part).mkdir(parents=True)
         (lab_dir(name) / "options.json").write_text(json.dumps(asdict(Options(taps=1, relays=1))))
+        evidence.begin(Lab(name))
         rig = Rig(Lab(name), lanes, max_flows)
         rig.start_empty()
         yield rig

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import asdict
 from typing import Iterator
 
-from lab import censor, links, network, traffic
+from lab import censor, evidence, links, network, traffic
 from lab.errors import LabError
 from lab.plan import Options
 from lab.runtime import LABS, ROOT, Lab, in_parallel, lab_dir, locked, run
@@ -50,6 +50,7 @@ def make_folder(name: str, options: Options) -> Lab:
     (folder / "options.json").write_text(json.dumps(asdict(options)))
     lab = Lab(name)
     shutil.copy(traffic.ca_file(), lab.ca_file)
+    evidence.begin(lab)
     return lab
 
 
@@ -58,6 +59,7 @@ def start_network(name: str, options: Options) -> Lab:
     lab = make_folder(name, options)
     network.create(lab)
     links.start(lab)
+    evidence.capture(lab)
     censor.start(lab)
     start_sites(lab)
     return lab
@@ -65,13 +67,16 @@ def start_network(name: str, options: Options) -> Lab:
 
 def down(name: str) -> None:
     folder = lab_dir(name)
-    with locked(LABS / ".lock"):
-        network.destroy(name)
-        for state in folder.glob("state/*"):
-            if state.is_mount():
-                run(["umount", "--lazy", state])
-        if folder.exists():
-            shutil.rmtree(folder)
+    try:
+        evidence.keep(name)
+    finally:
+        with locked(LABS / ".lock"):
+            network.destroy(name)
+            for state in folder.glob("state/*"):
+                if state.is_mount():
+                    run(["umount", "--lazy", state])
+            if folder.exists():
+                shutil.rmtree(folder)
 
 
 @contextmanager

@@ -105,7 +105,7 @@ def counters(lab: Lab, fabric: str) -> dict[str, int]:
     """`late_us_pN` bounds how long after it was due that percentile of the frames left."""
     reply = ask(lab, fabric)
     sums = list(accumulate(reply.pop("lateness")))
-    for name, share in (("p50", 0.5), ("p99", 0.99), ("p999", 0.999)):
+    for name, share in (("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1)):
         bucket = next(i for i, total in enumerate(sums) if total >= share * sums[-1])
         reply[f"late_us_{name}"] = 2**bucket
     return reply

@@ -10,7 +10,7 @@
 namespace refract::linksim {
 
 // Bucket i counts the frames that left under 2^i microseconds after they were due.
-using Lateness = std::array<uint64_t, 20>;
+using Lateness = std::array<uint64_t, 24>;
 
 // The lab's links are not those that it describes if over 1% of frames are later than this.
 inline constexpr Duration kAllowedLateness = 500us;

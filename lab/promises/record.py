@@ -22,7 +22,7 @@ from lab.runtime import BIN, ROOT, Lab, in_parallel
 from lab.wiring import INTERNET
 
 Row = dict[str, Any]
-_STREAMS = "streams"
+STREAMS = "streams"
 # A relay's frames get the link header of the SYN-ACK. So a mark on all of a decoy's other frames
 # tells them from the relay's, however exact its imitation. A tap answers to the marked address.
 _MARK = """
@@ -90,15 +90,15 @@ def streaming(lab: Lab, seed: int, each: int, linger: float = 0,
     """`each` streams at a time through every proxy. Those open at the end are let finish."""
     program, env = [sys.executable, "-m", streams.__name__], {"PYTHONPATH": str(ROOT)}
     origin, grace = lab.plan.origin, 2 * streams.GRACE_SECONDS + streams.PATIENCE_SECONDS
-    lab.spawn(origin, _STREAMS, [*program, "origin"], env)
-    lab.wait_for(origin, _STREAMS, lambda: lab.listening(origin, streams.PORT))
+    lab.spawn(origin, STREAMS, [*program, "origin"], env)
+    lab.wait_for(origin, STREAMS, lambda: lab.listening(origin, streams.PORT))
     for user, client in enumerate(lab.plan.clients):
         flags = ["--user", user, "--seed", seed, "--streams", each, *["--varied"] * varied]
-        lab.spawn(client, _STREAMS, [*program, "app", *flags], env)
+        lab.spawn(client, STREAMS, [*program, "app", *flags], env)
     yield
-    in_parallel(lambda client: lab.stop(client, _STREAMS, grace=grace), lab.plan.clients, 250)
+    in_parallel(lambda client: lab.stop(client, STREAMS, grace=grace), lab.plan.clients, 250)
     time.sleep(linger)
-    lab.stop(origin, _STREAMS, grace=grace)
+    lab.stop(origin, STREAMS, grace=grace)
 
 
 def collect(lab: Lab, faults: list[Fault]) -> Record:
@@ -111,8 +111,8 @@ def collect(lab: Lab, faults: list[Fault]) -> Record:
     return Record(
         lab.plan, flows, totals, {(each.flow, each.client_isn): each for each in handoffs},
         labels.client_flows(lab),
-        {client.name: rows(lab.log(client, _STREAMS)) for client in lab.plan.clients},
-        rows(lab.log(lab.plan.origin, _STREAMS)), faults, links.history(lab),
+        {client.name: rows(lab.log(client, STREAMS)) for client in lab.plan.clients},
+        rows(lab.log(lab.plan.origin, STREAMS)), faults, links.history(lab),
     )
 
 

@@ -15,6 +15,7 @@ from lab.promises import record
 from lab.wiring import BACKPLANE
 
 
+@pytest.mark.alone
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 34: on slower machines")
 def test_a_tap_adds_under_50_us_at_p99():
     load = dict(seconds=0.5, rate=100_000, hellos=500, flows=5_000)
