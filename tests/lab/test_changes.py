@@ -74,7 +74,7 @@ def test_a_tap_does_not_take_a_restart_of_every_node_for_a_first_start(running):
     running.start(lab.plan.relays[0], wait=False)
     running.start(tap, wait=False)
     wait_until(lambda: station.metrics(lab, tap).get("refract_tap_relays_up"), "a shard")
-    time.sleep(1)
+    time.sleep(1)  # One that took this for a first start would be ready at its next look.
     assert not station.ready(lab, tap)
 
 

@@ -1,7 +1,6 @@
 """A decoy remembers a path's MTU, which its next connection to that client shows."""
 
 import socket
-import time
 from collections import Counter
 
 import pytest
@@ -34,7 +33,9 @@ def lowers_mtu(lab: Lab) -> tuple[pcap.FlowKey, bool]:
                     if seen[segment.flow] > 40_000 and segment.length > MTU:
                         break
         wire.send(forge.too_big(syns[segment.flow], frame, MTU))
-    time.sleep(0.3)
+    # Links keep order, so the decoy answers this only after the error has come, if it ever does.
+    with lab.inside("client0"):
+        socket.create_connection((segment.flow.decoy_ip, 443), 30).close()
     route = lab.output("news", ["ip", "route", "get", segment.flow.client_ip])
     return segment.flow, f"mtu {MTU}" in route
 
