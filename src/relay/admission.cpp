@@ -34,6 +34,8 @@ constexpr size_t kStreamsOfALightUser = 12;
 // Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
 // users.
 constexpr size_t kFlowsPerSurplusTunnel = 16;
+// One for each light user of a relay like this one.
+constexpr size_t kFlowsPerSpareFlow = kFlowsOfALightUser;
 // A silent tunnel holds its place for over a third of the time for which it is kept.
 constexpr size_t kTunnelsPerPlace = 3;
 // Entries outlast their flows by ten seconds, but are small by then.
@@ -76,7 +78,7 @@ double Admission::forecast(double share, double fewest) const {
 }
 
 double Admission::flows(const Settings& settings) const {
-  return part(stats_.flows, settings.share(settings.self().max_flows));
+  return part(flows_held(), settings.share(settings.self().max_flows));
 }
 
 double Admission::memory(const Settings& settings) const {
@@ -102,7 +104,8 @@ uint32_t Admission::rank(const Settings& settings) const {
       .pack();
 }
 
-std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy) {
+std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy,
+                                             bool is_spare) {
   const Catalogue::Decoy* known = settings.catalogue().at(decoy);
   const size_t max_flows = settings.share(settings.self().max_flows);
   unknown_decoys_ += known == nullptr ? 1 : 0;
@@ -112,7 +115,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (lag_ > kHopelessLag) {
     return Outcome::kOverloaded;
   }
-  if (stats_.flows >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows) {
+  if (!is_spare && (flows_held() >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows)) {
     return Outcome::kFlowLimit;
   }
   if (memory(settings) >= 1 &&
@@ -131,15 +134,19 @@ std::optional<Outcome> Admission::check_join(const Settings& settings, size_t fl
                                                              : check_shortage(settings);
 }
 
-std::optional<Outcome> Admission::check_surplus(const Settings& settings) const {
-  return surplus_tunnels_ * kFlowsPerSurplusTunnel <= stats_.flows ? std::nullopt
-                                                                   : check_shortage(settings);
+std::optional<Outcome> Admission::check_surplus(const Settings& settings,
+                                                bool on_spare_flow) const {
+  if (surplus_tunnels_ * kFlowsPerSurplusTunnel <= flows_held()) {
+    return std::nullopt;
+  }
+  return on_spare_flow ? check_strain(settings) : check_shortage(settings);
 }
 
 std::optional<Outcome> Admission::check_shortage(const Settings& settings) const {
-  if (flows(settings) > kFullForHeavyUsers) {
-    return Outcome::kFlowLimit;
-  }
+  return flows(settings) > kFullForHeavyUsers ? Outcome::kFlowLimit : check_strain(settings);
+}
+
+std::optional<Outcome> Admission::check_strain(const Settings& settings) const {
   if (memory(settings) > kFullForHeavyUsers) {
     return Outcome::kMemoryLimit;
   }
@@ -150,12 +157,12 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
-  if (const size_t places = settings.share(settings.self().max_tunnels);
-      places_held() + promised_tunnels_ >= places || stats_.tunnels >= kTunnelsPerPlace * places) {
+  if (!has_free_place(settings) ||
+      stats_.tunnels >= kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
     return Outcome::kTunnelLimit;
   }
   // The flow that asks may be counted already.
-  if (stats_.flows > 1 && forecast(flows(settings), 1) > kFullForNewTunnels) {
+  if (flows_held() > 1 && forecast(flows(settings), 1) > kFullForNewTunnels) {
     return Outcome::kFlowLimit;
   }
   if (forecast(memory(settings), 1) > kMemoryForNewTunnels) {
@@ -163,6 +170,16 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   }
   const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
   return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
+}
+
+bool Admission::has_spare_flow(const Settings& settings) const {
+  const size_t max_flows = settings.share(settings.self().max_flows);
+  return spare_flows_ * kFlowsPerSpareFlow < max_flows &&
+         stats_.entries < (kEntriesPerFlow + 1) * max_flows;
+}
+
+bool Admission::has_free_place(const Settings& settings) const {
+  return places_held() + promised_tunnels_ < settings.share(settings.self().max_tunnels);
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {

@@ -11,6 +11,15 @@
 
 namespace refract::relay {
 
+// When a tunnel counts against `max_tunnels`.
+enum class Place : uint8_t {
+  kHeld,
+  // Its greeting says that another tunnel is gone, and most clients have found a new one by then.
+  kAtFirstUse,
+  // A surplus tunnel: there was no room, so it takes no stream and sends its client away.
+  kNone,
+};
+
 // Decides what a shard takes on. It turns new users away well before it is full, then the further
 // flows of its heaviest users, and only then anyone's. What it refuses stays a plain connection.
 class Admission {
@@ -31,7 +40,8 @@ class Admission {
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
 
   // Each gives the reason to refuse, or nothing.
-  [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy);
+  [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy,
+                                                  bool is_spare = false);
   [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings, size_t flows_of_tunnel,
                                                   bool is_surplus = false) const;
   // A shard that is draining still greets a client whose tunnel it has forgotten, who cannot
@@ -39,7 +49,8 @@ class Admission {
   [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
                                                     bool replaces_one = false) const;
   // So does one that has no room, with a surplus tunnel that takes no stream.
-  [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings) const;
+  [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings,
+                                                     bool on_spare_flow = false) const;
   // Counts a new tunnel against its source, unless that is over its limit.
   [[nodiscard]] std::optional<Outcome> charge_source(const Settings& settings,
                                                      const IpAddress& client, Instant now);
@@ -47,12 +58,19 @@ class Admission {
   // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
+  // A dead relay's users all probe for it at once, and wait for 45 s unless they are greeted. So
+  // probes have spare flows beyond `max_flows`, where forged ones take none from our own users.
+  [[nodiscard]] bool has_spare_flow(const Settings& settings) const;
+  [[nodiscard]] bool has_free_place(const Settings& settings) const;
+
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;
 
   // The gauge of a decoy's flows.
   size_t& flows_to(const Settings& settings, const Endpoint& decoy);
+  // The gauge of flows that are spare ones.
+  size_t& spare_flows() { return spare_flows_; }
   // The gauge of tunnels that are admitted, and exist only once their first claim has won.
   size_t& promised_tunnels() { return promised_tunnels_; }
   // The gauge of surplus tunnels, from when they are admitted.
@@ -63,6 +81,9 @@ class Admission {
  private:
   // Why the heaviest users get no further flows.
   [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
+  // The same, for want of memory or time alone.
+  [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
+  [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_; }
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
@@ -70,6 +91,7 @@ class Admission {
   [[nodiscard]] double forecast(double share, double fewest) const;
 
   const Stats& stats_;
+  size_t spare_flows_ = 0;
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;

@@ -32,11 +32,13 @@ Flow::Flow(Context& context, Table& table, const FlowId& id)
       entry_(context.stats.entries),
       live_(context.stats.flows),
       on_decoy_(context.admission.flows_to(*context.settings, id.key.decoy)),
+      spare_(context.admission.spare_flows(), 0),
       notices_(context, id) {}
 
 void Flow::follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret, const Tap& up_tap,
-                  Instant now) {
-  state_ = Following{std::make_unique<Handoff>(context_, tagged, tag_secret, up_tap),
+                  bool is_spare, Instant now) {
+  spare_.set(is_spare ? 1 : 0);
+  state_ = Following{std::make_unique<Handoff>(context_, tagged, tag_secret, up_tap, is_spare),
                      now + backplane::kOfferTimeout};
   notices_.set_born(up_tap.to_local(tagged.syn.time));
   notices_.watch(tagged.syn, now);
@@ -448,8 +450,7 @@ void Flow::close(Instant now) {
   state_ = TimeWait{.voice = std::move(std::get<Speaking>(state_).voice),
                     .deadline = now + backplane::kTimeWait,
                     .is_unsure = remains == Remains::kSocket};
-  live_.reset();
-  on_decoy_.reset();
+  free_room();
   notices_.release(true, remains, now);
 }
 
@@ -459,9 +460,14 @@ void Flow::release(Instant now) {
   const bool was_won = notices_.epoch() != 0;
   state_ = Released{.remember_until = was_won ? kNever : now,
                     .deadline = was_won ? notices_.surely_over(now) : now + backplane::kWatchLease};
+  free_room();
+  notices_.release(false, Remains::kSocket, now);
+}
+
+void Flow::free_room() {
   live_.reset();
   on_decoy_.reset();
-  notices_.release(false, Remains::kSocket, now);
+  spare_.set(0);
 }
 
 // A successor does not vouch for the first claim, which may have been its own.

@@ -34,9 +34,10 @@ class Flow final : private Timed {
 
   Flow(Context& context, Table& table, const FlowId& id);
 
-  // One of these two starts it. `at` is when the tap described its entry.
+  // One of these two starts it. `at` is when the tap described its entry, and `is_spare` is as in
+  // Admission.
   void follow(const backplane::Tagged& tagged, const crypto::Key& tag_secret, const Tap& up_tap,
-              Instant now);
+              bool is_spare, Instant now);
   void adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
 
   // Takes a packet that can wait for the flow's next turn.
@@ -151,6 +152,7 @@ class Flow final : private Timed {
   void release(Instant now);
   void disown(Instant now);
   void forget();
+  void free_room();
   void expire(Instant now);
 
   [[nodiscard]] Instant deadline(Instant now) const;
@@ -167,6 +169,7 @@ class Flow final : private Timed {
   // While the flow is followed, claimed or spoken for.
   std::optional<Counted> live_;
   std::optional<Counted> on_decoy_;
+  Counted spare_;
   Notices notices_;
   std::vector<HeldPacket> held_;
   std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>

@@ -166,8 +166,11 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
       old && (old->notices().flow() == tagged->flow || old->is_ours())) {
     return;
   }
-  auto refusal = context_.admission.check_flow(*context_.settings, key.decoy);
-  if (!refusal && tagged->has_home == 0) {
+  using Home = backplane::Tagged::Home;
+  const bool is_spare =
+      tagged->home == Home::kGone && context_.admission.has_spare_flow(*context_.settings);
+  auto refusal = context_.admission.check_flow(*context_.settings, key.decoy, is_spare);
+  if (!refusal && tagged->home == Home::kNone) {
     refusal = context_.admission.check_tunnel(*context_.settings);
   }
   if (now - tap.to_local(tagged->syn.time) > backplane::kOldestSyn) {
@@ -187,7 +190,7 @@ void FlowTable::handle_tagged(const backplane::Message& message, Tap& tap, Insta
   }
 
   Flow& flow = replace(tagged->flow, now);
-  flow.follow(*tagged, *secret, tap, now);
+  flow.follow(*tagged, *secret, tap, is_spare, now);
   backplane::Message hello{message.header, message.body.subspan(sizeof(backplane::Tagged))};
   hello.header.kind = Kind::kFromClient;
   deliver(flow, hello, tap, now);

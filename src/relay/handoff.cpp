@@ -28,10 +28,11 @@ bool may_fragment(const tcp::Trace& trace) {
 }  // namespace
 
 Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
-                 const Tap& up_tap)
+                 const Tap& up_tap, bool is_spare)
     : context_(context),
       tag_secret_(tag_secret),
       from_token_(tagged.from_token != 0),
+      is_spare_(is_spare),
       syn_(tagged.syn),
       route_{.decoy = tagged.flow.key.decoy.address, .up_tap = up_tap.id},
       finder_(tag_secret) {
@@ -250,12 +251,15 @@ std::optional<Outcome> Handoff::admit(Instant now) {
   Admission& admission = context_.admission;
   const bool replaces_one = offer.tunnel != 0;
   const auto no_room = admission.check_tunnel(settings, replaces_one);
-  is_surplus_ = no_room && replaces_one;
-  if (const auto refusal = is_surplus_ ? admission.check_surplus(settings) : no_room) {
+  place_ = !replaces_one ? Place::kHeld : no_room ? Place::kNone : Place::kAtFirstUse;
+  if (const auto refusal =
+          place_ == Place::kNone ? admission.check_surplus(settings, is_spare_) : no_room) {
     return refusal;
   }
-  promised_tunnel_.emplace(is_surplus_ ? admission.surplus_tunnels()
-                                       : admission.promised_tunnels());
+  if (place_ != Place::kAtFirstUse) {
+    promised_tunnel_.emplace(place_ == Place::kNone ? admission.surplus_tunnels()
+                                                    : admission.promised_tunnels());
+  }
   return admission.charge_source(settings, trace.client.address, now);
 }
 
@@ -311,7 +315,7 @@ Takeover Handoff::take() && {
   return {std::move(*follower_),   tag_secret_,  std::move(*found_),
           std::move(*preamble_),   distance_,    std::move(profile_),
           std::move(session_),     station_key_, jitter_seed_,
-          std::move(calibration_), is_surplus_};
+          std::move(calibration_), place_};
 }
 
 }  // namespace refract::relay

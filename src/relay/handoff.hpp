@@ -22,8 +22,8 @@ struct Takeover {
   crypto::Key station_key;
   uint64_t jitter_seed = 0;
   std::shared_ptr<Calibration> calibration;
-  // Of the new tunnel, as in Session.
-  bool is_surplus = false;
+  // Of the new tunnel.
+  Place place{};
 };
 
 // A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
@@ -33,7 +33,7 @@ class Handoff {
   using Decision = std::variant<Wait, Outcome, backplane::Claim>;
 
   Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
-          const Tap& up_tap);
+          const Tap& up_tap, bool is_spare);
   Handoff(const Handoff&) = delete;
   ~Handoff();
 
@@ -68,6 +68,7 @@ class Handoff {
   Context& context_;
   crypto::Key tag_secret_;
   bool from_token_;
+  bool is_spare_;
   backplane::Passed syn_;
   Route route_;
   std::optional<Outcome> failure_;
@@ -95,7 +96,7 @@ class Handoff {
   bool is_counted_ = false;
   std::shared_ptr<Session> session_;
   crypto::Key station_key_{};
-  bool is_surplus_ = false;
+  Place place_{};
   std::optional<Counted> promised_tunnel_;
 };
 

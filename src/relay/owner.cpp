@@ -123,8 +123,8 @@ class TunnelRecords final : public Records {
     if (!welcome) {
       return nullptr;
     }
-    auto session = std::make_shared<Session>(context, greeting.tunnel, welcome->secret, now,
-                                             takeover.is_surplus);
+    auto session =
+        std::make_shared<Session>(context, greeting.tunnel, welcome->secret, now, takeover.place);
     context.sessions.add(session);
     lane_.greet(welcome->greeting);
     return session;

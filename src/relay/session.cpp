@@ -36,22 +36,22 @@ tunnel::Limits limits_of(const config::Limits& limits) {
 }  // namespace
 
 Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
-                 bool is_surplus)
+                 Place place)
     : Timed(context.timers),
       context_(context),
       id_(id),
       started_(now),
-      is_surplus_(is_surplus),
+      place_(place),
       counted_(context.stats.tunnels),
-      surplus_(context.admission.surplus_tunnels(), is_surplus ? 1 : 0),
-      placeless_(context.admission.placeless_tunnels(), is_surplus ? 1 : 0),
+      surplus_(context.admission.surplus_tunnels(), is_surplus() ? 1 : 0),
+      placeless_(context.admission.placeless_tunnels(), place == Place::kHeld ? 0 : 1),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       counted_as_bound_(context.stats.bound_tunnels, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(expiry());
-  if (is_surplus_ || context.settings->self().draining) {
+  if (is_surplus() || context.settings->self().draining) {
     send_away();
   }
 }
@@ -80,6 +80,10 @@ void Session::serve(Instant now) {
     end();
     return;
   }
+  if (place_ == Place::kAtFirstUse &&
+      (tunnel_->counters().received > 0 || tunnel_->stream_count() > 0)) {
+    take_place(now);
+  }
   handle_messages(now);
   send_owed();
   while (const auto event = tunnel_->poll_event()) {
@@ -105,6 +109,15 @@ void Session::serve(Instant now) {
   }
 }
 
+void Session::take_place(Instant now) {
+  place_ = context_.admission.has_free_place(*context_.settings) ? Place::kHeld : Place::kNone;
+  if (is_surplus()) {
+    surplus_.set(1);
+    send_away();
+    wake_by(now + kSurplusLife);
+  }
+}
+
 Instant Session::desertion() const {
   return std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
 }
@@ -114,11 +127,11 @@ void Session::update_gauges(Instant now) {
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
   counted_as_bound_.set(tunnel_->counters().received > 0 && !tunnel_->peer_gives_notices() ? 1 : 0);
   // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
-  placeless_.set(is_surplus_ || (deserted(now) && streams_.empty()) ? 1 : 0);
+  placeless_.set(place_ != Place::kHeld || (deserted(now) && streams_.empty()) ? 1 : 0);
 }
 
 Instant Session::expiry() const {
-  if (is_surplus_) {
+  if (is_surplus()) {
     return started_ + kSurplusLife;
   }
   if (tunnel_->expects_contact()) {
@@ -140,7 +153,7 @@ void Session::handle_timer(Instant now) {
   wake_at(deserted(now) ? now + kLongestDesertion : desertion());
   if (expiry() > now) {
     wake_by(expiry());
-  } else if (is_surplus_) {
+  } else if (is_surplus()) {
     wake_by(now + kSurplusLife);
   }
   if (deserted(now)) {
@@ -159,7 +172,7 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
     // An idle client has not heard that we are draining, and we may have been called idle already.
     // An older client has told its program "success", and cannot take the stream elsewhere.
-    if (is_surplus_ || (context_.settings->self().draining && tunnel_->peer_gives_notices())) {
+    if (is_surplus() || (context_.settings->self().draining && tunnel_->peer_gives_notices())) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }

@@ -12,14 +12,14 @@ namespace refract::relay {
 class Session final : public std::enable_shared_from_this<Session>, private Timed {
  public:
   Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
-          bool is_surplus = false);
+          Place place = Place::kHeld);
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const std::shared_ptr<tunnel::Tunnel>& tunnel() const { return tunnel_; }
   // It has been dropped, and its flows should leave the tunnel.
   [[nodiscard]] bool ended() const { return !counted_; }
   // There was no room for it, and it only tells its client that an earlier tunnel is gone.
-  [[nodiscard]] bool is_surplus() const { return is_surplus_; }
+  [[nodiscard]] bool is_surplus() const { return place_ == Place::kNone; }
 
   // The client has been out of touch for longer than it keeps a stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
@@ -51,6 +51,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   [[nodiscard]] Instant desertion() const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;
+  void take_place(Instant now);
   void update_gauges(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
@@ -66,7 +67,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   Context& context_;
   uint64_t id_;
   Instant started_;
-  bool is_surplus_;
+  Place place_;
   std::optional<Counted> counted_;
   Counted surplus_;
   Counted placeless_;

@@ -136,10 +136,14 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
     ++counts_.no_relay;
     return;
   }
+  using enum backplane::Tagged::Home;
+  const bool is_home = verdict.home.relay == relay->id.node;
   backplane::Tagged tagged{.flow = hello.flow,
                            .syn = hello.syn,
                            .from_token = static_cast<uint8_t>(from_token),
-                           .has_home = static_cast<uint8_t>(verdict.home.relay == relay->id.node)};
+                           .home = verdict.home.relay == 0 ? kNone
+                                   : is_home               ? kHere
+                                                           : kGone};
   envelope_.seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
   tell(*relay, backplane::Kind::kTagged, hello, backplane::bytes_of(tagged));
   if (handed_.size() == kMostHanded) {
@@ -156,8 +160,8 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
 }
 
 // A tunnel's flow goes to its shard, and to none while that may only be paused. Once it is gone
-// or unlisted another takes the flow, and its greeting tells the client. No relay can greet a
-// token.
+// or unlisted another takes the flow, even a full one, and its greeting tells the client. No relay
+// can greet a token.
 Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
   if (verdict.home.relay != 0) {
     const uint32_t index = shared_.find_peer({verdict.home.relay, verdict.home.shard});
@@ -167,7 +171,9 @@ Peer* Checker::relay_for(const crypto::Verdict& verdict, Instant now) {
       return listed && home.is_live(now) ? &home : nullptr;
     }
   }
-  return choose_relay(shared_, Reader(crypto::derive(verdict.secret, "relay choice")).u64(), now);
+  const uint64_t draw = Reader(crypto::derive(verdict.secret, "relay choice")).u64();
+  return verdict.home.relay == 0 ? choose_relay(shared_, draw, now)
+                                 : choose_greeter(shared_, draw, now);
 }
 
 void Checker::tell(Peer& relay, backplane::Kind kind, const HelloCopy& copy, ByteView preface) {

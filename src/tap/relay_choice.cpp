@@ -78,10 +78,8 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
   return first;
 }
 
-}  // namespace
-
-Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
-  const auto is_open = [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); };
+template <typename IsOpen>
+Peer* choose_fittest(Shared& shared, uint64_t draw, IsOpen is_open) {
   uint32_t least = UINT32_MAX;
   for (const uint16_t place : shared.relays.view()) {
     if (const Peer& peer = shared.peer(place); is_open(peer)) {
@@ -98,6 +96,20 @@ Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
                        is_about_as_near(*dealt, any->round_trip_us) &&
                        !is_clearly_busier(*dealt, *any);
   return will_do ? dealt : any;
+}
+
+}  // namespace
+
+Peer* choose_relay(Shared& shared, uint64_t draw, Instant now) {
+  return choose_fittest(shared, draw,
+                        [&](const Peer& peer) { return peer.accepting && peer.is_prompt(now); });
+}
+
+Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now) {
+  Peer* with_room = choose_relay(shared, draw, now);
+  return with_room != nullptr
+             ? with_room
+             : choose_fittest(shared, draw, [&](const Peer& peer) { return peer.is_prompt(now); });
 }
 
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {

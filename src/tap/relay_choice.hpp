@@ -12,6 +12,10 @@ namespace refract::tap {
 // and batches cost by the pair of tap and shard, so each tap should talk to few.
 Peer* choose_relay(Shared& shared, uint64_t draw, Instant now);
 
+// For a flow whose tunnel's shard is gone: as for a new tunnel, or else one that is full. Its
+// greeting needs no place.
+Peer* choose_greeter(Shared& shared, uint64_t draw, Instant now);
+
 // For a dead shard's flow: one that was just heard, and none unless shards have been heard
 // steadily. So a stall of the tap's own backplane, which silences them all, deposes nobody.
 Peer* choose_successor(Shared& shared, uint64_t draw, Instant now);

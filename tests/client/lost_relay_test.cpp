@@ -69,10 +69,7 @@ TEST_F(ClientTest, AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersAreFu
   ASSERT_TRUE(echoes(id, "before"));
   world_.fleet_is_full = true;
   world_.kill_relay();
-  const auto has_failed = [&] { return programs_[id].ending == Ending::kTunnelLost; };
-  const bool is_in_time = world_.run(5s, has_failed);
-  ASSERT_TRUE(world_.run(kLongestStall, has_failed));
-  KNOWN_BUG(346, { EXPECT_TRUE(is_in_time); });
+  EXPECT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
 }
 
 TEST(Client, AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles) {

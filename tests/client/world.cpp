@@ -222,8 +222,8 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     if ((site_.refused > 0 && world_.random_.unit() < site_.refused) ||
         (full && !world_.relay_has_profiles) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
-        (known == world_.tunnels_.end() &&
-         (world_.fleet_is_full || verdict_.kind == crypto::Verdict::Kind::kToken))) {
+        (known == world_.tunnels_.end() && ((world_.fleet_is_full && offer.tunnel == 0) ||
+                                            verdict_.kind == crypto::Verdict::Kind::kToken))) {
       return false;
     }
     lane_.emplace(tunnel::Role::kRelay, verdict_.secret);
@@ -251,7 +251,12 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   std::shared_ptr<tunnel::Tunnel> greet() {
     const auto made = tunnel::welcome({world_.random_.u64(), relay_}, verdict_.secret,
                                       crypto::reveal(hello_.random), kRelayKey, world_.random_);
-    return host(made->greeting, made->secret);
+    const auto tunnel = host(made->greeting, made->secret);
+    if (world_.fleet_is_full) {
+      world_.surplus_.insert(tunnel);
+      tunnel->send_message(tunnel::MessageType::kGoAway, {});
+    }
+    return tunnel;
   }
 
   // Uses only what a tap knows: a token's tag has no private key, so anyone can take its side.
@@ -456,6 +461,10 @@ void World::serve(const std::shared_ptr<tunnel::Tunnel>& tunnel, uint16_t relay)
   using tunnel::MessageType;
   while (const auto event = tunnel->poll_event()) {
     const tunnel::StreamId id = event->stream;
+    if (surplus_.contains(tunnel)) {
+      tunnel->close(id, tunnel::Ending::kTunnelLost);
+      continue;
+    }
     const bool failing = tunnel->failing(id);
     if (event->kind == tunnel::Event::Kind::kOpened && connects_at_once && !failing) {
       tunnel->confirm(id);

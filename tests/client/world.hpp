@@ -153,6 +153,8 @@ class World : private Host {
   Instant offline_until_{};
   bool route_is_gone_ = false;
   std::map<uint64_t, std::shared_ptr<tunnel::Tunnel>> tunnels_;
+  // Those that a full fleet has made, only to say that another is gone.
+  std::set<std::shared_ptr<tunnel::Tunnel>> surplus_;
   std::map<SocketId, std::shared_ptr<FarEnd>> far_ends_;
   std::optional<Client> client_;
 };

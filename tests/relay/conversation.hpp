@@ -25,8 +25,12 @@ class Conversation {
 
   // Up to the tag's verdict.
   void hello() {
-    backplane::Tagged tagged{
-        .flow = flow, .syn = passed(packet(kClient, tcp::kSyn, {})), .has_home = offer.tunnel != 0};
+    using enum backplane::Tagged::Home;
+    backplane::Tagged tagged{.flow = flow,
+                             .syn = passed(packet(kClient, tcp::kSyn, {})),
+                             .home = offer.tunnel == 0 ? kNone
+                                     : home_is_gone    ? kGone
+                                                       : kHere};
     rig_.wait(trip_ + syn_lag);
     syn_ack_ = passed(packet(kDecoy, tcp::kSyn | tcp::kAck, {}));
     rig_.wait(3 * trip_);
@@ -180,6 +184,8 @@ class Conversation {
   static inline const cover::Visit visit = cover::draw(profile, {});
   tls::RecordCipher client_cipher{{.key = offer.client.key}};
   tls::RecordCipher decoy_cipher{{.key = offer.server.key}};
+  // Of the tunnel that the offer names.
+  bool home_is_gone = false;
   uint32_t decoy_packets = 0;
   backplane::Roughness roughness;
   // How much longer the SYN's round trip is than the hello's.

@@ -599,7 +599,39 @@ TEST_F(SessionTest, OnlyTheTunnelOfAClientThatGivesNoNoticesHoldsUpADrainUntilIt
 }
 
 TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
-  session = std::make_shared<Session>(context, 2, secret, now, true);
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kNone);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_TRUE(egress.peers.empty());
+  far.detach();
+  wait(11s);
+  EXPECT_EQ(context.stats.tunnels, 1);
+  EXPECT_EQ(context.admission.surplus_tunnels() + context.admission.placeless_tunnels(), 0);
+}
+
+TEST_F(SessionTest, AProbesTunnelTakesItsPlaceWhenItIsUsed) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 2;
+  context.settings = settings_of(fleet);
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kAtFirstUse);
+  context.sessions.add(session);
+  far.attach(session->tunnel());
+  exchange();
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+  connect();
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kTunnelLimit);
+}
+
+TEST_F(SessionTest, AProbesTunnelSendsItsClientAwayIfTheLastPlaceHasGoneMeanwhile) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  session = std::make_shared<Session>(context, 2, secret, now, Place::kAtFirstUse);
   context.sessions.add(session);
   far.attach(session->tunnel());
   id = client->open({"198.18.0.1", 443}).value();

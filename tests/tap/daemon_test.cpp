@@ -132,7 +132,7 @@ TEST_F(Fleet, AnotherRelayGetsTheFlowsOfOneThatIsGone) {
     run(1ms);
     const auto tagged = received(Kind::kTagged);
     return !tagged.empty() && tagged[0].header.to.node != 12 &&
-           tagged[0].as<Tagged>().has_home == 0;
+           tagged[0].as<Tagged>().home == Tagged::Home::kGone;
   };
   silent = {12};
   run(kLongestAbsence);

@@ -69,7 +69,7 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
           tap.caught_up = id == lagging ? 0 : tap.mark();
         }
         if (now.time_since_epoch() % kPingInterval == 0ms && !silent.contains(id)) {
-          relay->port.ping_due(loads[id], true, now);
+          relay->port.ping_due(loads[id], !full.contains(id), now);
         }
       }
       for (auto& [id, tap] : taps) {
@@ -154,6 +154,8 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
   std::map<uint16_t, std::unique_ptr<SoftTap>> taps;
   std::map<uint16_t, std::unique_ptr<MockRelay>> relays;
   std::map<uint16_t, uint32_t> loads;
+  // Relays that accept no new tunnel.
+  std::set<uint16_t> full;
   std::set<uint16_t> silent;
   uint16_t lagging = 0;
   std::vector<MockRelay::Datagram> in_flight;

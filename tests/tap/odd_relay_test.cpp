@@ -40,6 +40,19 @@ TEST_F(OddRelay, ADeafOneLosesItsFlowsAndThenItsTunnels) {
   EXPECT_THAT(taker({kFirstRelay}), testing::AnyOf(12, 13));
 }
 
+TEST_F(OddRelay, AGoneOnesProbesGoToAFullOneIfNoneHasRoom) {
+  silent = {kFirstRelay};
+  full = {12};
+  run(kRelayGone + 2 * kSilence);
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(taker({kFirstRelay}), 13);
+  }
+  full = {12, 13};
+  run(2 * kPingInterval);
+  EXPECT_THAT(taker({kFirstRelay}), testing::AnyOf(12, 13));
+  EXPECT_EQ(taker(), 0);
+}
+
 TEST_F(OddRelay, OneThatHearsAgainSaysSoBeforeItsTurn) {
   enlarge_fleet();
   deaf = kFirstRelay;

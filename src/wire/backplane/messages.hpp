@@ -410,7 +410,9 @@ struct Tagged {
   Passed syn;
   ByteArray<72> secret{};  // crypto::Envelope
   uint8_t from_token = 0;
-  uint8_t has_home = 0;  // the tag named this shard
+  // The shard that the tag named. If that is gone, the flow is a probe: only a greeting can tell
+  // its client that the tunnel is lost.
+  enum class Home : uint8_t { kNone, kHere, kGone } home{};
   ByteArray<6> unused{};
   // Followed by the IP packet that starts the hello. It passed at Header::time.
 };
