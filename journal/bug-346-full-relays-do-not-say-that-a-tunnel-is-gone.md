@@ -1,14 +1,26 @@
-# Bug 346: full relays do not say that a tunnel is gone
+# Bug 346: full relays did not say that a tunnel is gone
 
-**Open. Found** by a developer (a model), by reading, while fixing bug 122.
+**Found** by a developer (a model), by reading, while fixing bug 122. A tester (a model) then showed that the probes themselves fill the other relays.
 
-**Shows** when a relay stays away and every other has no room for a new tunnel. With two relays at `max_tunnels = 1` and one killed, its user's stream got its error after 45.0 s. With room at the other it took 3.9 s. The promise is 5 s.
+**Showed** when a relay stayed away and every other had no room for a new tunnel: its users' streams got their error after 45 s. The promise is 5 s.
+With 20 users, and 23 places at the surviving relay, 6 of 11, 14 of 14 and 12 of 12 streams waited 42 to 46 s.
 
-**Cause.** Only another relay's greeting tells a client that its tunnel is gone. A full relay greets a flow that names a tunnel, but `FlowTable::handle_tagged` lets a flow get that far only if its tag names this relay.
-For a tag whose home is gone the tap picks another relay and reports no home, so the flow is refused at its hello, as a new user's is. Unlike in bug 277, that relay could afford the flow.
+**Cause.** Only another relay's greeting tells a client that its tunnel is gone, and three rules kept the greeting from it.
 
-**No fix was built,** since it needs a change of protocol: the tap's `Tagged` message must tell a tag whose home is gone from one that names none. Without that:
-- The relay could follow every new user's flow up to its offer. It would lose its cheap refusal just when it is full.
-- The client could give up sooner. But it sees just what it sees when its relay lives and refuses flows, and there streams must be kept.
+| The rule was | It now is |
+|---|---|
+| A tap gives a tag whose relay is gone only to a relay that accepts new tunnels, and reports it as a new user's. So it is refused at its hello. | The tap marks it as a probe, and takes a full relay if none has room. |
+| Each greeted probe leaves a tunnel that holds a place for 50 s, though its client has mostly found another by then. A moved user took about 2.4 places. | A tunnel that replaces another takes its place when it is first used. If the last has gone by then, its client is sent away. |
+| At `max_flows` a relay refuses every flow, and above 90% it greets one former user for every 16 flows. | Probes have spare flows, a quarter of `max_flows`, which the other limits on flows do not count. |
 
-**Test.** The expected failure `ClientTest.AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersAreFull`. Its stand-in for the station refuses as relays do today, so a fix must change that too.
+The mark is a third value of the byte in `Tagged` that said whether the tag named this shard. A relay of 0.4.0 reads it as yes, and so greets the probe if it has a flow for it.
+
+**Options that lost,** by reasoning.
+- To follow every new user's flow up to its offer needs no mark. But a relay would lose its cheap refusal just when it is full.
+- To make every probe's tunnel one that takes no stream is simpler than a place at first use. But after a restart the first greeting is also the user's new tunnel, and that would cost every user a second handshake.
+- To keep the spare flows within `max_flows` would idle a quarter of each relay for a rare event, or let forged probes take flows from real users: anyone can name a relay that is not listed.
+
+**Cost.** A relay may have a quarter more flows than `max_flows`, as a dead relay's orphans could already make it. `max_megabytes` still counts them, and lateness and the limits on a source and a decoy still refuse them.
+That rest is [bug 277](bug-277-late-errors-after-a-power-loss.md).
+
+**Tests.** `OddRelay.AGoneOnesProbesGoToAFullOneIfNoneHasRoom`, `Probes.*`, `SessionTest.AProbesTunnel*`, and for the client's side `ClientTest.AStreamFailsSoonAfterItsRelayHasLostPowerThoughTheOthersAreFull`.

@@ -36,6 +36,7 @@ constexpr size_t kStreamsOfALightUser = 12;
 constexpr size_t kFlowsPerSurplusTunnel = 16;
 // One for each light user of a relay like this one.
 constexpr size_t kFlowsPerSpareFlow = kFlowsOfALightUser;
+constexpr size_t kFlowsPerSlowHandshake = 8;
 // A silent tunnel holds its place for over a third of the time for which it is kept.
 constexpr size_t kTunnelsPerPlace = 3;
 // Entries outlast their flows by ten seconds, but are small by then.
@@ -176,6 +177,14 @@ bool Admission::has_spare_flow(const Settings& settings) const {
   const size_t max_flows = settings.share(settings.self().max_flows);
   return spare_flows_ * kFlowsPerSpareFlow < max_flows &&
          stats_.entries < (kEntriesPerFlow + 1) * max_flows;
+}
+
+bool Admission::has_room_for_slow_handshake(const Settings& settings, const Endpoint& decoy) {
+  const Catalogue::Decoy* known = settings.catalogue().at(decoy);
+  return known != nullptr &&
+         slow_handshakes_ * kFlowsPerSlowHandshake < settings.share(settings.self().max_flows) &&
+         part(flows_to(settings, decoy), settings.share(known->listed.max_flows)) <=
+             kFullForNewTunnels;
 }
 
 bool Admission::has_free_place(const Settings& settings) const {

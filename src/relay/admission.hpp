@@ -61,6 +61,9 @@ class Admission {
   // A dead relay's users all probe for it at once, and wait for 45 s unless they are greeted. So
   // probes have spare flows beyond `max_flows`, where forged ones take none from our own users.
   [[nodiscard]] bool has_spare_flow(const Settings& settings) const;
+  // Whether to go on following a handshake that is slow. Anyone can make one at the cost of a
+  // hello, so they get only a small part of the flows.
+  [[nodiscard]] bool has_room_for_slow_handshake(const Settings& settings, const Endpoint& decoy);
   [[nodiscard]] bool has_free_place(const Settings& settings) const;
 
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
@@ -71,6 +74,8 @@ class Admission {
   size_t& flows_to(const Settings& settings, const Endpoint& decoy);
   // The gauge of flows that are spare ones.
   size_t& spare_flows() { return spare_flows_; }
+  // The gauge of handshakes that are followed for longer than kOfferTimeout.
+  size_t& slow_handshakes() { return slow_handshakes_; }
   // The gauge of tunnels that are admitted, and exist only once their first claim has won.
   size_t& promised_tunnels() { return promised_tunnels_; }
   // The gauge of surplus tunnels, from when they are admitted.
@@ -92,6 +97,7 @@ class Admission {
 
   const Stats& stats_;
   size_t spare_flows_ = 0;
+  size_t slow_handshakes_ = 0;
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;

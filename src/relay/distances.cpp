@@ -61,6 +61,12 @@ std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
   }
   const tcp::Sighting& syn_ack = trace.from_decoy.front();
   FirstTrips trips{.syn = syn_ack.at - syn.at, .hello = answer->at - hello->at};
+  const auto is_repeat = [&](const tcp::Sighting& seen) {
+    return seen.length > 0 && seen.header.seq < hello->end() && seen.at < answer->at;
+  };
+  trips.is_hello_prompt = answer->length == 0 && hello->header.seq == syn.end() &&
+                          answer->header.ack == hello->end() &&
+                          std::none_of(hello + 1, trace.from_client.end(), is_repeat);
   if (syn.header.timestamps && syn_ack.header.timestamps) {
     trips.is_pair = syn_ack.header.timestamps->echo == syn.header.timestamps->value;
   }

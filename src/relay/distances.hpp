@@ -60,6 +60,9 @@ struct FirstTrips {
   // timer repeats for an earlier SYN can pass any time after this one, and both ends wait equally
   // long.
   std::optional<bool> is_pair;
+  // Whether that acknowledgement is the kernel's own, of just that one segment. Linux
+  // does not delay its first, so `hello` is then a true round trip.
+  bool is_hello_prompt = false;
 
   // Nothing before the decoy has acknowledged some of the hello.
   static std::optional<FirstTrips> of(const tcp::Trace& trace);

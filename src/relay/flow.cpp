@@ -274,6 +274,7 @@ void Flow::handle_stray(ByteView packet, const Tap& tap, Instant now) {
   if (Tap* gate = context_.port.find(notices_.gate())) {
     context_.port.send(*gate, Kind::kStray, 0, packet, now);
     if (is_following()) {
+      handoff()->handle_stray();
       context_.port.send(
           *context_.port.find(tap.id),
           backplane::Watch{.flow = notices_.flow(), .gate = gate->id, .age = notices_.age(now)},
@@ -485,8 +486,11 @@ void Flow::forget() {
 }
 
 void Flow::expire(Instant now) {
-  if (is<Following>()) {
-    give_up(handoff()->excuse(), now);
+  if (auto* following = std::get_if<Following>(&state_)) {
+    following->deadline = notices_.born() + backplane::kLongestHandshake;
+    if (!following->handoff->wait_longer()) {
+      give_up(following->handoff->excuse(), now);
+    }
   } else if (auto* asking = std::get_if<Asking>(&state_)) {
     // A pause of our own does not count, but no run of them outlasts the taps' entries.
     asking->deadline = (must_keep_asking() ? now : context_.running_since) + kLongestAsking;

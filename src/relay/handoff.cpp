@@ -91,6 +91,10 @@ std::optional<Outcome> Handoff::measure(const Tap& gate) {
   // Karn's rule: with a retransmission, nobody knows which SYN was answered.
   if (trips && syn_.copies <= 1 && syn_ack_copies_ <= 1 && trips->allow(trips->syn)) {
     context_.distances.add(route_, *trips);
+  } else if (trips && trips->is_hello_prompt && trips->allow(trips->hello) &&
+             std::max(syn_.copies, syn_ack_copies_) > 1) {
+    // A user who is over a second away repeats every SYN, and may be the route's only one.
+    context_.distances.add(route_, trips->hello);
   }
   const Catalogue::Decoy* decoy = context_.settings->catalogue().at(trace.decoy);
   calibration_ = context_.calibrations.of(decoy != nullptr ? decoy->script->whole.host : "");
@@ -121,6 +125,22 @@ void Handoff::handle_copy(const backplane::Message& message, Instant at) {
   } else if (const auto report = tcp::parse_packet_too_big(message.body)) {
     follower_->handle_packet_too_big(*report);
   }
+}
+
+// A longer watch must hold nothing up. Strays go by the gate, whose link may have failed unseen.
+bool Handoff::is_under_way() const {
+  return following() && follower_->trace().from_decoy.size() > 1 && follower_->is_orderly() &&
+         !finder_.has_missed() && !has_strayed_;
+}
+
+bool Handoff::wait_longer() {
+  Admission& admission = context_.admission;
+  if (slow_ || !is_under_way() ||
+      !admission.has_room_for_slow_handshake(*context_.settings, follower_->trace().decoy)) {
+    return false;
+  }
+  slow_.emplace(admission.slow_handshakes());
+  return true;
 }
 
 Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
@@ -156,7 +176,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     if (!found_) {
       const bool saw_flight = !follower_->decoy_bytes().empty();
       const Outcome why = saw_flight ? Outcome::kNoOffer : Outcome::kWatchLate;
-      return finder_.exhausted() ? Decision(why) : Wait{};
+      return finder_.exhausted() ? Decision(why) : wait();
     }
     if (const auto refusal = measure(*context_.port.find(route_.gate))) {
       return *refusal;
@@ -173,7 +193,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return Outcome::kWatchLate;
   }
   if (!notices.settled(now) || copies_.count() < passed_ || !follower_->can_take_over()) {
-    return Wait{};
+    return wait();
   }
   // If the gate has died, an open claim holds the flow back until the taps have inquired.
   if (context_.port.find(route_.gate)->pings.is_overdue(now)) {
@@ -181,7 +201,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   }
   preamble_ = read_preamble(follower_->decoy_bytes(), found_->offer);
   if (!preamble_) {
-    return Wait{};
+    return wait();
   }
   context_.segment_sizes.limit(*follower_);
   if (!fits_backplane(tcp::Terms::of(follower_->trace()), notices.flow())) {
@@ -189,6 +209,10 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   }
   choose_reception();
   return make_claim(notices.flow());
+}
+
+Handoff::Decision Handoff::wait() const {
+  return slow_ && !is_under_way() ? Decision(excuse()) : Wait{};
 }
 
 // The choice goes into the seed, and so into the will.

@@ -43,6 +43,10 @@ class Handoff {
   void handle_copy(const backplane::Message& message, Instant at);
   // The gate has passed at least this many of the decoy's packets.
   void handle_count(uint32_t passed) { passed_ = std::max(passed_, passed); }
+  // One of the decoy's packets has crossed another tap than the gate.
+  void handle_stray() { has_strayed_ = true; }
+  // After kOfferTimeout: says whether the handshake is merely slow, and will be waited for.
+  bool wait_longer();
 
   // Whether to claim now, to give up, or neither. Not to be asked while a claim is open.
   Decision decide(const Notices& notices, Instant now);
@@ -61,6 +65,8 @@ class Handoff {
   std::optional<Outcome> measure(const Tap& gate);
   std::optional<Outcome> admit(Instant now);
   void choose_reception();
+  [[nodiscard]] Decision wait() const;
+  [[nodiscard]] bool is_under_way() const;
   [[nodiscard]] Instant finished_at() const;
   [[nodiscard]] bool decoy_has_answered() const;
   [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
@@ -86,6 +92,8 @@ class Handoff {
   std::shared_ptr<Calibration> calibration_;
   uint64_t jitter_seed_ = context_.random.u64();
   uint32_t passed_ = 0;
+  bool has_strayed_ = false;
+  std::optional<Counted> slow_;
   std::bitset<tcp::Follower::kMaxSegments> copies_;
 
   OfferFinder finder_;

@@ -14,6 +14,7 @@ class Notices {
   Notices(Context& context, const FlowId& flow) : context_(context), flow_(flow) {}
 
   void set_born(Instant born) { born_ = born; }
+  [[nodiscard]] Instant born() const { return born_; }
   void set_gate(uint16_t gate) { gate_ = gate; }
   // From a gate, for a successor. 0 is no news.
   void learn_syn_timestamp(uint32_t value) { syn_timestamp_ = value != 0 ? value : syn_timestamp_; }

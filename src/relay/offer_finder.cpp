@@ -95,6 +95,7 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
         }
         return found;
       }
+      has_missed_ = true;
     }
     if (has_type(*record, tls::ContentType::kHandshake)) {
       join(*record);

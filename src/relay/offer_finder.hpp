@@ -33,6 +33,8 @@ class OfferFinder {
   std::optional<FoundOffer> search(ByteView client_bytes, ByteView decoy_bytes);
   // No more bytes can bring an offer.
   [[nodiscard]] bool exhausted() const { return records_left_ == 0; }
+  // A record that was long enough for the offer has not held it.
+  [[nodiscard]] bool has_missed() const { return has_missed_; }
 
  private:
   // Enough for two hellos, a long Finished flight and HTTP/2's preface.
@@ -54,6 +56,7 @@ class OfferFinder {
   size_t inserted_ = 0;
   size_t searched_ = 0;
   unsigned records_left_ = kMostRecords;
+  bool has_missed_ = false;
 };
 
 // The decoy's records under its application keys, as far as they have passed the gate.

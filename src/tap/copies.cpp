@@ -96,7 +96,7 @@ bool Copies::list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, I
     }
     const bool may_be_news =
         entry.state().phase == Phase::kOwned ||
-        (entry.state().silences() && entry.born + backplane::kOldestSyn > receiver.away_since);
+        (entry.state().silences() && entry.born + backplane::kClaimWindow > receiver.away_since);
     if (lacks_all || (may_be_news && has_lost_its_relay(*tables_.shared, entry, now))) {
       receiver.untold.push_back(&entry);
     }

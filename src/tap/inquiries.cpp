@@ -20,11 +20,10 @@ void Inquiries::send(Instant alone_at, Instant now) {
   std::erase_if(due_, [&](const auto& watch) { return !is_open(*watch.first, now); });
   size_t sent = 0;
   for (auto& [entry, due] : due_) {
-    // A relay that is only silent may wake, and then make a gate of a tap that knew nothing. Until
-    // it cannot, such answers are not counted.
-    const bool may_go_on =
-        now < entry->born + backplane::kOldestSyn && !has_restarted_relay(shared_, *entry);
-    if (now < due || (may_go_on && !has_lost_its_relay(shared_, *entry, now)) ||
+    // To ask the gate ends the watch, which a slow handshake may still need.
+    const bool may_claim =
+        now < entry->born + backplane::kClaimWindow && !has_restarted_relay(shared_, *entry);
+    if (now < due || (may_claim && !has_lost_its_relay(shared_, *entry, now)) ||
         sent >= kMostDatagrams) {
       continue;
     }
@@ -36,9 +35,14 @@ void Inquiries::send(Instant alone_at, Instant now) {
       return since < std::max({tap.heard + tap.patience, tap.channel.last_echo, alone_at});
     };
     auto taps = shared_.taps.view() | std::views::filter(may_know);
-    const backplane::Inquiry inquiry{
-        entry->flow, static_cast<uint32_t>(now.time_since_epoch() / 1ms),
-        static_cast<uint16_t>(may_go_on ? 0 : std::ranges::distance(taps))};
+    const size_t asked = std::ranges::distance(taps);
+    // A relay that is only silent may wake, and then make a gate of a tap that knew nothing, or
+    // claim at one that we do not hear. Until it cannot, such answers are not counted.
+    const bool may_go_on = may_claim && (now < entry->born + backplane::kOldestSyn ||
+                                         asked < shared_.taps.view().size());
+    const backplane::Inquiry inquiry{entry->flow,
+                                     static_cast<uint32_t>(now.time_since_epoch() / 1ms),
+                                     static_cast<uint16_t>(may_go_on ? 0 : asked)};
     for (const uint16_t place : taps) {
       courier_.send(shared_.peer(place), inquiry, now);
       ++sent;

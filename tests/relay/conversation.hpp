@@ -33,7 +33,8 @@ class Conversation {
                                                        : kHere};
     rig_.wait(trip_ + syn_lag);
     syn_ack_ = passed(packet(kDecoy, tcp::kSyn | tcp::kAck, {}));
-    rig_.wait(3 * trip_);
+    tagged.syn.copies = syn_copies;
+    rig_.wait(3 * trip_ + uplink_queue);
     crypto::Envelope(kBackplaneKey)
         .seal(tag.secret, backplane::bytes_of(flow), random_, tagged.secret);
     Writer body;
@@ -50,16 +51,25 @@ class Conversation {
 
   // The decoy's flight, and the client's Finished.
   void handshake() {
+    flight();
+    rig_.wait(3 * trip_ + uplink_queue);
+    finished();
+  }
+
+  void flight() {
     rig_.wait(trip_);
+    if (acknowledges_hello) {
+      from_decoy({});
+    }
     Bytes flight = hello_record(tls::HandshakeType::kServerHello);
     append(flight, opaque_record(800));
     from_decoy(ByteView(flight).first(full_segment > 0 ? full_segment : flight.size()));
     if (full_segment > 0) {
       from_decoy(ByteView(flight).subspan(full_segment));
     }
-    rig_.wait(3 * trip_);
-    from_client(opaque_record(53));
   }
+
+  void finished() { from_client(opaque_record(53)); }
 
   // The first request, with the offer in it.
   Bytes request() {
@@ -190,6 +200,11 @@ class Conversation {
   backplane::Roughness roughness;
   // How much longer the SYN's round trip is than the hello's.
   Duration syn_lag{};
+  // How long the hello and the Finished each wait on their way to the tap.
+  Duration uplink_queue{};
+  uint8_t syn_copies = 1;
+  // With a bare ACK, ahead of its flight.
+  bool acknowledges_hello = false;
   // What both SYNs offer.
   uint16_t mss = 1460;
   // Unless this is 0, the decoy's flight is cut in two behind so many bytes.

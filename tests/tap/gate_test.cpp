@@ -95,7 +95,7 @@ TEST_P(Path, RefusesClaimsThatAreNotTheWatchersOrComeLate) {
   EXPECT_EQ(ask<WatchReply>(other, Watch{flow.id}).status, Status::kTaken);
   EXPECT_EQ(claim(other, 0), Status::kTaken);
   EXPECT_EQ(claim(other, 0, 2), Status::kUnknown);
-  age(kWatchLease / 2);
+  age(kClaimWindow);
   EXPECT_TRUE(ask<WatchReply>(relay, Watch{flow.id}).is_gate);
   EXPECT_EQ(claim(relay, 0), Status::kUnknown);
   EXPECT_TRUE(passes(Side::kDecoy, flow.down(0, 100)));

@@ -88,7 +88,8 @@ inline void learn_gate(Host& host, Entry& entry, const Notice& notice) {
 
 inline Duration lease_of(const Host& host, const Entry& entry, const Notice& notice, Instant now) {
   if (!notice.state.silences() && entry.gate == host.shared.self.id.node) {
-    return backplane::kWatchLease;
+    return notice.state.phase == Phase::kWatched ? +backplane::kWatchLease
+                                                 : +backplane::kGateTombstone;
   }
   if (notice.state.phase == Phase::kWatched) {
     // Time alone does not show that no claim won, unless there is no other tap to have granted one.

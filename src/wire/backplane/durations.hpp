@@ -33,23 +33,30 @@ inline bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t s
 
 // Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
 // and a client that has backed off so far has few tries left.
-inline constexpr Duration kOldestSyn = 5s;
+inline constexpr Duration kOldestSyn = 10s;
 // Every tap must have stored the watch within this. A tap waits as long before it lists its entries
 // for a wiped one, so it has every watch that the other had stored.
 inline constexpr Duration kWatchSpread = 2 * kSilence;
-// A relay waits so long for the offer, and a gate for the first claim.
+// A relay waits so long for the offer.
 inline constexpr Duration kOfferTimeout = 4s;
-inline constexpr Duration kClaimWindow = 5s;
+// It waits until so long after the SYN if the handshake is merely slow, as behind a full queue or
+// an MTU black hole.
+inline constexpr Duration kLongestHandshake = 25s;
+// A gate waits so long for the first claim, and any other tap before it asks about a live relay's
+// watch.
+inline constexpr Duration kClaimWindow = 26s;
 // A relay that reads the answer later than this asks again: the grant may have died with its gate,
 // and to use it would end a flow that has gone on as plain.
 inline constexpr Duration kStaleGrant = 1s;
 // A gate that is its clients' only tap, and has heard no relay for so long, ends its unused grants.
 inline constexpr Duration kTakenBackAfter = 1s;
 // At the gate. Any other tap keeps a watch until it hears how that ended, until kLongLinger.
-inline constexpr Duration kWatchLease = 10s;
+inline constexpr Duration kWatchLease = 30s;
 inline constexpr Duration kInquiryInterval = 250ms;
 // A released watch stops a late Watch for longer than any request stays in flight.
 inline constexpr Duration kTombstone = 2s;
+// At the gate it lasts until no relay can start the watch again.
+inline constexpr Duration kGateTombstone = kOldestSyn + kTombstone;
 
 // Owned flows. A tap keeps one for this long after the last Claim or Own, and until kLongLinger.
 inline constexpr Duration kOwnLease = 120s;
@@ -97,9 +104,9 @@ inline constexpr Duration kLongestDarkness = 30s;
 
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");
-static_assert(kOfferTimeout < kClaimWindow, "a gate takes every claim that is made in time");
-static_assert(kOfferTimeout + kStaleGrant <= kOldestSyn,
-              "a grant is used before the taps may find its flow plain");
+static_assert(kOldestSyn + kOfferTimeout <= kLongestHandshake, "no offer is awaited for longer");
+static_assert(kLongestHandshake + kStaleGrant <= kClaimWindow,
+              "a grant is given and used before taps that miss its gate may find its flow plain");
 static_assert(kClaimWindow + kTombstone < kWatchLease && kWatchLease < kOwnLease,
               "no watch ends by time while a claim can still win");
 static_assert(2 * kOwnRenewal < kOwnLease, "an entry outlasts a lost renewal");
