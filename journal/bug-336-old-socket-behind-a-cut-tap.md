@@ -8,4 +8,4 @@
 
 **Not tried.** To pass the packet may let the decoy be heard, and to reset it may end a plain flow.
 
-**Test.** `test_a_new_connection_gets_its_page_though_a_tap_that_is_cut_off_holds_its_ports`, expected to fail.
+**Test.** `HeldWatch.ANewConnectionOnItsPortsHearsTheOldSocketThoughTheTapIsCutOff`, expected to fail. The seed replays only at a86ffd3 and before.

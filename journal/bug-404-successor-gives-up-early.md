@@ -11,4 +11,4 @@
 
 **No fix was tried.** The first needs that time kept for each flow. In that run the link stayed down for 3.7 s, so the flow would probably have died at a later try.
 
-**Test.** `test_a_successor_gives_no_flow_up_early` is expected to fail.
+**Test.** `SuccessorOfAnUnpluggedGate.WaitsAsLongThoughItWasItselfCutOffBefore` is expected to fail. It stages the first case. The seeds replay only at a86ffd3 and before, and the second case has no test now.

@@ -185,6 +185,30 @@ TEST_F(VoiceTest, ASuccessorIsNotMisledByATapThatTheRouteHasLeft) {
   EXPECT_EQ(heir.stats().endings, Stats().endings);
 }
 
+struct SuccessorOfAnUnpluggedGate : VoiceTest {
+  // The client tries again a second after the link has failed.
+  bool gives_up_after_own_cut(Duration cut) {
+    Rig heir(small_fleet(), 2);
+    heir.silent = {Conversation::kGate};
+    heir.wait(cut);
+    rig.wait(cut);
+    heir.silent = {};
+    heir.unplugged = {Conversation::kGate};
+    die_after(1, heir);
+    heir.wait(1s);
+    heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck),
+              backplane::kInDoubt);
+    return !heir.take<backplane::Release>().empty();
+  }
+};
+
+TEST_F(SuccessorOfAnUnpluggedGate, WaitsForIt) { EXPECT_FALSE(gives_up_after_own_cut(0s)); }
+
+TEST_F(SuccessorOfAnUnpluggedGate, WaitsAsLongThoughItWasItselfCutOffBefore) {
+  const bool gives_up = gives_up_after_own_cut(1600ms);
+  KNOWN_BUG(404, { EXPECT_FALSE(gives_up); });
+}
+
 TEST_F(VoiceTest, ASuccessorAnswersAtOnceWhatTheDecoyWouldHaveAnsweredByNow) {
   Rig heir(small_fleet(), 2);
   rig.wait(20ms);

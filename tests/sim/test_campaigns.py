@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.sim import CORE_FAULTS, section, simulate
+from bench.sim import section, simulate
 
 SKIPPED = "headers: refracted flows that skipped IP IDs"
 RELABELLED = "headers: refracted flows that changed their flow label"
@@ -57,16 +57,3 @@ def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
 
 def test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link():
     assert section(simulate("--seed", 851888000568, "--runs", 1), "flaw") == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 336: the old socket is not reset")
-def test_a_new_connection_gets_its_page_though_a_tap_that_is_cut_off_holds_its_ports():
-    counts = simulate("--seed", 851888001404, "--runs", 1, "--lone", "--faults", CORE_FAULTS)
-    assert section(counts, "violation") == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 404: it does not wait")
-@pytest.mark.parametrize("seed", [608956000609, 608956000631])
-def test_a_successor_gives_no_flow_up_early(seed):
-    assert section(simulate("--seed", seed, "--runs", 1), "violation") == {}

@@ -50,6 +50,19 @@ TEST_F(HeldWatch, ItGoesOnOnceThatTapIsBack) {
   EXPECT_TRUE(pass(1, Side::kDecoy, flow.down(0, 100)));
 }
 
+// The old socket answers the new SYN with an ACK, and the client must hear that to reset it.
+TEST_F(HeldWatch, ANewConnectionOnItsPortsHearsTheOldSocketThoughTheTapIsCutOff) {
+  deaf = mute = 1;
+  tell(kFirstRelay, {1, 2, 3}, Release{.flow = flow.id});
+  run(2s);
+  Connection later = flow;
+  later.id.client_isn += 1 << 25;
+  ASSERT_TRUE(pass(2, Side::kDecoy, flow.down(0, 0)));
+  pass(1, Side::kClient, later.syn());
+  const bool is_heard = pass(1, Side::kDecoy, flow.down(0, 0));
+  KNOWN_BUG(336, { EXPECT_TRUE(is_heard); });
+}
+
 // The relay cannot tell a lost claim from a lost grant, so it releases nothing.
 TEST_F(HeldWatch, APlainFlowOutlivesAMoveOffAGateThatMissedItsClaim) {
   deaf = mute = 2;
