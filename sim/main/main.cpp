@@ -5,11 +5,12 @@
 #include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <thread>
 
 #include "io/system/clock.hpp"
 #include "io/system/program.hpp"
-#include "sim/world/scenario.hpp"
+#include "sim/world/sweep.hpp"
 #include "wire/error.hpp"
 
 namespace refract::sim {
@@ -24,6 +25,8 @@ struct Options {
   uint64_t runs = 1;
   unsigned minutes = 60;
   unsigned jobs = 1;
+  std::string sweep;
+  std::optional<size_t> step;
   bool singly = false;
   bool json = false;
 };
@@ -52,6 +55,10 @@ void describe(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.0, 0.2));
   app.add_option("--trace", scenario.trace,
                  "Print faults, and the packets of the flow with this number");
+  CLI::Option* sweep =
+      app.add_option("--sweep", options.sweep,
+                     "Run the sweeps whose names match this regular expression, for each seed");
+  app.add_option("--step", options.step, "Only this step of them")->needs(sweep);
   app.add_flag("--singly", options.singly, "Each run has faults of one kind, chosen by its seed");
   app.add_flag("--lone", scenario.lone, "Faults never overlap");
   app.add_flag("--idle", scenario.idle, "Users only open their tunnels");
@@ -78,35 +85,76 @@ Scenario scenario_of(const Options& options) {
   return scenario;
 }
 
+// By the names under which they can be replayed.
+using Runs = std::vector<std::pair<std::string, Scenario>>;
+
+Runs random_run(const Options& options, Scenario scenario) {
+  if (options.singly && !scenario.faults.empty()) {
+    scenario.faults = {scenario.faults[scenario.seed % scenario.faults.size()]};
+  }
+  return {{fmt::format("seed {}", scenario.seed), scenario}};
+}
+
+Runs swept_runs(const Options& options, Sweep sweep, uint64_t seed) {
+  sweep.scenario.seed = seed;
+  sweep.scenario.trace = options.scenario.trace;
+  Runs runs;
+  for (const auto& [step, scenario] : runs_of(sweep.scenario)) {
+    if (const size_t number = scenario.script->step; options.step.value_or(number) == number) {
+      runs.emplace_back(fmt::format("seed {}, sweep {}, step {} (flow {}, {})", seed, sweep.name,
+                                    number, step.flow, step.name),
+                        scenario);
+    }
+  }
+  return runs;
+}
+
+std::vector<Sweep> chosen_sweeps(const std::string& names) {
+  std::vector<Sweep> chosen = sweeps();
+  const std::regex pattern(names);
+  std::erase_if(chosen, [&](const Sweep& each) { return !std::regex_match(each.name, pattern); });
+  if (chosen.empty() && !names.empty()) {
+    throw Error("no sweep's name matches {}", names);
+  }
+  return chosen;
+}
+
+void add_up(const std::string& name, const Scenario& scenario, Report report,
+            std::map<std::string, uint64_t>& counts) {
+  std::ranges::copy(report.flaws, std::back_inserter(report.violations));
+  const bool failed = !report.violations.empty();
+  for (const std::string& violation : report.violations) {
+    fmt::print(stderr, "{}: {}\n", name, violation);
+  }
+  for (const auto& [kind, count] : report.counts) {
+    counts[kind] += count;
+  }
+  if (scenario.faults.size() == 1 && failed) {
+    ++counts[fmt::format("failed runs: {}", kFaultNames[static_cast<size_t>(scenario.faults[0])])];
+  }
+  ++counts["runs"];
+  counts["runs that failed"] += failed ? 1 : 0;
+}
+
 void run(const Options& options) {
   const Scenario first = scenario_of(options);
+  const std::vector<Sweep> swept = chosen_sweeps(options.sweep);
+  const size_t per_seed = std::max<size_t>(swept.size(), 1);
   const Instant deadline = io::now() + std::chrono::minutes(options.minutes);
   std::atomic<uint64_t> next = 0;
   std::mutex mutex;
   std::map<std::string, uint64_t> counts;
   const auto work = [&] {
-    for (uint64_t i = next++; i < options.runs && io::now() < deadline; i = next++) {
-      Scenario scenario = first;
-      scenario.seed += i;
-      if (options.singly && !first.faults.empty()) {
-        scenario.faults = {first.faults[scenario.seed % first.faults.size()]};
+    for (uint64_t i = next++; i / per_seed < options.runs && io::now() < deadline; i = next++) {
+      Scenario seeded = first;
+      seeded.seed += i / per_seed;
+      for (const auto& [name, scenario] :
+           swept.empty() ? random_run(options, seeded)
+                         : swept_runs(options, swept[i % per_seed], seeded.seed)) {
+        Report report = simulate(scenario);
+        const std::scoped_lock lock(mutex);
+        add_up(name, scenario, std::move(report), counts);
       }
-      Report report = simulate(scenario);
-      std::ranges::copy(report.flaws, std::back_inserter(report.violations));
-      const bool failed = !report.violations.empty();
-      const std::scoped_lock lock(mutex);
-      for (const std::string& violation : report.violations) {
-        fmt::print(stderr, "seed {}: {}\n", scenario.seed, violation);
-      }
-      for (const auto& [name, count] : report.counts) {
-        counts[name] += count;
-      }
-      if (scenario.faults.size() == 1 && failed) {
-        ++counts[fmt::format("failed runs: {}",
-                             kFaultNames[static_cast<size_t>(scenario.faults[0])])];
-      }
-      ++counts["runs"];
-      counts["runs that failed"] += failed ? 1 : 0;
     }
   };
   std::vector<std::thread> threads(options.jobs);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/world/faults.hpp"
+#include "sim/world/playback.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
 #include "wire/backplane/unpack.hpp"
@@ -13,47 +14,6 @@ namespace {
 using backplane::Kind;
 
 constexpr size_t kIpAndUdpHeaders = 28;
-
-std::string name_of(Kind kind) {
-  static const std::map<Kind, const char*> kNames{{Kind::kFromClient, "FromClient"},
-                                                  {Kind::kFromDecoy, "FromDecoy"},
-                                                  {Kind::kDiverted, "Diverted"},
-                                                  {Kind::kSilenced, "Silenced"},
-                                                  {Kind::kStray, "Stray"},
-                                                  {Kind::kEmit, "Emit"},
-                                                  {Kind::kRecall, "Recall"},
-                                                  {Kind::kRecalled, "Recalled"},
-                                                  {Kind::kStraggler, "Straggler"},
-                                                  {Kind::kReset, "Reset"},
-                                                  {Kind::kPing, "Ping"},
-                                                  {Kind::kPong, "Pong"},
-                                                  {Kind::kWatch, "Watch"},
-                                                  {Kind::kWatchReply, "WatchReply"},
-                                                  {Kind::kClaim, "Claim"},
-                                                  {Kind::kClaimReply, "ClaimReply"},
-                                                  {Kind::kOwn, "Own"},
-                                                  {Kind::kOwnReply, "OwnReply"},
-                                                  {Kind::kRelease, "Release"},
-                                                  {Kind::kReleaseReply, "ReleaseReply"},
-                                                  {Kind::kRestore, "Restore"},
-                                                  {Kind::kRestoreReply, "RestoreReply"},
-                                                  {Kind::kDeposed, "Deposed"},
-                                                  {Kind::kInquiry, "Inquiry"},
-                                                  {Kind::kInquiryReply, "InquiryReply"},
-                                                  {Kind::kDisowned, "Disowned"},
-                                                  {Kind::kTagged, "Tagged"},
-                                                  {Kind::kOrphan, "Orphan"},
-                                                  {Kind::kPingRequest, "PingRequest"},
-                                                  {Kind::kReactions, "Reactions"},
-                                                  {Kind::kCollect, "Collect"},
-                                                  {Kind::kCollected, "Collected"},
-                                                  {Kind::kMeasure, "Measure"},
-                                                  {Kind::kMeasured, "Measured"},
-                                                  {Kind::kHearsay, "Hearsay"},
-                                                  {Kind::kHearsayReply, "HearsayReply"}};
-  const auto found = kNames.find(kind);
-  return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
-}
 
 // Without it a successor can only reset the flow.
 void check_will(Judge& judge, const backplane::Message& message) {
@@ -134,10 +94,9 @@ void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
   }
 }
 
-void Node::cut_until(Instant until) {
-  const uint64_t ways = world_.dice.below(4);
-  mute_until = ways == 0 ? mute_until : std::max(mute_until, until);
-  deaf_until = ways == 1 ? deaf_until : std::max(deaf_until, until);
+void Node::cut_until(Instant until, Ways ways) {
+  mute_until = ways == Ways::kInward ? mute_until : std::max(mute_until, until);
+  deaf_until = ways == Ways::kOutward ? deaf_until : std::max(deaf_until, until);
 }
 
 void Node::flush() {
@@ -151,6 +110,10 @@ void Backplane::note_sent(const backplane::Message& message) {
   note_reset(world_.judge, message, world_.now());
   note_owner(world_.judge, message);
   note_release(world_.judge, message);
+  if (message.header.kind == Kind::kClaim) {
+    subject_of(world_.judge, message)->claimed_at =
+        world_.taps.at(message.header.to.node - 1).get();
+  }
 }
 
 bool Backplane::is_severed(const Node& from, const Node& to) const {
@@ -196,8 +159,10 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   }
   const bool arrives =
       link.carry(world_.timeline, world_.dice, [this, &receiver, datagram = std::move(datagram)] {
-        trace(world_, datagram);
-        receiver.handle_datagram(datagram);
+        if (world_.playback->lets_arrive(datagram)) {
+          trace(world_, datagram);
+          receiver.handle_datagram(datagram);
+        }
       });
   if (arrives) {
     return;
@@ -215,6 +180,47 @@ void Backplane::conclude() {
     world_.judge.count("datagrams in the last busy second: " + name_of(kind), volume.datagrams);
     world_.judge.count("bytes in the last busy second: " + name_of(kind), volume.bytes);
   }
+}
+
+std::string name_of(Kind kind) {
+  static const std::map<Kind, const char*> kNames{{Kind::kFromClient, "FromClient"},
+                                                  {Kind::kFromDecoy, "FromDecoy"},
+                                                  {Kind::kDiverted, "Diverted"},
+                                                  {Kind::kSilenced, "Silenced"},
+                                                  {Kind::kStray, "Stray"},
+                                                  {Kind::kEmit, "Emit"},
+                                                  {Kind::kRecall, "Recall"},
+                                                  {Kind::kRecalled, "Recalled"},
+                                                  {Kind::kStraggler, "Straggler"},
+                                                  {Kind::kReset, "Reset"},
+                                                  {Kind::kPing, "Ping"},
+                                                  {Kind::kPong, "Pong"},
+                                                  {Kind::kWatch, "Watch"},
+                                                  {Kind::kWatchReply, "WatchReply"},
+                                                  {Kind::kClaim, "Claim"},
+                                                  {Kind::kClaimReply, "ClaimReply"},
+                                                  {Kind::kOwn, "Own"},
+                                                  {Kind::kOwnReply, "OwnReply"},
+                                                  {Kind::kRelease, "Release"},
+                                                  {Kind::kReleaseReply, "ReleaseReply"},
+                                                  {Kind::kRestore, "Restore"},
+                                                  {Kind::kRestoreReply, "RestoreReply"},
+                                                  {Kind::kDeposed, "Deposed"},
+                                                  {Kind::kInquiry, "Inquiry"},
+                                                  {Kind::kInquiryReply, "InquiryReply"},
+                                                  {Kind::kDisowned, "Disowned"},
+                                                  {Kind::kTagged, "Tagged"},
+                                                  {Kind::kOrphan, "Orphan"},
+                                                  {Kind::kPingRequest, "PingRequest"},
+                                                  {Kind::kReactions, "Reactions"},
+                                                  {Kind::kCollect, "Collect"},
+                                                  {Kind::kCollected, "Collected"},
+                                                  {Kind::kMeasure, "Measure"},
+                                                  {Kind::kMeasured, "Measured"},
+                                                  {Kind::kHearsay, "Hearsay"},
+                                                  {Kind::kHearsayReply, "HearsayReply"}};
+  const auto found = kNames.find(kind);
+  return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
 }
 
 backplane::Message message_in(ByteView datagram) {

@@ -32,8 +32,8 @@ class Node {
     return local == kNever ? kNever : std::max(local, local_now()) - clock_ahead_;
   }
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
-  // One way or both, by chance. A cut that lasts longer goes on.
-  void cut_until(Instant until);
+  // A cut that lasts longer goes on.
+  void cut_until(Instant until, Ways ways);
   // Sends what is due, and the rest in its time.
   void flush();
 
@@ -81,6 +81,7 @@ class Backplane {
   std::map<backplane::Kind, Volume> volumes_;
 };
 
+std::string name_of(backplane::Kind kind);
 // The first, and all of them, with a page's packets in place of the page.
 backplane::Message message_in(ByteView datagram);
 std::vector<backplane::Message> messages_in(ByteView datagram);

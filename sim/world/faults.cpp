@@ -38,8 +38,9 @@ void Faults::draw() {
     ambush_ = {dice.pick(kSteps), fault};
   } else if (auto& all = world_.judge.connections(); !all.empty()) {
     Connection& recent = all[all.size() - 1 - dice.below(std::min<size_t>(all.size(), 20))];
-    strike(fault, {static_cast<unsigned>(dice.below(world_.taps.size())),
-                   static_cast<unsigned>(dice.below(world_.relays.size())), &recent});
+    strike({fault, static_cast<unsigned>(dice.below(world_.taps.size())),
+            static_cast<unsigned>(dice.below(world_.relays.size()))},
+           recent);
   }
   world_.timeline.after(dice.between({}, 2 * world_.scenario.fault_gap), [this] { draw(); });
 }
@@ -52,9 +53,9 @@ void Faults::notice(const backplane::Message& message) {
     return;
   }
   const auto [tap, relay] = std::minmax(message.header.from.node, message.header.to.node);
-  const Target target{tap - 1U, relay - 1U - world_.scenario.taps, connection};
+  const Strike what{ambush_->second, tap - 1U, relay - 1U - world_.scenario.taps};
   world_.timeline.after(world_.dice.between({}, 600us),
-                        [this, target, fault = ambush_->second] { strike(fault, target); });
+                        [this, what, connection] { strike(what, *connection); });
   ambush_.reset();
 }
 
@@ -65,19 +66,26 @@ void Faults::notice(Connection& connection) {
   }
 }
 
-void Faults::strike(Fault fault, const Target& target) {
+Ways Faults::ways_of(const Strike& what) {
+  constexpr std::array kDrawn{Ways::kInward, Ways::kOutward, Ways::kBoth, Ways::kBoth};
+  return what.ways.value_or(world_.dice.pick(kDrawn));
+}
+
+void Faults::strike(const Strike& what, Connection& connection) {
+  const Fault fault = what.fault;
   if (world_.scenario.lone && world_.now() < std::max(fault_until_, outage_until_) + kRest) {
     return;
   }
-  const Duration lasting = world_.dice.between(1ms, world_.dice.pick(kLongest));
+  const Duration lasting =
+      what.lasting.value_or(world_.dice.between(1ms, world_.dice.pick(kLongest)));
   fault_until_ = world_.now() + lasting;
   const std::string_view name = kFaultNames[static_cast<size_t>(fault)];
   world_.judge.count(fmt::format("faults: {}", name));
   world_.trace(fmt::format("FAULT {} for {} ms (tap: node {}, relay: node {}, {})", name,
-                           lasting / 1ms, 1 + target.tap, 1 + world_.scenario.taps + target.relay,
-                           target.connection->name()));
-  TapNode& tap = *world_.taps[target.tap];
-  Connection::Censor& censor = target.connection->censor;
+                           lasting / 1ms, 1 + what.tap, 1 + world_.scenario.taps + what.relay,
+                           connection.name()));
+  TapNode& tap = *world_.taps[what.tap];
+  Connection::Censor& censor = connection.censor;
   switch (fault) {
     case Fault::kKillTap:
       tap.kill(lasting);
@@ -86,7 +94,7 @@ void Faults::strike(Fault fault, const Target& target) {
       tap.pause(lasting);
       return note_no_offers(tap, fault_until_);
     case Fault::kCutTap:
-      tap.cut(lasting);
+      tap.cut(lasting, ways_of(what));
       note_no_offers(tap, fault_until_ + kCalm);
       return note_cut(tap);
     case Fault::kWipeTap:
@@ -94,13 +102,13 @@ void Faults::strike(Fault fault, const Target& target) {
     case Fault::kTapPowerLoss:
     case Fault::kLongCutTap:
     case Fault::kUnplugTap:
-      return strike_for_long(fault, tap);
+      return strike_for_long(what, tap);
     case Fault::kCutPair:
-      return cut_pair(tap, *world_.relays[target.relay]);
+      return cut_pair(what);
     case Fault::kChangeFleet:
-      return change_fleet(target.tap, lasting);
+      return change_fleet(what, lasting);
     case Fault::kReroute:
-      return world_.network->reroute(number_of(target.connection->id.key.client.address));
+      return world_.network->reroute(number_of(connection.id.key.client.address));
     case Fault::kFreeze:
     case Fault::kReset:
       if (censor == Connection::Censor::kNone) {
@@ -112,36 +120,39 @@ void Faults::strike(Fault fault, const Target& target) {
       ++flows_to_alter_;
       return;
     default:
-      return strike_relay(fault, *world_.relays[target.relay], lasting);
+      return strike_relay(what, lasting);
   }
 }
 
 // One tap at a time, so that users still have a way.
-void Faults::strike_for_long(Fault fault, TapNode& tap) {
+void Faults::strike_for_long(const Strike& what, TapNode& tap) {
   if (world_.now() < outage_until_) {
     return world_.trace("FAULT is left out: an outage lasts");
   }
-  const Duration lasting = world_.dice.between(3s, 12s);
+  const Duration lasting = what.lasting.value_or(world_.dice.between(3s, 12s));
   world_.trace(fmt::format("FAULT lasts {} ms instead", lasting / 1ms));
   outage_until_ = world_.now() + lasting + 1s;
-  if (fault == Fault::kUnplugTap) {
+  if (what.fault == Fault::kUnplugTap) {
     return tap.unplug(lasting);
   }
-  fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting);
+  what.fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting, ways_of(what));
   note_no_offers(tap, world_.now() + lasting + kCalm);
   note_cut(tap);
 }
 
-void Faults::cut_pair(TapNode& tap, RelayNode& relay) {
+void Faults::cut_pair(const Strike& what) {
+  TapNode& tap = *world_.taps[what.tap];
+  const RelayNode& relay = *world_.relays[what.relay];
   // To a station's only tap, that is the loss of the relay.
   if (world_.now() < outage_until_ || world_.scenario.taps == 1) {
     return;
   }
-  tap.parted_until = world_.now() + world_.dice.between(1ms, world_.dice.chance(0.5) ? 1s : 12s);
+  tap.parted_until = world_.now() + what.lasting.value_or(world_.dice.between(
+                                        1ms, world_.dice.chance(0.5) ? 1s : 12s));
   outage_until_ = tap.parted_until + 1s;
-  const uint64_t ways = world_.dice.below(4);
-  world_.backplane->sever(tap, relay, ways == 0 ? world_.now() : tap.parted_until);
-  world_.backplane->sever(relay, tap, ways == 1 ? world_.now() : tap.parted_until);
+  const Ways ways = ways_of(what);
+  world_.backplane->sever(tap, relay, ways == Ways::kInward ? world_.now() : tap.parted_until);
+  world_.backplane->sever(relay, tap, ways == Ways::kOutward ? world_.now() : tap.parted_until);
   parting_ = {&tap, &relay, {world_.now(), tap.parted_until}};
   follow_parting();
 }
@@ -170,14 +181,15 @@ void Faults::note_parted(Connection& connection) {
 
 // As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
 // it is ready. They stay on one that observes.
-void Faults::change_fleet(unsigned tap, Duration lasting) {
+void Faults::change_fleet(const Strike& what, Duration lasting) {
+  const unsigned tap = what.tap;
   if (world_.now() < outage_until_ || world_.scenario.taps < 2 * world_.scenario.groups) {
     return;
   }
   outage_until_ = kNever - kRest;
   config::Tap& listed = world_.station.fleet.taps[tap];
   const config::Tap before = listed;
-  if (world_.dice.chance(0.3)) {
+  if (what.observes.value_or(world_.dice.chance(0.3))) {
     listed.observe_only = true;
   } else {
     world_.network->close(tap);
@@ -242,13 +254,14 @@ void Faults::note_cut(const Node& node) {
 }
 
 // One relay always stays healthy, because a successor is owed to every flow.
-void Faults::strike_relay(Fault fault, RelayNode& relay, Duration lasting) {
+void Faults::strike_relay(const Strike& what, Duration lasting) {
+  RelayNode& relay = *world_.relays[what.relay];
   if (!relay.healthy() || std::ranges::count_if(world_.relays, &RelayNode::healthy) < 2) {
     return;
   }
-  if (fault == Fault::kKillRelay) {
+  if (what.fault == Fault::kKillRelay) {
     relay.kill(lasting);
-  } else if (fault == Fault::kPauseRelay) {
+  } else if (what.fault == Fault::kPauseRelay) {
     relay.pause(lasting);
     for (Connection& connection : world_.judge.connections()) {
       // It cannot see its gate come back, so the cuts before and after add up.
@@ -257,7 +270,7 @@ void Faults::strike_relay(Fault fault, RelayNode& relay, Duration lasting) {
       }
     }
   } else {
-    relay.cut(lasting);
+    relay.cut(lasting, ways_of(what));
     note_cut(relay);
   }
 }

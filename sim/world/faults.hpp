@@ -13,6 +13,12 @@ class Faults {
  public:
   explicit Faults(World& world);
 
+  // The connection is the one that a censor strikes, and whose user's routes move.
+  void strike(const Strike& what, Connection& connection);
+  [[nodiscard]] bool goes_on() const {
+    return world_.now() < std::max(fault_until_, outage_until_);
+  }
+
   void notice(const backplane::Message& message);
   void notice(Connection& connection);
   // Applies the clauses for a cut between one tap and one relay, if there is one.
@@ -25,19 +31,13 @@ class Faults {
     Outage outage;
   };
 
-  struct Target {
-    unsigned tap = 0;
-    unsigned relay = 0;
-    Connection* connection = nullptr;
-  };
-
   void draw();
-  void strike(Fault fault, const Target& target);
-  void strike_for_long(Fault fault, TapNode& tap);
-  void strike_relay(Fault fault, RelayNode& relay, Duration lasting);
-  void cut_pair(TapNode& tap, RelayNode& relay);
+  Ways ways_of(const Strike& what);
+  void strike_for_long(const Strike& what, TapNode& tap);
+  void strike_relay(const Strike& what, Duration lasting);
+  void cut_pair(const Strike& what);
   void follow_parting();
-  void change_fleet(unsigned tap, Duration lasting);
+  void change_fleet(const Strike& what, Duration lasting);
   void deliver_fleet(unsigned tap);
   void open_when_ready(unsigned tap);
   void note_cut(const Node& node);

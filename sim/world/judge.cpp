@@ -55,6 +55,13 @@ bool was_owed_a_reset(const Connection& connection, Instant now) {
   return connection.forgotten && connection.met_unready_tap + kStall < now;
 }
 
+// With the clause held-watch, if that held the decoy back until the client gave up.
+std::string no_page(const Connection& connection, const char* kind) {
+  const bool was_held = connection.held_at > connection.last_read;
+  return fmt::format("{} got no page{}{}", kind, was_held ? " under held-watch: " : "",
+                     was_held ? connection.held_by : "");
+}
+
 }  // namespace
 
 void Judge::list(std::vector<std::string>& lines, const std::string& kind,
@@ -339,6 +346,7 @@ void Judge::delivered(ByteView packet) {
 // Every visit here ends with a pause, and has none that is long.
 void Judge::left(Connection& connection, bool while_reading) {
   connection.left_by_client = true;
+  connection.served &= timeline_.now() - connection.last_read <= kStall;
   if (connection.handed_off == kNever || connection.struck) {
     return;
   }
@@ -398,7 +406,7 @@ void Judge::ended(Connection& connection, const Socket& socket) {
   } else if (refracted && connection.relay_reset != kNever && !socket.heard_fin() &&
              !socket.sent_reset()) {
     count(fmt::format("ends: {}'s reset", owner));
-    if (scenario_.faults.empty()) {
+    if (!scenario_.has_faults()) {
       violation("P2 a flow was aborted, with no fault", connection);
     }
   } else if (refracted && (socket.heard_fin() || socket.sent_reset())) {
@@ -412,11 +420,11 @@ void Judge::ended(Connection& connection, const Socket& socket) {
   } else if (refracted && lost_its_last_tries(connection)) {
     count("counted apart: lossy-path, timeouts after an outage");
   } else if (!refracted && connection.tagged) {
-    flaw("P4 a refused flow got no page", connection);
+    flaw(no_page(connection, "P4 a refused flow"), connection);
   } else {
-    violation(
-        refracted ? "P2 a refracted flow ended in silence" : "P3 an ordinary flow got no page",
-        connection);
+    violation(refracted ? "P2 a refracted flow ended in silence"
+                        : no_page(connection, "P3 an ordinary flow"),
+              connection);
   }
 }
 

@@ -131,6 +131,12 @@ struct Connection {
   // The client program got the decoy's real answer.
   bool served = false;
   bool released = false;
+  // The tap to which a relay has sent a claim.
+  const TapNode* claimed_at = nullptr;
+  // Why a tap that only watches its ports last kept a packet of the decoy's back, and when. It
+  // names a violation, and excuses none.
+  std::string_view held_by;
+  Instant held_at = Instant::min();
   // When a dead link or a cut first and last dropped one of its packets.
   Instant outage_from = kNever;
   Instant outage_to = Instant::min();

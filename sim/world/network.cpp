@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/world/decoy.hpp"
+#include "sim/world/playback.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
 #include "tls/protocol.hpp"
@@ -36,6 +37,10 @@ Network::Network(World& world) : world_(world) {
     const bool near = decoy >= 2 && dice.chance(0.4);
     decoy_paths_.push_back(near ? path(100us, 500us, 300us) : path(2ms, 20ms, 300us));
   }
+  if (const auto& script = scenario.script) {
+    reroute_all(script->route);
+    std::ranges::fill(decoy_paths_, path(script->to_decoy, script->to_decoy, 100us));
+  }
 }
 
 // In a large group the first links are far busier than the last.
@@ -48,7 +53,7 @@ unsigned Network::draw_tap(unsigned user) {
 }
 
 // The first two decoys always have a gate, so that every user can be served.
-Network::Route Network::draw_route(unsigned user, unsigned decoy) {
+Route Network::draw_route(unsigned user, unsigned decoy) {
   const unsigned one = draw_tap(user);
   const unsigned other = draw_tap(user);
   switch (world_.dice.below(decoy < 2 ? 7 : 10)) {
@@ -66,7 +71,7 @@ Network::Route Network::draw_route(unsigned user, unsigned decoy) {
   }
 }
 
-Network::Route& Network::route_of(const FlowKey& key) {
+Route& Network::route_of(const FlowKey& key) {
   return routes_.at(number_of(key.client.address) * world_.scenario.decoys +
                     number_of(key.decoy.address));
 }
@@ -203,7 +208,9 @@ void Network::advance(const FlowKey& key, Side toward, size_t hop, Bytes packet)
     const Side from = toward == Side::kDecoy ? Side::kClient : Side::kDecoy;
     world_.timeline.after(hop == 0 ? 0us : 100us,
                           [this, tap = taps[hop], from, packet = std::move(packet)] {
-                            world_.taps[tap]->handle_packet(from, packet);
+                            if (world_.playback->lets_arrive(tap, from, packet)) {
+                              world_.taps[tap]->handle_packet(from, packet);
+                            }
                           });
     return;
   }

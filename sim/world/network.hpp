@@ -18,6 +18,7 @@ class Network {
 
   // Moves some of one user's routes to other taps of its group, under live flows.
   void reroute(unsigned user);
+  void reroute_all(const Route& route) { std::ranges::fill(routes_, route); }
   // Moves every route that can be moved off a tap.
   void avoid(unsigned tap);
   // No route crosses this tap until it is opened, and its group must have another.
@@ -25,11 +26,6 @@ class Network {
   void open();
 
  private:
-  // The taps in order from client to decoy, and from decoy to client.
-  struct Route {
-    std::vector<unsigned> up;
-    std::vector<unsigned> down;
-  };
   struct Path {
     Link up;
     Link down;

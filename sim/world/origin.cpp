@@ -121,18 +121,20 @@ class Origin::Socket : public relay::Socket {
 
 Transfer& Origin::plan(unsigned user) {
   Dice& dice = world_.dice;
+  // A script is played many times over, so its streams are small.
+  const size_t scale = world_.scenario.script ? 10 : 1;
   return transfers_.emplace_back(Transfer{.number = static_cast<unsigned>(transfers_.size()),
                                           .user = user,
                                           .opened = world_.now(),
-                                          .up = {dice.size_up_to(40'000)},
-                                          .down = {dice.size_up_to(300'000)},
+                                          .up = {dice.size_up_to(40'000 / scale)},
+                                          .down = {dice.size_up_to(300'000 / scale)},
                                           .doomed = dice.chance(0.05)});
 }
 
 std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
-  if (!transfer.relays.empty() && world_.scenario.faults.empty()) {
+  if (!transfer.relays.empty() && !world_.scenario.has_faults()) {
     violation("P2 a stream was dialled twice, with no fault", transfer);
   }
   if (transfer.up.arrived == 0) {
@@ -176,7 +178,7 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
     world_.judge.count("streams: reset by the destination");
   } else if (transfer.up.sent == 0 && world_.now() - transfer.opened < kLongestSearch) {
     world_.judge.count("streams: found no tunnel");
-    if (world_.scenario.faults.empty()) {
+    if (!world_.scenario.has_faults()) {
       violation("P4 a stream found no tunnel, with no fault", transfer);
     }
   } else if (excused(transfer)) {

@@ -107,9 +107,9 @@ void RelayNode::pause(Duration lasting) {
   alarm_.set(paused_until_);
 }
 
-void RelayNode::cut(Duration lasting) {
+void RelayNode::cut(Duration lasting, Ways ways) {
   const Instant until = world_.now() + lasting;
-  cut_until(until);
+  cut_until(until, ways);
   note_absence(until);
 }
 

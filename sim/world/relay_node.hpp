@@ -17,7 +17,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void reload();
   void kill(Duration lasting);
   void pause(Duration lasting);
-  void cut(Duration lasting);
+  void cut(Duration lasting, Ways ways);
 
   [[nodiscard]] bool is_up() const { return core_.has_value(); }
   [[nodiscard]] bool healthy() const;

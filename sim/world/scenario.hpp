@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "wire/time.hpp"
@@ -39,6 +40,56 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>(
      "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter", "cut-pair", "change-fleet",
      "unplug-tap"});
 
+// What a cut loses: all that a node sends, all that is sent to it, or both. Of a pair, the tap's.
+enum class Ways : uint8_t { kInward, kOutward, kBoth };
+
+// One fault. It uses the tap, the relay or both, as its kind has it. What is left open is drawn.
+struct Strike {
+  Fault fault{};
+  unsigned tap = 0;
+  unsigned relay = 0;
+  std::optional<Duration> lasting;
+  std::optional<Ways> ways;
+  // Of a change of the fleet: the tap only observes. Otherwise it is given other clients.
+  std::optional<bool> observes;
+};
+
+// The taps in order from client to decoy, and from decoy to client.
+struct Route {
+  std::vector<unsigned> up;
+  std::vector<unsigned> down;
+};
+
+// The arrival of a packet at a tap, or of a message about its flow at any node.
+struct Step {
+  size_t flow = 0;
+  Instant time;
+  // Such as "Claim from relay0 at tap1", or "client's data at tap0".
+  std::string name;
+  // The relay that sent or got the message.
+  std::optional<unsigned> relay;
+};
+
+// Faults in a fixed order, which begin just before one step. Until then the run is the same as
+// without them. No link's failure moves a route: the script must, or a tap's loss of power.
+struct Script {
+  // The step's own packet or datagram is lost.
+  struct Loss {};
+  struct Act {
+    // A route is taken by all flows.
+    std::variant<Strike, Route, Loss> what;
+    Duration after{};
+  };
+
+  // Of all flows, at first.
+  Route route;
+  // From the taps to every decoy, one way.
+  Duration to_decoy = 5ms;
+  // A place in Report::steps of a run with no acts.
+  size_t step = 0;
+  std::vector<Act> acts;
+};
+
 // A bug put between the real cores, to show that the judge would notice it.
 enum class Plant : uint8_t {
   kNone,
@@ -52,6 +103,10 @@ inline constexpr unsigned kMostGroups = 100;
 
 // One run. The same scenario gives the same run.
 struct Scenario {
+  [[nodiscard]] bool has_faults() const {
+    return !faults.empty() || (script && !script->acts.empty());
+  }
+
   uint64_t seed = 1;
   unsigned taps = 3;
   unsigned relays = 3;
@@ -78,6 +133,7 @@ struct Scenario {
   // The most that a client's link, a decoy's, and the backplane lose.
   double loss = 0.02;
   Plant plant = Plant::kNone;
+  std::optional<Script> script;
   // Prints the faults, and every packet and message on the ports of the flow with this number.
   std::optional<size_t> trace;
 };
@@ -89,6 +145,8 @@ struct Report {
   std::vector<std::string> violations;
   // Likewise. Under lone faults they are among the violations.
   std::vector<std::string> flaws;
+  // With a script: those of all tagged flows, until its acts began.
+  std::vector<Step> steps;
   // Of every packet that reached a client.
   uint64_t digest = 0;
 };

@@ -80,7 +80,8 @@ Station::Station(const Scenario& scenario) {
     const unsigned flows_of_a_user = scenario.idle        ? 4
                                      : scenario.lingering ? 120
                                                           : 80 * (scenario.busy / 1s);
-    tap.max_flows = 2000 + flows_of_a_user * scenario.users / scenario.groups;
+    tap.max_flows =
+        (scenario.script ? 200 : 2000) + flows_of_a_user * scenario.users / scenario.groups;
     if (scenario.groups > 1) {
       tap.clients = prefixes_of(i % scenario.groups);
     }

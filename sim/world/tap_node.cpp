@@ -87,6 +87,9 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (connection == nullptr) {
     return settle();
   }
+  if (from == Side::kDecoy && forwarded_.empty()) {
+    note_held(*connection);
+  }
   if (!has_caught_up() && from == Side::kDecoy && segment->has(tcp::kSyn)) {
     seen_begin_.insert(connection);
   }
@@ -121,6 +124,25 @@ void TapNode::note_client(Connection& connection, const tcp::Segment& segment) {
   connection.crossed.insert(this);
   world_.faults->note_parted(connection);
   world_.judge.client_passed(connection, segment, is_connected() && has_caught_up());
+}
+
+// The packet may be an old socket's answer to the newest connection's SYN.
+void TapNode::note_held(const Connection& connection) {
+  Connection& newest = world_.judge.newest(connection.id.key);
+  const bool gate_is_away =
+      connection.claimed_at != nullptr && !connection.claimed_at->is_connected();
+  const auto only_watches = [&](const tap::Entry& entry) {
+    return entry.flow == connection.id && entry.state().phase == tap::Phase::kWatched &&
+           entry.gate != 1 + number_;
+  };
+  if (newest.handed_off != kNever || (is_connected() && !gate_is_away) ||
+      std::ranges::none_of(core_->tables().flows, only_watches)) {
+    return;
+  }
+  newest.held_at = world_.now();
+  newest.held_by = &newest != &connection ? "an earlier flow's"
+                   : is_connected()       ? "its claim is open"
+                                          : "its tap is cut off";
 }
 
 bool TapNode::lets_through(Side from, ByteView packet) {
@@ -261,7 +283,9 @@ void TapNode::pause(Duration lasting) {
   settle();
 }
 
-void TapNode::cut(Duration lasting) { cut_until(world_.now() + lasting); }
+void TapNode::cut(Duration lasting, Ways ways) { cut_until(world_.now() + lasting, ways); }
+
+bool TapNode::routes_leave() { return !world_.scenario.script && world_.dice.chance(0.5); }
 
 void TapNode::lose_power(Duration lasting) {
   ports_went_down_ = true;
@@ -274,7 +298,7 @@ void TapNode::lose_power(Duration lasting) {
 void TapNode::unplug(Duration lasting) {
   unplugged_since_ = world_.now();
   unplugged_until_ = world_.now() + lasting;
-  if (world_.scenario.taps >= 2 * world_.scenario.groups && world_.dice.chance(0.5)) {
+  if (world_.scenario.taps >= 2 * world_.scenario.groups && routes_leave()) {
     world_.timeline.after(300ms, [this] { world_.network->close(number_); });
     world_.timeline.after(lasting, [this] { world_.network->open(); });
   }
@@ -302,7 +326,7 @@ void TapNode::wipe() {
   deaf_until = std::max(deaf_until, world_.now() + 10ms);
   forget_claims();
   boot();
-  if (world_.dice.chance(0.5)) {
+  if (routes_leave()) {
     world_.network->avoid(number_);
   }
 }

@@ -25,7 +25,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   // The daemon's faults. Forwarding goes on.
   void kill(Duration lasting);
   void pause(Duration lasting);
-  void cut(Duration lasting);
+  void cut(Duration lasting, Ways ways);
   void wipe();
   void lose_power(Duration lasting);
   void unplug(Duration lasting);
@@ -46,10 +46,13 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
   [[nodiscard]] bool has_link() const;
   void note_client(Connection& connection, const tcp::Segment& segment);
+  void note_held(const Connection& connection);
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
   void note_unreachable();
   void note_grants_taken_back() const;
+  // Whether they do so at this fault.
+  bool routes_leave();
   void forget_claims();
   void boot();
   void settle();

@@ -40,7 +40,11 @@ User::User(World& world, unsigned number)
 
 void User::start() {
   client::Host& host = *this;
-  core_.emplace(world_.station.bundle, client::Options(), host, random_, world_.now());
+  client::Options options;
+  if (world_.scenario.script) {
+    options.scheduler.spacing = 200ms;  // for fewer flows beside the one whose steps count
+  }
+  core_.emplace(world_.station.bundle, options, host, random_, world_.now());
   if (world_.scenario.idle) {
     world_.timeline.after(1s, [this] { vanish(); });
   } else {
@@ -61,7 +65,8 @@ void User::browse() {
   if (!world_.busy() || world_.scenario.idle) {
     return settle();
   }
-  for (uint64_t i = world_.dice.below(4); i < 4; ++i) {
+  const uint64_t streams = world_.scenario.script ? 1 : 4 - world_.dice.below(4);
+  for (uint64_t i = 0; i < streams; ++i) {
     Transfer& transfer = world_.origin->plan(number_);
     const tunnel::Destination origin{origin_address(transfer.number).to_string(), 443};
     streams_[core_->open(origin, world_.now())] = &transfer;
@@ -169,8 +174,8 @@ bool User::send(client::SocketId id, ByteView bytes) {
 void User::close(client::SocketId id, bool reset, const client::FlowReport& report) {
   if (const auto flow = flows_.extract(id)) {
     Port& port = *flow.mapped();
-    world_.judge.left(*port.connection, reading_ == id);
     port.connection->served = report.outcome == client::Outcome::kFallback;
+    world_.judge.left(*port.connection, reading_ == id);
     reset ? port.socket->reset() : port.socket->close();
   }
 }

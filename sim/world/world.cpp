@@ -8,6 +8,7 @@
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/origin.hpp"
+#include "sim/world/playback.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
@@ -38,6 +39,9 @@ void run(World& world) {
   while (world.now() < quiet_from) {
     step(world, quiet_from);
   }
+  while (world.playback->goes_on()) {
+    step(world);
+  }
   while (world.now() < end && !world.origin->all_ended()) {
     step(world);
   }
@@ -66,6 +70,7 @@ World::World(const Scenario& planned) : scenario(planned) {
   populate(decoys, *this, scenario.decoys);
   populate(users, *this, scenario.users);
   faults = std::make_unique<Faults>(*this);
+  playback = std::make_unique<Playback>(*this);
   background = std::make_unique<Background>(*this);
 }
 

@@ -17,6 +17,7 @@ class Decoy;
 class Faults;
 class Network;
 class Origin;
+class Playback;
 class RelayNode;
 class TapNode;
 class User;
@@ -59,6 +60,7 @@ struct World {
   std::vector<std::unique_ptr<Decoy>> decoys;
   std::vector<std::unique_ptr<User>> users;
   std::unique_ptr<Faults> faults;
+  std::unique_ptr<Playback> playback;
   std::unique_ptr<Background> background;
 };
 

@@ -1,0 +1,1 @@
+refract_test(sweep refract_sim PARTS 32)
