@@ -23,4 +23,9 @@ The first build never came back: its one trial dialled the decoy's IPv6 address,
 **Tests.** `OnlyUploadsWork.*`, `ScarceRoom.ATrickleIsCalledLittleRoomAndStillCarriesAPage` and `AnOutageIsNoShortage`. The promise check and `bench pages` now demand a page or a true state of
 every user (`tests/lab/test_states.py`).
 
-**Still open.** A stream that `no room` resets is lost though its relay lives, and no clause allows that. The promise check counts it as `lost`, and `ScarceRoom.AStreamThatWasAcceptedIsNotCut` is expected to fail.
+**Accepted streams are held.** At first `no room` also reset the streams that were stuck, though their relay lived, and the promise check counted those as `lost`. The reset was only a way to stop paying for them.
+Now `Tunnel::set_aside` hides their backlog from all that buys room. They stay open, take what the visits that keep the tunnel bring, and count as demand, so trials go on.
+While all of a tunnel's streams are held it is visited every 10 s, the longest that a client may be deaf. With visits of 150 KB that is 54 MB an hour (computed), where a reset cost nothing and an idle stream costs up to 290.
+The tests' user, who used to be told by the reset, now cancels a page once the client says `no room`.
+
+**Tests of that.** `ScarceRoom.AStreamThatWasAcceptedIsNotCut`, `AnUploadIsHeld*` and `OnlyUploadsWork.AHeldStream*`.

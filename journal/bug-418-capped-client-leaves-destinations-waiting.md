@@ -1,4 +1,4 @@
-# Bug 418: at the daily cap, destinations wait up to three minutes for their error (open)
+# Bug 418: at the daily cap, destinations wait up to three minutes for their error
 
 **Found by** an independent tester (a model), on the running programs.
 
@@ -15,4 +15,7 @@
 
 On paper, a reserve below the cap does not help: visits under way can spend any reserve before the ends are due. Nor can the relay tell a capped client from a quiet one.
 
-**Test.** `LongListener.AtTheDailyCapADestinationWaitsNoLongerThanForAClientThatHasGone`, which is expected to fail.
+**Fix.** The first attempt, in the form of [bug 360](bug-360-held-up-records-count-as-contact.md)'s farewell: at the cap the client gives up every tunnel that has streams. The cap was never exact, since visits under way may pass it by 2 MB.
+The farewell's visits come out of those 2 MB, and start only if the relay still speaks after a second in which no flow had room. So the most that a user can spend is unchanged, and the manual no longer says that no visit at all starts.
+
+**Tests.** `LongListener.AtTheDailyCap*`.

@@ -1,4 +1,4 @@
-# Bug 429: a listener's last push comes tens of seconds late if its flow dies (open)
+# Bug 429: a listener's last push comes tens of seconds late if its flow dies
 
 **Found by** an independent tester (a model), on the running programs.
 
@@ -26,7 +26,8 @@ No later byte shows the client a gap, so it starts no visit with room. That last
 
 The second attempt passed the tunnel's other unit tests. It was not kept, since it came too late to be tried in the simulator, with the client or on the running programs. It takes the front of the queue from short streams,
 which were given it for censors that break every flow. Nor does it cover a frame that is written off by a last ack, or one that expires before its flow ends.
-A whole fix would put every frame that the peer's TCP has not taken ahead of those that it has.
 
-**Tests.** `UnansweredPushes.ALostPushIsNotOvertakenByThoseThatArrived` and `UnansweredPushes.ALostPushIsNotQueuedBehindThoseThatArrived`, one for each branch, are expected to fail.
-`UnansweredPushes.ALostPushComesSoonAfterAFewOthers` is their control.
+**Fix.** A frame that expires after the peer's TCP took it is marked, and its later copies keep the mark. `Resends` sends all unmarked frames first, and within each sort short streams first, in order.
+To judge each copy by itself would not do: while a flow is dead, the old pushes are sent into it too, and would all look lost. A forged acknowledgement now puts a frame behind other lost ones, and still ahead of new data.
+
+**Tests.** `UnansweredPushes.*`.

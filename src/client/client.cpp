@@ -63,6 +63,8 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     if (streams_.any_waiting()) {
       streams_.place_waiting(sessions_.current(), now);
     }
+  } else if (session && session->last_heard() > heard) {
+    planner_.take_leave(session, now);
   }
   flows_.settle(socket);
   planner_.replan_by(now + 10ms);
@@ -149,6 +151,13 @@ void Client::handle_timer(Instant now) {
 void Client::plan(Instant now) {
   if (spent_ >= allowance_) {
     streams_.fail_all(tunnel::Ending::kOverLimit);
+    for (const auto& session : sessions_.all()) {
+      if (!session->tunnel->settled()) {
+        sessions_.lose(*session);
+      }
+    }
+    // Only a farewell can start a visit now.
+    flows_.set_budget(kOverdraft - std::min(spent_ - allowance_, kOverdraft));
     if (spent_ - allowance_ >= kOverdraft) {
       for (const SocketId socket : flows_.sockets()) {
         with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
@@ -190,7 +199,7 @@ void Client::review_shortage(Instant now) {
     session->draining = true;
   }
   diagnosis_.set_shortage(shortage_.degree());
-  streams_.fail_starved(shortage_, now);
+  streams_.hold_starved(shortage_, now);
 }
 
 StreamId Client::open(const tunnel::Destination& destination, Instant now) {

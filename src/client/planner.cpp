@@ -35,6 +35,8 @@ constexpr Duration kIdleByte = 12500ns;
 // Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
 // started anyway.
 constexpr Duration kLongestDebt = 3s;
+constexpr Duration kFarewellPause = 1s;
+constexpr unsigned kMostFarewells = 2;
 constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
@@ -161,6 +163,21 @@ void Planner::handle_unreachable(const Decoy& decoy, bool is_down, Instant now) 
   seek_by(now);
 }
 
+// Flows under way may have room for the farewell, so they get a moment first.
+void Planner::take_leave(const std::shared_ptr<Session>& session, Instant now) {
+  const Instant due = std::max(session->last_unsettled + kFarewellPause,
+                               session->last_started + kLongestDebt * session->farewells);
+  if (!session->tunnel->owes_farewell() || session->farewells == kMostFarewells || now < due ||
+      parts_.decoys.decoys().empty()) {
+    return;
+  }
+  if (const auto pick = choose_opener(parts_.flows.playable(parts_.decoys.decoys(), true, now))) {
+    ++session->farewells;
+    session->tunnel->expire(now);
+    parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
+  }
+}
+
 // Rests last for minutes, and so would a shortage after its cause has gone.
 void Planner::try_for_room(Instant now) {
   if (now >= parts_.shortage.next_trial(now) && may_start(now)) {
@@ -263,8 +280,12 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   }
   const Duration silence = now - session.last_heard();
   const bool pauses = session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause);
+  // Streams that are held for lack of room need only keep their tunnel.
+  const bool all_held =
+      !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
   const bool saves =
-      !needs.room && (pauses || (now < session.next_listener && silence < kLongestDeafness));
+      !needs.room &&
+      (pauses || ((all_held || now < session.next_listener) && silence < kLongestDeafness));
   // Where all visits are short, none is ever steady for long enough.
   const bool just_began = supply.steady > 0ms && now - session.last_started < kOverlap / 2;
   if (!needs.contact || supply.steady >= kOverlap || saves || just_began) {

@@ -37,6 +37,8 @@ class Planner {
   void seek_afresh(Instant now);
   // A flow to `decoy` has not connected. `is_down` if no other of its addresses is left to try.
   void handle_unreachable(const Decoy& decoy, bool is_down, Instant now);
+  // The relay of a tunnel that was given up has spoken, and so takes the client for present.
+  void take_leave(const std::shared_ptr<Session>& session, Instant now);
 
  private:
   struct Needs {

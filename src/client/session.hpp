@@ -80,6 +80,8 @@ struct Session {
   // Its relay has said that it does not know it.
   bool forgotten = false;
   bool lost = false;
+  // Visits that were started only to tell its relay so.
+  unsigned farewells = 0;
   // The tunnel that its greeting said was gone.
   std::weak_ptr<Session> replaces;
 

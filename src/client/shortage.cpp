@@ -132,7 +132,8 @@ void Shortage::review(const Session* session, const Decoys& decoys, Instant now)
     way.note_backlog(session, decoys, now);
   }
   if (session != nullptr && !session->streams.empty() &&
-      std::ranges::any_of(ways_, [](const Way& way) { return way.starved_since != kNever; })) {
+      (session->tunnel->streams_aside() > 0 ||
+       std::ranges::any_of(ways_, [](const Way& way) { return way.starved_since != kNever; }))) {
     handle_demand(now);
   }
   reviewed_ = now;

@@ -43,6 +43,9 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
         return;
       }
       if (session->tunnel->is_congested()) {
+        if (session->tunnel->stands_still()) {
+          prolong_waiting();
+        }
         return;
       }
       stream.opened = std::max(stream.opened, full_at_);
@@ -81,7 +84,7 @@ void Streams::fail_unanswered(Instant now) {
   }
 }
 
-void Streams::fail_starved(const Shortage& shortage, Instant now) {
+void Streams::hold_starved(const Shortage& shortage, Instant now) {
   for (auto& [id, stream] : streams_) {
     if (stream.failure) {
       continue;
@@ -90,10 +93,10 @@ void Streams::fail_starved(const Shortage& shortage, Instant now) {
       stream.carried = stream.tunnel().carried(stream.id());
       gets_on_until_ = stream.gets_on_until = now + kLongestStall;
     }
-    if (shortage.is_surely_hopeless(now) &&
-        (stream.ready
-             ? now >= stream.gets_on_until && shortage.starves(stream.tunnel(), stream.id())
-             : now >= gets_on_until_)) {
+    if (stream.ready) {
+      stream.tunnel().set_aside(stream.id(), now >= stream.gets_on_until &&
+                                                 shortage.starves(stream.tunnel(), stream.id()));
+    } else if (shortage.is_surely_hopeless(now) && now >= gets_on_until_) {
       fail(id, tunnel::Ending::kTunnelLost);
     }
   }
@@ -112,9 +115,12 @@ void Streams::ask_elsewhere(const Session& session) {
 }
 
 void Streams::handle_loss(Session& session) {
+  if (!session.tunnel->settled()) {
+    session.tunnel->leave();
+  }
   for (const auto& [within, id] : std::exchange(session.streams, {})) {
-    if (streams_.at(id).ready) {
-      fail(id, tunnel::Ending::kTunnelLost);
+    if (const Stream& stream = streams_.at(id); stream.ready) {
+      fail(id, stream.failure.value_or(tunnel::Ending::kTunnelLost));
     } else {
       go_on_without(id, session);
     }

@@ -51,9 +51,9 @@ class Streams {
   void prolong_waiting();
   void fail_waiting(const Session* session, Instant now);
   void fail_unanswered(Instant now);
-  // Where room is hopeless, fails those that wait for it and are not getting on. New ones are
-  // refused, unless another's progress shows that the tunnel is of some use.
-  void fail_starved(const Shortage& shortage, Instant now);
+  // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
+  // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
+  void hold_starved(const Shortage& shortage, Instant now);
   // Its streams that are ready fail, and the others go on without it.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);

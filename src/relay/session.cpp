@@ -119,7 +119,8 @@ void Session::take_place(Instant now) {
 }
 
 Instant Session::desertion() const {
-  return std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
+  return tunnel_->peer_has_left() ? started_
+                                  : std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
 }
 
 void Session::update_gauges(Instant now) {

@@ -21,7 +21,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // There was no room for it, and it only tells its client that an earlier tunnel is gone.
   [[nodiscard]] bool is_surplus() const { return place_ == Place::kNone; }
 
-  // The client has been out of touch for longer than it keeps a stream.
+  // The client has said that it has left, or has been out of touch for longer than it keeps a
+  // stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
 
   // Tells the client to open its new streams elsewhere.

@@ -39,10 +39,14 @@ struct Frame {
     kFailing = 4,
     // Its sender is done with a stream that ended cleanly. An error says that by itself.
     kClosed = 8,
+    // On the control stream: the client has given the tunnel up, with all its streams.
+    kLeft = 16,
   };
 
   Type type = Type::kPadding;
   Ending ending = Ending::kFinished;
+  // Not on the wire: the peer's TCP has taken an earlier copy.
+  bool was_taken = false;
   uint32_t length = 0;
   uint64_t id = 0;
   uint64_t offset = 0;

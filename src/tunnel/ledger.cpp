@@ -39,6 +39,7 @@ void Ledger::Flow::expire(Instant now, Sink lost) {
   };
   for (; is_due(expired, kPatience); ++expired) {
     if (!std::exchange(sent[expired].replaced, true)) {
+      sent[expired].frame.was_taken |= expired < delivered;
       lost(sent[expired].frame);
     }
   }

@@ -13,6 +13,9 @@ constexpr size_t kMostPassedOver = 2;
 // A turn lasts for so many bytes. Were it one record, a stream could meet only those
 // that have room for a byte or two.
 constexpr size_t kLeastTurn = 128;
+constexpr size_t kLongestFrame = UINT16_MAX;
+// When streams wait longer than this for their turns, turns get so short that a round takes this.
+constexpr Duration kRound = 2s;
 constexpr Duration kLongestWait = 10s;
 
 }  // namespace
@@ -50,6 +53,7 @@ void Tunnel::date_newcomers(const std::deque<StreamId>& queue) {
         return;
       }
       stream->queued_at = now_;
+      stream->sent_when_queued = counters_.sent;
     }
   }
 }
@@ -121,10 +125,8 @@ void Tunnel::lose(const Frame& frame) {
   }
   if (rest.type != Frame::Type::kData) {
     owe(rest);
-  } else if (at(rest.id).outgoing.held() <= kSmall) {
-    lost_.push_front(rest);
   } else {
-    lost_.push_back(rest);
+    lost_.add(rest, at(rest.id).outgoing.held() <= kSmall);
   }
 }
 
@@ -176,9 +178,7 @@ void Tunnel::pack_due(Record& record) {
 }
 
 void Tunnel::pack_lost(Record& record) {
-  while (!lost_.empty() && (!needed(lost_.front()) || put(record, lost_.front()))) {
-    lost_.pop_front();
-  }
+  lost_.drain([&](Frame& frame) { return !needed(frame) || put(record, frame); });
 }
 
 // Short messages go first. Where room is scarce they could take all of it, so the rest have a turn.
@@ -204,7 +204,7 @@ void Tunnel::pack_shortest(Record& record) {
   for (const StreamId id : small_) {
     Stream* stream = find(id);
     if (stream != nullptr && stream->outgoing.unsent() <= kLeastTurn) {
-      put_new(record, id, stream->outgoing);
+      put_new(record, id, stream->outgoing, kLeastTurn);
       if (stream->outgoing.sendable() > 0) {
         return;
       }
@@ -212,10 +212,21 @@ void Tunnel::pack_shortest(Record& record) {
   }
 }
 
+// The most that a long stream may put into a record. Few frames are cheapest, so that is all of it
+// until the stream has waited a round. Then it is its share of a round, at the rate that it saw.
+size_t Tunnel::turn_of(const Stream& stream) const {
+  if (stream.queued_at >= now_ - kRound) {
+    return kLongestFrame;
+  }
+  const size_t round = (counters_.sent - stream.sent_when_queued) * (kRound / 1ms) /
+                       ((now_ - stream.queued_at) / 1ms);
+  return std::clamp(round / bulk_.size(), kLeastTurn, kLongestFrame);
+}
+
 // Returns how many bytes fitted.
-size_t Tunnel::put_new(Record& record, StreamId id, Outgoing& outgoing) {
+size_t Tunnel::put_new(Record& record, StreamId id, Outgoing& outgoing, size_t most) {
   Frame frame{.type = Frame::Type::kData,
-              .length = static_cast<uint32_t>(std::min<size_t>(outgoing.sendable(), UINT16_MAX)),
+              .length = static_cast<uint32_t>(std::min(outgoing.sendable(), most)),
               .id = id,
               .offset = outgoing.sent()};
   if (frame.length > 0) {
@@ -233,7 +244,8 @@ void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
     Stream* stream = find(id);
     if (stream != nullptr && stream->outgoing.sendable() > 0) {
       Outgoing& outgoing = stream->outgoing;
-      const size_t count = put_new(record, id, outgoing);
+      const size_t count =
+          put_new(record, id, outgoing, is_bulk ? turn_of(*stream) : kLongestFrame);
       if (count == 0) {
         return;
       }

@@ -120,6 +120,7 @@ void Tunnel::close(StreamId id, Ending ending) {
   granted_ -= stream.incoming.extra_credit();
   stream.incoming.abandon();
   blocked_.erase(id);
+  aside_.erase(id);
   retire(id, stream);
 }
 
@@ -170,14 +171,21 @@ std::optional<Message> Tunnel::poll_message() {
   return std::nullopt;
 }
 
+void Tunnel::set_aside(StreamId id, bool is_aside) {
+  if (is_aside) {
+    aside_.insert(id);
+  } else {
+    aside_.erase(id);
+  }
+}
+
 uint64_t Tunnel::unsent() const {
   uint64_t total = 0;
   for (const auto& [id, stream] : streams_) {
-    total += unless_chatter(id, stream->outgoing.sendable());
+    total += aside_.contains(id) ? 0 : unless_chatter(id, stream->outgoing.sendable());
   }
-  for (const Frame& frame : lost_) {
-    total += frame.length;
-  }
+  lost_.for_each(
+      [&](const Frame& frame) { total += aside_.contains(frame.id) ? 0 : frame.length; });
   return total;
 }
 
@@ -189,7 +197,9 @@ bool Tunnel::has_more_to_tell() const {
 uint64_t Tunnel::longest_backlog() const {
   uint64_t longest = 0;
   for (const auto& [id, stream] : streams_) {
-    longest = std::max<uint64_t>({longest, stream->incoming.awaited(), stream->outgoing.held()});
+    if (!aside_.contains(id)) {
+      longest = std::max<uint64_t>({longest, stream->incoming.awaited(), stream->outgoing.held()});
+    }
   }
   return longest;
 }
@@ -197,7 +207,7 @@ uint64_t Tunnel::longest_backlog() const {
 uint64_t Tunnel::awaited() const {
   uint64_t total = 0;
   for (const auto& [id, stream] : streams_) {
-    total += unless_chatter(id, stream->incoming.awaited());
+    total += aside_.contains(id) ? 0 : unless_chatter(id, stream->incoming.awaited());
   }
   return total;
 }

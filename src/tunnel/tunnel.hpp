@@ -12,6 +12,7 @@
 #include "tunnel/incoming.hpp"
 #include "tunnel/ledger.hpp"
 #include "tunnel/outgoing.hpp"
+#include "tunnel/resends.hpp"
 #include "tunnel/types.hpp"
 #include "wire/time.hpp"
 
@@ -91,6 +92,13 @@ class Tunnel {
   bool send_message(MessageType type, ByteView body);
   std::optional<Message> poll_message();
 
+  // At the client: tells the relay not to wait for it any more. The relay's streams get kReadable.
+  void leave() { notify(kControlStream, at(kControlStream), Frame::kLeft); }
+  [[nodiscard]] bool owes_farewell() const {
+    return (at(kControlStream).untold & Frame::kLeft) != 0;
+  }
+  [[nodiscard]] bool peer_has_left() const { return peer_has_left_; }
+
   // The peer broke the protocol. Abort every stream and drop the tunnel.
   [[nodiscard]] bool broken() const { return broken_; }
   // A stream counts until its bytes have arrived and both ends know how it ended.
@@ -131,6 +139,10 @@ class Tunnel {
   [[nodiscard]] size_t buffered() const { return buffered_; }
   // Credit that the peer holds beyond its streams' own windows.
   [[nodiscard]] size_t granted() const { return granted_; }
+  // No room is to be bought for that stream. It still takes its turns, but unsent(), awaited() and
+  // longest_backlog() leave it out.
+  void set_aside(StreamId id, bool is_aside);
+  [[nodiscard]] size_t streams_aside() const { return aside_.size(); }
   // Bytes that this end could send now, and bytes that the peer has announced and not yet got here.
   [[nodiscard]] uint64_t unsent() const;
   [[nodiscard]] uint64_t awaited() const;
@@ -150,6 +162,8 @@ class Tunnel {
 
   // Some stream has waited for its turn so long that further ones would starve them all.
   [[nodiscard]] bool is_congested() const { return is_stuck(small_) || is_stuck(bulk_); }
+  // No byte has been acknowledged lately. If bytes wait, that is an outage and no lack of room.
+  [[nodiscard]] bool stands_still() const { return last_freed_ < now_ - Ledger::kPatience; }
 
   // Queues again what has been under way for too long. Each record that is filled does so too.
   void expire(Instant now);
@@ -202,8 +216,9 @@ class Tunnel {
     // It is in one of the two queues, and a kReadable for it is in events_.
     bool queued = false;
     bool signalled = false;
-    // Set by the next expire().
+    // Set by the next expire(), with what all streams had sent by then.
     Instant queued_at = kNever;
+    uint64_t sent_when_queued = 0;
   };
   struct Record;
 
@@ -241,7 +256,8 @@ class Tunnel {
   void pack_lost(Record& record);
   void pack_data(Record& record);
   void pack_shortest(Record& record);
-  size_t put_new(Record& record, StreamId id, Outgoing& outgoing);
+  size_t put_new(Record& record, StreamId id, Outgoing& outgoing, size_t most);
+  [[nodiscard]] size_t turn_of(const Stream& stream) const;
   void pack_new(Record& record, std::deque<StreamId>& queue);
   void pack_copies(Record& record);
 
@@ -253,6 +269,7 @@ class Tunnel {
   void handle_stream_frame(const Frame& frame, ByteView data);
   void handle_progress(StreamId id, Stream& stream);
   void signal(StreamId id, Stream& stream);
+  void handle_farewell();
   void wake_writers();
 
   Role role_;
@@ -266,7 +283,7 @@ class Tunnel {
 
   // Frames without data that wait for a record. A newer one replaces an older of its kind.
   absl::btree_map<std::pair<Frame::Type, StreamId>, Frame> due_;
-  std::deque<Frame> lost_;
+  Resends lost_;
   // Streams with new bytes to send: those with only a few go first, and the rest take turns.
   std::deque<StreamId> small_;
   std::deque<StreamId> bulk_;
@@ -277,6 +294,7 @@ class Tunnel {
   size_t sent_in_turn_ = 0;
   absl::btree_set<StreamId> unannounced_;
   absl::btree_set<StreamId> blocked_;
+  absl::btree_set<StreamId> aside_;
   Queue<Event> events_;
   Bytes message_;
 
@@ -290,7 +308,9 @@ class Tunnel {
   Instant now_{};
   Instant last_heard_{};
   Instant last_contact_{};
+  Instant last_freed_{};
   bool has_control_bytes_ = false;
+  bool peer_has_left_ = false;
   bool broken_ = false;
 };
 

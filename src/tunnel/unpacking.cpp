@@ -32,6 +32,9 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
       credited |= frame->type == Frame::Type::kCredit;
     }
   }
+  if (buffered_ < buffered) {
+    last_freed_ = now;
+  }
   if (buffered_ < buffered || credited) {
     wake_writers();
   }
@@ -124,6 +127,9 @@ void Tunnel::handle_stream_frame(const Frame& frame, ByteView data) {
   grant(frame.id, *stream);
   if (frame.id == kControlStream) {
     has_control_bytes_ = true;
+    if (has_news && role_ == Role::kRelay && (stream->heard & Frame::kLeft) != 0) {
+      handle_farewell();
+    }
     return;
   }
   // Bytes from the destination confirm it too, and may overtake the frame that says so.
@@ -166,6 +172,15 @@ void Tunnel::handle_progress(StreamId id, Stream& stream) {
 void Tunnel::signal(StreamId id, Stream& stream) {
   if (!std::exchange(stream.signalled, true)) {
     events_.push_back({Event::Kind::kReadable, id});
+  }
+}
+
+void Tunnel::handle_farewell() {
+  peer_has_left_ = true;
+  for (const auto& [id, stream] : streams_) {
+    if (stream->opened) {
+      signal(id, *stream);
+    }
   }
 }
 

@@ -1,7 +1,6 @@
 // Streams on which the user says nothing, while one long visit with no room upward listens.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -62,13 +61,39 @@ TEST_P(LongListener, PushesGoOnOnceTheCensorHasStoppedBreakingFlows) {
 }
 
 TEST_P(LongListener, AtTheDailyCapADestinationWaitsNoLongerThanForAClientThatHasGone) {
-  client_.set_allowance(client_.spent(), world_.now());
+  const uint64_t cap = client_.spent();
+  client_.set_allowance(cap, world_.now());
   world_.run(1s);
   ASSERT_EQ(client_.ending(id_), Ending::kOverLimit);
   client_.close(id_, Ending::kReset, world_.now());
   const Instant reset = world_.now();
   world_.run(10min);
-  KNOWN_BUG(418, { EXPECT_TRUE(was_told_ || relay_->last_contact() < reset + 2s); });
+  EXPECT_TRUE(was_told_ || relay_->last_contact() < reset + 2s);
+  EXPECT_LT(client_.spent(), cap + 300'000);
+}
+
+TEST_P(LongListener, AtTheDailyCapTheRelayIsToldThoughBytesWaitAheadOfTheEnd) {
+  client_.write(id_, Bytes(1'000'000), world_.now());
+  client_.set_allowance(client_.spent(), world_.now());
+  EXPECT_TRUE(world_.run(10s, [&] { return relay_->peer_has_left(); }));
+}
+
+// The flow is silent for so long anyway that it outlives the cut.
+TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
+  World world({sites()[kCalls], site({.host = "feed.example",
+                                      .download = 100,
+                                      .calls = 1,
+                                      .pushes = 20,
+                                      .pause = {40'000'000, 41'000'000}})});
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& /*event*/) { relay = tunnel; };
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(30s);
+  const Instant mended = world.up.free_at = world.down.free_at = world.now() + 57s;
+  ASSERT_TRUE(world.run(57s, [&] { return world.client().ending(id).has_value(); }));
+  world.client().close(id, Ending::kReset, world.now());
+  ASSERT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));
+  EXPECT_TRUE(world.run(3s, [&] { return relay->peer_has_left(); }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongListener, testing::Range<uint64_t>(1, 4));

@@ -11,8 +11,10 @@ struct Fetched {
   size_t failed = 0;
 };
 
-// `count` programs, `apart`, each send a request of `asked` bytes and wait for `size`.
-Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t size) {
+// `count` programs, `apart`, each send a request of `asked` bytes and wait for `size`. Their user
+// cancels them, which is a failure, if the client says `no room` once they have had `patience`.
+Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t size,
+              Duration patience = 5s) {
   std::map<StreamId, size_t> open;
   std::map<tunnel::StreamId, size_t> requests;
   Fetched fetched;
@@ -45,7 +47,15 @@ Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t s
     open[client.open({"blocked.example", 443}, world.now())] = 0;
     world.run(apart);
   }
-  world.run(3min, [&] { return open.empty(); });
+  const Instant began = world.now();
+  const auto gives_up = [&] {
+    return client.status() == Status::kNoRoom && world.now() - began >= patience;
+  };
+  world.run(std::max<Duration>(3min, patience), [&] { return open.empty() || gives_up(); });
+  while (!open.empty() && gives_up()) {
+    ++fetched.failed;
+    client.close(open.extract(open.begin()).key(), Ending::kReset, world.now());
+  }
   return fetched;
 }
 
@@ -309,7 +319,7 @@ TEST_F(OnlyUploadsAreAsked, APageThatCannotLoadTakesNoOtherStreamWithIt) {
   while (const size_t part = client_.peek(page).size()) {
     client_.consume(page, part);
   }
-  ASSERT_EQ(client_.ending(page), Ending::kTunnelLost);
+  ASSERT_EQ(client_.ending(page), std::nullopt);
   client_.close(page, Ending::kReset, world_.now());
 
   send(upload, 10'000, 5);
@@ -385,8 +395,44 @@ TEST(ScarceRoom, AnOutageIsNoShortage) {
 TEST(ScarceRoom, AStreamThatWasAcceptedIsNotCut) {
   World world({uploads()});
   world.up.bits_per_second = 2e6;
-  const Fetched page = fetch(world, 1, 0s, 500, 300'000);
-  KNOWN_BUG(7, { EXPECT_EQ(page.failed, 0); });
+  world.agenda.at(world.now() + 1min, [&] { EXPECT_EQ(world.client().status(), Status::kNoRoom); });
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 30'000, 15min).whole, 1);
+}
+
+TEST_F(OnlyUploadsWork, AHeldStreamCostsLittleAndGoesOnOnceThereIsRoom) {
+  route_downloads(Route::kUntapped);
+  size_t visits = 0;
+  world_.agenda.at(world_.now() + 1min, [&] { visits = world_.sites[0].flows; });
+  const Instant mended = world_.now() + 6min;
+  world_.agenda.at(mended, [&] {
+    EXPECT_EQ(status(), Status::kNoRoom);
+    EXPECT_LE(world_.sites[0].flows - visits, 5min / kLongestDeafness + 1);
+    route_downloads(Route::kTapped);
+  });
+  EXPECT_EQ(fetch(world_, 1, 0s, 500, 300'000, 10min).whole, 1);
+  EXPECT_LT(world_.now() - mended, 40s);
+}
+
+TEST(ScarceRoom, AnUploadIsHeldWhileNoDecoyHasRoomForIt) {
+  World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
+               sites()[kCalls]});
+  ASSERT_EQ(fetch(world, 1, 0s, 100, 100).whole, 1);
+  world.agenda.at(world.now() + 2s, [&] { world.sites[1].route = Route::kUntapped; });
+  world.agenda.at(world.now() + 4min, [&] {
+    EXPECT_EQ(world.client().status(), Status::kNoRoom);
+    world.sites[1].route = Route::kTapped;
+  });
+  EXPECT_EQ(fetch(world, 1, 0s, 3'000'000, 100, 10min).whole, 1);
+}
+
+TEST_F(ClientTest, AnOutageWithBytesWaitingRefusesNoNewStream) {
+  const StreamId upload = open();
+  world_.lose_network(35s, false);
+  client_.write(upload, Bytes(100'000), world_.now());
+  world_.run(12s);
+  const StreamId id = client_.open({"blocked.example", 443}, world_.now());
+  world_.run(44s, [&] { return programs_[id].ready || programs_[id].ending; });
+  EXPECT_TRUE(programs_[id].ready);
 }
 
 }  // namespace

@@ -386,13 +386,30 @@ TEST_F(SessionTest, RecordsThatWereHeldUpThroughAnOutageDoNotProlongADestination
 TEST_F(SessionTest, NorDoesAFlowThatItsClientStillReadsWhenItHasGivenTheTunnelUp) {
   const FakeEgress::Peer& peer = connect();
   wait(52s);
-  client->close(id, Ending::kReset);
-  Bytes record(kRecord);
-  far.seal(offset, record, now);
-  far.delivered(offset + kRecord, now);
+  client->leave();
+  far.delivered(offset, now);
+  exchange(1);
+  EXPECT_TRUE(peer.got_reset());
   far.detach();
   wait(7s);
-  KNOWN_BUG(360, { EXPECT_TRUE(peer.got_reset()); });
+  EXPECT_TRUE(session->ended());
+}
+
+TEST_F(SessionTest, AFinishedUploadIsDeliveredThoughItsClientHasLeft) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 0;
+  const Bytes upload = noise(30'000);
+  client->write(id, upload);
+  client->finish(id);
+  exchange(5);
+  client->leave();
+  exchange();
+  far.detach();
+  wait(2min);
+  peer.room = upload.size();
+  peer.become(Socket::State::kOpen, now);
+  wait(2s);
+  EXPECT_EQ(peer.received, upload);
 }
 
 TEST_F(SessionTest, AClientWhoseTcpTakesARecordAfterAnOutageKeepsItsStreams) {

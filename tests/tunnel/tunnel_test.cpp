@@ -220,9 +220,9 @@ class UnansweredPushes : public TunnelTest {
   }
 
   // The flow dies under one more push. Returns how many records of the next flow bring it.
-  size_t records_for_a_lost_push() {
+  size_t records_for_a_lost_push(int dead_records = 4) {
     relay_.write(id_, Bytes(kPushSize));
-    for (int count = 0; count < 4; ++count) {
+    for (int count = 0; count < dead_records; ++count) {
       flow_->down.seal(120, now_ += 500ms);
     }
     flow_->relay.detach();
@@ -243,17 +243,21 @@ TEST_F(UnansweredPushes, ALostPushComesSoonAfterAFewOthers) {
   EXPECT_LE(records_for_a_lost_push(), 10);
 }
 
-// Lost frames join the queue at its front while their stream holds little, and then at its back.
+// The stream still counts as short after 40 pushes, and as long after 100.
 TEST_F(UnansweredPushes, ALostPushIsNotOvertakenByThoseThatArrived) {
   ASSERT_NO_FATAL_FAILURE(hear(40));
-  const size_t records = records_for_a_lost_push();
-  KNOWN_BUG(429, { EXPECT_LE(records, 10); });
+  EXPECT_LE(records_for_a_lost_push(), 10);
 }
 
 TEST_F(UnansweredPushes, ALostPushIsNotQueuedBehindThoseThatArrived) {
   ASSERT_NO_FATAL_FAILURE(hear(100));
-  const size_t records = records_for_a_lost_push();
-  KNOWN_BUG(429, { EXPECT_LE(records, 10); });
+  EXPECT_LE(records_for_a_lost_push(), 10);
+}
+
+// By then the push has expired, and the others have been sent into the dead flow too.
+TEST_F(UnansweredPushes, ALostPushComesFirstThoughItsFlowWasLongDead) {
+  ASSERT_NO_FATAL_FAILURE(hear(40));
+  EXPECT_LE(records_for_a_lost_push(100), 10);
 }
 
 TEST_F(TunnelTest, ARecordThatTheDecoysTicketDisplacedIsNotAcknowledged) {
@@ -344,6 +348,36 @@ TEST_F(TunnelTest, StreamsThatHaveWaitedTenSecondsTakeTurnsAndShowCongestion) {
   EXPECT_FALSE(relay_.peek(ids[1]).empty());
   EXPECT_FALSE(client_.is_congested());
 }
+
+// So many uploads share records of 16 KB, which come so far apart.
+class ManyUploads : public testing::TestWithParam<std::pair<size_t, Duration>> {};
+
+TEST_P(ManyUploads, AreNoCongestionAndEachGetsOn) {
+  const auto [count, gap] = GetParam();
+  Pair pair;
+  const auto flow = pair.flow();
+  std::vector<size_t> arrived(count);
+  for (size_t index = 0; index < count; ++index) {
+    pair.client->open(kSomewhere);
+    flow->up.carry(100);
+  }
+  for (Instant now{}; now < Instant{60s}; now += gap) {
+    for (StreamId id = 1; id <= count; ++id) {
+      pair.client->write(id, Bytes(pair.client->unacknowledged(id) < 20'000 ? 20'000 : 0));
+      arrived[id - 1] += read_all(*pair.relay, id).size();
+    }
+    flow->up.carry(16'000, now);
+    flow->down.carry(4000, now);
+    ASSERT_FALSE(pair.client->is_congested());
+  }
+  const size_t share = 60s / gap * 16'000 / count;
+  EXPECT_GT(std::ranges::min(arrived), share / 3);
+  EXPECT_GT(pair.relay->counters().received, share * count * 9 / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, ManyUploads,
+                         testing::Values(std::pair(100, 128ms), std::pair(500, 64ms),
+                                         std::pair(20, 1000ms)));
 
 TEST_F(TunnelTest, TheClientLearnsWhatIsWaiting) {
   const StreamId id = open();
