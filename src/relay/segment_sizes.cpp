@@ -1,6 +1,7 @@
 #include "relay/segment_sizes.hpp"
 
 #include "tcp/legacy.hpp"
+#include "tcp/mtu_search.hpp"
 
 namespace refract::relay {
 
@@ -18,9 +19,17 @@ void SegmentSizes::add(const Offer& offer, uint16_t mss) {
 
 void SegmentSizes::limit(tcp::Follower& follower) {
   const Offer offer = offer_of(follower.trace());
-  if (const auto shown = follower.shown_mss()) {
+  const std::optional<uint16_t> fallback = tcp::fallback_mss(follower.trace());
+  if (fallback) {
+    probing_.insert(offer.first);
+  }
+  if (probing_.contains(offer.first)) {
+    follower.expect_mtu_probing();
+  }
+  // A fallback is no limit, since the decoy will try longer segments again.
+  if (const auto shown = follower.shown_mss(); shown && shown->first > fallback.value_or(0)) {
     add(offer, shown->first);
-    follower.limit_mss(shown->last);
+    follower.limit_mss(fallback ? shown->first : shown->last);
   } else if (const auto recent = shown_.find(offer); recent != shown_.end()) {
     follower.limit_mss(std::ranges::max(recent->second.sizes));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "tcp/follower.hpp"
 
@@ -17,6 +18,7 @@ class SegmentSizes {
   // One of the decoy's segments was full at this MSS.
   void add(const Offer& offer, uint16_t mss);
   // Limits a flow to what its decoy has shown: on that flow, or else lately on the same offer.
+  // Also tells it whether the decoy probes the MTU.
   void limit(tcp::Follower& follower);
 
  private:
@@ -29,6 +31,8 @@ class SegmentSizes {
   };
 
   absl::flat_hash_map<Offer, Recent> shown_;
+  // Decoys that have shown a tcp::MtuSearch.
+  absl::flat_hash_set<IpAddress> probing_;
 };
 
 }  // namespace refract::relay

@@ -126,6 +126,14 @@ void Congestion::restart_without_loss() {
   hystart_ = {};
 }
 
+void Congestion::rescale(int from, int to) {
+  prior_threshold_ = kept_threshold();
+  window_ = static_cast<int>(std::max<int64_t>(int64_t{window_} * from / to, 1));
+  threshold_ = kept_threshold();
+  credit_ = 0;
+  validated_ = clock_.ticks();
+}
+
 void Congestion::undo() {
   if (prior_threshold_ != 0) {
     window_ = std::max(window_, prior_window_);

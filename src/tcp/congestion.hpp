@@ -45,6 +45,10 @@ class Congestion {
   void collapse(int in_flight);
   // The path's packet size fell, which says nothing about congestion.
   void restart_without_loss();
+  // Packets have grown from the one size to the other, and the window keeps its bytes.
+  void rescale(int from, int to);
+  // A segment that is longer than the rest counts twice until its fate is known.
+  void adjust(int segments) { window_ += segments; }
   void undo();
   // A router has marked a packet, so the congestion is real.
   void forbid_undo() { prior_threshold_ = 0; }

@@ -41,6 +41,8 @@ struct Trace {
   std::optional<ClockPhase> phase;
   // What the decoy is known to keep to, whatever the SYNs offer.
   uint16_t most_mss = UINT16_MAX;
+  // Other flows have shown that the decoy does as MtuSearch.
+  bool probes_mtu = false;
 
   void add(const Segment& segment, Instant at);
   // Whether its data may die on the way to the decoy, though the SYN did not.
@@ -83,6 +85,7 @@ class Follower {
   // Nothing unless the decoy has cut a write into segments.
   [[nodiscard]] std::optional<ShownMss> shown_mss() const;
   void limit_mss(uint16_t most) { trace_.most_mss = std::min(trace_.most_mss, most); }
+  void expect_mtu_probing() { trace_.probes_mtu = true; }
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.
   void add_jitter(const Distance& distance, uint64_t seed) { trace_.add_jitter(distance, seed); }

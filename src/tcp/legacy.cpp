@@ -1,12 +1,14 @@
 #include "tcp/legacy.hpp"
 
+#include "tcp/mtu_search.hpp"
+
 namespace refract::tcp {
 namespace {
 
 constexpr uint8_t kMaxScale = 14;  // RFC 7323 section 2.3
 constexpr uint32_t kMaxFlowLabel = 0xfffff;
 // Bits of one byte, as written.
-constexpr uint8_t kTimestamps = 1, kNoSack = 2, kEcn = 4;
+constexpr uint8_t kTimestamps = 1, kNoSack = 2, kEcn = 4, kProbesMtu = 8;
 
 }  // namespace
 
@@ -37,6 +39,7 @@ Terms Terms::offered(const Trace& trace) {
 Terms Terms::of(const Trace& trace) {
   Terms terms = offered(trace);
   terms.client_mss = std::min(terms.client_mss, trace.most_mss);
+  terms.probes_mtu = trace.probes_mtu || fallback_mss(trace);
   return terms;
 }
 
@@ -50,13 +53,15 @@ Legacy Legacy::of(const Follower& follower) {
   const Trace& trace = follower.trace();
   const Duration handshake =
       trace.from_client.size() < 2 ? 0ns : trace.from_client[1].at - trace.from_client.front().at;
-  return {Terms::of(trace), trace.from_decoy.front().header.seq + 1,
+  Terms terms = Terms::of(trace);
+  terms.client_mss = std::min(terms.client_mss, fallback_mss(trace).value_or(UINT16_MAX));
+  return {terms, trace.from_decoy.front().header.seq + 1,
           std::chrono::ceil<std::chrono::microseconds>(std::clamp<Duration>(handshake, 1us, 3s))};
 }
 
 void Legacy::write(Writer& writer) const {
   writer.u8((terms.timestamps ? kTimestamps : 0) | (terms.sack ? 0 : kNoSack) |
-            (terms.ecn ? kEcn : 0));
+            (terms.ecn ? kEcn : 0) | (terms.probes_mtu ? kProbesMtu : 0));
   writer.u16(terms.client_mss).u16(terms.decoy_mss).u8(terms.client_scale).u8(terms.decoy_scale);
   writer.u8(terms.ttl).u8(terms.traffic_class).u8(terms.dont_fragment);
   writer.u24(terms.flow_label).u32(first_byte.value).u24(round_trip.count());
@@ -71,6 +76,7 @@ std::optional<Legacy> Legacy::read(Reader& reader) {
                                 .timestamps = (options & kTimestamps) != 0,
                                 .sack = (options & kNoSack) == 0,
                                 .ecn = (options & kEcn) != 0,
+                                .probes_mtu = (options & kProbesMtu) != 0,
                                 .ttl = reader.u8(),
                                 .traffic_class = reader.u8(),
                                 .dont_fragment = reader.u8() != 0,

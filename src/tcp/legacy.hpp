@@ -16,6 +16,7 @@ struct Terms {
   bool timestamps = false;
   bool sack = true;
   bool ecn = false;
+  bool probes_mtu = false;
   uint8_t ttl = 0;
   uint8_t traffic_class = 0;
   bool dont_fragment = false;

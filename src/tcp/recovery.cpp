@@ -47,6 +47,9 @@ void Sender::handle_ack(const Ack& ack) {
   } else if (news.overtaken < prior_frontier) {
     note_reordering(board_.sacked() > 0 ? frontier : acked_, news.overtaken);
   }
+  if (const auto trial = mtu_trial(); trial && trial->end <= acked_) {
+    accept_mtu_trial();
+  }
   take_samples(news);
   adapt_reordering_window();
   settle_loss_probe(ack.offset, news);
@@ -242,6 +245,10 @@ Sender::Resend Sender::look_for_loss(AckNews& news) {
     open_or_yield(news);
     return Resend::kNothing;
   }
+  if (const auto trial = mtu_trial(); trial && trial->start == acked_ && phase_ < Phase::kMarked) {
+    reject_mtu_trial();
+    return Resend::kNothing;
+  }
   enter_recovery(news.congested);
   return Resend::kLost;
 }
@@ -385,7 +392,7 @@ void Sender::enter_loss() {
   if (phase_ <= Phase::kDisorder && board_.sacked() >= kUsualReordering) {
     reordering_ = kUsualReordering;
   }
-  testing_timeout_ = phase_ < Phase::kRecovery || timeouts_ > 0;
+  testing_timeout_ = (phase_ < Phase::kRecovery || timeouts_ > 0) && !mtu_trial();
   phase_ = Phase::kLoss;
   recovery_point_ = sent_;
   probe_end_.reset();

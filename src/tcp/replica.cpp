@@ -154,6 +154,9 @@ Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
       socket.adopt(decoy);
     }
   }
+  if (const auto mss = fallback_mss(trace)) {
+    socket.fall_back_to(*mss);
+  }
 }
 
 void Replica::observe(const Sighting& from_decoy, Observations& observations) {

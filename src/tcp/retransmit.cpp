@@ -110,6 +110,9 @@ void Sender::coalesce(size_t index, int64_t room) {
 }
 
 bool Sender::resend_burst(size_t index, int segments) {
+  if (mtu_search_) {
+    mtu_search_->trial.reset();
+  }
   const int32_t mss = segment_size();
   int64_t room = window_end() - board_[index].start;
   if (room <= 0) {
@@ -144,10 +147,16 @@ void Sender::note_resent(size_t index) {
 }
 
 void Sender::lower_mss(int32_t mss) {
-  if (mss >= mss_) {
-    return;
+  if (mtu_search_) {
+    mtu_search_->limit(mss);
   }
-  mss_ = mss;
+  if (mss < mss_) {
+    mss_ = mss;
+    resend_long_segments();
+  }
+}
+
+void Sender::resend_long_segments() {
   AckNews news;
   for (size_t i = 0; i < board_.size(); ++i) {
     if (std::min<int64_t>(board_[i].length(), board_[i].mss) > segment_size()) {
@@ -214,6 +223,10 @@ void Sender::handle_retransmit_timer() {
   }
   if (window_ > 0 || orphan_) {
     out_.change_path();
+    if (mtu_search_ && timeouts_ > 0 && first_resend_stamp_ &&
+        clock_.since(*first_resend_stamp_) >= MtuSearch::kPatience / 1us) {
+      mss_ = mtu_search_->fall_back();
+    }
   }
   enter_loss();
   ++timeouts_;

@@ -251,7 +251,11 @@ Sender::Hold Sender::should_hold(const Burst& burst, int most_segments) const {
 void Sender::send_queued(Push mode) {
   const int32_t mss = segment_size();
   const int most_segments = burst_segments(mss);
-  int segments = 0;
+  const std::optional<int> tried = mtu_search_ && mode == Push::kAll ? try_longer_segment() : 0;
+  if (!tried) {
+    return;
+  }
+  int segments = *tried;
   Hold hold = Hold::kNo;
   while (!unsent_.empty() && (mode == Push::kAll || segments == 0)) {
     const int room = congestion_.window() - board_.in_flight();

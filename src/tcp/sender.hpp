@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "tcp/congestion.hpp"
+#include "tcp/mtu_search.hpp"
 #include "tcp/scoreboard.hpp"
 #include "tcp/transmitter.hpp"
 
@@ -10,7 +12,7 @@ namespace refract::tcp {
 
 // The sending half of a socket. It deals in lengths and offsets, and never sees a byte.
 // sender.cpp decides what leaves when, recovery.cpp reads ACKs, newreno.cpp does so where there
-// is no SACK, and retransmit.cpp has the timers.
+// is no SACK, retransmit.cpp has the timers, and mtu_trials.cpp tries longer segments.
 class Sender {
  public:
   // An acknowledgement of nothing that was never sent.
@@ -50,6 +52,10 @@ class Sender {
   // Sends what the windows allow, and wakes a blocked writer.
   void push();
   void lower_mss(int32_t mss);
+  // From now on it does as MtuSearch. `headers` is what a packet has beside its payload.
+  void probe_mtu(int32_t headers);
+  // The real decoy has, whether or not our timer would have by now.
+  void fall_back_to(int32_t mss);
   // Whether the congestion window has been reduced since the last call.
   bool take_reduction_notice() { return congestion_.take_notice(); }
 
@@ -150,7 +156,17 @@ class Sender {
   void blame_first_segment(AckNews& news);
   bool holds_episode();
 
+  // mtu_trials.cpp
+  // How many segments it has sent. Nothing if all must wait until there is room for the trial.
+  std::optional<int> try_longer_segment();
+  [[nodiscard]] std::optional<Range> mtu_trial() const {
+    return mtu_search_ ? mtu_search_->trial : std::nullopt;
+  }
+  void accept_mtu_trial();
+  void reject_mtu_trial();
+
   // retransmit.cpp
+  void resend_long_segments();
   void arm(Timer timer, Ticks delay);
   void arm_retransmit();
   bool arm_loss_probe(bool after_progress);
@@ -221,6 +237,9 @@ class Sender {
   unsigned timeouts_ = 0;
   int backoff_ = 0;
   int window_probes_ = 0;
+
+  int32_t headers_ = 0;
+  std::unique_ptr<MtuSearch> mtu_search_;
 };
 
 }  // namespace refract::tcp

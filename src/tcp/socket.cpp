@@ -32,6 +32,9 @@ Socket::Socket(const KernelClock& clock, const Habits& habits, const Origin& ori
       keepalive_(clock.to_ticks(habits.keepalive)),
       last_heard_(clock.ticks()),
       keepalive_deadline_(keepalive_ == 0 ? kNever : clock.timer(keepalive_)) {
+  if (terms_.probes_mtu) {
+    sender_.probe_mtu(static_cast<int32_t>(bare_header_size(ipv4_)) + stamp_size(terms_));
+  }
   sender_.establish(origin.round_trip, origin.client_window, origin.after_loss);
 }
 
@@ -41,11 +44,15 @@ bool Socket::adopt(const Sighting& from_decoy) {
   if (!std::exchange(has_adopted_, true) || !frame::is_overtaken(header.ip_id, ip_id_ - 1)) {
     ip_id_ = header.ip_id + 1;
     last_stamp_ = header.timestamps ? header.timestamps->value : last_stamp_;
+    terms_.flow_label = header.flow_label;
   }
   sender_.note_transmission();
   if (from_decoy.length > 0) {
     const int64_t start = own_offset(header.seq);
+    // A timeout that is played again here would draw another label than the decoy's did.
+    const uint32_t label = terms_.flow_label;
     sender_.adopt({start, start + from_decoy.length}, header.has(kPsh));
+    terms_.flow_label = label;
   }
   if (header.has(kCwr)) {
     sender_.take_reduction_notice();
@@ -233,6 +240,8 @@ void Socket::abort(Ending ending) {
   }
   end(ending, State::kClosed);
 }
+
+void Socket::fall_back_to(uint16_t mss) { sender_.fall_back_to(mss - stamp_size(terms_)); }
 
 void Socket::handle_packet_too_big(const PacketTooBig& report) {
   const int64_t offset = own_offset(report.seq);

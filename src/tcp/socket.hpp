@@ -54,6 +54,8 @@ class Socket final : private Transmitter {
 
   // True if the segment's bytes were kept. The first of them has the offset client_offset(seq).
   bool handle_segment(const Sighting& segment);
+  // As in Sender, but with the options.
+  void fall_back_to(uint16_t mss);
   void handle_packet_too_big(const PacketTooBig& report);
 
   int64_t write(int64_t length) { return sender_.write(length); }

@@ -69,6 +69,20 @@ class Conversation {
     }
   }
 
+  // The flight's first segment is lost until the decoy cuts it shorter.
+  void flight_through_black_hole(Duration lost_for, size_t shorter) {
+    rig_.wait(trip_);
+    Bytes flight = hello_record(tls::HandshakeType::kServerHello);
+    append(flight, opaque_record(mss));
+    const auto before = std::pair(next_, bytes_);
+    from_decoy(ByteView(flight).first(mss));
+    std::tie(next_, bytes_) = before;
+    rig_.wait(lost_for);
+    from_decoy(ByteView(flight).first(shorter));
+    from_decoy(ByteView(flight).subspan(shorter));
+    rig_.wait(3 * trip_);
+  }
+
   void finished() { from_client(opaque_record(53)); }
 
   // The first request, with the offer in it.

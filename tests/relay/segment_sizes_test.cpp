@@ -20,10 +20,46 @@ struct SegmentSizesTest : testing::Test {
     return talk;
   }
 
+  Conversation& offer_through_black_hole(Duration lost_for, size_t shorter) {
+    return offer_through_black_hole(talks.emplace_back(rig, talks.size()), lost_for, shorter);
+  }
+
+  static Conversation& offer_through_black_hole(Conversation& talk, Duration lost_for,
+                                                size_t shorter) {
+    talk.hello();
+    for (const uint16_t tap : {1, 2, 3}) {
+      talk.answer_watch(tap, tap == Conversation::kGate);
+    }
+    talk.flight_through_black_hole(lost_for, shorter);
+    talk.finished();
+    talk.from_client(talk.request());
+    return talk;
+  }
+
+  // Of a flow whose handshake was short, and whose full segments have been lost for seconds.
+  size_t size_of_late_repeats() {
+    Conversation& talk = offer(1460, 0);
+    talk.answer_claim(backplane::Status::kOk);
+    talk.acknowledge(Kind::kOwnReply, 1);
+    rig.wait(20ms);
+    auto emitted = rig.take(Kind::kEmit);
+    std::erase_if(emitted, [](const Rig::Sent& sent) { return sent.body.size() > 1400; });
+    talk.hear(emitted);
+    talk.from_client({}, tcp::kAck, Kind::kDiverted);
+    rig.wait(3s);
+    rig.take(Kind::kEmit);
+    rig.wait(5s);
+    return largest_emitted_for(talk);
+  }
+
   size_t largest_sent_to(Conversation& talk) {
     talk.answer_claim(backplane::Status::kOk);
     talk.acknowledge(Kind::kOwnReply, 1);
     rig.wait(20ms);
+    return largest_emitted_for(talk);
+  }
+
+  size_t largest_emitted_for(const Conversation& talk) {
     size_t largest = 0;
     for (const Rig::Sent& sent : rig.take(Kind::kEmit)) {
       const tcp::Segment segment = tcp::parse_segment(sent.body).value();
@@ -54,6 +90,33 @@ TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysOwnSegments) {
     EXPECT_EQ(will.value().legacy.terms.mss(), 700);
     EXPECT_EQ(largest_sent_to(talk), 700);
   }
+}
+
+TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysFallbackBehindABlackHole) {
+  Conversation& talk = offer_through_black_hole(3300ms, 1024);
+  const auto will = Will::open(rig.take<backplane::Claim>().at(0).will,
+                               crypto::Envelope(kBackplaneKey), talk.flow);
+  EXPECT_EQ(will.value().legacy.terms.mss(), 1024);
+  EXPECT_TRUE(will.value().legacy.terms.probes_mtu);
+}
+
+TEST_F(SegmentSizesTest, LostSegmentsShrinkOnlyForADecoyThatHasShownThatItsOwnDo) {
+  EXPECT_EQ(size_of_late_repeats(), 1460);
+  // As after an ICMP error that crossed no tap.
+  largest_sent_to(offer_through_black_hole(30ms, 1024));
+  largest_sent_to(offer_through_black_hole(3300ms, 1200));
+  EXPECT_EQ(size_of_late_repeats(), 1460);
+  largest_sent_to(offer_through_black_hole(3300ms, 1024));
+  EXPECT_EQ(size_of_late_repeats(), 1024);
+}
+
+TEST_F(SegmentSizesTest, LostSegmentsShrinkThoughOnlyAnotherShardHasSeenTheDecoyProbe) {
+  Rig other;
+  Conversation seen(other);
+  offer_through_black_hole(seen, 3300ms, 1024);
+  ASSERT_EQ(other.take<backplane::Claim>().size(), 1);
+  const size_t size = size_of_late_repeats();
+  KNOWN_BUG(452, { EXPECT_EQ(size, 1024); });
 }
 
 TEST_F(SegmentSizesTest, AShortFlightGoesByTheLargestThatTheSameOfferHasShown) {

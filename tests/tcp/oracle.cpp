@@ -139,7 +139,9 @@ struct Machine {
 class Run {
  public:
   explicit Run(const Scenario& scenario)
-      : scenario_(scenario), client_(scenario, 2, scenario.client_settings), server_(scenario, 1) {
+      : scenario_(scenario),
+        client_(scenario, 2, scenario.client_settings),
+        server_(scenario, 1, scenario.server_settings) {
     scenario_.turns.insert(scenario_.turns.begin(), {0ms, 517, 1ms, {2600}});
     addrinfo* address = nullptr;
     const addrinfo numeric{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV};

@@ -38,6 +38,7 @@ struct Scenario {
   bool timestamps = true;
   // The client's, under net.ipv4, such as "tcp_sack=0".
   std::vector<std::string> client_settings;
+  std::vector<std::string> server_settings;
   Duration one_way = 10ms;
   // The time that a full packet takes on the wire, each way.
   Duration up_spacing = 0us;

@@ -68,6 +68,12 @@ Tamper narrow_path(uint16_t mtu) {
   };
 }
 
+Tamper black_hole(size_t mtu) {
+  return [=](const Segment&, const Bytes& packet) {
+    return packet.size() > mtu ? Fate{} : Fate{{packet}};
+  };
+}
+
 std::vector<size_t> records(size_t count) { return std::vector<size_t>(count, 16'406); }
 
 // Two small exchanges with a quiet time between, in which a probe's answer stands alone.
@@ -96,6 +102,11 @@ Scenario down(Scenario scenario, const Tamper& tamper) {
 Scenario early(Scenario scenario) {
   scenario.tamper_before_claim = true;
   return scenario;
+}
+// From the handshake on, so that the server shows what it does about it.
+Scenario behind(const Tamper& hole, Scenario scenario) {
+  scenario.server_settings = {"tcp_mtu_probing=1"};
+  return early(down(scenario, hole));
 }
 Scenario ipv6(Scenario scenario) {
   scenario.ipv6 = true;
@@ -188,6 +199,13 @@ Scripts faults() {
                            })},
       {"smaller_mtu", down(download(2), narrow_path(1200))},
       {"smaller_mtu_ipv6", ipv6(down(download(2), narrow_path(1300)))},
+      {"black_hole", behind(black_hole(1400), download(20))},
+      {"black_hole_ipv6", ipv6(behind(black_hole(1300), download(12)))},
+      {"black_hole_narrows", behind(
+                                 [count = 0](const Segment& segment, const Bytes& packet) mutable {
+                                   return black_hole(++count > 20 ? 900 : 1400)(segment, packet);
+                                 },
+                                 download(3))},
       {"tiny_mtu", down(download(1), narrow_path(300))},
   };
 }

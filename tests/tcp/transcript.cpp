@@ -119,6 +119,9 @@ Comparison compare_once(const Transcript& transcript, const std::vector<Sent>& o
            fmt::format("{} {}", kNames.at(static_cast<size_t>(event.kind)), event.length));
     } else {
       const std::string text = print_linux(event.packet);
+      if (!claimed) {
+        print_ours(event.packet);
+      }
       if (claimed && result.expected++ == result.matched) {
         const Printer before = print_ours;
         const Sent* own = result.matched < ours.size() ? &ours[result.matched] : nullptr;
