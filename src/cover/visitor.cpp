@@ -19,14 +19,13 @@ struct Visitor::State {
   size_t decoy_records = 0;
   // The decoy's milestones that the script's steps have not yet used up.
   int64_t milestones = 0;
-  // The same for the content of the relay's records.
-  size_t content = 0;
+  // The same for the content of the relay's records. Below zero, the rest of a step is still owed.
+  int64_t content = 0;
   // Those that have been sent whole, and have arrived whole.
   size_t requests = 0;
   size_t responses = 0;
   bool answered = false;
-  // Whether the script's record with the server's SETTINGS is still to come.
-  bool awaits_settings = false;
+  bool http2 = false;
   // By stream, what is left of a body whose length is known. Zero until its formal end.
   std::map<uint32_t, uint64_t> awaited;
 
@@ -49,18 +48,22 @@ struct Visitor::State {
     return piece.milestones() - (piece.last ? 1 : 0) + (ends ? 1 : 0);
   }
 
+  // A real client acknowledges the server's SETTINGS at once. So the script's record that holds
+  // them counts as arrived when they have, even if it holds more, up to a response's head.
+  [[nodiscard]] bool arrives_with_settings(const Step& step) const {
+    return http2 && (step.milestones == 1 || step.milestones == 2) &&
+           &step == &*std::ranges::find_if(player.visit().steps.server, &Step::milestones);
+  }
+
   // The real decoy cuts its records as it likes, so the script's count as arrived once it has
   // passed their milestones.
   void catch_up(Instant now) {
     const Visit& visit = player.visit();
     while (player.position(Side::kServer) < visit.ending.server) {
       const Step& step = visit.steps.server[player.position(Side::kServer)];
-      // SETTINGS are acknowledged at once, even if the script has a response's head beside them.
-      const int needed = awaits_settings && step.milestones == 2 ? 1 : step.milestones;
-      if (needed > milestones) {
+      if (milestones < (arrives_with_settings(step) ? 1 : step.milestones)) {
         break;
       }
-      awaits_settings &= step.milestones == 0;
       milestones -= step.milestones;
       player.handle_record(now);
     }
@@ -68,13 +71,14 @@ struct Visitor::State {
 
   // The relay may cut its first records otherwise than the script, but not add to their content.
   void count_content(size_t bytes, Instant now) {
-    content += bytes;
+    content += static_cast<int64_t>(bytes);
     for (const Step& step :
          std::span(player.visit().steps.server).subspan(player.position(Side::kServer))) {
-      if (step.size == 0 || step.size > kRecordFrame + content) {
+      const int64_t whole = step.size - static_cast<int64_t>(kRecordFrame);
+      if (step.size == 0 || content < (arrives_with_settings(step) ? 1 : whole)) {
         break;
       }
-      content -= step.size - kRecordFrame;
+      content -= whole;
       player.handle_record(now);
     }
   }
@@ -83,7 +87,7 @@ struct Visitor::State {
 Visitor::Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start)
     : state_(new State{.player = Player(std::move(visit), Side::kClient, start),
                        .reader = HttpReader::make(profile.protocol, Side::kServer),
-                       .awaits_settings = profile.protocol == Protocol::kHttp2}) {
+                       .http2 = profile.protocol == Protocol::kHttp2}) {
   state_->writer = RequestWriter::make(profile, state_->player.visit(), random);
 }
 

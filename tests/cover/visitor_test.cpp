@@ -184,6 +184,28 @@ TEST(Visitor, GoesOnAtSettingsAndAtAWholeBodyAsRealClientsDo) {
   EXPECT_TRUE(visitor.player().done());
 }
 
+// The script has the server's SETTINGS and their 9 bytes of acknowledgement in one record.
+TEST(Visitor, AcknowledgesSettingsThatARelaySendsInARecordOfTheirOwn) {
+  const Profile profile = sample_profile({.protocol = Protocol::kHttp2, .calls = 1, .tickets = 0});
+  const Visit visit = draw(profile, {0});
+  crypto::Random random(1);
+  Visitor visitor(profile, visit, random, {});
+  while (visitor.poll(kNever)) {
+  }
+  visitor.handle_relay_record(visit.steps.server[0].size - kFrameHeaderSize, {});
+  const auto acknowledgement = visitor.poll(kNever);
+  ASSERT_TRUE(acknowledgement);
+  EXPECT_EQ(acknowledgement->size(), kRecordFrame + kFrameHeaderSize);
+
+  // Those 9 bytes are still owed, so the visit ends only with the last byte of the answer.
+  for (size_t step = 1; step < visit.ending.server; ++step) {
+    visitor.handle_relay_record(visit.steps.server[step].size, {});
+  }
+  EXPECT_EQ(visitor.next_timer(), kNever);
+  visitor.handle_relay_record(kRecordFrame + kFrameHeaderSize, {});
+  EXPECT_EQ(visitor.poll(kNever)->action(), Action::kCloseNotify);
+}
+
 TEST_F(VisitorTest, WaitsForTheWholeOfARealAnswer) {
   send_all();
   visitor.handle_decoy_record(as_bytes("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na"), {});
