@@ -77,18 +77,11 @@ class Composer {
     return std::move(visit_);
   }
 
-  // Whether the pauses, once nudged, have put the last call behind the end of a stream that
-  // outlasted it in the recording.
+  // Whether the draw has put the last call behind the end of a stream that may have outlasted it in
+  // the recording.
   bool outlasts_its_stream() && {
     const auto [outline, opening] = pick_sources();
-    const auto time_of_last = [&](Side side) {
-      uint64_t sum = 0;
-      for (const Pause& pause : outline.pauses[side]) {
-        sum += profile_.gaps[pause.gap].at(pause.rank);
-      }
-      return sum;
-    };
-    if (outline.abandoned || time_of_last(Side::kClient) >= time_of_last(Side::kServer)) {
+    if (outline.abandoned || outline.pauses.server.empty() || called_after_stream(outline)) {
       return false;
     }
     add(opening.scenes.client.front(), {}, std::nullopt);
@@ -100,6 +93,21 @@ class Composer {
   }
 
  private:
+  // The server's pauses count from the end of its first scene, whose long gaps were not kept. So
+  // this holds only if the last call came after the stream's end however long those were.
+  [[nodiscard]] bool called_after_stream(const Recording& recording) const {
+    PerSide<uint64_t> last;
+    for (const Side side : kSides) {
+      for (const Pause& pause : recording.pauses[side]) {
+        last[side] += profile_.gaps[pause.gap].at(pause.rank);
+      }
+    }
+    for (const Beat& beat : recording.scenes.client.front().beats) {
+      last.server += beat.side == Side::kServer ? profile_.gaps[beat.gap].points.back() : 0;
+    }
+    return last.client > last.server;
+  }
+
   int spread(int reach) { return static_cast<int>(random_.below(2 * reach + 1)) - reach; }
 
   uint16_t rank_in(int band) {

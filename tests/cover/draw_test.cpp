@@ -125,6 +125,42 @@ TEST(Draw, AFreshVisitMakesNoCallAfterItsStreamHasEnded) {
   EXPECT_GT(blind, 20);
 }
 
+// How many of 1,000 fresh visits end with a call. The answer's head takes 1 to 2 s, and the stream
+// ends 5 s after that. Half of the recordings make a second call, so long after the first.
+int calls_after_the_stream(uint32_t milliseconds) {
+  Profile profile = sample_profile({.protocol = Protocol::kHttp2,
+                                    .download = 100,
+                                    .calls = 2,
+                                    .pushes = 1,
+                                    .overlapping = true});
+  profile.gaps.insert(profile.gaps.end(),
+                      {{{1'000'000, 2'000'000}}, {{5'000'000}}, {{1000 * milliseconds}}});
+  for (Recording& recording : profile.recordings) {
+    std::vector<Beat>& beats = recording.scenes.client.front().beats;
+    std::ranges::find(beats, kRecordFrame + 200, [](const Beat& beat) {
+      return beat.side == Side::kServer ? beat.size : size_t{0};
+    })->gap = 3;
+    std::ranges::fill(recording.pauses.server, Pause{4});
+    std::ranges::fill(recording.pauses.client, Pause{5});
+  }
+  profile = Profile::parse(profile.store());
+  crypto::Random random(1);
+  int count = 0;
+  for (int i = 0; i < 1000; ++i) {
+    const Visit visit = draw(profile, Seed::fresh(profile, true, random));
+    count += visit.steps.server[visit.ending.server - 1].after_peer > 0 ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Draw, AStreamsSlowStartExcusesNoCallAfterItsEnd) {
+  EXPECT_EQ(calls_after_the_stream(6500), 0);
+}
+
+TEST(Draw, ACallThatFollowedItsStreamsEndInTheRecordingStillDoes) {
+  EXPECT_NEAR(calls_after_the_stream(9000), 500, 150);
+}
+
 TEST(Draw, AClientWakesLateOnlyIfTheRecordedOneDid) {
   Profile profile = sample_profile();
   crypto::Random random(1);
