@@ -218,8 +218,9 @@ class Cutter::Job {
       }
     }
     const auto body = std::ranges::find(event.pieces, Piece::Kind::kBody, &Piece::kind);
-    if (side == Side::kServer && body != event.pieces.end() && beat.slack == 0) {
-      cutter_.slices_.push_back({site, scene.beats.size(), targets_[body->stream], beat.size});
+    if (side == Side::kServer && body != event.pieces.end()) {
+      (beat.slack == 0 ? cutter_.slices_ : cutter_.meetings_)
+          .push_back({site, scene.beats.size(), targets_[body->stream], beat.size});
     }
     recording_.preamble += side == Side::kServer && !answered_ && cause.place == Place{} ? 1 : 0;
     scene.beats.push_back(beat);
@@ -495,6 +496,20 @@ void Cutter::settle_slack(std::vector<FreeBody>& bodies) {
   }
 }
 
+// Pages that have the same objects are cut in a few ways only. A size that came up twice is one of
+// those, and a censor would miss it if it were moved.
+void Cutter::settle_meetings() {
+  std::map<std::pair<uint32_t, uint16_t>, size_t> cuts;
+  for (const Slice& meeting : meetings_) {
+    ++cuts[{meeting.request, meeting.size}];
+  }
+  for (const Slice& meeting : meetings_) {
+    if (cuts[{meeting.request, meeting.size}] > 1) {
+      scene_at(meeting.site).beats[meeting.beat].slack = 0;
+    }
+  }
+}
+
 // Where responses share a socket, chance decides how each is cut into records. A size that came up
 // only once, for a target that was asked for often, would not come up again in life either.
 void Cutter::settle_slices() {
@@ -527,6 +542,7 @@ Profile Cutter::finish() && {
     profile_.flight_gaps[flight] =
         gaps ? profile_.gaps[*gaps] : profile_.flight_gaps[flight - std::min<size_t>(flight, 1)];
   }
+  settle_meetings();
   for (std::vector<FreeBody>& bodies : bodies_) {
     settle_slack(bodies);
   }

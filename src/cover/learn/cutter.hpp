@@ -67,6 +67,7 @@ class Cutter {
   void settle_bands();
   void drop_spare_scenes();
   void settle_slack(std::vector<FreeBody>& bodies);
+  void settle_meetings();
   void settle_slices();
 
   Manners manners_;
@@ -81,6 +82,8 @@ class Cutter {
   // Requests, responses and pushed events.
   std::array<std::vector<FreeBody>, 3> bodies_;
   std::vector<Slice> slices_;
+  // The same for records in which bodies meet, by the first of those.
+  std::vector<Slice> meetings_;
   std::vector<Reaction> reactions_;
   std::vector<Spill> spills_;
 };
