@@ -17,6 +17,8 @@ from lab.runtime import ROOT, in_parallel, wait_until
 from operated import Station
 
 OPTIONS = Options(taps=2, relays=2, clients=3, routes="split", decoys=("news", "files", "app"))
+# For what must not happen: nodes that stopped hearing each other would have said so by then.
+PAST_ANY_SILENCE = 2
 
 
 @pytest.fixture(scope="module")
@@ -29,6 +31,11 @@ def running(tmp_path_factory):
         ours.set_up()
         ours.take_over()
         yield ours
+
+
+def await_load(running):
+    before = running.won()
+    wait_until(lambda: running.won() >= before + 30, "more handoffs", 60)
 
 
 def test_the_packaged_programs_load_the_blocked_page(running):
@@ -46,7 +53,7 @@ def test_a_rolling_upgrade_and_a_new_key_harm_no_flow_and_no_stream(running):
     with record.watching(lab):
         traffic.start_ordinary(lab, 3, 1)
         with record.streaming(lab, 1, 3):
-            time.sleep(2)
+            await_load(running)
             running.ctl("key", "rotate")
             for tap in lab.plan.taps:
                 running.start(tap)
@@ -55,7 +62,10 @@ def test_a_rolling_upgrade_and_a_new_key_harm_no_flow_and_no_stream(running):
                 running.start(relay)
                 running.ctl("resume", relay.name)
             running.ctl("key", "retire")
-            time.sleep(3)
+            await_load(running)
+            for what, job in (("visits", traffic.ordinary.JOB), ("streams", record.STREAMS)):
+                wait_until(lambda: sum(lab.log(client, job).read_text().count("}\n")
+                                       for client in lab.plan.clients) > 25, what, 60)
             traffic.stop_ordinary(lab)
     verdict = trial.judge(lab, [])
     assert verdict.violations == {} and verdict.cases["streams_refused"] == []
@@ -75,13 +85,21 @@ def test_a_rolling_upgrade_and_a_new_key_harm_no_flow_and_no_stream(running):
 def test_handoffs_stop_and_start(running, halt, undo, state):
     running.ctl(*halt)
     assert running.nodes()["tap0"]["state"] == state
-    time.sleep(1)
+    lab, since = running.lab, time.time_ns()
+
+    def outcomes():
+        return {each.outcome for logged in labels.client_flows(lab).values() for each in logged
+                if each.start_ns > since}
+
+    # A whole visit takes longer than any handoff that was under way.
+    running.start(lab.plan.clients[0])
+    wait_until(lambda: "fallback" in outcomes(), "a plain visit")
     won = running.won()
-    running.start(running.lab.plan.clients[0])
+    running.start(lab.plan.clients[0])
     assert not running.fetch(seconds=4)
-    assert running.won() == won
+    assert running.won() == won and "refracted" not in outcomes()
     running.ctl(*undo)
-    running.start(running.lab.plan.clients[0])
+    running.start(lab.plan.clients[0])
     assert running.fetch()
 
 
@@ -124,7 +142,7 @@ def test_the_backplane_key_can_be_replaced(running):
     running.ctl("stop")
     running.ctl("key", "replace-backplane")
     assert len(keys()) == 1 and keys() != old
-    time.sleep(2)
+    time.sleep(PAST_ANY_SILENCE)
     # They still hear each other.
     assert {(node["state"], node["detail"]) for node in running.nodes().values()} == {
         ("stopped", "a change waits for its restart")}
@@ -166,7 +184,7 @@ def test_taps_keep_a_relays_shards_until_it_restarts(running):
     running.start(relay)
     wait_until(lambda: heard() == others + 3, "the new shards")
     running.ctl("set", relay.name, "shards", 1)
-    time.sleep(2)
+    time.sleep(PAST_ANY_SILENCE)
     assert heard() == others + 3 and running.states() == {"ready"}
     running.start(relay)
 
@@ -181,7 +199,7 @@ def test_a_taps_drain_ends_while_the_other_works_and_harms_nothing(running):
     lab = running.lab
     in_parallel(running.start, lab.plan.clients)
     with record.watching(lab), record.streaming(lab, 2, 3):
-        time.sleep(2)
+        await_load(running)
         with links.changing(lab) as conditions:
             conditions.avoided = ["tap0"]
         running.ctl("drain", "tap0", "--wait", 150)
@@ -193,7 +211,7 @@ def test_a_taps_drain_ends_while_the_other_works_and_harms_nothing(running):
         running.ctl("resume", "tap0")
         with links.changing(lab) as conditions:
             conditions.avoided = []
-        time.sleep(2)
+        await_load(running)
     verdict = trial.judge(lab, [])
     assert verdict.violations == {} and verdict.counts["streams"] > 5
 
