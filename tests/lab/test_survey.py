@@ -10,6 +10,7 @@ import tempfile
 import tomllib
 import zlib
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -580,7 +581,20 @@ def test_every_survey_obeys_robots_txt(operator, tmp_path, robots):
     assert set(log.read_text().splitlines()) <= {"GET /robots.txt", "GET /closed"}
 
 
-def test_a_pages_scripts_send_only_get(operator, tmp_path):
+@pytest.fixture(params=[True, False])
+def filter_loads(request, monkeypatch):
+    """On a busy machine Chromium can open a page before it has read an extension's rules."""
+    with tempfile.TemporaryDirectory() as folder:
+        if not request.param:
+            os.chmod(folder, 0o755)
+            wrapper, real = Path(folder, "chromium"), shutil.which("chromium")
+            wrapper.write_text(f'#!/bin/sh\nexec {real} --disable-extensions "$@"')
+            wrapper.chmod(0o755)
+            monkeypatch.setenv("PATH", folder, prepend=":")
+        yield request.param
+
+
+def test_a_pages_scripts_send_only_get(operator, tmp_path, filter_loads):
     fresh, log = Operator(operator.lab, tmp_path), tmp_path / "log"
     fresh.ctl("init")
     fresh.ctl("set", "station", "roots", fresh.lab.ca_file)
@@ -591,7 +605,8 @@ def test_a_pages_scripts_send_only_get(operator, tmp_path):
         fresh.lab.run("operator", [BIN / "refractctl", "decoy", "survey", fresh.names[0], *QUICK],
                       cwd=tmp_path)
     requests = log.read_text().splitlines()
-    assert "GET /get" in requests and {line.split()[0] for line in requests} == {"GET"}
+    assert {line.split()[0] for line in requests} == {"GET"}
+    assert ("GET /get" in requests) == filter_loads
 
 
 @pytest.mark.parametrize("by_name", [True, False])

@@ -22,16 +22,21 @@ constexpr std::string_view kUserAgent =
     "Safari/537.36";
 
 // A page's scripts may send anything, and the site has agreed to nothing. So an extension blocks
-// all but GET.
+// all but GET. Chromium does not wait for its rules, so each visit starts at a name that leads
+// nowhere, and only the last rule takes it on to the site.
+constexpr std::string_view kEntrance = "filter.invalid";
 constexpr std::string_view kFilterManifest = R"({
   "name": "GET only", "version": "1", "manifest_version": 3,
-  "permissions": ["declarativeNetRequest"],
+  "permissions": ["declarativeNetRequest"], "host_permissions": ["<all_urls>"],
   "declarative_net_request": {"rule_resources": [{"id": "get", "enabled": true, "path": "rules.json"}]}
 })";
 constexpr std::string_view kFilterRules = R"([
   {"id": 1, "action": {"type": "block"}, "condition": {"excludedRequestMethods": ["get"]}},
   {"id": 2, "action": {"type": "block"},
-   "condition": {"excludedRequestMethods": ["get"], "resourceTypes": ["main_frame"]}}
+   "condition": {"excludedRequestMethods": ["get"], "resourceTypes": ["main_frame"]}},
+  {"id": 3, "action": {"type": "redirect", "redirect": {"regexSubstitution": "\\1"}},
+   "condition": {"regexFilter": "^https://[^/]*/(.*)$", "requestDomains": ["filter.invalid"],
+                 "resourceTypes": ["main_frame"]}}
 ])";
 
 std::string program_of(const tls::Persona& persona) {
@@ -74,27 +79,27 @@ Command curl_visit(const Site& site, const Browsing::Habits& habits, const Path&
 // One profile for all visits keeps the site's cookies, and no cache keeps its objects.
 Command chromium_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
                        const std::string& url) {
-  Command command{
-      "chromium",
-      "--headless",
-      "--disable-gpu",
-      "--disable-quic",
-      "--no-first-run",
-      "--no-proxy-server",
-      "--disable-background-networking",
-      "--disable-component-update",
-      "--disable-sync",
-      "--password-store=basic",
-      "--disk-cache-dir=/dev/null",
-      "--user-data-dir=" + (folder / "browser").string(),
-      "--load-extension=" + (folder / "filter").string(),
-      fmt::format("--user-agent={}", kUserAgent),
-      fmt::format("--host-resolver-rules=MAP {} {}", site.host, site.address.to_string())};
+  Command command{"chromium",
+                  "--headless",
+                  "--disable-gpu",
+                  "--disable-quic",
+                  "--no-first-run",
+                  "--no-proxy-server",
+                  "--disable-background-networking",
+                  "--disable-component-update",
+                  "--disable-sync",
+                  "--password-store=basic",
+                  "--disk-cache-dir=/dev/null",
+                  "--user-data-dir=" + (folder / "browser").string(),
+                  "--load-extension=" + (folder / "filter").string(),
+                  fmt::format("--user-agent={}", kUserAgent),
+                  fmt::format("--host-resolver-rules=MAP {} {}, MAP {} ~NOTFOUND", site.host,
+                              site.address.to_string(), kEntrance)};
   if (!habits.roots.empty()) {
     // It takes roots only from a database. The site was checked against them at this address.
     command.emplace_back("--ignore-certificate-errors");
   }
-  command.insert(command.end(), {"--dump-dom", url});
+  command.insert(command.end(), {"--dump-dom", fmt::format("https://{}/{}", kEntrance, url)});
   return command;
 }
 
