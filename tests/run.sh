@@ -39,6 +39,9 @@ kernels() { xargs -n 1 -P "$cores" tests/tap/on_kernel.sh <<<'6.1 6.12 6.18'; }
 programs() {
   finish_background
   local pytest=($python -m pytest -q --durations 5 --ignore tests/model)
+  # On all cores, since a busy machine puts its own delays into the recorded visits.
+  $python -c 'from lab import plan, profiles, runtime
+profiles.learned(runtime.lab_name(), plan.Options())'
   "${pytest[@]}" -m alone
   "${pytest[@]}" -m 'not alone' -n $((cores < 8 ? 1 : cores / 4)) --dist loadfile
 }

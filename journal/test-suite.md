@@ -1,0 +1,26 @@
+# A suite that fails only when the product is wrong
+
+**Problem.** Three of five submissions failed CI, each in another lab test, and none left anything to trace it by. About 40 places start a lab, so 2.5% each is enough for that.
+
+| Option | Result |
+|---|---|
+| Four labs at a time on all cores, as before | 987 s for the Python tests. Links, checkers and shards of different labs share cores at one real-time priority, and do not preempt each other |
+| **Four cores for each worker, by affinity; timing rigs alone** | See the end of this file |
+| A cpuset for each lab | Not built. Affinity is inherited by all that a lab starts, needs no cgroup, and the lab already counts its cores by it |
+| Cores for the links alone in each lab | Not built. A lab uses well under one of its four cores, and its links were at most 256 µs late at p99 in the two whose summaries were read |
+
+**Evidence.** `lab/evidence.py` keeps a test lab's logs, the censor's last headers, the links' worst lateness and the stolen time. The histogram of lateness ended at 0.26 s, which hid just the
+standstills that matter, so it now goes to 8 s.
+
+**The failure of `test_real_decoy[reboot]`.** CI had one flow of twelve with a reset that answered no segment. A reviewer (a model) had guessed at the `sleep(0.5)` after the kill. That is a real race,
+and is gone, but it fails another line. What does give CI's failure is a standstill of the lab's links for over 1 s: the checker takes no older segment for a reset's cause, and the test pokes
+its flows in turn, so one is hit. Stopping the link simulator for 1.1 s gave it in one of two tries, beside a `too_soon` that CI did not have. With no standstill, 1,200 flows had no tell.
+That this was CI's cause is likely, not proved. The limit of 1 s stays; the test now prints the flow's packets, and the summary shows a standstill.
+
+**Wrong guesses, while replacing sleeps with events.**
+- "The ICMP error reaches the decoy" is no event: on a refracted flow it goes to the relay. A connection opened behind it is one.
+- "The relay holds no flow" is none either. It failed 1 run of 10, most likely since a killed client's last packet was lost, after which a relay waits as a real server would. A whole plain visit is one.
+
+The sleeps that are left are a part of a scenario, a poll's pause, or a time in which something must not happen. A slow machine cannot fail a test by them.
+
+**Found on the way.** The first whole run on a busy machine found [bug 431](bug-431-filter-loaded-after-the-page.md).
