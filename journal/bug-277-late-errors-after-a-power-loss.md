@@ -15,4 +15,6 @@ But a busy user has another tunnel by then, so the new one was dropped at once a
 Each error now came within 0.35 s of the first probe that another relay won. But the probes before it had stayed plain, and some were 0.8 s apart, which fits the back-off after refusals.
 No bound can hold while relays refuse probes: the client then sees just what it sees when its relay lives and the station is overloaded, and there streams must be kept. Probes that ignored the back-off would shorten the tail and add to the overload; that was not tried.
 
+A relay that is merely full [now greets probes](bug-346-full-relays-do-not-say-that-a-tunnel-is-gone.md). What still refuses them is a lost race, lateness, a lack of memory or of spare flows, and the limit on a source or a decoy.
+
 **Test.** `Client.AStreamFailsSoonAfterItsRelayHasLostPowerThoughAnotherTunnelIsInUse`. Its site sends no tickets: with them both records came in one packet, and the test passed without the fix. `*ThoughTheOthersRefuseItsProbes` is an expected failure. The seed is in `bench promises --again`.

@@ -15,6 +15,13 @@ With 20 users, and 23 places at the surviving relay, 6 of 11, 14 of 14 and 12 of
 
 The mark is a third value of the byte in `Tagged` that said whether the tag named this shard. A relay of 0.4.0 reads it as yes, and so greets the probe if it has a flow for it.
 
+**Measured** with the same 20 users, on four cores of a busy machine. The three changes were not measured apart.
+
+| The survivor | Streams | Errors after |
+|---|---|---|
+| 23 places, two runs | 15; 12 | 3.6 to 4.4 s; 3.5 to 4.2 s |
+| `max_flows = 24`, and at that limit, one run | 8 | 3.6 to 4.7 s, and one after 5.5 s, which was not traced |
+
 **Options that lost,** by reasoning.
 - To follow every new user's flow up to its offer needs no mark. But a relay would lose its cheap refusal just when it is full.
 - To make every probe's tunnel one that takes no stream is simpler than a place at first use. But after a restart the first greeting is also the user's new tunnel, and that would cost every user a second handshake.

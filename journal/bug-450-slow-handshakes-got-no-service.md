@@ -15,6 +15,14 @@
 
 **Fix.** After its 4 s a relay waits on until 25 s after the SYN, if the handshake is merely slow: [handoff.md](../docs/handoff.md#slow-handshakes) has the conditions. A client gives a handshake up after 30 s of silence.
 
+| In the lab | Transfers that arrived | They took | A direct one |
+|---|---|---|---|
+| Black hole at 1,400 bytes, 100 KB, three runs | 18 of 18 | 9 to 14 s for the first, then 0.7 to 5.2 s | 7 s |
+| 5.1 s of queue at 0.5 Mbit/s, 200 KB, one run | 3 of 3 | 23 to 38 s | 35 s |
+| A round trip of 2 s to a relay that had seen nobody, 200 KB, one run | 3 of 3 | 6 to 24 s | 10 s |
+
+Behind the queue 22 flows were taken over, and 6 were refused as `watch_late` or `no_offer`, which was not traced. The simulator has no such users. With all its faults, 80 runs and 24,618 handoffs broke no promise.
+
 **Why not 25 s for every flow.** Both by reasoning.
 - A watch holds up the decoy's packets that cross another tap than the gate, if the gate's link has failed unseen ([bug 191](bug-191-link-fails-unseen.md)). That stall would have grown from 4 to 25 s. So one such packet ends the longer wait.
 - A hello with no offer would hold one of `max_flows` six times as long, and no limit on sources applies before the offer. So slow handshakes get an eighth of the flows, and a flood of them costs only slow users their service.
