@@ -8,6 +8,8 @@
 
 **Fix.** Such a line is passed over if it differs only in what are no letters, and names an agent of the present group. Whether it is a slip or a comment, the rules behind it are that agent's.
 
+This fix and those of bugs 396 and 414 are now one rule: a line that only resembles a field may be a slip or a comment, so a robot gets only the rules that are its own on both readings.
+
 **What lost.** To take every line that starts with punctuation for a comment: the rules behind `// User-agent: other` would then be ours, and could unlist the site.
 
 **Test.** `Robots.OurOwnAgentsLineThatIsSwitchedOffPartsNoGroup`.

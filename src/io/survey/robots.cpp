@@ -63,44 +63,59 @@ std::string visible(std::string name) {
   return name.starts_with('<') ? name.substr(name.rfind('>') + 1) : name;
 }
 
+// A line by its field's name, in small letters.
+struct Line {
+  explicit Line(std::string_view text) {
+    std::tie(name, value) = std::pair<std::string, std::string>(
+        absl::StrSplit(std::string(text.substr(0, text.find('#'))), absl::MaxSplits(':', 1)));
+    absl::StripAsciiWhitespace(&value);
+    letters = name = visible(absl::AsciiStrToLower(name));
+    std::erase_if(letters, [](char letter) { return !absl::ascii_isalpha(letter); });
+  }
+
+  [[nodiscard]] bool resembles(const char* field) const {
+    return absl::StrContains(letters, field);
+  }
+  // Empty if the field has a longer name, and so is for other robots.
+  [[nodiscard]] std::string agent() const {
+    return letters == "useragent"
+               ? absl::AsciiStrToLower(value.substr(0, value.find_first_of("/ \t")))
+               : "";
+  }
+
+  std::string name;
+  std::string letters;
+  std::string value;
+};
+
 }  // namespace
 
+// Only a field's exact name makes an agent or a rule (2.2). A line that resembles one may be a slip
+// or switched off, so a robot is given only the rules that are its own on both readings.
 Robots::Robots(std::string_view text, std::string_view product) {
   const std::string own = absl::AsciiStrToLower(std::string(product));
-  // Of `own` and `*`, if a group names them.
   std::map<std::string, std::vector<Rule>> groups;
+  // Of `own` and `*`, those that the present group is for.
   std::set<std::string> agents;
   bool in_rules = false;
-  for (const std::string& line :
+  for (const std::string& each :
        std::vector<std::string>(absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n")))) {
-    std::pair<std::string, std::string> field =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::MaxSplits(':', 1));
-    auto& [letters, value] = field;
-    absl::AsciiStrToLower(&letters);
-    absl::StripAsciiWhitespace(&value);
-    // Only the exact name makes an agent or a rule (2.2). One that resembles it still parts groups,
-    // or a slip would make another robot's rules ours.
-    const std::string name = visible(letters);
-    std::erase_if(letters, [](char letter) { return !absl::ascii_isalpha(letter); });
-    if (absl::StrContains(letters, "useragent")) {
-      const std::string agent = absl::AsciiStrToLower(value.substr(0, value.find_first_of("/ \t")));
-      const bool is_exact = name == "user-agent" || name == "useragent";
-      // Whether it is a slip or switched off, the rules that follow are this agent's.
-      if (!is_exact && letters == "useragent" && agents.contains(agent)) {
-        continue;
-      }
+    const Line line(each);
+    if (line.name == "user-agent" || line.name == "useragent") {
       if (std::exchange(in_rules, false)) {
         agents.clear();
       }
-      if (is_exact && (agent == own || agent == "*")) {
+      if (const std::string agent = line.agent(); agent == own || agent == "*") {
         agents.insert(agent);
         groups.try_emplace(agent);
       }
-    } else if (absl::StrContains(letters, "allow")) {
+    } else if (line.resembles("useragent")) {
+      std::erase_if(agents, [&](const auto& agent) { return in_rules && agent != line.agent(); });
+    } else if (line.resembles("allow")) {
       in_rules = true;
       for (const std::string& agent : agents) {
-        if (!value.empty() && (name == "allow" || name == "disallow")) {
-          groups[agent].push_back({pattern_of(value), name == "allow"});
+        if (!line.value.empty() && (line.name == "allow" || line.name == "disallow")) {
+          groups[agent].push_back({pattern_of(line.value), line.name == "allow"});
         }
       }
     }
