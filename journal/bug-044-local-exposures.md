@@ -1,4 +1,4 @@
-# Bug 44: a secret in a captured path reaches every user, and other exposures (open)
+# Bug 44: a secret in a captured path reached every user, and other exposures
 
 **Found** by a model that read the design.
 
@@ -11,7 +11,16 @@ a phone's password and site names cross the LAN in the clear, and revoked certif
 mixes digits, capitals and small letters as words do not. Such paths are grouped by their first folder, and the rarest groups go, up to 5% of the visits.
 Leaving out every such visit was dropped: a site that names its articles or images by hashes would lose most of its visits, and the rest would be a tell.
 
-**Still open,** for a secret that is short, is made of words, or is of a kind that over 5% of the visits have. No learner can close that: `/a/TOKEN` as a private link and as a public
-article give the same capture, byte for byte. Asking the site does not tell either, since such a link works for anyone, and asking may use it up. The docs say to capture no session that is logged in.
+That left a secret that is short, is made of words, or is of a kind that over 5% of the visits have. No learner can close that: `/a/TOKEN` as a private link and as a public
+article give the same capture, byte for byte. Asking the site for it does not tell either, since such a link works for anyone, and asking may use it up.
 
-**Tests.** `PublicProfile.KeepsNoSecretThatOneVisitorHadInAPath`, and the expected failure `PublicProfile.KeepsNoSecretThatLooksLikeThePathsOfOtherPages`. The other items have no test.
+**Fix.** A path is public if a logged-out visitor can find it. `profile probe` searches the site from its front page for each path of the profile, and asks only for what it has found named. The rest go, with their visits,
+or the profile is refused if those are over 5%. No new profile is listed unprobed. A survey's visitors are logged out to begin with.
+
+Paths that scripts put together are never found, so the operator can name paths with `--public`. It takes no patterns, since `/a/*` would let the secret through again.
+
+**On the way.** The search hung for 30 s at the same page in three runs of three, with the whole answer received and acknowledged. With HTTP/1.1 in place of libcurl 7.88's HTTP/2 it does not, so the crawler uses that.
+
+**Left.** Profiles that are listed already are not searched. The other items above are by reading, have no test, and are unchanged.
+
+**Tests.** `test_a_profile_keeps_only_paths_that_a_logged_out_visitor_finds`, and `PublicProfile.*`.

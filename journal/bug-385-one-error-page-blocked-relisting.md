@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone. To keep the old profile and still list the site lost: a broken link would then hide that a site has become unfit.
 
-**Cost.** Bug 357 is open.
+**Cost.** Bug 357 stayed open until its own fix.
 
 **Test.** `test_a_page_that_always_fails_does_not_keep_a_site_unlisted`, and `test_a_site_is_followed_though_it_has_gained_small_or_broken_pages`, case 500.

@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone. To compare only the recorded pages lost: it leaves [bug 388](bug-388-shrunk-unfit-site-stayed-listed.md).
 
-**Cost.** Bug 359 is open.
+**Cost.** Bug 359 stayed open until its own fix.
 
 **Test.** `test_a_site_is_followed_though_it_has_gained_small_or_broken_pages`, case 200.

@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone.
 
-**Cost.** Bug 359 is open.
+**Cost.** Bug 359 stayed open until its own fix.
 
 **Test.** `test_a_site_that_was_rebuilt_small_and_without_cookies_is_unlisted`.

@@ -10,8 +10,8 @@
 
 **Left.** Findings about windows, IP IDs and ECN still unlist. A box on the way that rewrites them could cause those too, but none was shown to, and a site that has them gives its users away.
 
-The check also misses real BBR, with or without this fix: on the lab's usual way, a site whose routes had `congctl bbr` was learned and listed, from 20 visits and from 100. That is [bug 421](bug-421-survey-misses-bbr.md).
+The check also missed real BBR, with or without this fix: on the lab's usual way, a site whose routes had `congctl bbr` was learned and listed, from 20 visits and from 100. That is [bug 421](bug-421-survey-misses-bbr.md).
 
-**Cost.** A listed site that is found to use BBR stays listed, with its old profile, until the operator removes it. Each survey that tries to relearn it names it, and exits with 1.
+**Cost.** A listed site with such pauses keeps its old profile. Each survey that tries to relearn it names it, and exits with 1.
 
 **Test.** `test_pauses_that_look_like_bbrs_unlist_no_site_and_list_none`, and `HabitsLearner.TellsWhichObstaclesThePathCanMake`.

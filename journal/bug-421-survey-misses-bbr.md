@@ -1,28 +1,42 @@
-# Bug 421: the survey lists a site that sends with BBR (open)
+# Bug 421: the survey listed a site that sends with BBR
 
-**Found** by the model that fixed [bug 410](bug-410-a-slow-way-unlisted-a-site.md).
+**Found** by the model that fixed [bug 410](bug-410-a-slow-way-unlisted-a-site.md), and measured by two testers (models).
 
-**Showed** at a lab site whose routes had `congctl bbr`. `decoy survey` learned and listed it, and exited with 0. A relay sends as CUBIC does, so users' flows stand out there.
+**Showed** at a lab site whose routes had `congctl bbr`. `decoy survey` listed it, and `decoy check` passed four of five such sites. A flow's first eight full segments then spanned under 1 ms if it was
+refracted, and 7 to 16 ms if not. `decoy add` also took a profile that the learner had warned of.
 
-**Cause.** The learner's only sign of BBR is a pause of over 2 ms in the middle of a write, while CUBIC's window has room (`Replica::observe_pause`). There are two ways to show none:
+**Cause.** The rule was to list a site unless a capture spoke against it. The only sign of BBR was a pause of over 2 ms in the middle of a write. At a round trip of 12 ms nearly all of BBR's gaps are shorter,
+and small answers leave nothing to pace.
 
-- BBR's pace follows the round trip. At 12 ms nearly all of its gaps are under 2 ms. The recording that tested the check has a round trip of 60 ms.
-- Small answers leave nothing to pace. At `news`, `files`, `app` and `photos`, 20 to 40 ms away, a survey as `libcurl` fetched at most 1 KB a visit, and saw no pause with either BBR or CUBIC.
+**Fix.** A site is listed only on evidence. `io::try_loss` gets it from the handshake alone: an MSS of 48 makes the certificate fill two windows, a late ACK makes any site far, and a reported loss shows
+the sender's share and pace ([tcp.md](../docs/tcp.md#which-sites-it-can-pass-for)). The learner's verdict and the probe's go into the profile, and no way of listing takes a new profile without both.
 
-**Attempt.** Count pauses from 0.3 ms on. Each row is one survey of `docs`, of 20 visits over 12 ms, and both limits were tried on one capture of it.
-The figure is the share of pauses that pass for CUBIC's, and under 50% refuses the site. Other work ran on the machine.
+The lab's eight kinds of site, eight checks at a time, on four cores of a machine with a load of 32 on 32:
 
-| Sender | Way to the operator | Pauses over 2 ms | Pauses over 0.3 ms |
-|---|---|---|---|
-| BBR | the lab's usual | 94% | 59% |
-| CUBIC | the lab's usual | 89% | 77% |
-| CUBIC | 50 Mbit/s | 100% | 28% |
-| CUBIC | 20 Mbit/s | 100% | 34% |
-| CUBIC | 10 Mbit/s | 46% | 3% |
+| Sender | Checks | Passed | Refused as pacing | Refused for 5 of 10 | Unknown |
+|---|---|---|---|---|---|
+| CUBIC | 288 | 288 | 0 | 0 | 0 |
+| BBR | 48 | 0 | 48 | 0 | 0 |
+| Reno | 24 | 0 | 0 | 24 | 0 |
 
-BBR still passes, and healthy sites are refused. The plain share of gaps between 0.3 and 2 ms, early in a flow, parts the first two rows: 37% against 1%.
-But CUBIC has 28% at 50 Mbit/s and 86% at 20. A narrow link spaces packets as a pacing sender does, and no measure of gaps helps with small answers. So the learner is unchanged.
+The learner's verdict now binds too. It objected to none of 38 recordings of the lab's CUBIC sites, all made on that busy machine.
 
-**Not tried.** The server's TCP timestamps tell when it sent, whatever the link did later, but only to 1 ms. A survey could also delay its own ACKs during a large download, so that any site seems far.
+**What lost.**
 
-**Test.** `HabitsLearner.NamesBbrAtANearDecoy`, an expected failure. It replays a recording of Linux, so it needs no BBR where it runs.
+- To count pauses from 0.3 ms on. A narrow link spaces packets as a pacing sender does. In surveys of 20 visits over 12 ms, with under 50% refusing the site:
+
+  | Sender | Way to the operator | CUBIC's of the pauses over 2 ms | Of those over 0.3 ms |
+  |---|---|---|---|
+  | BBR | the lab's usual | 94% | 59% |
+  | CUBIC | the lab's usual | 89% | 77% |
+  | CUBIC | 50 Mbit/s | 100% | 28% |
+  | CUBIC | 20 Mbit/s | 100% | 34% |
+  | CUBIC | 10 Mbit/s | 46% | 3% |
+
+- Not built: to ask a capture for one burst that is too fast for BBR, by the server's timestamps. Upload sites and APIs never send one, timestamps are too coarse for a near site, and Reno would pass.
+- Not built: a new version of the profile for the verdicts. Every client of 0.4.0 would have been left with its starter. They are notes among the texts, which clients pass over.
+
+**Cost.** `decoy check` and `profile probe` need root. A site that drops SYNs with an MSS of 48 is refused, and so is one whose handshake is under 48 bytes for each segment of 1.7 first windows.
+A proxy on the operator's way that ends TCP is judged in the site's place. A sender that shares CUBIC's 70% and does not pace would pass. A site that was listed by hand is not looked at again.
+
+**Tests.** `test_a_site_that_does_not_send_as_cubic_does_is_not_listed`, `test_no_way_lists_a_profile_that_the_learner_has_not_passed`, `LossReaction.*` and `Vetting.*`.

@@ -106,9 +106,14 @@ def _kept(site: Host, recording: Path, version: str) -> Path:
 
 def probe(lab: Lab, profiles: dict[str, Path], seconds: int) -> None:
     """Adds to each decoy's profile what the lab's server does with odd records and silence."""
-    in_parallel(lambda decoy: lab.output("client0", [
-        BIN / "refractctl", "profile", "probe", profiles[decoy.name], "--address", decoy.ipv4,
-        "--seconds", seconds]), lab.plan.decoys)
+    def probe_one(decoy: Host) -> None:
+        # The lab's visitors draw their paths by lot, and no page names them.
+        public, profile = lab.dir / f"{decoy.name}.paths", profiles[decoy.name]
+        public.write_text(run([BIN / "refractctl", "profile", "show", profile, "--paths"]))
+        lab.output("client0", [BIN / "refractctl", "profile", "probe", profile, "--public", public,
+                               "--address", decoy.ipv4, "--seconds", seconds])
+
+    in_parallel(probe_one, lab.plan.decoys)
 
 
 def _probed(lab_name: str, options: Options, unprobed: dict[str, Path]) -> dict[str, Path]:

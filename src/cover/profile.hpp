@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cover/limits.hpp"
+#include "cover/vetting.hpp"
 #include "cover/visit.hpp"
 #include "tcp/habits.hpp"
 
@@ -175,6 +176,8 @@ struct Profile {
   bool picks_ml_kem = false;
   tcp::Habits habits;
   Limits limits;
+  // A starter has none.
+  Vetting vetting;
   // How long the recorded client's machine takes over a fixed piece of work. Zero if unknown.
   uint32_t yardstick_ns = 0;
   // Whether a client's first pause, and its later ones, count from the start of its last scene and

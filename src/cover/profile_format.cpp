@@ -87,8 +87,9 @@ void walk(Codec& codec, T& value) {
     if (codec.version == 4) {
       codec(value.picks_ml_kem);
     }
-    codec(value.first_overlaps, value.later_overlap, value.gaps, value.cookies, value.texts,
-          value.recordings);
+    codec(value.first_overlaps, value.later_overlap, value.gaps, value.cookies);
+    codec.texts(value.texts);
+    codec(value.recordings);
     for (auto& gaps : value.flight_gaps) {
       codec(gaps);
     }
@@ -108,7 +109,13 @@ concept Optional = requires(T optional) { optional.has_value(); };
 
 struct Storer {
   uint8_t version;
+  std::vector<std::string> notes;
   Writer out;
+
+  void texts(std::vector<std::string> all) {
+    all.insert(all.end(), notes.begin(), notes.end());
+    put(all);
+  }
 
   template <typename... Ts>
   void operator()(const Ts&... values) {
@@ -140,6 +147,8 @@ struct Loader {
   Reader in;
   // The memory that its lists may still take.
   size_t room;
+
+  void texts(std::vector<std::string>& all) { get(all); }
 
   template <typename... Ts>
   void operator()(Ts&... values) {
@@ -349,6 +358,35 @@ void note_hung_visitors(Profile& profile) {
   }
 }
 
+// What only a station reads is stored as notes: last texts, which no request refers to. So a client
+// of any version passes over them. No request line, field or frame starts as they do.
+constexpr std::string_view kLearned = "# learned: ";
+constexpr std::string_view kProbed = "# probed";
+
+std::vector<std::string> notes_of(const Profile& profile) {
+  std::vector<std::string> notes;
+  if (profile.vetting.objection) {
+    notes.push_back(std::string(kLearned) + *profile.vetting.objection);
+  }
+  if (profile.vetting.probed) {
+    notes.emplace_back(kProbed);
+  }
+  return notes;
+}
+
+void take_notes(Profile& profile) {
+  const auto take = [&](std::string_view label) {
+    std::optional<std::string> rest;
+    if (!profile.texts.empty() && profile.texts.back().starts_with(label)) {
+      rest = profile.texts.back().substr(label.size());
+      profile.texts.pop_back();
+    }
+    return rest;
+  };
+  profile.vetting.probed = take(kProbed).has_value();
+  profile.vetting.objection = take(kLearned);
+}
+
 Bytes inflate_body(ByteView stored) {
   Reader in(stored);
   if (as_text(in.bytes(kMagic.size())) != kMagic) {
@@ -374,7 +412,7 @@ Bytes inflate_body(ByteView stored) {
 }  // namespace
 
 Bytes Profile::store() const {
-  Storer storer{version};
+  Storer storer{version, notes_of(*this)};
   habits.write(storer.out);
   storer(*this);
   const ByteView body = storer.out.view();
@@ -396,6 +434,7 @@ Profile Profile::parse(ByteView stored) {
   Profile profile{.version = loader.version, .habits = *habits};
   loader(profile);
   require(loader.in.done(), "its fields do not add up");
+  take_notes(profile);
   fill_pools(profile);
   check(profile);
   note_hung_visitors(profile);

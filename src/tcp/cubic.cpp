@@ -73,8 +73,10 @@ int Cubic::curve_pace(int window) const {
 int Cubic::reduce(int window) {
   state_.epoch = 0;
   state_.last_max = window < state_.last_max ? window * (kOne + kBeta) / (2 * kOne) : window;
-  return std::max(window * kBeta / kOne, 2);
+  return reduced(window);
 }
+
+int Cubic::reduced(int window) { return std::max(window * kBeta / kOne, 2); }
 
 void Cubic::skip(Ticks idle) {
   if (state_.epoch != 0) {

@@ -15,6 +15,7 @@ class Cubic {
   int acks_per_segment(int window, int acked);
   // Ends the epoch and returns the new slow-start threshold.
   int reduce(int window);
+  static int reduced(int window);
   // The curve does not climb while the sender is idle.
   void skip(Ticks idle);
   void reset() { state_ = {}; }

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "cover/draw.hpp"
+#include "cover/learn/public_targets.hpp"
 #include "cover/staged_capture.hpp"
 #include "known_bug.hpp"
+#include "wire/error.hpp"
 
 namespace refract::cover {
 namespace {
@@ -90,15 +92,20 @@ TEST_F(ArticlesTest, ADrawnVisitIsFoundInTheProfileHardlyMoreOftenThanARealOne) 
 
 constexpr std::string_view kSecret = "9f86d081884c7d659a2feaa0c55ad015";
 
-// What a profile keeps of twenty ordinary visits and one more.
-std::vector<std::string> texts_after(const std::function<std::string(size_t)>& ordinary,
-                                     const std::string& other) {
+// Of twenty ordinary visits and one more.
+Profile profile_after(const std::function<std::string(size_t)>& ordinary,
+                      const std::string& other) {
   StagedCapture capture;
   for (size_t count = 0; count < 20; ++count) {
     visit(capture, ordinary(count), answer(900));
   }
   visit(capture, other, answer(900));
-  return Profile::parse(capture.learn().profile).texts;
+  return Profile::parse(capture.learn().profile);
+}
+
+std::vector<std::string> texts_after(const std::function<std::string(size_t)>& ordinary,
+                                     const std::string& other) {
+  return profile_after(ordinary, other).texts;
 }
 
 std::string front_page(size_t /*visit*/) { return "/index.html"; }
@@ -139,8 +146,19 @@ TEST(PublicProfile, KeepsARarePathOfWords) {
 }
 
 TEST(PublicProfile, KeepsNoSecretThatLooksLikeThePathsOfOtherPages) {
-  const auto texts = texts_after(article, fmt::format("/a/{}", kSecret));
-  KNOWN_BUG(44, { EXPECT_THAT(texts, Each(Not(testing::HasSubstr(kSecret)))); });
+  const std::string secret = fmt::format("/a/{}", kSecret);
+  Profile profile = profile_after(article, secret);
+  ASSERT_THAT(targets_of(profile), testing::AllOf(testing::SizeIs(21), testing::Contains(secret)));
+  EXPECT_EQ(withhold(profile, {secret}), 1U);
+  EXPECT_THAT(profile.texts, Each(Not(testing::HasSubstr(kSecret))));
+  EXPECT_EQ(profile.recordings.size(), 20U);
+}
+
+TEST(PublicProfile, IsRefusedIfTooManyVisitsWouldBeLeftOut) {
+  Profile profile = profile_after(article, "/private");
+  const Profile before = profile;
+  EXPECT_THROW(withhold(profile, {"/private", article(3)}), Error);
+  EXPECT_EQ(profile, before);
 }
 
 }  // namespace

@@ -16,8 +16,9 @@ from unittest import mock
 import pytest
 
 from lab import links, network, session, wiring
+from lab.capture import Recorder
 from lab.plan import Options
-from lab.runtime import BIN, run, wait_until
+from lab.runtime import BIN, in_parallel, run, wait_until
 
 OPTIONS = Options(relays=1, clients=1, decoys=("docs",), catalogue=4, product=False)
 QUICK = ["--visits", 20, "--pause", 0, "--seconds", 1]
@@ -329,8 +330,8 @@ def test_a_site_stays_listed_when_nothing_comes_back_from_it(operator, tmp_path)
 
 
 @pytest.mark.parametrize("fault", ["tcp flags syn", "tcp flags & psh == psh",
-                                   # The checks send five hellos, and the crawler the sixth.
-                                   "tcp flags syn numgen inc mod 99 >= 5", "no such name"])
+                                   # The checks send six hellos, and the crawler the seventh.
+                                   "tcp flags syn numgen inc mod 99 >= 6", "no such name"])
 def test_a_fault_that_any_box_on_our_way_could_make_unlists_no_site(operator, tmp_path, fault):
     other, before = operator.copy(tmp_path), operator.listed()
     site, name = other.lab.plan.sites[0], other.names[0]
@@ -372,6 +373,64 @@ def test_pauses_that_look_like_bbrs_unlist_no_site_and_list_none(operator, tmp_p
         assert "BBR" in new.ctl("decoy", "survey", name, *QUICK, ok=False)
     assert "BBR" in said and "could not judge 1 site" in said
     assert other.listed() == before and not new.listed()
+
+
+@contextmanager
+def congestion_control(lab, name):
+    route = lab.output("docs", "ip route show default".split()).split()
+    lab.output("docs", ["ip", "route", "change", *(name if word == "cubic" else word
+                                                   for word in route)])
+    try:
+        yield
+    finally:
+        lab.output("docs", ["ip", "route", "change", *route])
+
+
+@pytest.mark.parametrize("control, cause", [("bbr", "it paces its segments"),
+                                            ("reno", "keeps 5 segments of 10")])
+def test_a_site_that_does_not_send_as_cubic_does_is_not_listed(operator, tmp_path, control, cause):
+    site, name = operator.lab.plan.sites[0], operator.names[0]
+    profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
+    with congestion_control(operator.lab, control):
+        assert cause in operator.ctl("decoy", "check", name, ok=False)
+        assert cause in operator.ctl("profile", "probe", profile, ok=False)
+        operator.resolve(operator.names[1], operator.lab.plan.sites[1].ipv6)
+        said = operator.ctl("decoy", "survey", *operator.names[:2], *QUICK, ok=False)
+    assert f"at {site.ipv4}, " in said and cause in said
+    assert set(operator.listed()) == set(operator.names) - {name}
+
+
+def test_a_profile_keeps_only_paths_that_a_logged_out_visitor_finds(operator, tmp_path):
+    lab, name, log = operator.lab, operator.names[0], tmp_path / "log"
+    keys, profile, public = tmp_path / "keys", tmp_path / "profile", tmp_path / "public"
+    # A link, a script, and a picture that only a style names.
+    found = ["/", "/about.html", "/_static/doctools.js", "/_static/file.png"]
+
+    def visit(path):
+        lab.output("operator", ["env", f"SSLKEYLOGFILE={keys}", "curl", "-so", os.devnull,
+                                f"https://{name}{path}"])
+
+    def probe(secret_visits, ok=True):
+        recorder = Recorder(lab, "operator", tmp_path / "visits.pcap", interface="eth0")
+        in_parallel(visit, ["/my-invitation"] * secret_visits + found * 7, 4)
+        recorder.stop()
+        operator.ctl("profile", "learn", "--capture", recorder.path, "--keylog", keys,
+                     "--host", name, "--out", profile)
+        assert "/my-invitation" in operator.ctl("profile", "show", profile, "--paths")
+        with operator.serving(f"location = /robots.txt {{ alias {robots}; }}", log):
+            return operator.ctl("profile", "probe", profile, "--seconds", 1, "--pause", 0, ok=ok)
+
+    # Nothing else is open to robots, which keeps the search short.
+    (robots := lab.dir / "sites/docs/robots").write_text(
+        "User-agent: *\nDisallow: /\nAllow: /$\nAllow: /*.css\nAllow: /my")
+    probe(1)
+    assert operator.ctl("profile", "show", profile, "--paths").split() == sorted(found)
+    assert b"invitation" not in zlib.decompress(profile.read_bytes()[21:])
+    assert "invitation" not in log.read_text()
+    assert "such as /my-invitation" in probe(6, ok=False)
+    public.write_text("/my-invitation\r\n")
+    operator.ctl("profile", "probe", profile, "--seconds", 1, "--pause", 0, "--public", public)
+    assert "/my-invitation" in operator.ctl("profile", "show", profile, "--paths")
 
 
 def test_an_address_without_df_is_named_and_stays_listed(operator, tmp_path):
@@ -416,22 +475,12 @@ def test_a_sites_refusal_of_the_crawler_does_not_unlist_it(operator, tmp_path, s
 NOTICE = 'default_type text/html; return 200 "<p>Back soon</p>";'
 
 
-LEARNS_ERRORS = pytest.mark.xfail(strict=True, raises=AssertionError,
-                                  reason="bug 357: a survey takes error pages for the site")
-TRUSTS_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError,
-                                  reason="bug 359: a survey takes a notice for the site")
-
-
 @pytest.mark.parametrize("settings", [
-    pytest.param("location = /robots.txt { return 429; }", id="robots", marks=LEARNS_ERRORS),
-    pytest.param(r"location ~ ^/(?!index).+\.html$ { return 503; }", id="crawl",
-                 marks=LEARNS_ERRORS),
-    pytest.param("if ($http_user_agent ~ ^Mozilla) { return 429; }", id="visits",
-                 marks=LEARNS_ERRORS),
-    pytest.param(f"add_header Set-Cookie id={'x' * 300}; {NOTICE}", id="notice",
-                 marks=TRUSTS_NOTICE),
-    pytest.param("if ($host = NAME) { return 200 soon; }", id="notice without cookies",
-                 marks=TRUSTS_NOTICE)])
+    pytest.param("location = /robots.txt { return 429; }", id="robots"),
+    pytest.param(r"location ~ ^/(?!index).+\.html$ { return 503; }", id="crawl"),
+    pytest.param("if ($http_user_agent ~ ^Mozilla) { return 429; }", id="visits"),
+    pytest.param(f"add_header Set-Cookie id={'x' * 300}; {NOTICE}", id="notice"),
+    pytest.param("if ($host = NAME) { return 200 soon; }", id="notice without cookies")])
 def test_a_passing_state_is_not_taken_for_the_site(operator, tmp_path, settings):
     other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
     other.outdate(name)
@@ -440,7 +489,6 @@ def test_a_passing_state_is_not_taken_for_the_site(operator, tmp_path, settings)
     assert other.listed() == before and "left as they were" in said
 
 
-@TRUSTS_NOTICE
 def test_a_notice_that_goes_up_after_the_crawl_is_not_learned(operator, tmp_path):
     other, name, before = operator.copy(tmp_path), operator.names[0], operator.listed()
     other.outdate(name)
@@ -454,7 +502,6 @@ def test_a_notice_that_goes_up_after_the_crawl_is_not_learned(operator, tmp_path
     assert other.listed() == before and "left as they were" in said
 
 
-@TRUSTS_NOTICE
 def test_a_notice_does_not_unlist_a_site_of_one_small_page(operator, tmp_path):
     other, name = operator.copy(tmp_path), operator.names[0]
     record = other.folder / f"surveys/{name}.json"
@@ -493,6 +540,14 @@ def test_a_site_is_followed_though_it_has_gained_small_or_broken_pages(operator,
 def test_a_site_that_was_rebuilt_small_and_without_cookies_is_unlisted(operator, tmp_path):
     other, name = operator.copy(tmp_path), operator.names[0]
     with other.serving(f"if ($host = {name}) {{ return 200 rebuilt; }}", tmp_path / "log"):
+        # For three days it passes for a notice, and only its addresses are followed.
+        other.resolve(name, elsewhere := other.lab.plan.sites[1].ipv4)
+        for _ in range(2):
+            assert f"put off    {name}" in other.ctl("decoy", "survey", name, *QUICK, ok=False)
+            assert other.listed()[name]["addresses"] == [elsewhere]
+            record = other.folder / f"surveys/{name}.json"
+            kept = json.loads(record.read_text())
+            record.write_text(json.dumps(kept | {"doubted": kept["doubted"] - 37 * 3600}))
         other.ctl("decoy", "survey", *QUICK)
     assert set(other.listed()) == set(operator.names) - {name}
 

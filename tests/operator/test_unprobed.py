@@ -1,8 +1,9 @@
-"""A profile that was never probed is not newly listed, and one that is listed is named."""
+"""A profile that lacks the evidence is not newly listed, and one that is listed is named."""
 
 import re
 import shutil
 import subprocess
+import zlib
 
 import pytest
 
@@ -55,3 +56,18 @@ def test_an_edit_by_hand_does_not_list_it(ctl, tmp_path):
     fleet.write_text(re.sub(r'(?m)^profile = .*', 'profile = "unprobed"', fleet.read_text()))
     for words in (["check"], ["apply"], ["bundle"], ["set", "limits", "streams_per_tunnel", "9"]):
         assert "unprobed was never probed" in ctl(*words, ok=False)
+
+
+@pytest.mark.parametrize("note, cause", [(b"# learned: IDs", "would give users away: IDs"),
+                                         (b"", "learn it again")])
+def test_no_way_lists_a_profile_that_the_learner_has_not_passed(ctl, tmp_path, note, cause):
+    stored, passed = (tmp_path / "probed").read_bytes(), b"# learned: "
+    body = zlib.decompress(stored[21:]).replace(bytes([len(passed)]) + passed,
+                                                bytes([len(note)]) + note)
+    (tmp_path / "news.example.profile").write_bytes(
+        stored[:17] + len(body).to_bytes(4, "big") + zlib.compress(body))
+    (tmp_path / "list").write_text("news.example 192.0.2.1")
+    assert cause in ctl(*ADD, "news.example.profile", ok=False)
+    assert cause in ctl("decoy", "import", "list", ok=False)
+    ctl(*ADD, "probed")
+    assert cause in ctl("set", "news.example", "profile", "news.example.profile", ok=False)

@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "known_bug.hpp"
 #include "tcp/oracle.hpp"
 
 namespace refract::tcp::test {
@@ -74,18 +73,6 @@ TEST(HabitsLearner, DISABLED_RecordsBbr) {
   record({.one_way = 30ms, .turns = {{60ms, 600, 1ms, {100'000}}}, .congestion_control = "bbr"})
       .save(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/bbr.gz");
   EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
-}
-
-TEST(HabitsLearner, DISABLED_RecordsNearBbr) {
-  record({.one_way = 6ms, .turns = {{60ms, 600, 1ms, {100'000}}}, .congestion_control = "bbr"})
-      .save(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/near_bbr.gz");
-}
-
-// Over a round trip of 12 ms, BBR paces its segments less than 2 ms apart.
-TEST(HabitsLearner, NamesBbrAtANearDecoy) {
-  const auto result = learn("near_bbr");
-  ASSERT_EQ(result.window_accuracy, 1);
-  KNOWN_BUG(421, { EXPECT_THAT(result.obstacle, HasSubstr("BBR")); });
 }
 
 TEST(HabitsLearner, FindsKeepAliveProbes) {

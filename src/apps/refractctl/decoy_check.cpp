@@ -5,6 +5,7 @@
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_check.hpp"
 #include "config/section.hpp"
+#include "io/survey/loss_trial.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -46,7 +47,7 @@ void check_visits(const Options& options, const tls::Persona& persona, Findings&
   if (const auto flaw = flaw_of(cover::Profile::parse(learned.profile), persona)) {
     findings.note(false, "captures", *flaw);
   }
-  if (learned.warnings.empty()) {
+  if (findings.clear()) {
     findings.note(
         true, "captures",
         fmt::format("a relay can pass for its TCP, and an offer fits the requests of {} visits",
@@ -73,13 +74,15 @@ void check_addresses(const Examiner& examiner, const Options& options, Findings&
   for (const IpAddress& address : addresses) {
     const Endpoint server{address, options.port};
     const io::Probe probe = examiner.probe(options.host, server);
-    for (const Finding& finding : examiner.judge(probe, options.relay_ms)) {
+    const std::vector<Finding> judged = examiner.judge(probe, options.relay_ms);
+    for (const Finding& finding : judged) {
       findings.note(finding.fine, server.to_string(), finding.text);
     }
-    if (probe.df_unseen) {
-      Findings::print("warn", server.to_string(),
-                      "its DF bit was not checked, which needs root or CAP_NET_RAW");
-    } else if (probe.may_fragment) {
+    if (std::ranges::all_of(judged, &Finding::fine)) {
+      const io::Sending sending = io::try_loss(examiner.site(options.host, server));
+      findings.note(sending.kind == io::Sending::Kind::kCubic, server.to_string(), sending.text);
+    }
+    if (probe.may_fragment) {
       Findings::print("warn", server.to_string(), kMayFragment);
       ++without_df;
     }
@@ -100,10 +103,11 @@ void check(const io::FleetFiles& files, const Options& options) {
   if (!findings.clear()) {
     throw Error("{} cannot be listed", options.host);
   }
-  fmt::print("{} {}.\n", options.host,
-             options.captures.empty()
-                 ? "is fine so far. Add --capture and --keylog to judge its TCP and its requests"
-                 : "can be listed");
+  fmt::print(
+      "{} {}.\n", options.host,
+      options.captures.empty()
+          ? "is fine so far. Add --capture and --keylog to judge its windows and its requests"
+          : "can be listed");
 }
 
 }  // namespace

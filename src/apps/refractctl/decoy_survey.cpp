@@ -48,9 +48,10 @@ struct Job {
            (table->addresses != found->addresses || table->port != found->record.port);
   }
   [[nodiscard]] std::vector<std::string> addresses() const { return texts_of(found->addresses); }
-  [[nodiscard]] bool failed() const { return listed() && !found; }
+  [[nodiscard]] bool passed() const { return found && !found->put_off; }
+  [[nodiscard]] bool failed() const { return listed() && !passed(); }
   [[nodiscard]] bool to_unlist() const { return listed() && unfit; }
-  [[nodiscard]] bool unjudged() const { return in_use && !found && !unfit; }
+  [[nodiscard]] bool unjudged() const { return in_use && !passed() && !unfit; }
 };
 
 Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
@@ -176,10 +177,11 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
-                                learned ? "; " : "")
+                                job.found->news.empty() ? "" : "; ")
                   : "";
   report(job,
-         !job.table      ? "learned"
+         !job.passed()   ? "put off"
+         : !job.table    ? "learned"
          : !job.listed() ? "relisted"
          : learned       ? "relearned"
          : job.moved()   ? "moved"
@@ -203,7 +205,8 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_
   if (job.to_unlist() && job.record && may_unlist) {
     change.text.set(job.host, {"unlisted", "true"});
     report(job, "unlisted", "");
-  } else if (job.found && (!job.listed() || job.moved() || !job.found->profile.empty())) {
+  } else if (job.listed() ? job.moved() || (job.found && !job.found->profile.empty())
+                          : job.passed()) {
     list_decoy(files, change,
                {job.host, job.addresses(), std::string(as_text(job.found->profile)),
                 std::to_string(job.found->record.port)});
@@ -275,8 +278,7 @@ void survey(const io::FleetFiles& files, const Options& options) {
   workers.clear();
 
   const size_t failed = std::ranges::count_if(jobs, &Job::failed);
-  const size_t working =
-      std::ranges::count_if(jobs, [](const Job& job) { return job.found.has_value(); });
+  const size_t working = std::ranges::count_if(jobs, &Job::passed);
   const bool our_fault = failed > working;
   const size_t dropped = save(files, jobs, !our_fault);
   if (our_fault && std::ranges::any_of(jobs, &Job::to_unlist)) {

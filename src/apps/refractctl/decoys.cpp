@@ -43,7 +43,7 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
         throw Error("nothing was changed: {} is empty", listing.profile.string());
       }
       list_decoy(files, change, {listing.host, listing.addresses, profile, listing.port});
-      require_probed(files, change.fleet, listing.host, listing.profile);
+      require_vetted(files, change.fleet, listing.host, listing.profile);
       forget_survey(change, listing.host);
     }
   });

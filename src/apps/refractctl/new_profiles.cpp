@@ -14,18 +14,18 @@ namespace {
 using io::kLargestProfile;
 
 // Nothing for a bad file, which is check_fleet()'s to report.
-std::optional<cover::Profile> if_unprobed(const io::Path& path) try {
-  cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(path)));
-  return profile.limits.is_probed() ? std::nullopt : std::optional(std::move(profile));
+std::optional<cover::Profile> read_profile(const io::Path& path) try {
+  return cover::Profile::parse(as_bytes(io::read_file(path)));
 } catch (const Error&) {
   return std::nullopt;
 }
 
-// The same visits may have been stored anew.
-bool is_newly_unprobed(const io::Path& path, const io::Path& listed) {
-  const auto profile = if_unprobed(path);
-  const auto old = profile ? if_unprobed(listed) : std::nullopt;
-  return profile && (!old || old->id != profile->id);
+// Why it cannot take the place of `listed`. The same visits may have been stored anew.
+std::optional<std::string> lack_of(const io::Path& path, const io::Path& listed) {
+  const auto profile = read_profile(path);
+  auto lack = profile ? profile->vetting.lack(path.string()) : std::nullopt;
+  const auto old = lack ? read_profile(listed) : std::nullopt;
+  return old && old->id == profile->id ? std::nullopt : lack;
 }
 
 // By host, the files of the profiles that users may have. Before the folder's first state, a bundle
@@ -48,17 +48,13 @@ std::map<std::string, std::string> listed_files(const io::FleetFiles& files, con
 
 }  // namespace
 
-void require_probed(const io::FleetFiles& files, const config::Fleet& fleet, std::string_view host,
+void require_vetted(const io::FleetFiles& files, const config::Fleet& fleet, std::string_view host,
                     const io::Path& path) {
-  const auto profile = if_unprobed(path);
-  // A probe takes minutes, so any other flaw is told first.
-  if (!profile || flaw_of(*profile, tls::load_persona(persona_of(files, fleet)))) {
-    return;
-  }
   const config::Decoy* listed = fleet.find_decoy(host);
-  if (is_newly_unprobed(path, listed != nullptr ? files.resolve(listed->profile) : io::Path())) {
-    throw Error("nothing was changed: {0} was never probed; run `refractctl profile probe {0}`",
-                path.string());
+  const auto lack = lack_of(path, listed != nullptr ? files.resolve(listed->profile) : io::Path());
+  // A probe takes minutes, so any other flaw is told first.
+  if (lack && !flaw_of(read_profile(path).value(), tls::load_persona(persona_of(files, fleet)))) {
+    throw Error("nothing was changed: {}", *lack);
   }
 }
 
@@ -76,8 +72,8 @@ void check_new_profiles(const io::FleetFiles& files, const config::Fleet& fleet,
         throw Error("{}: a client takes no profile of over {} MB; learn {} from fewer visits",
                     path.string(), kLargestProfile / 1'000'000, decoy.name);
       }
-      if (is_newly_unprobed(path, files.resolve(old))) {
-        throw Error("{0} was never probed; run `refractctl profile probe {0}`", path.string());
+      if (const auto lack = lack_of(path, files.resolve(old))) {
+        throw Error("{}", *lack);
       }
     }
   }
@@ -95,15 +91,17 @@ void warn_of_old_profiles(const io::FleetFiles& files, const config::Fleet& flee
                  decoy.name, kLargestProfile / 1'000'000);
     }
     // A survey always probes, and may look after thousands of sites.
-    if (!exists(files.resolve(record_name(decoy.name))) &&
-        if_unprobed(files.resolve(decoy.profile))) {
+    const auto profile = exists(files.resolve(record_name(decoy.name)))
+                             ? std::nullopt
+                             : read_profile(files.resolve(decoy.profile));
+    if (profile && !profile->limits.is_probed()) {
       names.push_back(decoy.name);
     }
   }
   if (!names.empty()) {
     fmt::print(stderr,
-               "warning: never probed, so a censor can tell their flows: {}. Run `refractctl "
-               "profile probe` on a copy of each profile, and `decoy add` with it.\n",
+               "warning: never probed, so a censor can tell their flows: {}. Survey each, or learn "
+               "it again, probe it, and run `decoy add`.\n",
                fmt::join(names, ", "));
   }
 }

@@ -5,6 +5,7 @@
 #include "apps/refractctl/profile_history.hpp"
 #include "config/section.hpp"
 #include "cover/draw.hpp"
+#include "cover/learn/public_targets.hpp"
 #include "cover/summary.hpp"
 #include "io/system/files.hpp"
 #include "io/system/yardstick.hpp"
@@ -49,7 +50,7 @@ void learn(const LearnOptions& options) {
     }
   }
   for (const std::string& warning : result.warnings) {
-    fmt::print("Warning: {}.\n", warning);
+    fmt::print("It cannot be listed: {}.\n", warning);
   }
 }
 
@@ -112,8 +113,16 @@ void add_show(CLI::App& profile) {
   const CLI::Option* seed = command.add_option("--draw", "Also list the visit with this number")
                                 ->type_name("N")
                                 ->check(CLI::NonNegativeNumber);
-  command.callback([file, seed] {
+  const CLI::Option* paths = command.add_flag("--paths")->description(
+      "List only the paths that it would publish, one on a line");
+  command.callback([file, seed, paths] {
     const auto loaded = cover::Profile::parse(as_bytes(io::read_file(file->as<std::string>())));
+    if (!paths->empty()) {
+      for (const std::string& target : cover::targets_of(loaded)) {
+        fmt::print("{}\n", target);
+      }
+      return;
+    }
     print_summary(loaded);
     if (!seed->empty()) {
       crypto::Random random(seed->as<uint64_t>());

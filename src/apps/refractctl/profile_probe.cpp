@@ -1,11 +1,18 @@
 // refractctl profile probe
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/site_check.hpp"
 #include "config/section.hpp"
+#include "cover/learn/redaction.hpp"
+#include "io/survey/crawler.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/survey/limits_probe.hpp"
+#include "io/survey/loss_trial.hpp"
 #include "io/system/files.hpp"
 #include "wire/error.hpp"
 
@@ -17,6 +24,8 @@ struct Options {
   std::string address;
   uint16_t port = 443;
   unsigned seconds = 330;
+  std::string public_paths;
+  double pause = 0.5;
 };
 
 std::string describe(const cover::Parting& parting) {
@@ -41,18 +50,66 @@ void print(const cover::Limits& limits) {
   }
 }
 
+std::vector<IpAddress> addresses_to_probe(const std::string& host, const Options& options) {
+  if (options.address.empty()) {
+    return io::addresses_of(host).to_check;
+  }
+  const auto address = IpAddress::parse(config::tidy(options.address));
+  if (!address) {
+    throw Error("\"{}\" is not an address", options.address);
+  }
+  return {*address};
+}
+
+// Leaves the profile only what the operator has named as public, or a logged-out visitor finds.
+void keep_public(cover::Profile& profile, const io::Site& site, const std::string& roots,
+                 const Options& options) {
+  constexpr size_t kMostFiles = 1000;
+  cover::Targets unknown = cover::targets_of(profile);
+  const std::string named = options.public_paths.empty() ? "" : io::read_text(options.public_paths);
+  for (const absl::string_view line : absl::StrSplit(named, '\n')) {
+    unknown.erase(cover::masked(std::string(absl::StripAsciiWhitespace(line))));
+  }
+  if (unknown.empty()) {
+    return;
+  }
+  try {
+    unknown = io::Crawler(site.host, site.address, roots,
+                          std::chrono::duration_cast<Duration>(options.pause * 1s))
+                  .unnamed(unknown, kMostFiles);
+    if (const size_t count = cover::withhold(profile, unknown); count > 0) {
+      fmt::print(
+          "Left out: {} visit(s) asked for a path that a logged-out visitor does not find.\n",
+          count);
+    }
+  } catch (const Error& error) {
+    throw Error(
+        "{} path(s), such as {}, were not found as a logged-out visitor and may be secret: {}. "
+        "`profile show --paths` lists all; name those that anybody may know with --public",
+        unknown.size(), absl::CHexEscape(unknown.empty() ? "" : *unknown.begin()), error.what());
+  }
+}
+
 void probe(const io::FleetFiles& files, const Options& options) {
   require_not_archive(options.file);
   cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(options.file)));
   const Examiner examiner(files);
   examiner.require_consent(profile.host);
-  const auto address = options.address.empty() ? io::addresses_of(profile.host).to_check.front()
-                                               : IpAddress::parse(config::tidy(options.address));
-  if (!address) {
-    throw Error("\"{}\" is not an address", options.address);
+  const std::vector<IpAddress> addresses = addresses_to_probe(profile.host, options);
+  for (const IpAddress& address : addresses) {
+    const io::Sending sending = io::try_loss(examiner.site(profile.host, {address, options.port}));
+    if (sending.kind != io::Sending::Kind::kCubic) {
+      throw Error("{} cannot be listed: at {}, {}", profile.host, address.to_string(),
+                  sending.text);
+    }
   }
-  io::probe_limits(examiner.site(profile.host, {*address, options.port}), profile,
-                   1s * options.seconds);
+  const io::Site site = examiner.site(profile.host, {addresses.front(), options.port});
+  // Before any of its visits is made.
+  if (!profile.vetting.probed) {
+    keep_public(profile, site, examiner.pem, options);
+  }
+  io::probe_limits(site, profile, 1s * options.seconds);
+  profile.vetting.probed = true;
   profile.version = cover::Profile::kNewestVersion;
   io::write_file(options.file, as_text(profile.store()));
   print(profile.limits);
@@ -66,12 +123,22 @@ void probe(const io::FleetFiles& files, const Options& options) {
 void add_profile_probe(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.get_subcommand("profile")->add_subcommand(
-      "probe", "Add the server's timeouts, and what it does with odd records, to a profile");
+      "probe",
+      "Check a profile's paths and its server's TCP, and add how that server ends connections");
   command->add_option("FILE", options->file, "The profile, before it is listed")->required();
-  command->add_option("--address", options->address, "By default the first in DNS");
+  command->add_option("--address", options->address, "By default those in DNS");
   command->add_option("--port", options->port)->capture_default_str();
   command->add_option("--seconds", options->seconds, "The longest timeout to wait for")
       ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
+  command
+      ->add_option("--public", options->public_paths,
+                   "Paths that anybody may know, though no page names them; one on a line")
+      ->type_name("FILE");
+  command
+      ->add_option("--pause", options->pause,
+                   "Seconds between two requests of the search for paths")
+      ->check(CLI::Range(0.0, 600.0))
       ->capture_default_str();
   command->callback([=] { probe(fleet_files(*command), *options); });
 }

@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_join.h>
 
+#include <ranges>
 #include <set>
+#include <thread>
 
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/publish.hpp"
@@ -10,6 +12,7 @@
 #include "cover/summary.hpp"
 #include "io/survey/browsing.hpp"
 #include "io/survey/limits_probe.hpp"
+#include "io/survey/loss_trial.hpp"
 #include "io/survey/profile_size.hpp"
 #include "io/survey/verdict.hpp"
 #include "io/system/clock.hpp"
@@ -22,12 +25,19 @@ constexpr size_t kPages = 40;
 constexpr size_t kSamples = 9;
 // A server's kernel and timers change unseen.
 constexpr std::chrono::days kLongestLife{30};
+// What looks like a passing state and outlasts a weekend is the site.
+constexpr std::chrono::days kLongestDoubt{3};
+
+// What the site serves just now may not be the site.
+struct Passing : Error {
+  using Error::Error;
+};
 
 Duration pause_of(const SurveyOptions& options) {
   return std::chrono::duration_cast<Duration>(options.pause * 1s);
 }
 
-std::optional<std::string> change_in(io::Crawler& crawler, const SiteRecord& was,
+std::optional<std::string> change_in(const Drift& drift, const SiteRecord& was,
                                      const SiteRecord& is) {
   if (was.traits != is.traits) {
     return fmt::format("its server was {}, and is {}", was.traits, is.traits);
@@ -35,17 +45,9 @@ std::optional<std::string> change_in(io::Crawler& crawler, const SiteRecord& was
   if (1s * (is.learned - was.learned) > kLongestLife) {
     return fmt::format("its profile was over {} days old", kLongestLife.count());
   }
-  // Pages that are made on demand are never quite the same.
-  const size_t changed = std::ranges::count_if(was.sizes, [&](const auto& page) {
-    if (!crawler.is_open(page.first)) {
-      return true;
-    }
-    const io::Crawler::Answer answer = crawler.get(page.first);
-    const auto [least, most] = std::minmax({answer.body.size(), page.second});
-    return answer.status != 200 || most - least > most / 5;
-  });
-  if (3 * changed >= was.sizes.size()) {
-    return fmt::format("{} of {} pages had changed", changed, was.sizes.size());
+  if (drift.is_notable()) {
+    return fmt::format("{} of {} pages had changed", drift.changed + drift.closed,
+                       was.sizes.size());
   }
   return std::nullopt;
 }
@@ -96,7 +98,13 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
       error.what());
 }
 
-cover::Profile learn(const Examiner& examiner, const io::Site& site, const SurveyOptions& options,
+io::Crawler crawler_of(const Examiner& examiner, const io::Site& site,
+                       const SurveyOptions& options) {
+  return {site.host, site.address, examiner.pem, pause_of(options) / 2};
+}
+
+// Its paths are public, since only logged-out visitors have asked for them.
+cover::Profile learn(const Examiner& examiner, const io::Site& site, const SiteRecord& options,
                      io::Browsing::Habits habits) {
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
@@ -110,6 +118,13 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
   }
   const cover::Learner::Result learned = learn_visits(site, habits);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
+  if (const auto doubt = doubt_about(learned, habits.pages)) {
+    throw Passing("{}", *doubt);
+  }
+  if (io::Crawler again = crawler_of(examiner, site, options);
+      Drift(again, options.sizes).is_sweeping()) {
+    throw Passing("its pages changed during the visits");
+  }
   if (learned.may_be_the_path) {
     throw Error("{}; or the cause is on the way from here", learned.warnings.front());
   }
@@ -121,11 +136,14 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const Surve
     throw Error("{}", *flaw);
   }
   profile.yardstick_ns = yardstick / 1ns;
+  // Until it has closed, the crawler's connection counts against a site's limit.
+  std::this_thread::sleep_for(std::max<Duration>(habits.pause, 250ms));
   io::probe_limits(site, profile, 1s * options.timeout_seconds);
+  profile.vetting.probed = true;
   return profile;
 }
 
-// Throws Error if the address fails a check.
+// Throws Error if the address fails a check, and io::Unfit if its users would stand out.
 io::Probe check(const Examiner& examiner, const std::string& host, const Endpoint& server,
                 double relay_ms) {
   io::Probe probe = examiner.probe(host, server);
@@ -133,6 +151,14 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
     if (!finding.fine) {
       throw Error("at {}, {}", server.address.to_string(), finding.text);
     }
+  }
+  const io::Sending sending = io::try_loss(examiner.site(host, server));
+  const std::string text = fmt::format("at {}, {}", server.address.to_string(), sending.text);
+  if (sending.kind == io::Sending::Kind::kOther) {
+    throw io::Unfit("{}", text);
+  }
+  if (sending.kind == io::Sending::Kind::kUnknown) {
+    throw Error("{}", text);
   }
   return probe;
 }
@@ -152,6 +178,8 @@ Passed check_all(const Examiner& examiner, const std::string& host,
       if (probe.may_fragment) {
         warnings.push_back(fmt::format("at {}, {}", address.to_string(), kMayFragment));
       }
+    } catch (const io::Unfit&) {
+      throw;
     } catch (const Error& error) {
       if (!in_use) {
         throw;
@@ -186,6 +214,43 @@ std::vector<IpAddress> addresses_to_list(const io::Addresses& now, const Passed&
   return {all.begin(), all.end()};
 }
 
+// Fills in the record, and the profile unless `listed` still describes the site.
+void survey_content(const Examiner& examiner, const io::Site& site, const tls::Session& session,
+                    const std::optional<SiteRecord>& listed, Surveyed& found) {
+  SiteRecord& record = found.record;
+  std::optional crawler(crawler_of(examiner, site, record));
+  record.traits = fmt::format(
+      "\"{}\" with {}, suite {:x} and group {:x}", crawler->get(crawler->front_page()).server,
+      session.protocol.empty() ? "http/1.1" : session.protocol,
+      static_cast<unsigned>(session.suite), static_cast<unsigned>(session.group));
+  std::optional<Drift> drift;
+  if (listed) {
+    const auto change = change_in(drift.emplace(*crawler, listed->sizes), *listed, record);
+    if (!change) {
+      record = *listed;
+      record.doubted = 0;
+      return;
+    }
+    found.news = *change + "; ";
+  }
+
+  const io::Crawler::Crawl crawl = crawler->find_pages(kPages);
+  const bool has_lasted =
+      listed && listed->doubted != 0 && 1s * (record.learned - listed->doubted) > kLongestDoubt;
+  if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
+    throw Passing("{}", *doubt);
+  }
+  for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
+    record.sizes[page.url] = page.size;
+  }
+  const std::string cookies = cookies_for(*crawler, record);
+  // Its idle connection would count against a site's limit.
+  crawler.reset();
+  const cover::Profile profile = learn(examiner, site, record, {crawl.pages, cookies});
+  found.profile = io::store_surveyed(profile);
+  found.news += describe(profile);
+}
+
 }  // namespace
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
@@ -204,35 +269,21 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const auto& [visited, probe] = *std::ranges::max_element(passed, {}, [](const auto& each) {
     return std::pair(!each.second.may_fragment, each.first);
   });
-  const tls::Session& session = probe.session;
 
   const io::Site site = examiner.site(host, {visited, options.port});
-  auto crawler =
-      std::make_unique<io::Crawler>(host, site.address, examiner.pem, pause_of(options) / 2);
-  found.record.traits = fmt::format(
-      "\"{}\" with {}, suite {:x} and group {:x}", crawler->get(crawler->front_page()).server,
-      session.protocol.empty() ? "http/1.1" : session.protocol,
-      static_cast<unsigned>(session.suite), static_cast<unsigned>(session.group));
-  if (listed) {
-    const auto change = change_in(*crawler, *listed, found.record);
-    if (!change) {
-      found.record = *listed;
-      static_cast<SurveyOptions&>(found.record) = options;
-      return found;
+  try {
+    survey_content(examiner, site, probe.session, listed, found);
+  } catch (const Passing& passing) {
+    if (!listed) {
+      throw;
     }
-    found.news = *change + "; ";
+    const int64_t today = found.record.learned;
+    found.record = *listed;
+    found.record.doubted = listed->doubted != 0 ? listed->doubted : today;
+    found.news = fmt::format("{}, so it was not learned", passing.what());
+    found.put_off = true;
   }
-
-  const std::vector<io::Crawler::Page> pages = crawler->find_pages(kPages);
-  for (const io::Crawler::Page& page : std::span(pages).first(std::min(pages.size(), kSamples))) {
-    found.record.sizes[page.url] = page.size;
-  }
-  const std::string cookies = cookies_for(*crawler, options);
-  // Its idle connection would count against a site's limit.
-  crawler.reset();
-  const cover::Profile profile = learn(examiner, site, options, {pages, cookies});
-  found.profile = io::store_surveyed(profile);
-  found.news += describe(profile);
+  static_cast<SurveyOptions&>(found.record) = options;
   return found;
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/refractctl/site_check.hpp"
+#include "apps/refractctl/site_content.hpp"
 
 namespace refract::ctl {
 
@@ -21,11 +22,13 @@ struct SiteRecord : SurveyOptions {
   int64_t learned = 0;
   // Its server's software and choices.
   std::string traits;
-  // Of a few pages, by URL.
-  std::map<std::string, size_t> sizes;
+  Sample sizes;
+  // Since when every survey has taken its content for a passing state. Zero: the last did not.
+  int64_t doubted = 0;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
-                                              cookie_bytes, timeout_seconds, learned, traits, sizes)
+                                              cookie_bytes, timeout_seconds, learned, traits, sizes,
+                                              doubted)
 };
 
 struct Surveyed {
@@ -37,6 +40,8 @@ struct Surveyed {
   std::vector<std::string> warnings;
   // For the operator.
   std::string news;
+  // Its content was neither learned nor judged, and `news` says why. Its addresses stand.
+  bool put_off = false;
 };
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,

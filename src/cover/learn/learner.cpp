@@ -10,9 +10,6 @@
 namespace refract::cover {
 namespace {
 
-// Fewer visits of one kind than this tell a censor next to nothing by their absence.
-constexpr size_t kNegligiblePercent = 5;
-
 std::vector<std::string> warnings_about(const Cutter& cutter, const std::string& tcp_obstacle) {
   std::vector<std::string> warnings;
   if (!tcp_obstacle.empty()) {
@@ -57,6 +54,23 @@ size_t drop_rare_random_paths(std::map<ByteArray<32>, Transcript>& transcripts) 
   return std::erase_if(transcripts, [&](const auto& each) { return dropped.contains(each.first); });
 }
 
+void count_answers(const Transcript& transcript, std::map<std::string, Learner::Answers>& answers) {
+  std::map<uint32_t, std::string> targets;
+  for (const Side side : kSides) {
+    for (const Event& event : transcript.events[side]) {
+      for (const Piece& piece : event.pieces) {
+        if (piece.head && side == Side::kClient) {
+          targets[piece.stream] = piece.head->target;
+        } else if (piece.head && piece.head->status >= 200) {
+          Learner::Answers& of = answers[targets[piece.stream]];
+          const unsigned status = piece.head->status;
+          ++(status == 429 ? of.rate_limits : status >= 500 ? of.server_errors : of.others);
+        }
+      }
+    }
+  }
+}
+
 std::string list_of(const Skipped& skipped) {
   std::vector<std::string> phrases;
   for (const auto& [reason, count] : skipped) {
@@ -97,10 +111,12 @@ Learner::Result Learner::finish() && {
   Grants grants;
   Pauses pauses;
   StallFinder finder;
+  std::map<std::string, Answers> answers;
   for (const auto& [random, transcript] : transcripts_) {
     grants.count(transcript);
     pauses.count(transcript);
     finder.count(transcript);
+    count_answers(transcript, answers);
   }
   const Stalls stalls = std::move(finder).finish();
   Cutter cutter({grants.come_at_head(), std::move(pauses).least(), stalls});
@@ -126,12 +142,14 @@ Learner::Result Learner::finish() && {
   profile.host = host_;
   profile.protocol = protocol;
   profile.habits = habits.habits;
+  profile.vetting.objection = fmt::format("{}", fmt::join(warnings, "; "));
   return {.profile = profile.store(),
           .visits = profile.recordings.size(),
           .skipped = std::move(skipped_),
           .stalled = {stalls.at(Side::kClient), stalls.at(Side::kServer)},
           .warnings = std::move(warnings),
-          .may_be_the_path = may_be_the_path};
+          .may_be_the_path = may_be_the_path,
+          .answers = std::move(answers)};
 }
 
 }  // namespace refract::cover

@@ -4,12 +4,21 @@
 
 namespace refract::cover {
 
+// Fewer visits of one kind than this tell a censor next to nothing by their absence.
+inline constexpr size_t kNegligiblePercent = 5;
+
 // Makes a profile from captures of a real client program visiting one host.
 //
 // A connection may be in several captures. One near each end is best: each side's gaps are then
 // measured with no network in between.
 class Learner {
  public:
+  // By status: 429, 5xx, and the rest.
+  struct Answers {
+    size_t rate_limits = 0;
+    size_t server_errors = 0;
+    size_t others = 0;
+  };
   struct Result {
     // In its stored form.
     Bytes profile;
@@ -17,10 +26,12 @@ class Learner {
     Skipped skipped;
     // Whose machine was short of CPU, so that its stalls had to be taken out of the visits.
     PerSide<bool> stalled;
-    // What an operator should know before listing the decoy.
+    // Why the decoy must not be listed. The profile has them too.
     std::vector<std::string> warnings;
     // There is only one, and the path to the capture could have caused it.
     bool may_be_the_path = false;
+    // By the request's target.
+    std::map<std::string, Answers> answers;
   };
 
   explicit Learner(std::string host) : host_(std::move(host)) {}

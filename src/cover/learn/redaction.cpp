@@ -38,8 +38,7 @@ std::optional<std::string> kind_of_random_path(std::string_view target) {
   return std::nullopt;
 }
 
-std::string request_line(const Head& request) {
-  std::string target = request.target;
+std::string masked(std::string target) {
   for (size_t mark = target.find_first_of("?;"); mark != std::string::npos;) {
     const size_t next = target.find_first_of("?;&", mark + 1);
     const size_t end = std::min(next, target.size());
@@ -53,7 +52,11 @@ std::string request_line(const Head& request) {
     }
     mark = next;
   }
-  return request.method + " " + target;
+  return target;
+}
+
+std::string request_line(const Head& request) {
+  return request.method + " " + masked(request.target);
 }
 
 std::string public_fields(const Head& request) {

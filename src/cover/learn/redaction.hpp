@@ -6,7 +6,9 @@ namespace refract::cover {
 
 // What a profile may keep of a request. It goes to every user, and so to the censor.
 
-// "METHOD target", with the longer values of its query masked.
+// With the longer values of its query masked.
+std::string masked(std::string target);
+// "METHOD target", masked.
 std::string request_line(const Head& request);
 
 // If a part of the target's path looks drawn at random, and so may be a secret: the path's first

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/xpath.h>
@@ -10,6 +11,7 @@
 #include <set>
 #include <thread>
 
+#include "cover/learn/redaction.hpp"
 #include "io/survey/verdict.hpp"
 
 namespace refract::io {
@@ -59,12 +61,27 @@ std::vector<std::string> links_in(const std::string& url, const std::string& htm
   return links;
 }
 
+bool is_text(const std::string& type) {
+  return std::ranges::any_of(std::array{"text/", "javascript", "json", "xml"},
+                             [&](const char* kind) { return absl::StrContains(type, kind); });
+}
+
+// Whatever could be a link, be it in markup, a style or a script.
+std::set<std::string> words_in(const std::string& text) {
+  return absl::StrSplit(absl::StrReplaceAll(text, {{"&amp;", "&"}, {"\\/", "/"}}),
+                        absl::ByAnyChar(" \t\r\n\"'`()<>,"), absl::SkipEmpty());
+}
+
 size_t keep(char* data, size_t /*one*/, size_t size, std::string* body) {
   body->append(data, size);
   return body->size() > kMaxBody ? 0 : size;
 }
 
 }  // namespace
+
+std::string target_of(const std::string& url) {
+  return url.substr(url.find('/', std::string_view("https://").size()));
+}
 
 std::string connect_to_option(const std::string& host, const Endpoint& address) {
   return fmt::format("{}::{}", host, address.to_string());
@@ -84,6 +101,8 @@ Crawler::Crawler(const std::string& host, const Endpoint& address, const std::st
   curl_blob blob{pem.data(), pem.size(), CURL_BLOB_COPY};
   set(CURLOPT_CAINFO_BLOB, &blob);
   set(CURLOPT_CONNECT_TO, route_.get());
+  // libcurl 7.88 can wait for ever on an HTTP/2 answer that it has received whole.
+  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_PROXY, "");
   set(CURLOPT_COOKIEFILE, "");
   set(CURLOPT_ACCEPT_ENCODING, "");
@@ -95,6 +114,7 @@ Crawler::Crawler(const std::string& host, const Endpoint& address, const std::st
 }
 
 // RFC 9309, 2.3.1: redirects count, a missing file closes nothing, and a server's error closes all.
+// So does a rate limit, which says nothing of the file.
 void Crawler::read_robots() {
   constexpr int kRedirects = 5;
   Answer robots = get(front_page_ + "robots.txt");
@@ -104,7 +124,7 @@ void Crawler::read_robots() {
     }
     robots = get(robots.redirect);
   }
-  if (robots.status >= 500) {
+  if (robots.is_error()) {
     throw Error("its robots.txt answers with status {}", robots.status);
   }
   robots_ = Robots(robots.status / 100 == 2 ? robots.body : "", kProduct);
@@ -114,7 +134,7 @@ void Crawler::read_robots() {
 }
 
 bool Crawler::is_open(const std::string& url) const {
-  return url.starts_with(front_page_) && robots_.allows(url.substr(front_page_.size() - 1));
+  return url.starts_with(front_page_) && robots_.allows(target_of(url));
 }
 
 Crawler::Answer Crawler::get(const std::string& url) {
@@ -140,7 +160,7 @@ Crawler::Answer Crawler::get(const std::string& url) {
   return answer;
 }
 
-std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
+Crawler::Crawl Crawler::find_pages(size_t most) {
   std::deque<std::string> queue{front_page_};
   std::set<std::string> seen{front_page_};
   const auto enqueue = [&](const std::string& url) {
@@ -149,12 +169,14 @@ std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
       queue.push_back(url);
     }
   };
-  std::vector<Page> pages;
+  Crawl crawl;
+  std::vector<Page>& pages = crawl.pages;
   Answer answer;
   for (size_t next = 0; next < std::min(queue.size(), 2 * most) && pages.size() < most; ++next) {
     const std::string& url = queue[next];
     answer = get(url);
     enqueue(answer.redirect);
+    crawl.errors += answer.is_error() ? 1 : 0;
     if (answer.status != 200) {
       continue;
     }
@@ -173,7 +195,50 @@ std::vector<Crawler::Page> Crawler::find_pages(size_t most) {
     throw answer.redirect.empty() ? Error("its front page answers with status {}", answer.status)
                                   : Error("its front page redirects to {}", answer.redirect);
   }
-  return pages;
+  return crawl;
+}
+
+cover::Targets Crawler::unnamed(cover::Targets wanted, size_t most) {
+  // In a script, much that looks like a file's name is none.
+  enum class Word : uint8_t { kLink, kOfMarkup, kOfScript };
+  // Styles, scripts and what visitors asked for are read first: they followed links too.
+  std::deque<std::string> likely{front_page_};
+  std::deque<std::string> others;
+  std::set<std::string> seen{front_page_};
+  const auto note = [&](const std::string& url, Word word) {
+    const std::string path = url.substr(0, url.find('?'));
+    const bool is_likely =
+        (url.starts_with(front_page_) && wanted.erase(cover::masked(target_of(url))) > 0) ||
+        (word == Word::kOfMarkup && (path.ends_with(".css") || path.ends_with(".js")));
+    // A query may be an order to the site.
+    if ((is_likely || (word == Word::kLink && path == url)) && is_open(url) &&
+        seen.insert(url).second) {
+      (is_likely ? likely : others).push_back(url);
+    }
+  };
+  // Browsers ask for these by themselves.
+  std::erase_if(wanted,
+                [](const std::string& each) { return each == "/" || each == "/favicon.ico"; });
+  for (; most > 0 && !wanted.empty() && !(likely.empty() && others.empty()); --most) {
+    std::deque<std::string>& queue = likely.empty() ? others : likely;
+    const std::string url = std::move(queue.front());
+    queue.pop_front();
+    const Answer answer = get(url);
+    note(answer.redirect, Word::kLink);
+    if (answer.status != 200 || !is_text(answer.type)) {
+      continue;
+    }
+    for (const std::string& word : words_in(answer.body)) {
+      note(resolve(url, word.c_str()),
+           absl::StrContains(answer.type, "javascript") ? Word::kOfScript : Word::kOfMarkup);
+    }
+    if (absl::StrContains(answer.type, "html")) {
+      for (const std::string& link : links_in(url, answer.body, "//a/@href")) {
+        note(link, Word::kLink);
+      }
+    }
+  }
+  return wanted;
 }
 
 std::string Crawler::cookies() const {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cover/learn/public_targets.hpp"
 #include "io/survey/robots.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
@@ -21,6 +22,8 @@ class Crawler {
     std::string type;
     std::string server;
     std::string redirect;
+
+    [[nodiscard]] bool is_error() const { return status == 429 || status >= 500; }
   };
   struct Page {
     std::string url;
@@ -29,12 +32,22 @@ class Crawler {
     std::vector<std::string> objects;
   };
 
+  struct Crawl {
+    // The front page comes first.
+    std::vector<Page> pages;
+    // How many others answered with status 429 or 5xx.
+    size_t errors = 0;
+  };
+
   // `roots` is PEM. Reads robots.txt, and throws Error unless that leaves the front page open.
   Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
           Duration pause);
 
-  // These throw Error, naming the cause. The front page comes first.
-  std::vector<Page> find_pages(size_t most);
+  // These throw Error, naming the cause.
+  Crawl find_pages(size_t most);
+  // Those of `wanted` that none of the site's first `most` files names. It asks for nothing that
+  // it has not found named, since asking may use a secret link up.
+  cover::Targets unnamed(cover::Targets wanted, size_t most);
   Answer get(const std::string& url);
 
   // On this site, and not closed to robots.
@@ -54,6 +67,9 @@ class Crawler {
   List route_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
 };
+
+// A URL's path and query.
+std::string target_of(const std::string& url);
 
 // curl's words for visiting `host` at `address`, whatever DNS says.
 std::string connect_to_option(const std::string& host, const Endpoint& address);

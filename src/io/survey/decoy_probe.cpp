@@ -119,7 +119,6 @@ Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::P
                   const tls::TrustStore& roots) {
   Probe probe;
   const Descriptor copies = address.address.is_v4() ? overhear(address) : Descriptor();
-  probe.df_unseen = address.address.is_v4() && copies.get() < 0;
   constexpr int kConnections = 5;
   for (int i = 0; i < kConnections && !probe.failure; ++i) {
     TlsLink link({host, address, persona, roots});

@@ -16,10 +16,8 @@ struct Probe {
   Duration round_trip = Duration::max();
   // The SYN-ACK offered no window, as a SYN proxy's does.
   bool syn_proxy = false;
-  // Its IPv4 data lacked the DF bit.
+  // Its IPv4 data lacked the DF bit. Seen only with CAP_NET_RAW.
   bool may_fragment = false;
-  // This user may not see packets, and so not that bit.
-  bool df_unseen = false;
   // The most that the server sent before a request.
   size_t handshake_bytes = 0;
   tls::Session session;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace refract::cover {
+
+// What the operator's tools have found out about a profile, which decides whether it may be listed.
+struct Vetting {
+  // Why the learner takes the site for unfit; empty if it does not. Nothing if it left no word.
+  std::optional<std::string> objection;
+  // A probe found that the site sends as CUBIC does, and that every path is public.
+  bool probed = false;
+
+  // Why the profile in `file` cannot be newly listed, and what to do.
+  [[nodiscard]] std::optional<std::string> lack(std::string_view file) const;
+
+  bool operator==(const Vetting&) const = default;
+};
+
+}  // namespace refract::cover

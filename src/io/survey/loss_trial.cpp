@@ -1,0 +1,268 @@
+#include "io/survey/loss_trial.hpp"
+
+#include <linux/filter.h>
+#include <poll.h>
+
+#include <map>
+#include <thread>
+
+#include "io/station/socket_address.hpp"
+#include "io/survey/recorder.hpp"
+#include "io/system/clock.hpp"
+#include "tcp/loss_reaction.hpp"
+#include "tcp/segment.hpp"
+
+namespace refract::io {
+namespace {
+
+// The least that Linux keeps to.
+constexpr uint16_t kTinySegment = 48;
+constexpr size_t kOwnSegment = 1200;
+constexpr Duration kPatience = 1s;
+// Each try answers this much later than the one before, which outlasts longer stalls.
+constexpr Duration kHoldStep = 50ms;
+constexpr int kTries = 8;
+// A lost packet or a stall can make one try differ from CUBIC's, but hardly so many alike.
+constexpr int kAlike = 3;
+
+// One try has shown nothing.
+struct Spoiled : Error {
+  using Error::Error;
+};
+
+Endpoint own_end(const Descriptor& socket) {
+  SocketAddress address;
+  socklen_t size = sizeof address;
+  checked(getsockname(socket.get(), &address.any, &size), "read a socket's address");
+  return address.endpoint();
+}
+
+// Holds a port on the way to `server`, and keeps the kernel from answering on it.
+Descriptor deaf_port(const SocketAddress& server) {
+  const auto open = [&](int type) {
+    return Descriptor(
+        checked(socket(server.any.sa_family, type | SOCK_CLOEXEC, 0), "open a socket"));
+  };
+  const Descriptor route = open(SOCK_DGRAM);
+  checked(connect(route.get(), &server.any, server.size()), "find a route");
+  const auto own = SocketAddress::of({own_end(route).address, 0});
+  Descriptor port = open(SOCK_STREAM);
+  sock_filter drop BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  checked(setsockopt(port.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
+          "filter a socket");
+  checked(bind(port.get(), &own.any, own.size()), "take a port");
+  checked(listen(port.get(), 1), "take a port");
+  return port;
+}
+
+// The client's end of a TCP connection, made by hand. It repeats nothing, and ends with a reset.
+class Caller {
+ public:
+  struct Flight {
+    // By sequence number. A card may have merged several into one.
+    std::map<tcp::Seq, Bytes> segments;
+    Duration spread{};
+  };
+
+  Caller(const Endpoint& server, tcp::Seq first)
+      : server_(server),
+        way_(SocketAddress::of({server.address, 0})),
+        out_(checked(socket(way_.any.sa_family, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_RAW),
+                     "send packets of its own, which needs root or CAP_NET_RAW")),
+        port_(deaf_port(SocketAddress::of(server))),
+        own_(own_end(port_)),
+        capture_(open_capture(
+            fmt::format("src host {} and tcp dst port {}", server.address.to_string(), own_.port),
+            Delivery::kAtOnce)),
+        next_(first) {}
+  Caller(const Caller&) = delete;
+  ~Caller() { send({.flags = tcp::kRst}); }
+
+  // Returns the round trip that the server will measure if we go on at once.
+  Duration connect(Duration hold) {
+    const Instant began = now();
+    send({.flags = tcp::kSyn, .mss = kTinySegment, .sack_permitted = true});
+    std::optional<Arrival> answer;
+    do {
+      answer = receive(began + kPatience);
+    } while (answer && !answer->segment.has(tcp::kSyn));
+    if (!answer) {
+      throw Spoiled("it does not answer a SYN that asks for small segments");
+    }
+    next_ += 1;
+    received_ = answer->segment.end();
+    sack_ = answer->segment.sack_permitted;
+    most_ = std::clamp<size_t>(answer->segment.mss.value_or(536), kTinySegment, kOwnSegment);
+    std::this_thread::sleep_for(hold);
+    return now() - began;
+  }
+
+  void write(ByteView bytes) {
+    for (Reader in(bytes); !in.empty();) {
+      const ByteView part = in.bytes(std::min(in.remaining(), most_));
+      send({.flags = tcp::kAck | tcp::kPsh}, part);
+      next_ += std::ssize(part);
+    }
+  }
+
+  // The data that comes until `hold` after the first of it.
+  Flight await(Duration hold) {
+    Flight flight;
+    Duration first{};
+    for (Instant deadline = now() + kPatience; const auto arrival = receive(deadline);) {
+      tcp::Seq seq = arrival->segment.seq;
+      for (Reader in(arrival->segment.payload); !in.empty(); seq += kTinySegment) {
+        if (flight.segments.empty()) {
+          first = arrival->at;
+          deadline = now() + hold;
+        }
+        flight.segments[seq] = to_bytes(in.bytes(std::min<size_t>(in.remaining(), kTinySegment)));
+        flight.spread = arrival->at - first;
+      }
+    }
+    return flight;
+  }
+
+  // As a receiver does that gets all of the flight but its first segment.
+  void report_loss(const Flight& flight) {
+    const auto second = std::next(flight.segments.begin());
+    for (auto each = second; each != flight.segments.end(); ++each) {
+      const tcp::SeqRange held{second->first, each->first + std::ssize(each->second)};
+      send({.flags = tcp::kAck, .sack = {{held}, sack_}});
+    }
+  }
+
+  // The flight's new bytes, which later packets acknowledge.
+  Bytes take(const Flight& flight) {
+    Bytes bytes;
+    for (const auto& [seq, payload] : flight.segments) {
+      if (seq > received_) {
+        throw Spoiled("packets are lost on the way");
+      }
+      if (seq == received_) {
+        append(bytes, payload);
+        received_ += std::ssize(payload);
+      }
+    }
+    return bytes;
+  }
+
+  void acknowledge() { send({.flags = tcp::kAck}); }
+
+ private:
+  struct Arrival {
+    tcp::Segment segment;
+    // By the kernel's clock, which a stall of ours does not move.
+    Duration at;
+  };
+
+  // A packet that cannot be sent is lost like any other.
+  void send(const tcp::Header& header, ByteView payload = {}) const {
+    tcp::Segment segment{header, own_, server_, payload};
+    segment.seq = next_;
+    segment.ack = segment.has(tcp::kAck) ? received_ : tcp::Seq();
+    segment.window = UINT16_MAX;
+    const Bytes packet = to_packet(segment);
+    sendto(out_.get(), packet.data(), packet.size(), 0, &way_.any, way_.size());
+  }
+
+  // Its payload stays valid until the next call.
+  std::optional<Arrival> receive(Instant deadline) {
+    constexpr size_t kCookedHeader = 16;
+    for (pollfd readable{pcap_get_selectable_fd(capture_.get()), POLLIN};
+         poll(&readable, 1, static_cast<int>(std::max(deadline - now(), 0ns) / 1ms)) > 0 &&
+         now() < deadline + kPatience;) {
+      pcap_pkthdr* head = nullptr;
+      const u_char* frame = nullptr;
+      if (pcap_next_ex(capture_.get(), &head, &frame) != 1) {
+        continue;
+      }
+      if (const auto segment = parse_segment(ByteView(frame, head->caplen).subspan(kCookedHeader),
+                                             tcp::Checksums::kIgnore)) {
+        return Arrival{*segment, 1s * head->ts.tv_sec + 1ns * head->ts.tv_usec};
+      }
+    }
+    return std::nullopt;
+  }
+
+  Endpoint server_;
+  SocketAddress way_;
+  Descriptor out_;
+  Descriptor port_;
+  Endpoint own_;
+  Capture capture_;
+  tcp::Seq next_;
+  tcp::Seq received_;
+  size_t most_ = 0;
+  bool sack_ = false;
+};
+
+// After a HelloRetryRequest, the hello that it asks for. Otherwise nothing.
+Bytes answer_to(tls::Client& tls, ByteView flight) {
+  tls::RecordSplitter splitter;
+  while (const auto record = splitter.next(flight)) {
+    tls.handle_record(*record, now());
+  }
+  return tls.poll_output();
+}
+
+tcp::LossReaction react(const Site& site, Duration hold) {
+  crypto::Random random = system_random();
+  tls::Client tls(site.persona, site.roots, {site.host, random.key(), random.key(), {}, wall_now()},
+                  random, now());
+  Caller caller(site.address, {static_cast<uint32_t>(random.u64())});
+  const Duration round_trip = caller.connect(hold);
+  const auto is_window = [](const Caller::Flight& flight) {
+    return std::ssize(flight.segments) >= tcp::LossReaction::kLeastWindow;
+  };
+  caller.write(tls.poll_output());
+  Caller::Flight window = caller.await(hold);
+  if (!is_window(window)) {
+    caller.write(answer_to(tls, caller.take(window)));
+    window = caller.await(hold);
+  }
+  if (!is_window(window)) {
+    throw Spoiled("its first window has under {} segments", tcp::LossReaction::kLeastWindow);
+  }
+  caller.report_loss(window);
+  const Caller::Flight answer = caller.await(hold);
+  caller.take(window);
+  if (!answer.segments.contains(window.segments.begin()->first)) {
+    throw Spoiled("it does not repeat a lost segment");
+  }
+  caller.take(answer);
+  // Only more data proves that the answer was all that the window allowed.
+  caller.acknowledge();
+  if (caller.take(caller.await(0s)).empty()) {
+    throw Spoiled("its handshake is too short to fill two windows");
+  }
+  return {static_cast<int>(window.segments.size()), static_cast<int>(answer.segments.size()),
+          answer.spread, round_trip};
+}
+
+}  // namespace
+
+Sending try_loss(const Site& site) {
+  std::map<std::string, int> differences;
+  std::string last;
+  for (int tries = 1; tries <= kTries; ++tries) {
+    try {
+      const auto difference = react(site, tries * kHoldStep).difference();
+      if (!difference) {
+        return {Sending::Kind::kCubic, "it sends as CUBIC does"};
+      }
+      if (++differences[*difference] == kAlike) {
+        return {Sending::Kind::kOther, *difference};
+      }
+      last = *difference;
+    } catch (const Spoiled& spoiled) {
+      last = spoiled.what();
+    }
+  }
+  return {Sending::Kind::kUnknown,
+          fmt::format("none of {} tries showed that it sends as CUBIC does; in the last, {}",
+                      kTries, last)};
+}
+
+}  // namespace refract::io
