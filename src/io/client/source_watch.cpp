@@ -5,25 +5,25 @@
 #include "io/client/loop.hpp"
 
 namespace refract::io {
-namespace {
 
 // Connecting a UDP socket only looks its route up.
-bool is_source_for(asio::io_context& io, const IpAddress& source, const Endpoint& decoy) {
-  const auto far = to_asio(decoy);
+std::optional<IpAddress> source_for(asio::io_context& io, const Endpoint& destination) {
+  const auto remote = to_asio(destination);
   asio::ip::udp::socket probe(io);
   std::error_code error;
-  probe.connect({far.address(), far.port()}, error);
-  return !error && probe.local_endpoint(error).address() == to_asio({source, 0}).address();
+  probe.connect({remote.address(), remote.port()}, error);
+  if (error) {
+    return std::nullopt;
+  }
+  return from_asio({probe.local_endpoint(error).address(), 0}).address;
 }
-
-}  // namespace
 
 bool SourceWatch::shows_change(const IpAddress& source, const Endpoint& decoy) {
   last_reached_[source] = decoy;
   return std::erase_if(last_reached_, [&](const auto& entry) {
            const auto& [other, reached] = entry;
            return other != source && other.is_v4() == source.is_v4() &&
-                  !is_source_for(io_, other, reached);
+                  source_for(io_, reached) != other;
          }) > 0;
 }
 

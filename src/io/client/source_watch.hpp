@@ -7,6 +7,9 @@
 
 namespace refract::io {
 
+// The address that this machine would send from, if it has a route. Nothing is sent.
+std::optional<IpAddress> source_for(asio::io_context& io, const Endpoint& destination);
+
 // Tells a change of network from a machine that reaches different decoys from different addresses.
 class SourceWatch {
  public:

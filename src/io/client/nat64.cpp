@@ -1,0 +1,73 @@
+#include "io/client/nat64.hpp"
+
+#include "io/client/loop.hpp"
+#include "io/client/source_watch.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::io {
+namespace {
+
+constexpr Duration kSearchInterval = 10s;
+// This byte of an address is always zero, and the IPv4 address goes around it.
+constexpr size_t kReservedByte = 8;
+
+}  // namespace
+
+IpAddress embed(const Prefix& prefix, const IpAddress& v4) {
+  IpAddress result;
+  size_t at = prefix.bits / 8;
+  std::copy_n(prefix.address.bytes.begin(), at, result.bytes.begin());
+  for (const uint8_t byte : v4.raw()) {
+    at += at == kReservedByte ? 1 : 0;
+    result.bytes[at++] = byte;
+  }
+  return result;
+}
+
+std::optional<Prefix> nat64_prefix(const IpAddress& answer) {
+  for (const uint8_t bits : {96, 64, 56, 48, 40, 32}) {
+    Prefix prefix{.bits = bits};
+    std::copy_n(answer.bytes.begin(), bits / 8, prefix.address.bytes.begin());
+    for (const char* known : {"192.0.0.170", "192.0.0.171"}) {
+      if (!answer.is_v4() && embed(prefix, *IpAddress::parse(known)) == answer) {
+        return prefix;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Nat64::set_needed(bool needed) {
+  needed_ = needed;
+  search();
+}
+
+Endpoint Nat64::way_to(const Endpoint& decoy) {
+  if (!decoy.address.is_v4()) {
+    return decoy;
+  }
+  lacks_route_ = !source_for(io_, decoy);
+  search();
+  return lacks_route_ && prefix_ ? Endpoint{embed(*prefix_, decoy.address), decoy.port} : decoy;
+}
+
+void Nat64::search() {
+  if (!needed_ || !lacks_route_ || now() < next_search_) {
+    return;
+  }
+  next_search_ = kNever;
+  const auto handle_answers = [this](std::error_code, const auto& answers) {
+    next_search_ = now() + kSearchInterval;
+    for (const auto& answer : answers) {
+      if (const auto prefix = nat64_prefix(from_asio(answer.endpoint()).address)) {
+        if (std::exchange(prefix_, prefix) != prefix) {
+          found_();
+        }
+        return;
+      }
+    }
+  };
+  resolver_.async_resolve(asio::ip::tcp::v6(), "ipv4only.arpa.", "", handle_answers);
+}
+
+}  // namespace refract::io

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <functional>
+
+#include "wire/address.hpp"
+#include "wire/time.hpp"
+
+namespace refract::io {
+
+// The IPv6 address that stands for `v4` behind a NAT64 with this prefix (RFC 6052).
+IpAddress embed(const Prefix& prefix, const IpAddress& v4);
+// The prefix that an IPv6 address of ipv4only.arpa shows, if it is a NAT64's (RFC 7050).
+std::optional<Prefix> nat64_prefix(const IpAddress& answer);
+
+// Reaches decoys' IPv4 addresses from a network that has only IPv6 and a translator. A bundle has
+// addresses and no names to look up, so the network's DNS64 cannot do that for us.
+class Nat64 {
+ public:
+  // `found` is called when there is a new way to such addresses.
+  Nat64(asio::io_context& io, std::function<void()> found)
+      : io_(io), resolver_(io), found_(std::move(found)) {}
+
+  // The resolver is asked only while nothing else works, and only if IPv4 has no route.
+  void set_needed(bool needed);
+  // The address to connect to.
+  Endpoint way_to(const Endpoint& decoy);
+
+ private:
+  void search();
+
+  asio::io_context& io_;
+  asio::ip::tcp::resolver resolver_;
+  std::function<void()> found_;
+  std::optional<Prefix> prefix_;
+  bool needed_ = false;
+  // So it was for the last IPv4 address.
+  bool lacks_route_ = false;
+  Instant next_search_;
+};
+
+}  // namespace refract::io
