@@ -153,7 +153,7 @@ void Sessions::review(Instant now) {
       lose(*session);
     }
   }
-  std::erase_if(sessions_, &Session::lost);
+  std::erase_if(sessions_, [](const auto& session) { return session->lost; });
   if (!preferred && std::ranges::any_of(sessions_, &Session::seems_dead)) {
     streams_.prolong_waiting();
   }

@@ -34,7 +34,7 @@ constexpr uint32_t kTimestampsFirst = kNop << 24 | kNop << 16 | kTimestamps << 8
 
 // Adds up blocks of 64 bytes as 16-bit words in the machine's byte order. The lanes may overflow,
 // because what they lose is kept in the sums of their upper halves.
-#ifdef __x86_64__
+#if defined(__x86_64__) && defined(__ELF__)
 [[gnu::target_clones("avx2", "default")]]
 #endif
 uint64_t sum_blocks(ByteView blocks) {

@@ -1,4 +1,3 @@
-pkg_check_modules(brotli REQUIRED IMPORTED_TARGET GLOBAL libbrotlidec)
 refract_library(tls refract_crypto OpenSSL::Crypto nlohmann_json::nlohmann_json ZLIB::ZLIB
                 PkgConfig::brotli)
 

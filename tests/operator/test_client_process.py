@@ -58,7 +58,7 @@ def await_hello(process, decoys):
                 if (found := re.search(r"127.0.0.1:(\d+)", line)))
     with socket.create_connection(("127.0.0.1", port)) as program:
         program.sendall(b"CONNECT blocked.example:443 HTTP/1.1\r\n\r\n")
-        flow, (source, _) = decoys.accept()
+        flow, (source, *_) = decoys.accept()
         with flow:
             flow.settimeout(30)
             assert flow.recv(1)
@@ -90,3 +90,22 @@ def test_under_nohup_the_client_outlives_the_terminal(command, decoys, tmp_path)
         process.send_signal(signal.SIGHUP)
         with pytest.raises(subprocess.TimeoutExpired):
             process.wait(1)
+
+
+def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, tmp_path):
+    (tmp_path / "resolv.conf").write_text("nameserver ::1\n")
+    own_resolver = ["unshare", "--mount", "sh", "-c",
+                    'mount --bind "$0" /etc/resolv.conf && exec "$@"', tmp_path / "resolv.conf"]
+    translated = "2001:db8:64::192.0.2.1"
+    dns64 = ["timeout", "60", "dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv",
+             "--host-record=ipv4only.arpa,2001:db8:64::192.0.0.170"]
+    with sealed(), subprocess.Popen(dns64, stderr=subprocess.PIPE, text=True) as resolver:
+        try:
+            assert "started" in resolver.stderr.readline()
+            run(f"ip address add {translated} dev lo nodad".split())
+            with socket.create_server((translated, 443), family=socket.AF_INET6) as decoy, \
+                    client(command, tmp_path, *own_resolver) as process:
+                decoy.settimeout(30)
+                await_hello(process, decoy)
+        finally:
+            resolver.terminate()

@@ -1,5 +1,12 @@
 refract_program(refract-client refract_io_client)
-# With its own AEAD it does not load libipsec-mb, which would take 3.6 MB of a user's memory.
-target_sources(refract-client PRIVATE ${PROJECT_SOURCE_DIR}/src/crypto/portable/aead.cpp)
-target_link_options(refract-client PRIVATE LINKER:--as-needed)
+if(NOT CMAKE_CROSSCOMPILING)
+  # With its own AEAD it does not load libipsec-mb, which would take 3.6 MB of a user's memory.
+  target_sources(refract-client PRIVATE ${PROJECT_SOURCE_DIR}/src/crypto/portable/aead.cpp)
+  target_link_options(refract-client PRIVATE LINKER:--as-needed)
+elseif(WIN32)
+  enable_language(RC)
+  target_sources(refract-client PRIVATE windows/resources.rc)
+else()
+  target_sources(refract-client PRIVATE musl/accept.cpp)
+endif()
 install(TARGETS refract-client COMPONENT client)

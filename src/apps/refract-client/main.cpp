@@ -1,10 +1,11 @@
 #include <absl/strings/ascii.h>
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include "io/client/bundle_finder.hpp"
 #include "io/client/managed_transport.hpp"
 #include "io/client/publisher.hpp"
 #include "io/system/clock.hpp"
+#include "io/system/os.hpp"
 #include "io/system/program.hpp"
 #include "wire/error.hpp"
 
@@ -12,7 +13,7 @@ namespace refract {
 namespace {
 
 struct Arguments {
-  std::string bundle;
+  std::optional<std::string> bundle;
   std::string listen = "127.0.0.1:1080";
   io::Path state;
   io::Path password_file;
@@ -52,16 +53,19 @@ bool is_pasted(std::string_view argument) {
          (argument.size() > kLongestFileName && argument.find('/') == std::string_view::npos);
 }
 
+std::string bundle_text(const std::optional<std::string>& argument) {
+  if (!argument) {
+    return io::read_bundle_in(io::os::program_folder());
+  }
+  return is_pasted(*argument) ? *argument : io::read_text(*argument, config::kMaxBundleText);
+}
+
 void serve(const Arguments& arguments) {
-  // Left to itself, glibc raises this bound, and then keeps the room in which a profile was
-  // unpacked.
-  constexpr int kLeastMapped = 128 << 10;
-  mallopt(M_MMAP_THRESHOLD, kLeastMapped);
+  // Such as the room in which a profile was unpacked.
+  io::os::return_large_blocks_when_freed();
   const io::StateFolder state(arguments.state.empty() ? io::StateFolder::default_path()
                                                       : arguments.state);
-  const std::string text = is_pasted(arguments.bundle)
-                               ? arguments.bundle
-                               : io::read_text(arguments.bundle, config::kMaxBundleText);
+  const std::string text = bundle_text(arguments.bundle);
   if (arguments.publisher) {
     io::check_publisher(config::open_bundle(text), *arguments.publisher);
   } else if (!state.has_publisher()) {
@@ -106,8 +110,9 @@ int main(int argc, char** argv) {
 
   CLI::App app("A local proxy that reaches blocked sites through visits to allowed ones.",
                "refract-client");
-  app.add_option("bundle", arguments.bundle, "The bundle's file, or the bundle itself as one line")
-      ->required();
+  app.add_option(
+      "bundle", arguments.bundle,
+      "The bundle's file, or the bundle itself as one line [the one beside the program]");
   app.add_option("--listen", arguments.listen, "Where to serve SOCKS and HTTP")
       ->type_name("ADDRESS:PORT")
       ->capture_default_str();

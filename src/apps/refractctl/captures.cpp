@@ -4,7 +4,7 @@
 
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
-#include "io/system/program.hpp"
+#include "io/system/os.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -103,7 +103,7 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
     throw Error("{} has no TLS 1.3 secrets; run the client with SSLKEYLOGFILE set",
                 key_logs.front());
   }
-  io::raise_descriptor_limit();
+  io::os::raise_descriptor_limit();
   std::list<Opened> files(captures.begin(), captures.end());
   files.sort([](const Opened& a, const Opened& b) { return a.start() < b.start(); });
 

@@ -1,15 +1,10 @@
 #include "io/client/decoy_socket.hpp"
 
-#include <linux/sockios.h>
-#include <netinet/tcp.h>
-#include <poll.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-
 #include <asio/post.hpp>
-#include <cstring>
+#include <cerrno>
 
 #include "io/system/clock.hpp"
+#include "io/system/os.hpp"
 
 namespace refract::io {
 namespace {
@@ -20,23 +15,11 @@ constexpr Duration kOldestArrival = 100ms;
 // Also says when the bytes reached the kernel. A visit's gaps count from there, and already hold
 // the time that a program takes to wake up and work through earlier records.
 std::pair<size_t, Instant> receive(Socket& socket, MutableBytes buffer, std::error_code& error) {
-  iovec room{buffer.data(), buffer.size()};
-  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(timeval))> control{};
-  msghdr message{.msg_iov = &room,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket.native_handle(), &message, 0);
-  if (size <= 0) {
-    error = size == 0 ? asio::error::eof : std::error_code(errno, asio::system_category());
-    return {0, now()};
-  }
   Duration age{};
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-    timeval stamp{};
-    std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
-    age = std::chrono::system_clock::now().time_since_epoch() -
-          (stamp.tv_sec * 1s + stamp.tv_usec * 1us);
+  const ptrdiff_t size = os::receive_stamped(handle_of(socket), buffer, age);
+  if (size <= 0) {
+    error = std::make_error_code(size < 0 ? std::errc(errno) : std::errc::not_connected);
+    return {0, now()};
   }
   return {size, now() - std::clamp<Duration>(age, 0s, kOldestArrival)};
 }
@@ -44,28 +27,20 @@ std::pair<size_t, Instant> receive(Socket& socket, MutableBytes buffer, std::err
 // When the SYN-ACK came, by the kernel's measure of the round trip. The gap before the hello counts
 // from there, and already holds a program's wake-up.
 Instant answered_at(Socket& socket, Instant asked) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  const bool measured = info.tcpi_rtt != 0 && info.tcpi_total_retrans == 0;
-  return measured ? std::min(now(), asked + info.tcpi_rtt * 1us) : now();
+  const auto round_trip = os::handshake_round_trip(handle_of(socket));
+  return round_trip ? std::min(now(), asked + *round_trip) : now();
 }
 
-int readiness(Socket& socket) {
-  pollfd state{.fd = socket.native_handle(), .events = POLLOUT};
-  poll(&state, 1, 0);
-  return state.revents;
+bool has_failed(Socket& socket) {
+  return !socket.is_open() || (os::readiness(handle_of(socket)) & os::kClosed) != 0;
 }
-
-bool has_failed(Socket& socket) { return !socket.is_open() || (readiness(socket) & POLLHUP) != 0; }
 
 // The port is left to connect(), since bind() draws others and a censor could see that.
 bool bind_address(Socket& socket, const IpAddress& address) {
   const auto local = to_asio({address, 0});
-  const int on = 1;
   std::error_code error;
   socket.open(local.protocol(), error);
-  setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  os::leave_port_to_connect(handle_of(socket));
   socket.bind(local, error);
   return !error;
 }
@@ -96,8 +71,7 @@ void DecoySocket::connect(std::span<const IpAddress> sources,
       loop_.core().handle_closed(id_, at);
     } else {
       socket_.set_option(asio::ip::tcp::no_delay(true), error);
-      const int on = 1;
-      setsockopt(socket_.native_handle(), SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
+      os::stamp_arrivals(handle_of(socket_));
       socket_.non_blocking(true, error);
       connected(local_->address);
       await_data();
@@ -150,7 +124,7 @@ void DecoySocket::read() {
       break;
     }
   }
-  if (error && error != asio::error::would_block) {
+  if (error && error != std::errc::resource_unavailable_try_again) {
     core.handle_closed(id_, now());
   } else if (!closing_) {
     await_data();
@@ -172,7 +146,8 @@ bool DecoySocket::send(ByteView bytes) {
 }
 
 bool DecoySocket::is_writable() {
-  if (readiness(socket_) == POLLOUT) {
+  if ((os::readiness(handle_of(socket_)) & (os::kWritable | os::kError | os::kClosed)) ==
+      os::kWritable) {
     return true;
   }
   await_room();
@@ -199,9 +174,7 @@ void DecoySocket::close(bool reset) {
   }
   const bool drops_rest = reset || has_failed(socket_);
   if (drops_rest && local_ && socket_.is_open()) {
-    int unsent = 0;
-    ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent);
-    loop_.core().handle_unsent(unsent + queued_.size());
+    loop_.core().handle_unsent(os::unsent_bytes(handle_of(socket_)) + queued_.size());
   }
   if (drops_rest || queued_.empty()) {
     socket_.close(ignored);

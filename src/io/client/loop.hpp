@@ -12,6 +12,9 @@ namespace refract::io {
 
 using Socket = asio::ip::tcp::socket;
 
+// Windows' handles have room in an int too.
+inline int handle_of(auto& socket) { return static_cast<int>(socket.native_handle()); }
+
 asio::ip::tcp::endpoint to_asio(const Endpoint& endpoint);
 Endpoint from_asio(const asio::ip::tcp::endpoint& endpoint);
 

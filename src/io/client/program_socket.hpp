@@ -14,6 +14,8 @@ class ProgramSocket final : public TcpStream {
   void refresh();
   void queue(ByteView bytes);
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
+  // Its FIN waits for something that only refresh() can notice.
+  [[nodiscard]] bool holds_fin() const { return finishing_ && !has_queue() && !broken(); }
 
   [[nodiscard]] size_t undelivered() const override {
     return queue_.size() + TcpStream::undelivered();

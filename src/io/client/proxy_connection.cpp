@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/system/clock.hpp"
+#include "io/system/os.hpp"
 #include "wire/invariant.hpp"
 
 namespace refract::io {
@@ -18,6 +19,15 @@ constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
 // A socket that is not being read is asked this often whether its program has gone.
 constexpr Duration kLookInterval = 1s;
+constexpr Duration kFinLookInterval = 20ms;
+
+void close_after(Duration delay, Socket socket) {
+  const auto timer = std::make_shared<asio::steady_timer>(socket.get_executor(), delay);
+  timer->async_wait([timer, socket = std::move(socket)](std::error_code) mutable {
+    std::error_code ignored;
+    socket.close(ignored);
+  });
+}
 
 }  // namespace
 
@@ -25,7 +35,7 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
                                  std::function<void()> ended)
     : loop_(loop),
       socket_(std::move(socket)),
-      program_(socket_.native_handle()),
+      program_(handle_of(socket_)),
       timer_(socket_.get_executor()),
       deadline_(now() + kHandshakeTimeout),
       handshake_(password),
@@ -143,15 +153,20 @@ void ProxyConnection::await_news() {
   if (!reads) {
     wake_by(now() + kLookInterval);
   }
+  if (program_.holds_fin()) {
+    wake_by(now() + kFinLookInterval);
+  }
 }
 
 void ProxyConnection::await(Socket::wait_type what, bool& waiting) {
   if (std::exchange(waiting, true)) {
     return;
   }
-  socket_.async_wait(what, [this, self = shared_from_this(), &waiting](std::error_code) {
+  socket_.async_wait(what, [this, self = shared_from_this(), &waiting](std::error_code error) {
     waiting = false;
     if (socket_.is_open()) {
+      // On Windows a wait is a read of no bytes, which may take the only news of a reset.
+      program_.note_events(error ? os::kError : 0);
       turn();
       loop_.settle();
     }
@@ -199,6 +214,9 @@ void ProxyConnection::release(Ending ending) {
 }
 
 void ProxyConnection::end(Ending ending) {
+  if (ending == Ending::kReset && ready_ && !program_.broken() && os::kTimeToRead > 0s) {
+    close_after(os::kTimeToRead, std::move(socket_));
+  }
   std::error_code ignored;
   socket_.close(ignored);
   timer_.cancel();

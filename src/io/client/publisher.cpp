@@ -1,10 +1,10 @@
 #include "io/client/publisher.hpp"
 
 #include <absl/strings/ascii.h>
-#include <unistd.h>
 
 #include <iostream>
 
+#include "io/system/os.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -30,8 +30,7 @@ void check_publisher(const config::Bundle& bundle, std::string_view expected) {
 }
 
 void ask_about_publisher(const config::Bundle& bundle) {
-  // A job in the background would be stopped if it read.
-  if (isatty(STDERR_FILENO) == 0 || tcgetpgrp(STDIN_FILENO) != getpgrp()) {
+  if (!os::has_terminal()) {
     throw Error(
         "this is the first bundle, and there is no terminal on which to ask about its publisher. "
         "Get the publisher's fingerprint by another way than the bundle, and give it with "

@@ -10,12 +10,13 @@
 #include <thread>
 
 #include "io/client/decoy_socket.hpp"
+#include "io/client/nat64.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/saver.hpp"
 #include "io/client/source_watch.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
-#include "io/system/program.hpp"
+#include "io/system/os.hpp"
 #include "io/system/roots.hpp"
 #include "io/system/yardstick.hpp"
 #include "wire/error.hpp"
@@ -88,7 +89,7 @@ Duration clock_offset() { return wall_now().time_since_epoch() - now().time_sinc
 // Programs' connections must leave descriptors for the flows that carry them.
 size_t most_connections() {
   constexpr size_t kForFlows = 280;
-  const size_t limit = raise_descriptor_limit();
+  const size_t limit = os::raise_descriptor_limit();
   return limit - std::min(kForFlows, limit / 2);
 }
 
@@ -102,6 +103,9 @@ class Service : private client::Host {
         spending_(state.read(Note::kSpent), settings.daily_cap),
         core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former},
               *this, random_, now()) {
+    for (const int signal : os::stop_signals()) {
+      signals_.add(signal);
+    }
     // The former bundle is about to be forgotten, and then only the notes have what is withdrawn.
     if (const auto learned = former ? core_.poll_learned() : std::nullopt) {
       state.save(Note::kDecoys, as_text(*learned));
@@ -124,20 +128,21 @@ class Service : private client::Host {
 
   Endpoint listen(const Endpoint& address) {
     try {
-      acceptor_ = asio::ip::tcp::acceptor(io_, to_asio(address));
+      acceptor_.open(to_asio(address).protocol());
+      os::prepare_listener(handle_of(acceptor_));
+      acceptor_.bind(to_asio(address));
+      acceptor_.listen();
     } catch (const std::system_error& error) {
+      // Each system has other words for the usual cause.
+      const bool is_taken = error.code() == asio::error::address_in_use;
       throw Error("cannot listen on {}: {}. Choose another port with --listen", address.to_string(),
-                  error.code().message());
+                  is_taken ? "Address already in use" : error.code().message());
     }
     accept();
     return from_asio(acceptor_.local_endpoint());
   }
 
   void run() {
-    // Not under nohup.
-    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
-      signals_.add(SIGHUP);
-    }
     signals_.async_wait([this](std::error_code, int) { io_.stop(); });
     status_changed(core_.status());
     keep_notes();
@@ -199,7 +204,8 @@ class Service : private client::Host {
     }
   }
 
-  void connect(client::SocketId id, const Endpoint& decoy) override {
+  void connect(client::SocketId id, const Endpoint& listed) override {
+    const Endpoint decoy = nat64_.way_to(listed);
     sockets_[id] = std::make_shared<DecoySocket>(io_, loop_, id, decoy);
     sockets_[id]->connect(sources_, [this, decoy](const IpAddress& local) {
       if (source_watch_.shows_change(local, decoy)) {
@@ -224,7 +230,10 @@ class Service : private client::Host {
   Duration yardstick() override { return yardstick_.read(); }
   Duration reaction_time() override { return loop_.lateness(); }
 
-  void status_changed(Status status) override { spdlog::info("{}", describe(status)); }
+  void status_changed(Status status) override {
+    spdlog::info("{}", describe(status));
+    nat64_.set_needed(status == Status::kNoNetwork || status == Status::kNoStation);
+  }
 
   void bundle_refused(std::string_view cause) override {
     spdlog::warn("a relay sent a bundle that cannot be used, so the present one stays: {}", cause);
@@ -251,9 +260,14 @@ class Service : private client::Host {
   size_t connections_ = 0;
   asio::io_context io_{1};
   // Before the saver, so that a second signal does not cut its last writes.
-  asio::signal_set signals_{io_, SIGINT, SIGTERM};
+  asio::signal_set signals_{io_};
   Saver saver_;
   crypto::Random random_ = system_random();
+  Nat64 nat64_{io_, [this] {
+                 spdlog::info("this network has no IPv4, so decoys are reached through its NAT64");
+                 core_.handle_network_change(now());
+                 loop_.settle();
+               }};
   client::Client core_;
   Loop loop_{io_, core_};
   asio::ip::tcp::acceptor acceptor_{io_};

@@ -1,15 +1,13 @@
 #include "io/client/state_folder.hpp"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <cstring>
 #include <set>
 
 #include "client/refresh.hpp"
+#include "io/system/os.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -74,27 +72,23 @@ std::vector<std::pair<Path, config::Bundle>> with_refreshes(const Path& folder,
 StateFolder::StateFolder(Path path) : path_(std::move(path)) {
   std::error_code error;
   create_directories(path_, error);
-  lock_ = open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (lock_ < 0) {
-    throw Error("cannot open {}: {}", path_.string(), error ? error.message() : strerror(errno));
-  }
-  if (flock(lock_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    close(lock_);
+  lock_ = os::lock_folder(path_);
+  if (lock_ < 0 && errno == EWOULDBLOCK) {
     throw Error(
         "another refract-client is using {}. Stop that one, or give this one a folder of its own "
         "with --state",
         path_.string());
+  }
+  if (lock_ < 0) {
+    throw Error("cannot open {}: {}", path_.string(), error ? error.message() : strerror(errno));
   }
 }
 
 StateFolder::~StateFolder() { close(lock_); }
 
 Path StateFolder::default_path() {
-  if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0') {
-    return Path(state) / "refract";
-  }
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
-    return Path(home) / ".local/state/refract";
+  if (const auto home = os::state_home()) {
+    return *home / "refract";
   }
   throw Error("HOME is not set, so name a folder for the client's state with --state");
 }

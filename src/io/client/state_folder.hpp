@@ -18,7 +18,7 @@ class StateFolder {
   StateFolder(const StateFolder&) = delete;
   StateFolder& operator=(const StateFolder&) = delete;
   ~StateFolder();
-  // $XDG_STATE_HOME/refract, or ~/.local/state/refract.
+  // $XDG_STATE_HOME/refract, or ~/.local/state/refract; on Windows, %LOCALAPPDATA%\refract.
   static Path default_path();
 
   // The bundle to run with: `text`, or a newer one that came through the tunnel. The first bundle

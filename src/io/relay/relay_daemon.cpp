@@ -10,7 +10,7 @@
 #include "io/station/daemon.hpp"
 #include "io/station/host_check.hpp"
 #include "io/station/monitor.hpp"
-#include "io/system/program.hpp"
+#include "io/system/os.hpp"
 
 namespace refract::io {
 namespace {
@@ -176,7 +176,7 @@ void run_relay(const FleetFiles& files, const std::string& name) {
   // For the monitor's threads.
   std::atomic<std::shared_ptr<const relay::Settings>> published = settings;
   // Every stream takes a descriptor.
-  raise_descriptor_limit();
+  os::raise_descriptor_limit();
   check_priority();
   Shards shards;
   for (unsigned index = 0; index < settings->self().shards; ++index) {

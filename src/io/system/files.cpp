@@ -2,14 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
 #include <list>
 
+#include "io/system/os.hpp"
 #include "wire/error.hpp"
 
 namespace refract::io {
@@ -21,10 +20,7 @@ namespace {
 
 // A name lasts through a power cut only once its folder is synced.
 void sync_folder(const Path& path) {
-  const int folder = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const absl::Cleanup closer = [&] { close(folder); };
-  // EINVAL: the file system has nothing to sync.
-  if (folder < 0 || (fsync(folder) != 0 && errno != EINVAL)) {
+  if (!os::sync_folder(path)) {
     fail("write", path);
   }
 }
@@ -50,7 +46,7 @@ class Draft {
   void fill(std::string_view content, Access access) {
     make_folder(target_.parent_path());
     name_ = target_.string() + ".XXXXXX";
-    const int file = mkstemp(name_.data());
+    const int file = os::create_unique(name_);
     if (file < 0) {
       fail("write", path_);
     }
@@ -62,7 +58,7 @@ class Draft {
       }
       content.remove_prefix(count);
     }
-    if (fchmod(file, access == Access::kPrivate ? 0600 : 0644) != 0 || fsync(file) != 0) {
+    if (!os::seal(file, access == Access::kPrivate)) {
       fail("write", path_);
     }
   }
@@ -73,7 +69,7 @@ class Draft {
       if (remove(path_)) {
         sync_folder(absolute(path_).parent_path());
       }
-    } else if (rename(name_.c_str(), target_.c_str()) == 0) {
+    } else if (os::rename_over(name_, target_)) {
       sync_folder(target_.parent_path());
     } else {
       fail("write", path_);
@@ -89,7 +85,7 @@ class Draft {
 }  // namespace
 
 std::string read_file(const Path& path, size_t limit) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int file = os::open_to_read(path);
   if (file < 0) {
     fail("read", path);
   }

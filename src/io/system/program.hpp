@@ -9,7 +9,4 @@ namespace refract::io {
 // runs subcommand callbacks), calls `body`, and turns an exception into one line and status 1.
 int run_program(CLI::App& app, int argc, char** argv, const std::function<void()>& body = {});
 
-// Lets the process open as many files as its hard limit allows, and returns that number.
-size_t raise_descriptor_limit();
-
 }  // namespace refract::io

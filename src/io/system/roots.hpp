@@ -1,17 +1,16 @@
 #pragma once
 
-#include <openssl/x509.h>
-
 #include <cstdlib>
 
 #include "io/system/files.hpp"
+#include "io/system/os.hpp"
 
 namespace refract::io {
 
 // The system's root certificates, in PEM form. SSL_CERT_FILE may name others.
 inline std::string system_roots() {
-  const char* chosen = std::getenv(X509_get_default_cert_file_env());
-  return read_file(chosen != nullptr ? chosen : X509_get_default_cert_file());
+  const char* chosen = std::getenv("SSL_CERT_FILE");
+  return chosen != nullptr ? read_file(chosen) : os::root_certificates();
 }
 
 }  // namespace refract::io

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <chrono>
-
 #include "tunnel/connection.hpp"
 
 namespace refract::io {
@@ -13,8 +11,8 @@ class TcpStream : public virtual tunnel::Connection {
   // Sets the options on which a Connection relies. The descriptor stays the caller's.
   explicit TcpStream(int fd);
 
-  // Takes the bits that poll() or epoll reported, among them POLLPRI and POLLRDHUP. Returns the
-  // socket's error if they bring one, and 0 otherwise.
+  // Takes the bits of os::readiness(), which are also epoll's. Returns the socket's error if they
+  // bring one, and 0 otherwise.
   int note_events(uint32_t events);
 
   [[nodiscard]] bool readable() const override { return readable_; }
@@ -32,14 +30,13 @@ class TcpStream : public virtual tunnel::Connection {
 
  protected:
   [[nodiscard]] int fd() const { return fd_; }
-  // A side that has vanished is asked for after so long a silence.
-  void probe_after(std::chrono::seconds silence);
 
  private:
   void break_off(int error);
-  [[nodiscard]] int take_error() const;
 
   int fd_;
+  // Bytes that were written, and not yet seen to be acknowledged.
+  mutable size_t unconfirmed_ = 0;
   bool readable_ = false;
   bool writable_ = false;
   // A read may fall short though there is more to find: the end, or bytes behind an urgent one.

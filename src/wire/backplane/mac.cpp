@@ -8,7 +8,7 @@ using Pairs [[gnu::vector_size(kBlockSize)]] = uint64_t;
 
 }  // namespace
 
-#ifdef __x86_64__
+#if defined(__x86_64__) && defined(__ELF__)
 [[gnu::target_clones("avx2", "default")]]
 #endif
 static Digest digest_blocks(const uint32_t* key, const uint8_t* body, size_t size) {

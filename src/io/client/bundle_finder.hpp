@@ -1,0 +1,11 @@
+#pragma once
+
+#include "io/system/files.hpp"
+
+namespace refract::io {
+
+// The text of the one .txt or .bundle file in `folder` that is a bundle. Its name does not matter,
+// since browsers and messengers change names. Throws Error if there is none, or more than one.
+std::string read_bundle_in(const Path& folder);
+
+}  // namespace refract::io

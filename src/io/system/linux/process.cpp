@@ -1,0 +1,41 @@
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "io/system/os.hpp"
+
+namespace refract::io::os {
+
+void prepare_process() { std::signal(SIGPIPE, SIG_IGN); }
+
+void keep_message_visible() {}
+
+// Left to itself, glibc raises this bound. musl has a fixed one.
+void return_large_blocks_when_freed() {
+#ifdef M_MMAP_THRESHOLD
+  constexpr int kLeastMapped = 128 << 10;
+  mallopt(M_MMAP_THRESHOLD, kLeastMapped);
+#endif
+}
+
+size_t raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+std::vector<int> stop_signals() {
+  struct sigaction hang_up{};
+  sigaction(SIGHUP, nullptr, &hang_up);
+  const bool under_nohup = hang_up.sa_handler == SIG_IGN;
+  return under_nohup ? std::vector{SIGINT, SIGTERM} : std::vector{SIGINT, SIGTERM, SIGHUP};
+}
+
+// A job in the background would be stopped if it read.
+bool has_terminal() { return isatty(STDERR_FILENO) != 0 && tcgetpgrp(STDIN_FILENO) == getpgrp(); }
+
+}  // namespace refract::io::os

@@ -1,0 +1,126 @@
+#include <absl/container/inlined_vector.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "io/system/os.hpp"
+
+namespace refract::io::os {
+namespace {
+
+static_assert(kReadable == POLLIN && kUrgent == POLLPRI && kWritable == POLLOUT &&
+              kError == POLLERR && kClosed == POLLHUP && kFinArrived == POLLRDHUP);
+
+template <typename Value>
+void set_option(int socket, int level, int name, const Value& value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+
+template <typename Value>
+Value get_option(int socket, int level, int name) {
+  Value value{};
+  socklen_t size = sizeof value;
+  getsockopt(socket, level, name, &value, &size);
+  return value;
+}
+
+size_t count(int socket, int request) {
+  int bytes = 0;
+  ioctl(socket, request, &bytes);
+  return bytes;
+}
+
+msghdr message_of(std::span<iovec> pieces) {
+  msghdr message{};
+  message.msg_iov = pieces.data();
+  message.msg_iovlen = pieces.size();
+  return message;
+}
+
+}  // namespace
+
+const bool kFinHidesCount = false;
+const Duration kTimeToRead = 0s;
+
+uint32_t readiness(int socket) {
+  pollfd asked{.fd = socket, .events = POLLIN | POLLPRI | POLLOUT | POLLRDHUP};
+  poll(&asked, 1, 0);
+  return asked.revents;
+}
+
+int take_error(int socket) { return get_option<int>(socket, SOL_SOCKET, SO_ERROR); }
+
+// Lets it start while an earlier run's connections are still in TIME_WAIT.
+void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1); }
+
+void prepare_stream(int socket) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  set_option(socket, SOL_TCP, TCP_NODELAY, 1);
+  constexpr int kSecondsBetweenProbes = 10, kProbes = 12;
+  set_option(socket, SOL_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+  set_option(socket, SOL_TCP, TCP_KEEPCNT, kProbes);
+}
+
+void keep_alive(int socket, std::chrono::seconds silence) {
+  set_option(socket, SOL_TCP, TCP_KEEPIDLE, static_cast<int>(silence.count()));
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {
+  absl::InlinedVector<iovec, 8> pieces;
+  for (const MutableBytes room : rooms) {
+    pieces.push_back({room.data(), room.size()});
+  }
+  msghdr message = message_of(pieces);
+  return recvmsg(socket, &message, MSG_DONTWAIT);
+}
+
+ptrdiff_t send(int socket, ByteView bytes) {
+  return ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+bool send_fin(int socket) { return shutdown(socket, SHUT_WR) == 0; }
+
+void close_cleanly(int socket) { set_option(socket, SOL_SOCKET, SO_LINGER, linger{}); }
+
+size_t waiting_bytes(int socket) { return count(socket, FIONREAD); }
+
+// The kernel's count outlasts a reset.
+size_t unacknowledged(int socket, size_t /*at_most*/) { return count(socket, SIOCOUTQ); }
+
+void leave_port_to_connect(int socket) {
+  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+}
+
+std::optional<Duration> handshake_round_trip(int socket) {
+  const auto info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  const bool measured = info.tcpi_rtt != 0 && info.tcpi_total_retrans == 0;
+  return measured ? std::optional<Duration>(info.tcpi_rtt * 1us) : std::nullopt;
+}
+
+void stamp_arrivals(int socket) { set_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1); }
+
+ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age) {
+  iovec piece{room.data(), room.size()};
+  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(timeval))> control{};
+  msghdr message = message_of({&piece, 1});
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  const ssize_t size = recvmsg(socket, &message, 0);
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); size > 0 && header != nullptr) {
+    timeval stamp{};
+    std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+    age = std::chrono::system_clock::now().time_since_epoch() -
+          (stamp.tv_sec * 1s + stamp.tv_usec * 1us);
+  }
+  return size;
+}
+
+size_t unsent_bytes(int socket) { return count(socket, SIOCOUTQNSD); }
+
+}  // namespace refract::io::os

@@ -1,0 +1,89 @@
+#pragma once
+
+// All that the client needs done differently on each system. linux/ and windows/ implement it.
+// A call that fails returns -1 or false, and leaves the cause in errno, on Windows too.
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tunnel/connection.hpp"
+#include "wire/time.hpp"
+
+namespace refract::io::os {
+
+// Files, by the C library's descriptors.
+
+int open_to_read(const std::filesystem::path& path);
+// Creates a new file, whose name is `name` with its final XXXXXX filled in.
+int create_unique(std::string& name);
+// Settles who may read the file, and waits until it is on the disk.
+bool seal(int file, bool is_private);
+bool rename_over(const std::filesystem::path& from, const std::filesystem::path& to);
+// Makes the names in it last through a power cut.
+bool sync_folder(const std::filesystem::path& folder);
+// Holds until the descriptor is closed. EWOULDBLOCK says that someone else has it.
+int lock_folder(const std::filesystem::path& folder);
+// Where this user's programs keep their state, if the environment says.
+std::optional<std::filesystem::path> state_home();
+std::filesystem::path program_folder();
+// In PEM form.
+std::string root_certificates();
+
+// The process.
+
+void prepare_process();
+// Called after a last error message, which the user must get to read.
+void keep_message_visible();
+void return_large_blocks_when_freed();
+// As far as it goes. Returns the new limit.
+size_t raise_descriptor_limit();
+// Those that ask the program to stop.
+std::vector<int> stop_signals();
+// Whether a question on standard error would be seen, and could be answered.
+bool has_terminal();
+
+// TCP sockets.
+
+// What is true of a socket. The values are those of Linux's poll().
+constexpr uint32_t kReadable = 0x1, kUrgent = 0x2, kWritable = 0x4, kError = 0x8, kClosed = 0x10,
+                   kFinArrived = 0x2000;
+uint32_t readiness(int socket);
+// Forgets it, and returns it as a value of errno.
+int take_error(int socket);
+
+// Before bind(). No other program can then listen on the port.
+void prepare_listener(int socket);
+// Makes it one that does not block or delay, and is reset when the process stops in any way.
+void prepare_stream(int socket);
+// Asks for a silent peer after `silence`, and gives it up two minutes later.
+void keep_alive(int socket, std::chrono::seconds silence);
+// Return how many bytes have moved. EAGAIN says to wait, and EPIPE that a reset came behind a FIN.
+ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms);
+ptrdiff_t send(int socket, ByteView bytes);
+bool send_fin(int socket);
+// From now on, closing it is no reset.
+void close_cleanly(int socket);
+size_t waiting_bytes(int socket);
+// What the peer has not acknowledged, in bytes and FINs. It is known to be `at_most`, which is the
+// answer if the system can only say that there is some.
+size_t unacknowledged(int socket, size_t at_most);
+// Whether unacknowledged() is blind once a FIN has been sent.
+extern const bool kFinHidesCount;
+// Where a reset destroys what its reader has yet to read, how long to hold one back.
+extern const Duration kTimeToRead;
+tunnel::Connection::Insight insight(int socket);
+
+// Connections to decoys, where times matter. What a system cannot measure is nothing, or zero.
+
+// Before bind(), which would draw other ports than connect() does.
+void leave_port_to_connect(int socket);
+std::optional<Duration> handshake_round_trip(int socket);
+void stamp_arrivals(int socket);
+// As receive(). Also says for how long the bytes have been in the kernel.
+ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age);
+size_t unsent_bytes(int socket);
+
+}  // namespace refract::io::os
