@@ -1,6 +1,7 @@
 """The lab's fleet file, keys and bundle, made with refractctl as an operator would."""
 
 import json
+import os
 import secrets
 import shutil
 from pathlib import Path
@@ -11,6 +12,8 @@ from lab.plan import Host, Plan
 from lab.runtime import BIN, SEALED, Lab, run
 
 METRICS_PORT = 9400
+# `./run devices` names the client of another system here.
+CLIENT = Path(os.environ.get("REFRACT_CLIENT") or BIN / "refract-client")
 
 
 def fleet_file(lab: Lab) -> Path:
@@ -29,7 +32,7 @@ def refractctl(lab: Lab, *words: object) -> str:
 def client(lab: Lab) -> list[object]:
     """The start of a client's command line: the program, the bundle and its publisher."""
     publisher = refractctl(lab, "bundle", "show", bundle_file(lab)).split()[1]
-    return [BIN / "refract-client", bundle_file(lab), "--publisher", publisher]
+    return [CLIENT, bundle_file(lab), "--publisher", publisher]
 
 
 def _table(header: str, **fields: object) -> list[str]:

@@ -18,7 +18,7 @@ import pytest
 
 from lab import censor, faults, fleet, network, session, station
 from lab.plan import Options
-from lab.runtime import BIN, ROOT, Lab
+from lab.runtime import ROOT, Lab
 
 PORT = 8000
 
@@ -191,7 +191,7 @@ def test_a_terminal_is_asked_about_the_first_publisher(lab: Lab, tmp_path: Path)
     def run(answer: bytes) -> str:
         ours, theirs = pty.openpty()
         os.write(ours, answer)
-        lab.run("client0", ["setsid", "-wc", BIN / "refract-client", fleet.bundle_file(lab),
+        lab.run("client0", ["setsid", "-wc", fleet.CLIENT, fleet.bundle_file(lab),
                             "--state", tmp_path], stdin=theirs, stderr=theirs, timeout=30)
         os.close(theirs)
         said = b""
@@ -265,7 +265,6 @@ def test_bad_arguments_name_their_cause(lab: Lab, tmp_path: Path) -> None:
     cases: dict[tuple[object, ...], str] = {
         (tmp_path / "none",): "No such file",
         (tmp_path / "cut",): "cut off",
-        (text[20:],): "a bundle starts with",
         (good, "--listen", "0.0.0.0:1081"): "give the proxy a password",
         (good, "--listen", "1081"): "an address and a port",
         (good, "--password-file", os.devnull): "8 to 255 characters",
@@ -274,10 +273,19 @@ def test_bad_arguments_name_their_cause(lab: Lab, tmp_path: Path) -> None:
         # The lab's own client has the port, so these get as far as listening.
         (good, "--publisher", publisher.upper().replace("-", " ")): "Address already in use",
         (tmp_path / "untidy",): "Address already in use",
-        (text,): "Address already in use",
     }
     for words, cause in cases.items():
-        done = lab.run("client0", [BIN / "refract-client", *words, "--state", tmp_path / "state"],
+        done = lab.run("client0", [fleet.CLIENT, *words, "--state", tmp_path / "state"],
+                       capture_output=True, text=True, timeout=30)
+        assert done.returncode == 1 and cause in done.stderr, done.stderr
+
+
+def test_a_bundle_may_be_pasted(lab: Lab, tmp_path: Path) -> None:
+    program, bundle, *publisher = fleet.client(lab)
+    text = Path(str(bundle)).read_text().strip()
+    # The lab's own client has the port, so the whole one gets as far as listening.
+    for pasted, cause in ((text[20:], "a bundle starts with"), (text, "Address already in use")):
+        done = lab.run("client0", [program, pasted, *publisher, "--state", tmp_path],
                        capture_output=True, text=True, timeout=30)
         assert done.returncode == 1 and cause in done.stderr, done.stderr
 

@@ -16,9 +16,12 @@ import pytest
 
 from lab import fleet, session, station
 from lab.plan import Options
+from lab.runtime import BIN
 
 PORT = 8000
 PATIENCE = 120
+# Windows does not show how much a program has read, and QEMU does not pass the question on.
+SEES_PROGRAMS = fleet.CLIENT.parent == BIN
 SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGKILL]
 
 
@@ -147,7 +150,7 @@ class Story:
                 link.shutdown(socket.SHUT_WR)
             if self.stayer_reads == "never" and self.stayer_speaks == "first":
                 return flood(link)
-            if self.stayer_reads == "never" and not self.program_leaves:
+            if self.stayer_reads == "never" and not self.program_leaves and SEES_PROGRAMS:
                 return await_error(link)
             if self.stayer_reads == "never":
                 # A relay cannot tell it from a slow reader, so its error waits behind its bytes.

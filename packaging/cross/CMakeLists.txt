@@ -1,0 +1,26 @@
+# An archive of one folder: the program, its guide, and the licences of all that is linked into it.
+
+install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
+install(FILES ../../docs/client.md ../../docs/devices.md ../../docs/threat-model.md ../../CHANGELOG.md
+        DESTINATION docs COMPONENT archive)
+install(FILES ../../LICENSE DESTINATION licences RENAME refract-client COMPONENT archive)
+foreach(package libabsl-dev libasio-dev libbrotli-dev libcli11-dev libfmt-dev libnghttp2-dev
+        libsodium-dev libspdlog-dev libssl-dev nlohmann-json3-dev zlib1g-dev)
+  string(REGEX REPLACE -dev$ "" name ${package})
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION licences RENAME ${name}
+          COMPONENT archive)
+endforeach()
+set(zig ${REFRACT_CROSS}/zig/env/lib/zig)
+install(FILES ${zig}/libcxx/LICENSE.TXT DESTINATION licences RENAME libc++ COMPONENT archive)
+
+if(WIN32)
+  install(FILES ${zig}/libc/mingw/COPYING DESTINATION licences RENAME mingw-w64 COMPONENT archive)
+  set(CPACK_GENERATOR ZIP)
+  set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_windows_x86-64)
+else()
+  install(FILES ${zig}/libc/musl/COPYRIGHT DESTINATION licences RENAME musl COMPONENT archive)
+  set(CPACK_GENERATOR TGZ)
+  set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_linux_arm64)
+endif()
+set(CPACK_INSTALL_CMAKE_PROJECTS ${PROJECT_BINARY_DIR} ${PROJECT_NAME} archive /)
+include(CPack)

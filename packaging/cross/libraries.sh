@@ -1,0 +1,76 @@
+#!/bin/bash
+# usage: packaging/cross/libraries.sh TARGET
+# Makes build/cross/TARGET/root: compilers for that system, and the client's libraries, static, from
+# Debian's source packages. zig is clang with other systems' C and C++ libraries.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+target=$1 top=$PWD/build/cross
+root=$top/$target/root
+case $target in
+  x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 x86=yes ;;
+  aarch64-linux-musl) host=$target openssl=linux-aarch64 x86=no ;;
+  *) echo "there is no build for $target" >&2 && exit 2 ;;
+esac
+mkdir -p "$root"/{bin,include,lib/pkgconfig}
+
+# once FOLDER COMMAND...: runs the command in a new folder, unless it has succeeded there before.
+once() {
+  [[ ! -f $1.done ]] || return 0
+  echo "Making ${1#"$PWD"/}" >&2
+  rm -rf "$1" && mkdir "$1"
+  (cd "$1"; "${@:2}") >"$1.log" 2>&1 &
+  wait $! || { tail -30 "$1.log" >&2 && exit 1; }
+  touch "$1.done"
+}
+
+install_zig() { micromamba create -y -p "$PWD/env" --override-channels -c conda-forge zig=0.15.2; }
+
+# From this machine's mirror, with lists of our own, so that apt's settings stay as they are.
+fetch_sources() {
+  mkdir -p apt/lists/partial
+  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) $(COMPONENT)' 'Origin: Debian' |
+    sort -u >apt/sources.list
+  local apt=(apt-get -o "Dir::Etc::SourceList=$PWD/apt/sources.list" -o Dir::Etc::SourceParts=-
+    -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
+  "${apt[@]}" update
+  "${apt[@]}" source abseil brotli libsodium nghttp2 openssl zlib
+  # Debian adds -latomic, with flags that zig's linker lacks. No 64-bit system needs it.
+  sed -i /--push-state/d abseil-*/absl/copts/AbseilConfigureCopts.cmake
+}
+
+build_openssl() {
+  cp -a "$top"/sources/openssl-*/. .
+  ./Configure "$openssl" -O2 --prefix="$root" --libdir=lib --openssldir=/usr/lib/ssl \
+    no-{shared,tests,module,legacy,dso,engine,autoload-config,sock,ui-console,comp} \
+    no-{cmp,cms,ct,ocsp,srp,ts,aria,bf,camellia,cast,des,idea,rc2,rc4,seed,sm2,sm3,sm4,whirlpool}
+  make build_generated
+  make -j"$(nproc)" libcrypto.a
+  cp libcrypto.a "$root/lib"
+  mkdir -p "$root/include/openssl"
+  cp include/openssl/*.h "$root/include/openssl"
+}
+
+build_sodium() {
+  cp -a "$top"/sources/libsodium-*/. .
+  autoreconf -fi
+  # To try each of these flags, zig would build its whole C library anew.
+  ./configure --host="$host" CFLAGS="-O2 -fPIC" --prefix="$root" --disable-shared \
+    ax_cv_check_cflags___m{mmx,sse2,sse3,ssse3,sse4_1,avx,avx2,avx512f,aes,pclmul,rdrnd}=$x86
+  make -j"$(nproc)" -C src install
+  cp libsodium.pc "$root/lib/pkgconfig"
+}
+
+once "$top/zig" install_zig
+once "$top/sources" fetch_sources
+for tool in cc c++; do
+  printf '#!/bin/sh\nZIG_GLOBAL_CACHE_DIR="%s" exec "%s" %s -target %s -g0 "$@"\n' \
+    "$top/zig/cache" "$top/zig/env/bin/zig" $tool "$target" >"$root/bin/$tool"
+  chmod +x "$root/bin/$tool"
+done
+export CC=$root/bin/cc AR=llvm-ar-19 RANLIB=llvm-ranlib-19 NM=llvm-nm-19 STRIP=llvm-strip-19
+once "$top/$target/openssl" build_openssl
+once "$top/$target/sodium" build_sodium
+# These are only headers, and the same for every system.
+for name in asio asio.hpp boost CLI fmt nghttp2 nlohmann spdlog; do
+  ln -sfn "/usr/include/$name" "$root/include/$name"
+done

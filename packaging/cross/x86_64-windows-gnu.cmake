@@ -1,0 +1,5 @@
+set(CMAKE_SYSTEM_NAME Windows)
+set(CMAKE_SYSTEM_PROCESSOR AMD64)
+set(target x86_64-windows-gnu)
+set(CMAKE_RC_COMPILER llvm-windres-19)
+include(${CMAKE_CURRENT_LIST_DIR}/zig.cmake)

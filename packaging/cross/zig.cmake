@@ -1,0 +1,12 @@
+# The compilers and libraries that libraries.sh has made for ${target}, and none of this machine's.
+cmake_path(SET REFRACT_CROSS NORMALIZE ${CMAKE_CURRENT_LIST_DIR}/../../build/cross)
+set(CMAKE_FIND_ROOT_PATH ${REFRACT_CROSS}/${target}/root)
+set(CMAKE_PREFIX_PATH /)
+foreach(kind LIBRARY INCLUDE PACKAGE)
+  set(CMAKE_FIND_ROOT_PATH_MODE_${kind} ONLY)
+endforeach()
+set(ENV{PKG_CONFIG_LIBDIR} ${CMAKE_FIND_ROOT_PATH}/lib/pkgconfig)
+set(CMAKE_C_COMPILER ${CMAKE_FIND_ROOT_PATH}/bin/cc)
+set(CMAKE_CXX_COMPILER ${CMAKE_FIND_ROOT_PATH}/bin/c++)
+set(CMAKE_AR /usr/bin/llvm-ar-19 CACHE FILEPATH "")
+set(CMAKE_RANLIB /usr/bin/llvm-ranlib-19 CACHE FILEPATH "")
