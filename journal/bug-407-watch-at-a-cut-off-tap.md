@@ -31,5 +31,16 @@ That is the clause `held-watch`, with no wipe. It follows from rule 3, and no re
 The lab test keeps its faults, load and seed, and no judge has changed. Its run now also records watches, claims, owner notices and releases. A broken fallback that shows all the evidence of this bug, or of
 [bug 14](bug-014-open-claim.md)'s lost claim, goes to an expected failure that is not strict. Any other fails the test as before. `tests/lab/held_watches.py` has the evidence, and `test_held_watches.py` takes each piece of it away.
 
-A reviewer (a model) found that it also took a message that was lost before the cut, and a flow that had stalled by then. It no longer does. One gap is left: the checker keeps only a flow's first 16 losses,
-so one of these flows that went on losing packets after the cut could pass for the bug. `HeldWatch.ItGoesOnOnceThatTapIsBack` covers that.
+A reviewer (a model) found that it also took a message that was lost before the cut, and a flow that had stalled by then. It no longer does. The checker also kept only a flow's first 16 losses,
+so one that went on losing packets after the cut could pass for the bug. It now keeps the last one too.
+
+**Checked again,** by a model that had written none of this. It found no fix either: the tap must decide alone what a claim has decided elsewhere, and no protocol does that across a cut without blocking.
+
+| Further lead | Why it is no fix |
+|---|---|
+| Let a watch lapse unless the relay confirms it just before its claim | A tap that is cut off behind the confirmation holds as before. The window would shrink from a client's round trip to the backplane's, at the price of one in every handoff. |
+| The up tap keeps the offer's copy back once it hears no relay, and so knows that no claim can win | The offer may cross another tap when it is sent again. |
+| [Leases](tap-leases.md) | They let new flows go on without the tap, and tell it nothing of old ones. |
+
+The [sweeps](sweeps.md) play the lab test's cut before every step of a handoff, with the move at once and 5 s later. On seven seeds they showed this bug, bug 14 and bug 336, and no other failure.
+The lab test has no filter for bug 336. By estimate it meets that once in 50,000 runs: its routes move so late that the old decoy has been reset, unless the cut falls just behind a grant, and a new connection must then draw the same port.
