@@ -1,5 +1,5 @@
-/* Each safeguard has a switch. `spin -DWITHOUT=NAME` leaves one out, and the search must then fail.
- * The tens give the rule's number in docs/handoff.md; rules A to E are 21 to 25. */
+/* The handoff's safeguards. The tens give the rule's number in docs/handoff.md; rules A to E are
+ * 21 to 25. */
 
 #define WATCH_FIRST 10     /* every tap watched before the client's Finished passed */
 #define EVERY_TAP 11       /* and none is left out for its silence */
@@ -45,7 +45,5 @@
 #define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */
 #define WATCH_SPREAD 252   /* assumed: a watch reaches the witness before that tells a wiped tap */
 
-#ifndef WITHOUT
-#define WITHOUT 0
-#endif
-#define with(rule) (WITHOUT != rule)
+#include "lease_rules.pml"
+#include "switch.pml"

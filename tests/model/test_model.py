@@ -1,4 +1,4 @@
-"""Searches the spin model of the handoff exhaustively: whole, and with each safeguard left out."""
+"""Searches each spin model exhaustively: whole, and with each of its safeguards left out."""
 
 import re
 import shutil
@@ -8,27 +8,42 @@ from pathlib import Path
 import pytest
 
 MODEL = Path(__file__).parents[2] / "model"
-SAFEGUARDS = dict(re.findall(r"^#define (\w+) (\d\d+)", (MODEL / "rules.pml").read_text(), re.M))
+# By the file that lists a model's safeguards: how spin is to read the model.
+MODELS = {
+    "rules": ["handoff.pml"],
+    "lease_rules": ["-DLEASES", "-DLOSSES=1", "handoff.pml"],
+    **{name: [f"{name}.pml"] for name in ("lease_times", "lease_votes", "held_finished")},
+}
 
 
-def search(folder: Path, without: str) -> str:
+def safeguards(model: str) -> dict[str, str]:
+    """They are defined ahead of the file's first #include, if it has one."""
+    head = (MODEL / f"{model}.pml").read_text().partition("#include")[0]
+    return dict(re.findall(r"^#define (\w+) (\d+)", head, re.M))
+
+
+def search(folder: Path, model: str, without: str) -> str:
     shutil.copytree(MODEL, folder, dirs_exist_ok=True)
-    for command in (["spin", f"-DWITHOUT={without}", "-a", "handoff.pml"],
+    for command in (["spin", f"-DWITHOUT={without}", "-a", *MODELS[model]],
                     ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
-    return subprocess.check_output(["./pan", "-E", "-w24"], cwd=folder, text=True)
+    return subprocess.check_output(["./pan", "-E", "-w24", "-m100000"], cwd=folder, text=True)
 
 
-def test_no_order_of_events_breaks_a_promise(tmp_path: Path) -> None:
-    report = search(tmp_path, "0")
+@pytest.mark.parametrize("model", MODELS)
+def test_no_order_of_events_breaks_a_promise(tmp_path: Path, model: str) -> None:
+    report = search(tmp_path, model, "0")
     assert "errors: 0" in report, report
     assert "Search not completed" not in report and "depth too small" not in report, report
 
 
 def test_every_rule_has_a_switch() -> None:
-    assert {int(number) // 10 for number in SAFEGUARDS.values()} >= {*range(1, 13), *range(21, 26)}
+    numbers = safeguards("rules").values()
+    assert {int(number) // 10 for number in numbers} >= {*range(1, 13), *range(21, 26)}
 
 
-@pytest.mark.parametrize("safeguard", SAFEGUARDS)
-def test_leaving_out_a_safeguard_breaks_a_promise(tmp_path: Path, safeguard: str) -> None:
-    assert re.search(r"pan:1: assertion violated", search(tmp_path, safeguard))
+@pytest.mark.parametrize(("model", "safeguard"),
+                         [(model, name) for model in MODELS for name in safeguards(model)])
+def test_leaving_out_a_safeguard_breaks_a_promise(tmp_path: Path, model: str,
+                                                  safeguard: str) -> None:
+    assert re.search(r"pan:1: assertion violated", search(tmp_path, model, safeguard))

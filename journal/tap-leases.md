@@ -1,0 +1,109 @@
+# Leaving out a silent tap by leases (designed and modelled, not built)
+
+## Problem
+
+One dead, slow or cut-off tap stops its whole route group until the operator removes it ([bug 121](bug-121-slow-tap-stops-handoffs.md), [bug 159](bug-159-absent-tap-stopped-handoffs.md)). To go on without it lets the decoy be heard
+if a route moves there ([bug 2](bug-002-tap-left-out.md)). P1, P3 and service exclude one another here. This design keeps P1 and service, and gives up a little of P3 and P4.
+
+A tap holds a *lease* from the other taps. One with no lease is *fenced*: it holds back what listed decoys send on connections that are new to it. A relay leaves a tap out only on the *word* of most taps that its lease has lapsed.
+
+## Rules
+
+Each name is a switch of the model, whose search fails without it. A tap's *list* is the taps of its roster, itself included.
+
+| Between two taps and a shard (`lease_times.pml`) | |
+|---|---|
+| `LEASE_FROM_ASK`, `WORD_FROM_ASK` | A lease holds for 1.5 s and a word for 0.8 s, from the asker's own time stamp in its ping. |
+| `OWN_BOOT` | An answer to a ping of an earlier run counts for nothing. |
+| `LEASE_WAIT`, `WORD_WAIT` | A grantor gives no word while its lease may hold, and no lease while its word may. |
+| `MARGIN` | It waits a ninth longer than the asker counts, since a clock may run at 0.9 of another's rate. |
+| `BOOT_WAIT` | One that starts empty first waits out both. |
+| `STEADY` | Assumed: no clock is slower, or stands still. So use the boot-time clock, and never pause a tap's virtual machine. |
+
+| Counting (`lease_votes.pml`) | |
+|---|---|
+| `LEASE_MAJORITY`, `WORD_MAJORITY` | A lease takes over half of the tap's list, itself counted. To leave it out takes the word of over half of the shard's list. |
+| `LISTED_LEASES`, `LISTED_WORDS`, `RECOUNT` | Only listed taps count, and both count anew when they reload. |
+| `ONE_TAP`, `IN_TURN` | While leases are in use, a change adds or removes one tap, and begins only once the last has reached every tap that stays. |
+| `FENCE_FIRST` | Leases come into use by two such changes: first taps need them, then shards may leave taps out. They go out of use in the other order. |
+
+| In a handoff (`handoff.pml -DLEASES`) | |
+|---|---|
+| `FENCE` | A tap with no lease drops a listed decoy's packet unless it has an entry for the flow, or has *noted* the connection: passed its SYN-ACK, or any packet under its lease. |
+| `FENCE_STAYS`, `LEASE_FIRST`, `REJOIN` | The fence stays until the tap has a lease again, and has caught up since, as a wiped tap does. |
+| `FENCED_WITNESS` | Until then it is no witness. |
+| `WORD_HOLDS`, `BEGAN_LATER` | A shard claims without a tap only while the word against it holds, and has held with no gap since before the flow's SYN. |
+| `ONE_SYN_ACK` | The flow's only SYN-ACK crossed the gate alone. So neither SYN was repeated, and the operator has stated that the tap's link is in series with no other. |
+
+One more rule is beyond a model of one flow: an entry of an earlier connection on the same ports opens no fence. The trial below leaked without it.
+
+## What to build
+
+| Message | New field |
+|---|---|
+| A tap's Pong to a tap | Whether it grants a lease from the ping's time stamp. XDP decides that, so a dead daemon costs no lease. |
+| A tap's Ping to a tap | A stamp of the receiver's, with its boot, from which it grants one. So a tap whose daemon is dead, and which pings nobody, still gets leases. |
+| A tap's Pong to a shard | The taps on which it gives its word. A shard counts that only under its own roster. |
+| A shard's Ping | The taps that do not answer it within 80 ms, unless those are half or more. No lease goes to a tap that most live shards name, which covers a slow one. |
+| The offer | A flag that the client repeated its SYN. Only it knows. |
+| The fleet file | For each tap, that it is in series with no other. For each group, the stage: off, fencing or leaving out. The stage is part of the roster. |
+
+| Node | State |
+|---|---|
+| Tap, for each other tap | The stamp from which it has that tap's lease; when it last granted one; when it last gave its word; that tap's last stamp and boot |
+| Tap | When its lease ends; whether it is fenced, which XDP sets at the first packet or ping after that; a table of noted connections, evicted by age |
+| Shard, for each tap | Each other tap's word and its end; since when and until when a majority's has held |
+| Flow | The taps that its watch left out |
+
+- A grantor that hears a tap again stops giving its word, and grants 0.9 s later. Any lapse raises the tap's generation, so that what peers told it before does not count as catching up.
+- A fenced tap may answer inquiries as today. A rule that it should not was in the model, and no search needed it.
+- With no witness, as when the whole backplane has failed, a fenced tap catches up from the shards, if none has restarted. The model has that.
+- `refractctl` makes the changes in turn, and waits 2 s between them, so that no word outlives two. It goes back to "off" before a group has under three taps, or to remove two dead taps at once.
+- Shards ping 24 taps in turn, every 360 ms. A word of 0.8 s then survives one lost ping; a larger group needs a longer one.
+
+## Searches
+
+| Model | States | Switches |
+|---|---|---|
+| `lease_times.pml`: lease 6, word 3, one tick in 4 lost | 61,284 | 8 |
+| The same with the real times: `-DLEASE=15 -DWORD=8 -DSLIP=10` | 6.0 million | |
+| `lease_votes.pml`: up to five taps, any run of changes | 66,096 | 8 |
+| `handoff.pml -DLEASES -DLOSSES=1`: the lease returns and lapses again | 6.1 million | 8 |
+
+None has an error. The three fit together by argument, and not by a search: a grantor has a lease or a word outstanding but never both; so a tap has no lease while a shard leaves it out; so the fence is up.
+A first model with times and two grantors together had 3.9 million states and no list of taps. The search with leases leaves out expiry, split tickets, forged offers and lost resets, and has one loss of memory where the other has two.
+Two taps left out at once were not searched.
+
+**Wrong guess.** The trial switched leases on by the length of the list. A tap that still has a list of two then needs no lease, while a shard with three leaves it out. Hence `FENCE_FIRST`.
+
+## The trial
+
+A rough version ran in the simulator and the lab on 0.4.0, with no drift, no change of the list and no routes in series.
+
+| | Today's rule | Leases |
+|---|---|---|
+| One tap of three dead; cut off; 250 ms slow, for 58 s: streams that failed | 206; 171; 138 | 0; 0; 0 |
+| Handoffs again, with 24 taps | Never | Within 2 s |
+| All faults | No leak in 94,474 handoffs | None in 77,900. 2 of 6,133 ordinary flows, and 14 refused ones, got no page behind a fence |
+
+It did not time the noting of connections against the 50 µs, and one of its four lab starts was not ready in 60 s, which was not traced.
+
+## A narrower fence
+
+| Lead | Result |
+|---|---|
+| Fence only bare resets | Leaked in 38 of 40 of the trial's runs. |
+| Also hold each moved flow for 1 s | Leaked in 25 of 40. |
+| Fence only bare resets, and keep a tagged flow's Finished from the decoy until its claim is decided | Fails in the model, as below. |
+| The carrier's word that a link is dark | Not modelled. It would keep P3 whole, for dead taps only. |
+
+`held_finished.pml` passes only if all of three things are assumed, and a network gives none.
+
+| Assumption | Without it |
+|---|---|
+| `RESET_ARRIVES` | One lost reset leaves the decoy's socket open. It resends its flight or gives up on the handshake, and that passes a fenced tap. |
+| `RESET_FIRST` | The client's next try crosses the fenced tap, which holds nothing, and the decoy answers it. |
+| `FIRST_TRY` | So has an earlier try that the relay never saw. |
+
+A relay could probe the decoy after its reset, and speak only once a RST confirms it. That was not modelled. It takes the very round trip in which the answer is due, a firewall that drops never confirms,
+and a flow whose reset is not confirmed is then neither plain nor served. The lead would also break the rule that nothing is done to a connection before a claim wins. So the whole fence stays.
