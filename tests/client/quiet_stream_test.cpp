@@ -88,8 +88,14 @@ TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
   std::shared_ptr<tunnel::Tunnel> relay;
   world.destination = [&](const auto& tunnel, const tunnel::Event& /*event*/) { relay = tunnel; };
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(10s);
+  world.sites[0].route = Route::kBlocked;
   world.run(30s);
+  ASSERT_GT(world.sites[1].flows, 0);
   const Instant mended = world.up.free_at = world.down.free_at = world.now() + 57s;
+  // Nothing that was dialled meanwhile arrives late, with room for the news.
+  world.sites[0].route = world.sites[1].route = Route::kSilent;
+  world.agenda.at(mended, [&] { world.sites[0].route = world.sites[1].route = Route::kTapped; });
   ASSERT_TRUE(world.run(57s, [&] { return world.client().ending(id).has_value(); }));
   world.client().close(id, Ending::kReset, world.now());
   ASSERT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));

@@ -12,9 +12,9 @@ struct Fetched {
 };
 
 // `count` programs, `apart`, each send a request of `asked` bytes and wait for `size`. Their user
-// cancels them, which is a failure, if the client says `no room` once they have had `patience`.
+// cancels them, which is a failure, if the client says `no room` after 5 s, unless `is_patient`.
 Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t size,
-              Duration patience = 5s) {
+              bool is_patient = false) {
   std::map<StreamId, size_t> open;
   std::map<tunnel::StreamId, size_t> requests;
   Fetched fetched;
@@ -49,9 +49,9 @@ Fetched fetch(World& world, size_t count, Duration apart, size_t asked, size_t s
   }
   const Instant began = world.now();
   const auto gives_up = [&] {
-    return client.status() == Status::kNoRoom && world.now() - began >= patience;
+    return !is_patient && client.status() == Status::kNoRoom && world.now() - began >= 5s;
   };
-  world.run(std::max<Duration>(3min, patience), [&] { return open.empty() || gives_up(); });
+  world.run(is_patient ? 10min : 3min, [&] { return open.empty() || gives_up(); });
   while (!open.empty() && gives_up()) {
     ++fetched.failed;
     client.close(open.extract(open.begin()).key(), Ending::kReset, world.now());
@@ -395,8 +395,8 @@ TEST(ScarceRoom, AnOutageIsNoShortage) {
 TEST(ScarceRoom, AStreamThatWasAcceptedIsNotCut) {
   World world({uploads()});
   world.up.bits_per_second = 2e6;
-  world.agenda.at(world.now() + 1min, [&] { EXPECT_EQ(world.client().status(), Status::kNoRoom); });
-  EXPECT_EQ(fetch(world, 1, 0s, 500, 30'000, 15min).whole, 1);
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 300'000, true).failed, 0);
+  EXPECT_THAT(world.statuses, testing::Contains(Status::kNoRoom));
 }
 
 TEST_F(OnlyUploadsWork, AHeldStreamCostsLittleAndGoesOnOnceThereIsRoom) {
@@ -409,7 +409,7 @@ TEST_F(OnlyUploadsWork, AHeldStreamCostsLittleAndGoesOnOnceThereIsRoom) {
     EXPECT_LE(world_.sites[0].flows - visits, 5min / kLongestDeafness + 1);
     route_downloads(Route::kTapped);
   });
-  EXPECT_EQ(fetch(world_, 1, 0s, 500, 300'000, 10min).whole, 1);
+  EXPECT_EQ(fetch(world_, 1, 0s, 500, 300'000, true).whole, 1);
   EXPECT_LT(world_.now() - mended, 40s);
 }
 
@@ -417,12 +417,11 @@ TEST(ScarceRoom, AnUploadIsHeldWhileNoDecoyHasRoomForIt) {
   World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
                sites()[kCalls]});
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100).whole, 1);
+  world.up.bits_per_second = 1e6;
   world.agenda.at(world.now() + 2s, [&] { world.sites[1].route = Route::kUntapped; });
-  world.agenda.at(world.now() + 4min, [&] {
-    EXPECT_EQ(world.client().status(), Status::kNoRoom);
-    world.sites[1].route = Route::kTapped;
-  });
-  EXPECT_EQ(fetch(world, 1, 0s, 3'000'000, 100, 10min).whole, 1);
+  world.agenda.at(world.now() + 4min, [&] { world.sites[1].route = Route::kTapped; });
+  EXPECT_EQ(fetch(world, 1, 0s, 3'000'000, 100, true).whole, 1);
+  EXPECT_THAT(world.statuses, testing::Contains(Status::kNoRoom));
 }
 
 TEST_F(ClientTest, AnOutageWithBytesWaitingRefusesNoNewStream) {

@@ -398,18 +398,16 @@ TEST_F(SessionTest, NorDoesAFlowThatItsClientStillReadsWhenItHasGivenTheTunnelUp
 TEST_F(SessionTest, AFinishedUploadIsDeliveredThoughItsClientHasLeft) {
   FakeEgress::Peer& peer = connect();
   peer.room = 0;
-  const Bytes upload = noise(30'000);
-  client->write(id, upload);
+  client->write(id, as_bytes("all of it"));
   client->finish(id);
-  exchange(5);
   client->leave();
   exchange();
-  far.detach();
   wait(2min);
-  peer.room = upload.size();
+  peer.room = SIZE_MAX;
   peer.become(Socket::State::kOpen, now);
-  wait(2s);
-  EXPECT_EQ(peer.received, upload);
+  serve();
+  EXPECT_EQ(as_text(peer.received), "all of it");
+  EXPECT_TRUE(peer.got_fin);
 }
 
 TEST_F(SessionTest, AClientWhoseTcpTakesARecordAfterAnOutageKeepsItsStreams) {
