@@ -26,6 +26,9 @@ every user (`tests/lab/test_states.py`).
 **Accepted streams are held.** At first `no room` also reset the streams that were stuck, though their relay lived, and the promise check counted those as `lost`. The reset was only a way to stop paying for them.
 Now `Tunnel::set_aside` hides their backlog from all that buys room. They stay open, take what the visits that keep the tunnel bring, and count as demand, so trials go on.
 While all of a tunnel's streams are held it is visited every 10 s, the longest that a client may be deaf. With visits of 150 KB that is 54 MB an hour (computed), where a reset cost nothing and an idle stream costs up to 290.
+At first held streams kept their turns at the relay. In the lab a stream of 14 KB beside three of them then took 84 s, and its user spent about 50 MB meanwhile, since three quarters of the room that it bought went to them.
+So the client tells the relay which it has set aside, and those get a turn only every 20 s while another waits. A relay of 0.4.0 ignores that.
+In one more run that stream took 62 s, and another user's 72 in place of 93. The rest of the room probably goes to profiles. Held streams were silent for up to 45 s, where it had been 18, so many of them can pass a minute.
 The tests' user, who used to be told by the reset, now cancels a page once the client says `no room`.
 
-**Tests of that.** `ScarceRoom.AStreamThatWasAcceptedIsNotCut`, `AnUploadIsHeld*` and `OnlyUploadsWork.AHeldStream*`.
+**Tests of that.** `ScarceRoom.AStreamThatWasAcceptedIsNotCut`, `AnUploadIsHeld*`, `TunnelTest.StreamsThatAreSetAside*` and `OnlyUploadsWork.AHeldStream*`.

@@ -32,4 +32,15 @@ Each build ran once, on two cores: `--part loss-2 --seed 371730 --clients 1 --na
 The waits are of different streams at different rates, so their lengths do not compare. The `silent_cut` was not traced. Ordinary uploads probably suffer because the planner chooses visits by the bytes that wait in the tunnel.
 Back-pressure also weakens bug 12's fix: a program that is still blocked in writing has not half-closed, so it is shown the destination's FIN at once. The attempt was dropped.
 
+**A second attempt: serve the waiters first.** While a stream had both its ends and only bytes left to send, long streams went ahead of all short ones. The same part and seed, once each on three cores, with held streams in place of bug 7's resets:
+
+| | Unchanged | Waiters first |
+|---|---|---|
+| `long_wait`; `silent_cut`; `lost` | 4; 2; 0 | 4; 3; 0 |
+| The slow uploads | 27 to 126 KB | 2 to 126 KB |
+
+The room is the same whoever gets it, so others waited instead. Of the unchanged build's cases, all four uploads were one user's, who had been told `little room`. Both `silent_cut` were destinations behind downloads of 0.6 and 1.2 MB at about 5 KB a second.
+
+**No fix exists.** A program that has half-closed and read its whole answer can be given only an end, a reset or nothing. If its bytes need over a minute, an end may prove false and a reset loses them. Only the wait is true, and the kernel lets it write 35 KB whatever the proxy does.
+
 **Tests.** `*.NobodyWaitsAMinuteForTheEnd*` is expected to fail. The promise check reports `long_wait`.

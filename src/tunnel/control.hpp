@@ -33,6 +33,8 @@ enum class MessageType : uint8_t {
   kCatalogue = 10,
   // From the client: a decoy's name. The relay answers with its starter, as kProfile.
   kWantStarter = 11,
+  // Client. The ids (4 each) of all streams that it has set aside. The tunnel handles it itself.
+  kSetAside = 12,
 };
 
 // Messages arrive once and in order.

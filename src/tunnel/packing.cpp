@@ -16,7 +16,8 @@ constexpr size_t kLeastTurn = 128;
 constexpr size_t kLongestFrame = UINT16_MAX;
 // When streams wait longer than this for their turns, turns get so short that a round takes this.
 constexpr Duration kRound = 2s;
-constexpr Duration kLongestWait = 10s;
+// Streams that are set aside get a turn this often, so that their programs see them move.
+constexpr Duration kLongestAside = 20s;
 
 }  // namespace
 
@@ -36,11 +37,11 @@ void Tunnel::remove_flow(FlowId flow) {
   ledger_.end_flow(flow, [this](const Frame& frame) { lose(frame); });
 }
 
-bool Tunnel::is_stuck(const std::deque<StreamId>& queue) const {
+bool Tunnel::is_stuck(const std::deque<StreamId>& queue, Duration patience) const {
   for (const StreamId id : queue) {
     const auto found = streams_.find(id);
     if (id != kControlStream && found != streams_.end() && found->second->outgoing.sendable() > 0) {
-      return found->second->queued_at < now_ - kLongestWait;
+      return found->second->queued_at < now_ - patience;
     }
   }
   return false;
@@ -58,19 +59,30 @@ void Tunnel::date_newcomers(const std::deque<StreamId>& queue) {
   }
 }
 
+void Tunnel::join_bulk(std::deque<StreamId>& queue) {
+  bulk_.insert(bulk_.end(), queue.begin(), queue.end());
+  queue.clear();
+}
+
 void Tunnel::expire(Instant now) {
   now_ = now;
   date_newcomers(small_);
   date_newcomers(bulk_);
+  date_newcomers(last_);
   // Short messages that wait so long take turns with the rest.
   if (is_stuck(small_)) {
-    bulk_.insert(bulk_.end(), small_.begin(), small_.end());
-    small_.clear();
+    join_bulk(small_);
+  }
+  if (is_stuck(last_, kLongestAside)) {
+    join_bulk(last_);
   }
   ledger_.expire(now, [this](const Frame& frame) { lose(frame); });
 }
 
 void Tunnel::pack(FlowId flow, uint64_t end, MutableBytes room, Instant now) {
+  if (aside_changed_) {
+    tell_aside();
+  }
   expire(now);
   if (ledger_.written_off(flow)) {
     std::ranges::fill(room, 0);
@@ -196,6 +208,7 @@ void Tunnel::pack_data(Record& record) {
     sent_of_the_rest_ = passed_over_ = 0;
   }
   pack_new(record, small_);
+  pack_new(record, last_);
 }
 
 // Where room is scarce, an open or a line would wait seconds behind a few kilobytes. Each stream
@@ -214,13 +227,13 @@ void Tunnel::pack_shortest(Record& record) {
 
 // The most that a long stream may put into a record. Few frames are cheapest, so that is all of it
 // until the stream has waited a round. Then it is its share of a round, at the rate that it saw.
-size_t Tunnel::turn_of(const Stream& stream) const {
+size_t Tunnel::turn_of(const Stream& stream, size_t waiting) const {
   if (stream.queued_at >= now_ - kRound) {
     return kLongestFrame;
   }
   const size_t round = (counters_.sent - stream.sent_when_queued) * (kRound / 1ms) /
                        ((now_ - stream.queued_at) / 1ms);
-  return std::clamp(round / bulk_.size(), kLeastTurn, kLongestFrame);
+  return std::clamp(round / waiting, kLeastTurn, kLongestFrame);
 }
 
 // Returns how many bytes fitted.
@@ -238,14 +251,14 @@ size_t Tunnel::put_new(Record& record, StreamId id, Outgoing& outgoing, size_t m
 }
 
 void Tunnel::pack_new(Record& record, std::deque<StreamId>& queue) {
-  const bool is_bulk = &queue == &bulk_;
+  const bool is_bulk = &queue != &small_;
   while (!queue.empty()) {
     const StreamId id = queue.front();
     Stream* stream = find(id);
     if (stream != nullptr && stream->outgoing.sendable() > 0) {
       Outgoing& outgoing = stream->outgoing;
       const size_t count =
-          put_new(record, id, outgoing, is_bulk ? turn_of(*stream) : kLongestFrame);
+          put_new(record, id, outgoing, is_bulk ? turn_of(*stream, queue.size()) : kLongestFrame);
       if (count == 0) {
         return;
       }

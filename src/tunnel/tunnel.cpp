@@ -156,7 +156,11 @@ std::optional<Message> Tunnel::poll_message() {
     if (message_.size() == size) {
       Message message{type, to_bytes(header.rest())};
       message_ = Bytes();
-      return message;
+      if (type != MessageType::kSetAside || role_ != Role::kRelay) {
+        return message;
+      }
+      hear_aside(message.body);
+      continue;
     }
     broken_ = size > kMessageHeaderSize + max_message(role_);
     const ByteView more = peek(kControlStream);
@@ -172,11 +176,29 @@ std::optional<Message> Tunnel::poll_message() {
 }
 
 void Tunnel::set_aside(StreamId id, bool is_aside) {
-  if (is_aside) {
-    aside_.insert(id);
-  } else {
-    aside_.erase(id);
+  if (is_aside ? aside_.insert(id).second : aside_.erase(id) > 0) {
+    aside_changed_ = true;
+    join_bulk(last_);
   }
+}
+
+// Any that do not fit take turns as usual.
+void Tunnel::tell_aside() {
+  Writer ids;
+  for (const StreamId id : aside_) {
+    if (id <= UINT32_MAX && ids.view().size() + 4 <= max_message(Role::kRelay)) {
+      ids.u32(id);
+    }
+  }
+  aside_changed_ = !send_message(MessageType::kSetAside, ids.view());
+}
+
+void Tunnel::hear_aside(ByteView ids) {
+  aside_.clear();
+  for (Reader in(ids); in.remaining() >= 4;) {
+    aside_.insert(in.u32());
+  }
+  join_bulk(last_);
 }
 
 uint64_t Tunnel::unsent() const {
@@ -252,7 +274,7 @@ void Tunnel::schedule(StreamId id, Stream& stream) {
     stream.queued_at = kNever;
     // Each flow brings a ticket, which could fill all the room of a visit with short answers.
     const bool small = stream.outgoing.unsent() <= kSmall && id != kControlStream;
-    (small ? small_ : bulk_).push_back(id);
+    (aside_.contains(id) ? last_ : small ? small_ : bulk_).push_back(id);
   }
 }
 

@@ -139,8 +139,8 @@ class Tunnel {
   [[nodiscard]] size_t buffered() const { return buffered_; }
   // Credit that the peer holds beyond its streams' own windows.
   [[nodiscard]] size_t granted() const { return granted_; }
-  // No room is to be bought for that stream. It still takes its turns, but unsent(), awaited() and
-  // longest_backlog() leave it out.
+  // No room is to be bought for that stream. unsent(), awaited() and longest_backlog() leave it
+  // out, and at both ends it gets only what the others leave, and a rare turn.
   void set_aside(StreamId id, bool is_aside);
   [[nodiscard]] size_t streams_aside() const { return aside_.size(); }
   // Bytes that this end could send now, and bytes that the peer has announced and not yet got here.
@@ -194,6 +194,7 @@ class Tunnel {
  private:
   // A stream with no more than this to send goes ahead of the others.
   static constexpr size_t kSmall = 6 << 10;
+  static constexpr Duration kLongestWait = 10s;
 
   struct Stream {
     explicit Stream(Role role)
@@ -243,13 +244,17 @@ class Tunnel {
   }
   void notify(StreamId id, Stream& stream, uint8_t notices);
   void send_end(StreamId id, Stream& stream, Ending ending);
+  void tell_aside();
+  void hear_aside(ByteView ids);
   void retire(StreamId id, Stream& stream);
 
   // packing.cpp
   [[nodiscard]] bool needed(Frame& frame);
   void lose(const Frame& frame);
   void date_newcomers(const std::deque<StreamId>& queue);
-  [[nodiscard]] bool is_stuck(const std::deque<StreamId>& queue) const;
+  [[nodiscard]] bool is_stuck(const std::deque<StreamId>& queue,
+                              Duration patience = kLongestWait) const;
+  void join_bulk(std::deque<StreamId>& queue);
   bool put(Record& record, Frame& frame);
   void pack_due(Record& record);
   void pack_extents(Record& record);
@@ -257,7 +262,7 @@ class Tunnel {
   void pack_data(Record& record);
   void pack_shortest(Record& record);
   size_t put_new(Record& record, StreamId id, Outgoing& outgoing, size_t most);
-  [[nodiscard]] size_t turn_of(const Stream& stream) const;
+  [[nodiscard]] size_t turn_of(const Stream& stream, size_t waiting) const;
   void pack_new(Record& record, std::deque<StreamId>& queue);
   void pack_copies(Record& record);
 
@@ -287,6 +292,8 @@ class Tunnel {
   // Streams with new bytes to send: those with only a few go first, and the rest take turns.
   std::deque<StreamId> small_;
   std::deque<StreamId> bulk_;
+  // Those of aside_, until they have waited long enough for a turn.
+  std::deque<StreamId> last_;
   // Records since lost_ and bulk_ last had a whole turn, and their bytes in those.
   size_t passed_over_ = 0;
   size_t sent_of_the_rest_ = 0;
@@ -310,6 +317,7 @@ class Tunnel {
   Instant last_contact_{};
   Instant last_freed_{};
   bool has_control_bytes_ = false;
+  bool aside_changed_ = false;
   bool peer_has_left_ = false;
   bool broken_ = false;
 };

@@ -349,6 +349,33 @@ TEST_F(TunnelTest, StreamsThatHaveWaitedTenSecondsTakeTurnsAndShowCongestion) {
   EXPECT_FALSE(client_.is_congested());
 }
 
+TEST_F(TunnelTest, StreamsThatAreSetAsideLeaveScarceRoomToTheOthersAndStillMove) {
+  const std::array held{open(), open(), open()};
+  const StreamId wanted = open();
+  relay_.write(wanted, Bytes(200'000));
+  for (const StreamId id : held) {
+    relay_.write(id, Bytes(200'000));
+    client_.set_aside(id, true);
+  }
+  Instant now{};
+  const auto run = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 500ms) {
+      flow_->up.carry(300, now);
+      EXPECT_FALSE(relay_.poll_message());
+      flow_->down.carry(300, now);
+    }
+    return read_all(client_, wanted).size();
+  };
+  run(5s);
+  read_all(client_, held[0]);
+  EXPECT_GT(run(30s), 60 * 230);
+  EXPECT_THAT(read_all(client_, held[0]), testing::Not(IsEmpty()));
+
+  client_.set_aside(held[0], false);
+  run(30s);
+  EXPECT_GT(read_all(client_, held[0]).size(), 60 * 100);
+}
+
 // So many uploads share records of 16 KB, which come so far apart.
 class ManyUploads : public testing::TestWithParam<std::pair<size_t, Duration>> {};
 
