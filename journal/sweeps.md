@@ -9,6 +9,8 @@ chance too. And its tests pinned random seeds, which any change to a core reshuf
 
 A script fixes the routes, and lists faults that begin just before the nth arrival of a packet or message. A run without the faults lists the arrivals. No dice are drawn for the script before it begins, so both runs are the same until then.
 
+A cut in a script also loses what is under way. Without that no step lost just the claim, and bug 14 showed on only some seeds.
+
 Expected failures go by evidence and by sweep, not by step number. A client opens several flows at once, so a fault before one flow's step meets others at other steps.
 
 | Version | Runs of one sweep | Flows in a run | Time of a run, release build on a shared core |

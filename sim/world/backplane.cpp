@@ -143,10 +143,16 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   const size_t taps = world_.taps.size();
   Node& receiver =
       number < taps ? static_cast<Node&>(*world_.taps[number]) : *world_.relays.at(number - taps);
-  if (is_severed(from, receiver)) {
+  const auto meets_cut = [this, &from, &receiver, connections] {
+    if (!is_severed(from, receiver)) {
+      return false;
+    }
     for (Connection* connection : connections) {
       world_.judge.met_outage(*connection);
     }
+    return true;
+  };
+  if (meets_cut()) {
     return;
   }
   if (datagram.size() > std::min(from.room, receiver.room)) {
@@ -157,9 +163,10 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   if (is_new) {
     link = {from.distance + receiver.distance, 50us, from.loss, 3ms};
   }
-  const bool arrives =
-      link.carry(world_.timeline, world_.dice, [this, &receiver, datagram = std::move(datagram)] {
-        if (world_.playback->lets_arrive(datagram)) {
+  const bool arrives = link.carry(
+      world_.timeline, world_.dice, [this, &receiver, meets_cut, datagram = std::move(datagram)] {
+        // A script's cut also takes what is under way, so that it can fall between any two steps.
+        if (world_.playback->lets_arrive(datagram) && !(world_.scenario.script && meets_cut())) {
           trace(world_, datagram);
           receiver.handle_datagram(datagram);
         }
