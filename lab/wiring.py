@@ -86,6 +86,12 @@ def _add_abroad(wiring: Wiring, plan: Plan, host: Host, far: Link) -> None:
     wiring.reach(host.name, plan.abroad, [far, CENSOR_TO_TAP, down])
 
 
+def _add_untapped(wiring: Wiring, host: Host, server: Host, far: Link) -> None:
+    wiring.reach(host.name, server, [far])
+    for own, theirs in zip(host.addresses, server.addresses):
+        wiring.add(server.name, host.name, [far], theirs, own)
+
+
 def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
     wiring = Wiring(plan)
     censor = plan.censor.name
@@ -98,9 +104,7 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
         if server.machine == server.name:
             _add_abroad(wiring, plan, server, far)
         # The operator stands next to the taps.
-        wiring.reach(plan.operator.name, server, [far])
-        for own, theirs in zip(plan.operator.addresses, server.addresses):
-            wiring.add(server.name, plan.operator.name, [far], theirs, own)
+        _add_untapped(wiring, plan.operator, server, far)
     for tap in plan.taps:
         wiring.add(west_port(tap.name), censor, [CENSOR_TO_TAP])
         for decoy, far in servers.items():
@@ -115,6 +119,8 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
         if relay.name not in conditions.unplugged:
             wiring.reach(relay.name, plan.origin, [TO_ORIGIN])
             wiring.reach(plan.origin.name, relay, [TO_ORIGIN])
+            for decoy in plan.sites:
+                _add_untapped(wiring, relay, decoy, servers[decoy])
     return wiring.config()
 
 

@@ -67,6 +67,7 @@ Relay read_relay(Section& section) {
   section.number("max_tunnels", relay.max_tunnels, 1, kMost);
   section.number("max_megabytes", relay.max_megabytes, 1, kMost);
   section.optional("egress_addresses", relay.egress_addresses);
+  section.optional("public_addresses", relay.public_addresses);
   return relay;
 }
 

@@ -61,6 +61,8 @@ struct Relay : Node {
   unsigned max_megabytes = 8192;
   // Source addresses towards destinations; empty leaves the choice to the kernel.
   std::vector<IpAddress> egress_addresses;
+  // What a NAT holds for its host. No relay dials them, and one behind a NAT needs them to serve.
+  std::vector<Prefix> public_addresses;
 
   bool operator==(const Relay&) const = default;
 };

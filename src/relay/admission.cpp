@@ -86,9 +86,14 @@ double Admission::memory(const Settings& settings) const {
   return part(stats_.reserved(), memory_limit(settings));
 }
 
+double Admission::descriptors(const Settings& settings) const {
+  return part(stats_.streams, settings.share(descriptors_));
+}
+
 double Admission::load(const Settings& settings) const {
   return std::min(1.0,
                   std::max({lag_ > kTolerableLag ? 1 : busy_, flows(settings), memory(settings),
+                            descriptors(settings),
                             part(places_held(), settings.share(settings.self().max_tunnels))}));
 }
 
@@ -96,10 +101,10 @@ uint32_t Admission::rank(const Settings& settings) const {
   using backplane::Load;
   const size_t most = settings.share(settings.self().max_tunnels);
   const uint64_t tunnels = uint64_t{Load::kAllTunnels} * std::min(places_held(), most) / most;
-  // Just enough to lose to a relay with as many misses, since one user's bad name can make any
-  // number.
-  const uint32_t vain_dials = std::min(settings.vain_dials().digits(reviewed_at_), 2U);
-  const uint32_t misses = settings.misses().digits(reviewed_at_) + vain_dials;
+  // Just enough to lose to a relay with as many misses, since a few users of one destination can
+  // make any number.
+  const uint32_t portless = std::min(settings.portless_dials().digits(reviewed_at_), 2U);
+  const uint32_t misses = settings.misses().digits(reviewed_at_) + portless;
   return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels),
               misses}
       .pack();
@@ -158,6 +163,9 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
+  if (!has_way_out_) {
+    return Outcome::kNoWayOut;
+  }
   if (!has_free_place(settings) ||
       stats_.tunnels >= kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
     return Outcome::kTunnelLimit;
@@ -168,6 +176,9 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
   }
   if (forecast(memory(settings), 1) > kMemoryForNewTunnels) {
     return Outcome::kMemoryLimit;
+  }
+  if (descriptors(settings) > kFullForNewTunnels) {
+    return Outcome::kDescriptorLimit;
   }
   const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
   return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
@@ -192,7 +203,8 @@ bool Admission::has_free_place(const Settings& settings) const {
 }
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
-  return memory(settings) < (streams_of_tunnel < kStreamsOfALightUser ? 1 : kFullForHeavyUsers);
+  return std::max(memory(settings), descriptors(settings)) <
+         (streams_of_tunnel < kStreamsOfALightUser ? 1 : kFullForHeavyUsers);
 }
 
 size_t Admission::spare_memory(const Settings& settings) const {

@@ -28,13 +28,16 @@ class Admission {
 
   // The share of its time that the shard's thread has lately been working.
   void set_busy(double busy) { busy_ = busy; }
+  // How many the whole relay has for streams.
+  void set_descriptors(size_t count) { descriptors_ = count; }
+  void set_way_out(bool exists) { has_way_out_ = exists; }
   // For `lasting`, work waited `lag` before the shard came to it.
   void add_lag(Duration lag, Duration lasting);
 
   // Call it many times a second.
   void review(const Settings& settings, Instant now);
 
-  // From 0 to 1: the scarcest of time, flows, tunnels and memory.
+  // From 0 to 1: the scarcest of time, flows, tunnels, memory and descriptors.
   [[nodiscard]] double load(const Settings& settings) const;
   // Taps give a new tunnel to a shard of low rank.
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
@@ -93,6 +96,7 @@ class Admission {
   // Each is a share of the shard's limit.
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings) const;
+  [[nodiscard]] double descriptors(const Settings& settings) const;
   [[nodiscard]] double forecast(double share, double fewest) const;
 
   const Stats& stats_;
@@ -111,6 +115,8 @@ class Admission {
   std::optional<Outcome> shortage_;
   Instant short_until_;
   double busy_ = 0;
+  size_t descriptors_ = INT32_MAX;
+  bool has_way_out_ = true;
   // The mean over the last half second or so.
   Duration lag_{};
   absl::node_hash_map<std::string, size_t> decoy_flows_;

@@ -13,6 +13,7 @@
 #include "relay/sessions.hpp"
 #include "relay/settings.hpp"
 #include "relay/timers.hpp"
+#include "relay/uplink.hpp"
 
 namespace refract::relay {
 
@@ -41,6 +42,7 @@ struct Context {
   Calibrations calibrations;
   Departures departures{port};
   Timers timers;
+  Uplink uplink{settings, egress, timers};
   Sessions sessions;
 
   // Our own pause must not pass for a tap's silence (rules 1 and B).

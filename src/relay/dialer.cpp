@@ -19,6 +19,7 @@ Dialer::Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers,
 
 void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   port_ = port;
+  began_ = now;
   if (!policy_.permits_port(port)) {
     state_ = State::kForbidden;
   } else if (host.empty() || host.find('\0') != std::string_view::npos) {
@@ -26,6 +27,7 @@ void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   } else if (const auto literal = IpAddress::parse(host)) {
     choose({&*literal, 1}, now);
   } else {
+    asked_at_ = now;
     lookup_ = egress_.resolve(host, *this);
     wake_at(now + kLookupTimeout);
   }
@@ -36,7 +38,9 @@ Dialer::State Dialer::advance(Instant now) {
     return state_;
   }
   const size_t failed = std::erase_if(attempts_, [&](const auto& socket) {
-    refused_ |= socket->state() == Socket::State::kRefused;
+    if (socket->state() == Socket::State::kRefused) {
+      failure_ = State::kRefused;
+    }
     return socket->state() == Socket::State::kRefused ||
            socket->state() == Socket::State::kUnreachable;
   });
@@ -53,15 +57,22 @@ Dialer::State Dialer::advance(Instant now) {
 }
 
 void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now) {
+  resolved_at_ = now;
   choose(addresses, now);
   lookup_.reset();
+  listener_.handle_socket(now);
+}
+
+void Dialer::handle_no_answer(Instant now) {
+  lookup_.reset();
+  finish(State::kOwnFailure);
   listener_.handle_socket(now);
 }
 
 void Dialer::handle_timer(Instant now) {
   if (lookup_) {
     lookup_.reset();
-    finish(State::kUnknownName);
+    finish(State::kOwnFailure);
   } else if (const Instant before = last_started_;
              advance(now) == State::kDialing && last_started_ == before) {
     // A busy shard may not yet have come round to an answer, so that was looked for first.
@@ -71,6 +82,10 @@ void Dialer::handle_timer(Instant now) {
 }
 
 void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
+  if (egress_.is_behind_unnamed_nat()) {
+    finish(State::kCutOff);
+    return;
+  }
   for (const IpAddress& address : addresses) {
     if (std::ranges::count(untried_, address.is_v4(), &IpAddress::is_v4) < kMostOfAFamily &&
         policy_.permits({address, port_}) &&
@@ -94,11 +109,12 @@ void Dialer::try_next(Instant now) {
       last_started_ = now;
       started = true;
     }
+    failure_ = failure_.value_or(started ? State::kUnreachable : State::kOwnFailure);
   }
   const Instant deadline =
       std::min(give_up_at_, last_started_ + (untried_.empty() ? kLastAttemptTimeout : kHeadStart));
   if (attempts_.empty() || deadline <= now) {
-    finish(refused_ ? State::kRefused : State::kUnreachable);
+    finish(failure_.value_or(State::kOwnFailure));
   } else {
     wake_at(deadline);
   }

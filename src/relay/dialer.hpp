@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "relay/egress.hpp"
@@ -13,7 +14,18 @@ namespace refract::relay {
 // the policy forbids, and tries the rest, each a little after the last.
 class Dialer final : private Lookup::Listener, private Timed {
  public:
-  enum class State : uint8_t { kDialing, kOpen, kForbidden, kUnknownName, kRefused, kUnreachable };
+  enum class State : uint8_t {
+    kDialing,
+    kOpen,
+    kForbidden,
+    kUnknownName,
+    kRefused,
+    kUnreachable,
+    // The relay lacked a port, a descriptor, a route or an answer from its resolver.
+    kOwnFailure,
+    // It can serve nobody, and the stream should go to another.
+    kCutOff,
+  };
 
   // `listener` hears of all progress, and owns the socket's events from the start, so that the
   // socket can be handed over as it is. It calls advance() until the state is no longer kDialing.
@@ -24,8 +36,16 @@ class Dialer final : private Lookup::Listener, private Timed {
   // In kOpen.
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
 
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Instant began() const { return began_; }
+  // When the resolver answered, or long ago.
+  [[nodiscard]] Instant resolved_at() const { return resolved_at_; }
+  // It has asked the resolver, and has had no answer.
+  [[nodiscard]] bool lacks_addresses() const { return resolved_at_ < asked_at_; }
+
  private:
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
+  void handle_no_answer(Instant now) override;
   void handle_timer(Instant now) override;
   void choose(std::span<const IpAddress> addresses, Instant now);
   void try_next(Instant now);
@@ -36,13 +56,17 @@ class Dialer final : private Lookup::Listener, private Timed {
   Socket::Listener& listener_;
   State state_ = State::kDialing;
   uint16_t port_ = 0;
+  Instant began_;
+  Instant asked_at_ = Instant::min();
+  Instant resolved_at_ = Instant::min();
   std::unique_ptr<Lookup> lookup_;
   // Last first.
   std::vector<IpAddress> untried_;
   std::vector<std::unique_ptr<Socket>> attempts_;
   Instant last_started_;
   Instant give_up_at_;
-  bool refused_ = false;
+  // What to report if no attempt succeeds: the first address's fate, or any refusal.
+  std::optional<State> failure_;
   std::unique_ptr<Socket> socket_;
 };
 

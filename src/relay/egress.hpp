@@ -35,8 +35,10 @@ class Lookup {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Empty if the name did not resolve. The listener may destroy the lookup.
+    // Empty if the name has none. In either call the listener may destroy the lookup.
     virtual void handle_addresses(std::span<const IpAddress> addresses, Instant now) = 0;
+    // No server has said whether the name exists, or none could be asked.
+    virtual void handle_no_answer(Instant now) = 0;
   };
 
   virtual ~Lookup() = default;
@@ -48,7 +50,11 @@ class Egress {
   virtual std::unique_ptr<Lookup> resolve(std::string_view name, Lookup::Listener& listener) = 0;
   // Whether the address is, just now, one of the relay's own host.
   [[nodiscard]] virtual bool is_own(const IpAddress& /*address*/) const { return false; }
-  // Null if the attempt cannot even start.
+  // Whether the host has a further address that is_own() cannot know.
+  [[nodiscard]] virtual bool is_behind_unnamed_nat() const { return false; }
+  // Whether a connection to the address would test the way out. None does in a simulated world.
+  [[nodiscard]] virtual bool can_probe(const IpAddress& /*address*/) const { return false; }
+  // Null if the attempt cannot even start, which says nothing of the destination.
   virtual std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) = 0;
 };
 

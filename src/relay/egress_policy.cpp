@@ -31,6 +31,15 @@ bool is_public(const IpAddress& address) {
 
 }  // namespace
 
+// No network numbers its hosts from the ranges for documents and benchmarks, but labs do. A host
+// with only a link-local IPv6 address does not reach the internet over IPv6 at all.
+bool needs_nat(const IpAddress& address) {
+  static const auto kPrivate =
+      prefixes({"10.0.0.0/8", "100.64.0.0/10", "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",
+                "192.168.0.0/16", "240.0.0.0/4", "fc00::/7", "fec0::/10"});
+  return any_contains(kPrivate, address);
+}
+
 EgressPolicy::EgressPolicy(std::vector<Prefix> allowed, std::vector<Prefix> denied,
                            std::vector<uint16_t> closed_ports)
     : allowed_(std::move(allowed)),

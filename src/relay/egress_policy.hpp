@@ -6,6 +6,9 @@
 
 namespace refract::relay {
 
+// Whether a host with this address can reach the internet only through a NAT.
+[[nodiscard]] bool needs_nat(const IpAddress& address);
+
 // Says which addresses a relay may dial for a user. It is asked about the address that is about
 // to be dialled, never about a name, so a resolver cannot talk its way around it.
 class EgressPolicy {

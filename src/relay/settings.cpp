@@ -24,6 +24,7 @@ EgressPolicy Settings::egress_policy() const {
     for (const IpAddress& address : relay.egress_addresses) {
       denied.push_back({address});
     }
+    std::ranges::copy(relay.public_addresses, std::back_inserter(denied));
   }
   return {fleet_.egress.allow, std::move(denied), fleet_.egress.closed_ports};
 }

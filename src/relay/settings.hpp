@@ -36,9 +36,9 @@ class Settings {
   // Null if there is none.
   [[nodiscard]] const crypto::Key* station_key(uint8_t id) const;
   // All shards add to these, and new settings start with none. The first are flows that asked for a
-  // key, profile or decoy that is lacking, the second dials since any destination last answered.
+  // key, profile or decoy that is lacking, the second dials for which no port was left.
   [[nodiscard]] Misses& misses() const { return misses_; }
-  [[nodiscard]] Misses& vain_dials() const { return vain_dials_; }
+  [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
 
  private:
   config::Fleet fleet_;
@@ -48,7 +48,7 @@ class Settings {
   std::string bundle_;
   uint64_t bundle_serial_ = 0;
   mutable Misses misses_;
-  mutable Misses vain_dials_;
+  mutable Misses portless_dials_;
 };
 
 }  // namespace refract::relay

@@ -35,6 +35,8 @@ class Shard {
   // Both should be set every second or more often.
   void set_wall_time(WallTime wall_time) { context_.wall_time = wall_time; }
   void set_busy(double share);
+  // How many the whole relay has for streams.
+  void set_descriptors(size_t count) { context_.admission.set_descriptors(count); }
 
   [[nodiscard]] Collector& collector() { return collector_; }
   [[nodiscard]] const Stats& stats() const { return context_.stats; }

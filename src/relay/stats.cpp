@@ -49,6 +49,7 @@ Stats& Stats::operator+=(const Stats& other) {
   decoy_reactions += other.decoy_reactions;
   useful_bytes += other.useful_bytes;
   bad_datagrams += other.bad_datagrams;
+  own_failures += other.own_failures;
   flows += other.flows;
   entries += other.entries;
   tunnels += other.tunnels;
@@ -61,6 +62,7 @@ Stats& Stats::operator+=(const Stats& other) {
   silent_taps.insert(other.silent_taps.begin(), other.silent_taps.end());
   narrow_taps.insert(other.narrow_taps.begin(), other.narrow_taps.end());
   is_cut_off |= other.is_cut_off;
+  outage = std::max(outage, other.outage);
   return *this;
 }
 

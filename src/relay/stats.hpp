@@ -20,6 +20,8 @@ enum class Outcome : uint8_t {
   kFlowLimit,
   kTunnelLimit,
   kMemoryLimit,
+  kDescriptorLimit,
+  kNoWayOut,
   kSourceLimit,
   kDecoyLimit,
   kTapSilent,
@@ -61,6 +63,8 @@ inline constexpr auto kOutcomeNames = std::to_array<OutcomeName>({
     {"refused", "flow_limit"},
     {"refused", "tunnel_limit"},
     {"refused", "memory_limit"},
+    {"refused", "descriptor_limit"},
+    {"refused", "no_way_out"},
     {"refused", "source_limit"},
     {"refused", "decoy_limit"},
     {"refused", "tap_silent"},
@@ -92,6 +96,9 @@ static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kNoWill) + 1)
 inline constexpr auto kEndingNames =
     std::to_array<std::string_view>({"closed", "reset", "aborted", "timed_out", "hole", "deposed"});
 
+// Why a shard cannot reach destinations for new users. The later outranks the earlier.
+enum class Outage : uint8_t { kNone, kResolver, kUplink, kUnnamedNat };
+
 struct Histogram {
   // In seconds.
   static constexpr auto kBounds =
@@ -118,6 +125,8 @@ struct Stats {
   uint64_t cover_bytes = 0;
   uint64_t useful_bytes = 0;
   uint64_t bad_datagrams = 0;
+  // Streams that failed for want of a port, a descriptor, a route or the resolver's answer.
+  uint64_t own_failures = 0;
 
   // Flows that we follow or speak for, and all table entries, with those in TIME-WAIT.
   size_t flows = 0;
@@ -139,6 +148,7 @@ struct Stats {
   std::set<uint16_t> narrow_taps;
   // Some shard hears no tap in time, or none yet.
   bool is_cut_off = true;
+  Outage outage = Outage::kNone;
 
   // What all of the above may take without asking again, in bytes.
   [[nodiscard]] size_t reserved() const;

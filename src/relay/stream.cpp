@@ -17,16 +17,12 @@ Ending ending_of(Dialer::State failure) {
       return Ending::kUnknownHost;
     case Dialer::State::kRefused:
       return Ending::kRefused;
-    default:
+    case Dialer::State::kUnreachable:
       return Ending::kUnreachable;
-  }
-}
-
-void note_dial(Misses& vain_dials, Dialer::State state, Instant now) {
-  if (state == Dialer::State::kOpen || state == Dialer::State::kRefused) {
-    vain_dials.clear();
-  } else if (state == Dialer::State::kUnknownName || state == Dialer::State::kUnreachable) {
-    vain_dials.add(1, now);
+    case Dialer::State::kCutOff:
+      return Ending::kTunnelLost;
+    default:
+      return Ending::kOverLimit;
   }
 }
 
@@ -73,13 +69,15 @@ void Stream::dial(Instant now) {
     dialer_ = std::make_unique<Dialer>(context_.egress, context_.policy, context_.timers, listener);
     dialer_->dial(to.host, to.port, now);
   }
-  const Dialer::State state = dialer_->advance(now);
-  note_dial(context_.settings->vain_dials(), state, now);
+  const Dialer::State state = context_.uplink.advance(*dialer_, now);
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
     dialer_.reset();
     tunnel_.confirm(id_);
-  } else if (state != Dialer::State::kDialing) {
+  } else if (state == Dialer::State::kDialing) {
+    wake_at(Uplink::next_look(*dialer_, now));
+  } else {
+    context_.stats.own_failures += state == Dialer::State::kOwnFailure ? 1 : 0;
     close(ending_of(state));
   }
 }

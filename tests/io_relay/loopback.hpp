@@ -17,9 +17,9 @@ inline Endpoint local_endpoint(int fd) {
   return address.endpoint();
 }
 
-inline Descriptor bound_socket(int type) {
+inline Descriptor bound_socket(int type, uint16_t port = 0) {
   Descriptor fd(checked(socket(AF_INET, type, 0), "open a socket"));
-  const auto address = SocketAddress::of(kAnyLoopbackPort);
+  const auto address = SocketAddress::of({kAnyLoopbackPort.address, port});
   checked(bind(fd.get(), &address.any, address.size()), "bind");
   return fd;
 }

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <set>
+#include <thread>
 
 #include "io_relay/loopback.hpp"
 
@@ -14,8 +16,13 @@ struct Asker final : relay::Lookup::Listener {
     answer.emplace(addresses.begin(), addresses.end());
     lookup.reset();
   }
+  void handle_no_answer(Instant now) override {
+    has_failed = true;
+    handle_addresses({}, now);
+  }
 
   std::unique_ptr<relay::Lookup> lookup;
+  bool has_failed = false;
   std::optional<std::vector<IpAddress>> answer;
 };
 
@@ -173,6 +180,37 @@ TEST_F(ResolverTest, AnUnknownNameGetsAnEmptyAnswer) {
   Asker asker;
   asker.lookup = resolver.resolve("missing.example", asker);
   EXPECT_TRUE(wait_for(asker).empty());
+  EXPECT_FALSE(asker.has_failed);
+}
+
+TEST_F(ResolverTest, AServerThatIsGoneMakesNoNameUnknown) {
+  server = Descriptor();
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  wait_for(asker);
+  EXPECT_TRUE(asker.has_failed);
+}
+
+TEST_F(ResolverTest, FollowsTheSystemsFileWithNoReload) {
+  std::jthread([&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET | CLONE_NEWNS), 0);
+    ASSERT_EQ(std::system(R"(set -e
+      ip link set lo up
+      mount --make-rprivate /
+      mount -t tmpfs none /etc
+      echo nameserver 127.0.0.2 >/etc/resolv.conf)"),
+              0);
+    server = bound_socket(SOCK_DGRAM | SOCK_NONBLOCK, 53);
+    resolver.set_servers({});
+    Asker before;
+    before.lookup = resolver.resolve("known.example", before);
+    EXPECT_TRUE(wait_for(before).empty());
+    std::ofstream("/etc/resolv.conf") << "nameserver 127.0.0.1\n";
+    resolver.handle_timer(now() + 5s);
+    Asker after;
+    after.lookup = resolver.resolve("known.example", after);
+    EXPECT_EQ(wait_for(after), std::vector{address});
+  }).join();
 }
 
 TEST_F(ResolverTest, NeverAnswersFromInsideTheCall) {

@@ -14,7 +14,9 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
   void handle_socket(Instant /*now*/) override {}
 
   void dial() {
-    ours = connect_tcp(poller, local_endpoint(server.get()), kAnyLoopbackPort.address, *this);
+    ours = connect_tcp(poller, local_endpoint(server.get()), {&kAnyLoopbackPort.address, 1}, ports,
+                       random, *this)
+               .socket;
     ASSERT_TRUE(poll_until(poller, [&] { return ours->state() != State::kConnecting; }));
   }
   void establish() {
@@ -44,6 +46,8 @@ struct TcpSocketTest : testing::Test, relay::Socket::Listener {
   }
 
   Poller poller;
+  crypto::Random random = system_random();
+  SourcePorts ports{random};
   Descriptor server = bound_socket(SOCK_STREAM);
   Descriptor theirs;
   std::unique_ptr<relay::Socket> ours;

@@ -45,20 +45,43 @@ def test_decoys_at_one_address_are_counted_apart(running):
     assert counted["news.example"] > 0 and counted["files.example"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 43: a relay cannot know an address that a NAT holds for it")
-def test_users_cannot_reach_the_relays_host_through_a_nat(running):
-    lab, relay, public = running.lab, running.lab.plan.relays[0], "198.19.252.1"
+PUBLIC = "198.19.252.1"
+
+
+def reaches_its_host_through_a_nat(running):
+    lab, relay = running.lab, running.lab.plan.relays[0]
     # The lab's ranges stand in for public ones.
     allowed = [*lab.plan.origin.addresses, "198.19.252.0/24"]
     running.ctl("set", "egress", "allow", json.dumps(allowed))
     lab.output(relay, ["nft", "-f", "-"], f"""table ip public {{ chain out {{
-        type nat hook output priority -100; ip daddr {public} dnat to {relay.ipv4}; }}; }}""")
+        type nat hook output priority -100; ip daddr {PUBLIC} dnat to {relay.ipv4}; }}; }}""")
     with lab.inside(relay):
         server = socket.create_server(("0.0.0.0", 8000))
     with server:
-        lab.run("client0", ["curl", "-s", "-m", 10, "-x", station.PROXY, f"http://{public}:8000/"])
-        assert not select.select([server], [], [], 0)[0]
+        lab.run("client0", ["curl", "-s", "-m", 10, "-x", station.PROXY, f"http://{PUBLIC}:8000/"])
+        return bool(select.select([server], [], [], 0)[0])
+
+
+def test_a_relay_behind_a_nat_serves_only_once_its_public_address_is_named(running):
+    lab, relay = running.lab, running.lab.plan.relays[0]
+    lab.output(relay, ["nft", "-f", "-"], f"""table ip nat {{ chain out {{
+        type nat hook postrouting priority 100; ip saddr 10.7.0.2 snat to {relay.ipv4}; }}; }}""")
+    lab.output(relay, "ip address add 10.7.0.2 dev eth0".split())
+    lab.output(relay, "ip route replace default dev eth0 src 10.7.0.2".split())
+    wait_until(lambda: "public_addresses" in running.nodes()["relay0"]["detail"], "the cause")
+    check = [BIN / "refract-relay", "--fleet", running.folder / "relay0/fleet.toml", "--name",
+             "relay0", "--check"]
+    assert "behind a NAT" in lab.run(relay, check, capture_output=True, text=True).stderr
+    named = ["env", f"REFRACT_PUBLIC_ADDRESSES={PUBLIC}", *check]
+    assert "behind a NAT" not in lab.run(relay, named, capture_output=True, text=True).stderr
+    running.ctl("set", "relay0", "public_addresses", PUBLIC)
+    assert running.fetch() and not reaches_its_host_through_a_nat(running)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="bug 43: a host with a public address cannot know that a NAT has another")
+def test_users_cannot_reach_the_relays_host_through_a_nat(running):
+    assert not reaches_its_host_through_a_nat(running)
 
 
 def empty(running, tap):

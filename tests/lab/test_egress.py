@@ -1,4 +1,4 @@
-"""What a relay refuses to dial."""
+"""What a relay refuses to dial, and what it does when it can dial nothing."""
 
 import socket
 
@@ -34,3 +34,17 @@ def test_a_relay_refuses_each_address_of_its_host_from_when_it_gets_it() -> None
             with pytest.raises(BlockingIOError):
                 server.accept()
         lab.output("client0", ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"])
+
+
+def test_users_leave_a_relay_whose_uplink_is_dead_and_it_comes_back() -> None:
+    with session.running("uplink", Options(taps=1, relays=2, clients=1, decoys=("news",))) as lab:
+        page = ["curl", "-sS", "--proxy", station.PROXY, "https://blocked.example/"]
+        lab.output("client0", page)
+        relay = max(lab.plan.relays,
+                    key=lambda each: station.metrics(lab, each)["refract_relay_useful_bytes_total"])
+        lab.output(relay, ["nft", "table inet dead { chain out {"
+                                  " type filter hook output priority 0; oifname eth0 drop; }; }"])
+        assert "blocked in Varnia" in lab.output("client0", page)
+        wait_until(lambda: not station.ready(lab, relay), "the relay to tell its operator")
+        lab.output(relay, ["nft", "delete table inet dead"])
+        wait_until(lambda: station.ready(lab, relay), "the relay to be back")

@@ -98,8 +98,38 @@ TEST_F(DialerTest, ReportsTheLastFailure) {
 TEST_F(DialerTest, GivesUpOnASilentResolver) {
   dial("slow.example");
   timers.run(now + 1min);
-  EXPECT_EQ(state, State::kUnknownName);
+  EXPECT_EQ(state, State::kOwnFailure);
   EXPECT_EQ(egress.queries[0].listener, nullptr);
+}
+
+TEST_F(DialerTest, ALookupThatFailsSaysNothingOfTheName) {
+  dial("site.example");
+  egress.queries[0].listener->handle_no_answer(now);
+  EXPECT_EQ(state, State::kOwnFailure);
+}
+
+TEST_F(DialerTest, AnAttemptThatCannotStartIsNotBlamedOnTheDestination) {
+  egress.unstartable = at("198.18.0.1").address;
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "2600::1"}, now);
+  egress.peers.at(0).become(Socket::State::kUnreachable, now);
+  EXPECT_EQ(state, State::kOwnFailure);
+}
+
+TEST_F(DialerTest, NorDoesAFamilyThatTheRelayLacksExcuseTheDestination) {
+  egress.unstartable = at("2600::1").address;
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "2600::1"}, now);
+  egress.peers.at(0).become(Socket::State::kUnreachable, now);
+  EXPECT_EQ(state, State::kUnreachable);
+}
+
+TEST_F(DialerTest, DialsNothingFromBehindANatThatIsNotNamed) {
+  dial("site.example");
+  egress.has_unnamed_nat = true;
+  egress.queries[0].answer({"198.18.0.1"}, now);
+  EXPECT_EQ(state, State::kCutOff);
+  EXPECT_TRUE(egress.peers.empty());
 }
 
 TEST(EgressPolicy, AnIpv6PrefixCoversNoIpv4Address) {

@@ -20,6 +20,15 @@ TEST(Draining, ARelayThatHasRestartedGreetsItsFormerUsersAndNoOthers) {
   EXPECT_EQ(rig.stats()[Outcome::kStopped], 1);
 }
 
+TEST(Draining, ARelayWithNoWayOutTakesNoNewUserEither) {
+  Rig rig;
+  rig.egress.has_unnamed_nat = true;
+  rig.wait(2 * backplane::kPingInterval);
+  Conversation newcomer(rig, 0);
+  newcomer.offer_in_time();
+  EXPECT_EQ(rig.stats()[Outcome::kNoWayOut], 1);
+}
+
 // Whether a former user's flow is claimed, once another has taken what the relay has.
 bool greets_a_former_user(const config::Fleet& fleet) {
   Rig rig(fleet);

@@ -53,12 +53,19 @@ class FakeEgress final : public Egress {
     if (throws) {
       throw std::length_error("planted");
     }
+    if (to.address == unstartable) {
+      return nullptr;
+    }
     return std::make_unique<FakeSocket>(peers.emplace_back(to, &listener));
   }
 
   [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }
+  [[nodiscard]] bool is_behind_unnamed_nat() const override { return has_unnamed_nat; }
+  [[nodiscard]] bool can_probe(const IpAddress& address) const override { return address.is_v4(); }
 
   IpAddress own;
+  IpAddress unstartable;
+  bool has_unnamed_nat = false;
   bool throws = false;
   std::deque<Peer> peers;
   std::deque<Query> queries;

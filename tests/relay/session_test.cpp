@@ -62,13 +62,34 @@ struct SessionTest : testing::Test, backplane::Sink {
     return egress.peers.back();
   }
 
-  void dial_in_vain(int times) {
-    for (; times > 0; --times) {
-      client->open({"198.18.0.1", 443});
-      exchange();
-      egress.peers.back().become(Socket::State::kUnreachable, now);
-      exchange();
+  // With the client in touch.
+  void go_on(Duration span) {
+    for (const Instant end = now + span; now < end; now += 10ms) {
+      exchange(1);
     }
+  }
+
+  // The open connections to the one decoy.
+  std::vector<FakeEgress::Peer*> probes() {
+    std::vector<FakeEgress::Peer*> found;
+    for (FakeEgress::Peer& peer : egress.peers) {
+      if (peer.listener != nullptr && peer.endpoint.address == address("198.18.4.1")) {
+        found.push_back(&peer);
+      }
+    }
+    return found;
+  }
+
+  void dial_in_vain() {
+    id = client->open({"198.18.0.1", 443}).value();
+    exchange();
+    egress.peers.back().become(Socket::State::kUnreachable, now);
+    exchange();
+  }
+
+  uint32_t misses() {
+    context.admission.review(*context.settings, now);
+    return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
   }
 
   Bytes read() {
@@ -114,38 +135,103 @@ TEST_F(SessionTest, AnExceptionEndsItsTunnelAndResetsItsStreams) {
   });
 }
 
-TEST_F(SessionTest, TapsAreToldOfDialsInVainUntilADestinationAnswers) {
-  const auto misses = [&] {
-    context.admission.review(*context.settings, now);
-    return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
-  };
-  dial_in_vain(5);
-  EXPECT_EQ(misses(), 2);
-  dial_in_vain(50);
-  EXPECT_EQ(misses(), 2) << "more would send new users to a relay that is out of date";
-  connect();
-  exchange();
-  EXPECT_EQ(misses(), 0);
-}
-
-TEST_F(SessionTest, DialsInVainShowBesideTheMissesThatEveryRelayHas) {
-  const auto misses = [&] {
-    context.admission.review(*context.settings, now);
-    return backplane::Load::unpack(context.admission.rank(*context.settings)).misses;
-  };
+TEST_F(SessionTest, DialsWithNoPortShowBesideTheMissesThatEveryRelayHas) {
   context.settings->misses().add(12, now);
   const uint32_t of_a_sound_relay = misses();
-  dial_in_vain(5);
-  EXPECT_EQ(misses(), of_a_sound_relay + 2);
+  context.settings->portless_dials().add(50, now);
+  EXPECT_EQ(misses(), of_a_sound_relay + 2) << "more would favour a relay that is out of date";
 }
 
-TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAway) {
-  dial_in_vain(50);
-  bool is_sent_away = false;
-  while (const auto message = client->poll_message()) {
-    is_sent_away |= message->type == tunnel::MessageType::kGoAway;
+TEST_F(SessionTest, ARelayThatReachesNoDestinationSendsItsUsersAwayUntilADecoyAnswers) {
+  dial_in_vain();
+  go_on(3s);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  go_on(2s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  go_on(20s);
+  ASSERT_EQ(probes().size(), 1);
+  probes()[0]->become(Socket::State::kOpen, now);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+  go_on(20s);
+  EXPECT_TRUE(probes().empty());
+}
+
+TEST_F(SessionTest, ItDoesNotWaitForASilentDialToTimeOut) {
+  connect();
+  exchange();
+  id = client->open({"198.18.0.1", 443}).value();
+  go_on(7s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
+TEST_F(SessionTest, ADeadResolverSendsUsersAwayThoughDecoysAnswer) {
+  id = client->open({"site.example", 443}).value();
+  exchange();
+  egress.queries.at(0).listener->handle_no_answer(now);
+  exchange();
+  probes().at(0)->become(Socket::State::kOpen, now);
+  go_on(5s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kResolver);
+  ASSERT_EQ(egress.queries.back().name, "decoy.example.");
+  egress.queries.back().answer({"198.18.4.1"}, now);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+}
+
+TEST_F(SessionTest, OneNameWhoseServersAreDeadDoesNot) {
+  id = client->open({"lame.example", 443}).value();
+  exchange();
+  egress.queries.at(0).listener->handle_no_answer(now);
+  exchange();
+  probes().at(0)->become(Socket::State::kOpen, now);
+  egress.queries.at(1).answer({"198.18.4.1"}, now);
+  go_on(100ms);
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
+  go_on(10s);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+}
+
+TEST_F(SessionTest, APauseOfTheRelayIsNoDeadUplink) {
+  dial_in_vain();
+  now += 10s;
+  serve();
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+}
+
+TEST_F(SessionTest, ARelayThatHasNeverHeardADecoyLetsUsersProveItsUplink) {
+  dial_in_vain();
+  go_on(28s);
+  EXPECT_FALSE(context.uplink.takes_new_users(now));
+  go_on(2s);
+  EXPECT_TRUE(context.uplink.takes_new_users(now));
+  connect();
+  exchange();
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+}
+
+TEST_F(SessionTest, OneThatHasTakesNoNewUserWhileTheyAreSilent) {
+  dial_in_vain();
+  probes().at(0)->become(Socket::State::kOpen, now);
+  go_on(1s);
+  dial_in_vain();
+  go_on(5s);
+  for (int second = 0; second < 40; ++second, go_on(1s)) {
+    ASSERT_FALSE(context.uplink.takes_new_users(now));
   }
-  KNOWN_BUG(212, { EXPECT_TRUE(is_sent_away); });
+}
+
+TEST_F(SessionTest, NorDoesOneThatIsShortOfDescriptors) {
+  context.admission.set_descriptors(20);
+  for (int count = 0; count < 17; ++count) {
+    ASSERT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+    connect();
+    exchange();
+  }
+  EXPECT_EQ(context.admission.check_tunnel(*context.settings), Outcome::kDescriptorLimit);
+  id = client->open({"198.18.0.1", 443}).value();
+  exchange();
+  EXPECT_EQ(client->ending(id), Ending::kOverLimit) << "the last tenth is kept for light users";
 }
 
 TEST_F(SessionTest, AUserWhoAsksForDeadNamesKeepsTheTunnel) {
@@ -165,17 +251,33 @@ TEST_F(SessionTest, AUserWhoAsksForDeadNamesKeepsTheTunnel) {
 
 TEST_F(SessionTest, AUserWhoseDestinationIsDownStaysWhileOthersAreAnswered) {
   for (int round = 0; round < 20; ++round) {
-    dial_in_vain(1);
-    context.settings->vain_dials().clear();
+    const tunnel::StreamId failing = client->open({"198.18.0.2", 443}).value();
+    exchange();
+    FakeEgress::Peer& down = egress.peers.back();
+    connect();
+    exchange();
+    down.become(Socket::State::kUnreachable, now);
+    exchange();
+    ASSERT_EQ(client->ending(failing), Ending::kUnreachable);
   }
+  EXPECT_EQ(egress.peers.size(), 40) << "no decoy need be asked";
   EXPECT_FALSE(client->poll_message());
 }
 
-TEST_F(SessionTest, NorIsOneSentAwayWhoCouldNotComeBack) {
-  config::Fleet fleet = small_fleet();
-  fleet.relays[0].max_tunnels = 1;
-  context.settings = settings_of(fleet);
-  dial_in_vain(20);
+TEST_F(SessionTest, SoDoesOneWhoIsAloneAndThatCostsADecoyOneConnectionASecond) {
+  const Instant start = now;
+  for (int round = 0; round < 20; ++round) {
+    dial_in_vain();
+    while (!client->ending(id)) {
+      for (FakeEgress::Peer* probe : probes()) {
+        probe->become(Socket::State::kOpen, now);
+      }
+      go_on(10ms);
+    }
+    ASSERT_EQ(client->ending(id), Ending::kUnreachable);
+  }
+  EXPECT_LE(egress.peers.size() - 20, (now - start) / 1s + 1);
+  EXPECT_EQ(misses(), 0);
   EXPECT_FALSE(client->poll_message());
 }
 

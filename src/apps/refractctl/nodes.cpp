@@ -146,6 +146,9 @@ void add_nodes(CLI::App& app) {
   relay->add_option("--egress-addresses", "Source addresses towards destinations")
       ->expected(1, 1024)
       ->take_all();
+  relay->add_option("--public-addresses", "What a NAT holds for its host; required behind one")
+      ->expected(1, 1024)
+      ->take_all();
 
   CLI::App* exported = app.add_subcommand("export", "Write the folder that one node runs from");
   const CLI::Option* node = exported->add_option("NAME")->required();

@@ -7,10 +7,13 @@
 #include "io/relay/heap.hpp"
 #include "io/relay/preflight.hpp"
 #include "io/relay/shard_thread.hpp"
+#include "io/relay/way_out.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/host_check.hpp"
 #include "io/station/monitor.hpp"
+#include "io/system/clock.hpp"
 #include "io/system/os.hpp"
+#include "wire/invariant.hpp"
 
 namespace refract::io {
 namespace {
@@ -78,9 +81,18 @@ void check_egress(const config::Relay& self, const std::vector<IpAddress>& in_us
   host.finish(self.name);
 }
 
-std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name) {
-  const config::Fleet fleet = files.fleet();
-  return read_settings(files, name, fleet, files.relay_keys(fleet), nullptr);
+config::Fleet read_fleet(const FleetFiles& files, const RelayOptions& options) {
+  config::Fleet fleet = files.fleet();
+  auto& self =
+      *std::ranges::find(fleet.relays, fleet.relay(options.name).name, &config::Relay::name);
+  std::ranges::copy(options.public_addresses, std::back_inserter(self.public_addresses));
+  return fleet;
+}
+
+std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files,
+                                               const RelayOptions& options) {
+  const config::Fleet fleet = read_fleet(files, options);
+  return read_settings(files, options.name, fleet, files.relay_keys(fleet), nullptr);
 }
 
 void check_priority() {
@@ -97,6 +109,45 @@ relay::Stats total(const Shards& shards) {
     sum += shard->stats();
   }
   return sum;
+}
+
+// Keeps the shards from serving while the host is behind a NAT whose address is not named. The
+// relay goes on running, so that the operator can name it.
+class NatWatch {
+ public:
+  void look(const config::Relay& self, const Shards& shards) {
+    const std::optional<std::string> found = unnamed_nat(self);
+    for (const auto& shard : shards) {
+      shard->set_behind_unnamed_nat(found.has_value());
+    }
+    if (found && found != cause()) {
+      spdlog::error("{}", *found);
+    }
+    const std::scoped_lock lock(mutex_);
+    cause_ = found;
+  }
+
+  [[nodiscard]] std::optional<std::string> cause() const {
+    const std::scoped_lock lock(mutex_);
+    return cause_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::optional<std::string> cause_;
+};
+
+std::optional<std::string> trouble(const relay::Stats& stats) {
+  if (stats.is_cut_off) {
+    return "no tap answers in time";
+  }
+  if (stats.outage == relay::Outage::kUplink) {
+    return "it can connect to no decoy, so its uplink seems dead; users go to other relays";
+  }
+  if (stats.outage == relay::Outage::kResolver) {
+    return "its resolver answers for no decoy's name; users go to other relays";
+  }
+  return std::nullopt;
 }
 
 void report(const relay::Stats& stats, Metrics& metrics) {
@@ -121,6 +172,10 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.counter("refract_relay_useful_bytes_total", "Bytes of streams", stats.useful_bytes);
   metrics.counter("refract_relay_bad_datagrams_total", "Datagrams not authentic or not fresh",
                   stats.bad_datagrams);
+  metrics.counter(
+      "refract_relay_own_failures_total",
+      "Streams for which it lacked a port, a descriptor, a route or its resolver's answer",
+      stats.own_failures);
   metrics.gauge("refract_relay_flows", "Flows being followed or spoken for", stats.flows);
   metrics.gauge("refract_relay_entries", "Flows in the table, TIME-WAIT included", stats.entries);
   metrics.gauge("refract_relay_tunnels", "Tunnels", stats.tunnels);
@@ -162,26 +217,31 @@ void report(const relay::Catalogue& catalogue, Metrics& metrics) {
 
 }  // namespace
 
-void check_relay(const FleetFiles& files, const std::string& name) {
-  const auto settings = read_settings(files, name);
+void check_relay(const FleetFiles& files, const RelayOptions& options) {
+  const auto settings = read_settings(files, options);
   check_host(settings->fleet(), settings->self());
 }
 
-void run_relay(const FleetFiles& files, const std::string& name) {
+void run_relay(const FleetFiles& files, const RelayOptions& options) {
+  const std::string& name = options.name;
   use_huge_pages();
   // Taps ask the kernel at the control port whether a quiet relay still runs (tap/liveness.hpp).
   Daemon daemon(files, Daemon::Keyless::kListens);
-  std::shared_ptr<const relay::Settings> settings = read_settings(files, name);
+  std::shared_ptr<const relay::Settings> settings = read_settings(files, options);
   check_egress(settings->self(), {});
   // For the monitor's threads.
   std::atomic<std::shared_ptr<const relay::Settings>> published = settings;
   // Every stream takes a descriptor.
   os::raise_descriptor_limit();
   check_priority();
+  crypto::Random random = system_random();
+  SourcePorts ports(random);
   Shards shards;
   for (unsigned index = 0; index < settings->self().shards; ++index) {
-    shards.push_back(std::make_unique<ShardThread>(settings, index));
+    shards.push_back(std::make_unique<ShardThread>(settings, index, ports));
   }
+  NatWatch nat;
+  nat.look(settings->self(), shards);
   drop_privileges({});
   for (const auto& shard : shards) {
     shard->start();
@@ -195,23 +255,36 @@ void run_relay(const FleetFiles& files, const std::string& name) {
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
-        return total(shards).is_cut_off ? "no tap answers in time" : daemon.trouble();
+        for (const auto& cause : {nat.cause(), trouble(total(shards)), daemon.trouble()}) {
+          if (cause) {
+            return cause;
+          }
+        }
+        return std::nullopt;
       });
   spdlog::info("{} runs {} shard(s) from port {} of {}", name, shards.size(), settings->self().port,
                settings->self().address.to_string());
 
   const config::Node self = settings->self();
-  daemon.run(self, [&] {
-    config::Fleet fleet = files.fleet();
-    config::NodeKeys keys = files.relay_keys(fleet);
-    check_egress(fleet.relay(name), settings->self().egress_addresses);
-    const bool waits = keep_identity(*settings, fleet, keys);
-    published = settings = read_settings(files, name, fleet, keys, settings.get());
-    for (const auto& shard : shards) {
-      shard->reload(settings);
-    }
-    return waits;
-  });
+  // If the kernel cannot be asked, the last finding stands.
+  const auto look_for_nat = [&] {
+    std::ignore = completes([&] { nat.look(settings->self(), shards); });
+  };
+  daemon.run(
+      self,
+      [&] {
+        config::Fleet fleet = read_fleet(files, options);
+        config::NodeKeys keys = files.relay_keys(fleet);
+        check_egress(fleet.relay(name), settings->self().egress_addresses);
+        const bool waits = keep_identity(*settings, fleet, keys);
+        published = settings = read_settings(files, name, fleet, keys, settings.get());
+        for (const auto& shard : shards) {
+          shard->reload(settings);
+        }
+        look_for_nat();
+        return waits;
+      },
+      look_for_nat);
 }
 
 }  // namespace refract::io

@@ -6,11 +6,17 @@
 
 namespace refract::io {
 
-// Runs the relay of that name until SIGTERM or SIGINT. Throws Error if it cannot start.
-void run_relay(const FleetFiles& files, const std::string& name);
+struct RelayOptions {
+  std::string name;
+  // In addition to those that the fleet file gives it.
+  std::vector<Prefix> public_addresses;
+};
+
+// Runs the relay until SIGTERM or SIGINT. Throws Error if it cannot start.
+void run_relay(const FleetFiles& files, const RelayOptions& options);
 
 // Reads a relay's fleet file, keys, profiles and bundle, and looks at the host. Throws Error if
 // anything is not sound.
-void check_relay(const FleetFiles& files, const std::string& name);
+void check_relay(const FleetFiles& files, const RelayOptions& options);
 
 }  // namespace refract::io

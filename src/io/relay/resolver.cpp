@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_join.h>
 
+#include "io/relay/descriptor_limit.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 
@@ -20,6 +21,10 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kWaitForIpv6 = 50ms;
 constexpr Duration kWaitForIpv4 = 8s;
 constexpr size_t kMostChannels = 64;
+// c-ares reads the system's list of servers only for a new channel.
+constexpr Duration kSystemServersLife = 5s;
+
+constexpr std::array kNoSuchName{ARES_ENOTFOUND, ARES_ENODATA, ARES_EBADNAME, ARES_ENONAME};
 
 void check(int status) {
   if (status != ARES_SUCCESS) {
@@ -48,7 +53,7 @@ class Resolver::Waiter final : public relay::Lookup {
       : listener_(listener), list_(&list), place_(list.insert(list.end(), this)) {}
   ~Waiter() override { leave(); }
 
-  void answer(const std::vector<IpAddress>& addresses, Waiters& answered) {
+  void answer(const Answer& addresses, Waiters& answered) {
     addresses_ = addresses;
     answered.splice(answered.end(), *std::exchange(list_, &answered), place_);
   }
@@ -56,7 +61,11 @@ class Resolver::Waiter final : public relay::Lookup {
   void deliver(Instant now) {
     leave();
     const auto addresses = std::move(addresses_);
-    listener_.handle_addresses(addresses, now);
+    if (addresses) {
+      listener_.handle_addresses(*addresses, now);
+    } else {
+      listener_.handle_no_answer(now);
+    }
   }
 
  private:
@@ -69,7 +78,7 @@ class Resolver::Waiter final : public relay::Lookup {
   Listener& listener_;
   Waiters* list_;
   Waiters::iterator place_;
-  std::vector<IpAddress> addresses_;
+  Answer addresses_;
 };
 
 // c-ares sends all of a channel's open queries from one port, and closes it when they are over. So
@@ -87,6 +96,9 @@ class Resolver::Channel final : private Poller::Watcher {
         &channel, &options,
         ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_DOMAINS | ARES_OPT_SOCK_STATE_CB));
     channel_.reset(channel);
+    ares_set_socket_configure_callback(
+        channel, [](int fd, int /*type*/, void* /*data*/) { return is_for_users(fd) ? 0 : -1; },
+        nullptr);
     if (!servers.empty()) {
       const auto text = [](std::string* out, const Endpoint& server) {
         *out += server.to_string();
@@ -127,10 +139,16 @@ Resolver::Resolver(Poller& poller) : poller_(poller) {}
 Resolver::~Resolver() { channels_.clear(); }
 
 void Resolver::set_servers(std::vector<Endpoint> servers) {
-  for (const auto& channel : channels_) {
-    channel->is_outdated |= servers != servers_;
+  if (servers != servers_ || servers.empty()) {
+    outdate_channels();
   }
   servers_ = std::move(servers);
+}
+
+void Resolver::outdate_channels() {
+  for (const auto& channel : channels_) {
+    channel->is_outdated = true;
+  }
 }
 
 Resolver::Channel& Resolver::free_channel() {
@@ -174,6 +192,7 @@ std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
 void Resolver::ask(Query& query) {
   query.addresses.clear();
   query.open = 2;
+  query.is_unanswered = false;
   query.due = kNever;
   for (const int family : {AF_INET, AF_INET6}) {
     const ares_addrinfo_hints hints{
@@ -218,6 +237,8 @@ void Resolver::handle_answer(void* query, int status, int /*timeouts*/, ares_add
   if (status == ARES_SUCCESS) {
     add_addresses(*answer, self.addresses);
     ares_freeaddrinfo(answer);
+  } else if (std::ranges::count(kNoSuchName, status) == 0) {
+    self.is_unanswered = true;
   }
   if (--self.open == 0) {
     self.due = Instant();
@@ -236,7 +257,8 @@ void Resolver::finish_queries(Instant now) {
     name.addresses = query.addresses;
     name.expires = now + (name.addresses.empty() || names_.size() > kMostNames ? 0s : kAnswerLife);
     while (!name.waiters.empty()) {
-      name.waiters.front()->answer(name.addresses, answered_);
+      name.waiters.front()->answer(
+          name.addresses.empty() && query.is_unanswered ? Answer() : name.addresses, answered_);
     }
     query.due = kNever;
     if (query.open > 0 && query.channel.queries == 1) {
@@ -252,6 +274,10 @@ void Resolver::finish_queries(Instant now) {
 }
 
 void Resolver::handle_timer(Instant now) {
+  if (servers_.empty() && now >= servers_expire_) {
+    servers_expire_ = now + kSystemServersLife;
+    outdate_channels();
+  }
   if (now >= next_tick_) {
     next_tick_ = now + kTick;
     for (const auto& channel : channels_) {

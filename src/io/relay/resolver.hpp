@@ -4,6 +4,7 @@
 #include <ares.h>
 
 #include <list>
+#include <optional>
 
 #include "io/relay/poller.hpp"
 #include "relay/egress.hpp"
@@ -17,7 +18,7 @@ class Resolver final {
   explicit Resolver(Poller& poller);
   ~Resolver();
 
-  // Empty for the system's. Open queries go on with the old ones.
+  // Empty for the system's, which it follows within 5 s. Open queries go on with the old ones.
   void set_servers(std::vector<Endpoint> servers);
 
   std::unique_ptr<relay::Lookup> resolve(std::string_view name, relay::Lookup::Listener& listener);
@@ -33,6 +34,8 @@ class Resolver final {
   class Channel;
   class Waiter;
   using Waiters = std::list<Waiter*>;
+  // Nothing if no server has said whether the name exists.
+  using Answer = std::optional<std::vector<IpAddress>>;
 
   struct Name {
     std::vector<IpAddress> addresses;
@@ -50,6 +53,8 @@ class Resolver final {
     Name* name;
     std::vector<IpAddress> addresses;
     int open = 0;
+    // For one family at least.
+    bool is_unanswered = false;
     // When to answer with what there is.
     Instant due = kNever;
 
@@ -60,6 +65,7 @@ class Resolver final {
   // False if most queries are wanted.
   bool drop_unwanted();
   static void handle_answer(void* query, int status, int timeouts, ares_addrinfo* answer);
+  void outdate_channels();
   Channel& free_channel();
   void finish_queries(Instant now);
 
@@ -71,6 +77,7 @@ class Resolver final {
   Waiters answered_;
   Instant next_due_ = kNever;
   Instant next_tick_;
+  Instant servers_expire_;
 };
 
 }  // namespace refract::io

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include "io/relay/descriptor_limit.hpp"
 #include "io/relay/heap.hpp"
 #include "io/relay/tcp_socket.hpp"
 #include "io/system/clock.hpp"
@@ -36,8 +37,10 @@ Endpoint endpoint_of(const config::Relay& self, uint8_t index) {
 
 }  // namespace
 
-ShardThread::ShardThread(const std::shared_ptr<const relay::Settings>& settings, uint8_t index)
+ShardThread::ShardThread(const std::shared_ptr<const relay::Settings>& settings, uint8_t index,
+                         SourcePorts& ports)
     : index_(index),
+      ports_(ports),
       backplane_(endpoint_of(settings->self(), index)),
       random_(system_random()),
       shard_(settings, index, backplane_, *this, random_, wall_now(), now()),
@@ -45,16 +48,22 @@ ShardThread::ShardThread(const std::shared_ptr<const relay::Settings>& settings,
   if (!poller_.watch(backplane_.fd(), EPOLLIN, *this)) {
     checked(-1, "watch the backplane socket");
   }
-  apply(*settings);
+  apply(settings);
 }
 
 void ShardThread::start() {
+  is_behind_unnamed_nat_ = new_is_behind_unnamed_nat_;
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
 void ShardThread::reload(std::shared_ptr<const relay::Settings> settings) {
   const std::scoped_lock lock(mutex_);
   new_settings_ = std::move(settings);
+}
+
+void ShardThread::set_behind_unnamed_nat(bool is_behind) {
+  const std::scoped_lock lock(mutex_);
+  new_is_behind_unnamed_nat_ = is_behind;
 }
 
 relay::Stats ShardThread::stats() const {
@@ -143,6 +152,7 @@ void ShardThread::exchange(Instant now) {
   }
   in_rounds_ = busy_ > (in_rounds_ ? kTooIdleForRounds : kBusyEnoughForRounds);
   shard_.set_wall_time(wall_now());
+  shard_.set_descriptors(descriptors_for_users());
 
   // Giving memory back takes milliseconds, so it waits until no packet can be due.
   const size_t held = shard_.stats().entries + shard_.stats().tunnels;
@@ -154,8 +164,11 @@ void ShardThread::exchange(Instant now) {
 
   const std::scoped_lock lock(mutex_);
   stats_ = shard_.stats();
+  // Together with the settings, so that a NAT's address is denied by the time that it counts as
+  // named.
+  is_behind_unnamed_nat_ = new_is_behind_unnamed_nat_;
   if (new_settings_) {
-    apply(*new_settings_);
+    apply(new_settings_);
     shard_.reload(std::exchange(new_settings_, nullptr), now);
   }
 }
@@ -168,9 +181,9 @@ void ShardThread::set_punctual(bool punctual) {
   sched_setscheduler(0, punctual ? SCHED_FIFO : SCHED_OTHER, &priority);
 }
 
-void ShardThread::apply(const relay::Settings& settings) {
-  sources_ = settings.self().egress_addresses;
-  resolver_.set_servers(settings.fleet().egress.resolvers);
+void ShardThread::apply(const std::shared_ptr<const relay::Settings>& settings) {
+  settings_ = settings;
+  resolver_.set_servers(settings->fleet().egress.resolvers);
 }
 
 std::unique_ptr<relay::Lookup> ShardThread::resolve(std::string_view name,
@@ -178,20 +191,17 @@ std::unique_ptr<relay::Lookup> ShardThread::resolve(std::string_view name,
   return resolver_.resolve(name, listener);
 }
 
-// One destination always sees one of our addresses, since some sites tie a login to it.
 std::unique_ptr<relay::Socket> ShardThread::connect(const Endpoint& to,
                                                     relay::Socket::Listener& listener) {
-  if (sources_.empty()) {
-    return connect_tcp(poller_, to, std::nullopt, listener);
-  }
-  const size_t first = absl::Hash<IpAddress>()(to.address) % sources_.size();
-  for (size_t i = 0; i < sources_.size(); ++i) {
-    const IpAddress& source = sources_[(first + i) % sources_.size()];
-    if (source.is_v4() == to.address.is_v4()) {
-      return connect_tcp(poller_, to, source, listener);
-    }
-  }
-  return nullptr;
+  TcpAttempt attempt =
+      connect_tcp(poller_, to, settings_->self().egress_addresses, ports_, random_, listener);
+  settings_->portless_dials().add(attempt.lacks_ports ? 1 : 0, now());
+  return std::move(attempt.socket);
+}
+
+bool ShardThread::can_probe(const IpAddress& address) const {
+  const std::vector<IpAddress>& sources = settings_->self().egress_addresses;
+  return sources.empty() || std::ranges::count(sources, address.is_v4(), &IpAddress::is_v4) > 0;
 }
 
 }  // namespace refract::io

@@ -7,6 +7,7 @@
 #include "io/relay/host_addresses.hpp"
 #include "io/relay/poller.hpp"
 #include "io/relay/resolver.hpp"
+#include "io/relay/source_ports.hpp"
 #include "relay/shard.hpp"
 
 namespace refract::io {
@@ -18,10 +19,12 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   static constexpr int kRealTimePriority = 1;
 
   // Opens the sockets, or throws Error.
-  ShardThread(const std::shared_ptr<const relay::Settings>& settings, uint8_t index);
+  ShardThread(const std::shared_ptr<const relay::Settings>& settings, uint8_t index,
+              SourcePorts& ports);
 
   void start();
   void reload(std::shared_ptr<const relay::Settings> settings);
+  void set_behind_unnamed_nat(bool is_behind);
   // At most a few tens of milliseconds old.
   [[nodiscard]] relay::Stats stats() const;
 
@@ -33,6 +36,8 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   [[nodiscard]] bool is_own(const IpAddress& address) const override {
     return host_addresses_.contains(address);
   }
+  [[nodiscard]] bool is_behind_unnamed_nat() const override { return is_behind_unnamed_nat_; }
+  [[nodiscard]] bool can_probe(const IpAddress& address) const override;
   void handle_events(int fd, uint32_t events, Instant now) override;
 
   void run(const std::stop_token& stop);
@@ -41,14 +46,16 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
   void send_in_turn(Instant now);
   void exchange(Instant now);
   void set_punctual(bool punctual);
-  void apply(const relay::Settings& settings);
+  void apply(const std::shared_ptr<const relay::Settings>& settings);
 
   uint8_t index_;
+  SourcePorts& ports_;
   Poller poller_;
   BackplaneSocket backplane_;
   Resolver resolver_{poller_};
   HostAddresses host_addresses_;
-  std::vector<IpAddress> sources_;
+  std::shared_ptr<const relay::Settings> settings_;
+  bool is_behind_unnamed_nat_ = false;
   crypto::Random random_;
   relay::Shard shard_;
 
@@ -65,6 +72,7 @@ class ShardThread final : private relay::Egress, private Poller::Watcher {
 
   mutable std::mutex mutex_;
   std::shared_ptr<const relay::Settings> new_settings_;
+  bool new_is_behind_unnamed_nat_ = false;
   relay::Stats stats_;
 
   std::jthread thread_;

@@ -1,9 +1,12 @@
 #include "io/relay/tcp_socket.hpp"
 
+#include <absl/hash/hash.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "io/relay/descriptor_limit.hpp"
+#include "io/relay/way_out.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/tcp_stream.hpp"
 
@@ -13,29 +16,22 @@ namespace {
 static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
               EPOLLERR == POLLERR && EPOLLRDHUP == POLLRDHUP);
 
+// Each that has no port left takes about 0.1 ms to try.
+constexpr size_t kMostSourcesTried = 3;
+
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
   TcpSocket(Poller& poller, Descriptor socket, Listener& listener)
       : TcpStream(socket.get()), poller_(poller), listener_(listener), socket_(std::move(socket)) {}
   ~TcpSocket() override { poller_.forget(fd()); }
 
-  bool connect(const SocketAddress& to, const std::optional<IpAddress>& source) {
-    return (!source || bind(*source)) &&
-           (::connect(fd(), &to.any, to.size()) == 0 || errno == EINPROGRESS) &&
-           poller_.watch(fd(), EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  bool watch() {
+    return poller_.watch(fd(), EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   }
 
   [[nodiscard]] State state() const override { return state_; }
 
  private:
-  bool bind(const IpAddress& source) {
-    const auto address = SocketAddress::of({source, 0});
-    // Leaves the port to connect(), which can reuse one for different destinations.
-    const int on = 1;
-    return setsockopt(fd(), SOL_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on) == 0 &&
-           ::bind(fd(), &address.any, address.size()) == 0;
-  }
-
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {
     const int error = note_events(events);
     if (state_ == State::kConnecting) {
@@ -53,15 +49,64 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   State state_ = State::kConnecting;
 };
 
+// Returns the socket, or the error. Connections to different destinations may share a port.
+std::pair<Descriptor, int> start_connecting(const Endpoint& from, const Endpoint& to) {
+  const auto local = SocketAddress::of(from);
+  const auto remote = SocketAddress::of(to);
+  Descriptor fd(::socket(remote.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!is_for_users(fd.get())) {
+    return {Descriptor(), EMFILE};
+  }
+  const int on = 1;
+  setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (::bind(fd.get(), &local.any, local.size()) != 0) {
+    return {Descriptor(), errno};
+  }
+  if (::connect(fd.get(), &remote.any, remote.size()) != 0 && errno != EINPROGRESS) {
+    const int error = errno;
+    // The kernel says the same if the host has no IPv6 address at all.
+    const bool is_taken = error == EADDRNOTAVAIL && (to.address.is_v4() || route_to(to));
+    return {Descriptor(), is_taken ? EADDRINUSE : error};
+  }
+  return {std::move(fd), 0};
+}
+
 }  // namespace
 
-std::unique_ptr<relay::Socket> connect_tcp(Poller& poller, const Endpoint& to,
-                                           const std::optional<IpAddress>& source,
-                                           relay::Socket::Listener& listener) {
-  const auto address = SocketAddress::of(to);
-  Descriptor fd(::socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), listener);
-  return socket->connect(address, source) ? std::move(socket) : nullptr;
+// One destination sees one of our addresses while that has ports, since some sites tie a login to
+// it.
+TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
+                       SourcePorts& ports, crypto::Random& random,
+                       relay::Socket::Listener& listener) {
+  const IpAddress any = to.address.is_v4() ? IpAddress::from_bytes(ByteArray<4>{}) : IpAddress{};
+  sources = sources.empty() ? std::span(&any, 1) : sources;
+  const size_t first = absl::Hash<IpAddress>()(to.address) % sources.size();
+  size_t full = 0;
+  for (size_t i = 0; i < sources.size() && full < kMostSourcesTried; ++i) {
+    // After the first they are drawn, so that all of a long list come into use.
+    const size_t index =
+        first + i +
+        (full > 0 && sources.size() > kMostSourcesTried ? random.below(sources.size()) : 0);
+    const IpAddress& source = sources[index % sources.size()];
+    if (source.is_v4() != to.address.is_v4()) {
+      continue;
+    }
+    Descriptor fd;
+    int error = 0;
+    if (!ports.choose(to, random, [&](uint16_t port) {
+          std::tie(fd, error) = start_connecting({source, port}, to);
+          return error == EADDRINUSE;
+        })) {
+      ++full;
+    } else if (error == 0) {
+      auto socket = std::make_unique<TcpSocket>(poller, std::move(fd), listener);
+      return {socket->watch() ? std::move(socket) : nullptr};
+    } else if (error != EADDRNOTAVAIL) {
+      // Only an address that the host has lost leaves hope for the next.
+      return {};
+    }
+  }
+  return {.lacks_ports = full > 0};
 }
 
 }  // namespace refract::io

@@ -1,15 +1,22 @@
 #pragma once
 
-#include <optional>
-
 #include "io/relay/poller.hpp"
+#include "io/relay/source_ports.hpp"
 #include "relay/egress.hpp"
 
 namespace refract::io {
 
-// Starts connecting to a destination, from `source` if there is one. Null if that fails at once.
-std::unique_ptr<relay::Socket> connect_tcp(Poller& poller, const Endpoint& to,
-                                           const std::optional<IpAddress>& source,
-                                           relay::Socket::Listener& listener);
+struct TcpAttempt {
+  // Null if the attempt could not start.
+  std::unique_ptr<relay::Socket> socket;
+  // That was because the destination has too many connections from this host.
+  bool lacks_ports = false;
+};
+
+// Starts connecting to a destination, from one of `sources` that has its family. With no sources
+// the kernel chooses.
+TcpAttempt connect_tcp(Poller& poller, const Endpoint& to, std::span<const IpAddress> sources,
+                       SourcePorts& ports, crypto::Random& random,
+                       relay::Socket::Listener& listener);
 
 }  // namespace refract::io

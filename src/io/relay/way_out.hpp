@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "config/fleet.hpp"
+
+namespace refract::io {
+
+struct Route {
+  IpAddress source;
+  int mtu = 0;
+};
+
+// Nothing if there is none. It sends no packet. Throws Error if the kernel cannot be asked.
+std::optional<Route> route_to(const Endpoint& to);
+
+// The addresses that the relay's connections to the internet come from, as its host has them now.
+std::vector<IpAddress> sources_of(const config::Relay& relay);
+
+// Why the relay must not serve, if one of those is private. A NAT then holds an address for its
+// host, at which users would reach that host's services unless the operator has named it.
+std::optional<std::string> unnamed_nat(const config::Relay& relay);
+
+}  // namespace refract::io

@@ -1,0 +1,128 @@
+// Dials on a host that runs out of ports or descriptors.
+
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <set>
+#include <thread>
+
+#include "io/relay/tcp_socket.hpp"
+#include "io_relay/loopback.hpp"
+
+namespace refract::io {
+namespace {
+
+struct Scarcity : testing::Test, relay::Socket::Listener {
+  // Of the 64 ephemeral ports, 8 are left to the host and 3 more are reserved.
+  static constexpr size_t kPorts = 53;
+
+  void handle_socket(Instant /*now*/) override {}
+
+  void on_a_small_host(const std::function<void()>& test) {
+    std::jthread([&] {
+      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+      ASSERT_EQ(std::system(R"(set -e
+        ip link set lo up
+        cd /proc/sys/net/ipv4
+        echo 0 >tcp_tw_reuse
+        echo 40000 40063 >ip_local_port_range
+        echo 40001,40010-40011 >ip_local_reserved_ports)"),
+                0);
+      ports.emplace(random);
+      server = bound_socket(SOCK_STREAM, 443);
+      listen(server.get(), 1000);
+      test();
+    }).join();
+  }
+
+  TcpAttempt dial() {
+    return connect_tcp(poller, local_endpoint(server.get()), sources, *ports, random, *this);
+  }
+  // The server's end of the oldest connection, and where that came from.
+  std::pair<Descriptor, Endpoint> take() {
+    SocketAddress from;
+    socklen_t size = sizeof from;
+    Descriptor theirs(accept(server.get(), &from.any, &size));
+    return {std::move(theirs), from.endpoint()};
+  }
+
+  Poller poller;
+  crypto::Random random{1};
+  std::optional<SourcePorts> ports;
+  std::vector<IpAddress> sources;
+  Descriptor server;
+  std::vector<std::unique_ptr<relay::Socket>> held;
+};
+
+TEST_F(Scarcity, ConnectionsInTimeWaitTakeNoPort) {
+  on_a_small_host([&] {
+    std::set<uint16_t> used;
+    for (size_t count = 0; count < 4 * kPorts; ++count) {
+      const auto ours = dial().socket;
+      ASSERT_TRUE(ours) << count;
+      const auto [theirs, from] = take();
+      // Whoever ends first has the TIME-WAIT.
+      ours->finish();
+      ours->close();
+      uint8_t byte = 0;
+      ASSERT_EQ(recv(theirs.get(), &byte, 1, 0), 0);
+      shutdown(theirs.get(), SHUT_WR);
+      ASSERT_TRUE(poll_until(poller, [&] { return ours->has_finished(); }));
+      used.insert(from.port);
+      ASSERT_EQ(used.size(), std::min(count + 1, kPorts)) << "each port rests as long as it can";
+    }
+    EXPECT_FALSE(used.contains(40'001) || used.contains(40'010) || used.contains(40'011));
+  });
+}
+
+TEST_F(Scarcity, AFullDestinationIsKnownAsSuchAndLeavesPortsToOthers) {
+  on_a_small_host([&] {
+    while (held.size() < kPorts) {
+      ASSERT_TRUE(held.emplace_back(dial().socket));
+    }
+    EXPECT_TRUE(dial().lacks_ports);
+    const auto address = SocketAddress::of(local_endpoint(server.get()));
+    const Descriptor another_programs(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(another_programs.get(), &address.any, address.size()), 0);
+    server = bound_socket(SOCK_STREAM, 444);
+    EXPECT_TRUE(dial().socket);
+  });
+}
+
+TEST_F(Scarcity, ADestinationSeesASecondAddressOnlyWhenTheFirstIsFull) {
+  on_a_small_host([&] {
+    sources = {*IpAddress::parse("127.0.0.2"), *IpAddress::parse("::1"),
+               *IpAddress::parse("127.0.0.3")};
+    std::set<IpAddress> seen;
+    std::vector<Descriptor> theirs;
+    while (held.size() < kPorts + 20) {
+      ASSERT_TRUE(held.emplace_back(dial().socket)) << held.size();
+      auto [far_end, from] = take();
+      theirs.push_back(std::move(far_end));
+      seen.insert(from.address);
+      ASSERT_EQ(seen.size(), held.size() <= kPorts ? 1 : 2);
+    }
+  });
+}
+
+TEST_F(Scarcity, StreamsLeaveDescriptorsForTheOperator) {
+  on_a_small_host([&] {
+    rlimit before{};
+    getrlimit(RLIMIT_NOFILE, &before);
+    const absl::Cleanup restore = [&] { setrlimit(RLIMIT_NOFILE, &before); };
+    const rlimit few{.rlim_cur = 48, .rlim_max = before.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &few);
+    while (held.emplace_back(dial().socket)) {
+    }
+    EXPECT_GT(held.size(), 20);
+    std::array<Descriptor, 6> operators;
+    for (Descriptor& each : operators) {
+      each = Descriptor(socket(AF_INET, SOCK_STREAM, 0));
+      EXPECT_GE(each.get(), 0);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace refract::io
