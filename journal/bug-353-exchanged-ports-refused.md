@@ -1,4 +1,4 @@
-# Bug 353: a tap whose link ports were exchanged in the fleet file refused to start (narrowed)
+# Bug 353: a tap whose link ports were exchanged in the fleet file refused to start
 
 **Found by** two independent testers (models). The second fix of [bug 286](bug-286-swapped-names-reversed-the-tap.md) caused it (736bc36).
 
@@ -12,7 +12,9 @@
 
 **Cost.** Two `ioctl` calls each time that the daemon tends its record.
 
-**What is left.** If the file exchanges the ports and the very next boot also swaps their names, the tap starts on the cards that it had, and says nothing. That cannot be told from a file that was corrected ahead of the swap, so a fix must refuse both, and the record must hold the exchange.
+**Second fix.** If the file exchanged the ports and the very next boot also swapped their names, the tap started on the cards that it had, and said nothing. That cannot be told from a file that was corrected ahead of the swap.
+So the record notes an exchange that the running cards do not bear out, and the next daemon refuses both, saying what to do in each case.
+A file that is exchanged while no daemon runs still passes for the correction of a swap: that is the documented remedy for bug 286, and its inputs are the same.
 
 **Test.** `test_link_ports_exchanged_in_the_file_may_change_cards_only_if_that_was_meant`: the move, which failed, and the guard with both orders of a swap and its correction.
-`test_a_swap_of_names_at_the_next_boot_does_not_undo_an_exchange_unnoticed` is expected to fail.
+`test_a_swap_of_names_at_the_next_boot_does_not_undo_an_exchange_unnoticed` and `RecordOnDisk.KnowsThatItsSidesWereToChangeCards`.

@@ -11,7 +11,7 @@ To refuse until `recover` has fetched the bundle lost: nothing may hold up an op
 
 **Cost.** That bundle lacks any unlisted decoy that the lost one still had.
 
-**Left.** A folder with neither a bundle nor a state, as one of 0.3.0 before its first change, looks like that of a station that has no users yet, for which no bundle is signed. Only the relays could tell,
-and an opt-out must not wait for them. An independent tester (a model) showed it. `test_the_last_decoy_opts_out_though_the_folder_has_neither_bundle_nor_state` is expected to fail.
+**Second fix.** A folder with neither a bundle nor a state, as one of 0.3.0 before its first change, looked like that of a station with no users, for which no bundle is signed. An independent tester (a model) showed it.
+Now a relay that has a bundle shows that there may be users. And since an opt-out must not wait for a relay, a new one is always signed. A station with no users yet may thus get its first bundle early.
 
-**Test.** `test_the_last_decoy_opts_out_though_the_folder_has_lost_its_bundle`.
+**Tests.** `test_the_last_decoy_opts_out_though_the_folder_has_lost_its_bundle` and `*_has_neither_bundle_nor_state`.

@@ -25,7 +25,7 @@ So sites, addresses, ports and opt-outs have one rule. `decoys` is saved before 
 **Cost and limit.** One more small write for each new bundle. A client whose disk refuses that write does not start with a bundle given by hand, as when it refuses `given.bundle`.
 The sites that such a bundle leaves out get plain visits until the listed ones can load a page. That includes one whose opt-out the bundle has no mark for, as no bundle of a 0.3.0 station has. It was already so for a bundle from the tunnel. See [bug 420](bug-420-an-opt-out-that-0.3.0-signed-has-no-mark.md).
 An address or port was kept only if its site was noted as having worked, which led to [bug 419](bug-419-a-folder-of-0.3.0-kept-no-old-port.md).
-A refreshed bundle is still saved if the disk refuses `decoys`: see [bug 408](bug-408-a-bundle-is-saved-without-its-notes.md).
+For a disk that refuses only `decoys`, see [bug 408](bug-408-a-bundle-is-saved-without-its-notes.md).
 
 **Tests.** `test_a_kill_just_after_a_bundle_loses_no_withdrawn_site`, `test_nor_does_a_bundle_that_is_given_by_hand`, `Relisting.ASiteThatHasWorkedIsKeptThough*` and the three after it, and `StateFolderTest.ANewerBundleReplaces*`.
 The first of the `Relisting` tests now hands the former bundle to the restart, as the program does.

@@ -1,4 +1,4 @@
-# Bug 408: a refreshed bundle is saved though the disk refuses `decoys` (open)
+# Bug 408: a refreshed bundle is saved though the disk refuses `decoys`
 
 **Found** by the model that narrowed bug 391, by reading. Another model showed it in the lab.
 
@@ -15,6 +15,7 @@ The write is tried again every 5 s and at the exit, and a full disk as a rule re
 | Hold back only one with no new opt-out | A lasting fault would then cost the user new keys and a later expiry, which locks out more users. |
 | Keep the former bundle in a file of its own until `decoys` is saved | It should work, by the fix of bug 391, but adds to what is stored, and must be written to a disk that is failing. |
 
-**Until then** such a user needs a bundle that lists the site, by hand.
+**Fix.** A note whose file cannot be replaced is written beside it, as `decoys.spare`, which is read in its place and deleted once the file works again. What refuses one file and takes others goes by its name: a flag, another owner, or a program that holds it open.
+A disk that refuses both notes at every try, yet takes the larger bundle, would still lose the site.
 
-**Test.** `test_nor_does_a_disk_that_refuses_only_the_notes` is expected to fail.
+**Tests.** `test_nor_does_a_disk_that_refuses_only_the_notes` and `StateFolderTest.ANoteOutlivesAFile*`.

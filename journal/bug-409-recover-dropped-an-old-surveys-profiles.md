@@ -8,12 +8,13 @@ The tools then asked for `recover`. After that and `apply`, every user who had t
 **Cause.** Step 1 stopped the timer, but not its service. And `recover` saw that users may hold a later bundle from the folder ([bug 374](bug-374-recover-forgets-the-folders-serial.md)), but kept none of its profiles.
 
 **Fix.** Step 1 stops the service too. Where `recover` outranks the folder's bundle, it notes the profiles that the folder last listed among the state's former ones, and the next change lists them as earlier ones.
-The state advanced in that case already, so no other `recover` changes.
+The state advanced in that case already.
+That missed a survey that changed no site of the bundle. So `recover` does the same whenever the folder's last sent fleet file is not of its state's time, which is what such a survey leaves.
 
-**Left.** If that survey changed no site of the bundle, nothing is outranked, and its profiles of catalogue sites are dropped. Sites and addresses that only it listed are given up.
+**Left.** Sites and addresses that only that survey listed are given up.
 A `recover` that is killed between replacing `.fleet.sent` and writing the state loses the note.
 
 **Cost.** A site may have one more earlier profile.
 
-**Test.** `test_recover_keeps_the_profiles_of_a_bundle_that_an_old_survey_signed`.
-`test_recover_keeps_the_profile_of_a_catalogue_site_that_an_old_survey_relearned` is an expected failure for the first case that is left. With the site in 48th place, and so in the bundle, it passes.
+**Tests.** `test_recover_keeps_the_profiles_of_a_bundle_that_an_old_survey_signed`.
+`test_recover_keeps_the_profile_of_a_catalogue_site_that_an_old_survey_relearned`.

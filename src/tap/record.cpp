@@ -10,6 +10,7 @@ namespace refract::tap {
 namespace {
 
 constexpr std::string_view kHeading = "refract tap record 1";
+constexpr std::string_view kExchange = "port exchange";
 
 void age_items(auto& items, Duration life, Instant now) {
   for (auto& [key, item] : items) {
@@ -45,6 +46,8 @@ Record Record::parse(std::string_view text) {
     } else if (words.first == "relay" && absl::SimpleAtoi(words.second, &id) && id > 0 &&
                id <= config::kMaxNodeId) {
       record.relays_[id] = {};
+    } else if (line == kExchange) {
+      record.is_to_be_exchanged_ = true;
     } else if (words.first == "port") {
       const std::pair<std::string, std::string> port = absl::StrSplit(words.second, ' ');
       record.sides_.push_back({port.first, port.second});
@@ -59,6 +62,9 @@ std::string Record::to_text() const {
   std::string text = fmt::format("{}\n", kHeading);
   for (const Port& port : sides_) {
     text += fmt::format("port {} {}\n", port.name, port.address);
+  }
+  if (is_to_be_exchanged_) {
+    text += fmt::format("{}\n", kExchange);
   }
   for (const auto& [id, item] : relays_) {
     text += fmt::format("relay {}\n", id);
@@ -96,13 +102,27 @@ void Record::set_sides(const Sides& sides) {
           "the cables have moved too, delete the \"port\" lines of this tap's record",
           port.name, sides_[1 - side].name);
     }
+    if (is_to_be_exchanged_ && port.name == sides_[1 - side].name &&
+        port.address == sides_[side].address && port.address != sides_[1 - side].address) {
+      throw Error(
+          "{} was the other link port, {}, when the fleet file exchanged them, so each side would "
+          "keep its card; if the cables have moved, exchange them in the file again and delete the "
+          "\"port\" lines of this tap's record, and if not, only delete those",
+          port.name, sides_[side].name);
+    }
   }
   sides_.assign(sides.begin(), sides.end());
+  is_to_be_exchanged_ = false;
 }
 
 void Record::rename_sides(std::string clients, std::string decoys) {
   sides_.at(0).name = std::move(clients);
   sides_.at(1).name = std::move(decoys);
+  is_to_be_exchanged_ = false;
+}
+
+void Record::note_wanted_sides(std::string_view clients, std::string_view decoys) {
+  is_to_be_exchanged_ = clients == sides_.at(1).name && decoys == sides_.at(0).name;
 }
 
 void Record::age(Instant now) {

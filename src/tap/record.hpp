@@ -29,10 +29,13 @@ class Record {
   [[nodiscard]] std::string to_text() const;
 
   void list(const config::Fleet& fleet);
-  // Throws Error if a name that is unchanged has gone to the other side's card.
+  // Throws Error if a name that is unchanged has gone to the other side's card, or if the sides
+  // were to change cards and have not.
   void set_sides(const Sides& sides);
   // The fleet file now has these names for the same cards.
   void rename_sides(std::string clients, std::string decoys);
+  // The fleet file has these names, and the cards in use do not bear them.
+  void note_wanted_sides(std::string_view clients, std::string_view decoys);
   // Call often. What is no longer listed starts to age at the next call, since no clock outlasts a
   // reboot.
   void age(Instant now);
@@ -47,6 +50,8 @@ class Record {
   };
 
   std::vector<Port> sides_;
+  // The fleet file gives each side the other's name.
+  bool is_to_be_exchanged_ = false;
   std::map<uint16_t, Item> relays_;
   std::map<Endpoint, Item> decoys_;
 };

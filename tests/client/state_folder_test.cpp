@@ -64,6 +64,17 @@ TEST_F(StateFolderTest, ANewerBundleReplacesTheOneInUseOnlyOnce) {
   EXPECT_EQ(state_.replaced_by(bundle(8)), std::nullopt);
 }
 
+TEST_F(StateFolderTest, ANoteOutlivesAFileThatCannotBeReplaced) {
+  const auto note = StateFolder::Note::kDecoys;
+  create_directory(path_ / "decoys");
+  EXPECT_THROW(state_.save(note, "newer"), Error);
+  remove(path_ / "decoys");
+  write_file(path_ / "decoys", "older");
+  EXPECT_EQ(state_.read(note), "newer");
+  state_.save(note, "newest");
+  EXPECT_EQ(state_.read(note), "newest");
+}
+
 TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
   EXPECT_THROW(admitting(bundle(1, 2), kToday + 24h * 200)(), Error);
   EXPECT_EQ(admitting(bundle(5))().serial, 5);

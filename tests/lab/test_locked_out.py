@@ -69,8 +69,6 @@ def test_nor_does_a_bundle_that_is_given_by_hand(ours):
     assert ours.fetch()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 408: a bundle is saved though the disk refuses `decoys`")
 def test_nor_does_a_disk_that_refuses_only_the_notes(ours):
     notes, aside = ours.state / "decoys", ours.state / "aside"
     # No file can be renamed onto a folder. The client may write one between the two steps.

@@ -321,8 +321,6 @@ def test_link_ports_exchanged_in_the_file_may_change_cards_only_if_that_was_mean
         rig.start_empty()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 353: the swap hides the exchange, and the tap keeps its cards")
 def test_a_swap_of_names_at_the_next_boot_does_not_undo_an_exchange_unnoticed(rig: Rig) -> None:
     file = fleet.fleet_file(rig.lab)
     settings = file.read_text()

@@ -129,8 +129,6 @@ def list_copies_first(ctl, decoy, count):
     fleet.write_text(fleet.read_text().replace("[[decoy]]", tables + "[[decoy]]", 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 409: an old survey that left the bundle alone goes unnoticed")
 def test_recover_keeps_the_profile_of_a_catalogue_site_that_an_old_survey_relearned(ctl):
     """The bundle holds the first 48 sites."""
     decoy = ctl.decoys()[0]
@@ -207,8 +205,6 @@ def test_recover_keeps_an_opt_out_that_no_node_got(ctl, words):
     assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 368: without a state, an unsent opt-out passes for one taken back")
 def test_recover_keeps_such_an_opt_out_though_the_folder_has_lost_its_state(ctl):
     name = ctl.decoys()[0]["name"]
     ctl("apply")
@@ -243,8 +239,6 @@ def test_a_lost_bundle_is_replaced_by_an_empty_one_only_to_tell_of_an_opt_out(ct
     assert (name in ctl.handed_out()) == is_told
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 369: a folder with no state and no bundle seems to have no users")
 def test_the_last_decoy_opts_out_though_the_folder_has_neither_bundle_nor_state(ctl):
     """A folder of 0.3.0 has no state until its first change. A second key would tell of users."""
     ctl("apply")
@@ -283,8 +277,6 @@ def test_recover_does_not_revive_an_opt_out_that_was_taken_back(ctl, has_state):
     assert decoy["name"] in ctl.handed_out()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="bug 397: a state that only outranks a bundle passes for an unsent one")
 def test_a_second_recover_does_not_revive_an_opt_out_that_was_taken_back(ctl):
     decoy = ctl.decoys()[0]
     ctl("decoy", "opt-out", decoy["name"])

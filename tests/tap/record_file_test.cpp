@@ -37,6 +37,15 @@ TEST_F(RecordOnDisk, KnowsItsCardsByTheNamesThatTheFleetFileLastGaveThem) {
   EXPECT_NO_THROW(RecordFile(path).record().set_sides({{{"east", "01"}, {"west", "02"}}}));
 }
 
+TEST_F(RecordOnDisk, KnowsThatItsSidesWereToChangeCards) {
+  file.record().set_sides({{{"west", "01"}, {"east", "02"}}});
+  file.record().note_wanted_sides("east", "west");
+  expect_it_back();
+  EXPECT_THROW(RecordFile(path).record().set_sides({{{"east", "01"}, {"west", "02"}}}), Error);
+  EXPECT_NO_THROW(RecordFile(path).record().set_sides({{{"east", "02"}, {"west", "01"}}}));
+  EXPECT_NO_THROW(RecordFile(path).record().set_sides({{{"west", "01"}, {"east", "02"}}}));
+}
+
 TEST_F(RecordOnDisk, IsPutBackIfDeleted) {
   remove(path);
   expect_it_back();

@@ -226,8 +226,11 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   };
   const bool has_new_opt_out = lacks_opt_out(last_sent(files)) ||
                                std::ranges::any_of(change.nodes, lacks_opt_out, &Holding::fleet);
-  if (const auto bundle =
-          next_bundle(files, fleet, station, state, change.bundle_life, has_new_opt_out)) {
+  const bool is_handed_out = std::ranges::any_of(change.nodes, [&](const Holding& held) {
+    return fleet.is_relay(held.node) && held.in_force.contains(FleetFiles::kBundleName);
+  });
+  if (const auto bundle = next_bundle(files, fleet, station, state, change.bundle_life,
+                                      {has_new_opt_out, is_handed_out})) {
     changed[FleetFiles::kBundleName] = bundle;
     next.signs = true;
   }
@@ -269,6 +272,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   if (replaces_sent) {
     write(kReplacedName, io::content_hash(*sent));
   }
+  write(kOptOutsName, note_opt_outs(files, fleet, change.last, state));
   write(FleetFiles::kStateName, state.text());
   if (release.last_switch != Switch()) {
     write(FleetFiles::kSwitchName, release.last_switch.text());

@@ -20,4 +20,17 @@ void note_former_starters(const io::FleetFiles& files, const config::Fleet& flee
 
 std::vector<config::OptOut> opt_outs_of(const config::Fleet& fleet, const State& state);
 
+// For each opt-out that was sent, the id of a state that had it. A later state that lacks the
+// opt-out has taken it back, and any other has never heard of it. It stays in the operator's
+// folder.
+inline constexpr const char* kOptOutsName = ".opt-outs";
+
+// By host name. Empty if the file is missing, as in a folder of 0.4.0.
+std::map<std::string, std::string> states_of_opt_outs(const io::FleetFiles& files);
+
+// That file's text, once `fleet` has been sent with `state`. Nothing if no site has opted out.
+// `before` is the state that goes with the fleet file last sent.
+std::optional<std::string> note_opt_outs(const io::FleetFiles& files, const config::Fleet& fleet,
+                                         const State& before, const State& state);
+
 }  // namespace refract::ctl

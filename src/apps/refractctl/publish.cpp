@@ -148,13 +148,13 @@ std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state
 
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
-                                       std::optional<std::chrono::days> life,
-                                       bool has_new_opt_out) {
+                                       std::optional<std::chrono::days> life, Audience audience) {
   const std::optional<config::Bundle> old = published(files);
-  // A key is replaced only for users' sake.
-  const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1;
+  // A key is replaced only for users' sake. An opt-out must not wait until a relay can be asked.
+  const bool has_users = life || old || state.serial != 0 || fleet.keys.size() > 1 ||
+                         audience.is_handed_out || audience.has_new_opt_out;
   // If the last bundle is lost, one with no decoy is still signed to tell users of an opt-out.
-  if (station.decoys.empty() && !old && !has_new_opt_out) {
+  if (station.decoys.empty() && !old && !audience.has_new_opt_out) {
     return std::nullopt;
   }
   if (station.decoys.empty() && old) {

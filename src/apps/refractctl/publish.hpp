@@ -31,11 +31,18 @@ std::optional<config::Bundle> published(const io::FleetFiles& files);
 // The station key of the newest bundle, even if that has been taken out of the folder.
 std::optional<uint8_t> given_key(const io::FleetFiles& files, const State& state);
 
+struct Audience {
+  // The fleet file last sent, or some node's, lacks an opt-out.
+  bool has_new_opt_out = false;
+  // A relay has a bundle, so there may be users though the folder knows of none.
+  bool is_handed_out = false;
+};
+
 // The text of the next bundle.txt, if a `life` asks for one, or if users may have a bundle and the
 // folder's is missing or no longer describes the station. While no decoy is listed, only an opt-out
 // changes it, and only a new one has a missing one replaced.
 std::optional<std::string> next_bundle(const io::FleetFiles& files, const config::Fleet& fleet,
                                        config::Bundle station, const State& state,
-                                       std::optional<std::chrono::days> life, bool has_new_opt_out);
+                                       std::optional<std::chrono::days> life, Audience audience);
 
 }  // namespace refract::ctl

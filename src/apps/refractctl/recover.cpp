@@ -4,6 +4,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
@@ -153,6 +154,8 @@ struct Found {
   Contents files;
   // A file that the state cannot do without.
   std::optional<std::string> lacking;
+  // The state as it was found, before `recover` made a child of it.
+  State parent;
 
   [[nodiscard]] config::Fleet fleet() const {
     return config::parse_fleet(files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
@@ -279,6 +282,7 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
         "that has it, or give up the change that no relay got with `recover --from RELAY`",
         *found.lacking);
   }
+  found.parent = found.state;
   if (imposes) {
     note_unheard(found.fleet(), nodes, found.state);
   }
@@ -286,9 +290,12 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   if (is_outranked) {
     fmt::print(
         "Users may hold a later bundle from this folder; run `refractctl apply` to replace it.\n");
+  }
+  // A program that keeps no state, as a survey of 0.3.0, may have sent profiles from this folder.
+  if (is_outranked || (own_state(files) && read_unchecked_state(files).id.empty())) {
     note_sent_profiles(files, found.state, found.files);
   }
-  if (imposes || is_outranked) {
+  if (imposes || found.state != found.parent) {
     found.state.advance(files);
   }
   return found;
@@ -310,10 +317,8 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nod
   }
 }
 
-// Whether the folder's last change is part of that state, or there is no telling.
-bool includes_folder(const FleetFiles& files, const State& state) {
-  const std::optional<State> own = own_state(files);
-  return !own || (state.follows(own->id) && !state.given_up.contains(own->id));
+bool includes(const State& state, const std::string& id) {
+  return state.follows(id) && !state.given_up.contains(id);
 }
 
 // The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
@@ -329,8 +334,13 @@ std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& stat
   for (const config::Decoy& decoy : own.opted_out) {
     hosts.insert(decoy.name);
   }
-  if (includes_folder(files, state)) {
-    for (const config::Decoy& decoy : sent.opted_out) {
+  const std::optional<State> last = own_state(files);
+  const std::map<std::string, std::string> noted = states_of_opt_outs(files);
+  for (const config::Decoy& decoy : sent.opted_out) {
+    const auto first = noted.find(decoy.name);
+    // With neither a note nor a state there is no telling, and to revive one can lock users out.
+    if ((last && includes(state, last->id)) ||
+        (first != noted.end() ? includes(state, first->second) : !last)) {
       hosts.erase(decoy.name);
     }
   }
@@ -390,6 +400,10 @@ void recover(const FleetFiles& files, const std::string& from) {
   }
   // After the fleet file, or a kill would make that one's old opt-outs look unsent.
   writes.push_back(files.to_write(kSentName, text));
+  if (const auto note = note_opt_outs(files, fleet, found.parent, state);
+      note != files.read(kOptOutsName)) {
+    writes.push_back(files.to_write(kOptOutsName, note));
+  }
   // Last, so that the folder stays behind, and sends nothing, until it has the rest.
   writes.push_back(files.to_write(FleetFiles::kStateName, state.text()));
   io::write_files(writes);

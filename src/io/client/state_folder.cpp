@@ -22,6 +22,10 @@ const char* name_of(StateFolder::Note note) {
   return note == StateFolder::Note::kDecoys ? "decoys" : "spent";
 }
 
+// Where a note goes while its own file cannot be replaced, as when another program holds it open.
+// Only `decoys` has the sites that a bundle withdraws, and that bundle is saved in any case.
+Path spare_of(const Path& note) { return Path(note) += ".spare"; }
+
 std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
     return std::nullopt;
@@ -177,11 +181,20 @@ void StateFolder::save_profile(const config::Bundle::Decoy& decoy, ByteView stor
 }
 
 std::string StateFolder::read(Note note) const {
-  return exists(path_ / name_of(note)) ? read_file(path_ / name_of(note)) : "";
+  const Path own = path_ / name_of(note);
+  const Path latest = exists(spare_of(own)) ? spare_of(own) : own;
+  return exists(latest) ? read_file(latest) : "";
 }
 
 void StateFolder::save(Note note, std::string_view content) const {
-  write_file(path_ / name_of(note), content, Access::kPrivate);
+  const Path own = path_ / name_of(note);
+  try {
+    write_file(own, content, Access::kPrivate);
+    std::filesystem::remove(spare_of(own));
+  } catch (const std::exception&) {
+    write_file(spare_of(own), content, Access::kPrivate);
+    throw;
+  }
 }
 
 Path StateFolder::profile_path(const config::Bundle::Decoy& decoy) const {

@@ -134,6 +134,8 @@ void TapService::save_record() {
   if (devices_[0].name() == running_.client_interface &&
       devices_[1].name() == running_.decoy_interface) {
     record_file_.record().rename_sides(running_.client_interface, running_.decoy_interface);
+  } else {
+    record_file_.record().note_wanted_sides(running_.client_interface, running_.decoy_interface);
   }
   record_file_.save();
 }
