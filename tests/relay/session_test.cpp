@@ -221,7 +221,7 @@ TEST_F(SessionTest, OneThatHasTakesNoNewUserWhileTheyAreSilent) {
   }
 }
 
-TEST_F(SessionTest, NorDoesOneThatIsShortOfDescriptors) {
+TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {
   context.admission.set_descriptors(20);
   for (int count = 0; count < 17; ++count) {
     ASSERT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
