@@ -16,7 +16,7 @@ import pytest
 
 from lab import profiles
 from lab.plan import Options
-from lab.runtime import BIN, ROOT, lab_name
+from lab.runtime import BIN, ROOT, SEALED, lab_name
 from stored_day import on_day
 
 TAP = ("tap add tap0 --address 127.0.0.2 --client-interface a --decoy-interface b"
@@ -309,8 +309,8 @@ def test_a_relay_still_reads_a_profile_that_was_replaced(ctl, listed, learned, t
         return (tmp_path / "own.profile").read_bytes()
 
     def check():
-        return subprocess.run([BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml", "--name",
-                               "relay0", "--check"], capture_output=True, text=True)
+        return subprocess.run([*SEALED, BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml",
+                               "--name", "relay0", "--check"], capture_output=True, text=True)
 
     first, second = learned["news"].read_bytes(), learn(1)
     ctl("set", "news.example", "profile", "own.profile")
@@ -374,8 +374,8 @@ def test_a_relay_names_what_its_host_lacks(ctl, listed, tmp_path):
 
 def test_a_check_as_root_names_what_the_unit_could_not_use(ctl, listed, tmp_path):
     def check():
-        return subprocess.run([BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml", "--name",
-                               "relay0", "--check"], capture_output=True, text=True)
+        return subprocess.run([*SEALED, BIN / "refract-relay", "--fleet", tmp_path / "fleet.toml",
+                               "--name", "relay0", "--check"], capture_output=True, text=True)
 
     assert check().returncode == 0
     key = tmp_path / "keys" / "backplane.key"
