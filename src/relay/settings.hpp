@@ -39,6 +39,8 @@ class Settings {
   // key, profile or decoy that is lacking, the second dials for which no port was left.
   [[nodiscard]] Misses& misses() const { return misses_; }
   [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
+  // When a shard last found its way out dead.
+  [[nodiscard]] std::atomic<Instant>& last_outage() const { return last_outage_; }
 
  private:
   config::Fleet fleet_;
@@ -49,6 +51,7 @@ class Settings {
   uint64_t bundle_serial_ = 0;
   mutable Misses misses_;
   mutable Misses portless_dials_;
+  mutable std::atomic<Instant> last_outage_ = Instant::min();
 };
 
 }  // namespace refract::relay

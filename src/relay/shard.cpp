@@ -228,6 +228,7 @@ void Shard::ping(Instant now) {
   if (lag > backplane::kPingInterval) {
     excuse_taps(backplane::kPingInterval, now);
   }
+  context_.uplink.review(now);
   stats.outage = context_.uplink.outage();
   context_.admission.set_way_out(context_.uplink.takes_new_users(now));
   context_.admission.review(settings, now);

@@ -22,7 +22,8 @@ constexpr Duration kLookAtSlowDial = 500ms;
 }  // namespace
 
 Uplink::Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, Timers& timers)
-    : egress_(egress),
+    : settings_(settings),
+      egress_(egress),
       connections_(Check::Of::kConnections, settings, egress, timers),
       names_(Check::Of::kNames, settings, egress, timers) {}
 
@@ -51,6 +52,12 @@ Instant Uplink::next_look(const Dialer& dialer, Instant now) {
   return dialer.state() == State::kDialing
              ? std::max(dialer.began() + kSlowDial, now + kLookAtSlowDial)
              : now + kLookAtFailure;
+}
+
+void Uplink::review(Instant now) {
+  const Instant since = settings_->last_outage();
+  connections_.judge(since, now);
+  names_.judge(since, now);
 }
 
 Outage Uplink::outage() const {
@@ -138,8 +145,8 @@ void Uplink::Check::start_round(Instant now) {
 
 void Uplink::Check::handle_timer(Instant now) {
   // A busy or paused shard may not yet have come round to an answer, so a late round is void.
-  if (now < round_began_ + kRound + kLeastGap) {
-    dead_since_ = std::min(dead_since_, now);
+  if (!is_dead() && now < round_began_ + kRound + kLeastGap) {
+    settings_->last_outage() = dead_since_ = now;
   }
   start_round(now);
 }

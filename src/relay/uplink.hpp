@@ -23,6 +23,10 @@ class Uplink {
   // When to call that again for a dial that goes on.
   [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
 
+  // Call it many times a second. What another shard has found, this one checks at once, or a user
+  // who was sent away could try them all in turn.
+  void review(Instant now);
+
   [[nodiscard]] Outage outage() const;
   [[nodiscard]] bool takes_new_users(Instant now) const;
 
@@ -64,6 +68,7 @@ class Uplink {
     std::vector<std::unique_ptr<Lookup>> lookups_;
   };
 
+  const std::shared_ptr<const Settings>& settings_;
   Egress& egress_;
   Check connections_;
   Check names_;

@@ -192,6 +192,17 @@ TEST_F(SessionTest, OneNameWhoseServersAreDeadDoesNot) {
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
+TEST_F(SessionTest, TheRelaysOtherShardsFindOutWithNoUserOfTheirOwn) {
+  Uplink another(context.settings, egress, context.timers);
+  another.review(now);
+  EXPECT_TRUE(egress.peers.empty());
+  dial_in_vain();
+  go_on(5s);
+  another.review(now);
+  go_on(5s);
+  EXPECT_EQ(another.outage(), Outage::kUplink);
+}
+
 TEST_F(SessionTest, APauseOfTheRelayIsNoDeadUplink) {
   dial_in_vain();
   now += 10s;
