@@ -8,6 +8,7 @@ function(install_documents part)
 endfunction()
 
 install_documents(client)
+install(PROGRAMS refract-browser TYPE BIN COMPONENT client)
 install(FILES systemd/refract-client.service DESTINATION lib/systemd/user COMPONENT client)
 install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions COMPONENT client)
 
