@@ -1,0 +1,1 @@
+refract_library(cover_model refract_cover)
