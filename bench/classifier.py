@@ -14,7 +14,7 @@ from typing import Any
 from bench.report import Figure, parser, report
 from lab import session
 from lab.classifier import budget, in_service, scenarios, trial, turns
-from lab.classifier.capture import tabulate
+from lab.classifier.capture import publish, tabulate
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
 from lab.runtime import RELAY_CORES, ROOT, Lab
 
@@ -101,6 +101,7 @@ def record(args: argparse.Namespace) -> None:
         args.profiles = args.out / "profiles"
         in_service.learn(args.profiles, options, args.keep_capture)
     given = in_service.paths(args.profiles, options) if args.profiles else None
+    publish(list((given or {}).values()), args.out)
     with session.running("classifier", options, given) as lab:
         trial.start_load(lab, seconds + 2 * trial.WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
         time.sleep(trial.WARM_UP_SECONDS)
@@ -208,6 +209,8 @@ def main() -> bool:
     for kind, scores in results["classes"].items():
         figures += class_figures(kind, scores, judged=kind == args.flows and not args.quick)
     figures += [control_figure(name, score) for name, score in results["controls"].items()]
+    figures += [Figure(f"for comparison: {name}", score["accuracy"], "%", 50)
+                for name, score in results["published"].items()]
     figures.append(Figure("all of one user's flows", results["users"]["accuracy"], "%", 50))
     print()
     return report("classifier", args.seed, figures, quick=args.quick, scores=results)

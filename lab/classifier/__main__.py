@@ -8,13 +8,13 @@ from pathlib import Path
 
 import numpy as np
 
-from lab.classifier import dataset, models, tells
+from lab.classifier import dataset, models, published, tells
 from lab.classifier.capture import Capture, Label
 from lab.classifier.flaws import FLAWS
 from lab.classifier.flow import Flow
 from lab.classifier.plots import plot_tells
 from lab.classifier.scenarios import KILLS_FILE
-from lab.classifier.scores import Scores, score
+from lab.classifier.scores import Score, Scores, score
 from lab.classifier.users import score_users
 from lab.errors import LabError
 
@@ -69,6 +69,14 @@ def _test_class(capture: Capture, kind: str, folders: list[Path], seed: int) -> 
     return scores
 
 
+def _published_rows(capture: Capture, kind: str, seed: int) -> dict[str, Score]:
+    print(f"\n{kind} against ordinary, by classifiers like the published systems':")
+    shares = published.score(capture, kind, seed)
+    for name, share in shares.items():
+        print(f"  {name:36} {share}", flush=True)
+    return {name: share.overall for name, share in shares.items()}
+
+
 def _run_controls(capture: Capture, seed: int) -> dict[str, Scores]:
     pairs = dataset.pair_up(capture.labels, "ordinary", seed)
     results = {}
@@ -94,10 +102,13 @@ def main() -> None:
     capture = Capture(args.folder, *args.more)
     folders = [args.folder, *args.more]
     classes = {kind: _test_class(capture, kind, folders, args.seed) for kind in args.classes}
+    yardsticks = _published_rows(capture, args.classes[0], args.seed) if any(
+        classes[kind] for kind in args.classes[:1]) else {}
     controls = {} if args.no_controls else _run_controls(capture, args.seed)
     (args.folder / "scores.json").write_text(json.dumps({
         "version": 1,
         "classes": {kind: asdict(scores) for kind, scores in classes.items() if scores},
+        "published": {name: asdict(score) for name, score in yardsticks.items()},
         "users": asdict(score_users(capture.labels, args.seed)),
         "controls": {name: asdict(scores.overall) for name, scores in controls.items()},
     }))

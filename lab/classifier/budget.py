@@ -28,7 +28,8 @@ FILE = "budget.json"
 _FOLDS = 4
 _FEWEST_PAIRS = 100
 # Record lengths, their order and their repetition, without anything that a time decides.
-_SCRIPT = r"(records|repetition)\.(?!.*(share_sent_by_tenth|bytes_per_ms|pause|gap|outline|turn))"
+_SCRIPT = (r"(records|repetition|search)\."
+           r"(?!.*(share_sent_by_tenth|bytes_per_ms|pause|gap|outline|turn))")
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,22 @@ class Share:
     # The squared distance between the classes, from the AUC. It adds up over independent causes.
     distance: float
     decoys: dict[str, float]
+
+    @staticmethod
+    def of(odds: Array, suspect: Array, decoy: Array) -> "Share":
+        """A flow is called a suspect if its `odds` are above zero."""
+        right = (odds > 0) == suspect
+        auc = min(max(roc_auc_score(suspect, odds), 0.5), 0.9999)
+        return Share(Score.of(right), 2 * NormalDist().inv_cdf(auc) ** 2,
+                     {name: 100 * float(right[decoy == name].mean()) for name in np.unique(decoy)})
+
+    def __str__(self) -> str:
+        return " ".join([f"{self.overall} d² {self.distance:.2f} ",
+                         *(f"{name} {accuracy:.0f}" for name, accuracy in self.decoys.items())])
+
+
+def pattern_of(family: str) -> str:
+    return _SCRIPT if family == "script" else family
 
 
 def _trees(values: Array, suspect: Array, held: Array) -> tuple[Array, Array]:
@@ -94,8 +111,6 @@ def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, li
 
     with threadpool_limits(1), warnings.catch_warnings(action="ignore"):
         in_parallel(judge, [(d, k) for d in range(len(names)) for k in range(_FOLDS)], CORES)
-    right = (odds > 0) == suspect
-    auc = min(max(roc_auc_score(suspect, odds), 0.5), 0.9999)
     lines = []
     for each, name in enumerate(names):
         for index in np.argsort(-gain[each])[:listed]:
@@ -103,8 +118,7 @@ def measure(data: dataset.Dataset, pattern: str, listed: int) -> tuple[Share, li
             lines.append(f"    {name} {100 * gain[each, index]:.1f}"
                          f" {50 + 50 * separation(column, truth):.0f} {data.names[columns[index]]}"
                          f" {_outline(column[truth == 0])} | {_outline(column[truth == 1])}")
-    decoys = {name: 100 * float(right[decoy == each].mean()) for each, name in enumerate(names)}
-    return Share(Score.of(right), 2 * NormalDist().inv_cdf(auc) ** 2, decoys), lines
+    return Share.of(odds, suspect, names[decoy]), lines
 
 
 def _comparisons(capture: Capture, families: list[str]) -> list[Comparison]:
@@ -114,8 +128,7 @@ def _comparisons(capture: Capture, families: list[str]) -> list[Comparison]:
             for arm in sorted(kinds) if "/" in arm and not arm.startswith("ordinary")}
     if arms:
         return [Comparison(f"{arm} {family}".strip(), arms[arm], arm, pattern) for arm in arms
-                for family, pattern in [("", ""), *((f, _SCRIPT if f == "script" else f)
-                                                    for f in families)]]
+                for family, pattern in [("", ""), *((f, pattern_of(f)) for f in families)]]
     return [*SOURCES, *(Comparison(each, "ordinary", "refracted", each) for each in families)]
 
 
@@ -138,9 +151,7 @@ def main() -> None:
         if classes not in built:
             built[classes] = dataset.build(capture, pairs, 1)
         share, lines = measure(built[classes], each.features, args.features * (not each.features))
-        print(f"{each.name:28} {share.overall} d² {share.distance:.2f} ",
-              *(f"{name} {accuracy:.0f}" for name, accuracy in share.decoys.items()),
-              *(f"\n{line}" for line in lines), flush=True)
+        print(f"{each.name:28} {share}", *(f"\n{line}" for line in lines), flush=True)
         shares[each.name] = asdict(share)
     (args.folders[0] / FILE).write_text(json.dumps(shares))
 

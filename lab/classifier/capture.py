@@ -2,6 +2,7 @@
 
 import csv
 import ipaddress
+import shutil
 from collections import defaultdict
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -43,6 +44,7 @@ FLOW = np.dtype(
 
 # A label's start may be the application's, which a lost SYN puts well before the wire's.
 _START_TOLERANCE_NS = 5 * 10**9
+_PUBLIC = "public"
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,10 @@ class Capture:
     def __init__(self, *folders: Path) -> None:
         self._places: list[tuple[_Folder, int]] = []
         self.labels: list[Label] = []
+        # By decoy. They are public, so the censor has them.
+        self.profiles: dict[str, list[Path]] = defaultdict(list)
+        for path in sorted(path for each in folders for path in (each / _PUBLIC).glob("*.profile")):
+            self.profiles[path.stem].append(path)
         for machine, folder in enumerate(map(_Folder, folders)):
             earlier = {label.client for label in self.labels}
             if shared := earlier & {label.client for label in folder.labels}:
@@ -89,6 +95,14 @@ class Capture:
     def wire(self, flow: int) -> Wire:
         folder, index = self._places[flow]
         return folder.wire(index)
+
+
+def publish(profiles: list[Path], folder: Path) -> None:
+    """Lets the censor search these DECOY.profile files, and no others, when it scores `folder`."""
+    shutil.rmtree(folder / _PUBLIC, ignore_errors=True)
+    (folder / _PUBLIC).mkdir(parents=True)
+    for profile in profiles:
+        shutil.copy(profile, folder / _PUBLIC)
 
 
 def tabulate(folder: Path) -> Path:

@@ -4,16 +4,17 @@ import multiprocessing
 import os
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Callable
+from typing import Any, Callable
 
 import numpy as np
 
-from lab.classifier import features, repetition
-from lab.classifier.capture import Array, Capture, Label
+from lab.classifier import features, repetition, search
+from lab.classifier.capture import Array, Capture, Label, Wire
 from lab.classifier.features import marks
 from lab.classifier.flaws import Flaw
 from lab.classifier.flow import Flow
 from lab.errors import LabError
+from lab.runtime import Result
 
 TRAIN, VALIDATE, TEST = range(3)
 _SHARES = np.array([0.6, 0.1, 0.3])
@@ -21,6 +22,8 @@ _FOLDS = 5
 
 # An ordinary flow and a suspect one, of the same client and decoy.
 Pair = tuple[Label, Label]
+# What one flow shows by itself.
+Measured = tuple[Array, marks.Marks]
 
 
 @dataclass(frozen=True)
@@ -56,26 +59,43 @@ def pair_up(labels: list[Label], kind: str, seed: int, innocent: str = "ordinary
 def build(capture: Capture, pairs: list[Pair], seed: int, flaw: Flaw | None = None) -> Dataset:
     """`flaw` is planted in the suspect flow of each pair."""
     labels = [label for pair in pairs for label in pair]
+
+    def measure_row(row: int) -> Measured:
+        wire = capture.wire(labels[row].flow)
+        return measure(flaw(wire, np.random.default_rng([seed, row])) if flaw and row % 2 else wire)
+
+    return assemble(labels, feature_names(capture), in_processes(measure_row, len(labels)), seed,
+                    search.drawn_from(capture))
+
+
+def measure(wire: Wire) -> Measured:
+    flow = Flow(wire)
+    return features.extract(flow).values(), marks.extract(flow)
+
+
+def feature_names(capture: Capture) -> list[str]:
+    return features.extract(Flow(capture.wire(0))).names()
+
+
+def assemble(labels: list[Label], names: list[str], flows: list[Measured], seed: int,
+             drawn: dict[str, list[marks.Marks]]) -> Dataset:
+    """Adds each flow's features among the others, and among the visits `drawn` for its decoy.
+
+    Every second flow is a suspect.
+    """
     suspect = np.arange(len(labels)) % 2
     split, fold = _split(np.array([label.client for label in labels]), seed)
-
-    def measure(row: int) -> tuple[Array, marks.Marks]:
-        wire = capture.wire(labels[row].flow)
-        if flaw and suspect[row]:
-            wire = flaw(wire, np.random.default_rng([seed, row]))
-        flow = Flow(wire)
-        return features.extract(flow).values(), marks.extract(flow)
-
-    rows, all_marks = zip(*_in_processes(measure, len(labels)))
-    names = features.extract(Flow(capture.wire(labels[0].flow))).names()
     decoys = np.array([label.decoy for label in labels])
-    among: dict[str, Array] = defaultdict(lambda: np.empty(len(labels), np.float32))
+    among: dict[str, Array] = defaultdict(lambda: np.full(len(labels), np.nan, np.float32))
     for decoy in np.unique(decoys):
         own = np.flatnonzero(decoys == decoy)
-        found = repetition.extract([all_marks[row] for row in own], suspect[own], fold[own])
+        own_marks = [flows[row][1] for row in own]
+        found = repetition.extract(own_marks, suspect[own], fold[own])
+        if drawn.get(decoy):
+            found |= search.extract(own_marks, drawn[decoy])
         for name, column in found.items():
             among[name][own] = column
-    values = np.hstack([np.array(rows), np.array(list(among.values())).T])
+    values = np.hstack([np.array([row for row, _ in flows]), np.array(list(among.values())).T])
     values[np.isinf(values)] = np.nan
     return Dataset(labels, suspect, split, names + list(among), values)
 
@@ -100,16 +120,14 @@ def _split(clients: Array, seed: int) -> tuple[Array, Array]:
     return split, fold
 
 
-_work: Callable[[int], tuple[Array, marks.Marks]]
+_work: Callable[[int], Any]
 
 
-def _do_work(row: int) -> tuple[Array, marks.Marks]:
+def _do_work(row: int) -> Any:
     return _work(row)
 
 
-def _in_processes(
-    work: Callable[[int], tuple[Array, marks.Marks]], count: int
-) -> list[tuple[Array, marks.Marks]]:
+def in_processes(work: Callable[[int], Result], count: int) -> list[Result]:
     """Forked workers inherit `work` and the mapped tables, so that neither is pickled."""
     global _work
     _work = work

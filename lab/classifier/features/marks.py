@@ -31,13 +31,9 @@ def extract(flow: Flow) -> Marks:
     return marks
 
 
-def _add_side(marks: Marks, flow: Flow, side: Side) -> None:
-    sent = side.record_start > flow.finished
-    lengths = side.record_length[sent]
+def add_lengths(marks: Marks, side: str, lengths: Array) -> None:
+    """The marks that need nothing but one side's record lengths after the handshake."""
     telling = lengths[(lengths > 100) & (lengths < 16401)]
-    totals = turns(flow, side).astype(np.int64)
-    gaps = np.diff(side.record_start[sent])
-    pauses = gaps[gaps > 100]
     tokens = {
         "bytes": np.array([lengths.sum()]),
         "all_lengths": np.array([zlib.crc32(lengths.tobytes())]),
@@ -45,13 +41,26 @@ def _add_side(marks: Marks, flow: Flow, side: Side) -> None:
         "length_pair": _runs(telling, 2),
         "length_triple": _runs(telling, 3),
         "step_pair": _runs(np.diff(telling), 2),
+    }
+    marks.tokens.update({f"{side}_{name}": value for name, value in tokens.items()})
+    marks.sketches[f"{side}_lengths"] = _sketch(telling)
+
+
+def _add_side(marks: Marks, flow: Flow, side: Side) -> None:
+    sent = side.record_start > flow.finished
+    lengths = side.record_length[sent]
+    add_lengths(marks, side.name, lengths)
+    totals = turns(flow, side).astype(np.int64)
+    gaps = np.diff(side.record_start[sent])
+    pauses = gaps[gaps > 100]
+    tokens = {
         "turn": _runs(totals[totals > 1000], 1),
         "turn_pair": _runs(totals[totals > 1000], 2),
         "pause": _runs((pauses / 2).astype(np.int64), 1),
         "pause_pair": _runs((pauses / 8).astype(np.int64), 2),
         "length_and_gap": _runs(lengths[1:][gaps > 20] << 16 | gaps[gaps > 20].astype(int) >> 3, 1),
     }
-    sketches = {"lengths": telling, "turns": totals, "pauses": pauses}
+    sketches = {"turns": totals, "pauses": pauses}
     marks.tokens.update({f"{side.name}_{name}": value for name, value in tokens.items()})
     for name, values in sketches.items():
         marks.sketches[f"{side.name}_{name}"] = _sketch(values)

@@ -27,6 +27,22 @@ def extract(sheet: Sheet, flow: Flow, side: Side) -> None:
     sheet.add("bytes_outside_records",
               side.length[side.fresh].sum() - side.records["end"].max(initial=0))
 
+    extract_lengths(sheet, lengths)
+    sheet.series("turn", turns(flow, side), 12)
+    sheet.tail("turn", turns(flow, side), 3)
+    sheet.add("bytes", lengths.sum())
+    sheet.add("packets", len(side.packets))
+    sheet.add("bytes_to_peers", lengths.sum() / (side.peer.record_length.sum() + 1))
+    sheet.add("records_to_peers", len(lengths) / (len(side.peer.records) + 1))
+    sheet.add("bytes_per_ms", lengths.sum() / (flow.time[-1] + 1))
+    sent = np.append(0, np.cumsum(side.record_length))
+    tenths = np.searchsorted(side.record_end, flow.time[-1] * np.arange(1, 10) / 10)
+    sheet.head("share_sent_by_tenth", sent[tenths] / (sent[-1] + 1), 9)
+    _ciphertext(sheet, side.records[side.records["type"] == APPLICATION_DATA])
+
+
+def extract_lengths(sheet: Sheet, lengths: Array) -> None:
+    """Of one side's records after the handshake."""
     sheet.series("length", lengths, 32)
     sheet.tail("length", lengths, 8)
     sheet.histogram("length", lengths, _LENGTH_EDGES)
@@ -40,18 +56,6 @@ def extract(sheet: Sheet, flow: Flow, side: Side) -> None:
     logs = np.log1p(lengths) - np.log1p(lengths).sum() / max(len(lengths), 1)
     for lag in (1, 2, 3):
         sheet.add(f"length_correlation_{lag}", logs[lag:] @ logs[:-lag] / (logs @ logs + 1e-9))
-
-    sheet.series("turn", turns(flow, side), 12)
-    sheet.tail("turn", turns(flow, side), 3)
-    sheet.add("bytes", lengths.sum())
-    sheet.add("packets", len(side.packets))
-    sheet.add("bytes_to_peers", lengths.sum() / (side.peer.record_length.sum() + 1))
-    sheet.add("records_to_peers", len(lengths) / (len(side.peer.records) + 1))
-    sheet.add("bytes_per_ms", lengths.sum() / (flow.time[-1] + 1))
-    sent = np.append(0, np.cumsum(side.record_length))
-    tenths = np.searchsorted(side.record_end, flow.time[-1] * np.arange(1, 10) / 10)
-    sheet.head("share_sent_by_tenth", sent[tenths] / (sent[-1] + 1), 9)
-    _ciphertext(sheet, side.records[side.records["type"] == APPLICATION_DATA])
 
 
 def _ciphertext(sheet: Sheet, sealed: Array) -> None:

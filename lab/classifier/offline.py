@@ -1,0 +1,110 @@
+"""Tells drawn visits from real ones by record lengths, with no lab: see docs/classifier.md."""
+
+import argparse
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from lab.classifier import budget, corpus, dataset, scripts
+from lab.classifier.capture import Label
+from lab.classifier.scripts import Script, marks_of, parse, sheet_of
+from lab.errors import LabError
+
+_MADE_UP_CLIENTS = 48
+_SEARCHED_PER_FLOW = 5
+
+
+def measure(visits: list[Script]) -> list[dataset.Measured]:
+    return dataset.in_processes(
+        lambda row: (sheet_of(visits[row]).values(), marks_of(visits[row])), len(visits))
+
+
+def tell(real: list[dataset.Measured], drawn: list[Script], searched: list[Script], decoy: str,
+         listed: int = 0) -> tuple[budget.Share, list[str]]:
+    """`searched` are the visits that the censor has drawn itself, if any."""
+    flows = [each for pair in zip(real, measure(drawn)) for each in pair]
+    labels = [Label(row, str(row // 2 % _MADE_UP_CLIENTS), decoy, "", "", 0)
+              for row in range(len(flows))]
+    data = dataset.assemble(labels, sheet_of(drawn[0]).names(), flows, 1,
+                            {decoy: list(map(marks_of, searched))})
+    return budget.measure(data, "", listed)
+
+
+def _drawn(name: str, folder: Path, decoy: str, recorded: list[str], count: int,
+           seed: int) -> tuple[list[Script], str]:
+    """At most `count` of a design's visits, and what it says of itself."""
+    kind, _, *counted = name.split(":")
+    if kind == "real":
+        return list(map(parse, recorded[:count])), ""
+    if kind == "remix":
+        words: list[object] = [corpus.profile_of(folder, decoy, recorded), count, seed]
+    else:
+        words = ["/dev/stdin", count, seed, "--counted", *(counted or ["0"]),
+                 "--requests", folder / f"{decoy}.requests",
+                 "--census", folder / f"{decoy}-census.jsonl"]
+    done = subprocess.run([scripts.PROGRAM, kind, *map(str, words)], capture_output=True,
+                          input="\n".join(recorded), text=True)
+    if done.returncode != 0:
+        raise LabError(f"{name} of {decoy}: {done.stderr.strip()}")
+    return list(map(parse, done.stdout.splitlines())), "; ".join(done.stderr.splitlines())
+
+
+def _score(args: argparse.Namespace) -> None:
+    for decoy in args.decoys:
+        visits = corpus.visits_to(args.folder, decoy)
+        real = measure(list(map(parse, visits[:args.flows])))
+        # From the far end, so that a design's recordings are the same for any number of flows.
+        spare = visits[args.flows:][::-1]
+        for name in args.designs:
+            if (recordings := int(name.split(":")[1])) > len(spare):
+                raise LabError(f"{name} needs {recordings} recordings of {decoy}, and {len(spare)}"
+                               " are left beside the scored ones: lower --flows, or record more")
+            count = len(real) * (1 + _SEARCHED_PER_FLOW * args.search)
+            drawn, said = _drawn(name, args.folder, decoy, spare[:recordings], count, args.seed)
+            played = drawn[:len(real)]
+            share, lines = tell(real, played, drawn[len(real):], decoy, args.features)
+            print(f"{decoy:7}{name:19}{len(played) / recordings:5.1f} flows a recording"
+                  f" {share.overall} d² {share.distance:5.2f}  {said}",
+                  *(f"\n{line}" for line in lines), flush=True)
+
+
+def _design(name: str) -> str:
+    if not re.fullmatch(r"(real|remix):[1-9]\d*|model:[1-9]\d*(:\d+)?", name):
+        raise argparse.ArgumentTypeError(
+            f"'{name}' is no design: try real:1000, remix:100, model:100 or model:100:30000")
+    return name
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="lab.classifier.offline", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    record = commands.add_parser("record", help="make real visits in a lab, and keep them")
+    census = commands.add_parser("census", help="count further visits, and fetch their objects")
+    score = commands.add_parser("score", help="tell each design's visits from real ones")
+    for command in (record, census, score):
+        command.add_argument("folder", type=Path)
+        command.add_argument("decoys", type=lambda text: text.split(","), help="joined by commas")
+        command.add_argument("--seed", type=int, default=1)
+    record.add_argument("--visits", type=int, default=4200, help="to each decoy")
+    record.add_argument("--rate", type=float, default=9, help="visits a second to each")
+    record.set_defaults(act=lambda args: corpus.record(
+        args.folder, args.decoys, args.visits, args.rate, args.seed))
+    census.add_argument("--visits", type=int, default=100_000, help="to each decoy")
+    census.set_defaults(act=lambda args: corpus.take_census(
+        args.folder, args.decoys, args.visits, args.seed))
+    score.add_argument("designs", nargs="+", type=_design, metavar="DESIGN:RECORDINGS[:COUNTED]")
+    score.add_argument("--flows", type=int, default=3000, help="of each class")
+    score.add_argument("--search", action="store_true",
+                       help="the censor also looks each flow up in the public profile")
+    score.add_argument("--features", type=int, default=0, help="list the strongest so many")
+    score.set_defaults(act=_score)
+    args = parser.parse_args()
+    args.act(args)
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except (LabError, OSError, subprocess.CalledProcessError) as error:
+        sys.exit(f"offline: {error}")

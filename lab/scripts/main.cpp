@@ -1,0 +1,138 @@
+// Prints real visits and drawn ones as lines of JSON, for lab/classifier/offline.py to compare.
+
+#include <chrono>
+#include <iostream>
+
+#include "cover/draw.hpp"
+#include "cover/learn/dissector.hpp"
+#include "cover/model/model_learner.hpp"
+#include "cover/reception.hpp"
+#include "io/capture/capture_file.hpp"
+#include "io/system/files.hpp"
+#include "io/system/program.hpp"
+#include "lines.hpp"
+#include "web/browser.hpp"
+#include "wire/error.hpp"
+
+namespace refract::cover {
+namespace {
+
+struct Options {
+  std::string file;
+  std::string key_log;
+  std::string host;
+  std::string ca_file;
+  std::string requests;
+  std::string census;
+  size_t counted = 0;
+  size_t count = 0;
+  uint64_t seed = 1;
+};
+
+void transcribe(const Options& options) {
+  constexpr size_t kLongestKeyLog = size_t{1} << 30;
+  KeyLog keys;
+  keys.add(io::read_text(options.key_log, kLongestKeyLog));
+  Dissector dissector(options.host, keys);
+  io::read_capture(options.file, [&](ByteView packet, Instant at) { dissector.add(packet, at); });
+  const Dissector::Result result = dissector.finish();
+  for (const Transcript& transcript : result.transcripts) {
+    print_line(transcript);
+  }
+  for (const auto& [reason, count] : result.skipped) {
+    fmt::print(stderr, "{}: {} connections {}\n", options.host, count, reason);
+  }
+}
+
+void take_census(const Options& options) {
+  web::Plan plan;
+  for (std::string path; std::cin >> path;) {
+    plan.push_back({.requests = {{.host = options.host, .path = path, .generated = false}}});
+  }
+  web::Browser browser({.ca_file = options.ca_file, .cookie = "session=census"});
+  if (const std::string error = browser.play(plan).error; !error.empty()) {
+    throw Error("{}", error);
+  }
+}
+
+// Only the draws are timed.
+void print_draws(const Options& options, const std::function<RecordSizes(crypto::Random&)>& make) {
+  crypto::Random random(options.seed);
+  std::vector<RecordSizes> visits(options.count);
+  const auto began = std::chrono::steady_clock::now();
+  std::ranges::generate(visits, [&] { return make(random); });
+  const std::chrono::duration<double, std::micro> taken = std::chrono::steady_clock::now() - began;
+  fmt::print(stderr, "a draw takes {:.1f} µs\n",
+             taken.count() / static_cast<double>(options.count));
+  for (const RecordSizes& sizes : visits) {
+    print_line(sizes);
+  }
+}
+
+// As a relay would play them to clients whose flights come as the recorded ones did.
+void remix(const Options& options) {
+  const Profile profile = Profile::parse(as_bytes(io::read_file(options.file)));
+  print_draws(options, [&](crypto::Random& random) {
+    Seed seed = Seed::fresh(profile, true, random);
+    if (!profile.receptions.empty()) {
+      const auto& arrivals = profile.receptions[random.below(profile.receptions.size())].arrivals;
+      seed = choose_reception(profile, seed, {1us * arrivals[0], 1us * arrivals[1]}, 0);
+    }
+    const Visit visit = draw(profile, seed);
+    RecordSizes sizes;
+    for (const Side side : kSides) {
+      for (const Step& step : visit.steps[side]) {
+        if (step.size > 0) {
+          sizes[side].push_back(step.size);
+        }
+      }
+    }
+    return sizes;
+  });
+}
+
+void model(const Options& options) {
+  ModelSources sources{.recordings = read_transcripts(options.file)};
+  if (options.counted > 0) {
+    sources.counted = read_requests(options.requests, options.counted);
+    sources.census = read_transcripts(options.census);
+  }
+  const LearnedModel learned = learn_model(sources);
+  fmt::print(stderr, "{} objects; the model's server writes {} of {} turns as recorded\n",
+             learned.model.objects.size(), learned.reproduced, learned.turns);
+  print_draws(options, [&](crypto::Random& random) { return draw(learned.model, random.u64()); });
+}
+
+}  // namespace
+}  // namespace refract::cover
+
+int main(int argc, char** argv) {
+  using namespace refract;
+  CLI::App app("Prints visits as lines of JSON", "lab-scripts");
+  app.require_subcommand(1);
+  cover::Options options;
+  const auto add = [&](const char* name, const char* purpose, auto* act) {
+    return app.add_subcommand(name, purpose)->callback([&options, act] { act(options); });
+  };
+
+  CLI::App* command = add("real", "Each connection of a capture, decrypted", cover::transcribe);
+  command->add_option("capture", options.file)->required();
+  command->add_option("keylog", options.key_log)->required();
+  command->add_option("host", options.host)->required();
+
+  command = add("census", "Fetch each path of the input, one at a time", cover::take_census);
+  command->add_option("host", options.host)->required();
+  command->add_option("--ca", options.ca_file)->envname("SSL_CERT_FILE")->required();
+
+  CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
+  CLI::App* model = add("model", "Visits drawn from a model of those `real` printed", cover::model);
+  for (CLI::App* drawing : {remix, model}) {
+    drawing->add_option("file", options.file)->required();
+    drawing->add_option("count", options.count)->required()->check(CLI::PositiveNumber);
+    drawing->add_option("seed", options.seed);
+  }
+  model->add_option("--counted", options.counted, "Also count so many visits of --requests");
+  model->add_option("--requests", options.requests, "A line for each visit: its requests");
+  model->add_option("--census", options.census, "Their objects, as `real` printed a census");
+  return io::run_program(app, argc, argv);
+}
