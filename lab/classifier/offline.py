@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lab.classifier import budget, corpus, dataset, redraw, scripts
+from lab.classifier import budget, corpus, dataset, scripts
 from lab.classifier.capture import Label
 from lab.classifier.scripts import Script, marks_of, parse, sheet_of
 from lab.errors import LabError
@@ -37,8 +37,6 @@ def _drawn(name: str, folder: Path, decoy: str, recorded: list[str], count: int,
     kind, _, *counted = name.split(":")
     if kind == "real":
         return list(map(parse, recorded[:count])), ""
-    if kind == "redraw":
-        return redraw.visits(recorded, count, seed), ""
     if kind == "remix":
         words: list[object] = [corpus.profile_of(folder, decoy, recorded), count, seed]
     else:
@@ -72,7 +70,7 @@ def _score(args: argparse.Namespace) -> None:
 
 
 def _design(name: str) -> str:
-    if not re.fullmatch(r"(real|remix|redraw):[1-9]\d*|model:[1-9]\d*(:\d+)?", name):
+    if not re.fullmatch(r"(real|remix):[1-9]\d*|model:[1-9]\d*(:\d+)?", name):
         raise argparse.ArgumentTypeError(
             f"'{name}' is no design: try real:1000, remix:100, model:100 or model:100:30000")
     return name
