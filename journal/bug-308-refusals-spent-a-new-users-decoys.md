@@ -23,6 +23,18 @@ In the lab, after 10 s of refusals, eight users had their page after 2.5 to 27 s
 **What is open.** After half a minute the tries are 32 round trips apart, as they must be where there is no station, and about ten are needed. The client cannot tell the two cases apart, so a shorter wait costs every
 client without a station more visits. Halving the pace only after half of the decoys was built: it did no better after 30 s, and broke the limit of `TheSearchSlowsDownWhereNothingWorks`.
 
+**Strict turns.** At the slowest pace the best openers used to get most tries. Now the decoys take turns, which halves the longest waits. For 20 users, as the mean and the longest:
+
+| Refused for | Before | After |
+|---|---|---|
+| 30 s | 21, 108 | 15, 45 |
+| 60 s | 41, 132 | 24, 68 |
+
+Turns from the fourth failure on made 10 s of refusals worse, 12.8 s in the mean against 4.8, most likely since the first relay was then often met by a decoy with little room.
+
+**Why the rest has no fix.** A refused flow is a plain visit by design (P4), so until one is taken over a client sees the same as with no station. There it may make 26 visits a minute, and each tries one decoy.
+The test's user has one working decoy of 48 and wants a page in 10 s. Even a whole minute's visits in those 10 s would try only half of them. A sooner page can only be bought with more visits by every client that has no station.
+
 **Cost.** A client with no station whose programs keep trying makes 93 visits in its first minute, where it made 69, and 262 in ten minutes, where it made 230. A new user whose first tries fail repeats those once, for kinds of which none works.
 
 **Tests.** `WorkingSet.RefusalsAtANewUsersStartCostItNoDecoy`, `TheFirstDecoyThatWorksExcusesThoseThatWereRefusedBeforeIt` and, against the opposite mistake, `WithNoStationTheRoundsOfTheSearchGrowSlow`.

@@ -9,8 +9,8 @@ from lab.plan import Host
 from lab.runtime import Lab
 
 _SHORT_OF_ROOM = ("little room", "no room")
-_STATES = (*_SHORT_OF_ROOM, "connecting", "connected", "no station", "intercepted",
-           "handshakes fail", "no network", "clock wrong")
+_STATES = (*_SHORT_OF_ROOM, "connecting", "connected", "no station", "station busy",
+           "slow network", "intercepted", "handshakes fail", "no network", "clock wrong")
 _LINE = re.compile(rf"^(\S+ \S+) info: ({'|'.join(_STATES)})\b", re.MULTILINE)
 
 

@@ -86,7 +86,7 @@ std::vector<config::Listing> stored_listings(const Candidate& each) {
 void write_record(Writer& out, const Candidate& each, ByteView listing, ByteView starter) {
   out.prefixed(1, as_bytes(each.listing.name))
       .u16(each.round_trip.value_or(0ms) / 1ms)
-      .u8(std::min(each.failures, 255U))
+      .u8(std::min<size_t>(each.failures - each.provisional.size(), 255))
       .u8(static_cast<uint8_t>(each.kind))
       .u8((each.is_best ? kBest : 0) | (each.is_withdrawn ? kWithdrawn : 0))
       .prefixed(2, listing)
@@ -159,7 +159,9 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
       // Other addresses are another chance.
       if (known->second.endpoints() == each.endpoints()) {
         each.failures = known->second.failures;
+        each.provisional = known->second.provisional;
         each.failed = known->second.failed;
+        each.was_blocked = known->second.was_blocked;
         each.is_excused = known->second.is_excused;
       }
     }

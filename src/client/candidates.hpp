@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/addresses.hpp"
+#include "client/outcome_log.hpp"
 #include "config/bundle.hpp"
 #include "config/catalogue.hpp"
 #include "crypto/random.hpp"
@@ -45,7 +45,12 @@ struct Candidate {
   std::optional<Duration> round_trip;
   // How often it has been dropped for failing since then, or ever.
   unsigned failures = 0;
+  // Those of them that may yet turn out to be an outage's, by the id that it had then. They are not
+  // stored.
+  std::vector<DecoyId> provisional;
   Instant failed = Instant::min();
+  // That last time it could not be reached while others could, so the station was not at fault.
+  bool was_blocked = false;
   Instant asked = Instant::min();
   bool is_member = false;
   // It is the one of its kind whose whole profile has been fetched.

@@ -17,12 +17,11 @@ constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes
 
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
                Instant now)
-    : decoys_(random),
+    : host_(host),
+      decoys_(random),
       flows_({host, random, *this}),
-      diagnosis_(host),
       errands_(std::move(bundle), host, decoys_, flows_),
-      planner_({decoys_, flows_, sessions_, streams_, shortage_, diagnosis_, random},
-               options.scheduler, now) {
+      planner_({decoys_, flows_, sessions_, streams_, shortage_, random}, options.scheduler, now) {
   if (options.former) {
     decoys_.restore(options.learned, *options.former, errands_.bundle());
   } else {
@@ -49,8 +48,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   }
   if (const std::shared_ptr<Session> session = flow->session(); session && !session->lost) {
     if (session->last_heard() > heard) {
-      flow->decoy().last_heard = now;
-      alibi_.handle_word();
+      flow->decoy().last_heard = relay_last_heard_ = now;
       sessions_.handle_word(*flow, now);
     }
     streams_.collect_events(*session);
@@ -85,7 +83,11 @@ void Client::set_allowance(uint64_t bytes, Instant now) {
 }
 
 void Client::handle_answer(Instant now) {
-  if (decoys_.handle_answer(now)) {
+  if (!decoys_.assessment().awaits_answer) {
+    return;
+  }
+  decoys_.record(DecoyHeard{now});
+  if (decoys_.assessment().network_is_back) {
     planner_.seek_afresh(now);
     planner_.replan_by(now);
   }
@@ -132,9 +134,8 @@ void Client::handle_closed(SocketId socket, Instant now) {
 
 void Client::handle_network_change(Instant now) {
   decoys_.search_anew();
+  met_station_ = false;
   shortage_.lift();
-  alibi_.handle_network_change();
-  diagnosis_.handle_network_change();
   planner_.seek_by(now);
   planner_.replan_by(now);
 }
@@ -167,10 +168,10 @@ void Client::plan(Instant now) {
     return;
   }
   flows_.set_budget(allowance_ - spent_);
-  flows_.report_breaks(now);
+  flows_.report_breaks(decoys_.assessment().patience, now);
   decoys_.review(now);
   if (decoys_.decoys().empty()) {
-    diagnosis_.handle_no_decoy();
+    set_reach(Status::kNoDecoy);
     streams_.fail_all(tunnel::Ending::kTunnelLost);
     planner_.stop();
     return;
@@ -179,6 +180,9 @@ void Client::plan(Instant now) {
   review_shortage(now);
   const auto session = sessions_.current();
   streams_.place_waiting(session, now);
+  if (flows_.gets_on_slowly()) {
+    streams_.prolong_waiting();
+  }
   streams_.fail_waiting(session.get(), now);
   streams_.fail_unanswered(now);
   if (session && flows_.relay_speaks(now)) {
@@ -188,7 +192,7 @@ void Client::plan(Instant now) {
 }
 
 void Client::review_shortage(Instant now) {
-  if (diagnosis_.is_cut_off()) {
+  if (is_cut_off(reach_)) {
     shortage_.lift();
   }
   const auto session = sessions_.current();
@@ -198,7 +202,7 @@ void Client::review_shortage(Instant now) {
       session->tunnel->settled() && now - session->greeted > Shortage::kRecheck) {
     session->draining = true;
   }
-  diagnosis_.set_shortage(shortage_.degree());
+  set_reach(reach_);
   streams_.hold_starved(shortage_, now);
 }
 
@@ -210,7 +214,7 @@ StreamId Client::open(const tunnel::Destination& destination, Instant now) {
   }
   shortage_.handle_demand(now);
   // Tries cost no visit then, and the program may know that the network is back.
-  if (diagnosis_.is_cut_off() && decoys_.suspects_outage()) {
+  if (is_cut_off(reach_) && decoys_.assessment().network_seems_down) {
     planner_.hasten(now);
   }
   // A tunnel that has been idle for too long would only cost the stream time.
@@ -246,67 +250,70 @@ void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
   planner_.replan_by(now + 2ms);
 }
 
-void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
-  if (diagnosis_.is_cut_off()) {
-    // The network or the station was away, so the other decoys' failures say nothing about them.
-    decoys_.forget_network();
+void Client::set_reach(Status reach) {
+  reach_ = reach;
+  const Status status = with_shortage(reach, shortage_.degree());
+  if (std::exchange(status_, status) != status) {
+    host_.status_changed(status);
   }
-  flow.decoy().succeeded();
-  flow.decoy().raced(true, flow.started(), now);
+}
+
+void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
+  using enum FlowOutcome::Hope;
+  outcome.started = flow.started();
+  outcome.ended = now;
+  outcome.longest_wait = flow.longest_wait();
+  outcome.relay_last_heard = relay_last_heard_;
+  // In a hopeless shortage only decoys that did not work are tried, so their failures are no news.
+  outcome.hope = flows_.relay_speaks(now) || shortage_.is_hopeless() ? kRelayIsHeard
+                 : decoys_.is_searching()                            ? kUntriedDecoys
+                                                                     : kNone;
+  decoys_.record(flow.decoy(), outcome);
+  const auto reach = status_of(decoys_.assessment(), met_station_, errands_.bundle(),
+                               flows_.station().roots, host_.wall_time());
+  if (reach && !decoys_.decoys().empty()) {
+    set_reach(*reach);
+  }
+}
+
+void Client::handle_proof(Flow& flow, SilencedReader reader, Instant now) {
+  met_station_ = true;
+  record(flow, {Progress::kTakenOver}, now);
   flow.decoy().addresses().met_station(flow.tried().endpoint);
-  decoys_.met_station(flow.tried().endpoint.address, now);
+  decoys_.met_station(flow.tried().endpoint.address);
   errands_.expect_tickets(std::move(reader));
-  sessions_.handle_proof(now);
-  diagnosis_.handle_proof();
   planner_.replan_by(now);
 }
 
-void Client::handle_setback(Flow& flow, Flow::Setback setback, Instant now) {
+void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
+  using enum Addresses::Verdict;
   planner_.replan_by(now);
   Decoy& decoy = flow.decoy();
-  using enum Addresses::Verdict;
-  const bool answered = setback == Flow::Setback::kNotTakenOver;
-  const bool excused = alibi_.excuses(decoy, decoys_.decoys(), now);
-  // By its record until now, or a relay's death would discredit the decoy that shows it.
-  const bool refused = answered && flow.session() && decoys_.is_dependable(decoy);
-  if (answered && decoy.has_worked() && flow.session() &&
-      flow.started() < flow.session()->doubted) {
-    decoy.raced(false, flow.started(), now);
-  }
-  if (refused) {
+  const std::shared_ptr<Session>& session = flow.session();
+  FlowOutcome outcome{progress};
+  const bool had_chance = reached_decoy(progress) && session && decoy.has_worked();
+  const bool blames_station = had_chance && decoys_.is_dependable(decoy);
+  outcome.lost_race = had_chance && flow.started() < session->doubted;
+  if (blames_station) {
+    // While the relay may be dead, its flows say nothing of the station's load.
+    outcome.refused = session->doubted == kNever;
     sessions_.handle_refusal(flow, now);
   }
   // A tunnel's flow leads only to its own relay, whose death is no fault of the decoy's.
-  if (!refused || flow.session()->doubted == kNever) {
-    const auto verdict = answered ? decoy.addresses().met_no_station(flow.tried())
-                                  : decoy.addresses().broke_down(flow.tried());
-    if (verdict == kDown) {
-      decoys_.handle_unreachable(excused, now);
-    } else if (setback == Flow::Setback::kUnreachable) {
+  if (!blames_station || session->doubted == kNever) {
+    outcome.verdict = reached_decoy(progress) ? decoy.addresses().met_no_station(flow.tried())
+                                              : decoy.addresses().broke_down(flow.tried());
+  }
+  if (progress == Progress::kUnreachable) {
+    planner_.handle_unreachable(decoy, outcome.verdict == kDown, now);
+    if (outcome.verdict != kDown) {
       shortage_.repeat_trial();
     }
-    if (verdict == kNoStation) {
-      decoy.failed(flow.started(), now);
-    } else if (verdict == kDown) {
-      decoy.broke_down(flow.started(), now);
-    }
-    if (setback == Flow::Setback::kUnreachable) {
-      planner_.handle_unreachable(decoy, verdict == kDown, now);
-      if (verdict == kTryAnother) {
-        return;
-      }
+    if (outcome.verdict == kTryAnother) {
+      return;
     }
   }
-  // Only decoys that did not work are tried then, so their failures are no news.
-  if (shortage_.is_hopeless()) {
-    return;
-  }
-  using enum Diagnosis::Prospect;
-  diagnosis_.handle_setback(setback,
-                            excused || flows_.relay_speaks(now) ? kRelaySpeaks
-                            : decoys_.is_searching()            ? kUntriedDecoys
-                                                                : kNone,
-                            errands_.bundle(), flows_.station().roots);
+  record(flow, outcome, now);
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "client/alibi.hpp"
 #include "client/errands.hpp"
 #include "client/planner.hpp"
+#include "client/status.hpp"
 
 namespace refract::client {
 
@@ -75,7 +75,7 @@ class Client : private Flow::Listener {
   // end, unless that takes it 2 MB further.
   void set_allowance(uint64_t bytes, Instant now);
 
-  [[nodiscard]] Status status() const { return diagnosis_.status(); }
+  [[nodiscard]] Status status() const { return status_; }
   [[nodiscard]] size_t flow_count() const { return flows_.size(); }
 
  private:
@@ -85,20 +85,27 @@ class Client : private Flow::Listener {
   void plan(Instant now);
   void review_shortage(Instant now);
   void handle_answer(Instant now);
+  void record(const Flow& flow, FlowOutcome outcome, Instant now);
+  void set_reach(Status reach);
   void handle_proof(Flow& flow, SilencedReader reader, Instant now) override;
-  void handle_setback(Flow& flow, Flow::Setback setback, Instant now) override;
+  void handle_setback(Flow& flow, Progress progress, Instant now) override;
   void handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) override;
   void handle_filler(Flow& flow, Instant now) override;
 
+  Host& host_;
   WorkingSet decoys_;
   Flows flows_;
   Streams streams_;
   Sessions sessions_{streams_, decoys_};
   Shortage shortage_;
-  Alibi alibi_;
-  Diagnosis diagnosis_;
   Errands errands_;
   Planner planner_;
+  // The state, but for any shortage.
+  Status reach_ = Status::kConnecting;
+  Status status_ = Status::kConnecting;
+  // On this network.
+  bool met_station_ = false;
+  Instant relay_last_heard_ = Instant::min();
   uint64_t spent_ = 0;
   // It pays for the next bytes, so that spent() never goes back.
   uint64_t overcounted_ = 0;

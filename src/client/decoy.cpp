@@ -4,16 +4,13 @@ namespace refract::client {
 namespace {
 
 constexpr size_t kMostTickets = 4;
-constexpr unsigned kMostDoublings = 12;
-constexpr float kLatestRace = 0.2F;
-
-Duration rest(unsigned doublings) { return 125ms * (1 << std::min(doublings, kMostDoublings)); }
 
 }  // namespace
 
-Decoy::Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely,
+Decoy::Decoy(DecoyId id, config::Bundle::Decoy listing, crypto::Random random, bool likely,
              std::span<const Endpoint> withdrawn)
-    : listing_(std::move(listing)),
+    : id_(id),
+      listing_(std::move(listing)),
       starter_(std::make_shared<const cover::Profile>(cover::Profile::parse(listing_.profile))),
       random_(std::move(random)),
       endpoints_(endpoints_of(listing_, withdrawn)),
@@ -70,54 +67,9 @@ void Decoy::awaited(uint64_t end, bool came) {
   }
 }
 
-void Decoy::raced(bool won, Instant started, Instant now) {
-  if (started >= last_race_) {
-    last_race_ = now;
-    win_rate_ += kLatestRace * ((won ? 1.0F : 0.0F) - win_rate_);
-  }
-}
-
-void Decoy::succeeded() {
-  worked_ = true;
-  forget_network();
-}
-
-void Decoy::failed(Instant started, Instant now) {
-  if (started < last_failure_) {
-    return;
-  }
-  last_failure_ = now;
-  ++failures_;
-  // One lost race says little about a decoy that has worked. One that never has is most likely on
-  // an untapped route, and each try costs a whole visit.
-  const unsigned doublings = worked_ ? failures_ : 3 + 2 * failures_;
-  rests_until_ = doublings == 1 ? now : now + rest(doublings);
-}
-
-void Decoy::broke_down(Instant started, Instant now) {
-  if (started >= last_breakdown_) {
-    last_breakdown_ = now;
-    ++breakdowns_;
-    down_until_ = now + rest(worked_ ? breakdowns_ : 3 + 2 * breakdowns_);
-  }
-}
-
-void Decoy::pardon() {
-  failures_ = 0;
-  rests_until_ = Instant::min();
-}
-
-void Decoy::wake(Instant now) {
-  pardon();
-  breakdowns_ = std::min(breakdowns_, 1U);
-  last_breakdown_ = now;
-  down_until_ = Instant::min();
-}
-
-void Decoy::forget_network() {
-  pardon();
-  breakdowns_ = 0;
-  down_until_ = Instant::min();
+void Decoy::set_standing(const Standing& standing) {
+  standing_ = standing;
+  worked_ |= standing.last_takeover != Instant::min();
 }
 
 }  // namespace refract::client

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/addresses.hpp"
+#include "client/assessment.hpp"
 #include "client/deck.hpp"
 #include "config/bundle.hpp"
 #include "tls/ticket.hpp"
@@ -17,9 +18,10 @@ class Decoy {
  public:
   // Throws Error if the starter profile is bad. Flows to one that is not `likely` to work are not
   // counted on until one has. It is dialled at `withdrawn` too, after what is listed.
-  Decoy(config::Bundle::Decoy listing, crypto::Random random, bool likely = true,
+  Decoy(DecoyId id, config::Bundle::Decoy listing, crypto::Random random, bool likely = true,
         std::span<const Endpoint> withdrawn = {});
 
+  [[nodiscard]] DecoyId id() const { return id_; }
   [[nodiscard]] const config::Bundle::Decoy& listing() const { return listing_; }
   [[nodiscard]] const std::string& name() const { return listing_.name; }
   [[nodiscard]] Endpoint endpoint() const { return addresses_.current(); }
@@ -43,32 +45,17 @@ class Decoy {
   void awaited(uint64_t end, bool came);
   [[nodiscard]] uint64_t horizon() const { return horizon_.limit(); }
 
-  // Whether a flow was taken over or answered by the decoy, with no sign that its relay was away.
-  void raced(bool won, Instant started, Instant now);
-  // Of its latest flows. One that lies near its gate often answers before a relay can claim.
-  [[nodiscard]] float win_rate() const { return win_rate_; }
-  void limit_win_rate(float most) { win_rate_ = std::min(win_rate_, most); }
+  // As the latest assessment has it.
+  void set_standing(const Standing& standing);
+  [[nodiscard]] const Standing& standing() const { return standing_; }
 
-  void succeeded();
-  // Flows that were under way together fail for one cause, and count once.
-  void failed(Instant started, Instant now);
-  // The handshake failed, which no relay can be blamed for.
-  void broke_down(Instant started, Instant now);
-  // Its failures may have been a dead relay's, or the station's.
-  void pardon();
-  // The user's network is back. The decoy may be tried at once, but is down until it has answered.
-  void wake(Instant now);
-  // After a change of network, or a sleep.
-  void forget_network();
-
-  // The last flow to be decided was taken over.
-  [[nodiscard]] bool works() const { return worked_ && failures_ == 0 && breakdowns_ == 0; }
-  [[nodiscard]] bool is_down() const { return breakdowns_ > 0; }
+  // It has been taken over, and nothing has counted against it since.
+  [[nodiscard]] bool works() const { return worked_ && !standing_.has_failed(); }
+  [[nodiscard]] bool is_down() const { return standing_.failed_handshakes > 0; }
   [[nodiscard]] bool has_worked() const { return worked_; }
   [[nodiscard]] bool is_counted_on() const { return worked_ || (likely_ && !only_failed()); }
-  [[nodiscard]] bool only_failed() const { return !worked_ && failures_ + breakdowns_ > 0; }
-  [[nodiscard]] Instant last_failure() const { return std::max(last_failure_, last_breakdown_); }
-  [[nodiscard]] Instant rests_until() const { return std::max(rests_until_, down_until_); }
+  [[nodiscard]] bool only_failed() const { return !worked_ && standing_.has_failed(); }
+  [[nodiscard]] Instant rests_until() const { return standing_.rests_until; }
 
   // The number of the last flow to it, among all the client's flows.
   uint64_t last_flow = 0;
@@ -80,6 +67,7 @@ class Decoy {
 
   [[nodiscard]] Card::Path path() const { return {round_trip(), horizon()}; }
 
+  DecoyId id_;
   config::Bundle::Decoy listing_;
   std::shared_ptr<const cover::Profile> starter_;
   std::shared_ptr<const cover::Profile> profile_;
@@ -93,14 +81,7 @@ class Decoy {
   Addresses addresses_;
   bool likely_;
   bool worked_ = false;
-  float win_rate_ = 1;
-  Instant last_race_ = Instant::min();
-  unsigned failures_ = 0;
-  Instant last_failure_ = Instant::min();
-  Instant rests_until_ = Instant::min();
-  unsigned breakdowns_ = 0;
-  Instant last_breakdown_ = Instant::min();
-  Instant down_until_ = Instant::min();
+  Standing standing_;
 };
 
 using Decoys = std::vector<std::shared_ptr<Decoy>>;

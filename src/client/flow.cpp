@@ -3,6 +3,7 @@
 #include "cover/pace.hpp"
 #include "crypto/offer.hpp"
 #include "tls/messages.hpp"
+#include "wire/backplane/durations.hpp"
 
 namespace refract::client {
 namespace {
@@ -15,8 +16,6 @@ constexpr size_t kSessionIdSize = 32;
 constexpr size_t kClosingSteps = 2;
 // Chromium's. It outlasts the watch of a relay that died, which may hold the decoy's packets up.
 constexpr Duration kHandshakeTimeout = 30s;
-// A handshake that has been silent for this long most likely gets no answer.
-constexpr Duration kOverdue = 2500ms;
 // A shorter gap is spent computing, and a longer one waiting.
 constexpr Duration kReaction = 2ms;
 // How long past its time the server's next record is waited for.
@@ -30,8 +29,8 @@ crypto::Offer::Keys offer_keys(const tls::RecordCipher& cipher) {
   return {cipher.keys().key, cipher.keys().iv};
 }
 
-Flow::Setback setback_of(const tls::Failure& failure) {
-  using enum Flow::Setback;
+Progress progress_of(const tls::Failure& failure) {
+  using enum Progress;
   return failure.reason == tls::kOutdatedCertificate ? kOutdatedCertificate
          : failure.reason == tls::kOtherHost || failure.reason == tls::kUnknownIssuer
              ? kUntrustedCertificate
@@ -109,7 +108,7 @@ Flow::Flow(SocketId socket, Context context, std::shared_ptr<const Station> stat
 
 void Flow::handle_connected(Instant now) {
   decoy_->measured(now - started_);
-  awaiting_since_ = last_progress_ = now;
+  note_answer(now);
   origin_ = now - decoy_->round_trip();
   connected_ = true;
   collect_tls_output();
@@ -149,8 +148,16 @@ Duration Flow::draw_wake_up() {
              : cover::draw_wake_up(*card_.profile, context_.random) - head_start_;
 }
 
-void Flow::handle_data(ByteView bytes, Instant now) {
+void Flow::note_answer(Instant now) {
+  if (in_handshake()) {
+    longest_wait_ = std::max(longest_wait_, now - last_progress_);
+    handshake_time_ = now - started_;
+  }
   awaiting_since_ = last_progress_ = now;
+}
+
+void Flow::handle_data(ByteView bytes, Instant now) {
+  note_answer(now);
   while (!ended_) {
     const auto record = splitter_.next(bytes);
     if (!record) {
@@ -210,7 +217,7 @@ void Flow::report_break() {
   }
 }
 
-void Flow::race(Instant now) {
+void Flow::race(Duration patience, Instant now) {
   if (!connected_) {
     decoy_->addresses().kept_waiting(try_, now - started_);
   }
@@ -220,9 +227,8 @@ void Flow::race(Instant now) {
   }
   // Where a decoy has worked, it may be a dead relay's watch that holds its handshake up.
   const bool awaited = in_handshake() && undecided() && (!connected_ || !decoy_->has_worked());
-  if (awaited && now - last_progress_ > kOverdue && !std::exchange(overdue_, true)) {
-    context_.listener.handle_setback(
-        *this, connected_ ? Setback::kBadHandshake : Setback::kUnreachable, now);
+  if (awaited && now - last_progress_ > patience && !std::exchange(overdue_, true)) {
+    context_.listener.handle_setback(*this, progress(), now);
   }
 }
 
@@ -290,7 +296,7 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
   } else if (visitor_) {
     visitor_->handle_decoy_record(data, now);
     if (visitor_->fell_back()) {
-      set_back(Setback::kNotTakenOver, now);
+      set_back(progress(), now);
     }
   } else if (tls_->state() == tls::Client::State::kEstablished && !is_misprofiled_) {
     begin_visit(now);
@@ -362,7 +368,7 @@ void Flow::fail(tls::Failure failure, Instant now) {
   if (proved_) {
     write_own(cover::kAlertSize, failure.alert, now);
   } else if (!visitor_) {
-    set_back(setback_of(failure), now);
+    set_back(progress_of(failure), now);
   }
   flush();
   end(false, now);
@@ -478,12 +484,24 @@ void Flow::flush() {
   output_.clear();
 }
 
-void Flow::set_back(Setback setback, Instant now) {
+// Of one that has not been taken over, and whose TLS has not failed.
+Progress Flow::progress() const {
+  using enum Progress;
+  if (visitor_) {
+    // The offer follows the handshake's end by half a round trip.
+    const bool is_late = longest_wait_ > backplane::kOldestSyn ||
+                         handshake_time_ + longest_wait_ / 2 > backplane::kLongestHandshake;
+    return is_late ? kTooSlow : kNotTakenOver;
+  }
+  return is_misprofiled_ ? kOtherProtocol : connected_ ? kBadHandshake : kUnreachable;
+}
+
+void Flow::set_back(Progress progress, Instant now) {
   if (undecided()) {
     set_back_ = spent_ = true;
     lane_.detach();
-    if (!overdue_ || setback != Setback::kUnreachable) {
-      context_.listener.handle_setback(*this, setback, now);
+    if (!overdue_ || progress != Progress::kUnreachable) {
+      context_.listener.handle_setback(*this, progress, now);
     }
   }
 }
@@ -492,11 +510,7 @@ void Flow::end(bool reset, Instant now) {
   if (std::exchange(ended_, true)) {
     return;
   }
-  set_back(visitor_          ? Setback::kNotTakenOver
-           : is_misprofiled_ ? Setback::kOtherProtocol
-           : connected_      ? Setback::kBadHandshake
-                             : Setback::kUnreachable,
-           now);
+  set_back(progress(), now);
   // The kernel goes on delivering what a visit that ran to its end has written.
   if (visitor_ && visitor_->player().done() && !reset &&
       position().server + kClosingSteps >= visitor_->player().visit().steps.server.size()) {

@@ -34,24 +34,13 @@ struct SilencedReader {
 // whoever answers, and sends nothing but valid HTTP until a relay has proved itself.
 class Flow {
  public:
-  enum class Setback : uint8_t {
-    kUnreachable,
-    kBadHandshake,
-    kUntrustedCertificate,
-    kOutdatedCertificate,
-    // The handshake worked, but chose the other version of HTTP than the profile's.
-    kOtherProtocol,
-    // The handshake worked, and then the decoy answered or nobody did.
-    kNotTakenOver,
-  };
-
   class Listener {
    public:
     virtual ~Listener() = default;
     // Each flow reports one of these two. One whose handshake is overdue reports a setback at once,
     // and goes on as its persona would, so it may report again.
     virtual void handle_proof(Flow& flow, SilencedReader reader, Instant now) = 0;
-    virtual void handle_setback(Flow& flow, Setback setback, Instant now) = 0;
+    virtual void handle_setback(Flow& flow, Progress progress, Instant now) = 0;
     // The relay made a new tunnel. The flow's session() is still the one that it asked to join.
     virtual void handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) = 0;
     // A successor has taken a tunnel's flow from its relay.
@@ -85,8 +74,8 @@ class Flow {
   // Tells the decoy, once, that the server's next record has not come.
   void report_break();
   // Lets another address race its SYN, and ends the flow if that one has won. Reports a
-  // handshake that is overdue.
-  void race(Instant now);
+  // handshake that has been silent for longer than `patience`.
+  void race(Duration patience, Instant now);
 
   [[nodiscard]] bool ended() const { return ended_; }
   // Its SYN is unanswered, and the decoy's turn has passed to another address.
@@ -113,6 +102,8 @@ class Flow {
   // About what the rest of its visit will put on the wire.
   [[nodiscard]] uint64_t unspent() const;
   [[nodiscard]] Instant started() const { return started_; }
+  // For an answer in its handshake, which then came.
+  [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
   // It asks for a new tunnel and has connected, and its answer is not yet overdue.
   [[nodiscard]] bool expects_greeting(Instant now) const;
 
@@ -130,7 +121,9 @@ class Flow {
   void collect_tls_output();
   void flush();
   void pause_upload();
-  void set_back(Setback setback, Instant now);
+  void note_answer(Instant now);
+  [[nodiscard]] Progress progress() const;
+  void set_back(Progress progress, Instant now);
   void end(bool reset, Instant now);
 
   [[nodiscard]] cover::PerSide<size_t> position() const;
@@ -169,6 +162,8 @@ class Flow {
   Instant held_until_ = kNever;
   // The instant that the card's timeline counts from, moved as records come early or late.
   Instant origin_;
+  Duration longest_wait_{};
+  Duration handshake_time_{};
   bool blocked_ = false;
   // How many of the last records that it wrote were full.
   size_t full_records_ = 0;

@@ -118,13 +118,14 @@ std::vector<SocketId> Flows::take_due(Instant now) {
   return due;
 }
 
-void Flows::report_breaks(Instant now) {
+void Flows::report_breaks(Duration patience, Instant now) {
   for (const auto& [socket, flow] : flows_) {
     if (!flow->useful(now)) {
       flow->report_break();
     }
-    flow->race(now);
-    if (!flow->connected() && now - flow->started() > kStaleSyn && is_busy(flow->decoy())) {
+    flow->race(patience, now);
+    if (!flow->connected() && now - flow->started() > std::max(kStaleSyn, patience) &&
+        is_busy(flow->decoy())) {
       flow->leave(now);
     }
   }
@@ -142,6 +143,12 @@ std::vector<SocketId> Flows::sockets() const {
 bool Flows::relay_speaks(Instant now) const {
   return std::ranges::any_of(flows_, [&](const auto& entry) {
     return entry.second->proved() && entry.second->useful(now);
+  });
+}
+
+bool Flows::gets_on_slowly() const {
+  return std::ranges::any_of(flows_, [](const auto& entry) {
+    return entry.second->undecided() && entry.second->longest_wait() > Assessment::kLeastPatience;
   });
 }
 

@@ -33,7 +33,8 @@ class Flows {
   std::vector<SocketId> take_due(Instant now);
   // No flow's timer is earlier. It is asked for after every packet, too often to look at each flow.
   [[nodiscard]] Instant next_timer() const { return next_timer_; }
-  void report_breaks(Instant now);
+  // `patience` is how long a handshake may be silent.
+  void report_breaks(Duration patience, Instant now);
   [[nodiscard]] std::vector<SocketId> sockets() const;
   // No flow starts while those under way will spend this much.
   void set_budget(uint64_t bytes) { budget_ = bytes; }
@@ -42,6 +43,8 @@ class Flows {
   [[nodiscard]] Instant last_started() const { return last_started_; }
   [[nodiscard]] SocketId last_socket() const { return next_socket_ - 1; }
   [[nodiscard]] bool relay_speaks(Instant now) const;
+  // A flow is undecided, and has had answers, but late ones.
+  [[nodiscard]] bool gets_on_slowly() const;
   // A flow that asks for a new tunnel has connected, and its answer is not yet due.
   [[nodiscard]] bool expects_greeting(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;

@@ -16,6 +16,10 @@ enum class Status : uint8_t {
   kConnected,
   // Decoys answer, and no relay does.
   kNoStation,
+  // The same, but a relay has answered on this network before.
+  kStationBusy,
+  // Handshakes take longer than a station waits.
+  kSlowNetwork,
   // No decoy answers at all.
   kNoNetwork,
   kClockWrong,

@@ -18,6 +18,8 @@ constexpr Duration kLongestProbeInterval = 1s;
 constexpr unsigned kStarterEvery = 5;
 constexpr unsigned kFirstStarter = 3;
 constexpr unsigned kSpareTries = 3;
+// Tries for a tunnel grow half as frequent so many times.
+constexpr unsigned kSlowestPace = 3;
 // The first tunnel is sought unasked, so that the user learns at once whether there is a station.
 constexpr Duration kFirstSeek = 10s;
 // A relay that has been in doubt for this long is tried by every route.
@@ -42,24 +44,33 @@ constexpr uint64_t kCalmBacklog = 300'000;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
 // that has been unable to send for this long tries them all in turn.
 constexpr Duration kStuck = 3500ms;
+// And after this long those that rest too, since their fault may be over.
+constexpr Duration kLongStuck = 8s;
 constexpr Duration kTurnInterval = 1s;
 // Light visits for a chat start at least this far apart.
 constexpr Duration kChatStagger = 700ms;
 
-Duration stagger(const Session& session, Instant now) {
+Duration stagger(const Session& session, Duration back_off, Instant now) {
   if (session.doubted == kNever) {
-    return session.stagger;
+    return std::max(session.stagger, back_off);
   }
   const Duration pause =
       kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
-  return session.streams.empty() ? pause : std::min(pause, kLongestProbeInterval);
+  if (session.streams.empty()) {
+    return std::max(pause, back_off);
+  }
+  // Only a probe learns that the relay is gone, so the first that could does not back off.
+  const Instant gone = session.last_heard() + kRelayGone;
+  const bool may_be_told = now > gone && session.last_started <= gone;
+  return std::max(std::min(pause, kLongestProbeInterval), may_be_told ? 0s : back_off);
 }
 
 std::optional<Pick> next_in_turn(const Decoys& decoys) {
   if (decoys.empty()) {
     return std::nullopt;
   }
-  const auto decoy = std::ranges::min(decoys, {}, &Decoy::last_flow);
+  const auto decoy = std::ranges::min(
+      decoys, {}, [](const auto& each) { return std::pair(each->last_flow, each->id()); });
   return Pick{decoy, decoy->deck().most_owed()};
 }
 
@@ -117,15 +128,19 @@ void Planner::seek(Instant now) {
   if (decoys.empty()) {
     decoys = parts_.flows.playable(parts_.decoys.decoys(), true, now);
   }
-  const auto pick = std::ranges::any_of(parts_.sessions.all(), &Session::seems_dead)
-                        ? choose_quick_opener(decoys)
-                        : choose_opener(decoys);
+  const unsigned setbacks = parts_.decoys.assessment().failures_in_a_row;
+  const unsigned pace = std::min(setbacks / parts_.decoys.tries_at_each_pace(), kSlowestPace);
+  // Once tries are few, good openers must not keep the other decoys from their turns.
+  const bool takes_turns = served.empty() && pace == kSlowestPace;
+  const bool hurries = std::ranges::any_of(parts_.sessions.all(), &Session::seems_dead);
+  const auto pick = takes_turns ? next_in_turn(decoys)
+                    : hurries   ? choose_quick_opener(decoys)
+                                : choose_opener(decoys);
   if (!pick || parts_.flows.is_busy(*pick->decoy)) {
     return;
   }
   const auto& [decoy, index] = *pick;
   served_had_turn_before_ = std::exchange(served_had_turn_, std::ranges::count(served, decoy) > 0);
-  const unsigned setbacks = parts_.diagnosis.setbacks();
   const bool starter = setbacks % kStarterEvery == kFirstStarter;
   parts_.flows.start(decoy, starter ? decoy->starter_card() : decoy->play(index), nullptr, now);
   last_try_ = decoy->last_flow;
@@ -134,11 +149,10 @@ void Planner::seek(Instant now) {
   const Duration pause =
       !decoy->has_worked() && parts_.decoys.is_searching()
           ? std::chrono::round<Duration>(decoy->round_trip() * 6 * hope * hope) + kBusyTick
-          : decoy->round_trip() *
-                (4 << std::min(setbacks / parts_.decoys.tries_at_each_pace(), 3U));
+          : decoy->round_trip() * (4 << pace);
   // Every other turn is left to the tunnels that are in doubt.
   const Duration turn = parts_.sessions.all().empty() ? 0ns : 2 * scheduler_.spacing;
-  next_seek_ = now + std::max({pause, parts_.sessions.pause(now), turn}) +
+  next_seek_ = now + std::max({pause, parts_.decoys.assessment().pause(now), turn}) +
                Duration(parts_.random.below(pause.count() / 4));
 }
 
@@ -236,7 +250,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   const Needs needs = needs_of(*session, now);
   replan_by(now + (needs.room ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact && !needs.answer) ||
-      now - session->last_started < std::max(stagger(*session, now), parts_.sessions.pause(now)) ||
+      now - session->last_started < stagger(*session, parts_.decoys.assessment().pause(now), now) ||
       !may_start(now)) {
     return;
   }
@@ -260,7 +274,7 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     pick = choose_opener(decoys);
   } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
     session.last_turn = now;
-    pick = next_in_turn(decoys);
+    pick = next_in_turn(now - kLongStuck > session.mute_since ? playable_if_rested(now) : decoys);
   } else if (needs.room) {
     pick = scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
   } else if (needs.answer && !supply.speaking && now - session.last_started > kTurnInterval) {
@@ -298,6 +312,13 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
     session.listens_dearly = pick->decoy->deck().mean_wire_bytes() > kLightVisit;
   }
   return pick;
+}
+
+Decoys Planner::playable_if_rested(Instant now) const {
+  Decoys decoys = parts_.decoys.decoys();
+  std::erase_if(decoys,
+                [&](const auto& each) { return parts_.flows.playable({each}, true, now).empty(); });
+  return decoys;
 }
 
 // Each decoy is reached by its own route, and any one of them may still lead to the relay. But at

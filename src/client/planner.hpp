@@ -1,9 +1,9 @@
 #pragma once
 
-#include "client/diagnosis.hpp"
 #include "client/flows.hpp"
 #include "client/scheduler.hpp"
 #include "client/sessions.hpp"
+#include "client/shortage.hpp"
 
 namespace refract::client {
 
@@ -17,7 +17,6 @@ class Planner {
     const Sessions& sessions;
     const Streams& streams;
     Shortage& shortage;
-    const Diagnosis& diagnosis;
     crypto::Random& random;
   };
 
@@ -58,6 +57,7 @@ class Planner {
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;
   [[nodiscard]] uint64_t errands_in_shortage(const Session& session, Instant now) const;
   std::optional<Pick> choose(Session& session, Needs needs, Instant now);
+  [[nodiscard]] Decoys playable_if_rested(Instant now) const;
   std::optional<Pick> choose_probe(Duration doubt, Decoys playable, Instant now) const;
   Demand demand_of(Session& session, const Supply& supply, Instant now);
 

@@ -10,9 +10,6 @@ constexpr Duration kOnItsWay = 100ms;
 constexpr Duration kLastWords = 2s;
 // For this long a new tunnel is in haste, since its first streams have waited already.
 constexpr Duration kHaste = 1400ms;
-// A relay that refused flows until it seemed dead, and is not, has refused at least so many more.
-constexpr float kFalseAlarm = 2;
-constexpr Duration kLongestMute = 8s;
 // Relays keep a tunnel without flows for longer than this.
 constexpr Duration kLongestIdle = 120s;
 // A user with streams will soon open more, so another tunnel is sought before any waits for it.
@@ -41,6 +38,19 @@ bool given_up(const Session& session, Instant now) {
              : std::min(silent_since(session), session.unsettled_since) < now - kLongestStall;
 }
 
+void note_progress(Session& session, Instant now) {
+  const tunnel::Tunnel& tunnel = *session.tunnel;
+  const uint64_t sent = tunnel.counters().sent + tunnel.counters().resent;
+  const bool moved = std::exchange(session.sent_before, sent) != sent;
+  session.unsettled_since =
+      moved || tunnel.settled() || !session.streams.empty() || !tunnel.has_more_to_tell()
+          ? kNever
+          : std::min(session.unsettled_since, now);
+  session.mute_since = moved || tunnel.unsent() == 0 || session.seems_dead()
+                           ? kNever
+                           : std::min(session.mute_since, now);
+}
+
 }  // namespace
 
 std::shared_ptr<Session> Sessions::current() const {
@@ -61,7 +71,6 @@ void Sessions::handle_greeting(const Flow& flow, std::shared_ptr<Session> sessio
     doubt(*asked, now);
     session->replaces = asked;
   }
-  decoys_.pardon();
   session->demand = DemandModel(history_);
   if (std::ranges::any_of(sessions_, &Session::seems_dead)) {
     session->hurries_until = now + kHaste;
@@ -73,7 +82,7 @@ void Sessions::handle_word(const Flow& flow, Instant now) {
   if (Session& session = *flow.session(); shows_life(flow, session)) {
     if (std::exchange(session.refused_into_doubt, false)) {
       // The word may come long after the refusals have ended.
-      back_off_.refused(kFalseAlarm, std::min(now, session.doubted + kLastWords));
+      decoys_.record(FalseAlarm{std::min(now, session.doubted + kLastWords)});
     }
     session.doubted = kNever;
   }
@@ -90,11 +99,6 @@ void Sessions::handle_filler(const Flow& flow, Instant now) {
 // A relay that is gone shows as decoys that used to work and no longer do.
 void Sessions::handle_refusal(const Flow& flow, Instant now) {
   Session& session = *flow.session();
-  // While the relay may be dead, its flows say nothing of the station's load.
-  if (session.doubted == kNever) {
-    back_off_.refused(1, now);
-    decoys_.handle_refusal();
-  }
   session.flooded |= !flow.used_token();
   if (session.last_heard() < flow.started() + kOnItsWay) {
     session.refused_into_doubt |= session.doubted == kNever;
@@ -110,26 +114,6 @@ void Sessions::doubt(Session& session, Instant now) {
     if (!session.streams.empty()) {
       seek_until_ = now + kSeekInDoubt;
     }
-    decoys_.pardon();
-  }
-}
-
-// The decoys that work may have no room upward, while the others rest after a fault that is over.
-void Sessions::wake_decoys_if_mute(Session& session, Instant now) {
-  const tunnel::Tunnel& tunnel = *session.tunnel;
-  const uint64_t sent = tunnel.counters().sent + tunnel.counters().resent;
-  const bool moved = std::exchange(session.sent_before, sent) != sent;
-  session.unsettled_since =
-      moved || tunnel.settled() || !session.streams.empty() || !tunnel.has_more_to_tell()
-          ? kNever
-          : std::min(session.unsettled_since, now);
-  if (moved || tunnel.unsent() == 0 || session.seems_dead()) {
-    session.mute_since = kNever;
-  } else if (session.mute_since == kNever) {
-    session.mute_since = now;
-  } else if (now - session.mute_since > kLongestMute) {
-    session.mute_since = now;
-    decoys_.forget_failures();
   }
 }
 
@@ -142,7 +126,7 @@ void Sessions::review(Instant now) {
     if (session->seems_dead() && preferred && now - preferred->last_heard() < kLongestSilence) {
       streams_.ask_elsewhere(*session);
     }
-    wake_decoys_if_mute(*session, now);
+    note_progress(*session, now);
     if (session->first_asked <= session->last_heard()) {
       session->first_asked = session->last_started;
     }

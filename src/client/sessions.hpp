@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/back_off.hpp"
 #include "client/flow.hpp"
 #include "client/streams.hpp"
 #include "client/working_set.hpp"
@@ -20,12 +19,8 @@ class Sessions {
   // Another tunnel is wanted, if none takes new streams.
   [[nodiscard]] bool wants_another(Instant now) const;
 
-  // The least time between flows, of any one tunnel or for a new one.
-  [[nodiscard]] Duration pause(Instant now) const { return back_off_.pause(now); }
-
   // What flows have shown of their relays.
   void handle_greeting(const Flow& flow, std::shared_ptr<Session> session, Instant now);
-  void handle_proof(Instant now) { back_off_.taken_over(now); }
   void handle_word(const Flow& flow, Instant now);
   void handle_filler(const Flow& flow, Instant now);
   // A decoy that has worked has answered a tunnel's flow itself.
@@ -36,13 +31,11 @@ class Sessions {
 
  private:
   void doubt(Session& session, Instant now);
-  void wake_decoys_if_mute(Session& session, Instant now);
 
   Streams& streams_;
   WorkingSet& decoys_;
   std::vector<std::shared_ptr<Session>> sessions_;
   std::shared_ptr<History> history_ = std::make_shared<History>();
-  BackOff back_off_;
   Instant seek_until_{};
 };
 

@@ -20,14 +20,14 @@ constexpr size_t kChallengeEvery = 4;
 constexpr Duration kAskAgain = 20s;
 // One that has never worked gets its next try no sooner.
 constexpr Duration kTryAgain = 30s;
+// One that was blocked while others answered sits out the rounds of the search for this long.
+constexpr Duration kTryBlockedAgain = 2min;
 // A decoy is at fault itself if its win rate is poor while another's is clean. An idle decoy's
 // record may date from before an overload, so that takes a poorer rate.
 constexpr float kPoorRate = 0.66F;
 constexpr float kHopelessRate = 0.25F;
 constexpr uint64_t kRecentFlows = 16;
 constexpr float kCleanRate = 0.95F;
-// One win short of that.
-constexpr float kUnprovedRate = 0.94F;
 // The kinds with room downward for more than short answers.
 constexpr std::array kCarriers{Kind::kCalls, Kind::kFetches,    Kind::kPosts,
                                Kind::kPages, Kind::kLightPages, Kind::kDownloads};
@@ -116,8 +116,7 @@ void WorkingSet::restore(ByteView stored, const config::Bundle& former,
 }
 
 std::optional<Bytes> WorkingSet::poll_learned() {
-  return unreached_.empty() && std::exchange(learned_, false) ? std::optional(candidates_.store())
-                                                              : std::nullopt;
+  return std::exchange(learned_, false) ? std::optional(candidates_.store()) : std::nullopt;
 }
 
 const Decoy* WorkingSet::use_profile(ByteView stored) {
@@ -195,7 +194,7 @@ void WorkingSet::review(Instant now) {
     return;
   }
   if (!knows_station() && has_run_out()) {
-    excuse_failures();
+    begin_next_round(now);
   }
   for (size_t kind = 0; kind < kKinds; ++kind) {
     Group& group = groups_[kind];
@@ -222,18 +221,23 @@ bool WorkingSet::has_run_out() const {
     const Candidate& each = entry.second;
     return each.is_undecided() && !each.is_member && !each.listing.profile.empty();
   };
-  const auto has_failed = [](const Group& group) {
-    return std::ranges::all_of(group.members, &Decoy::only_failed);
+  const auto has_failed = [&](const Group& group) {
+    return std::ranges::all_of(group.members, [&](const auto& member) {
+      return member->only_failed() || candidates_.by_name().at(member->name()).failures > 0;
+    });
   };
-  return !outage_.is_suspected() && std::ranges::all_of(groups_, has_failed) &&
+  return !assessment_.network_seems_down && std::ranges::all_of(groups_, has_failed) &&
          std::ranges::none_of(candidates_.by_name(), is_left);
 }
 
 // Until some decoy has worked, one on an untapped route cannot be told from one whose flow the
 // station has refused. So each gets another try, after those that have had none.
-void WorkingSet::excuse_failures() {
+void WorkingSet::begin_next_round(Instant now) {
   for (auto& [name, candidate] : candidates_.by_name()) {
-    if (std::exchange(candidate.failures, 0) > 0) {
+    if (candidate.failures > 0 &&
+        (!candidate.was_blocked || candidate.failed < now - kTryBlockedAgain)) {
+      candidate.failures = 0;
+      candidate.provisional.clear();
       candidate.is_excused = true;
       candidate.failed = Instant::min();
     }
@@ -267,22 +271,24 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
       continue;
     }
     Candidate& candidate = candidate_of(*member);
-    if (candidate.round_trip && candidate.failures == 0 && station_met_ < member->last_failure()) {
+    if (candidate.round_trip && candidate.failures == 0 &&
+        assessment_.last_takeover < member->standing().last_failure) {
       continue;
     }
-    if (outage_.is_suspected()) {
-      ++unreached_[member->name()];
+    if (member->standing().is_provisional) {
+      candidate.provisional.push_back(member->id());
     }
+    candidate.was_blocked = member->standing().plain_flows == 0 && !assessment_.network_seems_down;
     ++candidate.failures;
     candidate.failed = now;
     if (!candidate.in_bundle && !candidate.is_worth_keeping()) {
       candidate.listing.profile = Bytes();
     }
-    drop(group, member);
-    ++group.failures;
-    if (group.members.empty()) {
+    if (group.members.size() == 1) {
       admit(*candidates_.likeliest(kind), now);
     }
+    drop(group, member);
+    ++group.failures;
     const unsigned beyond = std::max(group.failures, kPromptTrials) - kPromptTrials;
     const bool again = candidate.failures > 1;
     const unsigned doublings =
@@ -300,6 +306,7 @@ void WorkingSet::keep_nearest(Group& group) {
     learned_ |= !candidate.round_trip || candidate.failures > 0;
     candidate.round_trip = member->round_trip();
     candidate.failures = 0;
+    candidate.provisional.clear();
     const std::shared_ptr<Decoy> best = group.members.front();
     if (member == best) {
       learned_ |= !std::exchange(candidate.is_best, true);
@@ -374,8 +381,8 @@ bool WorkingSet::admit(Candidate& candidate, Instant now) {
       candidate.failures == 0 && (candidate.round_trip || candidates_.hope() > 0.5F);
   try {
     group_of(candidate.kind)
-        .members.push_back(std::make_shared<Decoy>(candidate.listing, random_.fork(), likely,
-                                                   candidate.withdrawn_endpoints));
+        .members.push_back(std::make_shared<Decoy>(next_id_++, candidate.listing, random_.fork(),
+                                                   likely, candidate.withdrawn_endpoints));
   } catch (const Error&) {
     // It was damaged on the disk.
     candidate.listing.profile = Bytes();
@@ -431,16 +438,13 @@ unsigned WorkingSet::tries_at_each_pace() const {
 bool WorkingSet::is_dependable(const Decoy& decoy) const {
   const auto outdoes = [&](const auto& other) {
     const bool in_use = other->last_flow + kRecentFlows > decoy.last_flow;
-    return other->works() && other->win_rate() > kCleanRate &&
-           decoy.win_rate() < (in_use ? kPoorRate : kHopelessRate);
+    // No record is clean after a refusal by the station, until it has won again.
+    const Standing& standing = other->standing();
+    return other->works() && standing.win_rate > kCleanRate &&
+           standing.last_takeover > assessment_.last_refusal &&
+           decoy.standing().win_rate < (in_use ? kPoorRate : kHopelessRate);
   };
   return decoy.has_worked() && std::ranges::none_of(offered_, outdoes);
-}
-
-void WorkingSet::handle_refusal() {
-  for (const auto& decoy : offered_) {
-    decoy->limit_win_rate(kUnprovedRate);
-  }
 }
 
 bool WorkingSet::has_untried(Kind kind) const {
@@ -464,53 +468,62 @@ bool WorkingSet::is_searching() const {
   });
 }
 
-bool WorkingSet::handle_answer(Instant now) {
-  const auto unreached = std::exchange(unreached_, {});
-  if (!outage_.handle_answer(now)) {
-    return false;
+void WorkingSet::record(Decoy& decoy, FlowOutcome outcome) {
+  if (outcome.progress == Progress::kTakenOver && !knows_station()) {
+    begin_next_round(outcome.ended);
   }
-  for (const auto& [name, failures] : unreached) {
-    if (const auto found = candidates_.by_name().find(name); found != candidates_.by_name().end()) {
-      found->second.failures -= std::min(found->second.failures, failures);
-      found->second.failed = Instant::min();
-    }
-  }
-  for (Group& group : groups_) {
-    std::ranges::for_each(group.members, [&](const auto& member) { member->wake(now); });
-    group.resume_trials();
-  }
-  return true;
+  outcome.decoy = decoy.id();
+  outcome.site = std::hash<std::string>()(decoy.name());
+  outcome.decoy_had_worked = decoy.has_worked();
+  record(outcome);
+  // It may be no member any more, and still have flows.
+  decoy.set_standing(assessment_.standing_of(decoy.id()));
 }
 
-void WorkingSet::met_station(const IpAddress& address, Instant now) {
-  if (!knows_station()) {
-    excuse_failures();
-    forget_failures();
+void WorkingSet::record(const OutcomeLog::Entry& entry) {
+  log_.add(entry);
+  reassess();
+  if (assessment_.network_is_back || assessment_.station_is_back) {
+    std::ranges::for_each(groups_, &Group::resume_trials);
   }
-  station_met_ = now;
+}
+
+void WorkingSet::reassess() {
+  assessment_ = assess(log_);
+  for (const Group& group : groups_) {
+    for (const auto& member : group.members) {
+      member->set_standing(assessment_.standing_of(member->id()));
+    }
+  }
+  for (auto& [name, candidate] : candidates_.by_name()) {
+    settle(candidate);
+  }
+}
+
+// The count of its drops outlasts the log, so it keeps only those that have turned out to be just.
+void WorkingSet::settle(Candidate& candidate) {
+  std::erase_if(candidate.provisional, [&](DecoyId id) {
+    const Standing standing = assessment_.standing_of(id);
+    if (!standing.has_failed()) {
+      --candidate.failures;
+      candidate.failed = Instant::min();
+    }
+    learned_ |= !standing.is_provisional;
+    return !standing.is_provisional;
+  });
+}
+
+void WorkingSet::met_station(const IpAddress& address) {
   station_met_at_ = address;
   for (const auto& decoy : offered_) {
     decoy->addresses().follow(address);
   }
 }
 
-void WorkingSet::pardon() {
-  for (const auto& decoy : offered_) {
-    if (decoy->has_worked()) {
-      decoy->pardon();
-    }
-  }
-}
-
-void WorkingSet::forget_failures() { std::ranges::for_each(offered_, &Decoy::pardon); }
-
-void WorkingSet::forget_network() {
-  std::ranges::for_each(offered_, &Decoy::forget_network);
-  std::ranges::for_each(groups_, &Group::resume_trials);
-}
-
 void WorkingSet::search_anew() {
-  forget_network();
+  log_ = {};
+  reassess();
+  std::ranges::for_each(groups_, &Group::resume_trials);
   for (auto& [name, candidate] : candidates_.by_name()) {
     candidate.failures = 0;
     candidate.failed = Instant::min();

@@ -2,7 +2,6 @@
 
 #include "client/candidates.hpp"
 #include "client/decoy.hpp"
-#include "client/outage.hpp"
 
 namespace refract::client {
 
@@ -55,22 +54,14 @@ class WorkingSet {
   // No decoy with room downward has worked, and some have not been tried.
   [[nodiscard]] bool seeks_carrier() const;
 
+  // Each adds to the log, and assesses it anew. The first fills in what the outcome says of
+  // `decoy`.
+  void record(Decoy& decoy, FlowOutcome outcome);
+  void record(const OutcomeLog::Entry& entry);
+  [[nodiscard]] const Assessment& assessment() const { return assessment_; }
   // Others are tried by that address family first.
-  void met_station(const IpAddress& address, Instant now);
-  // An outage of the user's own network is held against no decoy. handle_answer() is for anything
-  // that surely comes from a decoy, and returns whether it ends an outage.
-  void handle_unreachable(bool excused, Instant now) { outage_.handle_unreachable(excused, now); }
-  bool handle_answer(Instant now);
-  [[nodiscard]] bool suspects_outage() const { return outage_.is_suspected(); }
-  // The station has refused a flow, so no decoy's record is clean until it has won again.
-  void handle_refusal();
-  // Decoys that used to work have more likely failed for want of a relay than by their own fault.
-  void pardon();
-  // The same for all, since the station was at fault.
-  void forget_failures();
-  // As in Decoy.
-  void forget_network();
-  // The same for those that are no members too, since their routes may all have changed.
+  void met_station(const IpAddress& address);
+  // On another network, or after a sleep, every decoy's route may have changed.
   void search_anew();
 
  private:
@@ -94,7 +85,9 @@ class WorkingSet {
   [[nodiscard]] bool has_untried(Kind kind) const;
   [[nodiscard]] bool knows_station() const;
   [[nodiscard]] bool has_run_out() const;
-  void excuse_failures();
+  void begin_next_round(Instant now);
+  void reassess();
+  void settle(Candidate& candidate);
   void note_round_trips();
   void forget_withdrawn();
   void drop_unlisted();
@@ -111,10 +104,9 @@ class WorkingSet {
   Decoys offered_;
   std::vector<std::string> wanted_;
   std::optional<IpAddress> station_met_at_;
-  Instant station_met_ = Instant::min();
-  Outage outage_;
-  // How often each was dropped while an outage was suspected.
-  std::map<std::string, unsigned> unreached_;
+  OutcomeLog log_;
+  Assessment assessment_;
+  DecoyId next_id_ = 1;
   bool learned_ = false;
 };
 

@@ -74,6 +74,20 @@ TEST_F(ClientTest, OnceAFullStationLetsItInItUsesEveryDecoy) {
   EXPECT_GT(world_.sites[kFiles].flows, flows_before);
 }
 
+TEST_F(ClientTest, AStationThatHasAnsweredAndNowRefusesIsCalledBusy) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  for (const double refused : {0.8, 1.0}) {
+    std::ranges::for_each(world_.sites, [&](Site& each) { each.refused = refused; });
+    echoes(id, std::string(1'000'000, 'x'), 20s);
+  }
+  EXPECT_THAT(world_.statuses, Not(Contains(Status::kNoStation)));
+  EXPECT_EQ(client_.status(), Status::kStationBusy);
+
+  client_.handle_network_change(world_.now());
+  EXPECT_TRUE(world_.run(10s, [&] { return client_.status() == Status::kNoStation; }));
+}
+
 TEST_F(ClientTest, RecoversWhenTheNetworkComesBack) {
   route_all(Route::kBlocked);
   open();
@@ -127,6 +141,27 @@ TEST(Client, ConnectsThoughEveryHandshakeIsOverdue) {
   World world({site({})});
   world.sites[0].round_trip = 3s;
   EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kConnected; }));
+}
+
+TEST(Client, AStreamWaitsForHandshakesThatAreSlowButGetOn) {
+  World world(sites());
+  std::ranges::for_each(world.sites, [](Site& each) { each.round_trip = 5s; });
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  EXPECT_TRUE(world.run(kLongestStall, [&] { return world.client().writable(id) > 0; }));
+}
+
+TEST_F(ClientTest, HandshakesTooSlowForAStationAreNotCalledNoStation) {
+  for (Site& each : world_.sites) {
+    each.handshake_delay = 12s;
+    each.refused = 1;
+  }
+  for (int tries = 0; tries < 4; ++tries) {
+    client_.open({"blocked.example", 443}, world_.now());
+    world_.run(10s);
+  }
+  EXPECT_THAT(world_.statuses, Not(Contains(Status::kNoStation)));
+  EXPECT_EQ(client_.status(), Status::kSlowNetwork);
 }
 
 TEST_F(ClientTest, NamesHandshakesThatAreCut) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/echo_client.hpp"
+#include "client/outcomes.hpp"
 #include "known_bug.hpp"
 
 namespace refract::client {
@@ -50,7 +51,7 @@ class Relisting : public testing::TestWithParam<size_t> {
 
   void work() {
     ASSERT_TRUE(member());
-    member()->succeeded();
+    decoys_->record(*member(), taken_over(now_));
     decoys_->review(now_);
   }
 
@@ -160,7 +161,7 @@ TEST_P(Relisting, TheNewStarterWaitsForNoPauseOfTheSearch) {
       if (decoy->name().starts_with("calls") && failures > 10 && undecided.empty()) {
         undecided = decoy->name();
       } else if (!decoy->name().starts_with("site") && decoy->name() != undecided) {
-        decoy->failed(now_, now_);
+        decoys_->record(*decoy, stayed_plain(now_, now_));
         failures += decoy->name() == kHost ? 0 : 1;
       }
     }
@@ -328,7 +329,7 @@ TEST_P(Relisting, AnUntriedSiteThatIsLeftOutIsTriedAgainThoughItFails) {
     decoys_->review(now_);
     is_tried_late |= member() && now_ > began + 1h;
     for (const auto& each : decoys_->decoys()) {
-      each->failed(now_, now_);
+      decoys_->record(*each, stayed_plain(now_, now_));
     }
   }
   EXPECT_TRUE(is_tried_late);

@@ -11,10 +11,11 @@ namespace {
 
 std::shared_ptr<Decoy> decoy(const cover::SampleOptions& options) {
   auto made = std::make_shared<Decoy>(
+      1,
       config::Bundle::Decoy{
           options.host, {IpAddress{}}, 443, cover::SampleBuilder(options).store()},
       crypto::Random(1));
-  made->succeeded();
+  made->set_standing({.last_takeover = {}});
   return made;
 }
 
@@ -50,7 +51,7 @@ TEST(Opener, AfterACrashItHasRoomToAskOnceItIsGreeted) {
   const auto slow = decoy({.host = "up.example", .upload = 20'000, .download = 2000, .calls = 1});
   EXPECT_EQ(choose_opener({slow, quick})->decoy, slow);
   EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, quick);
-  quick->failed({}, {});
+  quick->set_standing({.plain_flows = 1});
   EXPECT_EQ(choose_quick_opener({slow, quick})->decoy, slow);
 }
 
@@ -89,23 +90,6 @@ TEST(Deck, EvenTheGreediestChoiceHardlyShiftsWhatIsPlayed) {
     EXPECT_GT(distance(played(preference), played(0)), 0) << "there is a choice";
     EXPECT_LT(distance(played(preference), played(0)), 0.07);
   }
-}
-
-TEST(DecoyMemory, RestsLongerAfterEachRoundOfFailures) {
-  const auto files = decoy({});
-  Instant now{1h};
-  files->failed(now - 1s, now);
-  files->failed(now - 1s, now + 1ms);
-  EXPECT_LE(files->rests_until(), now) << "two flows that failed together count once";
-  Duration rest{};
-  for (int round = 0; round < 8; ++round) {
-    now += 1h;
-    files->failed(now, now);
-    EXPECT_GT(files->rests_until() - now, std::exchange(rest, files->rests_until() - now) / 2);
-  }
-  EXPECT_GT(rest, 1min);
-  files->succeeded();
-  EXPECT_LT(files->rests_until(), now);
 }
 
 TEST(Timeline, AllowsForSlowStart) {

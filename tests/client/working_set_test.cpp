@@ -394,7 +394,7 @@ TEST(WorkingSet, WithNoStationTheStateStaysSoThoughMostDecoysAreBlocked) {
     client.close(id, tunnel::Ending::kReset, world.now());
   }
   ASSERT_GT(since_no_station(), 0);
-  KNOWN_BUG(332, { EXPECT_EQ(since_no_station(), 1); });
+  EXPECT_EQ(since_no_station(), 1);
 }
 
 TEST(WorkingSet, RefusalsAtANewUsersStartCostItNoDecoy) {
@@ -458,7 +458,36 @@ TEST(WorkingSet, DeadWithdrawnSitesDoNotDelayTheFirstPage) {
   for (uint64_t user = 0; user < 4; ++user) {
     longest = std::max(longest, wait_for_a_page_among_withdrawn_sites(user));
   }
-  KNOWN_BUG(430, { EXPECT_LT(longest / 1s, 30); });
+  EXPECT_LT(longest / 1s, 30);
+}
+
+TEST(WorkingSet, BlockedDecoysDoNotKeepOneThatAnswersFromItsTurn) {
+  for (uint64_t user = 0; user < 2; ++user) {
+    std::vector<Site> sites = catalogue();
+    sites.resize(12);
+    std::ranges::for_each(sites, [](Site& site) { site.route = Route::kBlocked; });
+    sites[user].route = Route::kTapped;
+    World world(sites, user);
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    refuse(world, 1);
+    keep_trying(world, 400s);
+    refuse(world, 0);
+    keep_trying(world, 20s);
+    EXPECT_EQ(world.client().status(), Status::kConnected) << user;
+  }
+}
+
+TEST(WorkingSet, ButABlockedDecoyIsFoundOnceItIsFree) {
+  std::vector<Site> sites = sparse_bundle(0);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    sites[index].route = index % 6 == 0 ? Route::kUntapped : Route::kBlocked;
+  }
+  World world(sites);
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  keep_trying(world, 1min);
+  world.sites[3].route = Route::kTapped;
+  keep_trying(world, 5min);
+  EXPECT_THAT(world.statuses, testing::Contains(Status::kConnected));
 }
 
 TEST(WorkingSet, WithNoStationTheRoundsOfTheSearchGrowSlow) {

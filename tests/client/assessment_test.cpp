@@ -1,0 +1,138 @@
+#include "client/assessment.hpp"
+
+#include <gtest/gtest.h>
+
+#include "client/outcomes.hpp"
+
+namespace refract::client {
+namespace {
+
+enum : DecoyId { kA = 1, kB, kC };
+
+class AssessmentTest : public testing::Test {
+ protected:
+  void add(DecoyId decoy, FlowOutcome outcome) {
+    outcome.decoy = outcome.site = decoy;
+    outcome.decoy_had_worked = of(decoy).last_takeover != Instant::min();
+    log_.add(outcome);
+  }
+  // Each comes `after` the last.
+  void works(DecoyId decoy, Duration after = 100ms) { add(decoy, taken_over(now_ += after)); }
+  void is_plain(DecoyId decoy, Duration after = 100ms) {
+    now_ += after;
+    add(decoy, stayed_plain(now_, now_));
+  }
+  void is_blocked(DecoyId decoy, Duration after = 100ms) {
+    now_ += after;
+    add(decoy, unreachable(now_, now_));
+  }
+  [[nodiscard]] Standing of(DecoyId decoy) const { return assess(log_).standing_of(decoy); }
+
+  OutcomeLog log_;
+  Instant now_{1h};
+};
+
+TEST_F(AssessmentTest, ADecoyRestsLongerAfterEachRoundOfFailures) {
+  works(kA);
+  add(kA, stayed_plain(now_, now_ + 1s));
+  add(kA, stayed_plain(now_, now_ + 1001ms));
+  EXPECT_LE(of(kA).rests_until, now_ + 1s) << "two flows that failed together count once";
+  Duration rest{};
+  for (int round = 0; round < 8; ++round) {
+    is_plain(kA, 1h);
+    const Duration last = std::exchange(rest, of(kA).rests_until - now_);
+    EXPECT_GT(rest, last);
+  }
+  EXPECT_GT(rest, 1min);
+  works(kA);
+  EXPECT_LT(of(kA).rests_until, now_);
+}
+
+TEST_F(AssessmentTest, AFailureCountsIfAnotherDecoyWorksMeanwhile) {
+  works(kA);
+  works(kB);
+  is_plain(kA);
+  is_blocked(kC);
+  EXPECT_TRUE(of(kA).is_provisional && of(kC).is_provisional);
+  works(kB);
+  EXPECT_EQ(of(kA).plain_flows, 1);
+  EXPECT_EQ(of(kC).failed_handshakes, 1);
+  EXPECT_FALSE(of(kA).is_provisional || of(kC).is_provisional);
+}
+
+TEST_F(AssessmentTest, AnOutageOfTheStationCountsAgainstNoDecoyButThoseThatAreBlocked) {
+  works(kA);
+  for (int round = 0; round < 3; ++round) {
+    is_plain(kA, 1s);
+    is_blocked(kC);
+    log_.add(DecoyHeard{now_});
+    is_plain(kB);
+  }
+  EXPECT_GT(of(kB).rests_until, now_) << "meanwhile others get their turn";
+  works(kA);
+  EXPECT_TRUE(assess(log_).station_is_back);
+  EXPECT_FALSE(of(kB).has_failed());
+  EXPECT_EQ(of(kC).failed_handshakes, 3);
+}
+
+TEST_F(AssessmentTest, AnOutageOfTheNetworkCountsAgainstNoneAndEarlierFailuresStay) {
+  is_blocked(kC);
+  works(kA);
+  is_blocked(kA);
+  const Instant in_outage = now_;
+  is_blocked(kC, 5s);
+  EXPECT_TRUE(assess(log_).network_seems_down);
+  log_.add(DecoyHeard{now_ += 1s});
+  EXPECT_TRUE(assess(log_).network_is_back);
+  add(kB, unreachable(in_outage, now_ + 1s));
+  EXPECT_FALSE(of(kA).has_failed());
+  EXPECT_FALSE(of(kB).has_failed()) << "its SYN was sent in the outage";
+  EXPECT_EQ(of(kC).failed_handshakes, 1);
+}
+
+TEST_F(AssessmentTest, DecoysThatNeverWorkedMakeNoOutageHoweverLongTheClientIsIdle) {
+  works(kA);
+  for (int round = 0; round < 3; ++round) {
+    is_plain(kB, 1s);
+    is_blocked(kC, 1s);
+  }
+  EXPECT_FALSE(assess(log_).network_seems_down);
+  EXPECT_EQ(assess(log_).reach, Progress::kTakenOver);
+  works(kA, 1min);
+  EXPECT_EQ(of(kB).plain_flows, 3);
+  EXPECT_EQ(of(kC).failed_handshakes, 3);
+}
+
+TEST_F(AssessmentTest, TheNetworkSeemsDownOnlyOnceADecoyThatAnsweredFails) {
+  is_plain(kA);
+  log_.add(DecoyHeard{now_});
+  for (int count = 0; count < 40; ++count) {
+    is_blocked(kB, 1s);
+  }
+  EXPECT_EQ(assess(log_).reach, Progress::kNotTakenOver);
+  is_blocked(kA);
+  EXPECT_EQ(assess(log_).reach, Progress::kUnreachable);
+}
+
+TEST_F(AssessmentTest, PatienceFollowsTheLastHandshakeThatWorked) {
+  FlowOutcome slow = taken_over(now_);
+  slow.longest_wait = 5s;
+  add(kA, slow);
+  EXPECT_GT(assess(log_).patience, 5s);
+  works(kA);
+  EXPECT_EQ(assess(log_).patience, Assessment::kLeastPatience);
+}
+
+TEST_F(AssessmentTest, TheLogIsBoundedAndKeepsTheNewest) {
+  is_blocked(kB);
+  for (size_t count = 0; count < OutcomeLog::kMostEntries; ++count) {
+    log_.add(taken_over(now_));
+  }
+  is_blocked(kC);
+  EXPECT_EQ(log_.entries().size(), OutcomeLog::kMostEntries);
+  EXPECT_FALSE(of(kB).has_failed());
+  EXPECT_TRUE(of(kC).has_failed());
+}
+
+}  // namespace
+}  // namespace refract::client
