@@ -360,11 +360,15 @@ void note_hung_visitors(Profile& profile) {
 
 // What only a station reads is stored as notes: last texts, which no request refers to. So a client
 // of any version passes over them. No request line, field or frame starts as they do.
+constexpr std::string_view kHabits = "# habits: ";
 constexpr std::string_view kLearned = "# learned: ";
 constexpr std::string_view kProbed = "# probed";
 
 std::vector<std::string> notes_of(const Profile& profile) {
   std::vector<std::string> notes;
+  if (const Bytes more = profile.habits.supplement(); !more.empty()) {
+    notes.push_back(std::string(kHabits).append(as_text(more)));
+  }
   if (profile.vetting.objection) {
     notes.push_back(std::string(kLearned) + *profile.vetting.objection);
   }
@@ -385,6 +389,9 @@ void take_notes(Profile& profile) {
   };
   profile.vetting.probed = take(kProbed).has_value();
   profile.vetting.objection = take(kLearned);
+  const auto habits = take(kHabits);
+  require(!habits || profile.habits.read_supplement(as_bytes(*habits)),
+          "this program cannot play its TCP habits");
 }
 
 Bytes inflate_body(ByteView stored) {

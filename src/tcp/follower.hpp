@@ -19,6 +19,13 @@ struct Sighting {
   [[nodiscard]] Seq end() const {
     return header.seq + length + header.has(kSyn) + header.has(kFin);
   }
+  // Whether a card that merges segments can append `next` to this one.
+  [[nodiscard]] bool can_take(const Sighting& next) const {
+    return header.flags == kAck && (next.header.flags & ~(kPsh | kFin)) == kAck &&
+           next.length > 0 && next.length <= length && next.header.seq == end() &&
+           next.header.ack == header.ack && next.header.timestamps == header.timestamps &&
+           next.header.sack == header.sack && next.header.traffic_class == header.traffic_class;
+  }
 };
 
 // What no packet tells exactly about a decoy's clocks, and a successor must not settle anew.

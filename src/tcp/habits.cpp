@@ -64,4 +64,22 @@ std::optional<Habits> Habits::read(Reader& reader) {
   return habits;
 }
 
+Bytes Habits::supplement() const {
+  Writer writer;
+  if (kernel != Habits().kernel || card != Card()) {
+    writer.u8(static_cast<uint8_t>(kernel));
+    writer.u16(card.block).u16(card.longest_copy).u8(card.fills);
+    writer.u16(card.merge_time).u8(card.chains);
+  }
+  return writer.take();
+}
+
+bool Habits::read_supplement(ByteView stored) {
+  Reader reader(stored);
+  kernel = Kernel{reader.u8()};
+  card = {reader.u16(), reader.u16(), reader.u8() != 0, reader.u16(), reader.u8() != 0};
+  return reader.done() && kernel <= Kernel::kLinux6_1 &&
+         (card.block > 0 || (card.longest_copy == 0 && !card.fills));
+}
+
 }  // namespace refract::tcp

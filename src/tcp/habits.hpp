@@ -13,6 +13,25 @@ inline constexpr int kPacketTrailer = 320;
 
 inline constexpr std::array kReadShares{0.0, 0.1, 0.3, 0.5, 0.7, 0.9, 0.97, 0.99, 1.0};
 
+// The version whose TCP the decoy's is most like. docs/tcp.md lists what differs.
+enum class Kernel : uint8_t { kLinux6_18, kLinux6_12, kLinux6_1 };
+
+// What only some network cards do to received packets.
+struct Card {
+  // The memory of the small block into which the driver copies a short frame, or the headers of one
+  // that `fills` its buffer and leaves no room for the trailer. Zero: it copies none.
+  uint16_t block = 0;
+  uint16_t longest_copy = 0;
+  bool fills = false;
+  // A segment joins the one before it if it comes within so many microseconds of the first of
+  // them. Zero: none does.
+  uint16_t merge_time = 0;
+  // A segment that joins another keeps its descriptor.
+  bool chains = false;
+
+  bool operator==(const Card&) const = default;
+};
+
 // How a decoy's Linux is set up, as far as that shows on the wire but not in its handshake. The
 // defaults are those of Linux 6.18.
 struct Habits {
@@ -38,6 +57,8 @@ struct Habits {
   bool rescales_window = true;
   // The server learns of new bytes from poll or epoll, which lets a crowded send buffer grow.
   bool polls = true;
+  Kernel kernel = Kernel::kLinux6_18;
+  Card card;
 
   // `share` is even in [0, 1).
   [[nodiscard]] Duration read_delay(double share) const;
@@ -46,6 +67,11 @@ struct Habits {
   void write(Writer& writer) const;
   // Fails on a version or a value that this stack cannot play.
   static std::optional<Habits> read(Reader& reader);
+  // The kernel and the card are stored apart, where a client passes over them. Empty if they are
+  // the defaults.
+  [[nodiscard]] Bytes supplement() const;
+  // False for what this stack cannot play.
+  [[nodiscard]] bool read_supplement(ByteView stored);
 
   bool operator==(const Habits&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "tcp/proxy.hpp"
 #include "tcp/replica.hpp"
 
@@ -12,6 +14,8 @@ constexpr size_t kMaxFlows = 1000;
 constexpr double kLeastGain = 0.05;
 constexpr size_t kFlowsToFit = 300;
 constexpr size_t kMaxSightings = 400;  // of each flow
+// Microseconds: a card's usual wait before it interrupts. A capture beside a fast link shows less.
+constexpr uint16_t kUsualMergeTime = 50;
 
 // The capture may be anywhere on the path, so each flow's own handshake gives its distance.
 Distance distance_of(const Trace& trace) {
@@ -35,6 +39,11 @@ double window_score(const Observations& seen) {
 
 double start_score(const Observations& seen) {
   return 1 - static_cast<double>(seen.false_starts) / std::max(seen.flows, 1);
+}
+
+// Most windows only repeat the last, so a flow's first ones count as much as all.
+double receiver_score(const Observations& seen) {
+  return (window_score(seen) + start_score(seen)) / 2;
 }
 
 double first_pause_score(const Observations& seen) {
@@ -99,6 +108,97 @@ void fit(Habits& best, std::span<const Trace* const> traces, Score score, T Habi
   }
 }
 
+// A flow's first segment is acknowledged at once, unless the card has merged the second into it.
+// Returns how many microseconds apart it merges them, or zero if it seldom does.
+uint16_t find_merge_time(std::span<const Trace* const> traces) {
+  std::vector<Duration> merged;
+  size_t pairs = 0;
+  for (const Trace* trace : traces) {
+    const auto& sent = trace->from_client;
+    const auto first = std::ranges::find_if(sent, &Sighting::length);
+    if (sent.end() - first < 2 || !first->can_take(first[1])) {
+      continue;
+    }
+    ++pairs;
+    const auto answer = std::ranges::find_if(trace->from_decoy, [&](const Sighting& seen) {
+      return seen.header.ack > first->header.seq;
+    });
+    if (answer != trace->from_decoy.end() && answer->header.ack > first->end()) {
+      merged.push_back(first[1].at - first->at);
+    }
+  }
+  if (4 * merged.size() <= pairs) {
+    return 0;
+  }
+  std::ranges::sort(merged);
+  return std::clamp<int64_t>(merged[merged.size() * 9 / 10] / 1us, kUsualMergeTime, 1000);
+}
+
+// Every way to keep a packet that is tried, the usual ones first.
+std::vector<Habits> with_each_card(Habits habits) {
+  std::vector<Habits> all;
+  const uint16_t seen = habits.card.merge_time;
+  const auto add = [&](uint16_t buffer, Card card) {
+    habits.packet_buffer = buffer;
+    habits.card = card;
+    for (const uint16_t time : std::set{seen, std::max(seen, kUsualMergeTime)}) {
+      habits.card.merge_time = time;
+      if (time > 0 || !card.chains) {
+        all.push_back(habits);
+      }
+    }
+  };
+  const auto add_plain = [&](uint16_t buffer, Card card) {
+    add(buffer, card);
+    card.chains = true;
+    add(buffer, card);
+  };
+  std::vector<uint16_t> buffers{2048, 4096};
+  for (uint16_t buffer = 1536; buffer < 4096; buffer += 64) {
+    buffers.push_back(buffer);
+  }
+  add_plain(0, {});
+  add_plain(64, {});
+  // The kernel's smallest block has changed with its versions and settings.
+  constexpr std::array<uint16_t, 4> kBlocks{960, 1280, 832, 896};
+  for (const uint16_t block : kBlocks) {
+    add(1536, {.block = block, .longest_copy = 128, .fills = true});
+  }
+  for (const uint16_t buffer : buffers) {
+    add_plain(buffer, {});
+    for (const uint16_t block : std::span(kBlocks).first(2)) {
+      add_plain(buffer, {.block = block, .longest_copy = 255});
+    }
+  }
+  return all;
+}
+
+// The kernel's version and the card's memory show only together, so every pair is tried: on a few
+// of the flows, and then the best on all.
+void fit_receiver(Habits& best, std::span<const Trace* const> traces) {
+  constexpr size_t kFlowsToSearch = 24;
+  const double to_beat = accuracy(traces, best, receiver_score) + kLeastGain;
+  if (to_beat >= 1) {
+    return;
+  }
+  const auto few = traces.first(std::min(traces.size(), kFlowsToSearch));
+  std::pair found{0.0, best};
+  for (const auto& [version, rescales] : {std::pair{Kernel::kLinux6_18, true},
+                                          {Kernel::kLinux6_18, false},
+                                          {Kernel::kLinux6_12, false},
+                                          {Kernel::kLinux6_1, false}}) {
+    Habits host = best;
+    host.kernel = version;
+    host.rescales_window = rescales;
+    for (const Habits& trial : with_each_card(host)) {
+      if (const double reached = accuracy(few, trial, receiver_score); reached > found.first) {
+        found = {reached, trial};
+      }
+    }
+  }
+  best = accuracy(traces, found.second, receiver_score) > to_beat ? found.second : best;
+}
+
 // A keep-alive probe is an empty segment one below the next sequence number.
 std::chrono::seconds find_keepalive(std::span<const Trace* const> traces) {
   Duration least = Duration::max();
@@ -153,7 +253,7 @@ Obstacle find_obstacle(std::span<const Trace* const> traces, const HabitsLearner
   }
   if (fit.start_accuracy < kLeastAccuracy) {
     return {fmt::format(
-        "its receive window starts to grow as that of Linux 6.18 or 7.3 does in only {:.0f}% of "
+        "its receive window starts to grow as that of Linux 6.1 to 7.3 does in only {:.0f}% of "
         "its connections",
         100 * fit.start_accuracy)};
   }
@@ -221,10 +321,10 @@ HabitsLearner::Result HabitsLearner::finish() const {
       traces.push_back(&flow.trace);
     }
   }
-  Habits habits;
+  Habits habits{.card = {.merge_time = find_merge_time(traces)}};
   // This habit shows in one window of a flow, if any, but never by chance.
   fit<bool>(habits, traces, window_score, &Habits::rescales_window, {false}, 0);
-  fit<uint16_t>(habits, traces, window_score, &Habits::packet_buffer, {64, 2048, 4096});
+  fit_receiver(habits, traces);
   fit<uint16_t>(habits, traces, window_score, &Habits::packet_headroom, {0, 32, 128, 320});
   fit<uint16_t>(habits, traces, window_score, &Habits::header_room, {320});
   fit<uint32_t>(habits, traces, window_score, &Habits::receive_buffer,

@@ -6,6 +6,13 @@
 
 namespace refract::tcp {
 
+// A segment as the socket gets it. The card may have merged it from several, all but the last of
+// which were `piece` bytes long.
+struct Arrival {
+  int64_t length = 0;
+  int64_t piece = length;
+};
+
 // The window that Linux advertises. It follows from kernel memory that we do not have, so this
 // keeps the books that the decoy would: what each packet takes, and how the buffer is tuned.
 class ReceiveWindow {
@@ -13,22 +20,22 @@ class ReceiveWindow {
   ReceiveWindow(const KernelClock& clock, const Habits& habits, const Terms& terms, int header_size,
                 int64_t first_window);
 
-  // The kernel memory that a segment with this much payload takes.
-  [[nodiscard]] int64_t cost(int64_t length) const;
+  // The kernel memory that it takes.
+  [[nodiscard]] int64_t cost(Arrival arrival) const;
   [[nodiscard]] bool has_room() const;
   void charge(int64_t cost) { used_ += cost; }
   void release(int64_t cost) { used_ -= cost; }
 
   // A full-sized segment of a new length shows how much of the memory is payload.
-  void measure_overhead(int64_t length);
+  void measure_overhead(Arrival arrival);
   // Opens the window a step if segments of this length are worth their memory. True if it did.
-  bool grow(int64_t length, int64_t client_mss);
+  bool grow(Arrival arrival, int64_t client_mss);
   // The receiver's own estimates of the round trip, from a window's worth of bytes and from echoes.
   void time_window(int64_t received);
   void time_echo(uint32_t echo, bool full_sized, bool all_read);
   // After a read: sizes the buffer for twice what the server took in the last round trip.
   void tune(int64_t read, int64_t unread, int64_t beyond_hole);
-  void make_room_for_hole(int64_t beyond_hole) { resize(flight_, beyond_hole); }
+  void make_room_for_hole(int64_t beyond_hole);
 
   // The window that the buffer could offer now.
   [[nodiscard]] int64_t offer(int64_t client_mss) const;
@@ -60,16 +67,21 @@ class ReceiveWindow {
   [[nodiscard]] int64_t round_up(int64_t window) const {
     return (window + (1 << scale_) - 1) >> scale_ << scale_;
   }
+  [[nodiscard]] int64_t cost_of_one(int64_t length) const;
+  [[nodiscard]] int64_t memory_for(int64_t flight, int64_t beyond_hole) const;
   void resize(int64_t flight, int64_t beyond_hole);
 
   const KernelClock& clock_;
   int64_t max_buffer_;
   int32_t packet_buffer_;
-  int32_t packet_prefix_;
+  int32_t packet_headroom_;
+  int32_t header_size_;
   int32_t small_block_;
   int32_t own_mss_;
   int scale_;
   bool rescales_;
+  Kernel kernel_;
+  Card card_;
 
   int64_t buffer_;
   int64_t used_ = 0;

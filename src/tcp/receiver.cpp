@@ -5,6 +5,7 @@ namespace {
 
 constexpr int64_t kLeastMss = 536;
 constexpr int64_t kLeastToGrow = 128;
+constexpr int64_t kLongestRun = 65'000;
 
 }  // namespace
 
@@ -28,11 +29,12 @@ void Receiver::note_echo(uint32_t echo, int64_t length) {
   window_.time_echo(echo, length >= client_mss_, read_ == received_);
 }
 
-void Receiver::measure(int64_t length, bool push) {
+void Receiver::measure(Arrival arrival, bool push) {
   const int64_t previous = std::exchange(last_length_, 0);
+  const int64_t length = arrival.piece;
   if (length >= client_mss_) {
     if (length != client_mss_) {
-      window_.measure_overhead(length);
+      window_.measure_overhead(arrival);
     }
     client_mss_ = std::min(length, window_.own_mss());
     if (push) {
@@ -105,18 +107,42 @@ void Receiver::take_in_order(Range range, int64_t length, Marks marks) {
   if (range.start < received_) {
     out_of_order_.report_duplicate({range.start, received_});
   }
-  first_unread_end_ = has_unread() ? first_unread_end_ : range.start + length;
+  if (!has_unread() || (is_merging() && first_unread_end_ == received_)) {
+    first_unread_end_ = range.start + length;
+  }
   received_ = range.end;
+  run_ = {run_.length + length, is_merging() ? run_.piece : length};
+  run_marks_ = marks;
+  if (habits_.card.merge_time > 0 && !marks.push && !marks.fin && length == run_.piece &&
+      length > 0 && run_.length + length <= kLongestRun && out_of_order_.empty()) {
+    run_deadline_ = std::min(run_deadline_, clock_.now() + habits_.card.merge_time * 1us);
+  } else {
+    account_for_run();
+  }
+}
+
+void Receiver::stop_merging() {
+  if (is_merging()) {
+    account_for_run();
+    consider_ack();
+  }
+}
+
+void Receiver::account_for_run() {
+  const Arrival arrival = std::exchange(run_, {});
+  run_deadline_ = kNever;
   ack_.schedule();
-  if (length > 0) {
-    const int64_t cost = window_.cost(length);
+  if (arrival.length > 0) {
+    const int64_t cost = window_.cost(arrival);
     window_.charge(cost);
     unread_cost_ += cost;
-    measure(length, marks.push);
+    std::shift_right(latest_costs_.begin(), latest_costs_.end(), 1);
+    latest_costs_[0] = static_cast<int32_t>(cost);
+    measure(arrival, run_marks_.push);
     window_.time_window(received_);
     ack_.note_data(window_segments());
-    note_ecn(marks.ecn_bits);
-    if (length >= kLeastToGrow && window_.grow(length, client_mss_)) {
+    note_ecn(run_marks_.ecn_bits);
+    if (arrival.length >= kLeastToGrow && window_.grow(arrival, client_mss_)) {
       ack_.allow_one_quick();
     }
   }
@@ -137,15 +163,15 @@ void Receiver::take_in_order(Range range, int64_t length, Marks marks) {
 
 void Receiver::take_out_of_order(Range range, int64_t length, Marks marks) {
   note_ecn(marks.ecn_bits);
-  measure(length, marks.push);
+  measure({length}, marks.push);
   ack_.schedule();
-  const int64_t cost = window_.cost(length);
+  const int64_t cost = window_.cost({length});
   if (merged_acks_ > 0 && out_of_order_.would_displace(range)) {
     out_.send_ack();
   }
   if (out_of_order_.add(range, cost)) {
     // Without SACK a larger window would keep the ACK from counting as a duplicate.
-    if (sack_ && window_.grow(length, client_mss_)) {
+    if (sack_ && window_.grow({length}, client_mss_)) {
       ack_.allow_one_quick();
     }
     window_.charge(cost);
@@ -154,7 +180,7 @@ void Receiver::take_out_of_order(Range range, int64_t length, Marks marks) {
 }
 
 void Receiver::consider_ack() {
-  if (!ack_.is_owed()) {
+  if (!ack_.is_owed() || is_merging()) {
     return;
   }
   const bool window_holds = !has_unread() || window_.offer(client_mss_) >= window_.size();
@@ -182,6 +208,9 @@ void Receiver::consider_sack() {
 }
 
 uint16_t Receiver::advertise() {
+  if (is_merging()) {
+    account_for_run();
+  }
   if (window_.is_half_full()) {
     ack_.stop_quick();
   }
@@ -199,6 +228,10 @@ void Receiver::note_sent(bool with_data) {
 }
 
 bool Receiver::adopt(int64_t acked, uint16_t window, bool with_data) {
+  // Only the decoy's ACK shows where its card has ended a run.
+  if (is_merging() && acked == received_) {
+    account_for_run();
+  }
   if (acked != received_) {
     window_.adopt(std::min(acked, received_), window);
     return true;
@@ -207,7 +240,7 @@ bool Receiver::adopt(int64_t acked, uint16_t window, bool with_data) {
   bool predicted = ReceiveWindow(window_).advertise(received_, client_mss_) == window;
   if (with_data || !predicted) {
     read();
-    predicted = ReceiveWindow(window_).advertise(received_, client_mss_) == window;
+    predicted = fits_some_read(window);
   }
   window_.adopt(acked, window);
   if (!predicted) {
@@ -217,7 +250,21 @@ bool Receiver::adopt(int64_t acked, uint16_t window, bool with_data) {
   return predicted;
 }
 
+// A slow server answers one request while later ones wait.
+bool Receiver::fits_some_read(uint16_t window) const {
+  ReceiveWindow books = window_;
+  for (auto cost = latest_costs_.begin();; books.charge(*cost++)) {
+    if (ReceiveWindow(books).advertise(received_, client_mss_) == window) {
+      return true;
+    }
+    if (cost == latest_costs_.end()) {
+      return false;
+    }
+  }
+}
+
 void Receiver::read() {
+  stop_merging();
   read_at_ = unread_since_ = kNever;
   if (!has_unread()) {
     return;
@@ -232,10 +279,14 @@ void Receiver::read() {
   }
 }
 
-Instant Receiver::next_timer() const { return std::min(ack_.next_timer(), merged_deadline_); }
+Instant Receiver::next_timer() const {
+  return std::min({ack_.next_timer(), merged_deadline_, run_deadline_});
+}
 
 void Receiver::handle_timer() {
-  if (merged_deadline_ <= clock_.now()) {
+  if (run_deadline_ <= clock_.now()) {
+    stop_merging();
+  } else if (merged_deadline_ <= clock_.now()) {
     merged_deadline_ = kNever;
     out_.send_ack();
   } else if (ack_.next_timer() <= clock_.now()) {

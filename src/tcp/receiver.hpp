@@ -21,6 +21,10 @@ class Receiver {
   Receiver(const KernelClock& clock, const Habits& habits, const RoundTrip& round_trip,
            Transmitter& out, crypto::Random& random, const ReceiveWindow& window, bool sack);
 
+  // While the card waits for more of a run of segments, the socket has yet to react to it.
+  [[nodiscard]] bool is_merging() const { return run_.length > 0; }
+  void stop_merging();
+
   void note_echo(uint32_t echo, int64_t length);
   // `range` includes the FIN, if any. False if the segment brought nothing that was kept.
   bool handle_data(Range range, Marks marks);
@@ -43,7 +47,9 @@ class Receiver {
 
   [[nodiscard]] Instant next_timer() const;
   void handle_timer();
-  [[nodiscard]] Instant next_read() const { return read_at_; }
+  [[nodiscard]] Instant next_read() const {
+    return is_merging() ? std::max(read_at_, run_deadline_) : read_at_;
+  }
   [[nodiscard]] bool read_sends_ack() const {
     return ack_.is_owed() &&
            (owes_for_two_segments() || (ack_.is_due_on_read() && out_of_order_.empty()));
@@ -69,9 +75,11 @@ class Receiver {
   [[nodiscard]] int64_t beyond_hole() const {
     return out_of_order_.empty() ? 0 : out_of_order_.end() - received_;
   }
-  void measure(int64_t length, bool push);
+  [[nodiscard]] bool fits_some_read(uint16_t window) const;
+  void measure(Arrival arrival, bool push);
   void note_ecn(uint8_t bits);
   void take_in_order(Range range, int64_t length, Marks marks);
+  void account_for_run();
   void take_out_of_order(Range range, int64_t length, Marks marks);
   void consider_sack();
 
@@ -91,12 +99,19 @@ class Receiver {
   int64_t read_ = 0;
   int64_t first_unread_end_ = 0;
   int64_t unread_cost_ = 0;
+  // Of the last few arrivals, the latest first.
+  std::array<int32_t, 4> latest_costs_{};
   int64_t fin_at_ = INT64_MAX;
   Instant unread_since_ = kNever;
   Instant read_at_ = kNever;
   // A guess from the lengths that arrive.
   int64_t client_mss_ = 536;
   int64_t last_length_ = 0;
+
+  // The bytes before received_ that the books do not have yet.
+  Arrival run_;
+  Marks run_marks_;
+  Instant run_deadline_ = kNever;
 
   // After three duplicate ACKs, further ones are merged over a short time.
   int64_t duplicates_of_ = -1;

@@ -67,7 +67,8 @@ void Sender::handle_ack(const Ack& ack) {
 // RFC 9293 section 3.10.7.4: an older segment must not move the window.
 void Sender::update_window(const Ack& ack, AckNews& news) {
   if (news.advanced || ack.segment_offset > window_from_ ||
-      (ack.segment_offset == window_from_ && (ack.window > window_ || ack.window == 0))) {
+      (ack.segment_offset == window_from_ &&
+       (ack.window > window_ || (ack.window == 0 && kernel_ != Kernel::kLinux6_1)))) {
     news.not_duplicate = true;
     window_from_ = ack.segment_offset;
     if (ack.window != window_ && !unsent_.empty()) {

@@ -20,7 +20,8 @@ Sender::Sender(const KernelClock& clock, const Habits& habits, Transmitter& out,
       last_ack_(clock.ticks()),
       mss_(mss),
       header_room_(habits.header_room),
-      slow_start_after_idle_(habits.slow_start_after_idle) {}
+      slow_start_after_idle_(habits.slow_start_after_idle),
+      kernel_(habits.kernel) {}
 
 void Sender::establish(Micros round_trip, int64_t window, bool after_loss) {
   if (after_loss) {
@@ -206,7 +207,7 @@ void Sender::review_buffer() {
 
 // Moves bytes from the second unsent burst to the first, until that has `length`.
 void Sender::top_up(int64_t length) {
-  if (unsent_.size() < 2 || unsent_[0].length() >= length) {
+  if (kernel_ == Kernel::kLinux6_1 || unsent_.size() < 2 || unsent_[0].length() >= length) {
     return;
   }
   Burst& first = unsent_[0];
@@ -259,7 +260,9 @@ void Sender::send_queued(Push mode) {
   Hold hold = Hold::kNo;
   while (!unsent_.empty() && (mode == Push::kAll || segments == 0)) {
     const int room = congestion_.window() - board_.in_flight();
-    if (room <= 0 && mode != Push::kLossProbe) {
+    const bool may_end =
+        kernel_ == Kernel::kLinux6_1 && unsent_.front().fin && unsent_.front().length() <= mss;
+    if (room <= 0 && mode != Push::kLossProbe && !may_end) {
       break;
     }
     const int quota = std::max(std::min({room, congestion_.window() / 2, most_segments}), 1);

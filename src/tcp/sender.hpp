@@ -206,6 +206,7 @@ class Sender {
   int32_t mss_;
   int32_t header_room_;
   bool slow_start_after_idle_;
+  Kernel kernel_;
   bool blocked_ = false;
   bool orphan_ = false;
 

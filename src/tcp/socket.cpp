@@ -19,6 +19,7 @@ Socket::Socket(const KernelClock& clock, const Habits& habits, const Origin& ori
       terms_(origin.terms),
       ipv4_(origin.ipv4),
       polls_(habits.polls),
+      kernel_(habits.kernel),
       decoy_base_(origin.decoy_base),
       client_base_(origin.client_base),
       sender_(clock, habits, *this, terms_.mss() - stamp_size(terms_), terms_.sack),

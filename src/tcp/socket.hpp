@@ -156,6 +156,7 @@ class Socket final : private Transmitter {
   Terms terms_;
   bool ipv4_;
   bool polls_;
+  Kernel kernel_;
   Seq decoy_base_;
   Seq client_base_;
   Sender sender_;
@@ -163,6 +164,8 @@ class Socket final : private Transmitter {
 
   State state_ = State::kEstablished;
   std::optional<Ending> ending_;
+  // The last segment of the run that the card is merging.
+  Sighting merging_;
   bool closed_by_server_ = false;
   bool ack_held_back_ = false;  // while only listening
   bool stub_has_fin_ = false;

@@ -25,6 +25,9 @@ bool Socket::handle_segment(const Sighting& segment) {
     handle_at_stub(segment, range);
     return false;
   }
+  if (receiver_.is_merging() && !merging_.can_take(segment)) {
+    receiver_.stop_merging();
+  }
   if (!header.has(kAck | kRst | kSyn) || !validate(segment, range)) {
     return false;
   }
@@ -157,7 +160,9 @@ bool Socket::handle_ack(const Sighting& segment, Range range) {
     sender_.inherit(acked, std::exchange(predecessor_sent_, 0));
   }
   if (acked > sender_.sent() || acked < sender_.oldest_ack()) {
-    challenge();
+    if (acked < sender_.oldest_ack() || kernel_ == Kernel::kLinux6_18) {
+      challenge();
+    }
     return false;
   }
   const bool stamped = terms_.timestamps && header.timestamps;
@@ -171,7 +176,8 @@ bool Socket::handle_ack(const Sighting& segment, Range range) {
   });
   last_heard_ = clock_.ticks();
   keepalive_probes_ = 0;
-  if (terms_.ecn && header.has(kCwr) && acked >= sender_.acked()) {
+  const bool heeds_reduction = terms_.ecn || kernel_ != Kernel::kLinux6_18;
+  if (heeds_reduction && header.has(kCwr) && acked >= sender_.acked()) {
     receiver_.note_reduction(range.size() > 0);
   }
   sender_.handle_ack({.offset = acked,
@@ -225,6 +231,9 @@ bool Socket::handle_data(const Sighting& segment, Range range) {
   }
   const auto ecn_bits = static_cast<uint8_t>(terms_.ecn ? header.traffic_class & kEcnBits : 0);
   const bool kept = receiver_.handle_data(range, {header.has(kFin), header.has(kPsh), ecn_bits});
+  if (receiver_.is_merging()) {
+    merging_ = segment;
+  }
   client_label_ = kept ? header.flow_label : client_label_;
   if (receiver_.has_fin()) {
     handle_fin();

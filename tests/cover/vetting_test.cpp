@@ -38,6 +38,17 @@ TEST(Vetting, OnlyAProfileWithAllTheEvidencePasses) {
   EXPECT_THAT(lack({std::nullopt, true}), Optional(HasSubstr("learn it again")));
 }
 
+TEST(Notes, CarryAKernelAndACardIntoTheStarter) {
+  Profile profile = with({"", true});
+  profile.habits.kernel = tcp::Kernel::kLinux6_12;
+  profile.habits.card = {1280, 128, true, 50, true};
+  const Profile read = Profile::parse(profile.store());
+  EXPECT_EQ(read.habits, profile.habits);
+  EXPECT_EQ(read.vetting, profile.vetting);
+  EXPECT_EQ(read.texts, profile.texts);
+  EXPECT_EQ(Profile::parse(starter_profile(read)).habits, profile.habits);
+}
+
 TEST(Vetting, LeavesTheStarterAsItIs) {
   EXPECT_EQ(starter_profile(with({"", true})), starter_profile(with({})));
 }

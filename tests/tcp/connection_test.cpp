@@ -45,6 +45,28 @@ TEST_F(ConnectionTest, DeliversAtOnceButAnswersFromTheDecoysDistance) {
   EXPECT_EQ(last_sent().payload.size(), 500U);
 }
 
+const Habits kStock{.packet_buffer = 1536,
+                    .kernel = Kernel::kLinux6_1,
+                    .card = {.block = 1280, .longest_copy = 128, .fills = true, .merge_time = 50}};
+
+TEST_F(ConnectionTest, AcknowledgesOnceWhatTheCardHasMerged) {
+  const auto acks_for_six = [&](Duration apart) {
+    habits = kStock;
+    host.now = kStart + 41ms;
+    take_over();
+    host.sent.clear();
+    for (size_t sent = 0; sent < 6; ++sent, wait(apart)) {
+      send(kHello + sent * 1448, 1448, kAnswer);
+      EXPECT_EQ(host.received.size(), kHello + (sent + 1) * 1448) << "no byte waits for the rest";
+    }
+    wait(10ms);
+    EXPECT_EQ(last_sent().ack, kClientBase + kHello + 6 * 1448);
+    return host.sent.size();
+  };
+  EXPECT_EQ(acks_for_six(5us), 1U);
+  EXPECT_GE(acks_for_six(100us), 3U);
+}
+
 TEST_F(ConnectionTest, StampsALatePacketWhenItLeaves) {
   take_over().write(100, host.now);
   host.now += 7ms;
@@ -295,9 +317,10 @@ class BadLink : public Rig {
   std::multimap<Instant, Bytes> wire_;
 };
 
-RC_GTEST_PROP(Connection, CarriesBothStreamsOverABadLink,
-              (uint64_t seed, uint16_t upload, const std::vector<uint8_t>& writes)) {
+void carry_both_streams(const Habits& habits, uint64_t seed, uint16_t upload,
+                        const std::vector<uint8_t>& writes) {
   BadLink link(seed, upload);
+  link.habits = habits;
   link.take_over({4ms, 300us});
   size_t total = Rig::kAnswer;
   for (const uint8_t write : writes) {
@@ -313,8 +336,15 @@ RC_GTEST_PROP(Connection, CarriesBothStreamsOverABadLink,
   RC_ASSERT(link.host.received == stream_bytes(0, Rig::kHello + upload));
 }
 
+RC_GTEST_PROP(Connection, CarriesBothStreamsOverABadLink,
+              (uint64_t seed, uint16_t upload, const std::vector<uint8_t>& writes)) {
+  carry_both_streams({}, seed, upload, writes);
+  carry_both_streams(kStock, seed, upload, writes);
+}
+
 RC_GTEST_PROP(Connection, SurvivesAHostileClient, (uint64_t seed)) {
   RC_ASSERT(survives_hostile_client(crypto::Random(seed).bytes<1500>()));
+  RC_ASSERT(survives_hostile_client(crypto::Random(seed).bytes<1500>(), kStock));
 }
 
 }  // namespace

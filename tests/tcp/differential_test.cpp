@@ -49,11 +49,32 @@ TEST_P(Linux, Recorded) {
 
 // Needs root and a quiet machine. Even then a few runs differ, because an event fell within
 // microseconds of a threshold. With TCP_RECORD set, a run that agrees replaces the recording.
+// TCP_SAVE names a folder for it, and compares nothing.
 TEST_P(Linux, DISABLED_Live) {
   const Transcript transcript = record(scenario);
+  if (const char* folder = std::getenv("TCP_SAVE")) {
+    transcript.save(folder + ("/" + GetParam()) + ".gz");
+    return;
+  }
   const bool older = expect_same_answers(transcript);
   if (std::getenv("TCP_RECORD") != nullptr && !HasFailure()) {
     transcript.save(older ? path : newer_path);
+  }
+}
+
+// From record_on_kernel.sh, on Debian's kernels. A few scripts are kept.
+TEST(OlderLinux, Recorded) {
+  for (const auto& [series, kernel] :
+       {std::pair{"6.1", Kernel::kLinux6_1}, {"6.12", Kernel::kLinux6_12}}) {
+    const std::filesystem::path all = REFRACT_SOURCE_DIR "/tests/tcp/transcripts";
+    for (const std::filesystem::path& path : std::filesystem::directory_iterator(all / series)) {
+      Habits habits = oracle_habits(scripts().at(path.stem()));
+      habits.kernel = kernel;
+      habits.header_room = 320;
+      const Comparison result = compare(Transcript::load(path), habits, 200);
+      EXPECT_GT(result.expected, 0U) << path;
+      EXPECT_EQ(result.difference, "") << path;
+    }
   }
 }
 

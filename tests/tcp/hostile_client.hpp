@@ -34,9 +34,10 @@ inline Segment hostile_segment(Rig& rig, Reader& script, int64_t acked) {
 // Reads `input` as the moves of a client that keeps no rule, and of the server. True if each
 // direction still carried only its own bytes in their places, no packet passed the MSS, and the
 // end was reported once at most.
-inline bool survives_hostile_client(ByteView input) {
+inline bool survives_hostile_client(ByteView input, const Habits& habits = {}) {
   Reader script(input);
   Rig rig;
+  rig.habits = habits;
   const uint8_t start = script.u8();
   if (start >= 128) {
     rig.mss = script.u16() >> script.u8() % 12;

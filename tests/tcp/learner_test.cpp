@@ -17,7 +17,7 @@ HabitsLearner::Result learn(
   HabitsLearner learner;
   for (const auto& event :
        Transcript::load(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/" + name + ".gz").events) {
-    if (auto segment = parse_segment(event.packet)) {
+    if (auto segment = parse_segment(event.packet, Checksums::kIgnore)) {
       if (event.kind == Transcript::Kind::kOut) {
         edit(*segment);
       }
@@ -47,6 +47,30 @@ TEST(HabitsLearner, RefusesAWindowThatOnlyStartsOtherwise) {
   const auto result = learn("upload", [](Segment& s) { s.window += s.window == 70 ? 2 : 0; });
   EXPECT_GT(result.window_accuracy, 0.9);
   EXPECT_THAT(result.obstacle, HasSubstr("starts to grow"));
+}
+
+// The first packets of Chromium's visits to the guests of `./run bench stock`, without their bytes.
+TEST(HabitsLearner, FitsStockServers) {
+  for (const char* name : {"6.1-virtio", "6.12-e1000", "6.18-virtio"}) {
+    const auto result = learn(std::string("stock/") + name);
+    EXPECT_EQ(result.obstacle, "") << name;
+    EXPECT_GE(result.start_accuracy, 0.8) << name;
+    EXPECT_GT(result.habits.card.merge_time, 0) << name;
+  }
+  EXPECT_EQ(learn("stock/6.1-virtio").habits.kernel, Kernel::kLinux6_1);
+  // As that guest's SO_MEMINFO has it.
+  const Habits virtio = learn("stock/6.18-virtio").habits;
+  EXPECT_EQ(virtio.packet_buffer, 1536);
+  EXPECT_EQ(virtio.card.block, 960);
+}
+
+TEST(HabitsLearner, FindsNoCardForWindowsThatAreNotLinuxs) {
+  for (const char* name : {"stock/6.1-virtio", "stock/6.12-e1000", "stock/6.18-virtio"}) {
+    for (const int step : {-7, -1, 1, 7}) {
+      const auto result = learn(name, [&](Segment& s) { s.window += s.has(kSyn) ? 0 : step; });
+      EXPECT_NE(result.obstacle, "") << name << " " << step;
+    }
+  }
 }
 
 TEST(Habits, KeepTheirFirstVersionWhereItHoldsThem) {

@@ -56,7 +56,7 @@ struct Rig {
   Connection& take_over(Distance distance = {}) {
     host.received = stream_bytes(0, kHello);
     host.filled = kAnswer;
-    return connection.emplace(follower(), Habits{}, distance, host, random);
+    return connection.emplace(follower(), habits, distance, host, random);
   }
 
   // Succeeds a relay that had sent `sent` bytes and acknowledged the hello.
@@ -70,8 +70,8 @@ struct Rig {
                            2000,
                            fin_sent,
                            host.now};
-    return connection.emplace(client, decoy, Legacy::of(follower()), last, Habits{}, Distance{},
-                              host, random);
+    return connection.emplace(client, decoy, Legacy::of(follower()), last, habits, Distance{}, host,
+                              random);
   }
 
   void wait(Duration span) { host.run(*connection, host.now + span); }
@@ -97,6 +97,7 @@ struct Rig {
   uint16_t mss = 1460;
   uint8_t scale = 7;
   uint32_t flow_label = 0;
+  Habits habits;
   Bytes payload;
   crypto::Random random;
   RecordingHost host;
