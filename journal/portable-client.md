@@ -29,13 +29,27 @@ An error may only be passed on once the program's TCP has the bytes before it. L
 Two gaps remain, and each has a rule. After a FIN, room means nothing, so the FIN is held until the bytes have arrived. And Windows drops unread bytes when a reset comes, so a reset waits for another second.
 That second also covers Wine, where Linux's smallest buffer can still hold about 2 KB.
 
+Each part was then taken out by itself, for one run of the 48 streams under Wine. Without the count, 2 ended otherwise than directly. Without the second, or without holding the FIN, none did:
+those two rules rest on how Windows is said to behave, and **no test here needs them**.
+
+## Speed
+
+One lab on two shared cores, with the native client and Wine's in turn, three times on IPv4 and three on IPv6. Every download was checked.
+
+| | Native | Wine |
+|---|---|---|
+| Small page, median of 9, s | 0.59, 0.74, 0.57; 0.56, 0.60, 0.74 | 0.67, 0.56, 0.66; 0.69, 0.59, 0.66 |
+| 10 MB, Mbit/s | 26.2, 22.6, 24.5; 14.5, 17.2, 18.3 | 24.2, 22.3, 22.8; 19.3, 19.5, 9.6 |
+
+By the medians Wine has 90% of the speed on pages and 102% on downloads. The one run at 9.6 was not traced. How fine the timers are on Windows cannot be measured under Wine.
+
 ## The stream that outlived its program
 
 The trial set `TCP_KEEPIDLE`, and never found the cause. With `SIO_KEEPALIVE_VALS` the stream goes as on Linux, so Wine 8 most likely ignores the first.
 
 ## A heap overflow from the order of includes
 
-Asio is compiled apart on Windows, so that its timer can be a high-resolution one. The first build crashed in about half of its runs, in the heap, in unrelated places.
+Asio is compiled apart on Windows, so that its timer can be a high-resolution one. The first build crashed in many of its runs, in the heap, in unrelated places.
 The guesses were wrong: a list of sockets with a freed entry, and Wine writing to a finished operation. Wine's own heap checks hid it. A throwaway `operator new` with a canary found it in one run:
 under MinGW's headers Asio decides whether there are threads by whether `windows.h` came first, so one file's mutex was empty and another's 40 bytes. The build now says so itself.
 
