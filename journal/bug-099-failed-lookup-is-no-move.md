@@ -10,4 +10,4 @@
 unchecked. If kept addresses fail their check the whole site fails, because dropping them would lock the same users out whenever the operator's IPv6
 is broken. A resolver that answers falsely that there is no record is still believed.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_failed_lookup_is_no_move`.
+**Test.** `tests/lab/survey/`: `test_a_failed_lookup_is_no_move`.

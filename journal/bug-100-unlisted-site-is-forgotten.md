@@ -9,4 +9,4 @@
 **Fix.** The table stays, with `unlisted = true`, and a site that is unchanged comes back without being learned again. Cost: a 0.3.0 node refuses a
 fleet file with that key, so surveys must rest until all nodes are upgraded.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_site_that_was_unlisted_comes_back_as_it_was`.
+**Test.** `tests/lab/survey/`: `test_a_site_that_was_unlisted_comes_back_as_it_was`.

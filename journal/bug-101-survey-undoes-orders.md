@@ -9,4 +9,4 @@
 **Fix.** Under the lock, a job is dropped if the site's record, listing, addresses or profile have changed since it began. Records are written with
 the rest of the change, and are part of the state, so that a restored folder brings none back.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_survey_leaves_alone_what_was_changed_meanwhile`.
+**Test.** `tests/lab/survey/`: `test_a_survey_leaves_alone_what_was_changed_meanwhile`.

@@ -10,4 +10,4 @@
 of the profile. Turning scripts off would have lost the cookies that they set. Cost: a surveyed visit lacks the POSTs of a real one. A profile that an
 earlier survey learned keeps its POSTs until the next survey ([bug 413](bug-413-posts-outlived-a-survey.md)).
 
-**Test.** `tests/lab/test_survey.py`: `test_a_pages_scripts_send_only_get`.
+**Test.** `tests/lab/survey/`: `test_a_pages_scripts_send_only_get`.

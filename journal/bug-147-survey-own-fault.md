@@ -9,4 +9,4 @@
 **Fix.** A failure of the browser or the capture, or too few usable visits, leaves the site as it was, and the survey exits with 1. Cost: a site that
 has changed and cannot be learned keeps its old profile until the operator acts.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_site_stays_listed_when_our_own_visits_fail`.
+**Test.** `tests/lab/survey/`: `test_a_site_stays_listed_when_our_own_visits_fail`.

@@ -8,4 +8,4 @@
 
 **Fix.** The crawler reads it before anything else, follows five redirects on the site, and takes a server error or a redirect elsewhere as closed.
 
-**Test.** `tests/lab/test_survey.py`: `test_every_survey_obeys_robots_txt`.
+**Test.** `tests/lab/survey/`: `test_every_survey_obeys_robots_txt`.

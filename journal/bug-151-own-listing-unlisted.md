@@ -9,4 +9,4 @@
 **Fix.** A survey unlists only a site that has a record. It still names the failure, and exits with 1. Records now also keep `--relay-ms`, `--visits`,
 `--pause` and `--seconds`, which the daily survey used to forget.
 
-**Test.** `tests/lab/test_survey.py`: `test_no_site_is_unlisted_that_no_survey_would_list_again`, `test_the_daily_survey_keeps_each_sites_options`.
+**Test.** `tests/lab/survey/`: `test_no_site_is_unlisted_that_no_survey_would_list_again`, `test_the_daily_survey_keeps_each_sites_options`.

@@ -12,4 +12,4 @@
 unlist a site at a relearning. It did not happen in 28 learnings: 12 beside three busy loops for each core, 8 with the server stopped for three quarters of the time, and 8 with the
 survey's own programs stopped so. Excusing the verdict on a busy machine was written and dropped, since a site that had really changed would stay listed.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it`.
+**Test.** `tests/lab/survey/`: `test_a_site_of_one_family_stays_listed_when_we_have_no_route_to_it`.

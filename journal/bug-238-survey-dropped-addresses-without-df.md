@@ -11,4 +11,4 @@ listed would still lock users out when a site moves. A site that is not listed i
 
 **Cost.** Clients try an address that really lacks DF, and get plain visits there.
 
-**Test.** `test_an_address_without_df_is_named_and_stays_listed` in `tests/lab/test_survey.py`.
+**Test.** `test_an_address_without_df_is_named_and_stays_listed` in `tests/lab/survey/`.

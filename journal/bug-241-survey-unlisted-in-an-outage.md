@@ -14,4 +14,4 @@ For resets and stalls at every address, see [bug 254](bug-254-fault-on-the-way-u
 
 **Cost.** A site that has gone silent for good stays listed until the operator removes it, and each survey exits with 1 meanwhile. A bad address of a good site stays too, with a warning. Clients lose tries on both.
 
-**Tests.** In `tests/lab/test_survey.py`, `test_an_outage_of_one_family_on_our_way_takes_no_address_away` and `test_a_site_stays_listed_when_nothing_comes_back_from_it`.
+**Tests.** In `tests/lab/survey/`, `test_an_outage_of_one_family_on_our_way_takes_no_address_away` and `test_a_site_stays_listed_when_nothing_comes_back_from_it`.

@@ -12,4 +12,4 @@
 
 **Cost.** A survey reads each site's profile.
 
-**Test.** `tests/lab/test_survey.py`: `test_a_profile_with_another_method_is_learned_anew`.
+**Test.** `tests/lab/survey/`: `test_a_profile_with_another_method_is_learned_anew`.
