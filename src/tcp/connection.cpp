@@ -167,6 +167,9 @@ class Connection::Impl {
   void arrive(Instant at) {
     at += distance_.draw_jitter(random_);
     at = std::max({at, replica_.clock.now(), backlog_.empty() ? at : backlog_.back().at});
+    // A kernel takes one packet at a time. What two made it send within one microsecond, RACK would
+    // order by sequence number, and so take a resent burst for older than the new one before it.
+    last_arrival_ = at = std::max(at, last_arrival_ + 1us);
     while (!backlog_.empty()) {
       run_until(backlog_.front().at);
     }
@@ -271,6 +274,7 @@ class Connection::Impl {
   // The caller's, which the stack's clock lags behind.
   Instant now_ = Instant::min();
   Instant last_call_ = Instant::min();
+  Instant last_arrival_ = Instant::min();
   Instant held_until_ = Instant::min();
   size_t uncalled_ = 0;    // bytes in calls_
   int64_t unwritten_ = 0;  // of a write that found the buffer full

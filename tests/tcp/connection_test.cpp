@@ -67,6 +67,37 @@ TEST_F(ConnectionTest, AcknowledgesOnceWhatTheCardHasMerged) {
   EXPECT_GE(acks_for_six(100us), 3U);
 }
 
+// One ACK lets new data out, and the next shows a hole. The new data left first, so its arrival
+// does not mean that the hole's second copy is lost.
+TEST_F(ConnectionTest, ResendsAHoleOnceThoughTwoAcksCameAtOneInstant) {
+  constexpr int64_t kSegment = 1448;
+  constexpr int64_t kHole = kAnswer + 2 * kSegment;
+  const auto acknowledge = [&](int64_t sacked_until) {
+    Segment made = segment(true, kHello, 0, kHole, host.now);
+    if (sacked_until > kHole) {
+      made.sack = {{{{kDecoyBase + kHole + kSegment, kDecoyBase + sacked_until}}}, 1};
+    }
+    connection->handle_packet(to_packet(made), host.now);
+  };
+  const auto copies = [&] {
+    return std::ranges::count(host.sent, kDecoyBase + kHole,
+                              [](const auto& sent) { return parse_segment(sent.packet)->seq; });
+  };
+  take_over();
+  wait(40ms);
+  send(kHello, 0, kAnswer);
+  connection->write(100 * kSegment, host.now);
+  wait(40ms);
+  const int64_t first_flight = last_sent().seq + last_sent().payload.size() - kDecoyBase;
+  acknowledge(0);
+  acknowledge(first_flight);
+  wait(40ms);
+  ASSERT_EQ(copies(), 2);
+  acknowledge(first_flight + 2 * kSegment);
+  wait(1ms);
+  EXPECT_EQ(copies(), 2);
+}
+
 TEST_F(ConnectionTest, StampsALatePacketWhenItLeaves) {
   take_over().write(100, host.now);
   host.now += 7ms;
