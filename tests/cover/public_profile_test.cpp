@@ -154,6 +154,13 @@ TEST(PublicProfile, KeepsNoSecretThatLooksLikeThePathsOfOtherPages) {
   EXPECT_EQ(profile.recordings.size(), 20U);
 }
 
+TEST(PublicProfile, TakesNoPlainWordForAPath) {
+  EXPECT_THAT(
+      paths_in(R"(<p class="admin">Our drafts, or payroll? See notes#1.2 <a href="/a?b&amp;c">)"
+               R"(<img srcset="p.png 1x, img/q 2x"> url(r.woff)</form> "<\/table>" "\/api\/s")"),
+      testing::UnorderedElementsAre("/a?b&c", "p.png", "img/q", "r.woff", "/api/s"));
+}
+
 TEST(PublicProfile, IsRefusedIfTooManyVisitsWouldBeLeftOut) {
   Profile profile = profile_after(article, "/private");
   const Profile before = profile;

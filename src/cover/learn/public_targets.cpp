@@ -1,5 +1,8 @@
 #include "cover/learn/public_targets.hpp"
 
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
 #include "cover/learn/learner.hpp"
 #include "wire/error.hpp"
 
@@ -26,6 +29,18 @@ Targets targets_of(const Profile& profile) {
     }
   }
   return targets;
+}
+
+std::set<std::string> paths_in(const std::string& text) {
+  const auto is_path = [](absl::string_view word) {
+    // A fragment is dropped from a link, and so is a query that is empty.
+    word = word.substr(0, word.find('#'));
+    return word.find('/') != absl::string_view::npos || word.find_first_of(".?") < word.size() - 1;
+  };
+  // An end tag is no path either.
+  return absl::StrSplit(
+      absl::StrReplaceAll(text, {{"&amp;", "&"}, {"\\/", "/"}, {"</", " "}, {"<\\/", " "}}),
+      absl::ByAnyChar(" \t\r\n\"'`()<>,"), is_path);
 }
 
 size_t withhold(Profile& profile, const Targets& targets) {

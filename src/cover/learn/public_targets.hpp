@@ -15,6 +15,10 @@ using Targets = std::set<std::string>;
 // All that its stored form holds.
 Targets targets_of(const Profile& profile);
 
+// Whatever looks like a path or a file's name, be it in markup, a style or a script. A plain word
+// does not: to speak of drafts is not to link to /drafts.
+std::set<std::string> paths_in(const std::string& text);
+
 // Takes these targets out, with every visit that asks for one, and returns how many visits went.
 // Throws Error, and changes nothing, if so many would go that the rest are no fair sample.
 size_t withhold(Profile& profile, const Targets& targets);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/xpath.h>
@@ -64,12 +63,6 @@ std::vector<std::string> links_in(const std::string& url, const std::string& htm
 bool is_text(const std::string& type) {
   return std::ranges::any_of(std::array{"text/", "javascript", "json", "xml"},
                              [&](const char* kind) { return absl::StrContains(type, kind); });
-}
-
-// Whatever could be a link, be it in markup, a style or a script.
-std::set<std::string> words_in(const std::string& text) {
-  return absl::StrSplit(absl::StrReplaceAll(text, {{"&amp;", "&"}, {"\\/", "/"}}),
-                        absl::ByAnyChar(" \t\r\n\"'`()<>,"), absl::SkipEmpty());
 }
 
 size_t keep(char* data, size_t /*one*/, size_t size, std::string* body) {
@@ -228,13 +221,16 @@ cover::Targets Crawler::unnamed(cover::Targets wanted, size_t most) {
     if (answer.status != 200 || !is_text(answer.type)) {
       continue;
     }
-    for (const std::string& word : words_in(answer.body)) {
+    for (const std::string& word : cover::paths_in(answer.body)) {
       note(resolve(url, word.c_str()),
            absl::StrContains(answer.type, "javascript") ? Word::kOfScript : Word::kOfMarkup);
     }
     if (absl::StrContains(answer.type, "html")) {
       for (const std::string& link : links_in(url, answer.body, "//a/@href")) {
         note(link, Word::kLink);
+      }
+      for (const std::string& link : links_in(url, answer.body, "//@href | //@src")) {
+        note(link, Word::kOfMarkup);
       }
     }
   }
