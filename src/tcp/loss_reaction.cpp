@@ -11,7 +11,7 @@ std::optional<std::string> LossReaction::difference() const {
   if (spread > round_trip / 8) {
     return "it paces its segments, as BBR and the queue fq do, and a relay does not";
   }
-  if (const int cubics = Cubic::reduced(window); answer != cubics) {
+  if (const int cubics = Cubic::reduced(window) - (sack ? 0 : 1); answer != cubics) {
     return fmt::format("after a loss it keeps {} segments of {}, where CUBIC keeps {}", answer,
                        window, cubics);
   }

@@ -21,6 +21,8 @@ struct LossReaction {
   Duration spread{};
   // As the sender has measured it.
   Duration round_trip{};
+  // Without SACK, Linux answers with one segment fewer.
+  bool sack = true;
 
   // How our stack would have differed, in words for an operator. Nothing if it would not.
   [[nodiscard]] std::optional<std::string> difference() const;

@@ -17,5 +17,15 @@ TEST(LossReaction, OnlyCubicsShareAtOncePasses) {
   EXPECT_THAT((LossReaction{10, 7, 15ms, 60ms}.difference()), Optional(HasSubstr("paces")));
 }
 
+// The counts are those of Linux 7.3.
+TEST(LossReaction, WithoutSackCubicPassesAndRenoDoesNot) {
+  for (const auto [window, cubic, reno] :
+       {std::array{8, 4, 3}, {10, 6, 4}, {12, 7, 5}, {16, 10, 7}, {20, 13, 9}}) {
+    EXPECT_EQ((LossReaction{window, cubic, 1ms, 60ms, false}.difference()), std::nullopt);
+    EXPECT_NE((LossReaction{window, reno, 1ms, 60ms, false}.difference()), std::nullopt);
+    EXPECT_NE((LossReaction{window, cubic, 1ms, 60ms}.difference()), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace refract::tcp

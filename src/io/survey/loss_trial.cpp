@@ -148,6 +148,8 @@ class Caller {
     return bytes;
   }
 
+  [[nodiscard]] bool has_sack() const { return sack_; }
+
   void acknowledge() { send({.flags = tcp::kAck}); }
 
  private:
@@ -238,7 +240,7 @@ tcp::LossReaction react(const Site& site, Duration hold) {
     throw Spoiled("its handshake is too short to fill two windows");
   }
   return {static_cast<int>(window.segments.size()), static_cast<int>(answer.segments.size()),
-          answer.spread, round_trip};
+          answer.spread, round_trip, caller.has_sack()};
 }
 
 }  // namespace
