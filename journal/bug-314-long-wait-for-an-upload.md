@@ -43,4 +43,7 @@ The room is the same whoever gets it, so others waited instead. Of the unchanged
 
 **No fix exists.** A program that has half-closed and read its whole answer can be given only an end, a reset or nothing. If its bytes need over a minute, an end may prove false and a reset loses them. Only the wait is true, and the kernel lets it write 35 KB whatever the proxy does.
 
+**A second opinion** (another model's, by reading). That holds for programs, and for destinations below about 600 bytes a second. It does not cover the two destinations at 5 KB a second. Their 0.6 and 1.2 MB waited in the buffers
+of the relay's tunnel and kernel. A relay that took only what its client had lately read would leave a destination little more than the 35 KB above, which is 7 s. Back-pressure was tried only at the client. At the relay it has not been built, and may slow ordinary downloads as it did uploads.
+
 **Tests.** `*.NobodyWaitsAMinuteForTheEnd*` is expected to fail. The promise check reports `long_wait`.

@@ -71,3 +71,9 @@ def test_no_way_lists_a_profile_that_the_learner_has_not_passed(ctl, tmp_path, n
     assert cause in ctl("decoy", "import", "list", ok=False)
     ctl(*ADD, "probed")
     assert cause in ctl("set", "news.example", "profile", "news.example.profile", ok=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521: any address is taken")
+def test_an_address_whose_tcp_was_never_tried_is_not_listed(ctl):
+    """The profile was probed at a lab's address, and this one cannot be reached."""
+    ctl(*ADD, "probed", ok=False)

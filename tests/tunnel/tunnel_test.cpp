@@ -376,6 +376,36 @@ TEST_F(TunnelTest, StreamsThatAreSetAsideLeaveScarceRoomToTheOthersAndStillMove)
   EXPECT_GT(read_all(client_, held[0]).size(), 60 * 100);
 }
 
+// Visits to a site for uploads bring about so much, and are made this seldom for held streams.
+TEST(ManyStreamsSetAside, NoneIsSilentForAMinute) {
+  Pair pair;
+  const auto flow = pair.flow();
+  std::vector<StreamId> held(30);
+  for (StreamId& id : held) {
+    id = *pair.client->open(kSomewhere);
+    flow->up.carry(100);
+  }
+  for (const StreamId id : held) {
+    pair.relay->write(id, Bytes(20'000));
+    pair.client->set_aside(id, true);
+  }
+  Instant now{};
+  const auto silent_in = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 10s) {
+      flow->up.carry(4000, now);
+      EXPECT_FALSE(pair.relay->poll_message());
+      flow->down.carry(500, now);
+      flow->up.carry(4000, now);
+    }
+    return std::ranges::count_if(held,
+                                 [&](StreamId id) { return read_all(*pair.client, id).empty(); });
+  };
+  silent_in(5min);
+  ASSERT_EQ(silent_in(10min), 0);
+  const auto silent = silent_in(1min);
+  KNOWN_BUG(522, { EXPECT_EQ(silent, 0); });
+}
+
 // So many uploads share records of 16 KB, which come so far apart.
 class ManyUploads : public testing::TestWithParam<std::pair<size_t, Duration>> {};
 
