@@ -402,8 +402,8 @@ TEST(ScarceRoom, AStreamThatWasAcceptedIsNotCut) {
 TEST_F(OnlyUploadsWork, AHeldStreamCostsLittleAndGoesOnOnceThereIsRoom) {
   route_downloads(Route::kUntapped);
   size_t visits = 0;
-  world_.agenda.at(world_.now() + 1min, [&] { visits = world_.sites[0].flows; });
-  const Instant mended = world_.now() + 6min;
+  world_.agenda.at(world_.now() + 35s, [&] { visits = world_.sites[0].flows; });
+  const Instant mended = world_.now() + 35s + 5min;
   world_.agenda.at(mended, [&] {
     EXPECT_EQ(status(), Status::kNoRoom);
     EXPECT_LE(world_.sites[0].flows - visits, 5min / kLongestDeafness + 1);
