@@ -357,7 +357,8 @@ void Judge::left(Connection& connection, bool while_reading) {
   } else if (may_have_lost_its_reset(connection)) {
     count("counted apart: lossy-path, stalls after a reset");
   } else if (was_owed_a_reset(connection, timeline_.now())) {
-    violation(connection.last_asked > connection.last_answered
+    // A flow that had fallen silent before it was lost shows some other fault.
+    violation(connection.last_asked > connection.last_answered || !died_with_cause(connection)
                   ? "P2 a flow stalled that every node had lost"
                   : "P2 a flow stalled that every node had lost, and its client only waited",
               connection);

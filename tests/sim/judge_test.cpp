@@ -62,6 +62,15 @@ TEST_F(Outages, AStallOfAFlowThatEveryNodeHasLostIsNamedByWhetherItsClientAsked)
   EXPECT_THAT(report.violations, ElementsAre(testing::_, HasSubstr("every node had lost: ")));
 }
 
+TEST_F(Outages, AStallThatBeganLongBeforeEveryNodeLostTheFlowIsNotPutDownToThat) {
+  wait(15s);
+  judge.may_die(flow, "gate-wiped", timeline.now() + 1s);
+  flow.forgotten = true;
+  wait(15s);
+  judge.left(flow, false);
+  EXPECT_THAT(report.violations, ElementsAre(HasSubstr("every node had lost: ")));
+}
+
 TEST_F(Outages, AResetAfterASilenceThatNothingExplainsIsAViolation) {
   wait(15s);
   lose_gates_link(7s);
