@@ -75,11 +75,10 @@ bool Uplink::takes_new_users(Instant now) const {
          names_.takes_new_users(now);
 }
 
-// A firewall may keep the decoys, and nothing else, from this relay. Then only a user's dial can
-// show that the way out works, so until a decoy has answered once, users are let in now and then.
+// A firewall or a ban may keep the decoys, and nothing else, from this relay. Then only a user's
+// dial can show that the way out works, so users are let in now and then.
 bool Uplink::Check::takes_new_users(Instant now) const {
-  return !is_dead() ||
-         (!has_heard_a_decoy_ && (now - dead_since_) % (kClosedFor + kOpenFor) >= kClosedFor);
+  return !is_dead() || (now - dead_since_) % (kClosedFor + kOpenFor) >= kClosedFor;
 }
 
 Uplink::Check::Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
@@ -156,13 +155,11 @@ void Uplink::Check::handle_socket(Instant now) {
         return socket && (socket->state() == Socket::State::kOpen ||
                           socket->state() == Socket::State::kRefused);
       })) {
-    has_heard_a_decoy_ = true;
     note_answer(now);
   }
 }
 
 void Uplink::Check::handle_addresses(std::span<const IpAddress> /*addresses*/, Instant now) {
-  has_heard_a_decoy_ = true;
   note_answer(now);
 }
 

@@ -10,8 +10,8 @@ namespace refract::relay {
 //
 // The way out works if anything has answered since the dial began. If nothing has, the shard
 // connects to a few listed decoys, and only their silence makes it dead. Users choose their
-// destinations but not the decoys, so no user can make a sound relay seem dead. The resolver is
-// judged likewise, by the decoys' names.
+// destinations but not the decoys, so dead destinations do not make a sound relay seem dead. The
+// resolver is judged likewise, by the decoys' names.
 class Uplink {
  public:
   // All must outlive it. `settings` may be given another value.
@@ -61,7 +61,6 @@ class Uplink {
     Instant round_began_ = Instant::min();
     bool is_in_round_ = false;
     Instant dead_since_ = kNever;
-    bool has_heard_a_decoy_ = false;
     // Decoys and their addresses take turns.
     size_t turn_ = 0;
     std::vector<std::unique_ptr<Socket>> sockets_;

@@ -221,15 +221,18 @@ TEST_F(SessionTest, ARelayThatHasNeverHeardADecoyLetsUsersProveItsUplink) {
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }
 
-TEST_F(SessionTest, OneThatHasTakesNoNewUserWhileTheyAreSilent) {
+TEST_F(SessionTest, SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen) {
   dial_in_vain();
   probes().at(0)->become(Socket::State::kOpen, now);
   go_on(1s);
   dial_in_vain();
   go_on(5s);
-  for (int second = 0; second < 40; ++second, go_on(1s)) {
-    ASSERT_FALSE(context.uplink.takes_new_users(now));
+  std::string open;
+  for (int second = 0; second < 60; ++second, go_on(1s)) {
+    open += context.uplink.takes_new_users(now) ? 'o' : '-';
   }
+  EXPECT_TRUE(open.starts_with(std::string(23, '-'))) << open;
+  EXPECT_EQ(std::ranges::count(open, 'o'), 10) << open;
 }
 
 TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {
