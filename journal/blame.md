@@ -38,6 +38,9 @@ In the lab, of ten users at a relay with 24 flows none was told `no station`. Be
 
 [Bug 332](bug-332-state-flaps-without-a-station.md), [bug 430](bug-430-dead-withdrawn-sites-delay-the-first-page.md) and [bug 308](bug-308-refusals-spent-a-new-users-decoys.md) have their own.
 
+An independent tester (a model) saw the tests of `station busy or away`, of `slow network` and of the wait for a slow handshake fail with each rule taken out. On the real programs, round trips of 3 and 11 s were called `no network` for 6 and 26 s,
+until a flow was taken over. So are decoys that a censor blocks, whether it drops or resets.
+
 ## What went wrong
 
 Two loads pull against each other: a station that refuses 80% of all flows, and one decoy that loses 70% of its races beside a sound one. Their tests each run few seeds, and the old client missed the first's limit of 25 flows in 5 of 24 other runs.

@@ -22,6 +22,6 @@ A user can only supply evidence that the way out works.
 | Sending every client away at the verdict | With the resolver dead at every relay, users who dial addresses would lose a tunnel that works |
 
 **Cost.** A decoy sees a connection with no bytes from a relay's address, which any user could cause anyway. On a quiet relay the error for a dead destination comes up to a second and a round trip later. The first user pays about 6 s, and the other shards then check for themselves.
-A relay that may reach destinations but no decoy takes itself for dead after a failed dial, until a user's dial is answered. The lab's relays were such, and showed that one then stayed closed for good once its users had left. So until a decoy has answered once, it opens for 5 s in every 30. An uplink that answers every SYN with a reset passes for sound.
+A relay that may reach destinations but no decoy takes itself for dead after a failed dial, until a user's dial is answered. The lab's relays were such, and showed that one then stayed closed for good once its users had left. So it opens for 5 s in every 30, at first only until a decoy had answered once ([bug 530](bug-530-a-ban-closed-sound-relays.md)). An uplink that answers every SYN with a reset passes for sound.
 
 **Tests.** `SessionTest.ARelayThatReachesNoDestination*` and the eight after it, and `.SoDoesOneWhoIsAlone*`.
