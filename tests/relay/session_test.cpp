@@ -235,6 +235,22 @@ TEST_F(SessionTest, SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen) {
   EXPECT_EQ(std::ranges::count(open, 'o'), 10) << open;
 }
 
+TEST_F(SessionTest, ABanByTheDecoysIsNoDeadUplink) {
+  FakeEgress::Peer& sound = connect();
+  exchange();
+  go_on(1s);
+  const tunnel::StreamId download = id;
+  dial_in_vain();
+  id = download;
+  for (int second = 0; second < 6; ++second, go_on(1s)) {
+    sound.unread = noise(100);
+    sound.become(Socket::State::kOpen, now);
+    exchange();
+    ASSERT_EQ(read().size(), 100);
+  }
+  KNOWN_BUG(530, { EXPECT_EQ(context.uplink.outage(), Outage::kNone); });
+}
+
 TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {
   context.admission.set_descriptors(20);
   for (int count = 0; count < 17; ++count) {
