@@ -1,5 +1,6 @@
 // How flows outlast taps that are wiped or cut off, and no longer (rules B to D).
 
+#include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
 #include "tap/path/forward.hpp"
 
@@ -77,6 +78,34 @@ TEST_F(Fleet, AFlowThatHasHadNoOwnerForSecondsIsOfferedOnlyToBeReleased) {
   silent = {kFirstRelay};
   run(3s);
   EXPECT_EQ(received(Kind::kOrphan).back().as<backplane::Orphan>().closed, 1);
+}
+
+// A gate counts in steps from the flow's start, so the owner dies at every part of a step.
+TEST_F(Fleet, NoFlowIsOfferedOnlyToBeReleasedBeforeItsTime) {
+  int early = 0;
+  for (Duration lived = 300ms; lived < 570ms; lived += 30ms) {
+    ++flow.id.key.client.port;
+    silent = {};
+    run(kSilence);
+    hand_off();
+    run(lived);
+    silent = {kFirstRelay};
+    run(1s);
+    daemonless = 2;
+    run(kLastSuccession - 1s - 2ms);
+    received(Kind::kOrphan);
+    daemonless = 0;
+    run(1ms);
+    int offers = 0;
+    for (const auto& offer : received(Kind::kOrphan)) {
+      if (offer.as<Orphan>().flow == flow.id) {
+        ++offers;
+        early += offer.as<Orphan>().closed;
+      }
+    }
+    ASSERT_EQ(offers, 1);
+  }
+  KNOWN_BUG(404, { EXPECT_EQ(early, 0); });
 }
 
 TEST_F(Fleet, AWatchWhoseRelayDiedEndsAsItsGateSays) {
