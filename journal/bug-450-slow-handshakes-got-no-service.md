@@ -27,7 +27,7 @@ Behind the queue 22 flows were taken over, and 6 were refused as `watch_late` or
 - A watch holds up the decoy's packets that cross another tap than the gate, if the gate's link has failed unseen ([bug 191](bug-191-link-fails-unseen.md)). That stall would have grown from 4 to 25 s. So one such packet ends the longer wait.
 - A hello with no offer would hold one of `max_flows` six times as long, and no limit on sources applies before the offer. So slow handshakes get an eighth of the flows, and a flood of them costs only slow users their service.
 
-**Cost.** Bugs [13](bug-013-late-owner-and-held-watch.md), [14](bug-014-open-claim.md) and [407](bug-407-watch-at-a-cut-off-tap.md) need a fault while a flow is watched. Slow users' flows are watched for longer, and so meet them more often; no other flow is.
+**Cost.** Bugs [13](bug-013-late-owner-and-held-watch.md), [14](bug-014-open-claim.md) and [407](bug-407-watch-at-a-cut-off-tap.md) need a fault while a flow is watched. Slow users' flows are watched for longer, and so meet them more often; no other flow is. That missed [bug 510](bug-510-a-held-watch-waited-for-slow-handshakes.md).
 A watch with no gate whose relay has died is held for 10 s, or for 26 s while a tap is away too, where it was held for 5. The model has no clock, and its assumption that no watch ends before the time for claims still holds: `durations.hpp` asserts it.
 
 A tap of 0.4.0 asks about every watch after 5 s, which ends it. So slow users are served once all taps of their group are upgraded.

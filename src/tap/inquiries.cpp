@@ -20,10 +20,13 @@ void Inquiries::send(Instant alone_at, Instant now) {
   std::erase_if(due_, [&](const auto& watch) { return !is_open(*watch.first, now); });
   size_t sent = 0;
   for (auto& [entry, due] : due_) {
-    // To ask the gate ends the watch, which a slow handshake may still need.
     const bool may_claim =
         now < entry->born + backplane::kClaimWindow && !has_restarted_relay(shared_, *entry);
-    if (now < due || (may_claim && !has_lost_its_relay(shared_, *entry, now)) ||
+    // To ask the gate ends the watch, which a slow handshake may still need. One with a stray gets
+    // no extra time from its relay, whose release may wait for a gate that it cannot reach.
+    const bool is_overdue = entry->has_strayed != 0 &&
+                            entry->born + backplane::kOfferTimeout + backplane::kStaleGrant <= now;
+    if (now < due || (may_claim && !is_overdue && !has_lost_its_relay(shared_, *entry, now)) ||
         sent >= kMostDatagrams) {
       continue;
     }

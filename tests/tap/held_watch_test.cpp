@@ -71,6 +71,26 @@ TEST_F(HeldWatch, APlainFlowOutlivesAMoveOffAGateThatMissedItsClaim) {
   KNOWN_BUG(14, { EXPECT_TRUE(is_heard); });
 }
 
+// The tap that holds the packet still reaches the gate. A client waits for 30 s.
+TEST_F(HeldWatch, ItSoonGoesOnIfOnlyItsRelayIsPartedFromThatGate) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != kFirstRelay || to.address.bytes[15] != 2;
+  };
+  tell(kFirstRelay, {2}, Claim{flow.id});
+  ASSERT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100)));
+  run(15s);
+  EXPECT_TRUE(pass(1, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(HeldWatch, ButNotIfOnlyTheGrantWasLost) {
+  tell(kFirstRelay, {2}, Claim{flow.id});
+  ASSERT_EQ(received(Kind::kClaimReply).at(0).as<ClaimReply>().status, Status::kOk);
+  for (int second = 0; second < 40; ++second) {
+    ASSERT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100))) << second;
+    run(1s);
+  }
+}
+
 // The relay still gets copies of the acknowledgements, and they also drive on a decoy that has
 // missed its resets.
 TEST_F(HeldWatch, NoDecoyIsHeardAtATapThatMissedTheOwnersNotice) {

@@ -64,8 +64,12 @@ struct alignas(64) Entry {
   bool decoy_was_reset = false;
   uint32_t next_seq = 0;
 
-  // The last `unkept` bytes before `keep_to` go to the relay when they are silenced.
-  uint32_t keep_to = 0;
+  union {
+    // The last `unkept` bytes before this go to the relay when they are silenced.
+    uint32_t keep_to = 0;
+    // Away from the gate, which alone keeps bytes: the watch has held up a packet of the decoy.
+    uint32_t has_strayed;
+  };
   uint16_t unkept = 0;
   // The server's timestamp that the client last echoed, if `client` has a timestamp (echo_of).
   uint16_t client_echo = 0;

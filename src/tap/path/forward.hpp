@@ -150,6 +150,7 @@ inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
   }
   // Only the gate may let a watched flow's decoy be heard.
   host.scratch.counters.add(Count::kStrays);
+  entry.has_strayed = 1;
   return Verdict::kToBackplane;
 }
 

@@ -43,7 +43,7 @@ inline constexpr Duration kOfferTimeout = 4s;
 // an MTU black hole.
 inline constexpr Duration kLongestHandshake = 25s;
 // A gate waits so long for the first claim, and any other tap before it asks about a live relay's
-// watch.
+// watch that holds nothing up.
 inline constexpr Duration kClaimWindow = 26s;
 // A relay that reads the answer later than this asks again: the grant may have died with its gate,
 // and to use it would end a flow that has gone on as plain.
