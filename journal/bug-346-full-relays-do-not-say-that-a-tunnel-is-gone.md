@@ -21,6 +21,10 @@ The mark is a third value of the byte in `Tagged` that said whether the tag name
 |---|---|---|
 | 23 places, two runs | 15; 12 | 3.6 to 4.4 s; 3.5 to 4.2 s |
 | `max_flows = 24`, and at that limit, one run | 8 | 3.6 to 4.7 s, and one after 5.5 s, which was not traced |
+| The same, four deaths in a row, run by a tester (a model) | 30 | 3.6 to 4.8 s, and five after 5.3 to 7.3 s |
+| `max_flows = 40`, likewise | 39 | 3.5 to 5.0 s, and one after 5.1 s |
+
+The late clients' probes had stayed plain, and the survivor refused flows only as `flow_limit`. At 24 it has six spare flows for eight users, and a greeted probe keeps its flow for a whole visit.
 
 **Options that lost,** by reasoning.
 - To follow every new user's flow up to its offer needs no mark. But a relay would lose its cheap refusal just when it is full.
