@@ -5,7 +5,7 @@
 | Option | Result |
 |---|---|
 | Four labs at a time on all cores, as before | 987 s for the Python tests. Links, checkers and shards of different labs share cores at one real-time priority, and do not preempt each other |
-| **Four cores for each worker, by affinity; timing rigs alone** | See the end of this file |
+| **Four cores for each worker, by affinity; timing rigs alone** | 529 s on 22 cores, after 46 s of rigs. The survey's tests took 510 s as one file, and were split. With two cores for each worker, on a busy machine, all passed in 946 s |
 | A cpuset for each lab | Not built. Affinity is inherited by all that a lab starts, needs no cgroup, and the lab already counts its cores by it |
 | Cores for the links alone in each lab | Not built. A lab uses well under one of its four cores, and its links were at most 256 µs late at p99 in the two whose summaries were read |
 
@@ -19,7 +19,8 @@ That this was CI's cause is likely, not proved. The limit of 1 s stays; the test
 
 **Wrong guesses, while replacing sleeps with events.**
 - "The ICMP error reaches the decoy" is no event: on a refracted flow it goes to the relay. A connection opened behind it is one.
-- "The relay holds no flow" is none either. It failed 1 run of 10, most likely since a killed client's last packet was lost, after which a relay waits as a real server would. A whole plain visit is one.
+- "The relay holds no flow" is none either. It failed 1 run of 10, most likely since a killed client's last packet was lost, after which a relay waits as a real server would.
+- Waiting for a whole plain visit before counting handoffs passed ten times, but a reviewer (a model) found it weaker. The test now ends the clients first, and opens a connection behind each.
 
 The sleeps that are left are a part of a scenario, a poll's pause, or a time in which something must not happen. A slow machine cannot fail a test by them.
 

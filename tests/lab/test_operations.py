@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import re
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -83,23 +84,20 @@ def test_a_rolling_upgrade_and_a_new_key_harm_no_flow_and_no_stream(running):
      "observing"),
 ])
 def test_handoffs_stop_and_start(running, halt, undo, state):
+    lab = running.lab
+    for client in lab.plan.clients:
+        lab.stop(client, station.JOB)
+        # Links keep order, so its last offer has passed the tap once this is answered.
+        with lab.inside(client):
+            socket.create_connection((lab.plan.decoys[0].ipv4, 443), 30).close()
     running.ctl(*halt)
     assert running.nodes()["tap0"]["state"] == state
-    lab, since = running.lab, time.time_ns()
-
-    def outcomes():
-        return {each.outcome for logged in labels.client_flows(lab).values() for each in logged
-                if each.start_ns > since}
-
-    # A whole visit takes longer than any handoff that was under way.
-    running.start(lab.plan.clients[0])
-    wait_until(lambda: "fallback" in outcomes(), "a plain visit")
     won = running.won()
-    running.start(lab.plan.clients[0])
+    in_parallel(running.start, lab.plan.clients)
     assert not running.fetch(seconds=4)
-    assert running.won() == won and "refracted" not in outcomes()
+    assert running.won() == won
     running.ctl(*undo)
-    running.start(lab.plan.clients[0])
+    in_parallel(running.start, lab.plan.clients)
     assert running.fetch()
 
 
