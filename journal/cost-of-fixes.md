@@ -94,3 +94,40 @@ Together they show no clear cost. Three runs of each commit in turn, on a 32-cor
 | The bare wire, Gbit/s | 77.2, 82.9, 85.1 | 87.3, 86.5, 88.5 |
 | Added at p99, µs | 7.7, 11.0, 9.6 | 9.9, 10.6, 9.6 |
 | Tags found, % | 99.78, 99.98, 99.67 | 99.98, 99.98, 99.97 |
+
+## The fixes after 0.4.0, up to c63ef49
+
+`./run bench relay --only pages --taps 2 --seed 9417 --rates 15 24 28`, three runs of each commit in turn, on a 32-core AMD EPYC VM without IFMA, with Linux 6.18.44.
+That kernel's verifier refuses the tap of 0.4.0 (9f973d2), so there `handle_request` was moved into a BPF function of its own. c63ef49 ran unchanged.
+
+The fixes show no clear cost, but three runs this noisy could hide one of several percent. No load failed. Every run missed the target of 120 pages a second.
+In two runs of each commit no rate was within the limits, because even at 15 pages a second the median was just over twice the direct one.
+At 24 and 28 the later commit's middle run is the slower one, though the ranges overlap. The runs in which the VM waited longest for its host were the worst, for both commits.
+
+| | 0.4.0 | c63ef49 |
+|---|---|---|
+| The VM's wait for its host, s (the first runs also learnt the profiles) | 52, 22, 15 | 50, 64, 5 |
+| Pages a second, within the limits | 0, 0, 14.6 | 0, 0, 14.8 |
+| On a full shard | 14.7, 27.3, 23.1 | 22.9, 22.7, 22.8 |
+| **15 offered**: carried | 14.7, 14.7, 14.6 | 14.9, 14.9, 14.8 |
+| Median, against direct | 2.01, 2.01, 1.91 | 2.06, 2.04, 1.96 |
+| p99, against direct | 0.60, 0.63, 0.85 | 0.72, 0.58, 0.68 |
+| Wire per useful byte | 1.95, 1.93, 1.89 | 1.88, 1.92, 1.90 |
+| Shard, ms a page | 48, 48, 48 | 47, 46, 45 |
+| Taps, ms a page | 56, 54, 55 | 54, 53, 51 |
+| **24 offered**: carried | 22.9, 22.9, 23.1 | 22.9, 22.7, 22.8 |
+| Median, against direct | 2.23, 2.04, 2.07 | 2.13, 2.18, 2.03 |
+| p99, against direct | 0.59, 0.61, 0.50 | 0.59, 0.63, 0.68 |
+| Wire per useful byte | 1.99, 1.95, 1.93 | 1.97, 2.00, 1.96 |
+| Flows left plain, % | 2.8, 0, 0 | 1.3, 5.0, 0 |
+| Shard, ms a page | 39, 38, 38 | 39, 41, 38 |
+| Taps, ms a page | 41, 39, 41 | 41, 43, 39 |
+| **28 offered**: carried | 20.9, 27.2, 25.4 | 25.0, 23.6, 26.0 |
+| Median, against direct | 3.40, 2.09, 2.15 | 2.49, 2.83, 2.24 |
+| p99, against direct | 0.90, 0.53, 0.61 | 0.81, 0.85, 0.52 |
+| Wire per useful byte | 2.80, 1.95, 2.06 | 2.29, 2.44, 2.03 |
+| Flows left plain, % | 35, 2.3, 7.3 | 19, 25, 7.3 |
+| Shard, ms a page | 45, 33, 37 | 39, 41, 35 |
+| Taps, ms a page | 56, 36, 41 | 46, 49, 38 |
+
+The milliseconds are each step's busy cores over the pages that it carried. The direct loads' p99 was 15 to 19 s where it was printed, so the ratios at p99 say little.
