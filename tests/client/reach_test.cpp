@@ -151,6 +151,15 @@ TEST(Client, AStreamWaitsForHandshakesThatAreSlowButGetOn) {
   EXPECT_TRUE(world.run(kLongestStall, [&] { return world.client().writable(id) > 0; }));
 }
 
+TEST(Client, AVeryLongRoundTripIsNotCalledNoNetwork) {
+  World world(sites());
+  std::ranges::for_each(world.sites, [](Site& each) { each.round_trip = 11s; });
+  world.client().open({"blocked.example", 443}, world.now());
+  // By then the first decoys have answered.
+  world.run(15s);
+  KNOWN_BUG(531, { EXPECT_NE(world.client().status(), Status::kNoNetwork); });
+}
+
 TEST_F(ClientTest, HandshakesTooSlowForAStationAreNotCalledNoStation) {
   for (Site& each : world_.sites) {
     each.handshake_delay = 12s;
