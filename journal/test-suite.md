@@ -24,7 +24,7 @@ That this was CI's cause is likely, not proved. The limit of 1 s stays; the test
 
 The sleeps that are left are a part of a scenario, a poll's pause, or a time in which something must not happen. A slow machine cannot fail a test by them.
 
-**Found on the way.** The first whole run on a busy machine found [bug 431](bug-431-filter-loaded-after-the-page.md).
+**Found on the way.** Whole runs failed by chance twice, and each time the product was wrong: bugs [431](bug-431-filter-loaded-after-the-page.md) and [432](bug-432-remembered-reordering-refused-cubic.md).
 
 **Commits that are gone.** The two refused submissions landed as one commit, 25a89be. The journal still names some of their own: 1cacc36, 4782fb5, 4db32b1, 87f84b4, 8c93a75, cb4ab3c and fa2a676.
 All lay between 9f973d2 and 25a89be.

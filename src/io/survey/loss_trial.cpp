@@ -124,12 +124,16 @@ class Caller {
     return flight;
   }
 
-  // As a receiver does that gets all of the flight but its first segment.
-  void report_loss(const Flight& flight) {
-    const auto second = std::next(flight.segments.begin());
-    for (auto each = second; each != flight.segments.end(); ++each) {
-      const tcp::SeqRange held{second->first, each->first + std::ssize(each->second)};
-      send({.flags = tcp::kAck, .sack = {{held}, sack_}});
+  // As a receiver does that has missed the flight's first segment, and now gets those from the
+  // place `from` on, up to `to`.
+  void report_loss(const Flight& flight, size_t from, size_t to) {
+    const tcp::Seq second = std::next(flight.segments.begin())->first;
+    size_t place = 0;
+    for (const auto& [seq, payload] : flight.segments) {
+      if (place >= from && place < to) {
+        send({.flags = tcp::kAck, .sack = {{{second, seq + std::ssize(payload)}}, sack_}});
+      }
+      ++place;
     }
   }
 
@@ -227,10 +231,24 @@ tcp::LossReaction react(const Site& site, Duration hold) {
   if (!is_window(window)) {
     throw Spoiled("its first window has under {} segments", tcp::LossReaction::kLeastWindow);
   }
-  caller.report_loss(window);
-  const Caller::Flight answer = caller.await(hold);
+  const auto first_window = static_cast<int>(window.segments.size());
+  const tcp::Seq lost = window.segments.begin()->first;
+  // A server that has seen reordering on this path would widen its window at each report until its
+  // timer calls the segment lost. So with SACK it gets one report, and the others only after that.
+  size_t reported = 1;
+  Caller::Flight early;
+  if (caller.has_sack()) {
+    reported = 2;
+    caller.report_loss(window, 1, reported);
+    early = caller.await(hold);
+    // That leaves only the repeated segment in `early`.
+    window.segments.merge(early.segments);
+  }
+  caller.report_loss(window, reported, window.segments.size());
+  Caller::Flight answer = caller.await(hold);
+  answer.segments.merge(early.segments);
   caller.take(window);
-  if (!answer.segments.contains(window.segments.begin()->first)) {
+  if (!answer.segments.contains(lost)) {
     throw Spoiled("it does not repeat a lost segment");
   }
   caller.take(answer);
@@ -239,8 +257,8 @@ tcp::LossReaction react(const Site& site, Duration hold) {
   if (caller.take(caller.await(0s)).empty()) {
     throw Spoiled("its handshake is too short to fill two windows");
   }
-  return {static_cast<int>(window.segments.size()), static_cast<int>(answer.segments.size()),
-          answer.spread, round_trip, caller.has_sack()};
+  return {first_window, static_cast<int>(answer.segments.size()), answer.spread, round_trip,
+          caller.has_sack()};
 }
 
 }  // namespace

@@ -139,10 +139,10 @@ def test_a_fin_behind_lost_records_is_not_taken_for_a_keep_alive(operator, surve
 
 
 @contextmanager
-def congestion_control(lab, name):
+def congestion_control(lab, name, *more):
     route = lab.output("docs", "ip route show default".split()).split()
     lab.output("docs", ["ip", "route", "change", *(name if word == "cubic" else word
-                                                   for word in route)])
+                                                   for word in route), *more])
     try:
         yield
     finally:
@@ -161,6 +161,26 @@ def test_a_site_that_does_not_send_as_cubic_does_is_not_listed(operator, tmp_pat
         said = operator.ctl("decoy", "survey", *operator.names[:2], *QUICK, ok=False)
     assert f"at {site.ipv4}, " in said and cause in said
     assert set(operator.listed()) == set(operator.names) - {name}
+
+
+@pytest.mark.parametrize("reordering", [4, 12])
+@pytest.mark.parametrize("control, said", [("cubic", "it sends as CUBIC does"),
+                                           ("bbr", "it paces its segments"),
+                                           ("reno", "keeps 5 segments of 10")])
+def test_a_server_that_remembers_reordering_is_judged_alike(operator, control, said, reordering):
+    """Linux keeps what it has seen of a client's path, and is then slow to call a segment lost."""
+    lab, site = operator.lab, operator.lab.plan.sites[0]
+    forget = "ip tcp_metrics flush all".split()
+    with congestion_control(lab, control, "reordering", reordering):
+        lab.output("docs", forget)
+        # Only a connection that has ended makes the server note the route's value.
+        lab.output("operator", ["curl", "-4so", os.devnull, f"https://{operator.names[0]}/"])
+        wait_until(lambda: f"reordering {reordering}" in lab.output("docs", forget[:2]), "its note")
+        try:
+            assert said in operator.ctl("decoy", "check", operator.names[0], "--address", site.ipv4,
+                                        ok=control == "cubic")
+        finally:
+            lab.output("docs", forget)
 
 
 def test_a_profile_keeps_only_paths_that_a_logged_out_visitor_finds(operator, tmp_path):
