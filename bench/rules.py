@@ -28,7 +28,7 @@ class Mutant:
 
 
 MUTANTS = [
-    Mutant("2: a second gate is ignored", "relay/handoff.cpp",
+    Mutant("2: a second gate is ignored", "relay/handoff/handoff.cpp",
            "failure_ = Outcome::kManyGates;", "", "none"),
     Mutant("3: any tap forwards the decoy", "tap/path/forward.hpp",
            "host.scratch.counters.add(Count::kStrays);", "return Verdict::kToClient;", "reroute"),
@@ -44,7 +44,7 @@ MUTANTS = [
            "turn_into_reset(host, key.client, key.decoy, 64)", "false", "reroute"),
     Mutant("9: a closed entry eats a new connection", "tap/path/forward.hpp",
            "!could_be_of(entry, layout)", "false", "reroute"),
-    Mutant("A: a reset is sent at once", "relay/stragglers.cpp",
+    Mutant("A: a reset is sent at once", "relay/speaking/stragglers.cpp",
            "now) + least +", "now) +", "wipe-tap"),
     Mutant("D: a wiped tap is ready at once", "tap/roll_call.cpp",
            "counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall", "true",

@@ -63,10 +63,13 @@ function(refract_subdirectories)
 endfunction()
 
 # refract_library(tcp refract_wire ...): the folder's sources as the library refract_tcp.
+# With FOLDERS a b, those of its folders a and b too.
 function(refract_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(arg "" "" FOLDERS ${ARGN})
+  list(TRANSFORM arg_FOLDERS APPEND /*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${arg_FOLDERS})
   add_library(refract_${name} STATIC ${sources})
-  target_link_libraries(refract_${name} PUBLIC ${ARGN})
+  target_link_libraries(refract_${name} PUBLIC ${arg_UNPARSED_ARGUMENTS})
   set_property(GLOBAL APPEND PROPERTY REFRACT_LIBRARIES refract_${name})
 endfunction()
 

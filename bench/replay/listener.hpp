@@ -5,7 +5,7 @@
 #include "config/fleet.hpp"
 #include "crypto/key.hpp"
 #include "io/tap/workers.hpp"
-#include "relay/port.hpp"
+#include "relay/taps/port.hpp"
 
 namespace refract::replay {
 

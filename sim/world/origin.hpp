@@ -1,6 +1,6 @@
 #pragma once
 
-#include "relay/egress.hpp"
+#include "relay/egress/egress.hpp"
 #include "sim/world/world.hpp"
 
 namespace refract::sim {

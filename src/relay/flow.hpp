@@ -2,9 +2,9 @@
 
 #include <variant>
 
-#include "relay/ack_inbox.hpp"
-#include "relay/handoff.hpp"
-#include "relay/voice.hpp"
+#include "relay/handoff/handoff.hpp"
+#include "relay/speaking/ack_inbox.hpp"
+#include "relay/speaking/voice.hpp"
 
 namespace refract::relay {
 

@@ -5,8 +5,8 @@
 #include "config/fleet.hpp"
 #include "config/keys.hpp"
 #include "relay/catalogue.hpp"
-#include "relay/egress_policy.hpp"
-#include "relay/misses.hpp"
+#include "relay/egress/egress_policy.hpp"
+#include "relay/egress/misses.hpp"
 
 namespace refract::relay {
 

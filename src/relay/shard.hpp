@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "relay/backlog.hpp"
-#include "relay/catch_up.hpp"
-#include "relay/collector.hpp"
 #include "relay/context.hpp"
 #include "relay/flow_table.hpp"
+#include "relay/handoff/backlog.hpp"
+#include "relay/taps/catch_up.hpp"
+#include "relay/taps/collector.hpp"
 
 namespace refract::relay {
 

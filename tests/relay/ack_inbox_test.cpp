@@ -1,4 +1,4 @@
-#include "relay/ack_inbox.hpp"
+#include "relay/speaking/ack_inbox.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/admission.hpp"
+#include "relay/handoff/admission.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/calibration.hpp"
+#include "relay/timing/calibration.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/collector.hpp"
+#include "relay/taps/collector.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/departures.hpp"
+#include "relay/timing/departures.hpp"
 
 #include <gtest/gtest.h>
 

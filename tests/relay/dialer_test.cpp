@@ -1,4 +1,4 @@
-#include "relay/dialer.hpp"
+#include "relay/egress/dialer.hpp"
 
 #include <gtest/gtest.h>
 

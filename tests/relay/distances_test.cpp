@@ -1,4 +1,4 @@
-#include "relay/distances.hpp"
+#include "relay/timing/distances.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <string>
 
-#include "relay/egress.hpp"
+#include "relay/egress/egress.hpp"
 
 namespace refract::relay {
 

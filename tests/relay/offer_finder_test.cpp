@@ -1,4 +1,4 @@
-#include "relay/offer_finder.hpp"
+#include "relay/handoff/offer_finder.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/port.hpp"
+#include "relay/taps/port.hpp"
 
 #include <gtest/gtest.h>
 

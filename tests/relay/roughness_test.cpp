@@ -1,10 +1,10 @@
-#include "relay/roughness.hpp"
+#include "relay/timing/roughness.hpp"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "relay/played_path.hpp"
+#include "relay/speaking/played_path.hpp"
 
 namespace refract::relay {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "known_bug.hpp"
 #include "relay/conversation.hpp"
-#include "relay/will.hpp"
+#include "relay/speaking/will.hpp"
 
 namespace refract::relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "relay/session.hpp"
+#include "relay/tunnels/session.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // How a relay goes on with a dead relay's flow.
 
 #include "known_bug.hpp"
+#include "relay/speaking/will.hpp"
 #include "relay/voice_fixture.hpp"
-#include "relay/will.hpp"
 
 namespace refract::relay {
 namespace {

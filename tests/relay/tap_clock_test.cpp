@@ -1,4 +1,4 @@
-#include "relay/tap_clock.hpp"
+#include "relay/taps/tap_clock.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/timers.hpp"
+#include "relay/timing/timers.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

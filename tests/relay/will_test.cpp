@@ -1,4 +1,4 @@
-#include "relay/will.hpp"
+#include "relay/speaking/will.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

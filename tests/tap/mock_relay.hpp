@@ -1,7 +1,7 @@
 #pragma once
 
 #include "crypto/envelope.hpp"
-#include "relay/port.hpp"
+#include "relay/taps/port.hpp"
 #include "tap/frames.hpp"
 
 namespace refract::tap::test {

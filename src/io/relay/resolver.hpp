@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "io/relay/poller.hpp"
-#include "relay/egress.hpp"
+#include "relay/egress/egress.hpp"
 
 namespace refract::io {
 

@@ -2,7 +2,7 @@
 
 #include "io/relay/poller.hpp"
 #include "io/relay/source_ports.hpp"
-#include "relay/egress.hpp"
+#include "relay/egress/egress.hpp"
 
 namespace refract::io {
 

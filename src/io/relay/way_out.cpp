@@ -2,7 +2,7 @@
 
 #include "io/station/descriptor.hpp"
 #include "io/station/socket_address.hpp"
-#include "relay/egress_policy.hpp"
+#include "relay/egress/egress_policy.hpp"
 
 namespace refract::io {
 

@@ -1,0 +1,129 @@
+#include "relay/egress/dialer.hpp"
+
+namespace refract::relay {
+namespace {
+
+constexpr ptrdiff_t kMostOfAFamily = 6;
+constexpr Duration kLookupTimeout = 10s;
+// Long enough for one lost SYN.
+constexpr Duration kHeadStart = 2s;
+constexpr Duration kLastAttemptTimeout = 20s;
+// With the lookup, that is less than a client waits.
+constexpr Duration kLongestDial = 30s;
+
+}  // namespace
+
+Dialer::Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers,
+               Socket::Listener& listener)
+    : Timed(timers), egress_(egress), policy_(policy), listener_(listener) {}
+
+void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
+  port_ = port;
+  began_ = now;
+  if (!policy_.permits_port(port)) {
+    state_ = State::kForbidden;
+  } else if (host.empty() || host.find('\0') != std::string_view::npos) {
+    state_ = State::kUnknownName;
+  } else if (const auto literal = IpAddress::parse(host)) {
+    choose({&*literal, 1}, now);
+  } else {
+    asked_at_ = now;
+    lookup_ = egress_.resolve(host, *this);
+    wake_at(now + kLookupTimeout);
+  }
+}
+
+Dialer::State Dialer::advance(Instant now) {
+  if (state_ != State::kDialing) {
+    return state_;
+  }
+  const size_t failed = std::erase_if(attempts_, [&](const auto& socket) {
+    if (socket->state() == Socket::State::kRefused) {
+      failure_ = State::kRefused;
+    }
+    return socket->state() == Socket::State::kRefused ||
+           socket->state() == Socket::State::kUnreachable;
+  });
+  if (const auto open = std::ranges::find_if(
+          attempts_,
+          [](const auto& socket) { return socket->state() != Socket::State::kConnecting; });
+      open != attempts_.end()) {
+    socket_ = std::move(*open);
+    finish(State::kOpen);
+  } else if (failed > 0) {
+    try_next(now);
+  }
+  return state_;
+}
+
+void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now) {
+  resolved_at_ = now;
+  choose(addresses, now);
+  lookup_.reset();
+  listener_.handle_socket(now);
+}
+
+void Dialer::handle_no_answer(Instant now) {
+  lookup_.reset();
+  finish(State::kOwnFailure);
+  listener_.handle_socket(now);
+}
+
+void Dialer::handle_timer(Instant now) {
+  if (lookup_) {
+    lookup_.reset();
+    finish(State::kOwnFailure);
+  } else if (const Instant before = last_started_;
+             advance(now) == State::kDialing && last_started_ == before) {
+    // A busy shard may not yet have come round to an answer, so that was looked for first.
+    try_next(now);
+  }
+  listener_.handle_socket(now);
+}
+
+void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
+  if (egress_.is_behind_unnamed_nat()) {
+    finish(State::kCutOff);
+    return;
+  }
+  for (const IpAddress& address : addresses) {
+    if (std::ranges::count(untried_, address.is_v4(), &IpAddress::is_v4) < kMostOfAFamily &&
+        policy_.permits({address, port_}) &&
+        (policy_.permits_own(address) || !egress_.is_own(address))) {
+      untried_.insert(untried_.begin(), address);
+    }
+  }
+  if (untried_.empty()) {
+    finish(addresses.empty() ? State::kUnknownName : State::kForbidden);
+  } else {
+    give_up_at_ = now + kLongestDial;
+    try_next(now);
+  }
+}
+
+// Earlier attempts go on, since a later address may be of a family that leads nowhere from here.
+void Dialer::try_next(Instant now) {
+  for (bool started = false; !started && !untried_.empty(); untried_.pop_back()) {
+    if (auto socket = egress_.connect({untried_.back(), port_}, listener_)) {
+      attempts_.push_back(std::move(socket));
+      last_started_ = now;
+      started = true;
+    }
+    failure_ = failure_.value_or(started ? State::kUnreachable : State::kOwnFailure);
+  }
+  const Instant deadline =
+      std::min(give_up_at_, last_started_ + (untried_.empty() ? kLastAttemptTimeout : kHeadStart));
+  if (attempts_.empty() || deadline <= now) {
+    finish(failure_.value_or(State::kOwnFailure));
+  } else {
+    wake_at(deadline);
+  }
+}
+
+void Dialer::finish(State state) {
+  state_ = state;
+  attempts_.clear();
+  wake_at(kNever);
+}
+
+}  // namespace refract::relay

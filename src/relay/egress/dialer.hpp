@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "relay/egress/egress.hpp"
+#include "relay/egress/egress_policy.hpp"
+#include "relay/timing/timers.hpp"
+
+namespace refract::relay {
+
+// Turns a user's host and port into an open socket: resolves the name, drops the addresses that
+// the policy forbids, and tries the rest, each a little after the last.
+class Dialer final : private Lookup::Listener, private Timed {
+ public:
+  enum class State : uint8_t {
+    kDialing,
+    kOpen,
+    kForbidden,
+    kUnknownName,
+    kRefused,
+    kUnreachable,
+    // The relay lacked a port, a descriptor, a route or an answer from its resolver.
+    kOwnFailure,
+    // It can serve nobody, and the stream should go to another.
+    kCutOff,
+  };
+
+  // `listener` hears of all progress, and owns the socket's events from the start, so that the
+  // socket can be handed over as it is. It calls advance() until the state is no longer kDialing.
+  Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers, Socket::Listener& listener);
+
+  void dial(std::string_view host, uint16_t port, Instant now);
+  State advance(Instant now);
+  // In kOpen.
+  std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Instant began() const { return began_; }
+  // When the resolver answered, or long ago.
+  [[nodiscard]] Instant resolved_at() const { return resolved_at_; }
+  // It has asked the resolver, and has had no answer.
+  [[nodiscard]] bool lacks_addresses() const { return resolved_at_ < asked_at_; }
+
+ private:
+  void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
+  void handle_no_answer(Instant now) override;
+  void handle_timer(Instant now) override;
+  void choose(std::span<const IpAddress> addresses, Instant now);
+  void try_next(Instant now);
+  void finish(State state);
+
+  Egress& egress_;
+  const EgressPolicy& policy_;
+  Socket::Listener& listener_;
+  State state_ = State::kDialing;
+  uint16_t port_ = 0;
+  Instant began_;
+  Instant asked_at_ = Instant::min();
+  Instant resolved_at_ = Instant::min();
+  std::unique_ptr<Lookup> lookup_;
+  // Last first.
+  std::vector<IpAddress> untried_;
+  std::vector<std::unique_ptr<Socket>> attempts_;
+  Instant last_started_;
+  Instant give_up_at_;
+  // What to report if no attempt succeeds: the first address's fate, or any refusal.
+  std::optional<State> failure_;
+  std::unique_ptr<Socket> socket_;
+};
+
+}  // namespace refract::relay

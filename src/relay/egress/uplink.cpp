@@ -1,0 +1,166 @@
+#include "relay/egress/uplink.hpp"
+
+namespace refract::relay {
+namespace {
+
+using State = Dialer::State;
+
+// A dial that takes this long raises the question, so that its user need not wait for it to fail.
+constexpr Duration kSlowDial = 2s;
+// An older answer says nothing of a dial that is still waiting.
+constexpr Duration kAnswerLife = 10s;
+// Long enough for two lost SYNs.
+constexpr Duration kRound = 4s;
+// From one round's start to the next, however many dials fail.
+constexpr Duration kLeastGap = 1s;
+constexpr size_t kProbesPerRound = 3;
+constexpr Duration kClosedFor = 25s;
+constexpr Duration kOpenFor = 5s;
+constexpr Duration kLookAtFailure = 20ms;
+constexpr Duration kLookAtSlowDial = 500ms;
+
+}  // namespace
+
+Uplink::Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, Timers& timers)
+    : settings_(settings),
+      egress_(egress),
+      connections_(Check::Of::kConnections, settings, egress, timers),
+      names_(Check::Of::kNames, settings, egress, timers) {}
+
+State Uplink::advance(Dialer& dialer, Instant now) {
+  const State state = dialer.advance(now);
+  names_.note_answer(dialer.resolved_at());
+  if (state == State::kOpen || state == State::kRefused) {
+    connections_.note_answer(now);
+    return state;
+  }
+  if (state == State::kForbidden || state == State::kUnknownName || state == State::kCutOff ||
+      (state == State::kDialing && now < dialer.began() + kSlowDial)) {
+    return state;
+  }
+  const Instant since = std::max(dialer.began(), now - kAnswerLife);
+  const Verdict verdict =
+      std::max(connections_.judge(since, now),
+               dialer.lacks_addresses() ? names_.judge(since, now) : Verdict::kWorks);
+  if (verdict == Verdict::kWorks) {
+    return state;
+  }
+  return verdict == Verdict::kDead ? State::kCutOff : State::kDialing;
+}
+
+Instant Uplink::next_look(const Dialer& dialer, Instant now) {
+  return dialer.state() == State::kDialing
+             ? std::max(dialer.began() + kSlowDial, now + kLookAtSlowDial)
+             : now + kLookAtFailure;
+}
+
+void Uplink::review(Instant now) {
+  const Instant since = settings_->last_outage();
+  connections_.judge(since, now);
+  names_.judge(since, now);
+}
+
+Outage Uplink::outage() const {
+  if (egress_.is_behind_unnamed_nat()) {
+    return Outage::kUnnamedNat;
+  }
+  if (connections_.is_dead()) {
+    return Outage::kUplink;
+  }
+  return names_.is_dead() ? Outage::kResolver : Outage::kNone;
+}
+
+bool Uplink::takes_new_users(Instant now) const {
+  return !egress_.is_behind_unnamed_nat() && connections_.takes_new_users(now) &&
+         names_.takes_new_users(now);
+}
+
+// A firewall or a ban may keep the decoys, and nothing else, from this relay. Then only a user's
+// dial can show that the way out works, so users are let in now and then.
+bool Uplink::Check::takes_new_users(Instant now) const {
+  return !is_dead() || (now - dead_since_) % (kClosedFor + kOpenFor) >= kClosedFor;
+}
+
+Uplink::Check::Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
+                     Timers& timers)
+    : Timed(timers), subject_(subject), settings_(settings), egress_(egress) {}
+
+void Uplink::Check::note_answer(Instant now) {
+  if (now > answered_at_ && now >= round_began_) {
+    answered_at_ = now;
+    dead_since_ = kNever;
+    is_in_round_ = false;
+    sockets_.clear();
+    lookups_.clear();
+    wake_at(kNever);
+  }
+}
+
+Uplink::Verdict Uplink::Check::judge(Instant since, Instant now) {
+  if (is_dead()) {
+    return Verdict::kDead;
+  }
+  if (answered_at_ < since && !is_in_round_ && round_began_ <= now - kLeastGap) {
+    start_round(now);
+  }
+  return answered_at_ >= since ? Verdict::kWorks : Verdict::kUnknown;
+}
+
+void Uplink::Check::start_round(Instant now) {
+  round_began_ = now;
+  is_in_round_ = true;
+  wake_at(now + kRound);
+  sockets_.clear();
+  lookups_.clear();
+  const std::vector<config::Decoy>& decoys = settings_->fleet().decoys;
+  size_t probes = 0;
+  for (size_t left = decoys.size(); left > 0 && probes < kProbesPerRound; --left) {
+    const size_t lap = turn_ / decoys.size();
+    const config::Decoy& decoy = decoys[turn_++ % decoys.size()];
+    // One address of each family, since either may lead nowhere from here.
+    std::vector<IpAddress> targets;
+    for (size_t i = 0; i < decoy.addresses.size(); ++i) {
+      const IpAddress& address = decoy.addresses[(lap + i) % decoy.addresses.size()];
+      if (egress_.can_probe(address) &&
+          std::ranges::count(targets, address.is_v4(), &IpAddress::is_v4) == 0) {
+        targets.push_back(address);
+      }
+    }
+    probes += targets.empty() ? 0 : 1;
+    if (subject_ == Of::kConnections) {
+      for (const IpAddress& address : targets) {
+        sockets_.push_back(egress_.connect({address, decoy.port}, *this));
+      }
+    } else if (!targets.empty()) {
+      // With the dot, no line of /etc/hosts answers in the resolver's place.
+      lookups_.push_back(egress_.resolve(decoy.name + ".", *this));
+    }
+  }
+  // With nobody to ask, there is no evidence against the way out.
+  if (probes == 0) {
+    note_answer(now);
+  }
+}
+
+void Uplink::Check::handle_timer(Instant now) {
+  // A busy or paused shard may not yet have come round to an answer, so a late round is void.
+  if (!is_dead() && now < round_began_ + kRound + kLeastGap) {
+    settings_->last_outage() = dead_since_ = now;
+  }
+  start_round(now);
+}
+
+void Uplink::Check::handle_socket(Instant now) {
+  if (std::ranges::any_of(sockets_, [](const auto& socket) {
+        return socket && (socket->state() == Socket::State::kOpen ||
+                          socket->state() == Socket::State::kRefused);
+      })) {
+    note_answer(now);
+  }
+}
+
+void Uplink::Check::handle_addresses(std::span<const IpAddress> /*addresses*/, Instant now) {
+  note_answer(now);
+}
+
+}  // namespace refract::relay

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "relay/egress/dialer.hpp"
+#include "relay/settings.hpp"
+#include "relay/stats.hpp"
+
+namespace refract::relay {
+
+// Tells a destination that is down from a relay that is cut off, which look the same to a dial.
+//
+// The way out works if anything has answered since the dial began. If nothing has, the shard
+// connects to a few listed decoys, and only their silence makes it dead. Users choose their
+// destinations but not the decoys, so dead destinations do not make a sound relay seem dead. The
+// resolver is judged likewise, by the decoys' names.
+class Uplink {
+ public:
+  // All must outlive it. `settings` may be given another value.
+  Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, Timers& timers);
+
+  // Advances the dial, and returns its state, but: kDialing for a failure whose cause is being
+  // sought, and kCutOff for a dial that failed or is slow while the way out is dead.
+  Dialer::State advance(Dialer& dialer, Instant now);
+  // When to call that again for a dial that goes on.
+  [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
+
+  // Call it many times a second. What another shard has found, this one checks at once, or a user
+  // who was sent away could try them all in turn.
+  void review(Instant now);
+
+  [[nodiscard]] Outage outage() const;
+  [[nodiscard]] bool takes_new_users(Instant now) const;
+
+ private:
+  enum class Verdict : uint8_t { kWorks, kUnknown, kDead };
+
+  // The evidence on connections or on names. While that is bad, rounds of probes follow each other.
+  class Check final : private Timed, private Socket::Listener, private Lookup::Listener {
+   public:
+    enum class Of : uint8_t { kConnections, kNames };
+
+    Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
+          Timers& timers);
+
+    void note_answer(Instant now);
+    // Whether it has worked since then. It starts a round if that is unknown.
+    Verdict judge(Instant since, Instant now);
+    [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
+    [[nodiscard]] bool takes_new_users(Instant now) const;
+
+   private:
+    void handle_timer(Instant now) override;
+    void handle_socket(Instant now) override;
+    void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
+    void handle_no_answer(Instant /*now*/) override {}
+    void start_round(Instant now);
+
+    Of subject_;
+    const std::shared_ptr<const Settings>& settings_;
+    Egress& egress_;
+    Instant answered_at_ = Instant::min();
+    Instant round_began_ = Instant::min();
+    bool is_in_round_ = false;
+    Instant dead_since_ = kNever;
+    // Decoys and their addresses take turns.
+    size_t turn_ = 0;
+    std::vector<std::unique_ptr<Socket>> sockets_;
+    std::vector<std::unique_ptr<Lookup>> lookups_;
+  };
+
+  const std::shared_ptr<const Settings>& settings_;
+  Egress& egress_;
+  Check connections_;
+  Check names_;
+};
+
+}  // namespace refract::relay

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <bitset>
+#include <variant>
+
+#include "relay/handoff/offer_finder.hpp"
+#include "relay/speaking/will.hpp"
+#include "relay/taps/notices.hpp"
+
+namespace refract::relay {
+
+// All that a won claim hands to the flow's new voice.
+struct Takeover {
+  tcp::Follower follower;
+  crypto::Key tag_secret;
+  FoundOffer found;
+  Preamble preamble;
+  tcp::Distance distance;
+  std::shared_ptr<const cover::Profile> profile;
+  // The tunnel that the flow joins, or else the key that a new one starts from.
+  std::shared_ptr<Session> session;
+  crypto::Key station_key;
+  uint64_t jitter_seed = 0;
+  std::shared_ptr<Calibration> calibration;
+  // Of the new tunnel.
+  Place place{};
+};
+
+// A tagged flow until its claim has won: follows it, finds its offer and says when to claim.
+class Handoff {
+ public:
+  struct Wait {};
+  using Decision = std::variant<Wait, Outcome, backplane::Claim>;
+
+  Handoff(Context& context, const backplane::Tagged& tagged, const crypto::Key& tag_secret,
+          const Tap& up_tap, bool is_spare);
+  Handoff(const Handoff&) = delete;
+  ~Handoff();
+
+  // A tap's first answer to the watch, given at `at`.
+  void handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at);
+  // A copy of a packet, once following().
+  void handle_copy(const backplane::Message& message, Instant at);
+  // The gate has passed at least this many of the decoy's packets.
+  void handle_count(uint32_t passed) { passed_ = std::max(passed_, passed); }
+  // One of the decoy's packets has crossed another tap than the gate.
+  void handle_stray() { has_strayed_ = true; }
+  // After kOfferTimeout: says whether the handshake is merely slow, and will be waited for.
+  bool wait_longer();
+
+  // Whether to claim now, to give up, or neither. Not to be asked while a claim is open.
+  Decision decide(const Notices& notices, Instant now);
+  // Why the flow is given up if time runs out now.
+  [[nodiscard]] Outcome excuse() const;
+  // After the claim that decide() last returned has won.
+  Takeover take() &&;
+
+  [[nodiscard]] bool following() const { return follower_.has_value(); }
+  [[nodiscard]] uint16_t gate() const { return route_.gate; }
+  // When the offer passed the up tap.
+  [[nodiscard]] Instant offered_at() const;
+
+ private:
+  void follow(const backplane::Passed& syn_ack, const Tap& gate);
+  std::optional<Outcome> measure(const Tap& gate);
+  std::optional<Outcome> admit(Instant now);
+  void choose_reception();
+  [[nodiscard]] Decision wait() const;
+  [[nodiscard]] bool is_under_way() const;
+  [[nodiscard]] Instant finished_at() const;
+  [[nodiscard]] bool decoy_has_answered() const;
+  [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
+
+  Context& context_;
+  crypto::Key tag_secret_;
+  bool from_token_;
+  bool is_spare_;
+  backplane::Passed syn_;
+  Route route_;
+  std::optional<Outcome> failure_;
+  // Under which the watch was sent.
+  uint16_t roster_ = context_.port.roster();
+  // When the first and the last tap took the watch.
+  Instant first_watched_at_ = kNever;
+  Instant watched_at_ = Instant::min();
+
+  std::optional<tcp::Follower> follower_;
+  uint8_t syn_ack_copies_ = 0;
+  uint64_t gate_boot_ = 0;
+  Duration gate_clock_ahead_{};
+  tcp::Distance distance_;
+  std::shared_ptr<Calibration> calibration_;
+  uint64_t jitter_seed_ = context_.random.u64();
+  uint32_t passed_ = 0;
+  bool has_strayed_ = false;
+  std::optional<Counted> slow_;
+  std::bitset<tcp::Follower::kMaxSegments> copies_;
+
+  OfferFinder finder_;
+  std::optional<FoundOffer> found_;
+  std::optional<Preamble> preamble_;
+  std::shared_ptr<const cover::Profile> profile_;
+  std::shared_ptr<Catalogue::Use> use_;
+  bool is_counted_ = false;
+  std::shared_ptr<Session> session_;
+  crypto::Key station_key_{};
+  Place place_{};
+  std::optional<Counted> promised_tunnel_;
+};
+
+}  // namespace refract::relay

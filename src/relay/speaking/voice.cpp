@@ -1,0 +1,457 @@
+#include "relay/speaking/voice.hpp"
+
+#include "tunnel/filler.hpp"
+
+namespace refract::relay {
+namespace {
+
+constexpr unsigned kTimeoutsOfAStall = 2;
+constexpr uint64_t kDeliveryStep = 8 << 10;
+// A script may be silent for longer than the decoy's timer, and its client may be this late.
+constexpr Duration kLateness = 2s;
+// nginx's patience with a client that does not read.
+constexpr Duration kLongestBlockedWrite = 60s;
+constexpr Duration kLongestClose = 120s;
+constexpr Duration kBetweenCalls = 40us;
+// Between a server's read and its write, unless it loses its core.
+constexpr Duration kLeastWork = 200us;
+constexpr Duration kLongestWork = 600us;
+// An answer that took longer than this has lost it, and so many of those did before the read.
+constexpr Duration kSlowAnswer = 900us;
+constexpr double kShareOfWaits = 0.6;
+
+}  // namespace
+
+Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&& follower,
+             const tcp::Distance& distance)
+    : context_(context),
+      notices_(notices),
+      profile_(std::move(part.profile)),
+      player_(std::make_unique<cover::Player>(std::move(part.player))),
+      records_(std::move(part.records)),
+      timer_(std::move(part.timer)),
+      offer_(SegmentSizes::offer_of(follower.trace())),
+      first_byte_(follower.trace().from_decoy.front().end()),
+      written_(part.offset),
+      filled_(part.offset),
+      distance_(distance),
+      connection_(std::move(follower), part.habits, distance, *this, context.random) {}
+
+Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
+             const tcp::LastHeaders& last, const tcp::Distance& distance, Instant now)
+    : context_(context),
+      notices_(notices),
+      profile_(std::move(part.profile)),
+      player_(std::make_unique<cover::Player>(std::move(part.player))),
+      records_(std::move(part.records)),
+      first_byte_(legacy.first_byte),
+      written_(part.offset),
+      filled_(part.offset),
+      handoff_at_(part.handoff_at),
+      distance_(distance),
+      connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
+                  distance, *this, context.random) {
+  inheritance_ = std::make_unique<Inheritance>(connection_, notices.flow().key, last, now);
+  count(0, part.silent_since);
+  playing_ = !last.fin_sent;
+  const auto [size, sent] = player_->unfinished();
+  const size_t rest = size - sent;
+  if (rest >= tunnel::kFillerMarkSize) {
+    slots_.push_back({.size = size, .sent = sent});
+    written_ += rest;
+    connection_.write(rest, last.at);
+  } else if (rest > 0) {
+    playing_ = false;
+    connection_.abort(last.at);
+  }
+}
+
+void Voice::handle_packet(ByteView packet, Instant at, Instant now) {
+  connection_.note_time(now);
+  if (timer_) {
+    timer_->handle_client(packet, at);
+  }
+  release_held(at);
+  if (path_.passes(packet, at)) {
+    take_packet(packet, at);
+  }
+}
+
+void Voice::release_held(Instant until) {
+  if (path_.held_until() <= until) {
+    const PlayedPath::Held held = path_.take_held();
+    take_packet(held.packet, held.until);
+  }
+}
+
+void Voice::take_packet(ByteView packet, Instant at) {
+  now_ = at;
+  // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
+  play(at + distance_.jitter);
+  connection_.handle_packet(packet, at);
+  if (may_hurry_start_ && is_waiting_for_start(packet)) {
+    may_hurry_start_ = false;
+    connection_.resend_by(at);
+  }
+  // The tunnel counts whole records, so it need not hear of every segment.
+  const size_t waiting = connection_.unacknowledged();
+  count_in_flight();
+  if (records_ && written_ - waiting >= reported_ + (waiting == 0 ? 1 : kDeliveryStep)) {
+    records_->handle_delivered(reported_ = written_ - waiting, at);
+  }
+}
+
+void Voice::handle_progress(const backplane::ClientProgress& client, Instant at, Instant now) {
+  if (client.known == 0 || closed_at_ != kNever) {
+    return;
+  }
+  now_ = now;
+  connection_.note_time(now);
+  if (inheritance_) {
+    // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
+    const bool takes_bytes = playing_ || at >= now - backplane::kLongestQueue;
+    inheritance_->handle_report(client, at, takes_bytes, [&] { play(at); });
+  } else if (is_stalled() && client.known == 1 && !path_.has_heard_since(at)) {
+    // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
+    const FlowKey& key = notices_.flow().key;
+    const tcp::Header ack{
+        .seq = {client.seq_end}, .ack = {client.ack}, .flags = tcp::kAck, .window = client.window};
+    path_.note_heard(now);
+    connection_.handle_segment({ack, key.client, key.decoy}, now);
+  }
+}
+
+void Voice::fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now) {
+  const tcp::Seq next = connection_.next_from_client();
+  if (client.kept != 0 && playing_ && next < tcp::Seq{client.seq_end}) {
+    send_recall(context_.port, tap, notices_.flow().key, next, client.kept, now);
+  }
+}
+
+void Voice::handle_silenced(ByteView packet) {
+  if (const auto segment = tcp::parse_segment(packet); segment && records_) {
+    records_->handle_silenced(*segment);
+    // Some decoys' handshakes have no full segment.
+    if (offer_ && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
+      context_.segment_sizes.add(*offer_, tcp::mss_filled_by(*segment, segment->payload.size()));
+    }
+  }
+}
+
+void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
+  if (recall_) {
+    recall_->handle_reply(reply, now);
+  }
+}
+
+void Voice::handle_lost_link() { start_is_in_doubt_ = may_hurry_start_ = true; }
+
+// At a drawn time, since real sockets do not learn of a route's return together.
+void Voice::try_again_soon(Instant now) {
+  constexpr Duration kSpread = 2s;
+  if (closed_at_ == kNever) {
+    connection_.resend_by(now + Duration(context_.random.below(kSpread.count())));
+  }
+}
+
+void Voice::handle_timer(Instant now) {
+  connection_.note_time(now);
+  release_held(now);
+  now_ = now;
+  gate_ = context_.port.find(notices_.gate());
+  if (idle_at_ <= now) {
+    time_out(now);
+  }
+  if (inheritance_) {
+    inheritance_->handle_timer(now);
+  }
+  // Packets are built ahead of their time, and wait in the sink.
+  const Instant horizon = now + Departures::kLongestLead;
+  due_ = next_departure();
+  do {
+    const Instant until = std::clamp(due_, now, horizon);
+    play(until);
+    connection_.handle_timer(until);
+    seal_packet();
+  } while ((due_ = next_departure()) <= horizon);
+  if (is_stalled()) {
+    records_->handle_stall();
+  }
+  settle();
+}
+
+// The connection works in the decoy's time and takes calls from the past, so a write needs no
+// wake-up of its own before its first packet can be due.
+Instant Voice::next_departure() const {
+  const Instant write = playing_ ? write_at_ : kNever;
+  return std::min(connection_.next_timer(), write == kNever ? kNever : write + distance_.delay);
+}
+
+Instant Voice::next_timer() const {
+  const Instant due = next_departure();
+  return std::min({idle_at_, inheritance_ ? inheritance_->next_timer() : kNever, path_.held_until(),
+                   due == kNever ? kNever : due - Departures::kLongestLead});
+}
+
+void Voice::note(Footprint& for_packets, Footprint& for_records) {
+  for_packets.clear();
+  for_packets.add(this);
+  connection_.note(for_packets);
+  if (std::exchange(moved_records_, false) && records_) {
+    for_records.clear();
+    for_records.add(slots_.data() + next_slot_);
+    player_->note(for_records);
+    records_->note(for_records);
+  }
+}
+
+const cover::Timeout& Voice::timeout() const {
+  return player_->awaits_body() ? profile_->limits.unfinished : profile_->limits.idle;
+}
+
+// First it closes. If that does not end the connection either, it resets.
+void Voice::time_out(Instant now) {
+  idle_at_ = now + kLongestClose;
+  if (!playing_ || player_->done()) {
+    playing_ = false;
+    connection_.cancel_calls();
+    connection_.abort(now);
+    return;
+  }
+  const Instant due =
+      active_at_ +
+      std::max<Duration>({1ms * timeout().ms, player_->visit().longest_gap() + kLateness,
+                          connection_.unfilled() > 0 ? kLongestBlockedWrite : 0s});
+  if (due > now) {
+    idle_at_ = due;
+  } else {
+    hang_up(timeout().parting, tls::Alert::kCloseNotify, now);
+  }
+}
+
+bool Voice::is_stalled() const { return records_ && connection_.timeouts() >= kTimeoutsOfAStall; }
+
+backplane::Release::Remains Voice::remains_of_client() const {
+  using enum backplane::Release::Remains;
+  return ending_ == tcp::Ending::kClosed && connection_.is_gone()            ? kNothing
+         : ending_ == tcp::Ending::kClosed || ending_ == tcp::Ending::kReset ? kLastAck
+                                                                             : kSocket;
+}
+
+void Voice::count(size_t bytes, Instant at) {
+  context_.stats.cover_bytes += bytes;
+  moved_records_ = true;
+  active_at_ = at;
+  const cover::Limits& limits = profile_->limits;
+  const Duration least =
+      playing_ ? 1ms * std::min(limits.idle.ms, limits.unfinished.ms) : kLongestClose;
+  idle_at_ = closed_at_ == kNever ? at + least : kNever;
+}
+
+void Voice::count_in_flight() {
+  const size_t waiting = closed_at_ == kNever ? connection_.unacknowledged() : 0;
+  in_flight_.set(waiting - std::min(waiting, connection_.unfilled()));
+}
+
+void Voice::play(Instant until) {
+  for (; playing_ && write_at_ <= until; ask_player()) {
+    const cover::Write write = *player_->poll(until);
+    if (write.action() == cover::Action::kClose) {
+      connection_.close(write.at);
+    } else if (write.action() == cover::Action::kReset) {
+      connection_.abort(write.at);
+    } else {
+      for (const cover::Step& step : write.steps) {
+        const bool closes = step.action == cover::Action::kCloseNotify;
+        slots_.push_back(
+            {.size = step.size,
+             .alert = closes ? std::optional(tls::Alert::kCloseNotify) : std::nullopt});
+      }
+      written_ += write.size();
+      connection_.write(write.size(), write.at, write.cause);
+    }
+  }
+}
+
+void Voice::receive(ByteView bytes, Instant at) {
+  if (inheritance_) {
+    inheritance_->note_received(std::ssize(bytes));
+  }
+  if (!playing_) {
+    return;
+  }
+  count(bytes.size(), at);
+  const Records::Heard heard = records_->read(bytes, *player_, at);
+  switch (heard.kind) {
+    using enum Records::Heard::Kind;
+    case kNothing:
+      break;
+    case kClose:
+      player_->handle_close(at);
+      break;
+    case kFatalAlert:
+      hang_up({.records = {}}, {}, at);
+      break;
+    case kOddity:
+      hang_up(profile_->limits.of(heard.oddity).parting, tls::Alert::kBadRecordMac, at);
+      break;
+  }
+  const bool was_idle = write_at_ == kNever;
+  ask_player();
+  if (was_idle && write_at_ != kNever) {
+    explain_slow_answer(at);
+  }
+}
+
+// An answer that takes milliseconds has mostly waited for a core, and then so has the read.
+void Voice::explain_slow_answer(Instant cause) {
+  const Duration gap = write_at_ - cause;
+  if (gap > kSlowAnswer && gap < cover::kLongGap && context_.random.unit() < kShareOfWaits) {
+    const Duration spread(context_.random.below((kLongestWork - kLeastWork).count()));
+    connection_.hold_reads(write_at_ - kLeastWork - spread);
+  }
+}
+
+void Voice::receive_end(Instant at) {
+  if (inheritance_) {
+    inheritance_->note_received(1);
+  }
+  if (!playing_) {
+    return;
+  }
+  // A recorded client that reset its connection has not shown what the server answers to a FIN.
+  if (player_->visit().ends_in_bare_reset() && parts_with_alert(*profile_)) {
+    hang_up({}, tls::Alert::kCloseNotify, at);
+  } else {
+    player_->handle_close(at);
+    ask_player();
+  }
+}
+
+void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at) {
+  ask_player();
+  play(at);
+  if (std::exchange(playing_, false) && !player_->done()) {
+    at += profile_->habits.read_delay(context_.random.unit());
+    for (const uint16_t size : parting.records) {
+      slots_.push_back(
+          {.size = size, .alert = size == cover::kAlertSize ? std::optional(alert) : std::nullopt});
+      written_ += size;
+      connection_.write(size, at);
+      at += kBetweenCalls;
+    }
+    at += 1ms * parting.linger_ms;
+    parting.resets ? connection_.abort(at) : connection_.close(at);
+  }
+}
+
+void Voice::fill(MutableBytes write) {
+  count(write.size(), now_);
+  while (!write.empty()) {
+    const Slot slot = slots_[next_slot_++];
+    const MutableBytes room = write.first(slot.size - slot.sent);
+    if (slot.sent == 0) {
+      records_->seal(filled_, room, slot.alert, now_);
+    } else {
+      Bytes whole(slot.size);
+      records_->seal(filled_ - slot.sent, whole, slot.alert, now_);
+      std::ranges::copy(ByteView(whole).last(room.size()), room.begin());
+    }
+    filled_ += room.size();
+    write = write.subspan(room.size());
+  }
+  if (next_slot_ == slots_.size()) {
+    slots_.clear();
+    next_slot_ = 0;
+  }
+}
+
+tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
+  if (!recall_) {
+    recall_ = std::make_unique<Recall>(context_, notices_, first_byte_);
+  }
+  seal_packet();
+  return recall_->fetch(offset, bytes, now_);
+}
+
+MutableBytes Voice::reserve_packet(size_t size) {
+  // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
+  const bool spared = !std::exchange(continued_, filled_ > first_offset_);
+  const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
+  // Without a gate, which has left the fleet, the connection will time out. Once it has ended, no
+  // successor needs a lost packet.
+  if (gate_ == nullptr || (!late && ending_)) {
+    return context_.sessions.scratch().first(size);
+  }
+  if (packet_.empty()) {
+    context_.departures.sample(*gate_, due_, now_);
+  }
+  seal_packet();
+  // A shard that is late sends all that is due at once, and a held packet must still be overtaken.
+  packet_is_lost_ = !late;
+  packet_due_ = late > 0ns ? std::max(due_, now_) + *late : due_;
+  return packet_ = context_.port.prepare(*gate_, size, packet_due_);
+}
+
+// Whether the client tries again, and lacks first bytes that were already sent twice. Our
+// acknowledgement would lie beyond them, so only they can be its answer.
+bool Voice::is_waiting_for_start(ByteView packet) const {
+  if (!start_is_in_doubt_ || written_ - connection_.unacknowledged() > handoff_at_ ||
+      connection_.timeouts() == 0) {
+    return false;
+  }
+  const Tap* gate = context_.port.find(notices_.gate());
+  const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
+  return gate != nullptr && gate->has_link && segment && segment->end() != segment->seq &&
+         segment->has(tcp::kAck) && !segment->has(tcp::kSyn) &&
+         segment->ack == first_byte_ + static_cast<int64_t>(handoff_at_);
+}
+
+// The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
+// beyond the first owner's first bytes until they are acknowledged, or resent over a sound link.
+bool Voice::would_show_gap(ByteView packet) {
+  start_is_in_doubt_ = start_is_in_doubt_ && written_ - connection_.unacknowledged() <= handoff_at_;
+  if (!start_is_in_doubt_) {
+    return false;
+  }
+  const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
+  const bool is_beyond = segment.seq > first_byte_ + static_cast<int64_t>(handoff_at_);
+  start_is_in_doubt_ = is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
+  return is_beyond;
+}
+
+void Voice::seal_packet() {
+  if (!packet_.empty()) {
+    packet_is_lost_ |= would_show_gap(packet_);
+    if (timer_ && !packet_is_lost_) {
+      timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
+    }
+    const uint32_t number = notices_.emit_number() + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
+    context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
+  }
+}
+
+void Voice::ended(tcp::Ending ending) {
+  ++context_.stats.endings[static_cast<size_t>(ending)];
+  ending_ = ending;
+  if (ending == tcp::Ending::kAborted || ending == tcp::Ending::kHole) {
+    path_.note_abort();
+  }
+  playing_ = false;
+  idle_at_ = kNever;
+  closed_at_ = std::max(now_, connection_.time()) + distance_.delay + 2 * distance_.jitter + 1ms;
+}
+
+// Packets that were on their way when the connection ended may still ask for their bytes.
+void Voice::settle() {
+  count_in_flight();
+  if (closed_at_ <= now_ && records_ && !connection_.has_waiting_packets()) {
+    player_.reset();
+    records_.reset();
+    recall_.reset();
+    timer_.reset();
+    slots_ = {};
+  }
+}
+
+}  // namespace refract::relay

@@ -1,0 +1,173 @@
+#pragma once
+
+#include "cover/player.hpp"
+#include "cover/profile.hpp"
+#include "relay/speaking/inheritance.hpp"
+#include "relay/speaking/played_path.hpp"
+#include "relay/speaking/recall.hpp"
+#include "relay/timing/own_timer.hpp"
+#include "tcp/connection.hpp"
+
+namespace refract::relay {
+
+// The records of a flow, whose lengths and times a Voice has already fixed.
+class Records {
+ public:
+  // What the client's bytes amount to.
+  struct Heard {
+    enum class Kind : uint8_t { kNothing, kClose, kFatalAlert, kOddity };
+
+    Kind kind = Kind::kNothing;
+    // One more than the decoy ignores.
+    cover::Oddity oddity{};
+  };
+
+  virtual ~Records() = default;
+
+  // Takes the client's next bytes, and tells the player of its progress.
+  virtual Heard read(ByteView bytes, cover::Player& player, Instant at) = 0;
+  // `offset` counts the bytes of the TCP stream before the record.
+  virtual void seal(uint64_t offset, MutableBytes record, std::optional<tls::Alert> alert,
+                    Instant now) = 0;
+
+  // A segment of the real decoy's, which the gate kept from the client.
+  virtual void handle_silenced(const tcp::Segment& /*segment*/) {}
+  // The client's TCP has every byte before `offset`.
+  virtual void handle_delivered(uint64_t /*offset*/, Instant /*at*/) {}
+  // The flow has made no progress for several timeouts.
+  virtual void handle_stall() {}
+  virtual void note(Footprint& /*footprint*/) const {}
+};
+
+// Speaks as the decoy on an owned flow: plays the server's side of a visit into a TCP connection.
+class Voice final : private tcp::Host {
+ public:
+  struct Part {
+    std::shared_ptr<const cover::Profile> profile;
+    tcp::Habits habits;
+    cover::Player player;
+    std::unique_ptr<Records> records;
+    // The bytes of the TCP stream that were sent before this voice's first.
+    uint64_t offset = 0;
+    // For a successor: the decoy's own among those, and when the flow's last packet passed.
+    uint64_t handoff_at = 0;
+    Instant silent_since;
+    // For the few flows that time themselves.
+    std::unique_ptr<OwnTimer> timer;
+  };
+
+  // From the real decoy.
+  Voice(Context& context, const Notices& notices, Part part, tcp::Follower&& follower,
+        const tcp::Distance& distance);
+  // From a dead relay.
+  Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
+        const tcp::LastHeaders& last, const tcp::Distance& distance, Instant now);
+
+  // The client's bytes that arrived before this voice began.
+  void receive(ByteView bytes, Instant at) override;
+  void handle_packet(ByteView packet, Instant at, Instant now);
+  void handle_silenced(ByteView packet);
+  void handle_recalled(const backplane::Message& reply, Instant now);
+  // What a tap has seen of the client, whose last progress passed it at `at`.
+  void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
+  // Asks a tap that was cut off for the client's next bytes, if it has kept them.
+  void fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now);
+  // The gate's link has lost its carrier, and perhaps what was sent just before.
+  void handle_lost_link();
+  // The gate is back, and our timer may have backed off beyond the client's patience.
+  void try_again_soon(Instant now);
+  void handle_timer(Instant now);
+  [[nodiscard]] Instant next_timer() const;
+  // How long after it passed its tap a bare acknowledgement may be handed over, at no cost.
+  [[nodiscard]] Duration ack_leeway() const { return distance_.delay - Departures::kLongestLead; }
+  // What any packet will need, and what a record will. The second stays if none has passed since.
+  void note(Footprint& for_packets, Footprint& for_records);
+
+  [[nodiscard]] backplane::Release::Remains remains_of_client() const;
+  [[nodiscard]] std::optional<tcp::Seq> client_end() const { return connection_.client_end(); }
+  [[nodiscard]] bool was_reset() const { return ending_ == tcp::Ending::kReset; }
+  // When the last packet of the connection's close has left; kNever while it is open.
+  [[nodiscard]] Instant closed_at() const { return closed_at_; }
+
+ private:
+  // A record that has been written to the connection and not yet filled.
+  struct Slot {
+    uint16_t size = 0;
+    // What a dead relay had sent of it.
+    uint16_t sent = 0;
+    std::optional<tls::Alert> alert;
+  };
+
+  void receive_end(Instant at) override;
+  void fill(MutableBytes write) override;
+  tcp::Recalled recall(int64_t offset, MutableBytes bytes) override;
+  MutableBytes reserve_packet(size_t size) override;
+  void ended(tcp::Ending ending) override;
+
+  // After every call that changes the player. Most packets do not, and so never touch its memory.
+  void ask_player() { write_at_ = player_->next_timer(); }
+  [[nodiscard]] Instant next_departure() const;
+  [[nodiscard]] bool is_stalled() const;
+  void play(Instant until);
+  void explain_slow_answer(Instant cause);
+  void hang_up(const cover::Parting& parting, tls::Alert alert, Instant at);
+  void take_packet(ByteView packet, Instant at);
+  void release_held(Instant until);
+  [[nodiscard]] const cover::Timeout& timeout() const;
+  void time_out(Instant now);
+  void count(size_t bytes, Instant at);
+  void count_in_flight();
+  [[nodiscard]] bool is_waiting_for_start(ByteView packet) const;
+  [[nodiscard]] bool would_show_gap(ByteView packet);
+  void seal_packet();
+  void settle();
+
+  Context& context_;
+  const Notices& notices_;
+  std::shared_ptr<const cover::Profile> profile_;
+  // Both go when the connection ends, so that TIME-WAIT costs little.
+  std::unique_ptr<cover::Player> player_;
+  std::unique_ptr<Records> records_;
+  std::unique_ptr<OwnTimer> timer_;
+  std::optional<tcp::Ending> ending_;
+  bool playing_ = true;
+  bool moved_records_ = true;
+  Instant write_at_ = player_->next_timer();
+  // Only a successor has these.
+  std::unique_ptr<Inheritance> inheritance_;
+  std::unique_ptr<Recall> recall_;
+  // Only a first owner has this.
+  std::optional<SegmentSizes::Offer> offer_;
+  std::vector<Slot> slots_;
+  size_t next_slot_ = 0;
+  tcp::Seq first_byte_;
+  uint64_t written_;
+  uint64_t filled_;
+  uint64_t first_offset_ = filled_;
+  uint64_t handoff_at_ = filled_;
+  bool continued_ = false;
+  // The first bytes after that may have gone into a dead link.
+  bool start_is_in_doubt_ = false;
+  // Once for each loss of that link.
+  bool may_hurry_start_ = false;
+  uint64_t reported_ = 0;
+  Counted in_flight_{context_.stats.in_flight, 0};
+  tcp::Distance distance_;
+  PlayedPath path_{context_.paths[{notices_.flow().key.decoy.address, notices_.gate()}],
+                   context_.random};
+  // Of the call in progress.
+  Instant now_;
+  Instant due_;
+  Instant active_at_;
+  // No later than the decoy's timer would run out.
+  Instant idle_at_ = kNever;
+  Instant closed_at_ = kNever;
+  // The packet that the connection is writing, which is sealed before anything else is sent.
+  MutableBytes packet_;
+  Instant packet_due_;
+  bool packet_is_lost_ = false;
+  Tap* gate_ = nullptr;
+  tcp::Connection connection_;
+};
+
+}  // namespace refract::relay

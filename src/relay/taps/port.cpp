@@ -1,0 +1,271 @@
+#include "relay/taps/port.hpp"
+
+#include "wire/backplane/load.hpp"
+#include "wire/frame.hpp"
+
+namespace refract::relay {
+
+using namespace backplane;
+
+namespace {
+
+constexpr Duration kMeasureInterval = 2s;
+// Four pings in the last few hundred.
+constexpr double kLeastLoss = 0.006;
+
+// A tap moves only when it restarts, so a silent one is sought at its old port and its new in
+// turn.
+void seek(Port::Tap& tap, Instant now) {
+  constexpr Duration kTurn = 250ms;
+  const Endpoint next = tap.endpoint == tap.listed_endpoint ? tap.answered_at : tap.listed_endpoint;
+  if (next != tap.endpoint && tap.switched + kTurn <= now) {
+    tap.endpoint = next;
+    tap.switched = now;
+  }
+}
+
+}  // namespace
+
+// Heavy loss and queues are signs of congestion, which repeats would make worse.
+bool Port::Tap::is_lossy() const {
+  constexpr double kMostLoss = 0.1;
+  constexpr Duration kQueueing = 5ms;
+  return losses.share() > kLeastLoss && losses.share() < kMostLoss &&
+         pings.latency() < round_trip + kQueueing;
+}
+
+bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
+
+std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
+  const std::map<std::string, size_t> regions = config::regions(taps);
+  std::vector<Listed> listed;
+  for (const config::Tap& tap : taps) {
+    listed.push_back(
+        {tap.id, {tap.address, tap.port}, config::roster_part(tap), regions.at(tap.name)});
+  }
+  return listed;
+}
+
+void Port::set_taps(std::span<const Listed> taps, size_t shards) {
+  turn_ = turn_interval(taps.size(), shards);
+  const bool is_running = !taps_.empty();
+  std::erase_if(taps_, [&](const auto& known) {
+    return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
+  });
+  std::map<uint16_t, Tenure::Place> places;
+  for (const Listed& listed : taps) {
+    places[listed.id] = {listed.roster_part, listed.region};
+    Tap& tap = taps_[listed.id];
+    tap.is_newcomer |= is_running && tap.id == 0;
+    // Another address may be another machine, and the old one's word then counts for nothing.
+    if (tap.channel.boot == 0 || tap.answered_at.address != listed.endpoint.address) {
+      tap.endpoint = tap.answered_at = listed.endpoint;
+    }
+    tap.id = listed.id;
+    tap.listed_endpoint = listed.endpoint;
+    tap.region = listed.region;
+    tap.roster_part = listed.roster_part;
+  }
+  tenure_.set_taps(places);
+  review_roster();
+}
+
+// What a tap was told under another roster may lack flows.
+void Port::review_roster() {
+  uint16_t roster = 0;
+  std::map<size_t, uint16_t> by_region;
+  for (const auto& [id, tap] : taps_) {
+    const uint16_t part = tap.is_newcomer ? 0 : tap.roster_part;
+    roster += part;
+    by_region[tap.region] += part;
+  }
+  for (auto& [id, tap] : taps_) {
+    tap.roster = by_region[tap.region];
+  }
+  if (std::exchange(roster_, roster) != roster) {
+    for (auto& [id, tap] : taps_) {
+      tap.caught_up = 0;
+    }
+  }
+}
+
+Port::Tap* Port::find(uint16_t id) {
+  const auto found = taps_.find(id);
+  return found == taps_.end() ? nullptr : &found->second;
+}
+
+void Port::overlook_losses() {
+  for (auto& [id, tap] : taps_) {
+    tap.losses.limit_to(kLeastLoss * 2 / 3);
+  }
+}
+
+void Port::ping_due(uint32_t load, bool accepting, Instant now) {
+  load_ = load;
+  accepting_ = accepting;
+  // Silent taps share one more ping, so that the return of one is noticed at once.
+  Tap* neglected = nullptr;
+  for (auto& [id, tap] : taps_) {
+    if (!tap.is_live(now)) {
+      seek(tap, now);
+    } else if (tap.long_datagrams.begins(taps_.size(), now)) {
+      send_padded(tap, Measure{}, kMaxDatagram, now);
+    }
+    const bool is_gate = claims_[id] > 0;
+    if (is_gate && tap.tried + kMeasureInterval <= now) {
+      measure_room(tap, now);
+    }
+    if (tap.pings.is_due(is_gate, turn_, self_.boot * id, now)) {
+      // Or four lost pings would make a gate give our flows away.
+      if (is_gate && tap.pings.has_just_missed(now)) {
+        ping(tap, now);
+      }
+      ping(tap, now);
+    } else if (tap.pings.has_backed_off() &&
+               (neglected == nullptr || tap.pings.last_ping() < neglected->pings.last_ping())) {
+      neglected = &tap;
+    }
+  }
+  if (neglected != nullptr) {
+    ping(*neglected, now);
+  }
+}
+
+void Port::ping(Tap& tap, Instant now, Instant due) {
+  // A shard that refuses a tap's flows would otherwise look the idlest to it.
+  backplane::Load load = backplane::Load::unpack(load_);
+  load.step = tap.is_refused ? backplane::Load::kSteps : load.step;
+  const Ping ping{.boot = self_.boot,
+                  .floor = tap.channel.window.highest(),
+                  .caught_up = tap.caught_up,
+                  .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
+                  .load = load.pack(),
+                  .accepting = static_cast<uint8_t>(accepting_),
+                  .lossy = static_cast<uint8_t>(tap.is_lossy()),
+                  .unheard = static_cast<uint8_t>(!tap.is_live(now)),
+                  .memory = tenure_.describe(tap.id, now),
+                  .last_shard = last_shard_,
+                  .roster = tap.roster,
+                  .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
+  tap.losses.note_ping(now);
+  tap.ping_leaves = std::max(tap.ping_leaves, due);
+  const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
+  std::ranges::copy(bytes_of(ping), room.begin());
+  seal(tap, Kind::kPing, 0, room, now);
+}
+
+void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now) {
+  const MutableBytes room = prepare(tap, body.size());
+  std::ranges::copy(body, room.begin());
+  seal(tap, kind, number, room, now);
+}
+
+void Port::send_padded(Tap& tap, Kind kind, ByteView body, size_t size, Instant now) {
+  const MutableBytes room = prepare(tap, size - kHeaderSize);
+  std::fill(std::ranges::copy(body, room.begin()).out, room.end(), 0);
+  seal_datagram(self_, tap.channel, {.kind = kind, .to = {tap.id}, .time = now},
+                {room.data() - kHeaderSize, kHeaderSize + body.size()});
+}
+
+void Port::measure_room(Tap& tap, Instant now) {
+  constexpr size_t kTwoFullPackets = 2 * (kHeaderSize + kMaxPacket);
+  constexpr size_t kInMtu3000 = 2972;
+  tap.room_before = std::exchange(tap.room, 0);
+  tap.tried = now;
+  for (const size_t size : {kMaxJoined, kTwoFullPackets, kInMtu3000, kMaxDatagram}) {
+    send_padded(tap, Measure{now}, size, now);
+  }
+}
+
+void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
+  tap.pings.note_sent(kind, now);
+  const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
+  seal_datagram(self_, tap.channel, {.kind = kind, .number = number, .to = {tap.id}, .time = now},
+                datagram);
+  if (kind != Kind::kPing && tap.is_lossy()) {
+    // The tap takes each counter once. A flow has hundreds of Emits, and any that is lost shows.
+    const Bytes sealed = to_bytes(datagram);
+    for (int left = kind == Kind::kEmit ? 2 : 1; left > 0; --left) {
+      std::ranges::copy(sealed, sink_.datagram(tap.endpoint, sealed.size()).begin());
+    }
+  }
+}
+
+std::optional<Message> Port::open(ByteView datagram, Instant now) {
+  if (datagram.size() < kHeaderSize || datagram.size() > kMaxDatagram) {
+    return std::nullopt;
+  }
+  Message message{.body = datagram.subspan(kHeaderSize)};
+  std::memcpy(&message.header, datagram.data(), kHeaderSize);
+  const Header& header = message.header;
+  Tap* tap = find(header.from.node);
+  if (tap == nullptr || header.size != message.body.size() ||
+      !is_authentic(self_, header, message.body.data())) {
+    return std::nullopt;
+  }
+  if (header.kind == Kind::kPingRequest) {
+    answer_ping_request(message, now);
+    return message;
+  }
+  const bool fresh = header.kind == Kind::kPong ? accept_pong(*tap, message, now)
+                                                : tap->channel.is_fresh(self_, header);
+  if (!fresh) {
+    return std::nullopt;
+  }
+  tap->pings.note_heard(header.kind == Kind::kCollected ? Kind::kDiverted : header.kind, now);
+  if (header.kind == Kind::kMeasured) {
+    tap->long_datagrams.note_answer();
+    if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
+      tap->room = std::max<size_t>(tap->room, header.number);
+    }
+  }
+  return message;
+}
+
+void Port::answer_ping_request(const Message& message, Instant now) {
+  Tap* tap = find(message.as<PingRequest>().value_or(PingRequest{}).tap);
+  if (tap != nullptr && tap->pings.last_ping() + kPingInterval / 2 <= now) {
+    ping(*tap, now);
+  }
+}
+
+bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
+  const auto pong = message.as<Pong>();
+  const uint64_t old_boot = tap.channel.boot;
+  if (!pong || !tap.channel.accept_pong(self_, message.header, *pong)) {
+    return false;
+  }
+  const bool restarted = pong->boot != old_boot;
+  if (restarted) {
+    tap.clock = {};
+    tap.room = tap.room_before = 0;
+  }
+  const Instant answered = message.header.time;
+  const TapClock::Reading reading = tap.clock.add({answered - pong->echo, now - answered}, now);
+  tap.round_trip = reading.round_trip;
+  tap.clock_ahead = reading.ahead;
+  tap.losses.note_pong(pong->echo);
+  tap.generation = pong->generation;
+  tap.has_link = pong->link_is_down == 0;
+  if (pong->echo >= tap.switched) {
+    tap.answered_at = tap.endpoint;
+  }
+  if (std::exchange(tap.is_newcomer, false)) {
+    review_roster();
+  }
+  tenure_.note_pong(tap.id, *pong);
+  tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
+  if (restarted) {
+    // The tap can send us nothing but pongs until a ping has named its boot.
+    tap.pings.note_heard(Kind::kPong, now);
+    ping(tap, now);
+  }
+  return true;
+}
+
+std::optional<FlowKey> flow_of(const Message& message) {
+  return flow_of_packet(message.body,
+                        is_from_client(message.header.kind) ? Side::kClient : Side::kDecoy);
+}
+
+}  // namespace refract::relay

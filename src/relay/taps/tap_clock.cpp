@@ -1,0 +1,38 @@
+#include "relay/taps/tap_clock.hpp"
+
+namespace refract::relay {
+namespace {
+
+constexpr Duration kLongestOverload = 5min;
+// Two clocks drift apart by microseconds in this time.
+constexpr Duration kMeasurementLife = 500ms;
+constexpr unsigned kLeastSamples = 4;
+
+}  // namespace
+
+void CalmRoundTrip::add(Duration round_trip, Instant now) {
+  if (period_began_ + kLongestOverload < now) {
+    period_began_ = now;
+    least_before_ = std::exchange(least_, Duration::max());
+  }
+  least_ = std::min(least_, round_trip);
+}
+
+TapClock::Reading TapClock::add(Ways ping, Instant now) {
+  if (++samples_ > kLeastSamples && period_began_ + kMeasurementLife < now) {
+    samples_ = 1;
+    quickest_before_ = std::exchange(quickest_, {});
+    period_began_ = now;
+  }
+  quickest_ = {std::min(quickest_.there, ping.there), std::min(quickest_.back, ping.back)};
+  calm_.add(ping.there + ping.back, now);
+  const Duration there = std::min(quickest_.there, quickest_before_.there);
+  const Duration back = std::min(quickest_.back, quickest_before_.back);
+  // Each way takes at least half the calm round trip. Nothing tells in which of them the rest was
+  // spent, so the offset moves only as far as it must.
+  const Duration way = calm_.value(there + back) / 2;
+  ahead_ = std::min(std::max(ahead_, way - back), there - way);
+  return {std::max(there + back, 0ns), ahead_};
+}
+
+}  // namespace refract::relay

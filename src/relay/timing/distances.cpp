@@ -1,0 +1,216 @@
+#include "relay/timing/distances.hpp"
+
+#include <cmath>
+
+namespace refract::relay {
+namespace {
+
+constexpr size_t kMaxRoutes = 1 << 14;
+constexpr size_t kEnoughErrors = 32;
+constexpr unsigned kStraysOfANewPath = 8;
+constexpr size_t kFewestOfAPath = 6;
+// For jitter, and for the error between two taps' clocks.
+constexpr Duration kSlack = 3ms;
+constexpr Duration kStrayMargin = 200us;
+// How far a lone sample may lie above the least round trip of a quiet path.
+constexpr Duration kLoneSampleMargin = 600us;
+// Two round trips differ by four even draws from [0, jitter]. This is the median of that difference
+// in units of the jitter, from the Irwin-Hall distribution.
+constexpr double kMedianStep = 0.403;
+// The same for two draws: 1 - sqrt(1/2).
+constexpr double kMedianStepOneWay = 0.293;
+
+Duration middle(std::span<const Duration> sorted) { return sorted[sorted.size() / 2]; }
+
+std::span<const Duration> around(std::span<const Duration> sorted, Duration centre,
+                                 Duration reach) {
+  return {std::ranges::lower_bound(sorted, centre - reach),
+          std::ranges::upper_bound(sorted, centre + reach)};
+}
+
+}  // namespace
+
+void Median::add(Duration sample) {
+  if (ring_.size() < capacity_) {
+    ring_.push_back(sample);
+  } else {
+    sorted_.erase(std::ranges::lower_bound(sorted_, std::exchange(ring_[oldest_], sample)));
+    oldest_ = (oldest_ + 1) % capacity_;
+  }
+  sorted_.insert(std::ranges::upper_bound(sorted_, sample), sample);
+}
+
+Duration Median::shortfall() const {
+  const size_t half = size() / 2;
+  Duration sum{};
+  // The very lowest may be from a path that has just become shorter.
+  for (size_t i = 0; i < half; ++i) {
+    sum += value() - sorted_[std::max(i, half / 25)];
+  }
+  return sum / std::max<int64_t>(half, 1);
+}
+
+std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {
+  const tcp::Sighting& syn = trace.from_client.front();
+  const auto hello = std::ranges::find_if(
+      trace.from_client, [](const tcp::Sighting& seen) { return seen.length > 0; });
+  const auto answer = std::ranges::find_if(
+      trace.from_decoy, [&](const tcp::Sighting& seen) { return seen.header.ack > syn.end(); });
+  if (hello == trace.from_client.end() || answer == trace.from_decoy.end()) {
+    return std::nullopt;
+  }
+  const tcp::Sighting& syn_ack = trace.from_decoy.front();
+  FirstTrips trips{.syn = syn_ack.at - syn.at, .hello = answer->at - hello->at};
+  const auto is_repeat = [&](const tcp::Sighting& seen) {
+    return seen.length > 0 && seen.header.seq < hello->end() && seen.at < answer->at;
+  };
+  trips.is_hello_prompt = answer->length == 0 && hello->header.seq == syn.end() &&
+                          answer->header.ack == hello->end() &&
+                          std::none_of(hello + 1, trace.from_client.end(), is_repeat);
+  if (syn.header.timestamps && syn_ack.header.timestamps) {
+    trips.is_pair = syn_ack.header.timestamps->echo == syn.header.timestamps->value;
+  }
+  return trips;
+}
+
+bool FirstTrips::allow(Duration round_trip) const {
+  // Both trips may have lost a packet, but Linux waits a second to repeat a SYN-ACK.
+  constexpr Duration kLongest = 900ms;
+  return round_trip > -kSlack && round_trip < std::min(hello + hello / 4 + kSlack, kLongest);
+}
+
+std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
+  // Later packets may be so much quicker than a handshake's.
+  constexpr Duration kWarmth = 150us;
+  constexpr Duration kMostExcess = 1ms;
+  const Duration least = distance.delay + distance.to_gate;
+  const Duration excess = quicker() - least - 2 * distance.jitter;
+  // Our own way to the gate is not the route's fault.
+  if ((distance.delay > 0s && !allow(least)) || excess > kMostExcess) {
+    return std::nullopt;
+  }
+  distance.delay += std::max(excess - kWarmth, 0ns);
+  return distance;
+}
+
+Distances::RoundTrips& Distances::round_trips_of(const Route& route) {
+  if (routes_.size() == kMaxRoutes && !routes_.contains(route)) {
+    *this = {};
+  }
+  return routes_[route];
+}
+
+// Without timestamps a second round trip must be about as short: the hello's, or another flow's.
+void Distances::add(const Route& route, const FirstTrips& trips) {
+  RoundTrips& known = round_trips_of(route);
+  const Duration witness = std::min(
+      {trips.hello, known.doubted, known.median.size() > 0 ? known.median.least() : trips.hello});
+  if (trips.is_pair.value_or(trips.syn >= witness - kLoneSampleMargin)) {
+    known.doubted = Duration::max();
+    within_flows_.try_emplace(route.decoy, kSamples).first->second.add(trips.hello - trips.syn);
+    // SYNs that met a queue must not pass for a longer path.
+    if (known.median.size() < kFewestOfAPath || trips.syn <= trips.hello + reach(route.decoy)) {
+      add(route, trips.syn - FirstTrips::kColdStart);
+    }
+  } else if (!trips.is_pair.has_value()) {
+    known.doubted = trips.syn;
+  }
+}
+
+void Distances::add(const Route& route, Duration round_trip) {
+  RoundTrips& known = round_trips_of(route);
+  if (known.median.size() > 0) {
+    steps_.try_emplace(route.decoy, kSamples).first->second.add(abs(round_trip - known.last));
+    const auto path = path_of(route.decoy, known.median, round_trip);
+    // A lesser path may be made of stalls, and a much quicker sample is another path's.
+    if (2 * path.size() > known.median.size() && round_trip > middle(path) - reach(route.decoy)) {
+      errors_.try_emplace(route.decoy, 4 * kSamples)
+          .first->second.add(round_trip - this->round_trip(route.decoy, path));
+    }
+    const Duration error = abs(round_trip - middle(path));
+    known.strays = error > jitter(route.decoy) + kStrayMargin ? known.strays + 1 : 0;
+  }
+  if (known.strays == kStraysOfANewPath) {
+    known = {};
+  }
+  known.median.add(round_trip);
+  known.last = round_trip;
+  pooled_.try_emplace(route.decoy, 4 * kSamples).first->second.add(round_trip);
+}
+
+std::optional<tcp::Distance> Distances::of(const Route& route, Duration trip, Duration to_gate,
+                                           Duration step, Duration offset) const {
+  const auto known = routes_.find(route);
+  if (known == routes_.end() || known->second.median.size() == 0) {
+    return std::nullopt;
+  }
+  const auto own = path_of(route.decoy, known->second.median, trip);
+  // Stalls can spoil the median of other routes, and the jitter, but they shorten no round trip. So
+  // no answer comes much sooner than one that this very path has shown.
+  const Duration unseen = std::max(kStrayMargin, kLoneSampleMargin / static_cast<int>(own.size()));
+  const Duration soonest = std::max(own.front() - unseen - to_gate, 0ns);
+  const Duration typical = std::max(round_trip(route.decoy, own) + offset - to_gate, soonest);
+  // Each direction adds half the jitter on average.
+  const Duration spread = std::min({jitter(route.decoy), typical / 2, typical - soonest});
+  // Variances add, so ours is taken out of the decoy's.
+  const double whole = spread / 1.0ns;
+  const double ours = step / 1.0ns / kMedianStepOneWay;
+  const Duration left(std::llround(std::sqrt(std::max(whole * whole - ours * ours, 0.0))));
+  return tcp::Distance{
+      .delay = typical - spread, .jitter = spread, .to_gate = to_gate, .supplied = spread - left};
+}
+
+// The samples of the path that `trip` is of, or all of them if too few lie near it.
+std::span<const Duration> Distances::path_of(const IpAddress& decoy, const Median& all,
+                                             Duration trip) const {
+  const Duration width = reach(decoy);
+  auto near = around(all.sorted(), trip, width);
+  // Or a trip at the edge of a path would cut off its other edge.
+  near = near.empty() ? near : around(all.sorted(), middle(near), width);
+  return near.size() >= kFewestOfAPath || 2 * near.size() > all.size() ? near : all.sorted();
+}
+
+// How far two round trips of one path lie apart at most.
+Duration Distances::reach(const IpAddress& decoy) const {
+  return 2 * jitter(decoy) + kLoneSampleMargin;
+}
+
+// A few samples give a poor median. Routes to one decoy are often equally long, so all of them
+// together stand in wherever the route's own samples do not contradict them.
+Duration Distances::round_trip(const IpAddress& decoy, std::span<const Duration> own) const {
+  // Three standard errors of the median of n samples are about 1.5 jitters / sqrt(n).
+  const auto doubt = 1.5 * jitter(decoy) / std::sqrt(own.size());
+  const auto all = pooled_.find(decoy);
+  const Duration pooled = all == pooled_.end() ? middle(own) : all->second.value();
+  return abs(middle(own) - pooled) <= doubt ? pooled : middle(own);
+}
+
+// Flows differ by their paths too, but one flow's two trips share a path. Those vary with the
+// server's own delays as well, so they give only a bound.
+Duration Distances::jitter(const IpAddress& decoy) const {
+  const Duration between = jitter_between_flows(decoy);
+  const auto within = within_flows_.find(decoy);
+  if (within == within_flows_.end()) {
+    return between;
+  }
+  const auto sorted = within->second.sorted();
+  const size_t quarter = sorted.size() / 4;
+  const Duration step = (sorted[sorted.size() - 1 - quarter] - sorted[quarter]) / 2;
+  // About three standard errors.
+  const double doubt = 3.5 / std::sqrt(sorted.size());
+  return std::min(between, duration_cast<Duration>(step * (1 + doubt) / kMedianStep));
+}
+
+// Too wide a jitter makes every burst late, because each packet waits for the slowest before it.
+// Stalls widen the steps between samples, which therefore serve only until there are enough.
+Duration Distances::jitter_between_flows(const IpAddress& decoy) const {
+  if (const auto errors = errors_.find(decoy);
+      errors != errors_.end() && errors->second.size() >= kEnoughErrors) {
+    // The sum of two even draws lies a third of their width below its median, where it is below.
+    return 3 * errors->second.shortfall();
+  }
+  const auto found = steps_.find(decoy);
+  return found == steps_.end() ? 0s : duration_cast<Duration>(found->second.value() / kMedianStep);
+}
+
+}  // namespace refract::relay

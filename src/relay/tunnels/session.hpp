@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "relay/context.hpp"
+#include "relay/tunnels/stream.hpp"
+#include "tunnel/tunnel.hpp"
+
+namespace refract::relay {
+
+// The relay's end of one user's tunnel: its streams with their sockets, and its control messages.
+class Session final : public std::enable_shared_from_this<Session>, private Timed {
+ public:
+  Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
+          Place place = Place::kHeld);
+
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] const std::shared_ptr<tunnel::Tunnel>& tunnel() const { return tunnel_; }
+  // It has been dropped, and its flows should leave the tunnel.
+  [[nodiscard]] bool ended() const { return !counted_; }
+  // There was no room for it, and it only tells its client that an earlier tunnel is gone.
+  [[nodiscard]] bool is_surplus() const { return place_ == Place::kNone; }
+
+  // The client has said that it has left, or has been out of touch for longer than it keeps a
+  // stream.
+  [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
+
+  // Tells the client to open its new streams elsewhere.
+  void send_away() { owe({tunnel::MessageType::kGoAway}); }
+
+  // Looks again, no later than this, at whether the client needs the bundle.
+  void review_at(Instant at) { wake_at(at); }
+
+  // A flow has opened or filled records, so streams may be able to move.
+  void poke(Instant now);
+  void poke(Stream& stream, Instant now);
+  // Counts the tunnel's buffers, and sets its limits by the settings and by what the shard has
+  // left.
+  void account();
+  // One turn, for the shard's queue.
+  void serve(Instant now);
+  // Its work has thrown. Its streams are reset, as if the relay had restarted.
+  void handle_failure(Instant /*now*/) override { end(); }
+
+ private:
+  struct Owed {
+    tunnel::MessageType type;
+    ByteView body;
+    std::shared_ptr<const void> keeps_body;
+  };
+
+  [[nodiscard]] Instant desertion() const;
+  [[nodiscard]] Instant expiry() const;
+  [[nodiscard]] bool is_over(Instant now) const;
+  void take_place(Instant now);
+  void update_gauges(Instant now);
+  void handle_timer(Instant now) override;
+  void handle_event(const tunnel::Event& event, Instant now);
+  void handle_messages(Instant now);
+  void handle_message(const tunnel::Message& message);
+  void offer_bundle();
+  void owe(Owed message);
+  void send_owed();
+  Bytes issue_tokens();
+  void move_streams(Instant now);
+  void end();
+
+  Context& context_;
+  uint64_t id_;
+  Instant started_;
+  Place place_;
+  std::optional<Counted> counted_;
+  Counted surplus_;
+  Counted placeless_;
+  Counted buffered_;
+  Counted counted_streams_;
+  Counted counted_as_bound_;
+  std::shared_ptr<tunnel::Tunnel> tunnel_;
+  absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
+  std::vector<tunnel::StreamId> ready_;
+  // At most one of each kind, and a few profiles.
+  std::vector<Owed> owed_;
+  // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
+  uint64_t bundle_serial_ = UINT64_MAX;
+  bool queued_ = false;
+  RateLimit rate_;
+  RateLimit requests_;
+};
+
+}  // namespace refract::relay

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "relay/context.hpp"
+#include "relay/egress/dialer.hpp"
+#include "tunnel/stream_end.hpp"
+
+namespace refract::relay {
+
+// Joins one stream of a tunnel to its destination. It holds no bytes itself: what the socket will
+// not take stays in the tunnel, whose credit then stops the client, and the other way round.
+class Stream final : private Socket::Listener, private Timed {
+ public:
+  Stream(Context& context, Session& session, tunnel::StreamId id);
+
+  [[nodiscard]] tunnel::StreamId id() const { return id_; }
+  // False if it is waiting for its turn already.
+  bool mark_ready() { return !std::exchange(ready_, true); }
+  // Does what can be done now, with at most `most` bytes each way, and returns the bytes moved.
+  size_t move(size_t most, Instant now);
+  [[nodiscard]] bool closed() const { return closed_; }
+
+ private:
+  void handle_socket(Instant now) override;
+  void handle_timer(Instant now) override { handle_socket(now); }
+  void dial(Instant now);
+  size_t upload(size_t most);
+  size_t download(size_t most, Instant now);
+  void close(tunnel::Ending ending);
+
+  Context& context_;
+  Session& session_;
+  tunnel::Tunnel& tunnel_;
+  tunnel::StreamId id_;
+  // First neither, then the one, then the other.
+  std::unique_ptr<Dialer> dialer_;
+  std::unique_ptr<Socket> socket_;
+  tunnel::StreamEnd end_;
+  bool ready_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace refract::relay
