@@ -22,4 +22,7 @@ In the lab all four users had their page, 573 to 693 s after the listing.
 **Why it lost.** Behind a censor that resets flows, it made idle clients visit without end ([bug 379](bug-379-visits-without-end-for-a-bundle.md)). A late bundle is the lesser harm.
 A bound of 45 s in place of the one in bytes was not tried. At the rate measured it would still allow 260 visits after each try.
 
+**Lead.** No bound on the client alone can pass both tests: with pauses of 200 s the tunnel lapses, and keeping it costs the visits that bug 379 forbids. A fetch would have to go on in the next tunnel where the last one stopped,
+which changes the protocol and is not built. Nothing is lost or wrong meanwhile: the state says `no room`, which is true.
+
 **Tests.** The expected failures `ScarceRoom.ALargeBundleIsNotLateForAUserWhoAsksSeldom` and `.AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries`.

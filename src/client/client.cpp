@@ -252,7 +252,9 @@ void Client::close(StreamId id, tunnel::Ending ending, Instant now) {
 
 void Client::set_reach(Status reach) {
   reach_ = reach;
-  const Status status = with_shortage(reach, shortage_.degree());
+  // A late answer shows that there is a network. Where it leads is known when that flow is decided.
+  const bool is_refuted = reach == Status::kNoNetwork && flows_.gets_on_slowly();
+  const Status status = is_refuted ? Status::kConnecting : with_shortage(reach, shortage_.degree());
   if (std::exchange(status_, status) != status) {
     host_.status_changed(status);
   }

@@ -18,15 +18,28 @@ class DemandTest : public testing::Test {
   void exchange(size_t answer) {
     model_.wrote(kHost, 100, tunnel_, now_);
     now_ += 200ms;
-    Bytes frame(32);
-    SpanWriter out(frame);
-    tunnel::Frame{.type = tunnel::Frame::Type::kExtent, .id = stream_, .offset = extent_ += answer}
-        .write(out);
-    tunnel_.unpack(kFlow, extent_, frame, now_);
+    announce(stream_, extent_ += answer);
     patience();
   }
 
-  float patience() { return model_.predict(tunnel_, {true, {}, {}, 80ms}, now_).patience; }
+  void hear(const tunnel::Frame& frame) {
+    Bytes record(32 + frame.length);
+    SpanWriter out(record);
+    frame.write(out);
+    tunnel_.unpack(kFlow, heard_ += record.size(), record, now_);
+  }
+  void announce(tunnel::StreamId id, uint64_t extent) {
+    hear({.type = tunnel::Frame::Type::kExtent, .id = id, .offset = extent});
+  }
+  void deliver(tunnel::StreamId id, uint64_t extent) {
+    constexpr uint32_t kPart = 10'000;
+    for (uint64_t offset = 0; offset < extent; offset += kPart) {
+      hear({.type = tunnel::Frame::Type::kData, .length = kPart, .id = id, .offset = offset});
+    }
+  }
+
+  Demand predict() { return model_.predict(tunnel_, {true, {}, {}, 80ms}, now_); }
+  float patience() { return predict().patience; }
 
   static constexpr const char* kHost = "blocked.example";
   static constexpr tunnel::FlowId kFlow = 1;
@@ -36,6 +49,7 @@ class DemandTest : public testing::Test {
   Instant now_{1h};
   tunnel::StreamId stream_ = 0;
   uint64_t extent_ = 0;
+  uint64_t heard_ = 0;
 };
 
 TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
@@ -47,6 +61,22 @@ TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
   EXPECT_GT(patience(), 2 * at_first);
   open();
   EXPECT_FLOAT_EQ(patience(), at_first);
+}
+
+TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
+  announce(tunnel::kControlStream, 200'000);
+  patience();
+  for (int page = 0; page < 3; ++page) {
+    now_ += 1min;
+    extent_ = 0;
+    open();
+    EXPECT_GT(total(predict().expected.down), 0) << page;
+    if (page == 0) {
+      deliver(tunnel::kControlStream, 200'000);
+    }
+    exchange(30'000);
+    deliver(stream_, 30'000);
+  }
 }
 
 TEST_F(DemandTest, WhatFollowsALongLoginIsATransferFromItsStart) {

@@ -157,7 +157,18 @@ TEST(Client, AVeryLongRoundTripIsNotCalledNoNetwork) {
   world.client().open({"blocked.example", 443}, world.now());
   // By then the first decoys have answered.
   world.run(15s);
-  KNOWN_BUG(531, { EXPECT_NE(world.client().status(), Status::kNoNetwork); });
+  EXPECT_EQ(world.client().status(), Status::kConnecting);
+  EXPECT_FALSE(world.run(1min, [&] { return world.client().status() == Status::kNoNetwork; }));
+}
+
+TEST(Client, LateConnectionsThatLeadNowhereAreStillNamed) {
+  World world(sites());
+  for (Site& each : world.sites) {
+    each.round_trip = 4s;
+    each.route = Route::kStalled;
+  }
+  world.client().open({"blocked.example", 443}, world.now());
+  EXPECT_TRUE(world.run(1min, [&] { return world.client().status() == Status::kHandshakesFail; }));
 }
 
 TEST_F(ClientTest, HandshakesTooSlowForAStationAreNotCalledNoStation) {
