@@ -138,6 +138,103 @@ struct Outcome {
   Entry* entry = nullptr;
 };
 
+// An entry for a connection that the tap does not hold. `entry` is the one on its ports, if any.
+// The outcome has none if the notice is refused, or needs none.
+inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice& notice, Hash hash,
+                          Instant now) {
+  const bool ends = notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
+  if (entry != nullptr && entry->is_live(now) && outranks(*entry, notice, now)) {
+    return {ends ? Status::kOk : Status::kTaken};
+  }
+  if (has_seen_end(host, entry, notice, hash, now)) {
+    return {ends ? Status::kOk : Status::kUnknown};
+  }
+  // A new flow can stay plain, but one that may have been claimed must find room.
+  const bool may_spill = notice.state.silences() || notice.is_copy ||
+                         (!ends && notice.age.born(now) < host.shared.started);
+  const bool was_kept =
+      entry != nullptr && entry->flow.client_isn == notice.flow.client_isn && entry->was_taken();
+  entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
+  host.shared.decoys_used.add(notice.flow.key.decoy);
+  if (entry == nullptr && is_of_expired_entry(notice)) {
+    leave_remnant(host, hash, Remnant::of(notice, notice.age.born(now)));
+    return {};
+  }
+  if (entry == nullptr) {
+    host.scratch.counters.add(Count::kTableFull);
+    return {notice.state.phase == Phase::kReleased ? Status::kOk : Status::kFull};
+  }
+  // Each tap sends its copy, and one may know numbers that another lacks.
+  if (!is_of_expired_entry(notice) || !was_kept) {
+    start_entry(*entry, notice, now);
+  }
+  if (!host.shared.ready) {
+    // The decoy may have been backing off behind this link while it was down.
+    entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
+  }
+  return {Status::kOk, entry};
+}
+
+// What holds of a flow that was taken over, whoever says it and when. A number is learned once, and
+// each flag moves one way, so notices may come in any order.
+inline void merge_facts(Entry& entry, const Notice& notice, bool was_closed) {
+  const auto learn = [](uint32_t& known, uint32_t told) { known = known != 0 ? known : told; };
+  learn(entry.next_seq, notice.next_seq);
+  learn(entry.client_end, notice.client_end);
+  learn(entry.syn_timestamp, notice.syn_timestamp);
+  entry.path = notice.path;
+  // A successor only asks. If it has reached no other tap, they will take the first relay's word.
+  entry.used |= !entry.emits || notice.is_copy || notice.state.epoch == 1 ||
+                notice.state.phase == Phase::kClosed;
+  // A copy of a closed entry may be of this very TIME-WAIT.
+  entry.emits &=
+      notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
+}
+
+// News, which is the owner's own word or a later epoch, replaces what is known of the owner. Any
+// other copy may be old: it fills a blank, and the earliest time of the owner's loss counts.
+inline void merge_owner(Shared& shared, Entry& entry, const Notice& notice, bool is_news,
+                        Instant now) {
+  if (is_news || entry.owner_boot == 0) {
+    entry.owner_boot = notice.owner_boot;
+  }
+  if (is_news) {
+    entry.doubt = Instant{};
+  }
+  if (is_news || entry.orphaned == 0 ||
+      (notice.orphaned != 0 && notice.orphaned < entry.orphaned)) {
+    entry.orphaned = has_lost_its_relay(shared, entry, now) ? notice.orphaned : 0;
+  }
+}
+
+// Into an entry that has the notice's state by now. `before` is the state in which it was held.
+inline void merge(Host& host, Entry& entry, const Notice& notice, bool was_held, FlowState before,
+                  Instant now) {
+  learn_gate(host, entry, notice);
+  if (was_held && notice.state.phase == Phase::kWatched) {
+    // A repeat adds no time for claims.
+    entry.expires = std::min(entry.expires, now + lease_of(host, entry, notice, now));
+    return;
+  }
+  const bool was_closed = before.phase == Phase::kClosed;
+  merge_owner(host.shared, entry, notice,
+              !was_held || !notice.is_copy || notice.state.epoch > before.epoch, now);
+  if (notice.state.silences()) {
+    if (notice.gate == host.shared.self.id.node && !entry.emits && !is_of_expired_entry(notice)) {
+      // It has forgotten the way to a client that is about to need a reset.
+      want_next_hop(host, entry);
+    }
+    merge_facts(entry, notice, was_closed);
+  }
+  raw::fence();
+  const Instant expires = !was_held && is_of_expired_entry(notice)
+                              ? entry.born
+                              : now + lease_of(host, entry, notice, now);
+  // A closed entry that has met stragglers keeps the time that they gave it.
+  const bool keeps_time = was_closed || (was_held && notice.is_copy);
+  entry.expires = keeps_time ? std::max(entry.expires, expires) : expires;
+}
+
 // kMoved means that the tap was busy with this flow, and the request should go unanswered.
 inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
   FlowLock lock(host, hash);
@@ -151,91 +248,14 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
       !(is_held && entry->emits)) {
     notice.state.phase = Phase::kClosed;
   }
-  bool was_closed = false;
-  bool is_news = !notice.is_copy;
-  if (is_held) {
-    was_closed = entry->state().phase == Phase::kClosed;
-    is_news |= notice.state.epoch > entry->state().epoch;
-    const Status status =
-        change_state(*entry, notice.state, [&](FlowState old) { return judge(old, notice.state); });
-    if (status != Status::kOk) {
-      return {status, entry};
-    }
-    if (notice.state.phase == Phase::kWatched) {
-      // A repeat adds no time for claims.
-      learn_gate(host, *entry, notice);
-      entry->expires = std::min(entry->expires, now + lease_of(host, *entry, notice, now));
-      return {status, entry};
-    }
-  } else {
-    const bool ends =
-        notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
-    if (entry != nullptr && entry->is_live(now) && outranks(*entry, notice, now)) {
-      return {ends ? Status::kOk : Status::kTaken};
-    }
-    if (has_seen_end(host, entry, notice, hash, now)) {
-      return {ends ? Status::kOk : Status::kUnknown};
-    }
-    // A new flow can stay plain, but one that may have been claimed must find room.
-    const bool may_spill = notice.state.silences() || notice.is_copy ||
-                           (!ends && notice.age.born(now) < host.shared.started);
-    const bool was_kept =
-        entry != nullptr && entry->flow.client_isn == notice.flow.client_isn && entry->was_taken();
-    entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
-    host.shared.decoys_used.add(notice.flow.key.decoy);
-    if (entry == nullptr && is_of_expired_entry(notice)) {
-      leave_remnant(host, hash, Remnant::of(notice, notice.age.born(now)));
-      return {};
-    }
-    if (entry == nullptr) {
-      host.scratch.counters.add(Count::kTableFull);
-      return {notice.state.phase == Phase::kReleased ? Status::kOk : Status::kFull};
-    }
-    // Each tap sends its copy, and one may know numbers that another lacks.
-    if (!is_of_expired_entry(notice) || !was_kept) {
-      start_entry(*entry, notice, now);
-    }
-    if (!host.shared.ready) {
-      // The decoy may have been backing off behind this link while it was down.
-      entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
-    }
+  const FlowState before = is_held ? entry->state() : FlowState{};
+  const auto rises = [&](FlowState old) { return judge(old, notice.state); };
+  const Outcome outcome = is_held ? Outcome{change_state(*entry, notice.state, rises), entry}
+                                  : make_entry(host, lock, entry, notice, hash, now);
+  if (outcome.status == Status::kOk && outcome.entry != nullptr) {
+    merge(host, *outcome.entry, notice, is_held, before, now);
   }
-  learn_gate(host, *entry, notice);
-  // A copy may be older than the owner's own word.
-  if (!is_held || is_news || entry->owner_boot == 0) {
-    entry->owner_boot = notice.owner_boot;
-  }
-  if (notice.state.silences()) {
-    // A successor only asks. If it has reached no other tap, they will take the first relay's word.
-    entry->used |= !entry->emits || notice.is_copy || notice.state.epoch == 1 ||
-                   notice.state.phase == Phase::kClosed;
-    entry->path = notice.path;
-    if (notice.gate == host.shared.self.id.node && !entry->emits && !is_of_expired_entry(notice)) {
-      // It has forgotten the way to a client that is about to need a reset.
-      want_next_hop(host, *entry);
-    }
-    entry->next_seq = entry->next_seq != 0 ? entry->next_seq : notice.next_seq;
-    entry->client_end = entry->client_end != 0 ? entry->client_end : notice.client_end;
-    entry->syn_timestamp = entry->syn_timestamp != 0 ? entry->syn_timestamp : notice.syn_timestamp;
-    // A copy of a closed entry may be of this very TIME-WAIT.
-    entry->emits &=
-        notice.state.phase == Phase::kOwned || notice.time_wait || (notice.is_copy && was_closed);
-  }
-  if (is_news) {
-    entry->doubt = Instant{};
-  }
-  if (is_news || entry->orphaned == 0 ||
-      (notice.orphaned != 0 && notice.orphaned < entry->orphaned)) {
-    entry->orphaned = has_lost_its_relay(host.shared, *entry, now) ? notice.orphaned : 0;
-  }
-  raw::fence();
-  const Instant expires = !is_held && is_of_expired_entry(notice)
-                              ? entry->born
-                              : now + lease_of(host, *entry, notice, now);
-  // A closed entry that has met stragglers keeps the time that they gave it.
-  const bool keeps_time = was_closed || (is_held && notice.is_copy);
-  entry->expires = keeps_time ? std::max(entry->expires, expires) : expires;
-  return {Status::kOk, entry};
+  return outcome;
 }
 
 inline bool takes_first_claim(const Entry& entry, Instant now) {
