@@ -27,7 +27,7 @@ class Listener {
   io::Descriptor socket_;
   io::DatagramSink sink_{socket_};
   relay::Port port_;
-  relay::Port::Tap* tap_ = nullptr;
+  relay::Tap* tap_ = nullptr;
   Instant next_ping_;
   std::set<FlowId> tagged_;
   uint64_t answered_ = 0;

@@ -17,8 +17,6 @@
 
 namespace refract::relay {
 
-using Tap = Port::Tap;
-
 // What the flows and tunnels of one shard have in common.
 struct Context {
   std::shared_ptr<const Settings> settings;
@@ -54,7 +52,7 @@ struct Context {
   }
   // Whether the tap must know of the client's flows.
   [[nodiscard]] bool counts_on(const config::Tap& tap, const IpAddress& client) {
-    return tap.carries(client) && !port.find(tap.id)->is_newcomer;
+    return tap.carries(client) && !port.find(tap.id)->is_new();
   }
   // Whether such a tap is silent, so that no flow can be claimed.
   [[nodiscard]] bool lacks_a_tap_for(const IpAddress& client, Instant now) {

@@ -17,10 +17,6 @@ backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Ra
           .id = {settings.self().id, index}};
 }
 
-bool answers_in_time(const Port::Tap& tap, Instant now) {
-  return tap.is_live(now) && tap.pings.latency() <= backplane::kSilence;
-}
-
 }  // namespace
 
 Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, backplane::Sink& sink,
@@ -182,8 +178,8 @@ void Shard::note_refused_taps(Instant now) {
   }
   const auto& listed = context_.settings->fleet().taps;
   for (const config::Tap& silent : listed) {
-    const Port::Tap& tap = *context_.port.find(silent.id);
-    if (!tap.is_newcomer && (!answers_in_time(tap, now) || tap.long_datagrams.has_failed())) {
+    const Standing standing = context_.port.find(silent.id)->standing(now);
+    if (standing != Standing::kPrompt && standing != Standing::kNew) {
       for (const config::Tap& each : listed) {
         context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
       }
@@ -202,9 +198,10 @@ void Shard::count_taps(Instant now) {
   stats.silent_taps.clear();
   stats.narrow_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
-    stats.taps_up += tap.is_live(now) ? 1 : 0;
-    const bool is_late = !answers_in_time(tap, now);
-    if (!is_late && tap.long_datagrams.has_failed()) {
+    const Standing standing = tap.standing(now);
+    stats.taps_up += standing < Standing::kSilent ? 1 : 0;
+    const bool is_late = standing >= Standing::kLate;
+    if (standing == Standing::kNarrow) {
       stats.narrow_taps.insert(id);
     }
     Duration& late_for = late_for_[id];
@@ -212,7 +209,7 @@ void Shard::count_taps(Instant now) {
                                     0s, kWorthTelling);
     if (!is_late || (late_for < kWorthTelling && tap.channel.boot != 0)) {
       stats.is_cut_off = false;
-    } else if (!tap.is_newcomer) {
+    } else if (standing != Standing::kNew) {
       stats.silent_taps.insert(id);
     }
   }

@@ -21,7 +21,7 @@ struct DeparturesTest : testing::Test, backplane::Sink {
 
   Bytes sent;
   Port port{{}, *this};
-  Port::Tap gate{.round_trip = 600us};
+  Tap gate{.round_trip = 600us};
   Departures departures{port};
   Instant now{1h};
 };

@@ -56,7 +56,7 @@ TEST_F(Ports, RefuseWhatWasMeantForAnEarlierBoot) {
 }
 
 TEST_F(Ports, TakeTheClockOffsetFromTheQuickestPing) {
-  const Port::Tap& tap = *port.find(1);
+  const Tap& tap = *port.find(1);
   const Bytes quick = pong(start, start + 5s + 200us);
   ASSERT_TRUE(port.open(quick, start + 400us));
   ASSERT_TRUE(port.open(pong(start + 15ms, start + 5s + 18ms), start + 19ms));
@@ -69,7 +69,7 @@ TEST_F(Ports, TakeTheClockOffsetFromTheQuickestPing) {
 }
 
 TEST_F(Ports, KeepToATapsOldPortUntilItAnswersAtItsNewOne) {
-  const Port::Tap& tap = *port.find(1);
+  const Tap& tap = *port.find(1);
   const Endpoint old = tap.endpoint;
   const Endpoint moved{old.address, 7400};
   ASSERT_TRUE(port.open(pong(start, start), start));
@@ -90,7 +90,7 @@ TEST_F(Ports, KeepToATapsOldPortUntilItAnswersAtItsNewOne) {
 
 // The old machine's kernel may go on answering, though the new one carries the link.
 TEST_F(Ports, LeaveATapsOldAddressAtOnce) {
-  const Port::Tap& tap = *port.find(1);
+  const Tap& tap = *port.find(1);
   const Endpoint moved{IpAddress::parse("198.19.128.99").value(), tap.endpoint.port};
   ASSERT_TRUE(port.open(pong(start, start), start));
   port.set_taps(std::array{Port::Listed{1, moved}});
@@ -125,7 +125,7 @@ TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
 }
 
 TEST_F(Ports, SendTwiceOnlyWhileLossIsLight) {
-  Port::Tap& tap = *port.find(1);
+  Tap& tap = *port.find(1);
   Instant now = start;
   const auto copies_after = [&](int lost, int one_in) {
     for (int i = 0; i < 5000; ++i, now += kPingInterval) {

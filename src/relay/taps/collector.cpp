@@ -14,7 +14,7 @@ constexpr unsigned kFarewells = 4;
 
 }  // namespace
 
-void Collector::note(const backplane::Message& message, const Port::Tap& tap, Instant now) {
+void Collector::note(const backplane::Message& message, const Tap& tap, Instant now) {
   if (message.header.kind != backplane::Kind::kDiverted || message.body.size() > kLongestAck) {
     return;
   }
@@ -33,7 +33,7 @@ void Collector::handle_timer(Instant now) {
   }
   wake_at(counted_since_ == kNever ? kNever : counted_since_ + kReviewInterval);
   for (auto& [id, source] : sources_) {
-    if (Port::Tap* tap = source.farewells > 0 ? port_.find(id) : nullptr) {
+    if (Tap* tap = source.farewells > 0 ? port_.find(id) : nullptr) {
       source.farewells -= source.pages == 0 ? 1 : 0;
       collect(*tap, source, std::max<size_t>(source.pages, 1), now);
       wake_at(now + kCollectInterval);
@@ -45,7 +45,7 @@ void Collector::handle_timer(Instant now) {
 void Collector::review(Instant now) {
   const double rounds = (now - std::exchange(counted_since_, kNever)) / (1.0 * kCollectInterval);
   for (auto& [id, source] : sources_) {
-    const Port::Tap* tap = port_.find(id);
+    const Tap* tap = port_.find(id);
     const double acks = static_cast<double>(std::exchange(source.acks, 0)) / rounds;
     const double bytes = static_cast<double>(std::exchange(source.bytes, 0)) / rounds;
     if (tap != nullptr && !tap->is_lossy() && acks >= acks_to_start_ / (source.pages > 0 ? 2 : 1)) {
@@ -58,7 +58,7 @@ void Collector::review(Instant now) {
   }
 }
 
-void Collector::collect(Port::Tap& tap, const Source& source, size_t pages, Instant now) {
+void Collector::collect(Tap& tap, const Source& source, size_t pages, Instant now) {
   for (size_t left = std::min(pages, kMostPages); left > 0; --left) {
     port_.send_padded(tap,
                       backplane::Collect{.goes_on = static_cast<uint8_t>(source.pages > 0),

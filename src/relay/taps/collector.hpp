@@ -18,7 +18,7 @@ class Collector final : private Timed {
 
   // Calls `handle` with the message, or with each packet of a page as a Diverted.
   template <typename Handle>
-  void unpack(const backplane::Message& message, Port::Tap& tap, Instant now, Handle handle) {
+  void unpack(const backplane::Message& message, Tap& tap, Instant now, Handle handle) {
     const auto pass = [&](const backplane::Message& each) {
       note(each, tap, now);
       handle(each);
@@ -42,10 +42,10 @@ class Collector final : private Timed {
     unsigned farewells = 0;
   };
 
-  void note(const backplane::Message& message, const Port::Tap& tap, Instant now);
+  void note(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_timer(Instant now) override;
   void review(Instant now);
-  void collect(Port::Tap& tap, const Source& source, size_t pages, Instant now);
+  void collect(Tap& tap, const Source& source, size_t pages, Instant now);
 
   Port& port_;
   // With half as many, a round costs shard and tap together what it saves them.

@@ -10,12 +10,10 @@ using namespace backplane;
 namespace {
 
 constexpr Duration kMeasureInterval = 2s;
-// Four pings in the last few hundred.
-constexpr double kLeastLoss = 0.006;
 
 // A tap moves only when it restarts, so a silent one is sought at its old port and its new in
 // turn.
-void seek(Port::Tap& tap, Instant now) {
+void seek(Tap& tap, Instant now) {
   constexpr Duration kTurn = 250ms;
   const Endpoint next = tap.endpoint == tap.listed_endpoint ? tap.answered_at : tap.listed_endpoint;
   if (next != tap.endpoint && tap.switched + kTurn <= now) {
@@ -25,16 +23,6 @@ void seek(Port::Tap& tap, Instant now) {
 }
 
 }  // namespace
-
-// Heavy loss and queues are signs of congestion, which repeats would make worse.
-bool Port::Tap::is_lossy() const {
-  constexpr double kMostLoss = 0.1;
-  constexpr Duration kQueueing = 5ms;
-  return losses.share() > kLeastLoss && losses.share() < kMostLoss &&
-         pings.latency() < round_trip + kQueueing;
-}
-
-bool Port::Tap::may_be_lossy() const { return losses.share() > kLeastLoss / 2; }
 
 std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
   const std::map<std::string, size_t> regions = config::regions(taps);
@@ -56,7 +44,7 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   for (const Listed& listed : taps) {
     places[listed.id] = {listed.roster_part, listed.region};
     Tap& tap = taps_[listed.id];
-    tap.is_newcomer |= is_running && tap.id == 0;
+    tap.was_added |= is_running && tap.id == 0;
     // Another address may be another machine, and the old one's word then counts for nothing.
     if (tap.channel.boot == 0 || tap.answered_at.address != listed.endpoint.address) {
       tap.endpoint = tap.answered_at = listed.endpoint;
@@ -75,7 +63,7 @@ void Port::review_roster() {
   uint16_t roster = 0;
   std::map<size_t, uint16_t> by_region;
   for (const auto& [id, tap] : taps_) {
-    const uint16_t part = tap.is_newcomer ? 0 : tap.roster_part;
+    const uint16_t part = tap.is_new() ? 0 : tap.roster_part;
     roster += part;
     by_region[tap.region] += part;
   }
@@ -89,14 +77,14 @@ void Port::review_roster() {
   }
 }
 
-Port::Tap* Port::find(uint16_t id) {
+Tap* Port::find(uint16_t id) {
   const auto found = taps_.find(id);
   return found == taps_.end() ? nullptr : &found->second;
 }
 
 void Port::overlook_losses() {
   for (auto& [id, tap] : taps_) {
-    tap.losses.limit_to(kLeastLoss * 2 / 3);
+    tap.losses.limit_to(Tap::kLeastLoss * 2 / 3);
   }
 }
 
@@ -250,7 +238,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;
   }
-  if (std::exchange(tap.is_newcomer, false)) {
+  if (old_boot == 0) {
     review_roster();
   }
   tenure_.note_pong(tap.id, *pong);

@@ -4,10 +4,7 @@
 #include <span>
 
 #include "config/route_groups.hpp"
-#include "relay/taps/length_trial.hpp"
-#include "relay/taps/loss_meter.hpp"
-#include "relay/taps/ping_schedule.hpp"
-#include "relay/taps/tap_clock.hpp"
+#include "relay/taps/tap.hpp"
 #include "relay/taps/tenure.hpp"
 #include "wire/backplane/sink.hpp"
 
@@ -16,55 +13,6 @@ namespace refract::relay {
 // A relay shard's end of the backplane: it seals and opens datagrams, and keeps track of the taps.
 class Port {
  public:
-  struct Tap {
-    uint16_t id = 0;
-    // Where we send, since when. It is one of the two below.
-    Endpoint endpoint;
-    Instant switched = Instant::min();
-    Endpoint listed_endpoint;
-    Endpoint answered_at;
-    // channel.boot changes when the tap has started empty, and is 0 until it has been heard.
-    backplane::Channel channel;
-    PingSchedule pings;
-    LossMeter losses;
-    LengthTrial long_datagrams;
-    TapClock clock;
-    // Its last reading.
-    Duration round_trip{};
-    Duration clock_ahead{};
-    uint32_t generation = 0;
-    uint16_t roster_part = 0;
-    size_t region = 0;
-    // Ours, for its region.
-    uint16_t roster = 0;
-    // It was listed while we ran, and has yet to answer. It will not be ready before it has caught
-    // up, so no flow waits for it.
-    bool is_newcomer = false;
-    // Some of its clients can cross a tap that no watch reaches in time. The shard sets it.
-    bool is_refused = false;
-    // By its last pong.
-    bool has_link = true;
-    // It has been silent or without its link for kGateSilence. The shard sets it.
-    bool is_away = false;
-    // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.
-    uint64_t caught_up = 0;
-    // No ping may overtake one that is held, whose pong would then look stale.
-    Instant ping_leaves = backplane::kAtOnce;
-    // The longest datagram that reached the tap in the round of Measures that began at `tried`, and
-    // in the round before.
-    size_t room = 0;
-    size_t room_before = 0;
-    Instant tried = Instant::min();
-
-    [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
-    [[nodiscard]] bool is_live(Instant now) const { return now < pings.live_until(); }
-    // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
-    [[nodiscard]] bool is_lossy() const;
-    // Or was, when the tap last heard.
-    [[nodiscard]] bool may_be_lossy() const;
-    [[nodiscard]] Instant to_local(Instant tap_time) const { return tap_time - clock_ahead; }
-  };
-
   struct Listed {
     uint16_t id = 0;
     Endpoint endpoint;

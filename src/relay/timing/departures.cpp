@@ -11,7 +11,7 @@ constexpr Duration kLongestWakeUp = 250us;
 
 }  // namespace
 
-void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
+void Departures::sample(Tap& gate, Instant due, Instant now) {
   Gate& known = gates_[gate.id];
   if (known.sent + kSampleInterval <= now) {
     known.due = due;
@@ -20,7 +20,7 @@ void Departures::sample(Port::Tap& gate, Instant due, Instant now) {
   }
 }
 
-void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& pong) {
+void Departures::handle_pong(const Tap& gate, const backplane::Message& pong) {
   Gate& known = gates_[gate.id];
   const Instant echo = pong.as<backplane::Pong>()->echo;
   known.calm.add(gate.round_trip, echo);
@@ -33,7 +33,7 @@ void Departures::handle_pong(const Port::Tap& gate, const backplane::Message& po
   }
 }
 
-Duration Departures::to_gate(const Port::Tap& gate) const {
+Duration Departures::to_gate(const Tap& gate) const {
   const auto known = gates_.find(gate.id);
   if (known == gates_.end()) {
     return gate.round_trip / 2;
@@ -44,12 +44,12 @@ Duration Departures::to_gate(const Port::Tap& gate) const {
   return delay.size() >= kEnoughSamples ? std::min(delay.value(), way + kLongestWakeUp) : way;
 }
 
-Duration Departures::latest(const Port::Tap& gate) const {
+Duration Departures::latest(const Tap& gate) const {
   const auto known = gates_.find(gate.id);
   return known == gates_.end() ? gate.round_trip / 2 : known->second.latest;
 }
 
-Duration Departures::step(const Port::Tap& gate) const {
+Duration Departures::step(const Tap& gate) const {
   const auto known = gates_.find(gate.id);
   const bool measured = known != gates_.end() && known->second.step.size() >= kEnoughSamples;
   return measured ? known->second.step.value() : 0ns;

@@ -20,14 +20,14 @@ class Departures {
   explicit Departures(Port& port) : port_(port) {}
 
   // Packets that were due at `due` are about to be sent. Now and then a ping goes in front of them.
-  void sample(Port::Tap& gate, Instant due, Instant now);
-  void handle_pong(const Port::Tap& gate, const backplane::Message& pong);
+  void sample(Tap& gate, Instant due, Instant now);
+  void handle_pong(const Tap& gate, const backplane::Message& pong);
 
-  [[nodiscard]] Duration to_gate(const Port::Tap& gate) const;
+  [[nodiscard]] Duration to_gate(const Tap& gate) const;
   // One such delay, however long it was.
-  [[nodiscard]] Duration latest(const Port::Tap& gate) const;
+  [[nodiscard]] Duration latest(const Tap& gate) const;
   // The median difference between one such delay and the next.
-  [[nodiscard]] Duration step(const Port::Tap& gate) const;
+  [[nodiscard]] Duration step(const Tap& gate) const;
 
  private:
   struct Gate {
