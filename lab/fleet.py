@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import shutil
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Mapping
 
@@ -33,6 +34,13 @@ def client(lab: Lab) -> list[object]:
     """The start of a client's command line: the program, the bundle and its publisher."""
     publisher = refractctl(lab, "bundle", "show", bundle_file(lab)).split()[1]
     return [CLIENT, bundle_file(lab), "--publisher", publisher]
+
+
+def note_passed(folder: Path, host: str, *addresses: str, port: int = 443) -> None:
+    """Leaves in an operator's folder what `decoy check` would, for addresses out of its reach."""
+    (folder / "passed" / host).mkdir(parents=True, exist_ok=True)
+    for address in addresses:
+        (folder / "passed" / host / f"{ip_address(address)}-{port}").write_text("CUBIC")
 
 
 def _table(header: str, **fields: object) -> list[str]:

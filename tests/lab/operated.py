@@ -58,6 +58,7 @@ class Station:
             self.ctl("tap" if ports else "relay", "add", node.name, "--address", node.backplane,
                      "--metrics", f"{node.backplane}:{fleet.METRICS_PORT}", *ports)
         for decoy, profile in zip(plan.decoys, learned.values()):
+            fleet.note_passed(self.master, f"{decoy.name}.example", *decoy.addresses)
             self.ctl("decoy", "add", f"{decoy.name}.example", "--address", *decoy.addresses,
                      "--profile", profile)
         # What a lab needs and the internet does not.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from lab import session, station
+from lab import fleet, session, station
 from lab.plan import Options
 from lab.runtime import BIN, wait_until
 from operated import Station
@@ -36,6 +36,7 @@ def test_decoys_at_one_address_are_counted_apart(running):
                 for row in json.loads(running.ctl("status", "--json"))["decoys"]}
 
     # No client gets as far as an offer with the other site at this address.
+    fleet.note_passed(running.master, "files.example", *news)
     running.ctl("set", "files.example", "addresses", json.dumps(news))
     running.ctl("set", "files.example", "max_flows", 999)
     running.start(running.lab.plan.relays[0])

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from lab import profiles, session, station
+from lab import fleet, profiles, session, station
 from lab.plan import Options
 from lab.runtime import wait_until
 from operated import Station
@@ -84,6 +84,7 @@ def test_nor_does_a_disk_that_refuses_only_the_notes(ours):
 
 
 def test_a_port_that_was_wrong_for_a_while_locks_nobody_out(ours):
+    fleet.note_passed(ours.master, "app.example", *ours.app.addresses, port=4433)
     ours.ctl("set", "app.example", "port", 4433)
     ours.await_bundle()
     ours.stop_client()

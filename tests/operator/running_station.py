@@ -7,6 +7,7 @@ import tomllib
 from contextlib import contextmanager
 
 from lab import profiles
+from lab.fleet import note_passed
 from lab.plan import Options
 from lab.runtime import BIN, lab_name
 from stored_day import on_day
@@ -63,7 +64,10 @@ class Operator:
                        cwd=self.root, check=True)
         with open(self.folder / tomllib.loads(fleet.read_text())["station"]["roots"], "a") as roots:
             roots.write((self.root / "site.pem").read_text())
-        command = ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", "openssl", "s_server",
+        inside = ["nsenter", f"--net=/proc/{self.host.pid}/ns/net"]
+        subprocess.run([*inside, *"ip route replace local 198.19.128.1 dev lo".split(),
+                        "congctl", "cubic"], check=True)
+        command = [*inside, "openssl", "s_server",
                    "-accept", "198.19.128.1:443", "-cert", "site.pem", "-key", "site.key", "-WWW"]
         with subprocess.Popen(command, cwd=self.root, stdout=subprocess.PIPE, text=True) as server:
             try:
@@ -105,5 +109,6 @@ def list_anew(ctl, decoy, blocks, ok=True):
     """Returns the new profile."""
     path = ctl.root / "newer"
     path.write_bytes(another_profile(blocks))
+    note_passed(ctl.folder, decoy["name"], *decoy["addresses"])
     ctl("decoy", "add", decoy["name"], "--address", *decoy["addresses"], "--profile", path, ok=ok)
     return path.read_bytes()

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from lab.fleet import note_passed
 from lab.runtime import wait_until
 from test_refractctl import files, padded
 
@@ -53,6 +54,7 @@ def test_a_given_up_relay_that_answers_late_is_not_overwritten(ctl):
 
 def test_an_address_that_a_relay_gave_users_outlives_its_branch(ctl):
     decoy = ctl.decoys()[0]
+    note_passed(ctl.folder, decoy["name"], "198.19.4.99")
     ctl.give_up_relays_branch(["set", decoy["name"], "addresses", '["198.19.4.99"]'], ["bundle"])
     ctl("apply")
     listed = tomllib.loads((ctl.root / "tap0/fleet.toml").read_text())["decoy"][0]
@@ -70,6 +72,7 @@ def test_a_decoy_that_a_relay_gave_users_is_not_left_unlisted(ctl):
 def test_the_operator_chooses_between_two_ports_of_a_decoy(ctl, port):
     decoy = ctl.decoys()[0]
     (ctl.root / "newer").write_bytes(padded(ctl.folder / decoy["profile"], 1))
+    note_passed(ctl.folder, decoy["name"], *decoy["addresses"], port=8443)
     ctl.give_up_relays_branch(["decoy", "add", decoy["name"], "--address", *decoy["addresses"],
                                "--profile", ctl.root / "newer", "--port=8443"], ["bundle"])
     before, held = files(ctl.folder), ctl.on_nodes()

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from lab import profiles
+from lab.fleet import note_passed
 from lab.plan import Options
 from lab.runtime import BIN, SEALED, lab_name, run, sealed
 
@@ -20,6 +21,7 @@ def command(tmp_path_factory):
     news = profiles.learned(f"{lab_name()}-client", Options(decoys=("news", "files")))["news"]
     run([*ctl, "init"])
     run([*ctl, "set", "station", "persona", "libcurl"])
+    note_passed(folder, "news.example", "192.0.2.1")
     run([*ctl, "decoy", "add", "news.example", "--address=192.0.2.1", "--profile", news])
     run([*ctl, "bundle"])
     publisher = run([*ctl, "bundle", "show", folder / "bundle.txt"]).split()[1]

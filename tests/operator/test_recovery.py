@@ -6,6 +6,7 @@ import zlib
 
 import pytest
 
+from lab.fleet import note_passed
 from running_station import list_anew
 from test_earlier_profiles import earlier_on_relay
 
@@ -124,6 +125,7 @@ def list_copies_first(ctl, decoy, count):
         name = f"{number:02}{decoy['name'][2:]}"
         body = zlib.decompress(stored[21:]).replace(decoy["name"].encode(), name.encode())
         (ctl.folder / f"{name}.profile").write_bytes(stored[:21] + zlib.compress(body))
+        note_passed(ctl.folder, name, f"198.19.6.{number + 1}")
         tables += (f'[[decoy]]\nname = "{name}"\naddresses = ["198.19.6.{number + 1}"]\n'
                    f'profile = "{name}.profile"\n\n')
     fleet.write_text(fleet.read_text().replace("[[decoy]]", tables + "[[decoy]]", 1))

@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from lab import profiles
+from lab.fleet import note_passed
 from lab.plan import Options
 from lab.runtime import BIN, ROOT, SEALED, lab_name
 from stored_day import on_day
@@ -40,6 +41,9 @@ def ctl(tmp_path):
     run("set", "station", "persona", "libcurl")
     run(*TAP)
     run("relay", "add", "relay0", "--address", "127.0.0.3")
+    note_passed(tmp_path, "news.example", "192.0.2.1", "192.0.2.9", "2001:db8::1")
+    note_passed(tmp_path, "news.example", "192.0.2.1", port=8443)
+    note_passed(tmp_path, "files.example", "192.0.2.2")
     return run
 
 

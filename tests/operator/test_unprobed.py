@@ -8,6 +8,7 @@ import zlib
 import pytest
 
 from lab import profiles
+from lab.fleet import note_passed
 from lab.plan import Options
 from lab.runtime import BIN, lab_name
 
@@ -27,6 +28,7 @@ def ctl(tmp_path):
     shutil.copy(str(probed).replace(".probed.", "."), tmp_path / "unprobed")
     run("init")
     run("set", "station", "persona", "libcurl")
+    note_passed(tmp_path, "news.example", "192.0.2.1")
     return run
 
 
@@ -73,7 +75,26 @@ def test_no_way_lists_a_profile_that_the_learner_has_not_passed(ctl, tmp_path, n
     assert cause in ctl("set", "news.example", "profile", "news.example.profile", ok=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521: any address is taken")
-def test_an_address_whose_tcp_was_never_tried_is_not_listed(ctl):
-    """The profile was probed at a lab's address, and this one cannot be reached."""
-    ctl(*ADD, "probed", ok=False)
+def test_an_address_whose_tcp_was_never_tried_is_not_listed(ctl, tmp_path):
+    """The profile was probed at a lab's address, and these cannot be reached."""
+    fleet, cause = tmp_path / "fleet.toml", "has not shown at 192.0.2.2:443"
+    shutil.copy(tmp_path / "probed", tmp_path / "news.example.profile")
+    (tmp_path / "list").write_text("news.example 192.0.2.1 192.0.2.2")
+    assert cause in ctl(*ADD, "probed", "--address=192.0.2.2", ok=False)
+    assert cause in ctl("decoy", "import", "list", ok=False)
+    ctl(*ADD, "probed")
+    listed = fleet.read_text()
+    assert cause in ctl("set", "news.example", "addresses", "192.0.2.2", ok=False)
+    assert "at 192.0.2.1:8443" in ctl("set", "news.example", "port", "8443", ok=False)
+    assert fleet.read_text() == listed
+    fleet.write_text(listed.replace("192.0.2.1", "192.0.2.2"))
+    for command in ("check", "apply", "bundle"):
+        assert cause in ctl(command, ok=False)
+
+
+def test_an_untried_address_stays_only_while_it_is_listed(ctl, tmp_path):
+    ctl(*ADD, "probed")
+    shutil.rmtree(tmp_path / "passed")
+    ctl(*ADD, "probed")
+    ctl("set", "news.example", "unlisted", "true")
+    assert "has not shown" in ctl("set", "news.example", "unlisted", "false", ok=False)

@@ -9,6 +9,7 @@
 #include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -221,6 +222,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   config::Bundle station = check_fleet(files, fleet, key, state.sound);
   station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
+  check_new_addresses(files, fleet, change.last, change.nodes);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
   };

@@ -4,8 +4,8 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_check.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "config/section.hpp"
-#include "io/survey/loss_trial.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -79,7 +79,7 @@ void check_addresses(const Examiner& examiner, const Options& options, Findings&
       findings.note(finding.fine, server.to_string(), finding.text);
     }
     if (std::ranges::all_of(judged, &Finding::fine)) {
-      const io::Sending sending = io::try_loss(examiner.site(options.host, server));
+      const io::Sending sending = try_address(examiner.files, examiner.site(options.host, server));
       findings.note(sending.kind == io::Sending::Kind::kCubic, server.to_string(), sending.text);
     }
     if (probe.may_fragment) {

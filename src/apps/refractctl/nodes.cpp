@@ -10,6 +10,7 @@
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -162,6 +163,7 @@ void add_nodes(CLI::App& app) {
     const std::vector<Holding> nodes = visit(files, fleet.nodes());
     require_current(state, fleet, nodes);
     require_live_keys(files, state, fleet);
+    check_new_addresses(files, fleet, state, nodes);
     for (const Holding& held : nodes) {
       if (held.node.name == fleet.node(node->as<std::string>()).name) {
         require_taken_in(state, fleet, held);

@@ -7,12 +7,12 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/site_check.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "config/section.hpp"
 #include "cover/learn/redaction.hpp"
 #include "io/survey/crawler.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/survey/limits_probe.hpp"
-#include "io/survey/loss_trial.hpp"
 #include "io/system/files.hpp"
 #include "wire/error.hpp"
 
@@ -97,7 +97,8 @@ void probe(const io::FleetFiles& files, const Options& options) {
   examiner.require_consent(profile.host);
   const std::vector<IpAddress> addresses = addresses_to_probe(profile.host, options);
   for (const IpAddress& address : addresses) {
-    const io::Sending sending = io::try_loss(examiner.site(profile.host, {address, options.port}));
+    const io::Sending sending =
+        try_address(examiner.files, examiner.site(profile.host, {address, options.port}));
     if (sending.kind != io::Sending::Kind::kCubic) {
       throw Error("{} cannot be listed: at {}, {}", profile.host, address.to_string(),
                   sending.text);

@@ -14,8 +14,12 @@ constexpr Milliseconds kLeastSlack = 2ms;
 
 }  // namespace
 
-Examiner::Examiner(const io::FleetFiles& files)
-    : fleet(exists(files.fleet_path()) ? files.fleet() : config::Fleet()),
+Examiner::Examiner(const io::FleetFiles& folder)
+    : Examiner(folder, exists(folder.fleet_path()) ? folder.fleet() : config::Fleet()) {}
+
+Examiner::Examiner(io::FleetFiles folder, config::Fleet station)
+    : files(std::move(folder)),
+      fleet(std::move(station)),
       persona(tls::load_persona(persona_of(files, fleet))),
       pem(fleet.roots.empty() ? io::system_roots() : io::read_file(files.resolve(fleet.roots))),
       roots(pem) {}

@@ -17,7 +17,8 @@ inline constexpr std::string_view kMayFragment =
 
 // Meets sites as the station's clients would. With no fleet file yet, it goes by the defaults.
 struct Examiner {
-  explicit Examiner(const io::FleetFiles& files);
+  explicit Examiner(const io::FleetFiles& folder);
+  Examiner(io::FleetFiles folder, config::Fleet station);
 
   // Throws Error if the site has opted out.
   void require_consent(const std::string& host) const;
@@ -30,6 +31,7 @@ struct Examiner {
   // Whether relays so far from the taps could take over connections to it.
   [[nodiscard]] std::vector<Finding> judge(const io::Probe& probe, double relay_ms) const;
 
+  io::FleetFiles files;
   config::Fleet fleet;
   tls::Persona persona;
   std::string pem;

@@ -8,11 +8,11 @@
 
 #include "apps/refractctl/captures.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "cover/request_writer.hpp"
 #include "cover/summary.hpp"
 #include "io/survey/browsing.hpp"
 #include "io/survey/limits_probe.hpp"
-#include "io/survey/loss_trial.hpp"
 #include "io/survey/profile_size.hpp"
 #include "io/survey/verdict.hpp"
 #include "io/system/clock.hpp"
@@ -152,7 +152,7 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
       throw Error("at {}, {}", server.address.to_string(), finding.text);
     }
   }
-  const io::Sending sending = io::try_loss(examiner.site(host, server));
+  const io::Sending sending = try_address(examiner.files, examiner.site(host, server));
   const std::string text = fmt::format("at {}, {}", server.address.to_string(), sending.text);
   if (sending.kind == io::Sending::Kind::kOther) {
     throw io::Unfit("{}", text);
@@ -266,6 +266,11 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const Passed passed =
       check_all(examiner, host, addresses.to_check, options, in_use, found.warnings);
   found.addresses = addresses_to_list(addresses, passed, listed_at);
+  if (!table || table->unlisted || table->port != options.port) {
+    std::erase_if(found.addresses, [&](const IpAddress& address) {
+      return !has_passed(examiner.files, host, {address, options.port});
+    });
+  }
   const auto& [visited, probe] = *std::ranges::max_element(passed, {}, [](const auto& each) {
     return std::pair(!each.second.may_fragment, each.first);
   });

@@ -5,6 +5,7 @@
 #include "apps/refractctl/handoffs.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/tried_addresses.hpp"
 #include "config/section.hpp"
 #include "wire/error.hpp"
 
@@ -35,8 +36,7 @@ void init(const io::FleetFiles& files) {
              files.fleet_path().string(), files.resolve("keys").string());
 }
 
-void check_against(const io::FleetFiles& files, const config::Fleet& fleet, const State& last) {
-  check_fleet(files, fleet, last);
+void report_valid(const io::FleetFiles& files, const config::Fleet& fleet) {
   warn_of_old_profiles(files, fleet);
   fmt::print("{} is valid: {} taps, {} relays, {} decoys.\n", files.fleet_path().string(),
              fleet.taps.size(), fleet.relays.size(), fleet.decoys.size());
@@ -44,13 +44,20 @@ void check_against(const io::FleetFiles& files, const config::Fleet& fleet, cons
 
 void check(const io::FleetFiles& files) {
   const config::Fleet fleet = files.fleet();
-  check_against(files, fleet, read_unchecked_state(files));
+  const State last = read_unchecked_state(files);
+  check_fleet(files, fleet, last);
+  check_new_addresses(files, fleet, last, {});
+  report_valid(files, fleet);
 }
 
 void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up) {
   std::set<std::string> forgone;
   std::ranges::transform(given_up, std::inserter(forgone, forgone.end()), config::tidy);
-  const auto edit = [&](Change& change) { check_against(files, change.fleet, change.state); };
+  const auto edit = [&](Change& change) {
+    check_fleet(files, change.fleet, change.state);
+    check_new_addresses(files, change.fleet, change.last, change.nodes);
+    report_valid(files, change.fleet);
+  };
   require_delivered(try_change(files, edit, "", forgone));
 }
 

@@ -6,6 +6,7 @@ import zlib
 
 import pytest
 
+from lab import fleet
 from lab.runtime import BIN
 from surveying import QUICK, Operator, closed_to_robots
 
@@ -54,6 +55,7 @@ def test_a_survey_leaves_alone_what_was_changed_meanwhile(operator, tmp_path):
     profile = other.folder / other.listed()[added]["profile"]
     for name in (removed, added):
         other.outdate(name)
+    fleet.note_passed(other.folder, added, "192.0.2.1")
     command = other.lab.command("operator", [BIN / "refractctl", "decoy", "survey", *QUICK])
     with subprocess.Popen(command, cwd=other.folder, stdout=subprocess.PIPE, text=True) as survey:
         assert "Surveying" in survey.stdout.readline()

@@ -163,6 +163,17 @@ def test_a_site_that_does_not_send_as_cubic_does_is_not_listed(operator, tmp_pat
     assert set(operator.listed()) == set(operator.names) - {name}
 
 
+def test_an_address_is_tried_when_it_is_listed_by_hand(operator):
+    site, name = operator.lab.plan.sites[0], operator.names[0]
+    add = ("decoy", "add", name, "--profile", operator.listed()[name]["profile"], "--address")
+    operator.ctl("decoy", "remove", name)
+    with congestion_control(operator.lab, "reno"):
+        operator.ctl("decoy", "check", name, ok=False)
+        assert "keeps 5 segments of 10" in operator.ctl(*add, *site.addresses, ok=False)
+        operator.ctl(*add, site.ipv6)
+    assert operator.listed()[name]["addresses"] == [site.ipv6]
+
+
 @pytest.mark.parametrize("reordering", [4, 12])
 @pytest.mark.parametrize("control, said", [("cubic", "it sends as CUBIC does"),
                                            ("bbr", "it paces its segments"),

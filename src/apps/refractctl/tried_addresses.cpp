@@ -1,0 +1,105 @@
+#include "apps/refractctl/tried_addresses.hpp"
+
+#include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/site_check.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using io::FleetFiles;
+using Listed = std::set<std::tuple<std::string, IpAddress, uint16_t>>;
+
+io::Path note_of(const FleetFiles& files, const std::string& host, const Endpoint& address) {
+  // A profile's host may be any text.
+  if (host.empty() || host.starts_with('.') || host.find('/') != std::string::npos) {
+    throw Error("\"{}\" is not a host name", host);
+  }
+  return files.resolve(
+      fmt::format("passed/{}/{}-{}", host, address.address.to_string(), address.port));
+}
+
+// Whether users may have what the fleet file lists as it stands.
+bool is_in_force(const FleetFiles& files, const State& last) {
+  if (last.id.empty()) {
+    return exists(files.bundle_path());
+  }
+  const auto hash = last.files.find(FleetFiles::kFleetName);
+  return hash != last.files.end() &&
+         hash->second == io::content_hash(with_handoffs(io::read_text(files.fleet_path()), true));
+}
+
+Listed listed_already(const FleetFiles& files, const State& last,
+                      const std::vector<Holding>& nodes) {
+  Listed listed;
+  const auto add = [&](const config::Fleet& fleet) {
+    for (const config::Decoy& decoy : fleet.decoys) {
+      for (const IpAddress& address : decoy.addresses) {
+        listed.emplace(decoy.name, address, decoy.port);
+      }
+    }
+  };
+  add(last_sent(files));
+  if (is_in_force(files, last)) {
+    add(files.fleet());
+  }
+  for (const Holding& held : nodes) {
+    if (held.fleet) {
+      add(*held.fleet);
+    }
+  }
+  return listed;
+}
+
+void require_pass(const FleetFiles& files, const io::Site& site) try {
+  if (const io::Sending sending = try_address(files, site);
+      sending.kind != io::Sending::Kind::kCubic) {
+    throw Error("{}", sending.text);
+  }
+} catch (const Error& error) {
+  throw Error(
+      "{0} has not shown at {1} that a relay can pass for its TCP: {2}. `refractctl decoy check "
+      "{0} --address {3} --port {4}` must pass first",
+      site.host, site.address.to_string(), error.what(), site.address.address.to_string(),
+      site.address.port);
+}
+
+}  // namespace
+
+io::Sending try_address(const FleetFiles& files, const io::Site& site) {
+  const io::Path note = note_of(files, site.host, site.address);
+  io::Sending sending = io::try_loss(site);
+  if (!exists(files.fleet_path())) {
+    return sending;
+  }
+  if (sending.kind == io::Sending::Kind::kOther) {
+    remove_all(note.parent_path());
+  } else if (sending.kind == io::Sending::Kind::kCubic && !exists(note)) {
+    io::write_file(note, "CUBIC");
+  }
+  return sending;
+}
+
+bool has_passed(const FleetFiles& files, const std::string& host, const Endpoint& address) {
+  return exists(note_of(files, host, address));
+}
+
+void check_new_addresses(const FleetFiles& files, const config::Fleet& fleet, const State& last,
+                         const std::vector<Holding>& nodes) {
+  const Listed listed = listed_already(files, last, nodes);
+  std::optional<Examiner> examiner;
+  for (const config::Decoy& decoy : fleet.decoys) {
+    for (const IpAddress& address : decoy.addresses) {
+      if (listed.contains({decoy.name, address, decoy.port}) ||
+          has_passed(files, decoy.name, {address, decoy.port})) {
+        continue;
+      }
+      if (!examiner) {
+        examiner.emplace(files, fleet);
+      }
+      require_pass(files, examiner->site(decoy.name, {address, decoy.port}));
+    }
+  }
+}
+
+}  // namespace refract::ctl
