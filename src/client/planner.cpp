@@ -297,9 +297,8 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   // Streams that are held for lack of room need only keep their tunnel.
   const bool all_held =
       !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
-  const bool saves =
-      !needs.room &&
-      (pauses || ((all_held || now < session.next_listener) && silence < kLongestDeafness));
+  const bool saves = !needs.room && (pauses || ((all_held || now < session.next_listener) &&
+                                                silence < session.longest_deafness()));
   // Where all visits are short, none is ever steady for long enough.
   const bool just_began = supply.steady > 0ms && now - session.last_started < kOverlap / 2;
   if (!needs.contact || supply.steady >= kOverlap || saves || just_began) {

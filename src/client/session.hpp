@@ -41,6 +41,11 @@ struct Session {
       old->forgotten = true;
     }
   }
+  // A short answer has room for a byte of a few dozen held streams, so many need more visits.
+  [[nodiscard]] Duration longest_deafness() const {
+    constexpr int64_t kFew = 64;
+    return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
+  }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
 

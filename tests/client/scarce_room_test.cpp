@@ -413,6 +413,46 @@ TEST_F(OnlyUploadsWork, AHeldStreamCostsLittleAndGoesOnOnceThereIsRoom) {
   EXPECT_LT(world_.now() - mended, 40s);
 }
 
+class ManyHeldStreams : public OnlyUploadsWork, public testing::WithParamInterface<size_t> {};
+
+TEST_P(ManyHeldStreams, NoneIsSilentForAMinute) {
+  Client& client = world_.client();
+  std::vector<std::pair<std::shared_ptr<tunnel::Tunnel>, tunnel::StreamId>> far_ends;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    far_ends.emplace_back(tunnel, event.stream);
+  };
+  std::map<StreamId, Instant> last_byte;
+  Duration longest{};
+  world_.application = [&](const Event& event) {
+    ASSERT_FALSE(client.ending(event.stream));
+    Instant& last = last_byte.try_emplace(event.stream, world_.now()).first->second;
+    while (const size_t part = client.peek(event.stream).size()) {
+      client.consume(event.stream, part);
+      longest = std::max(longest, world_.now() - std::exchange(last, world_.now()));
+    }
+  };
+  for (size_t index = 0; index < GetParam(); ++index) {
+    client.open({"blocked.example", 443}, world_.now());
+  }
+  ASSERT_TRUE(world_.run(20s, [&] { return last_byte.size() == GetParam(); }));
+  route_downloads(Route::kUntapped);
+  world_.run(3s);
+  for (const auto& [tunnel, id] : far_ends) {
+    tunnel->write(id, Bytes(200'000));
+  }
+  world_.run(3min);
+  const size_t visits = world_.sites[0].flows;
+  world_.run(3min);
+  ASSERT_EQ(status(), Status::kNoRoom);
+  for (const auto& [id, last] : last_byte) {
+    longest = std::max(longest, world_.now() - last);
+  }
+  EXPECT_LT(longest / 1s, 60);
+  EXPECT_LE(world_.sites[0].flows - visits, std::max<size_t>(19, GetParam() / 5));
+}
+
+INSTANTIATE_TEST_SUITE_P(UpToTheLimit, ManyHeldStreams, testing::Values(60, 512));
+
 TEST(ScarceRoom, AnUploadIsHeldWhileNoDecoyHasRoomForIt) {
   World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
                sites()[kCalls]});

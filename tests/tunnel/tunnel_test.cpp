@@ -402,8 +402,7 @@ TEST(ManyStreamsSetAside, NoneIsSilentForAMinute) {
   };
   silent_in(5min);
   ASSERT_EQ(silent_in(10min), 0);
-  const auto silent = silent_in(1min);
-  KNOWN_BUG(522, { EXPECT_EQ(silent, 0); });
+  EXPECT_EQ(silent_in(1min), 0);
 }
 
 // So many uploads share records of 16 KB, which come so far apart.
