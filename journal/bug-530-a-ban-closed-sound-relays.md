@@ -1,4 +1,4 @@
-# Bug 530: a ban by the decoys closed sound relays for good (25 s stay open)
+# Bug 530: a ban by the decoys closed sound relays for good
 
 **Found** by an independent tester (a model), on the real programs.
 
@@ -18,7 +18,10 @@ But users reach the decoys from the relay's address, and can get it banned. A st
 **Cost.** A relay that is really dead gets new users for a sixth of the time, who lose seconds and no bytes. Of 29 new users in a row beside one, two took 4.0 and 6.8 s for a stream, and the others about 1 s.
 Under the ban, new users were served 27 s after the relays had closed.
 
-**Left.** While no decoy answers a quiet relay, a dead destination still makes `/health` blame the uplink, and keeps new users out for 25 s. Its own stream gets no SOCKS 4, but goes from relay to relay.
-With no other traffic, a ban and a dead uplink look the same. Bytes on an open stream could tell them apart, but would hide a firewall or NAT that admits no new connection. That was not built.
+**Second fix.** A dead destination still made `/health` blame the uplink, and kept new users out for 25 s at a time, though downloads went on. Now bytes on any shard's open streams excuse the decoys' silence for a minute.
+That alone would hide a firewall or NAT that admits no new connection, so the excuse ends once three different hosts were dialed in vain with no answer between. Tunnels were not counted, since one stream that goes from relay to relay makes many.
 
-**Test.** `SessionTest.SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen`. It replaces one that wanted such a relay closed for good. `.ABanByTheDecoysIsNoDeadUplink` is the expected failure.
+**What no evidence can settle.** With no bytes at all, a ban and a dead uplink send the relay the same packets: none. `/health` names both causes, and users are let in now and then.
+Under a ban a failed dial still goes to another relay and gets no SOCKS 4, since "the host is down" would be a guess.
+
+**Tests.** `SessionTest.SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen`, which replaces one that wanted such a relay closed for good, and `BannedSessionTest.*`.

@@ -41,6 +41,8 @@ class Settings {
   [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
   // When a shard last found its way out dead.
   [[nodiscard]] std::atomic<Instant>& last_outage() const { return last_outage_; }
+  // When a destination last sent a shard bytes.
+  [[nodiscard]] std::atomic<Instant>& last_bytes() const { return last_bytes_; }
 
  private:
   config::Fleet fleet_;
@@ -52,6 +54,7 @@ class Settings {
   mutable Misses misses_;
   mutable Misses portless_dials_;
   mutable std::atomic<Instant> last_outage_ = Instant::min();
+  mutable std::atomic<Instant> last_bytes_ = Instant::min();
 };
 
 }  // namespace refract::relay

@@ -4,7 +4,6 @@
 
 #include "as_daemon.hpp"
 #include "config/bundle.hpp"
-#include "known_bug.hpp"
 #include "relay/fake_egress.hpp"
 #include "relay/rig.hpp"
 #include "relay/station.hpp"
@@ -80,8 +79,8 @@ struct SessionTest : testing::Test, backplane::Sink {
     return found;
   }
 
-  void dial_in_vain() {
-    id = client->open({"198.18.0.1", 443}).value();
+  void dial_in_vain(const std::string& host = "198.18.0.1") {
+    id = client->open({host, 443}).value();
     exchange();
     egress.peers.back().become(Socket::State::kUnreachable, now);
     exchange();
@@ -235,20 +234,63 @@ TEST_F(SessionTest, SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen) {
   EXPECT_EQ(std::ranges::count(open, 'o'), 10) << open;
 }
 
-TEST_F(SessionTest, ABanByTheDecoysIsNoDeadUplink) {
-  FakeEgress::Peer& sound = connect();
-  exchange();
-  go_on(1s);
-  const tunnel::StreamId download = id;
-  dial_in_vain();
-  id = download;
-  for (int second = 0; second < 6; ++second, go_on(1s)) {
-    sound.unread = noise(100);
-    sound.become(Socket::State::kOpen, now);
-    exchange();
-    ASSERT_EQ(read().size(), 100);
+// A download goes on while no decoy answers.
+struct BannedSessionTest : SessionTest {
+  void download_for(Duration span) {
+    id = download;
+    for (const Instant end = now + span; now < end; go_on(1s)) {
+      sound.unread = noise(100);
+      sound.become(Socket::State::kOpen, now);
+      exchange();
+      ASSERT_EQ(read().size(), 100);
+    }
   }
-  KNOWN_BUG(530, { EXPECT_EQ(context.uplink.outage(), Outage::kNone); });
+
+  void SetUp() override {
+    download_for(1s);
+    dial_in_vain();
+    download_for(6s);
+  }
+
+  FakeEgress::Peer& sound = connect();
+  const tunnel::StreamId download = id;
+};
+
+TEST_F(BannedSessionTest, ABanByTheDecoysIsNoDeadUplink) {
+  for (int again = 0; again < 5; ++again) {
+    EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+    EXPECT_TRUE(context.uplink.takes_new_users(now));
+    dial_in_vain();
+    download_for(20s);
+  }
+}
+
+TEST_F(BannedSessionTest, NorIsItOnAShardWithNoStream) {
+  Uplink another(context.settings, egress, context.timers);
+  for (int second = 0; second < 10; ++second) {
+    context.uplink.review(now);
+    another.review(now);
+    for (FakeEgress::Query& query : egress.queries) {
+      if (query.listener != nullptr) {
+        query.answer({"198.18.4.1"}, now);
+      }
+    }
+    download_for(1s);
+    EXPECT_EQ(another.outage(), Outage::kNone);
+  }
+}
+
+TEST_F(BannedSessionTest, AFirewallThatAdmitsNoNewConnectionIsOne) {
+  dial_in_vain("198.18.0.2");
+  dial_in_vain("198.18.0.3");
+  download_for(1s);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  EXPECT_FALSE(context.uplink.takes_new_users(now));
+}
+
+TEST_F(BannedSessionTest, OldBytesExcuseNothing) {
+  go_on(65s);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
 }
 
 TEST_F(SessionTest, ARelayThatIsShortOfDescriptorsTakesNoNewUser) {

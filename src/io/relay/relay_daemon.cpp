@@ -142,7 +142,8 @@ std::optional<std::string> trouble(const relay::Stats& stats) {
     return "no tap answers in time";
   }
   if (stats.outage == relay::Outage::kUplink) {
-    return "it can connect to no decoy, so its uplink seems dead; users go to other relays";
+    return "it can connect to no decoy, so its uplink seems dead, or they ban it; users go to "
+           "other relays";
   }
   if (stats.outage == relay::Outage::kResolver) {
     return "its resolver answers for no decoy's name; users go to other relays";

@@ -19,6 +19,7 @@ Dialer::Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers,
 
 void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   port_ = port;
+  destination_ = std::hash<std::string_view>()(host);
   began_ = now;
   if (!policy_.permits_port(port)) {
     state_ = State::kForbidden;

@@ -38,6 +38,8 @@ class Dialer final : private Lookup::Listener, private Timed {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Instant began() const { return began_; }
+  // A hash of the host.
+  [[nodiscard]] size_t destination() const { return destination_; }
   // When the resolver answered, or long ago.
   [[nodiscard]] Instant resolved_at() const { return resolved_at_; }
   // It has asked the resolver, and has had no answer.
@@ -56,6 +58,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   Socket::Listener& listener_;
   State state_ = State::kDialing;
   uint16_t port_ = 0;
+  size_t destination_ = 0;
   Instant began_;
   Instant asked_at_ = Instant::min();
   Instant resolved_at_ = Instant::min();

@@ -16,6 +16,9 @@ constexpr Duration kLeastGap = 1s;
 constexpr size_t kProbesPerRound = 3;
 constexpr Duration kClosedFor = 25s;
 constexpr Duration kOpenFor = 5s;
+// As long as a quiet stream may pause between two keep-alives.
+constexpr Duration kBytesLife = 60s;
+constexpr size_t kSilentDestinations = 3;
 constexpr Duration kLookAtFailure = 20ms;
 constexpr Duration kLookAtSlowDial = 500ms;
 
@@ -38,6 +41,9 @@ State Uplink::advance(Dialer& dialer, Instant now) {
       (state == State::kDialing && now < dialer.began() + kSlowDial)) {
     return state;
   }
+  if (!dialer.lacks_addresses()) {
+    connections_.note_silence_of(dialer.destination());
+  }
   const Instant since = std::max(dialer.began(), now - kAnswerLife);
   const Verdict verdict =
       std::max(connections_.judge(since, now),
@@ -55,6 +61,9 @@ Instant Uplink::next_look(const Dialer& dialer, Instant now) {
 }
 
 void Uplink::review(Instant now) {
+  // A store that another shard's overtakes is made again at the next call.
+  bytes_at_ = std::max<Instant>(bytes_at_, settings_->last_bytes());
+  settings_->last_bytes() = bytes_at_;
   const Instant since = settings_->last_outage();
   connections_.judge(since, now);
   names_.judge(since, now);
@@ -64,14 +73,15 @@ Outage Uplink::outage() const {
   if (egress_.is_behind_unnamed_nat()) {
     return Outage::kUnnamedNat;
   }
-  if (connections_.is_dead()) {
+  if (connections_.is_dead() && !connections_.may_be_banned(bytes_at_)) {
     return Outage::kUplink;
   }
   return names_.is_dead() ? Outage::kResolver : Outage::kNone;
 }
 
 bool Uplink::takes_new_users(Instant now) const {
-  return !egress_.is_behind_unnamed_nat() && connections_.takes_new_users(now) &&
+  return !egress_.is_behind_unnamed_nat() &&
+         (connections_.takes_new_users(now) || connections_.may_be_banned(bytes_at_)) &&
          names_.takes_new_users(now);
 }
 
@@ -79,6 +89,19 @@ bool Uplink::takes_new_users(Instant now) const {
 // dial can show that the way out works, so users are let in now and then.
 bool Uplink::Check::takes_new_users(Instant now) const {
   return !is_dead() || (now - dead_since_) % (kClosedFor + kOpenFor) >= kClosedFor;
+}
+
+bool Uplink::Check::may_be_banned(Instant bytes_at) const {
+  // Bytes of the round's first half may have been on their way when the uplink failed.
+  return is_dead() && silent_destinations_.size() < kSilentDestinations &&
+         bytes_at > std::max(dead_since_ - kRound / 2, round_began_ - kBytesLife);
+}
+
+void Uplink::Check::note_silence_of(size_t destination) {
+  if (silent_destinations_.size() < kSilentDestinations &&
+      std::ranges::count(silent_destinations_, destination) == 0) {
+    silent_destinations_.push_back(destination);
+  }
 }
 
 Uplink::Check::Check(Of subject, const std::shared_ptr<const Settings>& settings, Egress& egress,
@@ -90,6 +113,7 @@ void Uplink::Check::note_answer(Instant now) {
     answered_at_ = now;
     dead_since_ = kNever;
     is_in_round_ = false;
+    silent_destinations_.clear();
     sockets_.clear();
     lookups_.clear();
     wake_at(kNever);

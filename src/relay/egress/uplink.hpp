@@ -12,6 +12,10 @@ namespace refract::relay {
 // connects to a few listed decoys, and only their silence makes it dead. Users choose their
 // destinations but not the decoys, so dead destinations do not make a sound relay seem dead. The
 // resolver is judged likewise, by the decoys' names.
+//
+// The decoys may also have banned the relay. Bytes that still arrive on open streams excuse their
+// silence, until dials to several destinations have failed too: a firewall or a full NAT lets old
+// connections go on, and admits no new one.
 class Uplink {
  public:
   // All must outlive it. `settings` may be given another value.
@@ -22,6 +26,9 @@ class Uplink {
   Dialer::State advance(Dialer& dialer, Instant now);
   // When to call that again for a dial that goes on.
   [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
+
+  // A destination has sent bytes.
+  void note_bytes(Instant now) { bytes_at_ = now; }
 
   // Call it many times a second. What another shard has found, this one checks at once, or a user
   // who was sent away could try them all in turn.
@@ -44,6 +51,9 @@ class Uplink {
     void note_answer(Instant now);
     // Whether it has worked since then. It starts a round if that is unknown.
     Verdict judge(Instant since, Instant now);
+    void note_silence_of(size_t destination);
+    // Whether only the decoys may be silent, given when bytes last came.
+    [[nodiscard]] bool may_be_banned(Instant bytes_at) const;
     [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
     [[nodiscard]] bool takes_new_users(Instant now) const;
 
@@ -61,6 +71,8 @@ class Uplink {
     Instant round_began_ = Instant::min();
     bool is_in_round_ = false;
     Instant dead_since_ = kNever;
+    // The first few that were dialed in vain since the last answer.
+    std::vector<size_t> silent_destinations_;
     // Decoys and their addresses take turns.
     size_t turn_ = 0;
     std::vector<std::unique_ptr<Socket>> sockets_;
@@ -71,6 +83,8 @@ class Uplink {
   Egress& egress_;
   Check connections_;
   Check names_;
+  // On any shard.
+  Instant bytes_at_ = Instant::min();
 };
 
 }  // namespace refract::relay

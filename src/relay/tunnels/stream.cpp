@@ -103,6 +103,9 @@ size_t Stream::download(size_t most, Instant now) {
   }
   const size_t count =
       tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });
+  if (count > 0) {
+    context_.uplink.note_bytes(now);
+  }
   if (socket_->readable()) {
     session_.poke(*this, now);
   }
