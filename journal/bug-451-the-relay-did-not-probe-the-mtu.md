@@ -15,6 +15,6 @@ That was not traced; other scripts differ so when an event lies near a threshold
 
 **What a censor can make of it.** With an ICMP error that crosses no tap, at the right time and size, it can make a shard believe that a decoy probes. A lone ICMP error [already tells a flow](bug-089-too-big-probe.md) with less trouble. One that crosses a tap, or a client that shrinks its window, teaches nothing.
 
-**Left.** [Bug 452](bug-452-mtu-probing-is-not-in-the-profile.md).
+**Later.** [Bug 452](bug-452-mtu-probing-is-not-in-the-profile.md).
 
 **Tests.** The three scripts, and `SegmentSizesTest.*BlackHole` and `.LostSegmentsShrinkOnly*`.

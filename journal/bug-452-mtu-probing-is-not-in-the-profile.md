@@ -1,10 +1,13 @@
-# Bug 452: a shard knows that a decoy probes the MTU only once a handshake has shown it (open)
+# Bug 452: a shard knew that a decoy probes the MTU only once a handshake had shown it
 
 **Found** by a developer (a model), while fixing [bug 451](bug-451-the-relay-did-not-probe-the-mtu.md).
 
 **How it shows.** A censor drops a flow's full segments for some seconds after its handshake. A decoy with `tcp_mtu_probing=1` shrinks them, and a shard that has not learned this does not.
 A user behind a real black hole loses such flows, until one with a long handshake has taught the shard. No byte is lost. Decoys with Linux's default are not affected.
 
-**Lead, not built.** `profile probe` could drop its own long packets with a socket filter for 7 s, and store the answer among the decoy's habits. That takes a new version of their format. It would also tell when a decoy has stopped probing, which a shard now learns only by a restart.
+**Fix.** `profile probe` and the survey make one more handshake, and a socket filter drops its segments of over 1,024 bytes. If bytes come again after 3 s, the server has shrunk them, and the profile says so.
+A handshake with no such segment is tried again with 512 and 256 bytes, which take 14 and 28 s. The answer is one more byte of the note on habits, which clients pass over, so the format needed no new version.
 
-**Test.** `SegmentSizesTest.LostSegmentsShrinkThoughOnlyAnotherShardHasSeenTheDecoyProbe` is expected to fail.
+A shard still learns from handshakes too, for a site that has changed since its probe, or whose addresses differ. A "no" in the profile does not undo that.
+
+**Tests.** `ProbingDecoyTest.*` replaces the expected failure, which wanted one shard to know what another had seen. `test_a_probe_learns_whether_a_server_probes_the_mtu` tries both settings of a real kernel.

@@ -66,10 +66,13 @@ std::optional<Habits> Habits::read(Reader& reader) {
 
 Bytes Habits::supplement() const {
   Writer writer;
-  if (kernel != Habits().kernel || card != Card()) {
+  if (kernel != Habits().kernel || card != Card() || probes_mtu) {
     writer.u8(static_cast<uint8_t>(kernel));
     writer.u16(card.block).u16(card.longest_copy).u8(card.fills);
     writer.u16(card.merge_time).u8(card.chains);
+  }
+  if (probes_mtu) {
+    writer.u8(1);
   }
   return writer.take();
 }
@@ -78,6 +81,7 @@ bool Habits::read_supplement(ByteView stored) {
   Reader reader(stored);
   kernel = Kernel{reader.u8()};
   card = {reader.u16(), reader.u16(), reader.u8() != 0, reader.u16(), reader.u8() != 0};
+  probes_mtu = !reader.empty() && reader.u8() != 0;
   return reader.done() && kernel <= Kernel::kLinux6_1 &&
          (card.block > 0 || (card.longest_copy == 0 && !card.fills));
 }

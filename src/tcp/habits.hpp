@@ -59,6 +59,8 @@ struct Habits {
   bool polls = true;
   Kernel kernel = Kernel::kLinux6_18;
   Card card;
+  // It shrinks its segments when long ones are lost for seconds: see MtuSearch.
+  bool probes_mtu = false;
 
   // `share` is even in [0, 1).
   [[nodiscard]] Duration read_delay(double share) const;
@@ -67,8 +69,8 @@ struct Habits {
   void write(Writer& writer) const;
   // Fails on a version or a value that this stack cannot play.
   static std::optional<Habits> read(Reader& reader);
-  // The kernel and the card are stored apart, where a client passes over them. Empty if they are
-  // the defaults.
+  // The kernel, the card and MTU probing are stored apart, where a client passes over them. Empty
+  // if they are the defaults.
   [[nodiscard]] Bytes supplement() const;
   // False for what this stack cannot play.
   [[nodiscard]] bool read_supplement(ByteView stored);

@@ -12,8 +12,12 @@ using backplane::Kind;
 constexpr uint16_t kJumbo = 8961;
 
 struct SegmentSizesTest : testing::Test {
+  explicit SegmentSizesTest(const Bytes& profile = Rig::stored_profile())
+      : rig(small_fleet(), 1, profile), profile_id(cover::Profile::parse(profile).id) {}
+
   Conversation& offer(uint16_t mss, uint16_t full_segment) {
     Conversation& talk = talks.emplace_back(rig, talks.size());
+    talk.offer.profile = profile_id;
     talk.mss = mss;
     talk.full_segment = full_segment;
     talk.offer_in_time();
@@ -71,6 +75,7 @@ struct SegmentSizesTest : testing::Test {
   }
 
   Rig rig;
+  uint32_t profile_id;
   std::deque<Conversation> talks;
 };
 
@@ -110,13 +115,18 @@ TEST_F(SegmentSizesTest, LostSegmentsShrinkOnlyForADecoyThatHasShownThatItsOwnDo
   EXPECT_EQ(size_of_late_repeats(), 1024);
 }
 
-TEST_F(SegmentSizesTest, LostSegmentsShrinkThoughOnlyAnotherShardHasSeenTheDecoyProbe) {
-  Rig other;
-  Conversation seen(other);
-  offer_through_black_hole(seen, 3300ms, 1024);
-  ASSERT_EQ(other.take<backplane::Claim>().size(), 1);
-  const size_t size = size_of_late_repeats();
-  KNOWN_BUG(452, { EXPECT_EQ(size, 1024); });
+struct ProbingDecoyTest : SegmentSizesTest {
+  static Bytes stored_profile() {
+    cover::Profile profile = Conversation::profile;
+    profile.habits.probes_mtu = true;
+    return profile.store();
+  }
+
+  ProbingDecoyTest() : SegmentSizesTest(stored_profile()) {}
+};
+
+TEST_F(ProbingDecoyTest, LostSegmentsShrinkThoughNoHandshakeHasShownThisShardThat) {
+  EXPECT_EQ(size_of_late_repeats(), 1024);
 }
 
 TEST_F(SegmentSizesTest, AShortFlightGoesByTheLargestThatTheSameOfferHasShown) {

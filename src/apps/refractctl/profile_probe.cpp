@@ -117,6 +117,7 @@ void probe(const io::FleetFiles& files, const Options& options) {
   const auto keepalive = profile.habits.keepalive.count();
   fmt::print("{:17} {}\n", "TCP keep-alive",
              keepalive == 0 ? "none" : fmt::format("after {} s", keepalive));
+  fmt::print("{:17} {}\n", "MTU probing", profile.habits.probes_mtu ? "yes" : "none seen");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "cover/draw.hpp"
 #include "cover/visitor.hpp"
+#include "io/survey/mtu_trial.hpp"
 #include "io/system/clock.hpp"
 
 namespace refract::io {
@@ -234,6 +235,7 @@ void probe_limits(const Site& site, cover::Profile& profile, Duration patience) 
   for (size_t odd = 0; odd < cover::kOddities; ++odd) {
     limits.odd[odd] = probe_tolerance(site, profile, visit, static_cast<cover::Oddity>(odd));
   }
+  const std::optional<bool> probes_mtu = try_black_hole(site, patience);
   // The first keep-alive may be lost. This watch takes the odd records' place among our
   // connections, and begins so much later that one outage does not hit both.
   first_watch.wait_for(began + kLongestOutage - now());
@@ -250,6 +252,7 @@ void probe_limits(const Site& site, cover::Profile& profile, Duration patience) 
                           : limits.idle;
   limits.idle.ms += limits.is_probed() ? 0 : 1;
   profile.habits.keepalive = keepalive_of(keepalives).value_or(profile.habits.keepalive);
+  profile.habits.probes_mtu = probes_mtu.value_or(profile.habits.probes_mtu);
   profile.limits = limits;
 }
 

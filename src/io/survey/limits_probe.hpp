@@ -5,10 +5,10 @@
 
 namespace refract::io {
 
-// Sets the profile's limits, and its keep-alive if the wait can tell. Makes up to five of its
-// visits and falls silent in each, and sends each kind of odd record on a connection without a
-// request. A timeout that outlasts `patience` is taken to be three times that. Throws Error if the
-// site cannot be visited, or the way to it fails meanwhile.
+// Sets the profile's limits, and its keep-alive and MTU probing if the wait can tell. Makes up to
+// five of its visits and falls silent in each, and sends each kind of odd record on a connection
+// without a request. A timeout that outlasts `patience` is taken to be three times that. Throws
+// Error if the site cannot be visited, or the way to it fails meanwhile.
 void probe_limits(const Site& site, cover::Profile& profile, Duration patience);
 
 }  // namespace refract::io

@@ -1,5 +1,7 @@
 #include "io/survey/tls_link.hpp"
 
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
 #include <poll.h>
 
 #include "io/station/socket_address.hpp"
@@ -51,12 +53,39 @@ void TlsLink::keep_alive() {
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void TlsLink::lose_segments_over(uint32_t size) {
+  constexpr uint32_t kDataOffset = 12;
+  // It sees a segment from its TCP header on.
+  std::array<sock_filter, 9> code{
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDataOffset), BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
+       BPF_STMT(BPF_ALU | BPF_LSH | BPF_K, 2), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+       BPF_STMT(BPF_LD | BPF_LEN, 0), BPF_STMT(BPF_ALU | BPF_SUB | BPF_X, 0),
+       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, size, 0, 1), BPF_STMT(BPF_RET | BPF_K, 0),
+       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)}};
+  const sock_fprog filter{code.size(), code.data()};
+  checked(setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
+          "filter a socket");
+  // After a FIN the server would go on repeating, and count the connection against us.
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  checked(setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once),
+          "set a socket's ending");
+}
+
+uint32_t TlsLink::segments_lost() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> counts{};
+  socklen_t size = sizeof counts;
+  checked(getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counts.data(), &size),
+          "read a socket's drops");
+  return counts[SK_MEMINFO_DROPS];
+}
+
 tcp_info TlsLink::present_info() const { return info_of(socket_); }
 
 Duration TlsLink::unheard_for() const { return present_info().tcpi_last_ack_recv * 1ms; }
 
-std::optional<std::string> TlsLink::shake_hands() {
-  const Instant deadline = now() + kPatience;
+std::optional<std::string> TlsLink::shake_hands() { return shake_hands_until(now() + kPatience); }
+
+std::optional<std::string> TlsLink::shake_hands_until(Instant deadline) {
   for (flush(); tls_.state() == tls::Client::State::kHandshaking; flush()) {
     const auto record = next_record(deadline);
     if (!record) {

@@ -28,12 +28,16 @@ class TlsLink {
 
   // Why the handshake did not finish, if it did not.
   std::optional<std::string> shake_hands();
+  std::optional<std::string> shake_hands_until(Instant deadline);
   // Nothing at the deadline, or at the end(). It stays valid until the next call.
   std::optional<ByteView> next_record(Instant deadline);
   void send(ByteView bytes);
   // From now on TCP asks each second whether the server is there, which its program does not see.
   // After three unanswered tries next_record() throws Error.
   void keep_alive();
+  // From now on a segment with a longer payload is dropped, and the link will end with a reset.
+  void lose_segments_over(uint32_t size);
+  [[nodiscard]] uint32_t segments_lost() const;
   // Since the server's TCP last acknowledged anything.
   [[nodiscard]] Duration unheard_for() const;
   // Sends what tls() has written.

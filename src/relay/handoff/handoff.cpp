@@ -204,6 +204,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return wait();
   }
   context_.segment_sizes.limit(*follower_);
+  if (profile_->habits.probes_mtu) {
+    follower_->expect_mtu_probing();
+  }
   if (!fits_backplane(tcp::Terms::of(follower_->trace()), notices.flow())) {
     return Outcome::kTcpTerms;
   }

@@ -65,6 +65,15 @@ def test_a_probe_learns_a_servers_tcp_keep_alive(operator, surveyed, tmp_path):
         assert keep_alive_in(profile) == left, "only a long silence shows that it is switched off"
 
 
+def test_a_probe_learns_whether_a_server_probes_the_mtu(operator, surveyed, tmp_path):
+    lab, profile = operator.lab, shutil.copy(surveyed, tmp_path / "new")
+    with operator.serving("keepalive_timeout 1s;", tmp_path / "log"):
+        for setting, said in (1, "yes"), (0, "none seen"):
+            lab.output("docs", ["sysctl", f"net.ipv4.tcp_mtu_probing={setting}"])
+            assert f"MTU probing       {said}" in operator.ctl(
+                "profile", "probe", profile, "--address", lab.plan.sites[0].ipv4)
+
+
 def test_a_site_that_allows_three_connections_is_listed(operator, tmp_path):
     other, name = Operator(operator.lab, tmp_path), operator.names[0]
     other.start()
