@@ -8,8 +8,9 @@ from dataclasses import astuple, dataclass
 from typing import Callable
 
 from bench import relay_rig, tape
+from bench.busy_time import busy_seconds
 from bench.relay_capacity import overload, pages
-from bench.relay_cores import Cores, busy_seconds, cpu_seconds
+from bench.relay_cores import Cores, cpu_seconds
 from bench.relay_rig import Rig
 from bench.report import Figure, parser, report
 from lab import station

@@ -6,7 +6,6 @@ program. Here a port receives as a network card with interrupt moderation does: 
 
 import os
 import socket
-import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,14 +21,6 @@ from lab.wiring import BACKPLANE, INTERNET, east_port, west_port
 PROMPT, LAZY = 200, 1000
 FOR_EVER = 2**31 - 1
 _threads_on: Counter[int] = Counter()
-
-
-def busy_seconds(cores: Sequence[int]) -> float:
-    """From an arbitrary start. The kernel counts idle time exactly, and the rest by ticks."""
-    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    names = {f"cpu{core}" for core in cores}
-    ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
-    return time.monotonic() * len(names) - ticks / os.sysconf("SC_CLK_TCK")
 
 
 def cpu_seconds(pids: Iterable[int]) -> float:

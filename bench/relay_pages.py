@@ -12,8 +12,9 @@ from typing import Iterable, Iterator
 
 from bench import crowds
 from bench.affinity import confined_to
+from bench.busy_time import busy_seconds
 from bench.crowds import Crowd
-from bench.relay_cores import Cores, busy_seconds, pin, set_relay_apart, set_tap_apart
+from bench.relay_cores import Cores, pin, set_relay_apart, set_tap_apart
 from bench.users import quantile
 from lab import fleet, lifecycle, links, network, profiles, station, wiring
 from lab.plan import Options

@@ -17,7 +17,8 @@ from threading import Event, Thread
 from bench import crowds
 from bench.affinity import confined_to
 from bench.fleet_runs import crowd
-from bench.relay_cores import PROMPT, Cores, busy_seconds, deepen, poll_in_threads, tap_ports
+from bench.busy_time import busy_seconds
+from bench.relay_cores import PROMPT, Cores, deepen, poll_in_threads, tap_ports
 from lab import backplane, censor, fleet, lifecycle, links, network, station, traffic
 from lab.backplane import Kind
 from lab.errors import LabError
