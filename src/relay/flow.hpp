@@ -157,12 +157,18 @@ class Flow final : private Timed {
 
   [[nodiscard]] Instant deadline(Instant now) const;
   void schedule(Instant now);
+  void sleep(Voice& voice, Instant until);
 
   // All that a bare acknowledgement touches comes first. The leeway is zero unless we speak.
   AckInbox acks_;
   Duration ack_leeway_{};
+  // Then what a turn of the voice does.
+  Instant notices_at_ = kNever;
+  std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
+      state_;
   Footprint for_packets_;
   Footprint for_records_;
+
   Context& context_;
   Table& table_;
   Counted entry_;
@@ -172,8 +178,6 @@ class Flow final : private Timed {
   Counted spare_;
   Notices notices_;
   std::vector<HeldPacket> held_;
-  std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
-      state_;
 };
 
 }  // namespace refract::relay

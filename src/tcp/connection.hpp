@@ -1,13 +1,7 @@
 #pragma once
 
-#include <memory>
-
-#include "tcp/distance.hpp"
-#include "tcp/ending.hpp"
-#include "tcp/follower.hpp"
-#include "tcp/habits.hpp"
-#include "tcp/legacy.hpp"
-#include "wire/footprint.hpp"
+#include "tcp/replica.hpp"
+#include "wire/block.hpp"
 
 namespace refract::tcp {
 
@@ -41,7 +35,8 @@ class Host {
 // What the stack sends in answer then waits out the Distance as a bare header, and gets its bytes
 // only as it leaves. So the client's bytes are never delayed, and ours are as fresh as can be.
 // Only handle_timer() sends; ask next_timer() again after any other call.
-class Connection {
+// connection.cpp orders the events, and outbox.cpp has what waits.
+class Connection final : private Socket::Output {
  public:
   // Takes over after a won claim. `follower` holds every decoy segment that passed the gate, and
   // can_take_over() was true at the claim. receive() goes on after follower.client_bytes(), and
@@ -52,10 +47,9 @@ class Connection {
   Connection(const Endpoint& client, const Endpoint& decoy, const Legacy& legacy,
              const LastHeaders& last, const Habits& habits, Distance distance, Host& host,
              crypto::Random& random);
-  ~Connection();
 
   // Before packets that may have waited: nothing that they draw can leave before `now`.
-  void note_time(Instant now);
+  void note_time(Instant now) { now_ = std::max(now_, now); }
   // Any IP packet that the up tap diverted: TCP or ICMP, sound or not.
   void handle_packet(ByteView packet, Instant at);
   void handle_segment(const Segment& segment, Instant at);
@@ -65,52 +59,153 @@ class Connection {
   //
   // `cause` is when the last of the client's bytes that a write answers arrived. The server has
   // read those first, and is too busy to read later ones if the write follows soon.
-  void write(size_t length, Instant at, Instant cause = kNever);
+  void write(size_t length, Instant at, Instant cause = kNever) {
+    call(Verb::kWrite, length, at, cause);
+  }
   // The server waits for a core, and reads nothing before then.
-  void hold_reads(Instant until);
+  void hold_reads(Instant until) { held_until_ = until; }
   // Sends FIN and goes on reading.
-  void shutdown(Instant at);
+  void shutdown(Instant at) { call(Verb::kShutdown, 0, at); }
   // Sends FIN. Bytes that arrive afterwards draw a reset.
-  void close(Instant at);
+  void close(Instant at) { call(Verb::kClose, 0, at); }
   // Sends RST, as close() does with unread bytes or a linger time of zero.
-  void abort(Instant at);
+  void abort(Instant at) { call(Verb::kAbort, 0, at); }
   // Forgets the calls that are not yet done, and returns how many of them were writes.
   size_t cancel_calls();
 
   // A successor that has heard no ACK, and has no bytes to draw one with, takes the dead relay's
   // last segment for lost. A keep-alive would draw nothing from a client that lacks it.
-  void inquire(Instant at);
+  void inquire(Instant at) { interrupt(&Socket::inquire, at); }
   // Brings a retransmission timer that has backed off forward to `at`, and ends the backoff.
-  void resend_by(Instant at);
+  void resend_by(Instant at) { socket().resend_by(std::max(at, time())); }
   // A successor has learned that the last number which the dead relay acknowledged was a FIN.
-  void adopt_fin(Instant at);
+  void adopt_fin(Instant at) { interrupt(&Socket::adopt_fin, at); }
 
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
 
   // After ended(): nothing is left to send and TIME-WAIT is over. From then on the connection
   // answers as a port with no socket does, and can be dropped.
-  [[nodiscard]] bool is_gone() const;
-  [[nodiscard]] Seq next_from_client() const;
+  [[nodiscard]] bool is_gone() const { return socket().is_gone() && !has_waiting_packets(); }
+  [[nodiscard]] Seq next_from_client() const { return socket().next_from_client(); }
   // Past the client's FIN, once that has come.
   [[nodiscard]] std::optional<Seq> client_end() const;
 
+  [[nodiscard]] const Distance& distance() const { return distance_; }
   // Packets wait out the distance, and may yet ask the host for their bytes.
-  [[nodiscard]] bool has_waiting_packets() const;
+  [[nodiscard]] bool has_waiting_packets() const { return !waiting_.empty(); }
   // The instant of its latest event. It never goes back, whatever times it is given.
-  [[nodiscard]] Instant time() const;
+  [[nodiscard]] Instant time() const { return replica_.clock.now(); }
 
   // The bytes of write() calls that are not yet filled, and not yet acknowledged.
-  [[nodiscard]] size_t unfilled() const;
-  [[nodiscard]] size_t unacknowledged() const;
+  [[nodiscard]] size_t unfilled() const { return uncalled_ + announced_ - filled_; }
+  [[nodiscard]] size_t unacknowledged() const {
+    return uncalled_ + std::max<int64_t>(announced_ - socket().sender().acked(), 0);
+  }
+  // What it keeps outside itself.
   void note(Footprint& footprint) const;
-  [[nodiscard]] Duration round_trip() const;
+  [[nodiscard]] Duration round_trip() const {
+    return socket().sender().round_trip().smoothed() * 1us;
+  }
   // Timeouts in a row without progress. Above zero, the flow is stalled.
-  [[nodiscard]] unsigned timeouts() const;
+  [[nodiscard]] unsigned timeouts() const { return socket().sender().timeouts(); }
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  enum class Verb : uint8_t { kWrite, kShutdown, kClose, kAbort };
+
+  struct Call {
+    Instant at;
+    Instant cause;
+    uint32_t length;
+    Verb verb;
+  };
+  struct Waiting {
+    Outgoing outgoing;
+    Instant sent;
+    // Nothing after this in the line needs an earlier byte.
+    int64_t acked;
+  };
+  struct Write : Range {
+    Block bytes;
+  };
+
+  Socket& socket() { return replica_.socket; }
+  [[nodiscard]] const Socket& socket() const { return replica_.socket; }
+
+  // connection.cpp
+  void interrupt(void (Socket::*action)(), Instant at);
+  void call(Verb verb, size_t length, Instant at, Instant cause = kNever);
+  [[nodiscard]] Instant next_backlog() const;
+  [[nodiscard]] Instant next_call() const;
+  [[nodiscard]] Instant next_read() const;
+  [[nodiscard]] Instant next_free_read() const;
+  void arrive(Instant at);
+  void run_until(Instant limit);
+  void do_call();
+  void deliver(int64_t offset, ByteView payload);
+  void report();
+
+  // outbox.cpp
+  // The stream starts with what the decoy sent, which may have to be sent again.
+  void start_with(ByteView sent_by_decoy);
+  // Or where a dead relay stopped. `sent` counts its FIN.
+  void start_at(int64_t sent, bool fin_sent);
+  void send(const Outgoing& outgoing) override;
+  // When the first waiting packet should leave, or should have.
+  [[nodiscard]] Instant first_due() const { return waiting_.empty() ? kNever : due_; }
+  [[nodiscard]] Instant next_departure() const { return std::max(first_due(), leave_at_); }
+  // Builds each packet that is due. False if one needs a dead relay's bytes that are lost: then
+  // a reset has left in place of all that waited.
+  [[nodiscard]] bool flush(Instant now);
+  void draw_due();
+  void keep_labels_apart(Instant now, Duration late);
+  void restamp(Waiting& waiting, Duration late);
+  // Fetches the part of the first waiting segment that a dead relay had sent.
+  Recalled recall();
+  // True when the burst's last segment has gone.
+  bool emit_segment(Outgoing& outgoing);
+  void emit_reset(Outgoing first);
+  void fill_up_to(int64_t offset);
+  void copy(Range range, MutableBytes to) const;
+  void release();
+  // Frees all memory, once nothing waits and nothing will be sent again.
+  void trim();
+
+  Distance distance_;
+  Host& host_;
+  crypto::Random& random_;
+  Endpoint client_;
+  Endpoint decoy_;
+  bool reported_fin_ = false;
+  bool reported_ending_ = false;
+
+  Reassembler reassembler_;
+  Queue<Sighting> backlog_;
+  Queue<Call> calls_;
+  // The caller's, which the stack's clock lags behind.
+  Instant now_ = Instant::min();
+  Instant last_call_ = Instant::min();
+  Instant last_arrival_ = Instant::min();
+  Instant held_until_ = Instant::min();
+  size_t uncalled_ = 0;    // bytes in calls_
+  int64_t unwritten_ = 0;  // of a write that found the buffer full
+
+  Queue<Waiting> waiting_;
+  Instant due_ = Instant::min();       // of the first waiting segment
+  Instant leave_at_ = Instant::min();  // no sooner, whatever is due
+  std::optional<Seq> last_stamp_;
+  uint32_t last_label_ = 0;
+  Queue<Write> writes_;
+  Queue<uint32_t> unfilled_;
+  // The bytes before this were a dead relay's.
+  int64_t inherited_ = 0;
+  Bytes recalled_;
+  // Past the last byte or FIN that has left.
+  int64_t emitted_ = 0;
+  int64_t filled_ = 0;
+  int64_t announced_ = 0;
+
+  Replica replica_;
 };
 
 }  // namespace refract::tcp

@@ -1,4 +1,6 @@
-#include "tcp/outbox.hpp"
+// Headers that wait out the decoy's distance, and the bytes that they get as they leave.
+
+#include "tcp/connection.hpp"
 
 namespace refract::tcp {
 namespace {
@@ -10,14 +12,7 @@ constexpr Duration kRecallInterval = 500us;
 
 }  // namespace
 
-Outbox::Outbox(const Endpoint& client, const Endpoint& decoy, const KernelClock& clock,
-               const Sender& sender, Distance distance, Host& host, crypto::Random& random)
-    : clock_(clock), sender_(sender), distance_(distance), host_(host), random_(random) {
-  segment_.source = decoy;
-  segment_.destination = client;
-}
-
-void Outbox::start(ByteView sent_by_decoy) {
+void Connection::start_with(ByteView sent_by_decoy) {
   filled_ = announced_ = std::ssize(sent_by_decoy);
   if (!sent_by_decoy.empty()) {
     writes_.push_back({{0, filled_}, make_block(sent_by_decoy.size())});
@@ -25,19 +20,14 @@ void Outbox::start(ByteView sent_by_decoy) {
   }
 }
 
-void Outbox::inherit(int64_t sent, bool fin_sent) {
+void Connection::start_at(int64_t sent, bool fin_sent) {
   emitted_ = sent;
   inherited_ = filled_ = announced_ = sent - (fin_sent ? 1 : 0);
 }
 
-void Outbox::announce(size_t length) {
-  unfilled_.push_back(length);
-  announced_ += static_cast<int64_t>(length);
-}
-
-void Outbox::send(const Outgoing& outgoing) {
+void Connection::send(const Outgoing& outgoing) {
   if (waiting_.size() < kMaxWaiting) {
-    waiting_.push_back({outgoing, clock_.now(), sender_.acked()});
+    waiting_.push_back({outgoing, replica_.clock.now(), socket().sender().acked()});
     if (waiting_.size() == 1) {
       draw_due();
       // Early, so that the answer is there when the distance has passed.
@@ -47,21 +37,21 @@ void Outbox::send(const Outgoing& outgoing) {
 }
 
 // Each packet has its own jitter, and none overtakes another.
-void Outbox::draw_due() {
+void Connection::draw_due() {
   due_ =
       std::max(due_, waiting_.front().sent + distance_.delay + distance_.draw_jitter_back(random_));
 }
 
 // A client's repeat draws a new flow label. Our lateness must not bring it into one burst with the
 // old, since a receiver that merges segments keeps only those of one label in order.
-void Outbox::keep_labels_apart(Instant now, Duration late) {
+void Connection::keep_labels_apart(Instant now, Duration late) {
   constexpr Duration kApart = 4ms;
-  if (late > kApart && waiting_.front().outgoing.header.flow_label != segment_.flow_label) {
+  if (late > kApart && waiting_.front().outgoing.header.flow_label != last_label_) {
     leave_at_ = now + kApart;
   }
 }
 
-Recalled Outbox::recall() {
+Recalled Connection::recall() {
   const Outgoing& first = waiting_.front().outgoing;
   const int64_t start = first.bytes.start;
   const int64_t end = std::min({first.bytes.end, start + first.mss, inherited_});
@@ -69,8 +59,8 @@ Recalled Outbox::recall() {
   return recalled_.empty() ? Recalled::kHeld : host_.recall(start, recalled_);
 }
 
-bool Outbox::flush(Instant now) {
-  while (next_timer() <= now) {
+bool Connection::flush(Instant now) {
+  while (next_departure() <= now) {
     const Recalled recalled = recall();
     if (recalled == Recalled::kAwaited) {
       leave_at_ = now + kRecallInterval;
@@ -97,42 +87,43 @@ bool Outbox::flush(Instant now) {
 
 // A path stalls as often on the way to a server as on the way back, but all our lateness would
 // show on the way back. So a late packet is stamped as if its cause had been held up.
-void Outbox::restamp(Waiting& waiting, Duration late) {
+void Connection::restamp(Waiting& waiting, Duration late) {
   if (auto& stamps = waiting.outgoing.header.timestamps) {
-    const Seq stamp = std::max(Seq{stamps->value}, Seq{clock_.stamp_at(waiting.sent + late)});
+    const Seq stamp =
+        std::max(Seq{stamps->value}, Seq{replica_.clock.stamp_at(waiting.sent + late)});
     last_stamp_ = std::max(stamp, last_stamp_.value_or(stamp));
     stamps->value = last_stamp_->value;
   }
 }
 
-bool Outbox::emit_segment(Outgoing& outgoing) {
+bool Connection::emit_segment(Outgoing& outgoing) {
   const Range range{outgoing.bytes.start,
                     std::min(outgoing.bytes.end, outgoing.bytes.start + outgoing.mss)};
   const bool last = range.end == outgoing.bytes.end;
-  static_cast<Header&>(segment_) = outgoing.header;
-  segment_.flags &= last ? UINT8_MAX : ~(kPsh | kFin);
-  segment_.payload = {};
+  Segment segment{outgoing.header, decoy_, client_};
+  last_label_ = segment.flow_label;
+  segment.flags &= last ? UINT8_MAX : ~(kPsh | kFin);
   outgoing.bytes.start = range.end;
   outgoing.header.seq += range.size();
   ++outgoing.header.ip_id;
   outgoing.header.flags &= ~kCwr;
-  emitted_ = std::max(emitted_, range.end + (segment_.has(kFin) ? 1 : 0));
+  emitted_ = std::max(emitted_, range.end + (segment.has(kFin) ? 1 : 0));
 
   if (range.size() > 0) {
     fill_up_to(range.end);
   }
-  const MutableBytes packet = host_.reserve_packet(packet_size(segment_) + range.size());
+  const MutableBytes packet = host_.reserve_packet(packet_size(segment) + range.size());
   std::ranges::copy(recalled_, packet.last(range.size()).begin());
   const Range own{range.start + std::ssize(recalled_), range.end};
   copy(own, packet.last(own.size()));
-  segment_.payload = packet.last(range.size());
-  write_headers(segment_, packet);
+  segment.payload = packet.last(range.size());
+  write_headers(segment, packet);
   return last;
 }
 
 // It takes the IP ID of the first segment that will never leave, and follows the last byte that
 // did.
-void Outbox::emit_reset(Outgoing first) {
+void Connection::emit_reset(Outgoing first) {
   first.header.seq += emitted_ - first.bytes.start;
   first.header.flags = kRst | kAck;
   first.bytes = {emitted_, emitted_};
@@ -140,7 +131,7 @@ void Outbox::emit_reset(Outgoing first) {
   emit_segment(first);
 }
 
-void Outbox::fill_up_to(int64_t offset) {
+void Connection::fill_up_to(int64_t offset) {
   while (filled_ < offset) {
     const uint32_t length = unfilled_.pop_front();
     writes_.push_back({{filled_, filled_ + length}, make_block(length)});
@@ -149,7 +140,7 @@ void Outbox::fill_up_to(int64_t offset) {
   }
 }
 
-void Outbox::copy(Range range, MutableBytes to) const {
+void Connection::copy(Range range, MutableBytes to) const {
   auto write = std::ranges::upper_bound(writes_, range.start, {}, &Write::end);
   for (auto out = to.begin(); range.size() > 0; ++write) {
     const int64_t count = std::min(range.end, write->end) - range.start;
@@ -158,14 +149,14 @@ void Outbox::copy(Range range, MutableBytes to) const {
   }
 }
 
-void Outbox::release() {
-  const int64_t needed = waiting_.empty() ? sender_.acked() : waiting_.front().acked;
+void Connection::release() {
+  const int64_t needed = waiting_.empty() ? socket().sender().acked() : waiting_.front().acked;
   while (!writes_.empty() && writes_.front().end <= needed) {
     writes_.pop_front();
   }
 }
 
-void Outbox::trim() {
+void Connection::trim() {
   waiting_.clear();
   writes_.clear();
   unfilled_.clear();

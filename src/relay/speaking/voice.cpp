@@ -20,40 +20,49 @@ constexpr Duration kLongestWork = 600us;
 constexpr Duration kSlowAnswer = 900us;
 constexpr double kShareOfWaits = 0.6;
 
+Duration least_patience(const cover::Limits& limits) {
+  return 1ms * std::min(limits.idle.ms, limits.unfinished.ms);
+}
+
+PlayedPath path_of(Context& context, const Notices& notices) {
+  return {context.paths[{notices.flow().key.decoy.address, notices.gate()}], context.random};
+}
+
 }  // namespace
 
 Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&& follower,
              const tcp::Distance& distance)
-    : context_(context),
-      notices_(notices),
-      profile_(std::move(part.profile)),
+    : cold_{notices, std::move(part.profile), follower.trace().from_decoy.front().end(),
+            part.offset, SegmentSizes::offer_of(follower.trace())},
+      context_(context),
       player_(std::make_unique<cover::Player>(std::move(part.player))),
       records_(std::move(part.records)),
-      timer_(std::move(part.timer)),
-      offer_(SegmentSizes::offer_of(follower.trace())),
-      first_byte_(follower.trace().from_decoy.front().end()),
+      own_timer_(std::move(part.timer)),
+      emit_number_(notices.emit_number()),
+      gate_id_(notices.gate()),
+      least_patience_(least_patience(cold_.profile->limits)),
       written_(part.offset),
-      filled_(part.offset),
-      distance_(distance),
+      path_(path_of(context, notices)),
       connection_(std::move(follower), part.habits, distance, *this, context.random) {}
 
 Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
              const tcp::LastHeaders& last, const tcp::Distance& distance, Instant now)
-    : context_(context),
-      notices_(notices),
-      profile_(std::move(part.profile)),
+    : cold_{notices, std::move(part.profile), legacy.first_byte, part.handoff_at},
+      context_(context),
       player_(std::make_unique<cover::Player>(std::move(part.player))),
       records_(std::move(part.records)),
-      first_byte_(legacy.first_byte),
+      own_timer_(std::move(part.timer)),
+      emit_number_(notices.emit_number()),
+      gate_id_(notices.gate()),
+      least_patience_(least_patience(cold_.profile->limits)),
       written_(part.offset),
-      filled_(part.offset),
-      handoff_at_(part.handoff_at),
-      distance_(distance),
+      path_(path_of(context, notices)),
       connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
                   distance, *this, context.random) {
-  inheritance_ = std::make_unique<Inheritance>(connection_, notices.flow().key, last, now);
+  timers_[kInquiry] =
+      trouble().inheritance.emplace(connection_, notices.flow().key, last, now).next_timer();
   count(0, part.silent_since);
-  playing_ = !last.fin_sent;
+  reach(last.fin_sent ? Stage::kClosing : Stage::kPlaying);
   const auto [size, sent] = player_->unfinished();
   const size_t rest = size - sent;
   if (rest >= tunnel::kFillerMarkSize) {
@@ -61,24 +70,27 @@ Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Leg
     written_ += rest;
     connection_.write(rest, last.at);
   } else if (rest > 0) {
-    playing_ = false;
+    reach(Stage::kClosing);
     connection_.abort(last.at);
   }
 }
 
 void Voice::handle_packet(ByteView packet, Instant at, Instant now) {
   connection_.note_time(now);
-  if (timer_) {
-    timer_->handle_client(packet, at);
+  if (own_timer_) {
+    own_timer_->handle_client(packet, at);
   }
   release_held(at);
   if (path_.passes(packet, at)) {
     take_packet(packet, at);
+  } else {
+    timers_[kHeldPacket] = path_.held_until();
   }
 }
 
 void Voice::release_held(Instant until) {
-  if (path_.held_until() <= until) {
+  if (timers_[kHeldPacket] <= until) {
+    timers_[kHeldPacket] = kNever;
     const PlayedPath::Held held = path_.take_held();
     take_packet(held.packet, held.until);
   }
@@ -87,10 +99,10 @@ void Voice::release_held(Instant until) {
 void Voice::take_packet(ByteView packet, Instant at) {
   now_ = at;
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
-  play(at + distance_.jitter);
+  play(at + connection_.distance().jitter);
   connection_.handle_packet(packet, at);
-  if (may_hurry_start_ && is_waiting_for_start(packet)) {
-    may_hurry_start_ = false;
+  if (trouble_ && trouble_->may_hurry_start && is_waiting_for_start(packet)) {
+    trouble_->may_hurry_start = false;
     connection_.resend_by(at);
   }
   // The tunnel counts whole records, so it need not hear of every segment.
@@ -102,18 +114,19 @@ void Voice::take_packet(ByteView packet, Instant at) {
 }
 
 void Voice::handle_progress(const backplane::ClientProgress& client, Instant at, Instant now) {
-  if (client.known == 0 || closed_at_ != kNever) {
+  if (client.known == 0 || has_ended()) {
     return;
   }
   now_ = now;
   connection_.note_time(now);
-  if (inheritance_) {
+  if (inheritance()) {
     // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
-    const bool takes_bytes = playing_ || at >= now - backplane::kLongestQueue;
-    inheritance_->handle_report(client, at, takes_bytes, [&] { play(at); });
+    const bool takes_bytes = is_playing() || at >= now - backplane::kLongestQueue;
+    inheritance()->handle_report(client, at, takes_bytes, [&] { play(at); });
+    timers_[kInquiry] = inheritance()->next_timer();
   } else if (is_stalled() && client.known == 1 && !path_.has_heard_since(at)) {
     // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
-    const FlowKey& key = notices_.flow().key;
+    const FlowKey& key = cold_.notices.flow().key;
     const tcp::Header ack{
         .seq = {client.seq_end}, .ack = {client.ack}, .flags = tcp::kAck, .window = client.window};
     path_.note_heard(now);
@@ -123,8 +136,8 @@ void Voice::handle_progress(const backplane::ClientProgress& client, Instant at,
 
 void Voice::fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now) {
   const tcp::Seq next = connection_.next_from_client();
-  if (client.kept != 0 && playing_ && next < tcp::Seq{client.seq_end}) {
-    send_recall(context_.port, tap, notices_.flow().key, next, client.kept, now);
+  if (client.kept != 0 && is_playing() && next < tcp::Seq{client.seq_end}) {
+    send_recall(context_.port, tap, cold_.notices.flow().key, next, client.kept, now);
   }
 }
 
@@ -132,38 +145,51 @@ void Voice::handle_silenced(ByteView packet) {
   if (const auto segment = tcp::parse_segment(packet); segment && records_) {
     records_->handle_silenced(*segment);
     // Some decoys' handshakes have no full segment.
-    if (offer_ && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
-      context_.segment_sizes.add(*offer_, tcp::mss_filled_by(*segment, segment->payload.size()));
+    if (cold_.offer && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
+      context_.segment_sizes.add(*cold_.offer,
+                                 tcp::mss_filled_by(*segment, segment->payload.size()));
     }
   }
 }
 
 void Voice::handle_recalled(const backplane::Message& reply, Instant now) {
-  if (recall_) {
-    recall_->handle_reply(reply, now);
+  if (trouble_ && trouble_->recall) {
+    trouble_->recall->handle_reply(reply, now);
   }
 }
 
-void Voice::handle_lost_link() { start_is_in_doubt_ = may_hurry_start_ = true; }
+void Voice::handle_lost_link() { trouble().start_is_in_doubt = trouble().may_hurry_start = true; }
+
+Voice::Trouble& Voice::trouble() {
+  if (!trouble_) {
+    trouble_ = std::make_unique<Trouble>();
+  }
+  return *trouble_;
+}
+
+Inheritance* Voice::inheritance() const {
+  return trouble_ && trouble_->inheritance ? &*trouble_->inheritance : nullptr;
+}
 
 // At a drawn time, since real sockets do not learn of a route's return together.
 void Voice::try_again_soon(Instant now) {
   constexpr Duration kSpread = 2s;
-  if (closed_at_ == kNever) {
+  if (!has_ended()) {
     connection_.resend_by(now + Duration(context_.random.below(kSpread.count())));
   }
 }
 
-void Voice::handle_timer(Instant now) {
+Instant Voice::handle_timer(Instant now) {
   connection_.note_time(now);
   release_held(now);
   now_ = now;
-  gate_ = context_.port.find(notices_.gate());
-  if (idle_at_ <= now) {
+  gate_ = context_.port.find(gate_id_);
+  if (timers_[kIdle] <= now) {
     time_out(now);
   }
-  if (inheritance_) {
-    inheritance_->handle_timer(now);
+  if (timers_[kInquiry] <= now) {
+    inheritance()->handle_timer(now);
+    timers_[kInquiry] = inheritance()->next_timer();
   }
   // Packets are built ahead of their time, and wait in the sink.
   const Instant horizon = now + Departures::kLongestLead;
@@ -178,24 +204,27 @@ void Voice::handle_timer(Instant now) {
     records_->handle_stall();
   }
   settle();
+  return wake_for(due_);
 }
 
 // The connection works in the decoy's time and takes calls from the past, so a write needs no
 // wake-up of its own before its first packet can be due.
 Instant Voice::next_departure() const {
-  const Instant write = playing_ ? write_at_ : kNever;
-  return std::min(connection_.next_timer(), write == kNever ? kNever : write + distance_.delay);
+  const Instant write = is_playing() ? write_at_ : kNever;
+  return std::min(connection_.next_timer(),
+                  write == kNever ? kNever : write + connection_.distance().delay);
 }
 
-Instant Voice::next_timer() const {
-  const Instant due = next_departure();
-  return std::min({idle_at_, inheritance_ ? inheritance_->next_timer() : kNever, path_.held_until(),
-                   due == kNever ? kNever : due - Departures::kLongestLead});
+Instant Voice::next_timer() { return wake_for(next_departure()); }
+
+Instant Voice::wake_for(Instant departure) {
+  timers_[kBuild] = departure == kNever ? kNever : departure - Departures::kLongestLead;
+  return std::ranges::min(timers_);
 }
 
 void Voice::note(Footprint& for_packets, Footprint& for_records) {
   for_packets.clear();
-  for_packets.add(this);
+  for_packets.add(&cold_ + 1, sizeof *this - sizeof cold_);
   connection_.note(for_packets);
   if (std::exchange(moved_records_, false) && records_) {
     for_records.clear();
@@ -206,14 +235,14 @@ void Voice::note(Footprint& for_packets, Footprint& for_records) {
 }
 
 const cover::Timeout& Voice::timeout() const {
-  return player_->awaits_body() ? profile_->limits.unfinished : profile_->limits.idle;
+  return player_->awaits_body() ? cold_.profile->limits.unfinished : cold_.profile->limits.idle;
 }
 
 // First it closes. If that does not end the connection either, it resets.
 void Voice::time_out(Instant now) {
-  idle_at_ = now + kLongestClose;
-  if (!playing_ || player_->done()) {
-    playing_ = false;
+  timers_[kIdle] = now + kLongestClose;
+  if (!is_playing() || player_->done()) {
+    reach(Stage::kClosing);
     connection_.cancel_calls();
     connection_.abort(now);
     return;
@@ -223,7 +252,7 @@ void Voice::time_out(Instant now) {
       std::max<Duration>({1ms * timeout().ms, player_->visit().longest_gap() + kLateness,
                           connection_.unfilled() > 0 ? kLongestBlockedWrite : 0s});
   if (due > now) {
-    idle_at_ = due;
+    timers_[kIdle] = due;
   } else {
     hang_up(timeout().parting, tls::Alert::kCloseNotify, now);
   }
@@ -242,19 +271,16 @@ void Voice::count(size_t bytes, Instant at) {
   context_.stats.cover_bytes += bytes;
   moved_records_ = true;
   active_at_ = at;
-  const cover::Limits& limits = profile_->limits;
-  const Duration least =
-      playing_ ? 1ms * std::min(limits.idle.ms, limits.unfinished.ms) : kLongestClose;
-  idle_at_ = closed_at_ == kNever ? at + least : kNever;
+  timers_[kIdle] = has_ended() ? kNever : at + (is_playing() ? least_patience_ : kLongestClose);
 }
 
 void Voice::count_in_flight() {
-  const size_t waiting = closed_at_ == kNever ? connection_.unacknowledged() : 0;
+  const size_t waiting = has_ended() ? 0 : connection_.unacknowledged();
   in_flight_.set(waiting - std::min(waiting, connection_.unfilled()));
 }
 
 void Voice::play(Instant until) {
-  for (; playing_ && write_at_ <= until; ask_player()) {
+  for (; is_playing() && write_at_ <= until; ask_player()) {
     const cover::Write write = *player_->poll(until);
     if (write.action() == cover::Action::kClose) {
       connection_.close(write.at);
@@ -274,10 +300,10 @@ void Voice::play(Instant until) {
 }
 
 void Voice::receive(ByteView bytes, Instant at) {
-  if (inheritance_) {
-    inheritance_->note_received(std::ssize(bytes));
+  if (inheritance()) {
+    inheritance()->note_received(std::ssize(bytes));
   }
-  if (!playing_) {
+  if (!is_playing()) {
     return;
   }
   count(bytes.size(), at);
@@ -293,7 +319,7 @@ void Voice::receive(ByteView bytes, Instant at) {
       hang_up({.records = {}}, {}, at);
       break;
     case kOddity:
-      hang_up(profile_->limits.of(heard.oddity).parting, tls::Alert::kBadRecordMac, at);
+      hang_up(cold_.profile->limits.of(heard.oddity).parting, tls::Alert::kBadRecordMac, at);
       break;
   }
   const bool was_idle = write_at_ == kNever;
@@ -313,14 +339,14 @@ void Voice::explain_slow_answer(Instant cause) {
 }
 
 void Voice::receive_end(Instant at) {
-  if (inheritance_) {
-    inheritance_->note_received(1);
+  if (inheritance()) {
+    inheritance()->note_received(1);
   }
-  if (!playing_) {
+  if (!is_playing()) {
     return;
   }
   // A recorded client that reset its connection has not shown what the server answers to a FIN.
-  if (player_->visit().ends_in_bare_reset() && parts_with_alert(*profile_)) {
+  if (player_->visit().ends_in_bare_reset() && parts_with_alert(*cold_.profile)) {
     hang_up({}, tls::Alert::kCloseNotify, at);
   } else {
     player_->handle_close(at);
@@ -331,8 +357,10 @@ void Voice::receive_end(Instant at) {
 void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at) {
   ask_player();
   play(at);
-  if (std::exchange(playing_, false) && !player_->done()) {
-    at += profile_->habits.read_delay(context_.random.unit());
+  const bool has_more_to_say = is_playing() && !player_->done();
+  reach(Stage::kClosing);
+  if (has_more_to_say) {
+    at += cold_.profile->habits.read_delay(context_.random.unit());
     for (const uint16_t size : parting.records) {
       slots_.push_back(
           {.size = size, .alert = size == cover::kAlertSize ? std::optional(alert) : std::nullopt});
@@ -367,11 +395,11 @@ void Voice::fill(MutableBytes write) {
 }
 
 tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
-  if (!recall_) {
-    recall_ = std::make_unique<Recall>(context_, notices_, first_byte_);
+  if (!trouble().recall) {
+    trouble_->recall.emplace(context_, cold_.notices, cold_.first_byte);
   }
   seal_packet();
-  return recall_->fetch(offset, bytes, now_);
+  return trouble_->recall->fetch(offset, bytes, now_);
 }
 
 MutableBytes Voice::reserve_packet(size_t size) {
@@ -380,7 +408,7 @@ MutableBytes Voice::reserve_packet(size_t size) {
   const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
   // Without a gate, which has left the fleet, the connection will time out. Once it has ended, no
   // successor needs a lost packet.
-  if (gate_ == nullptr || (!late && ending_)) {
+  if (gate_ == nullptr || (!late && has_ended())) {
     return context_.sessions.scratch().first(size);
   }
   if (packet_.empty()) {
@@ -396,37 +424,39 @@ MutableBytes Voice::reserve_packet(size_t size) {
 // Whether the client tries again, and lacks first bytes that were already sent twice. Our
 // acknowledgement would lie beyond them, so only they can be its answer.
 bool Voice::is_waiting_for_start(ByteView packet) const {
-  if (!start_is_in_doubt_ || written_ - connection_.unacknowledged() > handoff_at_ ||
+  if (!trouble_->start_is_in_doubt || written_ - connection_.unacknowledged() > cold_.handoff_at ||
       connection_.timeouts() == 0) {
     return false;
   }
-  const Tap* gate = context_.port.find(notices_.gate());
+  const Tap* gate = context_.port.find(gate_id_);
   const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
   return gate != nullptr && gate->has_link && segment && segment->end() != segment->seq &&
          segment->has(tcp::kAck) && !segment->has(tcp::kSyn) &&
-         segment->ack == first_byte_ + static_cast<int64_t>(handoff_at_);
+         segment->ack == cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
 }
 
 // The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
 // beyond the first owner's first bytes until they are acknowledged, or resent over a sound link.
 bool Voice::would_show_gap(ByteView packet) {
-  start_is_in_doubt_ = start_is_in_doubt_ && written_ - connection_.unacknowledged() <= handoff_at_;
-  if (!start_is_in_doubt_) {
+  trouble_->start_is_in_doubt =
+      trouble_->start_is_in_doubt && written_ - connection_.unacknowledged() <= cold_.handoff_at;
+  if (!trouble_->start_is_in_doubt) {
     return false;
   }
   const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
-  const bool is_beyond = segment.seq > first_byte_ + static_cast<int64_t>(handoff_at_);
-  start_is_in_doubt_ = is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
+  const bool is_beyond = segment.seq > cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
+  trouble_->start_is_in_doubt =
+      is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
   return is_beyond;
 }
 
 void Voice::seal_packet() {
   if (!packet_.empty()) {
-    packet_is_lost_ |= would_show_gap(packet_);
-    if (timer_ && !packet_is_lost_) {
-      timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
+    packet_is_lost_ |= trouble_ && would_show_gap(packet_);
+    if (own_timer_ && !packet_is_lost_) {
+      own_timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
     }
-    const uint32_t number = notices_.emit_number() + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
+    const uint32_t number = emit_number_ + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
     context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
   }
 }
@@ -437,19 +467,23 @@ void Voice::ended(tcp::Ending ending) {
   if (ending == tcp::Ending::kAborted || ending == tcp::Ending::kHole) {
     path_.note_abort();
   }
-  playing_ = false;
-  idle_at_ = kNever;
-  closed_at_ = std::max(now_, connection_.time()) + distance_.delay + 2 * distance_.jitter + 1ms;
+  reach(Stage::kEnded);
+  timers_[kIdle] = kNever;
+  closed_at_ = std::max(now_, connection_.time()) + connection_.distance().delay +
+               2 * connection_.distance().jitter + 1ms;
 }
 
 // Packets that were on their way when the connection ended may still ask for their bytes.
 void Voice::settle() {
   count_in_flight();
-  if (closed_at_ <= now_ && records_ && !connection_.has_waiting_packets()) {
+  if (stage_ == Stage::kEnded && closed_at_ <= now_ && !connection_.has_waiting_packets()) {
+    reach(Stage::kBare);
     player_.reset();
     records_.reset();
-    recall_.reset();
-    timer_.reset();
+    if (trouble_) {
+      trouble_->recall.reset();
+    }
+    own_timer_.reset();
     slots_ = {};
   }
 }

@@ -76,10 +76,14 @@ class Voice final : private tcp::Host {
   void handle_lost_link();
   // The gate is back, and our timer may have backed off beyond the client's patience.
   void try_again_soon(Instant now);
-  void handle_timer(Instant now);
-  [[nodiscard]] Instant next_timer() const;
+  // Builds all that is due soon, and returns next_timer().
+  Instant handle_timer(Instant now);
+  // Asks the connection. So call it once after a run of packets, and not after each.
+  Instant next_timer();
   // How long after it passed its tap a bare acknowledgement may be handed over, at no cost.
-  [[nodiscard]] Duration ack_leeway() const { return distance_.delay - Departures::kLongestLead; }
+  [[nodiscard]] Duration ack_leeway() const {
+    return connection_.distance().delay - Departures::kLongestLead;
+  }
   // What any packet will need, and what a record will. The second stays if none has passed since.
   void note(Footprint& for_packets, Footprint& for_records);
 
@@ -90,6 +94,42 @@ class Voice final : private tcp::Host {
   [[nodiscard]] Instant closed_at() const { return closed_at_; }
 
  private:
+  // It only moves forward.
+  enum class Stage : uint8_t {
+    kPlaying,
+    kClosing,  // The visit was cut short, and the server has made its last call.
+    kEnded,    // So has the connection, whose last packets may yet ask for their bytes.
+    kBare,     // The player and the records are gone, so that TIME-WAIT costs little.
+  };
+
+  enum Timer : uint8_t {
+    kBuild,       // The next packet or write, a lead before it can be due.
+    kIdle,        // No later than the decoy's own timer would run out.
+    kHeldPacket,  // A client's packet that the played path has delayed.
+    kInquiry,     // A successor has heard nothing of the client.
+    kTimers,
+  };
+
+  // Only a flow that has lost a relay, or its gate's link, has this.
+  struct Trouble {
+    std::optional<Inheritance> inheritance;
+    std::optional<Recall> recall;
+    // The first bytes after the handoff may have gone into a dead link.
+    bool start_is_in_doubt = false;
+    // Once for each loss of that link.
+    bool may_hurry_start = false;
+  };
+
+  // What a packet of a sound flow does not need.
+  struct Cold {
+    const Notices& notices;
+    std::shared_ptr<const cover::Profile> profile;
+    tcp::Seq first_byte;
+    uint64_t handoff_at = 0;
+    // Only a first owner has this.
+    std::optional<SegmentSizes::Offer> offer;
+  };
+
   // A record that has been written to the connection and not yet filled.
   struct Slot {
     uint16_t size = 0;
@@ -106,7 +146,14 @@ class Voice final : private tcp::Host {
 
   // After every call that changes the player. Most packets do not, and so never touch its memory.
   void ask_player() { write_at_ = player_->next_timer(); }
+  [[nodiscard]] bool is_playing() const { return stage_ == Stage::kPlaying; }
+  [[nodiscard]] bool has_ended() const { return stage_ >= Stage::kEnded; }
+  void reach(Stage stage) { stage_ = std::max(stage_, stage); }
+  Trouble& trouble();
+  // Null unless it is a successor.
+  [[nodiscard]] Inheritance* inheritance() const;
   [[nodiscard]] Instant next_departure() const;
+  Instant wake_for(Instant departure);
   [[nodiscard]] bool is_stalled() const;
   void play(Instant until);
   void explain_slow_answer(Instant cause);
@@ -122,51 +169,41 @@ class Voice final : private tcp::Host {
   void seal_packet();
   void settle();
 
+  Cold cold_;
+  // From here on all is fetched for each turn, as one run of memory.
   Context& context_;
-  const Notices& notices_;
-  std::shared_ptr<const cover::Profile> profile_;
-  // Both go when the connection ends, so that TIME-WAIT costs little.
   std::unique_ptr<cover::Player> player_;
   std::unique_ptr<Records> records_;
-  std::unique_ptr<OwnTimer> timer_;
+  std::unique_ptr<OwnTimer> own_timer_;
+  std::unique_ptr<Trouble> trouble_;
+  uint32_t emit_number_;
+  uint16_t gate_id_;
+  Stage stage_ = Stage::kPlaying;
   std::optional<tcp::Ending> ending_;
-  bool playing_ = true;
   bool moved_records_ = true;
+  bool continued_ = false;
+  bool packet_is_lost_ = false;
+  std::array<Instant, kTimers> timers_{kNever, kNever, kNever, kNever};
   Instant write_at_ = player_->next_timer();
-  // Only a successor has these.
-  std::unique_ptr<Inheritance> inheritance_;
-  std::unique_ptr<Recall> recall_;
-  // Only a first owner has this.
-  std::optional<SegmentSizes::Offer> offer_;
+  Instant active_at_;
+  Instant closed_at_ = kNever;
+  // The shorter of the decoy's timeouts.
+  Duration least_patience_;
   std::vector<Slot> slots_;
   size_t next_slot_ = 0;
-  tcp::Seq first_byte_;
   uint64_t written_;
-  uint64_t filled_;
-  uint64_t first_offset_ = filled_;
-  uint64_t handoff_at_ = filled_;
-  bool continued_ = false;
-  // The first bytes after that may have gone into a dead link.
-  bool start_is_in_doubt_ = false;
-  // Once for each loss of that link.
-  bool may_hurry_start_ = false;
+  uint64_t filled_ = written_;
+  uint64_t first_offset_ = written_;
   uint64_t reported_ = 0;
   Counted in_flight_{context_.stats.in_flight, 0};
-  tcp::Distance distance_;
-  PlayedPath path_{context_.paths[{notices_.flow().key.decoy.address, notices_.gate()}],
-                   context_.random};
+  PlayedPath path_;
   // Of the call in progress.
   Instant now_;
   Instant due_;
-  Instant active_at_;
-  // No later than the decoy's timer would run out.
-  Instant idle_at_ = kNever;
-  Instant closed_at_ = kNever;
+  Tap* gate_ = nullptr;
   // The packet that the connection is writing, which is sealed before anything else is sent.
   MutableBytes packet_;
   Instant packet_due_;
-  bool packet_is_lost_ = false;
-  Tap* gate_ = nullptr;
   tcp::Connection connection_;
 };
 
