@@ -33,7 +33,6 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
     }
   }
   if (buffered_ < buffered) {
-    lately_freed_ = static_cast<size_t>(static_cast<double>(lately_freed_) * __builtin_exp((last_freed_ - now) / 20.0s)) + buffered - buffered_;
     last_freed_ = now;
   }
   if (buffered_ < buffered || credited) {
