@@ -1,4 +1,4 @@
-# Bug 524: with its farewell blocked, a capped client leaves destinations waiting (open)
+# Bug 524: with its farewell blocked, a capped client leaves destinations waiting
 
 **Found** by an independent tester (a model), in the fix of [bug 418](bug-418-capped-client-leaves-destinations-waiting.md).
 
@@ -7,6 +7,10 @@ With no decoy blocked, all 22 destinations were reset within half a second.
 
 **Cause.** The farewell's visits do not connect, and the listening visit has no room upward. So this is bug 418 again: that visit plays on, and counts as contact.
 
-**Lead.** Leave the listening visit once both tries have failed. Bug 418's journal has the price: a censor who blocks some decoys could then see a visit cut short. It has not been built.
+**Fix.** At the cap, the client leaves an older visit on which the relay speaks once the farewell is overdue, which is after six round trips and at least a second. The relay then sees a client that has gone.
 
-**Test.** `LongListener.NorIfTheDecoysWithRoomForTheFarewellAreBlocked` is expected to fail.
+**Cost.** A censor who blocks every decoy with room upward sees a capped user leave one visit early, as it does whenever a user closes the client. A farewell that arrives cuts no visit short.
+
+**Limit.** Each of the two steps waits for a record from the relay. A listening visit that pauses for long delays the destination's error by up to two of its pauses. Timers would end that, but every capped user with such a visit would then pay for a farewell.
+
+**Tests.** `LongListener.NorIfTheDecoysWithRoomForTheFarewellAreBlocked` and `LongListener.AFarewellThatArrivesCutsNoVisitShort`.

@@ -13,6 +13,14 @@ constexpr uint64_t kOverdraft = 2'000'000;
 // With the headers of its packets, and of those that acknowledge them.
 constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
 
+// A later visit should have told this flow's relay by now that its tunnel is given up.
+bool farewell_is_overdue(const Flow& flow, Instant now) {
+  const Session& session = *flow.session();
+  return session.tunnel->owes_farewell() && session.farewells > 0 &&
+         flow.started() <= session.last_unsettled &&
+         now - session.last_started > std::max<Duration>(1s, 6 * flow.decoy().round_trip());
+}
+
 }  // namespace
 
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
@@ -62,6 +70,10 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
       streams_.place_waiting(sessions_.current(), now);
     }
   } else if (session && session->last_heard() > heard) {
+    // This flow's acknowledgements would keep the destinations waiting for as long as it lasts.
+    if (spent_ >= allowance_ && farewell_is_overdue(*flow, now)) {
+      flow->leave(now);
+    }
     planner_.take_leave(session, now);
   }
   flows_.settle(socket);

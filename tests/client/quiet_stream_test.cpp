@@ -1,7 +1,6 @@
 // Streams on which the user says nothing, while one long visit with no room upward listens.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -33,6 +32,19 @@ class LongListener : public testing::TestWithParam<uint64_t> {
     return world_.now() - began;
   }
 
+  // Returns when the program was reset, ten minutes later.
+  Instant reach_the_cap() {
+    const uint64_t cap = client_.spent();
+    client_.set_allowance(cap, world_.now());
+    world_.run(1s);
+    EXPECT_EQ(client_.ending(id_), Ending::kOverLimit);
+    client_.close(id_, Ending::kReset, world_.now());
+    const Instant reset = world_.now();
+    world_.run(10min);
+    EXPECT_LT(client_.spent(), cap + 300'000);
+    return reset;
+  }
+
   void freeze_flows_after(uint64_t bytes) {
     for (Site& each : world_.sites) {
       each.freeze_after = bytes;
@@ -62,30 +74,19 @@ TEST_P(LongListener, PushesGoOnOnceTheCensorHasStoppedBreakingFlows) {
 }
 
 TEST_P(LongListener, AtTheDailyCapADestinationWaitsNoLongerThanForAClientThatHasGone) {
-  const uint64_t cap = client_.spent();
-  client_.set_allowance(cap, world_.now());
-  world_.run(1s);
-  ASSERT_EQ(client_.ending(id_), Ending::kOverLimit);
-  client_.close(id_, Ending::kReset, world_.now());
-  const Instant reset = world_.now();
-  world_.run(10min);
+  const Instant reset = reach_the_cap();
   EXPECT_TRUE(was_told_ || relay_->last_contact() < reset + 2s);
-  EXPECT_LT(client_.spent(), cap + 300'000);
+}
+
+TEST_P(LongListener, AFarewellThatArrivesCutsNoVisitShort) {
+  const Instant reset = reach_the_cap();
+  EXPECT_GT(relay_->last_contact(), reset + 10s);
 }
 
 TEST_P(LongListener, NorIfTheDecoysWithRoomForTheFarewellAreBlocked) {
   world_.sites[0].route = world_.sites[1].route = Route::kSilent;
-  const uint64_t cap = client_.spent();
-  client_.set_allowance(cap, world_.now());
-  world_.run(1s);
-  ASSERT_EQ(client_.ending(id_), Ending::kOverLimit);
-  client_.close(id_, Ending::kReset, world_.now());
-  const Instant reset = world_.now();
-  world_.run(10min);
-  ASSERT_LT(client_.spent(), cap + 300'000);
-  KNOWN_BUG(524, {
-    EXPECT_TRUE(was_told_ || relay_->peer_has_left() || relay_->last_contact() < reset + 2s);
-  });
+  const Instant reset = reach_the_cap();
+  EXPECT_TRUE(was_told_ || relay_->peer_has_left() || relay_->last_contact() < reset + 2s);
 }
 
 TEST_P(LongListener, AtTheDailyCapTheRelayIsToldThoughBytesWaitAheadOfTheEnd) {
