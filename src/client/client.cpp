@@ -29,7 +29,8 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       decoys_(random),
       flows_({host, random, *this}),
       errands_(std::move(bundle), host, decoys_, flows_),
-      planner_({decoys_, flows_, sessions_, streams_, shortage_, random}, options.scheduler, now) {
+      planner_({decoys_, flows_, sessions_, streams_, shortage_, rates_, random}, options.scheduler,
+               now) {
   if (options.former) {
     decoys_.restore(options.learned, *options.former, errands_.bundle());
   } else {
@@ -126,6 +127,7 @@ Duration Client::draw_wake_up(SocketId socket) {
 
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   flows_.link.down.carried(bytes.size(), now);
+  rates_.carried(socket, bytes.size());
   spend(bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
     flow.handle_data(bytes, now);
@@ -148,8 +150,7 @@ void Client::handle_network_change(Instant now) {
   decoys_.search_anew();
   met_station_ = false;
   shortage_.lift();
-  planner_.seek_by(now);
-  planner_.replan_by(now);
+  planner_.handle_network_change(now);
 }
 
 void Client::handle_timer(Instant now) {
@@ -200,7 +201,11 @@ void Client::plan(Instant now) {
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);
   }
+  rates_.review(flows_, decoys_.decoys(), now);
   planner_.plan(now);
+  if (session && session->saves_data && std::exchange(last_saved_, now) == Instant::min()) {
+    host_.saves_data();
+  }
 }
 
 void Client::review_shortage(Instant now) {
@@ -208,7 +213,9 @@ void Client::review_shortage(Instant now) {
     shortage_.lift();
   }
   const auto session = sessions_.current();
-  shortage_.review(session.get(), decoys_.decoys(), now);
+  // A line that waits to save data lacks no room.
+  const bool is_held = session && session->saves_data && session->tunnel->streams_aside() == 0;
+  shortage_.review(is_held ? nullptr : session.get(), decoys_.decoys(), now);
   // In this tunnel a newer bundle would wait behind profiles. In a new one it comes first.
   if (shortage_.is_hopeless() && session && session->errands_answered &&
       session->tunnel->settled() && now - session->greeted > Shortage::kRecheck) {
@@ -277,7 +284,8 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
   outcome.started = flow.started();
   outcome.ended = now;
   outcome.longest_wait = flow.longest_wait();
-  outcome.relay_last_heard = relay_last_heard_;
+  // A relay that was not asked has not been silent.
+  outcome.relay_last_heard = std::max(relay_last_heard_, last_saved_);
   // In a hopeless shortage only decoys that did not work are tried, so their failures are no news.
   outcome.hope = flows_.relay_speaks(now) || shortage_.is_hopeless() ? kRelayIsHeard
                  : decoys_.is_searching()                            ? kUntriedDecoys
@@ -317,6 +325,9 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
   if (!blames_station || session->doubted == kNever) {
     outcome.verdict = reached_decoy(progress) ? decoy.addresses().met_no_station(flow.tried())
                                               : decoy.addresses().broke_down(flow.tried());
+  }
+  if (reached_decoy(progress)) {
+    planner_.handle_plain_visit(static_cast<float>(flow.sent() + flow.unspent()), now);
   }
   if (progress == Progress::kUnreachable) {
     planner_.handle_unreachable(decoy, outcome.verdict == kDown, now);

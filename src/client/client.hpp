@@ -98,6 +98,7 @@ class Client : private Flow::Listener {
   Streams streams_;
   Sessions sessions_{streams_, decoys_};
   Shortage shortage_;
+  DecoyRates rates_;
   Errands errands_;
   Planner planner_;
   // The state, but for any shortage.
@@ -105,6 +106,8 @@ class Client : private Flow::Listener {
   Status status_ = Status::kConnecting;
   // On this network.
   bool met_station_ = false;
+  // When something last waited for the idle budget.
+  Instant last_saved_ = Instant::min();
   Instant relay_last_heard_ = Instant::min();
   uint64_t spent_ = 0;
   // It pays for the next bytes, so that spent() never goes back.

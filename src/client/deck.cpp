@@ -21,6 +21,7 @@ Card::Card(std::shared_ptr<const cover::Profile> from, cover::Seed drawn, Path p
       timeline(draw(*profile, seed.with_round_trip(path.round_trip)), path.round_trip,
                path.horizon) {
   timeline.project({}, 0ms, forecast);
+  forecast.slow_to(path.rate);
 }
 
 Deck::Deck(std::shared_ptr<const cover::Profile> profile, Card::Path path, crypto::Random random)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <memory>
 
@@ -14,6 +15,8 @@ struct Card {
   struct Path {
     Duration round_trip{};
     uint64_t horizon = UINT64_MAX;
+    // The most bytes a second that it can bring.
+    float rate = INFINITY;
   };
 
   Card() = default;

@@ -67,6 +67,12 @@ void Decoy::awaited(uint64_t end, bool came) {
   }
 }
 
+void Decoy::set_rate(float rate, Instant until) {
+  rate_ = rate;
+  rate_holds_until_ = until;
+  deck_->replan(path());
+}
+
 void Decoy::set_standing(const Standing& standing) {
   standing_ = standing;
   worked_ |= standing.last_takeover != Instant::min();

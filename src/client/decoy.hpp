@@ -45,6 +45,11 @@ class Decoy {
   void awaited(uint64_t end, bool came);
   [[nodiscard]] uint64_t horizon() const { return horizon_.limit(); }
 
+  // The most bytes a second that one flow to it brings. It is infinite unless it is throttled.
+  void set_rate(float rate, Instant until);
+  [[nodiscard]] float rate() const { return rate_; }
+  [[nodiscard]] Instant rate_holds_until() const { return rate_holds_until_; }
+
   // As the latest assessment has it.
   void set_standing(const Standing& standing);
   [[nodiscard]] const Standing& standing() const { return standing_; }
@@ -65,7 +70,7 @@ class Decoy {
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;
 
-  [[nodiscard]] Card::Path path() const { return {round_trip(), horizon()}; }
+  [[nodiscard]] Card::Path path() const { return {round_trip(), horizon(), rate_}; }
 
   DecoyId id_;
   config::Bundle::Decoy listing_;
@@ -76,6 +81,8 @@ class Decoy {
   std::deque<tls::Ticket> tickets_;
   std::optional<Duration> round_trip_;
   tunnel::Horizon horizon_;
+  float rate_ = INFINITY;
+  Instant rate_holds_until_ = kNever;
 
   std::vector<Endpoint> endpoints_;
   Addresses addresses_;

@@ -56,6 +56,8 @@ class DemandModel {
   Demand predict(const tunnel::Tunnel& tunnel, const Setting& setting, Instant now);
   // Nothing is waiting or expected.
   [[nodiscard]] bool quiet(const tunnel::Tunnel& tunnel, Instant now) const;
+  // All that it carries can wait: it is no page, transfer or typing, and no stream is new.
+  [[nodiscard]] bool can_wait(const tunnel::Tunnel& tunnel, Instant now) const;
   // A short message every few seconds. The next should find room on a light visit.
   [[nodiscard]] bool chatting(Instant now) const;
 

@@ -161,7 +161,10 @@ Supply Flows::supply_of(const Session& session, Instant now) const {
   Supply supply;
   for (const auto& [socket, flow] : flows_) {
     if (flow->session().get() == &session && flow->useful(now) && flow->decoy().is_counted_on()) {
-      flow->project(now, supply.room);
+      Forecast room;
+      flow->project(now, room);
+      room.slow_to(flow->decoy().rate());
+      supply.room.add(room);
       supply.steady = std::max(supply.steady, flow->steady_for(kLongestSilence, now));
       supply.speaking |= flow->proved();
     }

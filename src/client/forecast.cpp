@@ -80,6 +80,15 @@ void Forecast::add(const Forecast& other) {
   }
 }
 
+void Forecast::slow_to(float rate) {
+  float late = 0;
+  for (size_t bin = 0; bin < kBins; ++bin) {
+    late += down[bin];
+    down[bin] = std::min(late, rate * width_of(bin));
+    late -= down[bin];
+  }
+}
+
 Timeline::Timeline(const cover::Visit& visit, Duration round_trip, uint64_t horizon) {
   const Duration finished = 2 * round_trip;
   cover::PerSide<Window> windows{Window(round_trip), Window(round_trip)};

@@ -34,6 +34,8 @@ struct Forecast {
   Series down{};
 
   void add(const Forecast& other);
+  // Puts room downward off until a flow with that many bytes a second has brought it.
+  void slow_to(float rate);
 };
 
 // When each step of a visit is likely, counted from the connection's SYN and allowing for TCP's

@@ -76,6 +76,8 @@ class Host {
   virtual Duration yardstick() { return 0s; }
 
   virtual void status_changed(Status /*status*/) {}
+  // Said once, when small talk or pushes first wait for the idle budget.
+  virtual void saves_data() {}
   virtual void bundle_refused(std::string_view /*cause*/) {}
   // Worth keeping for the next run. Both have been checked.
   virtual void bundle_refreshed(std::string_view /*text*/) {}

@@ -31,9 +31,6 @@ constexpr Duration kOverlap = 800ms;
 // After a costly one the next waits for this much silence instead, which still leaves a push on
 // time.
 constexpr Duration kCostlyPause = 1200ms;
-// Where only large, short visits work, listening without a break would take megabits a second. It
-// gets 640 kbit/s, and pushes are late.
-constexpr Duration kIdleByte = 12500ns;
 // Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
 // started anyway.
 constexpr Duration kLongestDebt = 3s;
@@ -74,11 +71,26 @@ std::optional<Pick> next_in_turn(const Decoys& decoys) {
   return Pick{decoy, decoy->deck().most_owed()};
 }
 
+float bytes_of(const Pick& pick) {
+  return pick.decoy->deck().strata()[pick.stratum].card.timeline.wire_bytes();
+}
+
+float mean_bytes(const std::shared_ptr<Decoy>& decoy) { return decoy->deck().mean_wire_bytes(); }
+
+// One whose handshakes fail plays no visit.
+float bytes_of_try(const Pick& pick) { return pick.decoy->is_down() ? 0 : bytes_of(pick); }
+
+bool are_all_held(const Session& session) {
+  return !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
+}
+
 }  // namespace
 
 Planner::Planner(Parts parts, Scheduler scheduler, Instant now)
     : parts_(parts),
       scheduler_(scheduler),
+      budget_(scheduler.idle_budget, 90s),
+      search_budget_(scheduler.idle_budget / 2, 1h),
       next_plan_(now),
       next_seek_(now),
       first_seek_until_(now + kFirstSeek) {}
@@ -136,7 +148,8 @@ void Planner::seek(Instant now) {
   const auto pick = takes_turns ? next_in_turn(decoys)
                     : hurries   ? choose_quick_opener(decoys)
                                 : choose_opener(decoys);
-  if (!pick || parts_.flows.is_busy(*pick->decoy)) {
+  if (!pick || parts_.flows.is_busy(*pick->decoy) ||
+      (takes_turns && !search_budget_.allows(bytes_of_try(*pick), now))) {
     return;
   }
   const auto& [decoy, index] = *pick;
@@ -164,6 +177,12 @@ void Planner::hasten(Instant now) {
 void Planner::seek_afresh(Instant now) {
   served_had_turn_ = served_had_turn_before_ = false;
   hasten(now);
+}
+
+void Planner::handle_network_change(Instant now) {
+  search_budget_.forgive();
+  seek_by(now);
+  replan_by(now);
 }
 
 void Planner::handle_unreachable(const Decoy& decoy, bool is_down, Instant now) {
@@ -196,10 +215,13 @@ void Planner::take_leave(const std::shared_ptr<Session>& session, Instant now) {
 void Planner::try_for_room(Instant now) {
   if (now >= parts_.shortage.next_trial(now) && may_start(now)) {
     const auto pick = next_in_turn(parts_.shortage.begin_trial(parts_.decoys.decoys(), now));
+    const auto session = parts_.sessions.current();
+    const bool can_wait = session && are_all_held(*session) && !parts_.streams.any_unanswered();
     if (pick && !parts_.flows.playable({pick->decoy}, true, now).empty() &&
-        !parts_.flows.is_busy(*pick->decoy)) {
-      parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), parts_.sessions.current(),
-                         now);
+        !parts_.flows.is_busy(*pick->decoy) &&
+        (!can_wait || budget_.allows(bytes_of_try(*pick), now))) {
+      budget_.spend(can_wait ? bytes_of_try(*pick) : 0, now);
+      parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
     }
   }
   if (const Instant next = parts_.shortage.next_trial(now); next > now) {
@@ -248,6 +270,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     session->last_unsettled = now;
   }
   const Needs needs = needs_of(*session, now);
+  session->saves_data &= needs.contact;
   replan_by(now + (needs.room ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact && !needs.answer) ||
       now - session->last_started < stagger(*session, parts_.decoys.assessment().pause(now), now) ||
@@ -268,49 +291,88 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   if (session.doubted != kNever) {
     return choose_probe(now - session.doubted, decoys, now);
   }
+  const bool can_wait =
+      session.demand.can_wait(*session.tunnel, now) && !parts_.streams.any_unanswered();
+  const Decoys offered = can_wait ? affordable(decoys, now) : decoys;
+  session.saves_data = offered.size() < decoys.size() && session.tunnel->unsent() > 0;
   std::optional<Pick> pick;
   if (now - kLongestDebt > session.owing) {
     session.owing = now;
     pick = choose_opener(decoys);
-  } else if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
-    session.last_turn = now;
-    pick = next_in_turn(now - kLongStuck > session.mute_since ? playable_if_rested(now) : decoys);
-  } else if (needs.room) {
-    pick = scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
-  } else if (needs.answer && !supply.speaking && now - session.last_started > kTurnInterval) {
-    pick = next_in_turn(decoys);
+  } else {
+    pick = choose_carrier(session, needs, supply, offered, can_wait, now);
   }
-  if (pick) {
-    // A round trip is measured well only while the link is not yet busy.
-    const bool calm = session.tunnel->awaited() < kCalmBacklog;
-    const auto decoy = calm ? parts_.decoys.stand_in(pick->decoy) : pick->decoy;
-    return decoy == pick->decoy ? *pick : Pick{decoy, decoy->deck().most_owed()};
-  }
-  if (session.demand.chatting(now) && now - session.last_started > kChatStagger) {
-    pick = choose_talker(decoys, parts_.flows.room_times(session, kLineBytes, now));
-    if (pick) {
-      return pick;
+  // A round trip is measured well only while the link is not yet busy.
+  if (pick && session.tunnel->awaited() < kCalmBacklog) {
+    if (const auto decoy = parts_.decoys.stand_in(pick->decoy); decoy != pick->decoy) {
+      pick = {decoy, decoy->deck().most_owed()};
     }
   }
-  const Duration silence = now - session.last_heard();
-  const bool pauses = session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause);
-  // Streams that are held for lack of room need only keep their tunnel.
-  const bool all_held =
-      !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
-  const bool saves = !needs.room && (pauses || ((all_held || now < session.next_listener) &&
-                                                silence < session.longest_deafness()));
+  if (!pick && session.demand.chatting(now) && now - session.last_started > kChatStagger) {
+    pick = choose_talker(offered, parts_.flows.room_times(session, kLineBytes, now));
+  }
+  if (!pick) {
+    return listen(session, needs, supply, decoys, can_wait, now);
+  }
+  if (can_wait && !parts_.flows.is_busy(*pick->decoy)) {
+    budget_.spend(bytes_of_try(*pick), now);
+  }
+  return pick;
+}
+
+std::optional<Pick> Planner::choose_carrier(Session& session, Needs needs, const Supply& supply,
+                                            const Decoys& decoys, bool can_wait, Instant now) {
+  if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
+    session.last_turn = now;
+    const Decoys all = now - kLongStuck > session.mute_since ? playable_if_rested(now) : decoys;
+    return next_in_turn(can_wait ? affordable(all, now) : all);
+  }
+  if (needs.room) {
+    const auto comparison = session.tunnel->awaited() > kCalmBacklog
+                                ? parts_.rates.take_comparison(decoys)
+                                : std::nullopt;
+    return comparison ? comparison
+                      : scheduler_.choose(demand_of(session, supply, now), supply.room, decoys);
+  }
+  const bool asks = needs.answer && !supply.speaking && now - session.last_started > kTurnInterval;
+  return asks ? next_in_turn(decoys) : std::nullopt;
+}
+
+std::optional<Pick> Planner::listen(Session& session, Needs needs, const Supply& supply,
+                                    const Decoys& decoys, bool can_wait, Instant now) {
   // Where all visits are short, none is ever steady for long enough.
   const bool just_began = supply.steady > 0ms && now - session.last_started < kOverlap / 2;
-  if (!needs.contact || supply.steady >= kOverlap || saves || just_began) {
+  if (!needs.contact || supply.steady >= kOverlap || just_began) {
     return std::nullopt;
   }
-  pick = choose_listener(decoys);
+  const Duration silence = now - session.last_heard();
+  const bool is_idle = can_wait || !needs.room;
+  const bool is_early = now < session.next_listener ||
+                        (!needs.room && are_all_held(session) && silence < kLongestDeafness);
+  if (is_idle && is_early && (silence < session.longest_saving() || supply.steady > 0ms)) {
+    session.saves_data |= silence > 2 * kLongestSilence;
+    return std::nullopt;
+  }
+  if (!needs.room && session.listens_dearly && (supply.steady > 0ms || silence < kCostlyPause)) {
+    return std::nullopt;
+  }
+  auto pick = choose_listener(decoys);
+  if (pick && budget_.time_for(mean_bytes(pick->decoy)) > kLongestSaving) {
+    const auto lightest = std::ranges::min(
+        decoys, {}, [](const auto& each) { return std::pair(!each->works(), mean_bytes(each)); });
+    pick = {lightest, lightest->deck().most_owed()};
+  }
   if (pick) {
-    const float bytes = pick->decoy->deck().strata()[pick->stratum].card.timeline.wire_bytes();
-    session.next_listener = now + static_cast<int64_t>(bytes) * kIdleByte;
+    session.next_listener =
+        is_idle ? budget_.listen(bytes_of_try(*pick), mean_bytes(pick->decoy), now) : now;
     session.listens_dearly = pick->decoy->deck().mean_wire_bytes() > kLightVisit;
   }
   return pick;
+}
+
+Decoys Planner::affordable(Decoys decoys, Instant now) const {
+  std::erase_if(decoys, [&](const auto& each) { return !budget_.allows(mean_bytes(each), now); });
+  return decoys;
 }
 
 Decoys Planner::playable_if_rested(Instant now) const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "client/decoy_rates.hpp"
 #include "client/flows.hpp"
+#include "client/idle_budget.hpp"
 #include "client/scheduler.hpp"
 #include "client/sessions.hpp"
 #include "client/shortage.hpp"
@@ -17,6 +19,7 @@ class Planner {
     const Sessions& sessions;
     const Streams& streams;
     Shortage& shortage;
+    DecoyRates& rates;
     crypto::Random& random;
   };
 
@@ -36,6 +39,9 @@ class Planner {
   void seek_afresh(Instant now);
   // A flow to `decoy` has not connected. `is_down` if no other of its addresses is left to try.
   void handle_unreachable(const Decoy& decoy, bool is_down, Instant now);
+  // A decoy has answered a visit of that many bytes itself.
+  void handle_plain_visit(float bytes, Instant now) { search_budget_.spend(bytes, now); }
+  void handle_network_change(Instant now);
   // The relay of a tunnel that was given up has spoken, and so takes the client for present.
   void take_leave(const std::shared_ptr<Session>& session, Instant now);
 
@@ -57,12 +63,20 @@ class Planner {
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;
   [[nodiscard]] uint64_t errands_in_shortage(const Session& session, Instant now) const;
   std::optional<Pick> choose(Session& session, Needs needs, Instant now);
+  std::optional<Pick> choose_carrier(Session& session, Needs needs, const Supply& supply,
+                                     const Decoys& decoys, bool can_wait, Instant now);
+  std::optional<Pick> listen(Session& session, Needs needs, const Supply& supply,
+                             const Decoys& decoys, bool can_wait, Instant now);
+  [[nodiscard]] Decoys affordable(Decoys decoys, Instant now) const;
   [[nodiscard]] Decoys playable_if_rested(Instant now) const;
   std::optional<Pick> choose_probe(Duration doubt, Decoys playable, Instant now) const;
   Demand demand_of(Session& session, const Supply& supply, Instant now);
 
   Parts parts_;
   Scheduler scheduler_;
+  IdleBudget budget_;
+  // For a client that has never met a station. Half of an hour's budget may be spent at once.
+  IdleBudget search_budget_;
   Instant next_plan_;
   Instant next_seek_;
   Instant first_seek_until_;

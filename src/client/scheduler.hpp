@@ -34,6 +34,8 @@ struct Scheduler {
   // It is not the default, since pages then took 29% longer. Raise it where the censor is known to
   // look at bursts. See journal/signal-by-source.md.
   Duration spacing = 3ms;
+  // The bytes an hour that listening and small talk may cost.
+  float idle_budget = 100e6;
 
   // `supply` is the room in the flows that are under way.
   [[nodiscard]] std::optional<Pick> choose(const Demand& demand, const Forecast& supply,

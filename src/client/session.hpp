@@ -18,8 +18,10 @@ using StreamId = uint64_t;
 // What waits for a relay fails after this long with no word. A relay tries less long to reach a
 // destination.
 inline constexpr Duration kLongestStall = 45s;
-// To save data, an idle client may leave its relay unasked for this long.
+// So much of a pause in which the client has not asked its relay is no silence of the relay's.
 inline constexpr Duration kLongestDeafness = 10s;
+// Whatever it costs, a relay is asked after this long. Both ends give a tunnel up within a minute.
+inline constexpr Duration kLongestSaving = 38s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
@@ -42,9 +44,9 @@ struct Session {
     }
   }
   // A short answer has room for a byte of a few dozen held streams, so many need more visits.
-  [[nodiscard]] Duration longest_deafness() const {
-    constexpr int64_t kFew = 64;
-    return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
+  [[nodiscard]] Duration longest_saving() const {
+    constexpr int64_t kFew = 24;
+    return kLongestSaving * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
   }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
@@ -72,6 +74,8 @@ struct Session {
   Instant next_listener{};
   // The last listening flow went to a decoy whose visits are not light.
   bool listens_dearly = false;
+  // Its small talk, or its listening, waits for the idle budget.
+  bool saves_data = false;
   // Since then it has had frames without data to send, or a probe to answer.
   Instant owing = kNever;
   // Since then it has had bytes to send, and has sent no more than `sent_before`.

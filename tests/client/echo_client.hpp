@@ -31,7 +31,7 @@ class ClientTest : public testing::Test {
     std::optional<Ending> ending;
   };
 
-  ClientTest() {
+  explicit ClientTest(Scheduler scheduler = {}) : world_(sites(), 1, scheduler) {
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
       const Bytes bytes = drain(*tunnel, event.stream);
       delivered_ += as_text(bytes);
@@ -88,7 +88,7 @@ class ClientTest : public testing::Test {
     return sign_bundle(bundle, key);
   }
 
-  World world_{sites()};
+  World world_;
   Client& client_ = world_.client();
   std::map<StreamId, Program> programs_;
   std::string delivered_;

@@ -59,6 +59,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   // Called when the window has room and nothing is queued.
   std::function<void()> hungry = [] {};
   bool frozen = false;
+  // If not 0, the bytes a second that pass after a first burst.
+  double policed_rate = 0;
 
   void write(ByteView bytes) { queue_.insert(queue_.end(), bytes.begin(), bytes.end()); }
   void close() { closing_ = true; }
@@ -71,6 +73,15 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
       window_ = std::max(window_ / 2, kInitialWindow);
     }
     while (in_flight_ < window_ && !closed_ && !frozen) {
+      if (policed_until_ > agenda_.now() + kPolicersBurst) {
+        if (!std::exchange(is_policed_, true)) {
+          agenda_.at(policed_until_ - kPolicersBurst, [self = shared_from_this()] {
+            self->is_policed_ = false;
+            self->pump();
+          });
+        }
+        return;
+      }
       if (queue_.size() < kSegment) {
         hungry();
       }
@@ -88,9 +99,14 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   static constexpr size_t kSegment = 1448;
   static constexpr size_t kHeaders = 52;
   static constexpr double kInitialWindow = 10;
+  static constexpr Duration kPolicersBurst = 600ms;
 
   void transmit(Bytes segment) {
     const Instant now = last_sent_ = agenda_.now();
+    if (policed_rate > 0) {
+      policed_until_ = std::max(policed_until_, now) +
+                       std::chrono::round<Duration>(1s * segment.size() / policed_rate);
+    }
     const auto left = link_.carry(segment.size() + kHeaders, now, random_);
     const Instant arrival =
         (left ? *left : std::max(now, link_.free_at) + round_trip_ * 3 / 2) + round_trip_ / 2;
@@ -143,6 +159,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   Instant last_cut_{};
   Duration shortest_ = 1h;
   double delayed_ = 0;
+  Instant policed_until_{};
+  bool is_policed_ = false;
   bool closing_ = false;
   bool closed_ = false;
 };

@@ -106,7 +106,12 @@ TEST_F(ClientTest, GivesUpAListeningDecoyThatLeavesTheTapsAndKeepsItsTunnel) {
   EXPECT_TRUE(echoes(id, "after"));
 }
 
-TEST_F(ClientTest, PausesBetweenCostlyListeningVisits) {
+class AmpleBudget : public ClientTest {
+ protected:
+  AmpleBudget() : ClientTest({.idle_budget = 340e6}) {}
+};
+
+TEST_F(AmpleBudget, PausesBetweenCostlyListeningVisits) {
   world_.sites[kPushes].route = Route::kBlocked;
   const StreamId id = open();
   world_.run(60s);
@@ -123,7 +128,7 @@ TEST_F(ClientTest, ListensWithinABudgetWhenOnlyLargeVisitsWork) {
   world_.run(60s);
   const uint64_t before = world_.up.bytes + world_.down.bytes;
   world_.run(100s);
-  EXPECT_LT(world_.up.bytes + world_.down.bytes - before, 100 * 100'000);
+  EXPECT_LT(world_.up.bytes + world_.down.bytes - before, 100 * 28'000);
   EXPECT_TRUE(echoes(id, "still here"));
 }
 

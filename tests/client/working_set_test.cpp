@@ -317,7 +317,8 @@ TEST(WorkingSet, AnIdleClientThatIsServedDoesNotSayThatHandshakesFail) {
 }
 
 TEST(WorkingSet, ButSaysSoSoonOnceTheLastDecoysAreCutToo) {
-  World world(five_of_thirty_work(Route::kClosing));
+  // It can know only at its next visit, which the default budget puts off for these decoys.
+  World world(five_of_thirty_work(Route::kClosing), 1, {.idle_budget = 340e6});
   ASSERT_TRUE(loads_page(world, 45s));
   world.client().open({"blocked.example", 443}, world.now());
   world.run(20s);

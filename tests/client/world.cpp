@@ -538,6 +538,7 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
   }
   ++sites[site].flows;
   const auto far = far_ends_[socket] = std::make_shared<FarEnd>(*this, site, decoy.address);
+  far->down->policed_rate = sites[site].policed_rate;
   const auto with_far = [this, socket](auto action) {
     if (const auto found = far_ends_.find(socket); found != far_ends_.end()) {
       action(*std::shared_ptr(found->second));

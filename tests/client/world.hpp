@@ -38,6 +38,9 @@ struct Site {
   // Its answer to a hello is this late, as when a server asks for a second one.
   Duration handshake_delay{};
 
+  // If not 0, the censor lets each flow bring only so many bytes a second.
+  double policed_rate = 0;
+
   // The body of each answer that the decoy itself gives.
   size_t answer_size = 2;
 
@@ -115,6 +118,7 @@ class World : private Host {
   // When each connection was dialled.
   std::vector<Instant> dial_times;
   size_t profiles_received = 0;
+  size_t notices_of_saving = 0;
   // Of profiles, starters and listings.
   size_t fetched_bytes = 0;
   size_t tokens_seen = 0;
@@ -130,6 +134,7 @@ class World : private Host {
   void close(SocketId socket, bool reset, const FlowReport& report) override;
   WallTime wall_time() override;
   void status_changed(Status status) override { statuses.push_back(status); }
+  void saves_data() override { ++notices_of_saving; }
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
   void bundle_refused(std::string_view cause) override { bundle_refusals.emplace_back(cause); }
   std::string system_roots() override { return machine_roots; }

@@ -133,6 +133,11 @@ int main(int argc, char** argv) {
          "Refuse connections once the day's traffic, cover included, has come to this")
       ->check(CLI::Range(0.001, 1e9))
       ->type_name("MEGABYTES");
+  app.add_option_function<float>(
+         "--idle-budget", [&](float megabytes) { scheduler.idle_budget = megabytes * 1e6F; },
+         "What idling and small talk may cost in an hour. Beyond that they wait [100]")
+      ->check(CLI::Range(10.0, 1e6))
+      ->type_name("MEGABYTES");
   app.add_option_function<int>(
          "--spacing",
          [&](int milliseconds) { scheduler.spacing = std::chrono::milliseconds(milliseconds); },

@@ -243,6 +243,12 @@ class Service : private client::Host {
     nat64_.set_needed(status == Status::kNoNetwork || status == Status::kNoStation);
   }
 
+  void saves_data() override {
+    spdlog::info(
+        "saving data: no decoy with light visits serves this network, so chats and notifications "
+        "may wait up to 40 s. --idle-budget lifts that");
+  }
+
   void bundle_refused(std::string_view cause) override {
     spdlog::warn("a relay sent a bundle that cannot be used, so the present one stays: {}", cause);
   }

@@ -1,0 +1,72 @@
+#include "client/echo_client.hpp"
+
+namespace refract::client {
+namespace {
+
+class ThrottledDecoy : public testing::Test {
+ protected:
+  ThrottledDecoy() {
+    world_.destination = [](const auto& tunnel, const tunnel::Event& event) {
+      if (event.kind == tunnel::Event::Kind::kOpened) {
+        tunnel->write(event.stream, Bytes(kSize));
+      }
+    };
+    world_.run(20s);
+    download();
+  }
+
+  Duration download() {
+    Client& client = world_.client();
+    const Instant began = world_.now();
+    const StreamId id = client.open({"blocked.example", 443}, began);
+    size_t received = 0;
+    world_.application = [&](const Event&) {
+      while (const size_t part = client.peek(id).size()) {
+        client.consume(id, part);
+        received += part;
+      }
+    };
+    EXPECT_TRUE(world_.run(5min, [&] { return received == kSize; }));
+    const Duration taken = world_.now() - began;
+    client.close(id, Ending::kReset, world_.now());
+    world_.run(5s);
+    return taken;
+  }
+
+  Site& favourite() { return *std::ranges::max_element(world_.sites, {}, &Site::flows); }
+  size_t throttled() {
+    return std::ranges::count_if(world_.client().decoys(),
+                                 [](const auto& decoy) { return decoy->rate() < INFINITY; });
+  }
+
+  static constexpr size_t kSize = 3'000'000;
+
+  World world_{{site({.host = "news.example", .download = 600'000, .pause = {1000, 20'000}}),
+                site({.host = "files.example", .download = 600'000, .pause = {500'000, 900'000}})}};
+};
+
+TEST_F(ThrottledDecoy, SlowsADownloadLittleMoreThanABlockedOneAndIsUsedAgainLater) {
+  Site& site = favourite();
+  site.policed_rate = 16e3;
+  const Duration first = download();
+  EXPECT_EQ(throttled(), 1);
+  const Duration second = download();
+
+  site.route = Route::kBlocked;
+  const Duration blocked = download();
+  EXPECT_LT(first / 1ms, 3 * blocked / 1ms);
+  EXPECT_LT(second / 1ms, 3 * blocked / 2ms);
+
+  site.policed_rate = 0;
+  world_.run(3min);
+  EXPECT_EQ(throttled(), 0);
+}
+
+TEST_F(ThrottledDecoy, ASlowLinkIsNoDecoysFault) {
+  world_.down = {.bits_per_second = 1e6, .queue = 300ms};
+  download();
+  EXPECT_EQ(throttled(), 0);
+}
+
+}  // namespace
+}  // namespace refract::client
