@@ -12,10 +12,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   crypto::Random random(size);
   const crypto::Offer offer{.seed = random.u64()};
-  const MutableBytes field = MutableBytes(record).first(crypto::kOfferChars);
-  std::ranges::transform(field, spell_offer(offer, key, field, random), field.begin(),
-                         std::bit_xor<uint8_t>());
-  if (crypto::find_offer(record, key) != offer) {
+  Bytes text(offer.characters());
+  spell_offer(offer, key, record, text, random);
+  std::ranges::transform(text, record, record.begin(), std::bit_xor<uint8_t>());
+  const auto found = crypto::find_offer(record, key);
+  // A chosen keystream can leave it with no spelling.
+  if (text.front() != 0 && (!found || found->offer != offer)) {
     std::abort();
   }
   return 0;

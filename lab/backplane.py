@@ -27,7 +27,7 @@ _PEERS = struct.Struct("<HxxHxx")
 _FLOW_ID = struct.Struct("<16sH16sHI")
 _CLAIM_REPLY = struct.Struct("<BxHxxxxI")
 # The first of the client's encrypted records that is this long holds the offer.
-_SHORTEST_OFFER = 200
+_SHORTEST_OFFER = 125
 
 
 class Kind(IntEnum):

@@ -1,8 +1,8 @@
 #include "client/flow.hpp"
 
 #include "cover/pace.hpp"
-#include "crypto/offer.hpp"
 #include "tls/messages.hpp"
+#include "tunnel/cookie_frames.hpp"
 #include "wire/backplane/durations.hpp"
 
 namespace refract::client {
@@ -24,10 +24,6 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLate = 700ms;
 // A real decoy's files may have grown. It may send twice what the visit has, and this much more.
 constexpr uint64_t kGrowth = 1'000'000;
-
-crypto::Offer::Keys offer_keys(const tls::RecordCipher& cipher) {
-  return {cipher.keys().key, cipher.keys().iv};
-}
 
 Progress progress_of(const tls::Failure& failure) {
   using enum Progress;
@@ -434,27 +430,38 @@ void Flow::write_http(const cover::Step& step, Instant now) {
     return;
   }
   cover::Visitor::Content content = visitor_->content(step);
-  if (content.offer_at) {
-    const crypto::Offer offer{.suite = static_cast<uint16_t>(tls_->session().suite),
-                              .client = offer_keys(tls_->writer()),
-                              .server = offer_keys(tls_->reader()),
-                              .station_key = station_->key_id,
-                              .profile = card_.profile->id,
-                              .seed = card_.seed.bits,
-                              .tunnel = session_ ? session_->greeting.tunnel : 0};
-    Bytes keystream(*content.offer_at + crypto::kOfferChars);
-    tls_->writer().keystream(tls_->writer().sequence(), keystream);
-    const crypto::Key key = offer_key(tag_.secret, tls_->session().server_random, transcript_);
-    std::ranges::copy(
-        spell_offer(offer, key, ByteView(keystream).last(crypto::kOfferChars), context_.random),
-        content.bytes.begin() + static_cast<ptrdiff_t>(*content.offer_at));
-  }
   // What a trial loses must be sent again, and the decoys that work may have little room for it.
-  if (decoy_->has_worked() && content.bytes.size() + cover::kRecordFrame == step.size) {
+  const bool carries_frames =
+      decoy_->has_worked() && content.bytes.size() + cover::kRecordFrame == step.size;
+  if (content.offer_at) {
+    const auto cookie = MutableBytes(content.bytes).subspan(*content.offer_at, content.cookie_size);
+    const crypto::Offer offer = make_offer();
+    Bytes keystream(*content.offer_at + offer.characters());
+    tls_->writer().keystream(tls_->writer().sequence(), keystream);
+    spell_offer(offer, offer_key(tag_.secret, tls_->session().server_random, transcript_),
+                ByteView(keystream).last(offer.characters()), cookie, context_.random);
+  }
+  if (carries_frames) {
     lane_.seal_early(sent_ + step.size, MutableBytes(content.bytes).last(content.noise), now);
   }
   tls_->write(content.bytes);
   collect_tls_output();
+}
+
+crypto::Offer Flow::make_offer() {
+  const tls::TrafficKeys& keys = tls_->writer().keys();
+  crypto::Offer offer{.suite = static_cast<uint16_t>(keys.suite),
+                      .key = keys.key,
+                      .iv = keys.iv,
+                      .handshake_records = static_cast<uint8_t>(tls_->handshake_records()),
+                      .station_key = station_->key_id,
+                      .profile = card_.profile->id,
+                      .seed = card_.seed.bits,
+                      .tunnel = session_ ? session_->greeting.tunnel : 0};
+  for (size_t record = 0; record < offer.peepholes.size(); ++record) {
+    tls_->reader().keystream(record, MutableBytes(offer.peepholes).subspan(record, 1));
+  }
+  return offer;
 }
 
 void Flow::write_own(size_t size, std::optional<tls::Alert> alert, Instant now) {

@@ -4,6 +4,7 @@
 #include "client/host.hpp"
 #include "client/session.hpp"
 #include "cover/visitor.hpp"
+#include "crypto/offer.hpp"
 #include "tls/client.hpp"
 #include "tunnel/lane.hpp"
 
@@ -117,6 +118,7 @@ class Flow {
 
   void play(Instant now);
   void write_http(const cover::Step& step, Instant now);
+  crypto::Offer make_offer();
   void write_own(size_t size, std::optional<tls::Alert> alert, Instant now);
   void collect_tls_output();
   void flush();

@@ -297,6 +297,7 @@ class Composer {
         const size_t cookie = std::min<size_t>(cookie_, kMaxRecordSize - step.size);
         step.size += cookie;
         part.size += cookie;
+        visit_.cookie = part.request == 0 ? cookie : visit_.cookie;
       }
       visit_.parts.push_back(part);
     }

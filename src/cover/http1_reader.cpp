@@ -1,6 +1,7 @@
 #include <absl/strings/match.h>
 
 #include "cover/http_reader.hpp"
+#include "cover/request_writer.hpp"
 #include "wire/http1.hpp"
 
 namespace refract::cover {
@@ -14,6 +15,8 @@ Head convert(const Http1Head& parsed) {
     head.fields.push_back({name, value});
     if (absl::EqualsIgnoreCase(name, "cookie")) {
       head.cookie_size += std::string_view("Cookie: \r\n").size() + value.size();
+    } else if (yields_to_offer(name)) {
+      head.minor_size += name.size() + std::string_view(": \r\n").size() + value.size();
     }
   }
   return head;

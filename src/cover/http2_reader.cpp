@@ -4,6 +4,7 @@
 
 #include "cover/http2.hpp"
 #include "cover/http_reader.hpp"
+#include "cover/request_writer.hpp"
 
 namespace refract::cover {
 namespace {
@@ -136,6 +137,7 @@ class Http2Reader final : public HttpReader {
       head.status = absl::SimpleAtoi(value, &head.status) ? head.status : 0;
     } else if (!name.starts_with(':')) {
       head.cookie_size += name == "cookie" ? size : 0;
+      head.minor_size += name != "cookie" && yields_to_offer(name) ? size : 0;
       head.date_size += name == "date" ? size : 0;
       head.fields.push_back({std::string(name), std::move(value)});
     }

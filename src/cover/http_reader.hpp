@@ -23,6 +23,8 @@ struct Head {
   size_t cookie_size = 0;
   // The same for a Date field, under HTTP/2 only.
   size_t date_size = 0;
+  // The same for all fields but cookies that would yield to an offer.
+  size_t minor_size = 0;
 
   // In any letter case.
   [[nodiscard]] std::optional<std::string> find(const char* name) const;

@@ -18,7 +18,20 @@ std::string_view cut(std::string_view& text, std::string_view separator) {
   return front;
 }
 
+size_t rank_of(std::string_view field) {
+  const auto is_it = [&](const char* name) {
+    return absl::EqualsIgnoreCase({field.data(), field.size()}, name);
+  };
+  return std::ranges::find_if(kPublicFields, is_it) - kPublicFields.begin();
+}
+
 }  // namespace
+
+bool yields_to_offer(std::string_view field) {
+  const absl::string_view name(field.data(), field.size());
+  return rank_of(field) > rank_of("user-agent") && !absl::EqualsIgnoreCase(name, "host") &&
+         !absl::EqualsIgnoreCase(name, "content-length");
+}
 
 std::unique_ptr<RequestWriter> RequestWriter::make(const Profile& profile, const Visit& visit,
                                                    crypto::Random& random) {
@@ -54,7 +67,8 @@ Visitor::Content RequestWriter::write(size_t step) {
       write_control(part);
     }
   }
-  return {std::exchange(out_, {}).take(), std::exchange(offer_at_, {}), noise, requests};
+  return {std::exchange(out_, {}).take(), std::exchange(offer_at_, {}),
+          std::exchange(cookie_size_, 0), noise, requests};
 }
 
 std::span<const Part> RequestWriter::parts_of(size_t step) const {
@@ -89,11 +103,7 @@ RequestWriter::Request RequestWriter::request_of(const Part& head) const {
 std::vector<RequestWriter::Field> RequestWriter::fitting(
     const Request& request, size_t room, const std::function<size_t(const Field&)>& size_of) {
   std::vector<Field> by_need = request.fields;
-  std::ranges::sort(by_need, {}, [](const Field& field) {
-    return std::ranges::find_if(kPublicFields, [&](const char* name) {
-      return absl::EqualsIgnoreCase({field.first.data(), field.first.size()}, name);
-    });
-  });
+  std::ranges::sort(by_need, {}, [](const Field& field) { return rank_of(field.first); });
   std::vector<Field> kept = request.fields;
   for (const Field& field : by_need) {
     if (const size_t size = size_of(field); size <= room) {
@@ -113,6 +123,7 @@ void RequestWriter::write_cookie(size_t size, const Request& request) {
   out_.bytes(as_bytes(kCookieName));
   if (request.carries_offer) {
     offer_at_ = out_.size();
+    cookie_size_ = size - kCookieName.size();
   }
   const MutableBytes value = out_.reserve(size - kCookieName.size());
   random_.fill(value);

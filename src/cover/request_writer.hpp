@@ -34,6 +34,10 @@ inline constexpr std::array kPublicFields{"expect",
 // A cookie field of this size holds an offer, in either version of HTTP.
 inline constexpr size_t kOfferRoom = crypto::kOfferChars + 12;
 
+// Whether a first request can do without a field, where its visitor has too short a cookie for the
+// offer. A browser's has enough of those with no cookie at all.
+bool yields_to_offer(std::string_view field);
+
 // Spells a visit's requests as valid HTTP that fills the client's records exactly. A head keeps as
 // many of the learned fields as fit, and a random cookie takes up the rest.
 class RequestWriter {
@@ -94,6 +98,7 @@ class RequestWriter {
   crypto::Random& random_;
   bool offered_ = false;
   std::optional<size_t> offer_at_;
+  size_t cookie_size_ = 0;
 };
 
 }  // namespace refract::cover

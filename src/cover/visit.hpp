@@ -115,6 +115,8 @@ struct Visit {
   uint32_t preamble = 0;
   // The bytes of that answer's head, if it shares a record with its body and with nothing else.
   uint16_t head = 0;
+  // The bytes that the visitor's cookie took in the first request.
+  uint16_t cookie = 0;
   // Where each side's closing steps start.
   PerSide<uint32_t> ending;
 

@@ -21,8 +21,10 @@ class Visitor {
   struct Content {
     // step.size - kRecordFrame bytes, or more in the rare case that a request does not fit.
     Bytes bytes;
-    // In the first request: the start of crypto::kOfferChars cookie characters, free to replace.
+    // In the first request: where its cookie's value lies. That is at least crypto::kOfferChars
+    // random characters of base64url, free to replace.
     std::optional<size_t> offer_at;
+    size_t cookie_size = 0;
     // So many of the last bytes are a body's, and may be replaced by any that look random.
     size_t noise = 0;
     // So many requests end in it.

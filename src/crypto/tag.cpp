@@ -11,9 +11,9 @@ using Block = ByteArray<16>;
 
 // The first 16 bytes of a tag's session id, or of a token, before encryption.
 struct Note {
-  // It rises whenever a client could no longer read a relay's records. A flow that was taken over
-  // would then end in an alert, which a censor could see, whereas an unknown tag leaves it plain.
-  static constexpr uint16_t kVersion = 2;
+  // It rises whenever clients and relays could no longer understand each other. An unknown tag
+  // leaves its flow plain and costs no relay anything, whereas a takeover could end in an alert.
+  static constexpr uint16_t kVersion = 3;
 
   Home home;
   WallTime time;

@@ -30,7 +30,7 @@ inline constexpr std::chrono::hours kTagLife{26};
 struct Tag {
   Key random{};
   Key session_id{};
-  // Shared with the station. It seals the offer and the greeting.
+  // Shared with the station. It hides the offer and seals the greeting.
   Key secret{};
   // The private key of reveal(random). Zero in a tag made from a token.
   Key ephemeral{};

@@ -69,6 +69,7 @@ class Client::Connection {
   Handshake handshake;
   State state = State::kHandshaking;
   Failure failure;
+  size_t handshake_records = 0;
 
  private:
   Fault open(ByteView record, Plaintext& plain) {
@@ -89,6 +90,7 @@ class Client::Connection {
         return kUnexpectedRecord;
       }
       plain = *opened;
+      handshake_records += handshake.done() ? 0 : 1;
     } else if (handshake.done() || (reader && header->type == ContentType::kHandshake)) {
       return kUnexpectedRecord;
     } else {
@@ -194,5 +196,7 @@ const Failure& Client::failure() const { return connection_->failure; }
 const Session& Client::session() const { return connection_->handshake.session(); }
 RecordCipher& Client::writer() { return connection_->outbox.cipher(); }
 RecordCipher& Client::reader() { return connection_->handshake.reader().value(); }
+
+size_t Client::handshake_records() const { return connection_->handshake_records; }
 
 }  // namespace refract::tls

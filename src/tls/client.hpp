@@ -89,11 +89,13 @@ class Client {
   // Set in kFailed.
   [[nodiscard]] const Failure& failure() const;
 
-  // These three are valid once the handshake is over. The ciphers hold the application keys and
+  // These four are valid once the handshake is over. The ciphers hold the application keys and
   // record counts, and give the keystream of the record that write() will seal next.
   [[nodiscard]] const Session& session() const;
   RecordCipher& writer();
   RecordCipher& reader();
+  // How many of the server's records came under its handshake key.
+  [[nodiscard]] size_t handshake_records() const;
 
  private:
   class Connection;

@@ -6,6 +6,7 @@
 #include "crypto/elligator.hpp"
 #include "crypto/offer.hpp"
 #include "sim/tls_server/persona.hpp"
+#include "tunnel/cookie_frames.hpp"
 #include "tunnel/filler.hpp"
 #include "wire/absence.hpp"
 
@@ -202,7 +203,11 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     arrivals_.push_back(world_.now());
     const bool tapped =
         address_.is_v4() ? site_.route == Site::Route::kTapped : site_.ipv6 == Site::Ipv6::kTapped;
-    if (offer && verdict_.tagged() && tapped && take_over(*offer)) {
+    if (offer && verdict_.tagged() && tapped && take_over(offer->offer)) {
+      open_cookie(
+          *lane_, received_ + record.size(),
+          plain->content.subspan(offer->end, offer->offer.frame_groups * tunnel::kGroupChars),
+          world_.now());
       lane_->open_early(received_ + record.size(), plain->content, world_.now());
       return;
     }

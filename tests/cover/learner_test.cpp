@@ -83,9 +83,9 @@ std::string first_request(const Profile& profile) {
   return std::string(as_text(content.bytes));
 }
 
-TEST(Learner, AVisitorWithoutACookieKeepsItsFieldsInTheirOrderAndDrawsAWarning) {
+TEST(Learner, AVisitorWithNoRoomForAnOfferKeepsItsFieldsInTheirOrderAndDrawsAWarning) {
   const std::string agent = "User-Agent: " + std::string(110, 'u') + "\r\n";
-  const std::string fields = "Connection: keep-alive\r\nAccept: " + std::string(140, 'a') + "\r\n" +
+  const std::string fields = "Connection: keep-alive\r\nAccept: " + std::string(70, 'a') + "\r\n" +
                              agent + "Accept-Encoding: gzip\r\n";
   StagedCapture capture;
   capture.connect();
@@ -101,6 +101,28 @@ TEST(Learner, AVisitorWithoutACookieKeepsItsFieldsInTheirOrderAndDrawsAWarning) 
   profile.recordings[0].scenes.client[0].parts[0].size += 100;
   profile.recordings[0].scenes.client[0].beats[0].size += 100;
   EXPECT_THAT(first_request(profile), HasSubstr(agent));
+}
+
+TEST(Learner, ABrowserWithoutACookieKeepsItsSizesAndLosesOnlyMinorFields) {
+  const std::string needed = "User-Agent: " + std::string(110, 'u') +
+                             "\r\nAccept: " + std::string(140, 'a') +
+                             "\r\nAccept-Encoding: gzip\r\n";
+  const std::string request =
+      "GET / HTTP/1.1\r\nHost: decoy.example\r\n" + needed +
+      "Upgrade-Insecure-Requests: 1\r\nSec-Fetch-Site: none\r\nSec-Fetch-Mode: navigate\r\n"
+      "Sec-Fetch-User: ?1\r\nSec-Fetch-Dest: document\r\n\r\n";
+  StagedCapture capture;
+  capture.connect();
+  for (int count = 0; count < 2; ++count) {
+    capture.send(kClient, request).wait(kOneWay).send(kServer, answer(10)).wait(kOneWay);
+  }
+  capture.close();
+  const Learner::Result learned = capture.learn();
+  EXPECT_THAT(learned.warnings, Not(testing::Contains(HasSubstr("offer"))));
+  const Profile profile = Profile::parse(learned.profile);
+  const size_t size = kRecordFrame + request.size();
+  EXPECT_THAT(column(draw(profile, {0}), kClient, &Step::size), ElementsAre(size, size, 0));
+  EXPECT_THAT(first_request(profile), HasSubstr(needed + "Cookie: s="));
 }
 
 TEST(Learner, LeavesOutAVisitWhoseOfferWouldComeTooLate) {

@@ -1,49 +1,80 @@
 #include "crypto/offer.hpp"
 
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
 
 namespace refract::crypto {
 namespace {
 
 struct Carried {
-  Carried(uint64_t seed, size_t before, size_t after) : record(before + kOfferChars + after) {
+  Carried(uint64_t seed, size_t before, size_t after) {
     Random random(seed);
-    offer = {0x1303,
-             {random.key(), random.bytes<12>()},
-             {random.key(), random.bytes<12>()},
-             200,
-             3,
-             0xfedcba98,
-             random.u64(),
-             random.u64()};
+    offer = {.suite = static_cast<uint16_t>(0x1301 + seed % 3),
+             .key = random.key(),
+             .iv = random.bytes<12>(),
+             .handshake_records = 4,
+             .peepholes = random.bytes<4>(),
+             .frame_groups = 255,
+             .station_key = 200,
+             .syn_repeated = seed % 2 == 0,
+             .profile = 0xfedcba98,
+             .seed = random.u64(),
+             .tunnel = random.u64()};
+    std::fill(offer.key.begin() + (offer.suite == 0x1301 ? 16 : 32), offer.key.end(), 0);
     key = random.key();
+    text.resize(offer.characters());
+    record.resize(before + text.size() + after);
     random.fill(record);
-    const MutableBytes field = MutableBytes(record).subspan(before, kOfferChars);
-    text = spell_offer(offer, key, field, random);
+    const MutableBytes field = MutableBytes(record).subspan(before, text.size());
+    spell_offer(offer, key, field, text, random);
     std::ranges::transform(field, text, field.begin(), std::bit_xor<uint8_t>());
   }
 
   Offer offer;
   Key key{};
-  std::string text;
+  Bytes text;
   Bytes record;
 };
 
-RC_GTEST_PROP(Offer, IsFoundAnywhereInARecord, (uint64_t seed, uint8_t before, uint8_t after)) {
-  const Carried carried(seed, before, after);
-  RC_ASSERT(find_offer(carried.record, carried.key) == carried.offer);
-  RC_ASSERT(carried.text.size() == kOfferChars);
-  RC_ASSERT(carried.text.find_first_of(" \",;\\\x7f") == std::string::npos);
+TEST(Offer, IsFoundAnywhereInARecord) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    const size_t before = seed % 251;
+    const Carried carried(seed, before, seed % 31);
+    const SpelledOffer found = find_offer(carried.record, carried.key).value();
+    ASSERT_EQ(found.offer, carried.offer);
+    ASSERT_EQ(found.end, before + (carried.offer.suite == 0x1301 ? 81 : kOfferChars));
+    ASSERT_GT(std::ranges::min(carried.text), ' ');
+    ASSERT_LE(std::ranges::max(carried.text), '~');
+    ASSERT_EQ(as_text(carried.text).find_first_of("\",;\\"), std::string::npos);
+  }
 }
 
-TEST(Offer, AnAlteredOrCutOneIsNotFound) {
-  const Carried carried(1, 0, 0);
-  for (size_t i = 0; i < kOfferChars; ++i) {
-    Bytes altered = carried.record;
-    altered[i] ^= 16;
-    EXPECT_FALSE(find_offer(altered, carried.key)) << i;
-    EXPECT_FALSE(find_offer(ByteView(carried.record).first(i), carried.key)) << i;
+TEST(Offer, IsNotFoundIfCutOrUnderAnotherKey) {
+  for (const uint64_t seed : {0, 1}) {
+    const Carried carried(seed, 0, 0);
+    EXPECT_FALSE(find_offer(carried.record, {1}));
+    for (size_t size = 0; size < carried.record.size(); ++size) {
+      EXPECT_FALSE(find_offer(ByteView(carried.record).first(size), carried.key)) << size;
+    }
+  }
+}
+
+// The search for a salt must not show. With 255 degrees of freedom, chance passes 370 once in
+// 300,000 tries.
+TEST(Offer, EachByteOfItsCiphertextIsUniform) {
+  constexpr size_t kEach = 20;
+  std::vector<std::array<double, 256>> counts(kOfferChars);
+  for (uint64_t index = 0; index < 256 * kEach; ++index) {
+    const Carried carried(3 * index + 1, 0, 0);
+    for (size_t at = 0; at < kOfferChars; ++at) {
+      ++counts[at][carried.record[at]];
+    }
+  }
+  for (size_t at = 0; at < kOfferChars; ++at) {
+    double chi_square = 0;
+    for (const double count : counts[at]) {
+      chi_square += (count - kEach) * (count - kEach) / kEach;
+    }
+    EXPECT_LT(chi_square, 370) << at;
   }
 }
 

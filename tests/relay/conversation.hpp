@@ -2,6 +2,7 @@
 
 #include "cover/draw.hpp"
 #include "relay/rig.hpp"
+#include "tunnel/cookie_frames.hpp"
 
 namespace refract::relay {
 
@@ -21,7 +22,11 @@ class Conversation {
               {address("198.18.4.1"), 443}},
              1000},
         rig_(rig),
-        trip_(decoy_trip) {}
+        trip_(decoy_trip) {
+    for (size_t record = 0; record < offer.peepholes.size(); ++record) {
+      decoy_cipher.keystream(record, MutableBytes(offer.peepholes).subspan(record, 1));
+    }
+  }
 
   // Up to the tag's verdict.
   void hello() {
@@ -85,26 +90,32 @@ class Conversation {
 
   void finished() { from_client(opaque_record(53)); }
 
-  // The first request, with the offer in it.
-  Bytes request() {
+  // The first request, with the offer in it, and any frames of `lane`.
+  Bytes request(tunnel::Lane* lane = nullptr) {
     crypto::Hasher earlier;
     earlier.add(bytes_[kClient]);
     Bytes keystream(crypto::kOfferChars);
     client_cipher.keystream(0, keystream);
-    std::string text = crypto::spell_offer(
-        offer, crypto::offer_key(tag.secret, kServerRandom, earlier), keystream, random_);
-    text.resize(visit.steps.client.front().size - cover::kRecordFrame);
-    return seal(client_cipher, tls::ContentType::kApplicationData, as_bytes(text));
+    Bytes text(visit.steps.client.front().size - cover::kRecordFrame, 'A');
+    spell_offer(offer, crypto::offer_key(tag.secret, kServerRandom, earlier), keystream, text,
+                random_);
+    if (lane != nullptr) {
+      seal_cookie(
+          *lane, bytes_[kClient].size() + text.size() + cover::kRecordFrame,
+          MutableBytes(text).subspan(offer.characters(), offer.frame_groups * tunnel::kGroupChars),
+          rig_.now);
+    }
+    return seal(client_cipher, tls::ContentType::kApplicationData, text);
   }
 
   // Everything up to the claim.
-  void offer_in_time() {
+  void offer_in_time(tunnel::Lane* lane = nullptr) {
     hello();
     for (const uint16_t tap : {1, 2, 3}) {
       answer_watch(tap, tap == kGate);
     }
     handshake();
-    from_client(request());
+    from_client(request(lane));
   }
 
   void answer_claim(backplane::Status status) {
@@ -202,12 +213,12 @@ class Conversation {
 
  public:
   FlowId flow;
-  const crypto::Tag tag{random_.key(), random_.key(), random_.key()};
+  const crypto::Tag tag = crypto::make_tag(crypto::public_key({}), {}, {}, {}, random_);
   static inline const cover::Profile profile = cover::Profile::parse(Rig::stored_profile());
-  crypto::Offer offer{.client = {{1}}, .server = {{2}}, .station_key = 1, .profile = profile.id};
+  crypto::Offer offer{.key = {1}, .handshake_records = 1, .station_key = 1, .profile = profile.id};
   static inline const cover::Visit visit = cover::draw(profile, {});
-  tls::RecordCipher client_cipher{{.key = offer.client.key}};
-  tls::RecordCipher decoy_cipher{{.key = offer.server.key}};
+  tls::RecordCipher client_cipher{{.key = offer.key}};
+  tls::RecordCipher decoy_cipher{{.key = {2}}};
   // Of the tunnel that the offer names.
   bool home_is_gone = false;
   uint32_t decoy_packets = 0;

@@ -14,6 +14,58 @@ TEST_F(HandoffTest, Rule6AnAlteredRecordIsNoOffer) {
   expect_plain(Outcome::kNoOffer);
 }
 
+// The offer has no MAC but its record's.
+TEST(Handoff, Rule6NoBitOfARequestCanBeChanged) {
+  Rig rig;
+  const auto is_claimed = [&](uint32_t byte, uint8_t flipped) {
+    Conversation talk(rig, 2 * byte);
+    talk.hello();
+    for (const uint16_t tap : {1, 2, 3}) {
+      talk.answer_watch(tap, tap == Conversation::kGate);
+    }
+    talk.handshake();
+    Bytes request = talk.request();
+    request[byte] ^= flipped;
+    talk.from_client(request);
+    return !rig.take<backplane::Claim>().empty();
+  };
+  constexpr uint32_t kBeyondTheOffer = crypto::kOfferChars + 10;
+  for (uint32_t byte = 0; byte < kBeyondTheOffer; ++byte) {
+    EXPECT_FALSE(is_claimed(byte, 1 << byte % 8)) << byte;
+  }
+  EXPECT_TRUE(is_claimed(kBeyondTheOffer, 0));
+}
+
+TEST_F(HandoffTest, AnOfferOfMoreFramesThanItsRecordHoldsIsNoOffer) {
+  talk.offer.frame_groups = UINT8_MAX;
+  talk.offer_in_time();
+  expect_plain(Outcome::kNoOffer);
+}
+
+TEST_F(HandoffTest, Rule7ADecoyThatHasSentAnAlertKeepsItsFlow) {
+  watch_from({1, 2, 3});
+  talk.handshake();
+  talk.from_decoy(ticket());
+  talk.from_decoy(Conversation::seal(talk.decoy_cipher, tls::ContentType::kAlert, Bytes{2, 116}));
+  talk.from_client(talk.request());
+  rig.wait(30s);
+  EXPECT_TRUE(rig.take<backplane::Claim>().empty());
+}
+
+TEST_F(HandoffTest, ATicketIsToldFromAnAnswerWithoutTheDecoysKey) {
+  using enum tls::ContentType;
+  const auto next_is_ticket = [&](tls::ContentType type, uint8_t first) {
+    const size_t number = talk.decoy_cipher.sequence();
+    return is_ticket(Conversation::seal(talk.decoy_cipher, type, Bytes(60, first)), number,
+                     talk.offer);
+  };
+  EXPECT_FALSE(next_is_ticket(kApplicationData, 0));
+  EXPECT_TRUE(next_is_ticket(kHandshake, 4));
+  EXPECT_TRUE(next_is_ticket(kHandshake, 4));
+  EXPECT_FALSE(next_is_ticket(kApplicationData, 'H'));
+  EXPECT_FALSE(next_is_ticket(kApplicationData, 4));
+}
+
 TEST_F(HandoffTest, Rule6AnOfferAfterOtherBytesIsNoOffer) {
   watch_from({1, 2, 3});
   talk.handshake();

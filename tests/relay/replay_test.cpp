@@ -11,22 +11,27 @@ using backplane::Kind;
 
 struct ReplayTest : testing::Test {
   // The same hello and request as client `number`'s, from another port if it is a replay.
-  bool is_claimed(uint32_t number, uint64_t tunnel, uint16_t port_shift = 0) {
+  bool is_claimed(uint32_t number, uint64_t tunnel, uint16_t port_shift = 0,
+                  tunnel::Lane* lane = nullptr,
+                  backplane::Status verdict = backplane::Status::kOk) {
     Conversation& talk = talks.emplace_back(rig, number);
     talk.flow.key.client.port += port_shift;
     talk.offer.tunnel = tunnel;
     rig.take<backplane::Claim>();
     rig.take(Kind::kEmit);
-    talk.offer_in_time();
+    talk.offer.frame_groups = lane != nullptr ? 30 : 0;
+    talk.offer_in_time(lane);
     if (rig.take<backplane::Claim>().empty()) {
       return false;
     }
-    talk.answer_claim(backplane::Status::kOk);
+    talk.answer_claim(verdict);
     talk.acknowledge(Kind::kOwnReply, 1);
     return true;
   }
 
-  uint64_t tunnel_of(Conversation& talk) {
+  uint64_t tunnel_of(Conversation& talk) { return greeting_of(talk).tunnel; }
+
+  tunnel::Greeting greeting_of(Conversation& talk) {
     size_t offset = talk.heard().size();
     rig.wait(25ms);
     talk.hear(rig);
@@ -36,7 +41,7 @@ struct ReplayTest : testing::Test {
          offset += record->size()) {
       lane.open(offset, *record, rig.now);
     }
-    return lane.greeting().value().tunnel;
+    return lane.greeting().value();
   }
 
   Rig rig;
@@ -56,6 +61,35 @@ TEST_F(ReplayTest, AFlowThatJoinedServesOnce) {
   EXPECT_TRUE(is_claimed(4, tunnel));
   EXPECT_FALSE(is_claimed(2, tunnel, 100));
   EXPECT_EQ(rig.stats()[Outcome::kRepeatedTag], 1);
+}
+
+TEST_F(ReplayTest, FramesInACookieCountOnlyOnceAClaimHasWonAndNeverTwice) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  const tunnel::Greeting greeting = greeting_of(talks.back());
+  const crypto::Tag& tag = talks.back().tag;
+  const auto client = std::make_shared<tunnel::Tunnel>(
+      tunnel::Role::kClient,
+      accept_welcome(greeting, tag.secret, tag.ephemeral, crypto::public_key(kStationKey)).value(),
+      tunnel::Limits{});
+  client->write(client->open({"198.18.0.1", 443}).value(), as_bytes("once"));
+  const auto offer = [&](uint32_t number, backplane::Status verdict) {
+    tunnel::Lane lane(tunnel::Role::kClient, Conversation(rig, number).tag.secret);
+    lane.attach(client);
+    return is_claimed(number, greeting.tunnel, 0, &lane, verdict);
+  };
+
+  ASSERT_TRUE(offer(2, backplane::Status::kUnknown));
+  rig.wait(10ms);
+  EXPECT_TRUE(rig.egress.peers.empty());
+  ASSERT_TRUE(offer(4, backplane::Status::kOk));
+  rig.wait(10ms);
+  ASSERT_EQ(rig.egress.peers.size(), 1);
+  rig.egress.peers[0].become(Socket::State::kOpen, rig.now);
+  ASSERT_TRUE(offer(6, backplane::Status::kOk));
+  rig.wait(10ms);
+  EXPECT_EQ(client->counters().resent, 2 * client->counters().sent);
+  EXPECT_EQ(rig.egress.peers.size(), 1);
+  EXPECT_EQ(as_text(rig.egress.peers[0].received), "once");
 }
 
 TEST_F(ReplayTest, AFirstFlowServesOnceThoughItsRelayRestarts) {

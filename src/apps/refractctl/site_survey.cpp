@@ -112,8 +112,8 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const SiteR
   // Spares the site the visits that would show it.
   if (site.persona.name == "libcurl" && habits.cookies.size() < cover::kOfferRoom) {
     throw io::Unfit(
-        "it sets {} bytes of cookies, and an offer hides in {}; if its scripts set more, say how "
-        "many with --cookie-bytes",
+        "it sets {} bytes of cookies, and in curl's requests an offer needs {}; the persona "
+        "chromium needs none, and if scripts set more, say how many with --cookie-bytes",
         habits.cookies.size(), cover::kOfferRoom);
   }
   const cover::Learner::Result learned = learn_visits(site, habits);

@@ -18,8 +18,6 @@ using Pace = GapKind::Pace;
 
 // A cookie or date that takes fewer bytes is only a reference into HTTP/2's header table.
 constexpr size_t kSpelled = 16;
-// A cookie this much smaller than an offer costs a first request one minor field at most.
-constexpr size_t kLeastCookie = kOfferRoom - 28;
 // After the handshake. A relay waits a second longer.
 constexpr Duration kLatestOffer = 3s;
 constexpr size_t kPoolSize = 10'000;
@@ -264,13 +262,14 @@ class Cutter::Job {
       part.fields = cutter_.intern(public_fields(*piece.head));
       const size_t cookie = std::min(piece.head->cookie_size, piece.size);
       if (!std::exchange(asked_, true)) {
-        lacks_room_ = cookie < kLeastCookie;
-        if (!lacks_room_) {
+        lacks_room_ = cookie + piece.head->minor_size < kOfferRoom;
+        cutter_.without_room_ += lacks_room_ ? 1 : 0;
+        if (!lacks_room_ && cookie >= kSpelled) {
           cutter_.cookies_.push_back(cookie);
         }
-        part.cookie = true;
+        part.cookie = lacks_room_;
       }
-      // Its visit is played as by a visitor who has a cookie.
+      // A visit that lacks room is played as by a visitor who has a cookie.
       part.cookie |=
           cookie >= kSpelled || (lacks_room_ && transcript_.protocol == Protocol::kHttp1);
       if (part.cookie) {
@@ -349,7 +348,7 @@ class Cutter::Job {
   std::set<uint32_t> dynamic_;
   bool answered_ = false;
   bool asked_ = false;
-  // The first request's cookie is too small to be replaced by an offer.
+  // The first request has too little that an offer could replace.
   bool lacks_room_ = false;
 };
 

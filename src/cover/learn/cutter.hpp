@@ -18,8 +18,8 @@ class Cutter {
   std::string_view add(const Transcript& transcript);
 
   [[nodiscard]] size_t size() const { return profile_.recordings.size(); }
-  // Those whose first request has no cookie that an offer could replace.
-  [[nodiscard]] size_t without_room() const { return size() - cookies_.size(); }
+  // Those whose first request has too little that an offer could replace.
+  [[nodiscard]] size_t without_room() const { return without_room_; }
   // Without host, protocol and habits.
   Profile finish() &&;
 
@@ -75,6 +75,7 @@ class Cutter {
   GapTables gaps_;
   std::map<std::string, uint32_t> texts_;
   std::array<std::optional<uint16_t>, kFlights> flight_gaps_;
+  size_t without_room_ = 0;
   std::vector<uint32_t> cookies_;
   std::vector<uint32_t> dates_;
   // The first event of each scene that follows a pause.

@@ -19,7 +19,7 @@ std::vector<std::string> warnings_about(const Cutter& cutter, const std::string&
       percent > kNegligiblePercent) {
     warnings.push_back(
         fmt::format("{}% of first requests are too short for an offer, and would grow; capture a "
-                    "browser that holds the site's cookies, of {} bytes or more",
+                    "browser, or a program whose cookies and minor fields take {} bytes or more",
                     percent, kOfferRoom));
   }
   return warnings;

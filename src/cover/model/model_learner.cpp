@@ -93,7 +93,8 @@ class Catalogue {
     Seen& seen = seen_[fetch.request];
     if (!first || !multiplexed_) {
       // A cookie that is in HTTP/2's header table takes one byte.
-      const uint32_t size = fetch.request_size - fetch.cookie + (multiplexed_ ? 1 : 0);
+      const uint32_t size =
+          fetch.request_size - fetch.cookie + (multiplexed_ && fetch.cookie > 0 ? 1 : 0);
       seen.request_size.add(size);
       by_length_[fetch.request.size()].add(size);
     }

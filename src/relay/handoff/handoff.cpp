@@ -199,7 +199,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (context_.port.find(route_.gate)->pings.is_overdue(now)) {
     return Outcome::kNoGate;
   }
-  preamble_ = read_preamble(follower_->decoy_bytes(), found_->offer);
+  preamble_ = count_preamble(follower_->decoy_bytes(), found_->offer);
   if (!preamble_) {
     return wait();
   }
@@ -226,11 +226,11 @@ void Handoff::choose_reception() {
     return arrival(trace, count) - arrival(trace, found_->script_at);
   };
   uint64_t& seed = found_->offer.seed;
-  seed = cover::choose_reception(
-             *profile_, {seed},
-             {after_finished(found_->script_at + 1), after_finished(found_->record_end)},
-             preamble_->records)
-             .bits;
+  seed =
+      cover::choose_reception(
+          *profile_, {seed},
+          {after_finished(found_->script_at + 1), after_finished(found_->record_end)}, *preamble_)
+          .bits;
 }
 
 Outcome Handoff::excuse() const {
@@ -323,7 +323,7 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) {
                   .jitter = round<microseconds>(distance_.jitter),
                   .client_script_at = static_cast<uint32_t>(found_->script_at),
                   .handoff_at = static_cast<uint32_t>(follower_->decoy_bytes().size()),
-                  .decoy_records = static_cast<uint8_t>(preamble_->records),
+                  .decoy_records = static_cast<uint8_t>(*preamble_),
                   .began = began + gate_clock_ahead_};
   return {.flow = flow,
           .passed = passed_,
@@ -339,10 +339,17 @@ Takeover Handoff::take() && {
   if (use_) {
     ++use_->won;
   }
-  return {std::move(*follower_),   tag_secret_,  std::move(*found_),
-          std::move(*preamble_),   distance_,    std::move(profile_),
-          std::move(session_),     station_key_, jitter_seed_,
-          std::move(calibration_), place_};
+  return {std::move(*follower_),
+          tag_secret_,
+          std::move(*found_),
+          *preamble_,
+          distance_,
+          std::move(profile_),
+          std::move(session_),
+          station_key_,
+          jitter_seed_,
+          std::move(calibration_),
+          place_};
 }
 
 }  // namespace refract::relay

@@ -14,7 +14,8 @@ struct Takeover {
   tcp::Follower follower;
   crypto::Key tag_secret;
   FoundOffer found;
-  Preamble preamble;
+  // How many records of the visit the decoy has sent.
+  size_t preamble = 0;
   tcp::Distance distance;
   std::shared_ptr<const cover::Profile> profile;
   // The tunnel that the flow joins, or else the key that a new one starts from.
@@ -98,7 +99,7 @@ class Handoff {
 
   OfferFinder finder_;
   std::optional<FoundOffer> found_;
-  std::optional<Preamble> preamble_;
+  std::optional<size_t> preamble_;
   std::shared_ptr<const cover::Profile> profile_;
   std::shared_ptr<Catalogue::Use> use_;
   bool is_counted_ = false;

@@ -1,6 +1,8 @@
 #include "relay/handoff/offer_finder.hpp"
 
+#include "cover/visit.hpp"
 #include "tls/messages.hpp"
+#include "tunnel/cookie_frames.hpp"
 
 namespace refract::relay {
 namespace {
@@ -36,33 +38,37 @@ std::optional<crypto::Key> find_server_random(ByteView decoy_bytes) {
   return std::nullopt;
 }
 
-tls::RecordCipher cipher_of(uint16_t suite, const crypto::Offer::Keys& keys) {
-  return tls::RecordCipher({static_cast<tls::CipherSuite>(suite), keys.key, keys.iv});
-}
-
 // `bytes` end with the record that carries the offer. Its own AEAD tag must hold (rule 6): the
 // decoy would answer an altered record with an alert, so we must not answer it with a page.
-std::optional<FoundOffer> verify(const crypto::Offer& offer, ByteView bytes, size_t record_at) {
-  if (!tls::cipher_suite(offer.suite)) {
+std::optional<FoundOffer> verify(const crypto::SpelledOffer& spelled, ByteView bytes,
+                                 size_t record_at) {
+  const crypto::Offer& offer = spelled.offer;
+  const auto suite = tls::cipher_suite(offer.suite);
+  if (!suite) {
     return std::nullopt;
   }
   FoundOffer found{.offer = offer,
                    .record_at = record_at,
                    .record_end = bytes.size(),
-                   .client_cipher = cipher_of(offer.suite, offer.client)};
+                   .client_cipher = tls::RecordCipher({*suite, offer.key, offer.iv})};
+  ByteView request;
   Bytes buffer;
   ByteView rest = bytes;
   for (size_t at = 0; const auto record = take_record(rest); at += record->size()) {
     if (found.finished_at == 0) {
       found.finished_at = is_protected(*record) ? at : 0;
-    } else if (found.client_cipher.open(*record, buffer)) {
+    } else if (const auto plain = found.client_cipher.open(*record, buffer)) {
+      request = plain->content;
       found.script_at = found.script_at == 0 ? at : found.script_at;
     } else if (found.script_at != 0) {
       return std::nullopt;
     }
   }
+  Reader in(request);
+  in.bytes(spelled.end);
+  found.cookie_frames = to_bytes(in.bytes(offer.frame_groups * tunnel::kGroupChars));
   found.client_cipher.set_sequence(0);
-  return found.script_at == 0 ? std::nullopt : std::optional(std::move(found));
+  return found.script_at != 0 && in.ok() ? std::optional(std::move(found)) : std::nullopt;
 }
 
 }  // namespace
@@ -79,7 +85,7 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
       records_left_ = 0;
       break;
     }
-    if (is_protected(*record) && record->size() > crypto::kOfferChars) {
+    if (is_protected(*record) && record->size() > cover::kRecordFrame + crypto::kOfferChars) {
       server_random_ = server_random_ ? server_random_ : find_server_random(decoy_bytes);
       if (!server_random_) {
         // It passed the gate a round trip before this record, so its copy is not merely late.
@@ -107,7 +113,7 @@ std::optional<FoundOffer> OfferFinder::search(ByteView client_bytes, ByteView de
   return std::nullopt;
 }
 
-std::optional<crypto::Offer> OfferFinder::offer_in(ByteView record) const {
+std::optional<crypto::SpelledOffer> OfferFinder::offer_in(ByteView record) const {
   const auto under = [&](const crypto::Hasher& earlier) {
     return crypto::find_offer(record.subspan(tls::kHeaderSize),
                               crypto::offer_key(tag_secret_, *server_random_, earlier));
@@ -144,17 +150,26 @@ void OfferFinder::remember(ByteView record) {
   }
 }
 
-std::optional<Preamble> read_preamble(ByteView decoy_bytes, const crypto::Offer& offer) {
-  Preamble preamble{.cipher = cipher_of(offer.suite, offer.server)};
-  Bytes buffer;
+// No handshake message and no frame of HTTP/2 is as short as an alert.
+std::optional<size_t> count_preamble(ByteView decoy_bytes, const crypto::Offer& offer) {
+  size_t count = 0;
   while (const auto record = take_record(decoy_bytes)) {
-    const auto plain = is_protected(*record) ? preamble.cipher.open(*record, buffer) : std::nullopt;
-    if (plain ? plain->type == tls::ContentType::kAlert : preamble.records > 0) {
+    if (count >= offer.handshake_records &&
+        (!is_protected(*record) || record->size() == cover::kAlertSize)) {
       return std::nullopt;
     }
-    preamble.records += plain ? 1 : 0;
+    count += is_protected(*record) ? 1 : 0;
   }
-  return decoy_bytes.empty() ? std::optional(std::move(preamble)) : std::nullopt;
+  return decoy_bytes.empty() && count >= offer.handshake_records
+             ? std::optional(count - offer.handshake_records)
+             : std::nullopt;
+}
+
+// An answer begins with "HTTP", or with a frame's length, whose first byte is 0.
+bool is_ticket(ByteView record, size_t number, const crypto::Offer& offer) {
+  return number < offer.peepholes.size() && record.size() > cover::kAlertSize &&
+         (record[tls::kHeaderSize] ^ offer.peepholes[number]) ==
+             static_cast<uint8_t>(tls::HandshakeType::kNewSessionTicket);
 }
 
 Instant arrival(const tcp::Trace& trace, size_t count) {

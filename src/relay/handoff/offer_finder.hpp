@@ -20,6 +20,8 @@ struct FoundOffer {
   size_t record_end = 0;
   // Record headers that a tool on the way has put into the hellos. The client does not count them.
   size_t inserted = 0;
+  // The characters behind the offer that hold frames.
+  Bytes cookie_frames;
   // Counts from script_at.
   tls::RecordCipher client_cipher;
 };
@@ -40,7 +42,7 @@ class OfferFinder {
   // Enough for two hellos, a long Finished flight and HTTP/2's preface.
   static constexpr unsigned kMostRecords = 12;
 
-  [[nodiscard]] std::optional<crypto::Offer> offer_in(ByteView record) const;
+  [[nodiscard]] std::optional<crypto::SpelledOffer> offer_in(ByteView record) const;
   void join(ByteView record);
   void remember(ByteView record);
 
@@ -59,15 +61,12 @@ class OfferFinder {
   bool has_missed_ = false;
 };
 
-// The decoy's records under its application keys, as far as they have passed the gate.
-struct Preamble {
-  size_t records = 0;
-  // Stands at the next record.
-  tls::RecordCipher cipher;
-};
+// How many records the decoy has sent after its handshake. Nothing if the bytes stop inside a
+// record, or if one is an alert.
+std::optional<size_t> count_preamble(ByteView decoy_bytes, const crypto::Offer& offer);
 
-// Nothing if the bytes stop inside a record, or if the decoy has sent an alert.
-std::optional<Preamble> read_preamble(ByteView decoy_bytes, const crypto::Offer& offer);
+// Whether the decoy's record of that number after its handshake begins with a ticket.
+bool is_ticket(ByteView record, size_t number, const crypto::Offer& offer);
 
 // When the last of the client's first `count` bytes passed the tap. They must all be in the trace.
 Instant arrival(const tcp::Trace& trace, size_t count);

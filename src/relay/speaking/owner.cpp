@@ -3,7 +3,7 @@
 #include "cover/draw.hpp"
 #include "crypto/elligator.hpp"
 #include "relay/tunnels/session.hpp"
-#include "tunnel/lane.hpp"
+#include "tunnel/cookie_frames.hpp"
 
 namespace refract::relay {
 namespace {
@@ -12,10 +12,11 @@ namespace {
 // decoy's own can be resumed.
 class Tickets {
  public:
-  explicit Tickets(Takeover& takeover)
+  explicit Tickets(const Takeover& takeover)
       : first_(takeover.follower.trace().from_decoy.front().end() +
                std::ssize(takeover.follower.decoy_bytes())),
-        cipher_(std::move(takeover.preamble.cipher)) {}
+        offer_(takeover.found.offer),
+        number_(takeover.preamble) {}
 
   // The records not yet returned, up to the last ticket so far.
   Bytes add(const tcp::Segment& segment) {
@@ -25,11 +26,9 @@ class Tickets {
       return {};
     }
     reassembler_.add(offset, segment.payload, [&](ByteView bytes) {
-      Bytes buffer;
       while (const auto record = splitter_.next(bytes)) {
         append(held_, *record);
-        const auto plain = cipher_.open(*record, buffer);
-        wanted = plain && plain->type == tls::ContentType::kHandshake ? held_.size() : wanted;
+        wanted = is_ticket(*record, number_++, offer_) ? held_.size() : wanted;
       }
     });
     Bytes records(held_.begin(), held_.begin() + wanted);
@@ -42,7 +41,9 @@ class Tickets {
   static constexpr int64_t kMaxAhead = 4096;
 
   tcp::Seq first_;
-  tls::RecordCipher cipher_;
+  crypto::Offer offer_;
+  // Of the decoy's next record after its handshake.
+  size_t number_;
   tcp::Reassembler reassembler_;
   tls::RecordSplitter splitter_;
   Bytes held_;
@@ -60,6 +61,12 @@ class TunnelRecords final : public Records {
         tickets_(std::make_unique<Tickets>(takeover)) {
     if (session_ && (session_->ended() || !lane_.attach(session_->tunnel()))) {
       session_.reset();
+    }
+    // The records before the offer's hold no request, and so no frames.
+    if (const FoundOffer& found = takeover.found; session_ && takeover.session) {
+      session_->account();
+      open_cookie(lane_, found.record_end - found.inserted, found.cookie_frames,
+                  arrival(takeover.follower.trace(), found.record_end));
     }
   }
 
@@ -218,7 +225,7 @@ std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeo
                    .records = std::make_unique<TunnelRecords>(context, takeover, now),
                    .offset = takeover.follower.decoy_bytes().size(),
                    .timer = std::move(timer)};
-  part.player.take_over(takeover.preamble.records, now);
+  part.player.take_over(takeover.preamble, now);
   const auto early = early_bytes(takeover);
   auto voice = std::make_unique<Voice>(context, notices, std::move(part),
                                        std::move(takeover.follower), takeover.distance);
