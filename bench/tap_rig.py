@@ -41,7 +41,9 @@ checkers = {checkers}
 name = "{relay.name}"
 id = 2
 address = "{relay.backplane}"
-[[decoy]]
+"""
+# It has no profile, so refractctl must not see it.
+DECOY = """[[decoy]]
 name = "decoy.example"
 addresses = ["198.19.255.1", "2001:db8:ff::1"]
 profile = "unused.profile"
@@ -99,6 +101,8 @@ class Rig:
         path.write_text(FLEET.format(
             tap=self.tap, relay=self.outside, metrics=fleet.METRICS_PORT, max_flows=max_flows,
             checkers=CHECKERS, west=self.port("tap", "west"), east=self.port("tap", "east")))
+        fleet.refractctl(self.lab, "apply")
+        path.write_text(path.read_text() + DECOY)
         key = path.parent / "keys" / f"node-{self.tap.name}.key"
         key.touch(0o600)
         key.write_text(secrets.token_hex(32))

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include "crypto/envelope.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 
@@ -10,11 +9,12 @@ namespace refract::replay {
 
 using namespace backplane;
 
-Listener::Listener(const config::Fleet& fleet, const crypto::Key& backplane_key)
+Listener::Listener(const config::Fleet& fleet, const config::NodeKeys& keys)
     : socket_(io::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), "open a socket")),
-      port_({crypto::backplane_mac_key(backplane_key), io::system_random().u64() | 1,
-             PeerId{fleet.relays.at(0).id}},
-            sink_) {
+      port_(
+          {io::system_random().u64() | 1, PeerId{fleet.relays.at(0).id}},
+          [keys, self = fleet.relays.at(0).id](uint16_t tap) { return keys.pair_key(self, tap); },
+          sink_) {
   const auto address = io::SocketAddress::of({fleet.relays[0].address, fleet.relays[0].port});
   io::checked(bind(socket_.get(), &address.any, address.size()), "bind the relay's address");
   const int buffer = 64 << 20;

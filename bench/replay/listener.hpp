@@ -3,7 +3,7 @@
 #include <set>
 
 #include "config/fleet.hpp"
-#include "crypto/key.hpp"
+#include "config/keys.hpp"
 #include "io/tap/workers.hpp"
 #include "relay/taps/port.hpp"
 
@@ -12,7 +12,7 @@ namespace refract::replay {
 // Stands in for the fleet's first relay, towards its first tap. It takes no flow over.
 class Listener {
  public:
-  Listener(const config::Fleet& fleet, const crypto::Key& backplane_key);
+  Listener(const config::Fleet& fleet, const config::NodeKeys& keys);
 
   // Pings, and collects Tagged messages.
   void run_until(Instant end);

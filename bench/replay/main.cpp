@@ -33,7 +33,7 @@ void add_play(CLI::App& app, PlayOptions& options) {
 Listener as_relay(const PlayOptions& options) {
   const io::FleetFiles files(options.fleet_file);
   const config::Fleet fleet = files.fleet();
-  return {fleet, files.tap_keys(fleet).backplane};
+  return {fleet, files.keys_of(fleet, fleet.relays.at(0))};
 }
 
 }  // namespace

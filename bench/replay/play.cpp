@@ -129,7 +129,7 @@ nlohmann::json play(const PlayOptions& options) {
     }
   });
 
-  Listener listener(fleet, keys.backplane);
+  Listener listener(fleet, files.keys_of(fleet, fleet.relays.at(0)));
   const Schedule schedule{io::now() + 200ms, duration_cast<Duration>(options.seconds * 1s),
                           options.unpaced ? 0s : count / options.frames_per_second * 1s,
                           options.blind};

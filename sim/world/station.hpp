@@ -30,6 +30,8 @@ struct Station {
   explicit Station(const Scenario& scenario);
 
   config::Fleet fleet;
+  // All nodes have the same private key, so they need no public ones. Each pair's key still
+  // differs.
   config::NodeKeys tap_keys;
   config::NodeKeys relay_keys;
   config::Bundle bundle;

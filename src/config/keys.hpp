@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "crypto/key.hpp"
+#include "wire/backplane/mac.hpp"
 
 namespace refract::config {
 
@@ -14,8 +16,22 @@ struct StationKey {
 // The secrets that one node holds. A station key has two halves: taps hold the one that opens
 // tags, and relays the one that authenticates tunnels.
 struct NodeKeys {
+  // Every node has it, since any tap must recognise any relay's tokens. No message rests on it.
   crypto::Key backplane{};
   std::vector<StationKey> station;
+  // Every relay has it, and no tap.
+  crypto::Key wills{};
+  // This node's X25519 key, and the public halves of the others', by their ids.
+  crypto::Key own{};
+  std::map<uint16_t, crypto::Key> peers;
+
+  // Both ends get the same. With no public half it rests on `own` alone, so that the peer stays
+  // listed, and silent.
+  [[nodiscard]] backplane::PairKey pair_key(uint16_t self, uint16_t peer) const;
+
+  // A new backplane key comes with new keys of every kind but the station's, and all wait for a
+  // restart. Says whether they do.
+  bool keep_backplane_of(const NodeKeys& running);
 };
 
 }  // namespace refract::config

@@ -33,11 +33,4 @@ std::optional<Key> Envelope::open_secret(const backplane::Tagged& tagged) const 
   return secret;
 }
 
-backplane::MacKey backplane_mac_key(const Key& backplane_key) {
-  backplane::MacKey key;
-  Random(derive(backplane_key, "backplane mac"))
-      .fill({reinterpret_cast<uint8_t*>(&key), sizeof key});
-  return key;
-}
-
 }  // namespace refract::crypto

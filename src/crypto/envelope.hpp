@@ -4,16 +4,16 @@
 
 #include "crypto/key.hpp"
 #include "crypto/random.hpp"
-#include "wire/backplane/mac.hpp"
+#include "wire/backplane/messages.hpp"
 
 namespace refract::crypto {
 
-// XChaCha20-Poly1305 under a random nonce, since all nodes share the key.
+// XChaCha20-Poly1305 under a random nonce, since several senders share a key.
 class Envelope {
  public:
   static constexpr size_t kOverhead = 40;
 
-  explicit Envelope(const Key& backplane_key) : key_(derive(backplane_key, "envelope")) {}
+  explicit Envelope(const Key& key) : key_(key) {}
 
   // `out` is kOverhead longer than `plain`. An envelope opens only with the same `context`.
   void seal(ByteView plain, ByteView context, Random& random, MutableBytes out) const;
@@ -25,7 +25,5 @@ class Envelope {
  private:
   Key key_;
 };
-
-backplane::MacKey backplane_mac_key(const Key& backplane_key);
 
 }  // namespace refract::crypto

@@ -29,7 +29,6 @@ struct Context {
   Instant running_since;
 
   EgressPolicy policy = settings->egress_policy();
-  crypto::Envelope envelope{settings->backplane_key()};
   crypto::TokenMint mint{settings->backplane_key()};
   Stats stats;
   Admission admission{stats, random};
@@ -43,6 +42,7 @@ struct Context {
   Uplink uplink{settings, egress, timers};
   Sessions sessions;
 
+  [[nodiscard]] crypto::Envelope wills() const { return crypto::Envelope(settings->keys().wills); }
   // Our own pause must not pass for a tap's silence (rules 1 and B).
   [[nodiscard]] bool has_just_woken(Instant now) const {
     return now < running_since + backplane::kSilence;

@@ -5,7 +5,11 @@
 namespace refract::relay {
 
 Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys keys)
-    : fleet_(std::move(fleet)), self_(fleet_.relay(name)), keys_(std::move(keys)) {}
+    : fleet_(std::move(fleet)), self_(fleet_.relay(name)), keys_(std::move(keys)) {
+  for (const config::Tap& tap : fleet_.taps) {
+    pair_keys_[tap.id] = keys_.pair_key(self_.id, tap.id);
+  }
+}
 
 void Settings::set_bundle(std::string text) {
   bundle_serial_ = config::open_bundle(text).serial;

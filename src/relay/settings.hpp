@@ -25,6 +25,11 @@ class Settings {
   [[nodiscard]] const Catalogue& catalogue() const { return catalogue_; }
   [[nodiscard]] const config::Relay& self() const { return self_; }
   [[nodiscard]] const crypto::Key& backplane_key() const { return keys_.backplane; }
+  [[nodiscard]] const config::NodeKeys& keys() const { return keys_; }
+  // Of a listed tap.
+  [[nodiscard]] const backplane::PairKey& pair_key(uint16_t tap) const {
+    return pair_keys_.at(tap);
+  }
   [[nodiscard]] const std::string& bundle() const { return bundle_; }
   [[nodiscard]] uint64_t bundle_serial() const { return bundle_serial_; }
   [[nodiscard]] EgressPolicy egress_policy() const;
@@ -48,6 +53,8 @@ class Settings {
   config::Fleet fleet_;
   config::Relay self_;
   config::NodeKeys keys_;
+  // Worked out here, since each would hold a shard up for 60 µs.
+  std::map<uint16_t, backplane::PairKey> pair_keys_;
   Catalogue catalogue_;
   std::string bundle_;
   uint64_t bundle_serial_ = 0;

@@ -12,9 +12,7 @@ static_assert(backplane::kPingInterval < Timers::kReach);
 constexpr Duration kStreamsPatience = 1ms;
 
 backplane::Identity identity(const Settings& settings, uint8_t index, crypto::Random& random) {
-  return {.key = crypto::backplane_mac_key(settings.backplane_key()),
-          .boot = random.u64() | 1,
-          .id = {settings.self().id, index}};
+  return {.boot = random.u64() | 1, .id = {settings.self().id, index}};
 }
 
 }  // namespace
@@ -25,7 +23,9 @@ Shard::Shard(const std::shared_ptr<const Settings>& settings, uint8_t index, bac
                .home = {settings->self().id, index},
                .random = random,
                .egress = egress,
-               .port = {identity(*settings, index, random), sink, settings->self().shards},
+               .port = {identity(*settings, index, random),
+                        [this](uint16_t tap) { return context_.settings->pair_key(tap); }, sink,
+                        settings->self().shards},
                .wall_time = wall_time,
                .running_since = now},
       ping_at_(now) {

@@ -1,5 +1,6 @@
 #include "tap/checker.hpp"
 
+#include "crypto/envelope.hpp"
 #include "tap/hello_pieces.hpp"
 #include "tap/relay_choice.hpp"
 
@@ -30,17 +31,15 @@ crypto::Candidate candidate_of(const HelloCopy& hello) {
 Checker::Checker(const Tables& tables, const config::NodeKeys& keys, crypto::Random random,
                  backplane::Sink& sink)
     : shared_(*tables.shared),
-      courier_(shared_, sink),
+      courier_(tables, sink),
       fragments_(tables, sink),
       random_(std::move(random)),
       tokens_(keys.backplane),
-      tags_(tag_checker(keys)),
-      envelope_(keys.backplane) {}
+      tags_(tag_checker(keys)) {}
 
 void Checker::set_keys(const config::NodeKeys& keys) {
   tokens_ = crypto::TokenMint(keys.backplane);
   tags_ = tag_checker(keys);
-  envelope_ = crypto::Envelope(keys.backplane);
 }
 
 void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
@@ -144,7 +143,8 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
                            .home = verdict.home.relay == 0 ? kNone
                                    : is_home               ? kHere
                                                            : kGone};
-  envelope_.seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
+  crypto::Envelope(courier_.key_of(*relay).envelopes)
+      .seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
   tell(*relay, backplane::Kind::kTagged, hello, backplane::bytes_of(tagged));
   if (handed_.size() == kMostHanded) {
     handed_.pop_front();

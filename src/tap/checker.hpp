@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "config/keys.hpp"
-#include "crypto/envelope.hpp"
 #include "crypto/tag.hpp"
 #include "tap/courier.hpp"
 #include "tap/fragment_path.hpp"
@@ -70,7 +69,6 @@ class Checker {
   crypto::Random random_;
   crypto::TokenMint tokens_;
   crypto::TagChecker tags_;
-  crypto::Envelope envelope_;
   CheckerCounts counts_;
 
   HelloQueue waiting_{1024};  // first segments

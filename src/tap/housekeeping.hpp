@@ -22,7 +22,7 @@ class Housekeeping {
   Housekeeping(const Tables& tables, backplane::Sink& sink, Instant now)
       : tables_(tables),
         shared_(*tables.shared),
-        courier_(shared_, sink),
+        courier_(tables, sink),
         roll_call_(shared_, courier_, now),
         next_tick_(now) {}
   Housekeeping(const Housekeeping&) = delete;

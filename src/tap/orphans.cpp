@@ -77,6 +77,7 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     // Another tap may have had the client reset by now, and be gone when the successor asks.
     orphan.closed =
         static_cast<uint8_t>(review_owner(shared_, *entry, now) > backplane::kLastSuccession);
+    entry->offered = Entry::offer_mark(epoch);
     courier_.send(*successor, orphan, now);
     ++sent;
   }

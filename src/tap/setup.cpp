@@ -3,7 +3,6 @@
 #include <bitset>
 
 #include "config/route_groups.hpp"
-#include "crypto/envelope.hpp"
 #include "wire/error.hpp"
 
 namespace refract::tap {
@@ -142,8 +141,15 @@ void recall(Shared& shared, const Record& record) {
   }
 }
 
-void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
-                 const crypto::Key& backplane_key) {
+void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config::Tap& self,
+                 const config::NodeKeys& keys) {
+  Shared& shared = *tables.shared;
+  static_assert(config::kMaxNodeId < kPairKeys);
+  // First, so that no peer is listed without its key.
+  for (const config::Node& node : fleet.nodes()) {
+    tables.pair_keys[node.id] = keys.pair_key(shared.self.id.node, node.id);
+  }
+  raw::fence();
   list_peers(shared, fleet, self);
   const uint16_t part = roster_part(self);
   const bool has_new_clients = shared.generation == 0 || shared.roster_part != part;
@@ -155,7 +161,6 @@ void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& 
     raw::poke(shared.generation, shared.generation + 1);
   }
   list_decoys(shared, fleet);
-  shared.self.key = crypto::backplane_mac_key(backplane_key);
   shared.address = in_network_order(self.address);
   shared.port = self.port;
   shared.starts_handoffs = fleet.handoffs && !self.draining && !self.observe_only;
@@ -192,7 +197,11 @@ HeapTables::HeapTables(Geometry geometry)
       queues_(geometry.queues),
       beginnings_(flows_.size()),
       shelves_(flow_buckets_.size() * Shelf::kPerBucket),
-      tables_{shared_.get(), flow_buckets_, flows_,  handshake_buckets_, handshakes_, archive_,
-              queues_,       beginnings_,   shelves_} {}
+      tables_{shared_.get(), flow_buckets_,
+              flows_,        handshake_buckets_,
+              handshakes_,   archive_,
+              queues_,       beginnings_,
+              shelves_,      {reinterpret_cast<backplane::PairKey*>(pair_keys_.get()), kPairKeys}} {
+}
 
 }  // namespace refract::tap

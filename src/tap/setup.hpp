@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "config/fleet.hpp"
+#include "config/keys.hpp"
 #include "crypto/random.hpp"
 #include "tap/path/native_host.hpp"
 #include "tap/record.hpp"
@@ -31,8 +32,8 @@ void note_attached(Shared& shared, Instant now);
 void recall(Shared& shared, const Record& record);
 
 // Safe while packets flow. Throws Error if the fleet has more peers than a tap has room for.
-void apply_fleet(Shared& shared, const config::Fleet& fleet, const config::Tap& self,
-                 const crypto::Key& backplane_key);
+void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config::Tap& self,
+                 const config::NodeKeys& keys);
 
 // Whether this is the first shard of a relay that runs more of them than are listed.
 bool has_unlisted_shards(Shared& shared, const Peer& shard);
@@ -59,6 +60,9 @@ class HeapTables {
   std::vector<Queue> queues_;
   std::vector<Beginnings> beginnings_;
   std::vector<Shelf> shelves_;
+  // Left unwritten, since a fleet uses few of its 8 MB.
+  std::unique_ptr<std::byte[]> pair_keys_ =
+      std::make_unique_for_overwrite<std::byte[]>(kPairKeys * sizeof(backplane::PairKey));
   Tables tables_;
 };
 

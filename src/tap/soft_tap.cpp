@@ -49,7 +49,7 @@ void SoftTap::set_fleet(const config::Fleet& fleet) {
   if (daemon_) {
     daemon_->housekeeping.set_taps(fleet_.taps);
   }
-  apply_fleet(*tables().shared, fleet, self_, keys_.backplane);
+  apply_fleet(tables(), fleet, self_, keys_);
 }
 
 void SoftTap::start_daemon(Instant now) {

@@ -133,13 +133,14 @@ def test_stop_does_not_wait_for_another_command(running):
 
 def test_the_backplane_key_can_be_replaced(running):
     def keys():
-        return {path.read_text() for path in running.folder.glob("**/keys/backplane.key")}
+        return {path.read_text() for name in ("backplane", "wills", "peer-*")
+                for path in running.folder.glob(f"**/keys/{name}.key")}
 
     old = keys()
     assert "handoffs are on" in running.ctl("key", "replace-backplane", ok=False)
     running.ctl("stop")
     running.ctl("key", "replace-backplane")
-    assert len(keys()) == 1 and keys() != old
+    assert len(keys()) == 2 + len(running.lab.plan.nodes) and not keys() & old
     time.sleep(PAST_ANY_SILENCE)
     # They still hear each other.
     assert {(node["state"], node["detail"]) for node in running.nodes().values()} == {

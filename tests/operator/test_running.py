@@ -71,6 +71,19 @@ def test_a_relay_that_started_without_a_node_key_takes_one(ctl):
     ctl("drain", "relay0")
 
 
+def test_nodes_of_an_earlier_release_say_that_they_lack_peer_keys_and_take_them_running(ctl):
+    def health():
+        return subprocess.check_output(
+            ["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net", "curl", "-s", "--noproxy", "*",
+             "198.19.129.1:9400/health", "198.19.128.1:9400/health"], text=True)
+
+    assert re.findall(r"lacks keys/peer-(\w+).key", health()) == ["tap0", "relay0"]
+    ctl("apply")
+    assert "lacks" not in health()
+    assert {str(key.relative_to(ctl.root)) for key in ctl.root.glob("*0/keys/[pw]*")} == {
+        "tap0/keys/peer-tap0.key", "relay0/keys/peer-relay0.key", "relay0/keys/wills.key"}
+
+
 def test_a_drain_does_not_carry_a_new_id_along(ctl):
     ctl("apply")
     fleet, held = ctl.folder / "fleet.toml", ctl.on_nodes()

@@ -10,9 +10,9 @@ TEST_F(HandoffTest, ClaimsAtOnceWithTheCountAndAWill) {
   const auto claims = rig.take<Claim>();
   ASSERT_EQ(claims.size(), 1);
   EXPECT_EQ(claims[0].passed, 1);
-  const auto will = Will::open(claims[0].will, crypto::Envelope(kBackplaneKey), talk.flow);
+  const auto will = Will::open(claims[0].will, crypto::Envelope(kWillsKey), talk.flow);
   EXPECT_EQ(will.value().filler_key, tunnel::filler_key(talk.tag.secret));
-  EXPECT_FALSE(Will::open(claims[0].will, crypto::Envelope(kBackplaneKey), {talk.flow.key, 1}));
+  EXPECT_FALSE(Will::open(claims[0].will, crypto::Envelope(kWillsKey), {talk.flow.key, 1}));
 }
 
 TEST_F(HandoffTest, Rule5ClaimAndOwnerNoticeAreRepeatedUntilAnswered) {

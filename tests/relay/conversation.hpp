@@ -40,7 +40,7 @@ class Conversation {
     syn_ack_ = passed(packet(kDecoy, tcp::kSyn | tcp::kAck, {}));
     tagged.syn.copies = syn_copies;
     rig_.wait(3 * trip_ + uplink_queue);
-    crypto::Envelope(kBackplaneKey)
+    crypto::Envelope(key_of(kUpTap).envelopes)
         .seal(tag.secret, backplane::bytes_of(flow), random_, tagged.secret);
     Writer body;
     body.bytes(backplane::bytes_of(tagged));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "relay/station.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -20,7 +22,7 @@ struct DeparturesTest : testing::Test, backplane::Sink {
   }
 
   Bytes sent;
-  Port port{{}, *this};
+  Port port{{}, key_of, *this};
   Tap gate{.round_trip = 600us};
   Departures departures{port};
   Instant now{1h};

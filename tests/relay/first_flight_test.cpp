@@ -31,7 +31,7 @@ TEST(FirstFlight, ASynAckThatCameLateNeitherIsClaimedNorSetsTheRoutesDistance) {
     second.offer_in_time();
     const auto claims = rig.take<backplane::Claim>();
     ASSERT_EQ(claims.size(), 1);
-    const auto will = Will::open(claims[0].will, crypto::Envelope(kBackplaneKey), second.flow);
+    const auto will = Will::open(claims[0].will, crypto::Envelope(kWillsKey), second.flow);
     EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip - FirstTrips::kColdStart);
   }
 }
@@ -57,7 +57,7 @@ TEST(FirstFlight, ARouteThatHasBecomeLongerIsNotPlayedAtItsOldLength) {
     Conversation talk(rig, number++, 15ms);
     talk.offer_in_time();
     for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
-      if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
+      if (const auto will = Will::open(claim.will, crypto::Envelope(kWillsKey), talk.flow)) {
         EXPECT_GT(will->round_trip, 14ms);
         ++claimed;
       }
@@ -75,7 +75,7 @@ Duration earliness_after(Duration growth) {
   Conversation talk(rig, 20, Conversation::kDecoyTrip + growth);
   talk.offer_in_time();
   for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
-    if (const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow)) {
+    if (const auto will = Will::open(claim.will, crypto::Envelope(kWillsKey), talk.flow)) {
       return Conversation::kDecoyTrip + growth - will->round_trip;
     }
   }
@@ -97,7 +97,7 @@ TEST(FirstFlight, AFlowOnTheLongerOfTwoPathsIsNotPlayedByTheShorter) {
     Conversation talk(rig, number, is_short ? Conversation::kDecoyTrip : kLonger);
     talk.offer_in_time();
     for (const backplane::Claim& claim : rig.take<backplane::Claim>()) {
-      const auto will = Will::open(claim.will, crypto::Envelope(kBackplaneKey), talk.flow);
+      const auto will = Will::open(claim.will, crypto::Envelope(kWillsKey), talk.flow);
       soonest = will && !is_short ? std::min<Duration>(soonest, will->round_trip) : soonest;
     }
   }

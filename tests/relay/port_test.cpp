@@ -4,14 +4,12 @@
 
 #include <deque>
 
-#include "crypto/envelope.hpp"
+#include "relay/station.hpp"
 
 namespace refract::relay {
 namespace {
 
 using namespace backplane;
-
-const MacKey kKey = crypto::backplane_mac_key({1});
 
 // A port, and a tap that answers by hand.
 class Ports : public testing::Test, Sink {
@@ -23,7 +21,8 @@ class Ports : public testing::Test, Sink {
   Bytes from_tap(Kind kind, ByteView body, Instant time = {}) {
     Bytes datagram(kHeaderSize);
     append(datagram, body);
-    seal_datagram({kKey, 5, {1}}, channel, {.kind = kind, .to = {9, 2}, .time = time}, datagram);
+    seal_datagram({5, {1}}, key_of(1), channel, {.kind = kind, .to = {9, 2}, .time = time},
+                  datagram);
     return datagram;
   }
 
@@ -31,7 +30,7 @@ class Ports : public testing::Test, Sink {
     return from_tap(Kind::kPong, bytes_of(Pong{.boot = 5, .echo = echo}), time);
   }
 
-  Port port{{kKey, 7, {9, 2}}, *this};
+  Port port{{7, {9, 2}}, key_of, *this};
   Channel channel{.boot = 7};
   std::vector<Bytes> sent;
   const Instant start{1h};
@@ -113,7 +112,8 @@ TEST_F(Ports, DoNotFloodABackplaneThatIsSlow) {
       const Header& ping = on_their_way[0];
       Bytes datagram(kHeaderSize);
       append(datagram, bytes_of(Pong{.boot = 5, .echo = ping.time, .ready = 1}));
-      seal_datagram({kKey, 5, ping.to}, channel, {.kind = Kind::kPong, .to = {9, 2}}, datagram);
+      seal_datagram({5, ping.to}, key_of(ping.to.node), channel,
+                    {.kind = Kind::kPong, .to = {9, 2}}, datagram);
       port.open(datagram, now);
     }
     port.ping_due(0, true, now);

@@ -48,9 +48,8 @@ class Rig : private backplane::Sink {
   void send(uint16_t tap, backplane::Kind kind, ByteView body, uint32_t number = 0) {
     Bytes datagram(backplane::kHeaderSize);
     append(datagram, body);
-    const backplane::Identity self{crypto::backplane_mac_key(kBackplaneKey), boot(tap), {tap}};
     backplane::seal_datagram(
-        self, channels_[tap],
+        {boot(tap), {tap}}, key_of(tap), channels_[tap],
         {.kind = kind, .number = number, .to = {kRelayId}, .time = now - queued_for}, datagram);
     shard_.handle_datagram(datagram, now);
   }

@@ -91,7 +91,7 @@ TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysOwnSegments) {
   for (const uint16_t mss : {uint16_t{1460}, kJumbo}) {
     Conversation& talk = offer(mss, 700);
     const auto will = Will::open(rig.take<backplane::Claim>().back().will,
-                                 crypto::Envelope(kBackplaneKey), talk.flow);
+                                 crypto::Envelope(kWillsKey), talk.flow);
     EXPECT_EQ(will.value().legacy.terms.mss(), 700);
     EXPECT_EQ(largest_sent_to(talk), 700);
   }
@@ -99,8 +99,8 @@ TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysOwnSegments) {
 
 TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysFallbackBehindABlackHole) {
   Conversation& talk = offer_through_black_hole(3300ms, 1024);
-  const auto will = Will::open(rig.take<backplane::Claim>().at(0).will,
-                               crypto::Envelope(kBackplaneKey), talk.flow);
+  const auto will =
+      Will::open(rig.take<backplane::Claim>().at(0).will, crypto::Envelope(kWillsKey), talk.flow);
   EXPECT_EQ(will.value().legacy.terms.mss(), 1024);
   EXPECT_TRUE(will.value().legacy.terms.probes_mtu);
 }

@@ -111,7 +111,7 @@ struct SessionTest : testing::Test, backplane::Sink {
   Context context{.settings = settings_of(small_fleet()),
                   .random = random,
                   .egress = egress,
-                  .port = {{}, *this}};
+                  .port = {{}, key_of, *this}};
   const tunnel::Secret secret{7};
   std::shared_ptr<Session> session = std::make_shared<Session>(context, 1, secret, now);
   std::shared_ptr<tunnel::Tunnel> client =

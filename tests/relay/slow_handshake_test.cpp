@@ -77,7 +77,7 @@ TEST_F(SlowHandshake, AUserWhoRepeatsEverySynIsServedAtTheHellosDistance) {
   talk.acknowledges_hello = true;
   talk.offer_in_time();
   const auto will =
-      Will::open(rig.take<Claim>().at(0).will, crypto::Envelope(kBackplaneKey), talk.flow);
+      Will::open(rig.take<Claim>().at(0).will, crypto::Envelope(kWillsKey), talk.flow);
   EXPECT_EQ(will.value().round_trip, Conversation::kDecoyTrip);
 }
 

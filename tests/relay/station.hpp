@@ -8,7 +8,12 @@ inline IpAddress address(std::string_view text) { return IpAddress::parse(text).
 
 inline constexpr crypto::Key kBackplaneKey{1};
 inline constexpr crypto::Key kStationKey{2};
+inline constexpr crypto::Key kWillsKey{3};
 inline constexpr uint16_t kRelayId = 9;
+
+inline backplane::PairKey key_of(uint16_t tap) {
+  return config::NodeKeys{}.pair_key(kRelayId, tap);
+}
 
 // Three taps, a decoy, and a relay that may dial the lab's addresses.
 inline config::Fleet small_fleet() {
@@ -23,7 +28,7 @@ inline config::Fleet small_fleet() {
 
 inline std::shared_ptr<Settings> settings_of(const config::Fleet& fleet) {
   return std::make_shared<Settings>(fleet, "relay",
-                                    config::NodeKeys{kBackplaneKey, {{1, kStationKey}}});
+                                    config::NodeKeys{kBackplaneKey, {{1, kStationKey}}, kWillsKey});
 }
 
 }  // namespace refract::relay

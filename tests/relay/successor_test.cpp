@@ -399,7 +399,7 @@ TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {
 }
 
 TEST_F(VoiceTest, ASuccessorResetsAFlowWhoseWillHasJumboSegments) {
-  const crypto::Envelope envelope(kBackplaneKey);
+  const crypto::Envelope envelope(kWillsKey);
   crypto::Random random(1);
   Will will = Will::open(claim.will, envelope, talk.flow).value();
   will.legacy.terms.client_mss = will.legacy.terms.decoy_mss = 8961;

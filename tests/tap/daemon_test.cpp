@@ -1,5 +1,6 @@
 // What the daemons do about tags, dead relays and silent peers.
 
+#include "crypto/envelope.hpp"
 #include "tap/fleet_fixture.hpp"
 #include "tap/fragments.hpp"
 #include "tap/relay_choice.hpp"
@@ -26,7 +27,10 @@ TEST_F(Fleet, ARelayGetsATagsSecretAndAllOfItsHello) {
   const MockRelay::Received message = received(Kind::kTagged).at(0);
   const auto tagged = message.as<Tagged>();
   EXPECT_EQ(tagged.flow, flow.id);
-  EXPECT_EQ(crypto::Envelope(tap_keys().backplane).open_secret(tagged), sent.secret);
+  for (const config::Relay& relay : fleet.relays) {
+    EXPECT_EQ(crypto::Envelope(tap_keys().pair_key(1, relay.id).envelopes).open_secret(tagged),
+              relay.id == message.header.to.node ? std::optional(sent.secret) : std::nullopt);
+  }
   EXPECT_TRUE(std::ranges::search(message.body, sent.secret).empty());
   EXPECT_EQ(to_bytes(ByteView(message.body).subspan(sizeof tagged)), segment(0));
   std::vector<Bytes> others;
@@ -242,6 +246,7 @@ TEST_F(Fleet, TheGateOffersADeadRelaysFlowUntilItIsClaimed) {
   ASSERT_GE(offers.size(), 2);
   EXPECT_EQ(offers[0].header.from.node, 2);
   EXPECT_EQ(offers[0].as<Orphan>().flow, flow.id);
+  offer_flows(taps[2]->tables());
   tell(12, {2}, Claim{flow.id, 0, 2});
   run(kSilence);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());

@@ -43,8 +43,7 @@ TEST_F(DeadFlow, AWipedTapLearnsWhereTheClientsFinLay) {
 }
 
 TEST_F(DeadFlow, AnOwnerWhoseBootATapNeverKnewHasNotRestarted) {
-  tell(kFirstRelay + 1, {3},
-       Restore{.flow = flow.id, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});
+  copy(1, 3, Restore{.flow = flow.id, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});
   run(2 * kOrphanLife);
   EXPECT_FALSE(is_answered_at(3));
 }

@@ -118,6 +118,12 @@ class Fleet : public testing::Test, protected SoftTap::Sink {
     deliver();
   }
 
+  void copy(uint16_t from, uint16_t to, const Restore& entry) {
+    const Tables& tables = taps[from]->tables();
+    Courier(tables, *this).send(tables.shared->peer(tables.shared->find_peer({to})), entry, now);
+    deliver();
+  }
+
   // By the first relay, with tap 2 as the gate.
   void hand_off() {
     pass(2, Side::kDecoy, flow.syn_ack());

@@ -26,6 +26,7 @@ class FlowLabel : public Path {
   }
 
   uint32_t inherited() {
+    offer_flows(path->tables());
     const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
     ByteArray<backplane::kMaxPacket> whole{};
     std::ranges::copy(won.last.view(), whole.begin());

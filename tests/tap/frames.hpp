@@ -33,6 +33,7 @@ inline config::Fleet small_fleet() {
   return fleet;
 }
 
+// All nodes have the same private key, so they need no public ones.
 inline config::NodeKeys tap_keys() { return {crypto::Key{1}, {{1, crypto::Key{0, 2}}}}; }
 
 // The start of a ClientHello of `size` bytes.

@@ -166,10 +166,11 @@ TEST_P(Path, AGrantOnlyDropsPacketsUntilItIsUsed) {
   ASSERT_EQ(claim(relay, 0), Status::kOk);
   const Effects effects = from_decoy(flow.down(0, 100));
   EXPECT_TRUE(effects.to_client.empty() && effects.to_decoy.empty());
-  EXPECT_THAT(tell(other, Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane, IsEmpty());
+  EXPECT_THAT(tell(neighbour(), Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane,
+              IsEmpty());
   emit(relay, 1, flow.down(0, 100));
   expect_reset(flow, from_decoy(flow.down(0, 100)));
-  EXPECT_EQ(ask<Restore>(other, Inquiry{flow.id}).epoch, 1);
+  EXPECT_EQ(ask<Restore>(neighbour(), Inquiry{flow.id}).epoch, 1);
 }
 
 TEST_P(Path, ASecondTapThatSawTheSynAckYieldsToTheGateThatTheOwnerNames) {

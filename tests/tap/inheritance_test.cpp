@@ -14,6 +14,7 @@ TEST_P(Path, ASuccessorGetsTheWillAndTheOldEpochIsDropped) {
   emit(relay, 1, flow.down(0, 100));
   EXPECT_EQ(claim(other, 0, 3), Status::kTaken);
 
+  offer_flows(path->tables());
   const auto estate = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
   EXPECT_EQ(estate.status, Status::kOk);
   EXPECT_EQ(as_text(estate.will.view()), "will");
@@ -98,7 +99,7 @@ TEST_P(Path, ACopyThatFoundNoRoomIsNotDelivered) {
   ask(relay, Own{flow.id, 1, 2});
   const Entry& entry = *std::ranges::find(path->tables().flows, flow.id, &Entry::flow);
   for (const Status status : {Status::kFull, Status::kOk}) {
-    tell(other, Kind::kRestoreReply, 0, bytes_of(Reply{flow.id, status}));
+    tell(neighbour(), Kind::kRestoreReply, 0, bytes_of(Reply{flow.id, status}));
     EXPECT_EQ(entry.restored_to != 0, status == Status::kOk);
   }
 }
@@ -110,6 +111,7 @@ TEST_P(Path, AnOvertakenPacketIsNotASuccessorsLast) {
   later.ack += 500;
   emit(relay, 1, to_packet(later));
   emit(relay, 1, packet);
+  offer_flows(path->tables());
   const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
   EXPECT_EQ(tcp::parse_segment(won.last.view())->ack, later.ack);
 }
@@ -122,6 +124,7 @@ TEST_P(Path, ASuccessorGoesOnFromTheHighestIpId) {
     segment.ip_id = ip_id;
     emit(relay, 1, to_packet(segment));
   }
+  offer_flows(path->tables());
   const auto won = ask<ClaimReply>(other, Claim{flow.id, 0, 2});
   EXPECT_EQ(tcp::parse_segment(won.last.view())->ip_id, 502);
 }
@@ -155,6 +158,7 @@ TEST_P(Path, AFinIsReportedThoughTheAckBehindItCameFirst) {
 TEST_P(Path, ASuccessorLearnsOfItsOwnersResetThoughThatHadNoAck) {
   own_at_gate();
   emit(relay, 1, flow.packet(Side::kDecoy, tcp::kRst, 1000, 0));
+  offer_flows(path->tables());
   const ClaimReply won = ask<ClaimReply>(other, Claim{.flow = flow.id, .epoch = 2});
   EXPECT_EQ(tcp::parse_segment(won.last.view(), tcp::Checksums::kIgnore).value().flags, tcp::kRst);
 }
@@ -168,12 +172,12 @@ TEST_P(Path, ALostFinDoesNotPassForAByte) {
 
 TEST_P(Path, ACopyDoesNotOverrideTheOwnersOwnWord) {
   ask(relay, Own{flow.id, 1, 2});
-  ask(other, Restore{.flow = flow.id,
-                     .owner_boot = MockRelay::kBoot + 2,
-                     .lease = 100s,
-                     .owner = {relay.id},
-                     .epoch = 1,
-                     .gate = 2});
+  ask(neighbour(), Restore{.flow = flow.id,
+                           .owner_boot = MockRelay::kBoot + 2,
+                           .lease = 100s,
+                           .owner = {relay.id},
+                           .epoch = 1,
+                           .gate = 2});
   for (int tries = 0; tries < 3; ++tries) {
     age(kOrphanLife);
     relay.inbox.clear();

@@ -41,6 +41,7 @@ TEST_F(Fleet, AWipedGateOffersNoFlowAndGrantsNoClaim) {
   wipe(2);
   run(2s);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
+  offer_flows(taps[2]->tables());
   tell(kFirstRelay + 1, {2}, Claim{.flow = flow.id, .epoch = 2});
   EXPECT_EQ(received(Kind::kClaimReply).at(0).as<ClaimReply>().status, Status::kUnknown);
   EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
@@ -49,7 +50,7 @@ TEST_F(Fleet, AWipedGateOffersNoFlowAndGrantsNoClaim) {
 }
 
 TEST_F(Fleet, AStaleCopyOnlySilences) {
-  tell(kFirstRelay + 1, {2},
+  copy(1, 2,
        Restore{.flow = flow.id, .lease = 100s, .owner = {kFirstRelay}, .epoch = 1, .gate = 2});
   run(1s);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());

@@ -1,10 +1,17 @@
 #pragma once
 
-#include "crypto/envelope.hpp"
 #include "relay/taps/port.hpp"
 #include "tap/frames.hpp"
+#include "tap/path/native_host.hpp"
 
 namespace refract::tap::test {
+
+// As a gate's daemon does when it looks for successors.
+inline void offer_flows(const Tables& gate) {
+  for (Entry& entry : gate.flows) {
+    entry.offered = Entry::offer_mark(entry.state().epoch);
+  }
+}
 
 // A relay's end of the backplane, with nothing behind it.
 class MockRelay : public backplane::Sink {
@@ -27,9 +34,11 @@ class MockRelay : public backplane::Sink {
   };
 
   MockRelay(uint16_t node, std::span<const config::Tap> taps, uint64_t boot = kBoot,
-            unsigned shards = 1)
+            unsigned shards = 1, const config::NodeKeys& keys = tap_keys())
       : id(node),
-        port({crypto::backplane_mac_key(tap_keys().backplane), boot, {node}}, *this, shards) {
+        port(
+            {boot, {node}}, [keys, node](uint16_t tap) { return keys.pair_key(node, tap); }, *this,
+            shards) {
     list(taps);
   }
 

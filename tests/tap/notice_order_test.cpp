@@ -15,13 +15,13 @@ class NoticeOrder : public Path {
   static constexpr uint32_t kClientEnd = 7000;
 
   void copy(const MockRelay& owner, uint16_t epoch, uint8_t closed) {
-    ask(relay, Restore{.flow = flow.id,
-                       .lease = 20s,
-                       .owner = {owner.id},
-                       .epoch = epoch,
-                       .gate = 2,
-                       .closed = closed,
-                       .next_seq = kNextSeq});
+    ask(neighbour(), Restore{.flow = flow.id,
+                             .lease = 20s,
+                             .owner = {owner.id},
+                             .epoch = epoch,
+                             .gate = 2,
+                             .closed = closed,
+                             .next_seq = kNextSeq});
   }
 
   void take(Step step) {

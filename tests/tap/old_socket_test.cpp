@@ -289,7 +289,7 @@ TEST_P(OldSocket, ItIsKnownForAsLongWhenAWatchHasTakenItsPlace) {
     EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 1000, 300'000'000)));
     EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 300'000'000, 600)));
     EXPECT_TRUE(passes(Side::kClient, flow.up(600, Bytes(10))));
-    EXPECT_THAT(tell(other, Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane,
+    EXPECT_THAT(tell(neighbour(), Kind::kInquiry, 0, bytes_of(Inquiry{flow.id})).to_backplane,
                 testing::IsEmpty())
         << "or the asker takes the flow for a plain one";
     age(kLinger + 5s);

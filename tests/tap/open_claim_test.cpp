@@ -56,6 +56,7 @@ TEST_F(OpenClaim, SoItDoesThoughAnotherTapsDaemonHasRestarted) {
 }
 
 TEST_F(OpenClaim, ItsRelaysWordIsNotEnoughIfASecondTapWasWipedThatASuccessorHadTold) {
+  offer_flows(taps[2]->tables());
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
   tell(kFirstRelay + 1, {1, 2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
   wipe(1);
@@ -66,6 +67,7 @@ TEST_F(OpenClaim, ItsRelaysWordIsNotEnoughIfASecondTapWasWipedThatASuccessorHadT
 }
 
 TEST_F(OpenClaim, ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy) {
+  offer_flows(taps[2]->tables());
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
   tell(kFirstRelay + 1, {2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
   EXPECT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
@@ -76,6 +78,7 @@ TEST_F(OpenClaim, AnOrphanSaysWhetherItsGrantWasUsed) {
   silent = {kFirstRelay};
   run(2 * kSilence);
   EXPECT_TRUE(received(Kind::kOrphan).at(0).as<Orphan>().is_unused);
+  offer_flows(taps[2]->tables());
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
   tell(kFirstRelay + 1, {2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
   received(Kind::kOrphan);

@@ -41,7 +41,7 @@ class Path : public testing::TestWithParam<std::string> {
 
   Shared& shared() { return *path->tables().shared; }
   config::Tap& self() { return fleet.taps[0]; }
-  void reconfigure() { apply_fleet(shared(), fleet, self(), tap_keys().backplane); }
+  void reconfigure() { apply_fleet(path->tables(), fleet, self(), tap_keys()); }
 
   void age(Duration time) {
     // The relays have pinged all along.
@@ -75,7 +75,7 @@ class Path : public testing::TestWithParam<std::string> {
     Effects effects = path->send(from, frame);
     for (const Bytes& datagram : effects.to_backplane) {
       expect_udp_checksum(datagram);
-      for (MockRelay* receiver : {&relay, &other}) {
+      for (MockRelay* receiver : {&relay, &other, &tap3}) {
         receiver->receive(ByteView(datagram).subspan(kOuterSize), path->now());
       }
     }
@@ -113,6 +113,12 @@ class Path : public testing::TestWithParam<std::string> {
     }
   }
 
+  // For what only a tap may say.
+  MockRelay& neighbour() {
+    greet(tap3);
+    return tap3;
+  }
+
   Effects tell(MockRelay& from, Kind kind, uint32_t number, ByteView body) {
     from.port.send(*from.port.find(1), kind, number, body, path->now());
     return send(Interface::kBackplane, next_frame(from));
@@ -139,6 +145,9 @@ class Path : public testing::TestWithParam<std::string> {
   }
 
   Status claim(MockRelay& from, uint32_t passed, uint16_t epoch = 1) {
+    if (epoch > 1) {
+      offer_flows(path->tables());
+    }
     return ask<ClaimReply>(from, Claim{flow.id, passed, epoch}).status;
   }
 
@@ -187,6 +196,7 @@ class Path : public testing::TestWithParam<std::string> {
   config::Fleet fleet = small_fleet();
   MockRelay relay{kFirstRelay, {&fleet.taps[0], 1}};
   MockRelay other{kFirstRelay + 1, {&fleet.taps[0], 1}};
+  MockRelay tap3{3, {&fleet.taps[0], 1}};
   Connection flow;
 };
 

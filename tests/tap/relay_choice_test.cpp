@@ -28,8 +28,10 @@ class RouteGroups : public testing::Test {
       fleet.relays.emplace_back().id = id;
       fleet.relays.back().shards = 1;
     }
+    std::vector<backplane::PairKey> keys(kPairKeys);
     for (const config::Tap& tap : fleet.taps) {
-      apply_fleet(*taps_.emplace_back(std::make_unique<Shared>()), fleet, tap, {});
+      Shared* shared = taps_.emplace_back(std::make_unique<Shared>()).get();
+      apply_fleet({.shared = shared, .pair_keys = keys}, fleet, tap, {});
     }
     for (uint16_t id = 1; id <= kRelays; ++id) {
       change(id, [](Peer& shard) {

@@ -51,6 +51,7 @@ TEST_F(Sweep, AFlowThatGetsItsSuccessorMeanwhileIsNotOfferedAgain) {
   MockRelay& successor = *relays[kFirstRelay + 1];
   at_first_offer = [&] {
     for (const FlowId& id : ids) {
+      offer_flows(taps[2]->tables());
       successor.port.send(*successor.port.find(2), Claim{.flow = id, .epoch = 2}, now);
       taps[2]->handle_datagram(successor.outbox.back().bytes, now);
       successor.outbox.pop_back();

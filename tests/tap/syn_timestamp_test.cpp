@@ -19,7 +19,8 @@ class SynTimestamp : public Path {
  protected:
   template <typename Body>
   void notify(const Body& body, uint32_t timestamp = kSynTime) {
-    tell(relay, Body::kKind, timestamp, bytes_of(body));
+    tell(Body::kKind == Kind::kRestore ? neighbour() : relay, Body::kKind, timestamp,
+         bytes_of(body));
   }
 
   bool is_heard_late() {
@@ -54,10 +55,11 @@ TEST_P(SynTimestamp, IsGivenToASuccessorAndToATapThatInquires) {
   ASSERT_EQ(claim(relay, 0), Status::kOk);
   ask(relay, Own{flow.id, 1, 1});
   other.inbox.clear();
+  offer_flows(path->tables());
   tell(other, Kind::kClaim, 0, bytes_of(Claim{.flow = flow.id, .epoch = 2}));
   EXPECT_EQ(take(other).header.number, kSynTime);
-  tell(other, Kind::kInquiry, 0, bytes_of(Inquiry{flow.id}));
-  EXPECT_EQ(take(other).header.number, kSynTime);
+  tell(neighbour(), Kind::kInquiry, 0, bytes_of(Inquiry{flow.id}));
+  EXPECT_EQ(take(tap3).header.number, kSynTime);
 }
 
 TEST_F(Fleet, AWipedTapHasTheSynsTimestampFromItsPeers) {

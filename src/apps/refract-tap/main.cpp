@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
       io::RecordFile(record).record().set_sides(io::sides_of(self, io::devices_of(self)));
       io::check_as_unit(files, fleet, self, {record});
       fmt::print("this host can be {}, with {} station key(s)\n", self.name,
-                 files.tap_keys(fleet).station.size());
+                 files.keys_of(fleet, self).station.size());
       return;
     }
     io::Daemon daemon(files);

@@ -7,6 +7,7 @@
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/opt_outs.hpp"
+#include "apps/refractctl/peer_keys.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -293,6 +294,8 @@ Prepared save(const FleetFiles& files, const Change& change, bool nodes_have_key
   Prepared next;
   try {
     next = prepare(files, change, nodes_have_keys);
+    next.release.peer_files = peer_files(files, next.release.fleet, change.files);
+    std::ranges::move(keep_copies(files, next.release.peer_files), std::back_inserter(next.writes));
   } catch (const Error& error) {
     throw Error("nothing was changed: {}", error.what());
   }

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/peer_keys.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -20,6 +21,7 @@ enum class Turn : uint8_t { kProfile, kState, kKey, kSwitch, kFleet, kBundle };
 
 Turn turn_of(const File* file) {
   static const std::map<std::string, Turn> turns{{FleetFiles::kStateName, Turn::kState},
+                                                 {FleetFiles::kPeersName, Turn::kKey},
                                                  {FleetFiles::kSwitchName, Turn::kSwitch},
                                                  {FleetFiles::kFleetName, Turn::kFleet},
                                                  {FleetFiles::kBundleName, Turn::kBundle}};
@@ -70,6 +72,8 @@ std::vector<File> own_files(const Release& release, const Holding& held) {
   if (order != Switch()) {
     list.push_back({FleetFiles::kSwitchName, order.text()});
   }
+  std::ranges::move(share_of(release.peer_files, release.fleet, held.node),
+                    std::back_inserter(list));
   return list;
 }
 
@@ -208,7 +212,7 @@ void export_node(const FleetFiles& files, std::string_view name, const io::Path&
   const config::Fleet fleet = files.fleet();
   const config::Node node = fleet.node(name);
   files.make_key(FleetFiles::node_key(node));
-  std::vector<File> own;
+  std::vector<File> own = share_of(peer_files(files, fleet), fleet, node);
   for (const std::string& file :
        {FleetFiles::key_file(FleetFiles::node_key(node)), std::string(FleetFiles::kStateName),
         std::string(FleetFiles::kSwitchName), std::string(FleetFiles::kFleetName)}) {

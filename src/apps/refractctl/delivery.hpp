@@ -33,6 +33,8 @@ struct Release {
   std::string fleet_text;
   config::Fleet fleet;
   std::vector<File> files;
+  // peer_keys.hpp
+  std::vector<File> peer_files;
 };
 
 // Brings every node that takes orders up to date, taps first. Names those that it could not, and

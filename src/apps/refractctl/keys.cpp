@@ -135,8 +135,9 @@ void replace_backplane(const FleetFiles& files) {
   }
   if (!keyless.empty()) {
     throw Error(
-        "the new key is made, so do not run this again, but it has not reached {}; copy {} there, "
-        "restart every node, and run `refractctl start`",
+        "the new key is made, so do not run this again, but it has not reached {}; copy there {}, "
+        "peers.txt, the node's keys/peer-NAME.key and to a relay keys/wills.key, restart every "
+        "node, and run `refractctl start`",
         fmt::join(keyless, ", "), files.key_path("backplane").string());
   }
   fmt::print("Every node has the new key. Restart each, and then run `refractctl start`.\n");
@@ -152,7 +153,8 @@ void add_keys(CLI::App& app) {
   const CLI::Option* key_copied =
       rotating->add_flag("--copied")->description("The nodes that take no orders have the new key");
   rotating->callback([=] { rotate(fleet_files(*key), key_copied->count() > 0); });
-  key->add_subcommand("replace-backplane", "Give a stopped station a new backplane key")
+  key->add_subcommand("replace-backplane",
+                      "Give a stopped station a new backplane key, and every node a new peer key")
       ->callback([=] { replace_backplane(fleet_files(*key)); });
   CLI::App* retiring = key->add_subcommand("retire", "Delete the old key");
   const CLI::Option* copied =

@@ -5,6 +5,7 @@
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/opt_outs.hpp"
+#include "apps/refractctl/peer_keys.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "config/section.hpp"
@@ -398,6 +399,8 @@ void recover(const FleetFiles& files, const std::string& from) {
       writes.push_back(files.to_write(name, content));
     }
   }
+  std::ranges::move(keep_copies(files, peer_files(files, fleet, wanted)),
+                    std::back_inserter(writes));
   // After the fleet file, or a kill would make that one's old opt-outs look unsent.
   writes.push_back(files.to_write(kSentName, text));
   if (const auto note = note_opt_outs(files, fleet, found.parent, state);

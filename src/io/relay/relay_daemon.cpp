@@ -27,12 +27,10 @@ bool keep_identity(const relay::Settings& running, config::Fleet& fleet, config:
     return std::tie(self.id, self.address, self.port, self.shards, self.metrics);
   };
   const config::Relay& old = running.self();
-  if (identity(fleet.relay(old.name)) != identity(old) ||
-      keys.backplane != running.backplane_key()) {
+  if (keys.keep_backplane_of(running.keys()) || identity(fleet.relay(old.name)) != identity(old)) {
     spdlog::warn("{}'s new id, addresses, shards or backplane key apply at its next start",
                  old.name);
     identity(*std::ranges::find(fleet.relays, old.name, &config::Relay::name)) = identity(old);
-    keys.backplane = running.backplane_key();
     return true;
   }
   return false;
@@ -92,7 +90,8 @@ config::Fleet read_fleet(const FleetFiles& files, const RelayOptions& options) {
 std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files,
                                                const RelayOptions& options) {
   const config::Fleet fleet = read_fleet(files, options);
-  return read_settings(files, options.name, fleet, files.relay_keys(fleet), nullptr);
+  return read_settings(files, options.name, fleet, files.keys_of(fleet, fleet.relay(options.name)),
+                       nullptr);
 }
 
 void check_priority() {
@@ -256,7 +255,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
-        for (const auto& cause : {nat.cause(), trouble(total(shards)), daemon.trouble()}) {
+        for (const auto& cause : {nat.cause(), daemon.trouble(), trouble(total(shards))}) {
           if (cause) {
             return cause;
           }
@@ -275,7 +274,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
       self,
       [&] {
         config::Fleet fleet = read_fleet(files, options);
-        config::NodeKeys keys = files.relay_keys(fleet);
+        config::NodeKeys keys = files.keys_of(fleet, fleet.relay(name));
         check_egress(fleet.relay(name), settings->self().egress_addresses);
         const bool waits = keep_identity(*settings, fleet, keys);
         published = settings = read_settings(files, name, fleet, keys, settings.get());

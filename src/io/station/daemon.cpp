@@ -84,7 +84,9 @@ Daemon::Daemon(FleetFiles files, Keyless keyless)
 Daemon::Stamps Daemon::stamps() const {
   std::error_code missing;
   return {last_write_time(files_.fleet_path(), missing),
-          last_write_time(files_.bundle_path(), missing)};
+          last_write_time(files_.bundle_path(), missing),
+          last_write_time(files_.resolve(FleetFiles::kPeersName), missing),
+          last_write_time(files_.resolve("keys"), missing)};
 }
 
 void Daemon::reload() {
@@ -93,7 +95,16 @@ void Daemon::reload() {
   awaits_restart_ = reload_();
   applied_ = std::move(hashes);
   failure_.store({});
+  note_lacking_key();
   spdlog::info("applied {}", files_.fleet_path().string());
+}
+
+void Daemon::note_lacking_key() {
+  const std::optional<std::string> cause = files_.lacking_key(self_);
+  if (cause) {
+    spdlog::error("{}", *cause);
+  }
+  lacking_key_ = cause ? std::make_shared<const std::string>(*cause) : nullptr;
 }
 
 void Daemon::try_reload() try { reload(); } catch (const std::exception& error) {
@@ -105,8 +116,12 @@ void Daemon::try_reload() try { reload(); } catch (const std::exception& error) 
 }
 
 std::optional<std::string> Daemon::trouble() const {
-  const auto failure = failure_.load();
-  return failure ? std::optional(*failure) : std::nullopt;
+  for (const auto& cause : {failure_.load(), lacking_key_.load()}) {
+    if (cause) {
+      return *cause;
+    }
+  }
+  return std::nullopt;
 }
 
 Json Daemon::answer(const config::Node& self, const Json& request) {
@@ -123,7 +138,8 @@ Json Daemon::answer(const config::Node& self, const Json& request) {
 Json Daemon::fetch(const std::string& name) const {
   const std::string file = Path(name).filename();
   const bool is_withheld =
-      file.ends_with(".key") && (file.starts_with("node-") || file == "publisher.key");
+      file.ends_with(".key") &&
+      (file.starts_with("node-") || file.starts_with("peer-") || file == "publisher.key");
   const auto content = FleetFiles::inside(name) && !is_withheld ? files_.read(name) : std::nullopt;
   if (!content) {
     throw Error("it has no {} to give", name);
@@ -195,6 +211,8 @@ Json Daemon::apply(const Json& request) {
 void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
                  const std::function<void()>& tend) {
   reload_ = std::move(reload_node);
+  self_ = self;
+  note_lacking_key();
   Orders orders(files_, self, keyless_,
                 [this, self](const Json& request) { return answer(self, request); });
 
@@ -212,7 +230,7 @@ void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
     // A file that is being copied can be valid and yet lack nodes, so it has to hold still first.
     const std::scoped_lock lock(mutex_);
     const Stamps before = std::exchange(latest, stamps());
-    const bool is_due = latest != seen_ || (trouble() && now() >= retry);
+    const bool is_due = latest != seen_ || (failure_.load() && now() >= retry);
     if (signal == SIGHUP || (is_due && latest == before)) {
       try_reload();
       retry = now() + kReloadRetry;

@@ -20,23 +20,24 @@ class Daemon {
   explicit Daemon(FleetFiles files, Keyless keyless = Keyless::kClosed);
 
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
-  // and about a second after a change to the fleet file or the bundle; never twice at once. If that
-  // throws, the daemon goes on and calls it again every few seconds, so it must read everything
-  // before it changes anything. It returns whether a setting waits for a restart. Between
-  // reloads it calls `tend`, twice a second.
+  // and about a second after a change to the fleet file, bundle or keys; never twice at once. If
+  // that throws, the daemon goes on and calls it again every few seconds, so it must read
+  // everything before it changes anything. It returns whether a setting waits for a restart.
+  // Between reloads it calls `tend`, twice a second.
   void run(
       const config::Node& self, std::function<bool()> reload_node,
       const std::function<void()>& tend = [] {});
 
-  // Why the files in the folder are not in force. Any thread may ask.
+  // Why the files in the folder are not in force, or not enough. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
-  using Stamps = std::array<std::filesystem::file_time_type, 2>;
+  using Stamps = std::array<std::filesystem::file_time_type, 4>;
 
   [[nodiscard]] Stamps stamps() const;
   void reload();
   void try_reload();
+  void note_lacking_key();
   Json answer(const config::Node& self, const Json& request);
   Json status(const config::Node& self);
   [[nodiscard]] Json fetch(const std::string& name) const;
@@ -44,6 +45,7 @@ class Daemon {
 
   FleetFiles files_;
   Keyless keyless_;
+  config::Node self_;
   std::function<bool()> reload_;
   std::mutex mutex_;
   Stamps seen_;
@@ -52,6 +54,7 @@ class Daemon {
   bool awaits_restart_ = false;
   // Null unless the last reload failed. Not under the mutex, which a reload holds for long.
   std::atomic<std::shared_ptr<const std::string>> failure_;
+  std::atomic<std::shared_ptr<const std::string>> lacking_key_;
   // A change has to quote this, and renews it, so that a recorded one cannot be replayed.
   std::string challenge_;
 };

@@ -1,6 +1,7 @@
 #include "io/station/fleet_files.hpp"
 
 #include <regex>
+#include <sstream>
 
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -33,6 +34,65 @@ config::NodeKeys FleetFiles::tap_keys(const config::Fleet& fleet) const {
 
 config::NodeKeys FleetFiles::relay_keys(const config::Fleet& fleet) const {
   return node_keys(*this, fleet, "relay");
+}
+
+std::map<std::string, crypto::Key> FleetFiles::peers() const {
+  std::map<std::string, crypto::Key> found;
+  std::istringstream words(read(kPeersName).value_or(""));
+  for (std::string name; words >> name;) {
+    std::string digits;
+    words >> digits;
+    const std::optional<Bytes> bytes = from_hex(digits);
+    if (!bytes || bytes->size() != sizeof(crypto::Key)) {
+      throw Error("{} is damaged; delete it, and run `refractctl apply`",
+                  resolve(kPeersName).string());
+    }
+    found[name] = Reader(*bytes).array<32>();
+  }
+  return found;
+}
+
+config::NodeKeys FleetFiles::keys_of(const config::Fleet& fleet, const config::Node& node) const {
+  const auto key_or_random = [&](const std::string& name) {
+    return exists(key_path(name)) ? key(name) : system_random().key();
+  };
+  const bool is_relay = fleet.is_relay(node);
+  config::NodeKeys keys = is_relay ? relay_keys(fleet) : tap_keys(fleet);
+  if (is_relay) {
+    keys.wills = key_or_random("wills");
+  }
+  keys.own = key_or_random(peer_key(node));
+  const std::map<std::string, crypto::Key> by_name = peers();
+  for (const config::Node& peer : fleet.nodes()) {
+    if (const auto found = by_name.find(peer.name); found != by_name.end()) {
+      keys.peers[peer.id] = found->second;
+    }
+  }
+  return keys;
+}
+
+std::optional<std::string> FleetFiles::lacking_key(const config::Node& node) const {
+  const auto lacks = [](const std::string& what) {
+    return fmt::format("it lacks {}; run `refractctl apply`, or copy that here", what);
+  };
+  const config::Fleet listed = fleet();
+  if (!exists(key_path(peer_key(node)))) {
+    return lacks(key_file(peer_key(node)));
+  }
+  if (listed.is_relay(node) && !exists(key_path("wills"))) {
+    return lacks(key_file("wills"));
+  }
+  const std::map<std::string, crypto::Key> known = peers();
+  for (const config::Node& peer : listed.nodes()) {
+    if (!known.contains(peer.name)) {
+      return lacks(fmt::format("a {} that lists {}", kPeersName, peer.name));
+    }
+  }
+  if (const auto own = known.find(node.name);
+      own != known.end() && own->second != crypto::public_key(key(peer_key(node)))) {
+    return lacks(fmt::format("the {} that goes with its {}", kPeersName, key_file(peer_key(node))));
+  }
+  return std::nullopt;
 }
 
 std::string FleetFiles::new_key() { return to_hex(system_random().key()) + "\n"; }

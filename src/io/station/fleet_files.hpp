@@ -26,12 +26,21 @@ class FleetFiles {
   static constexpr size_t kStateIdSize = 32;
   // The last order to stop or to start.
   static constexpr const char* kSwitchName = "switch.txt";
+  // A line for each node: its name, and the public half of its peer key.
+  static constexpr const char* kPeersName = "peers.txt";
 
   explicit FleetFiles(Path fleet_file) : fleet_file_(std::move(fleet_file)) {}
 
   [[nodiscard]] config::Fleet fleet() const;
+  // Only the backplane key, and those halves of the station keys.
   [[nodiscard]] config::NodeKeys tap_keys(const config::Fleet& fleet) const;
   [[nodiscard]] config::NodeKeys relay_keys(const config::Fleet& fleet) const;
+  // All of a node's. One that has yet to get its peer key has a random one: it is heard by nobody,
+  // but runs, so that it can be sent the right one.
+  [[nodiscard]] config::NodeKeys keys_of(const config::Fleet& fleet,
+                                         const config::Node& node) const;
+  // What a node then lacks, and what to do about it.
+  [[nodiscard]] std::optional<std::string> lacking_key(const config::Node& node) const;
 
   // keys/NAME.key. A file that others can read is refused.
   [[nodiscard]] crypto::Key key(std::string_view name) const;
@@ -48,6 +57,8 @@ class FleetFiles {
   [[nodiscard]] bool exported(const config::Node& node) const {
     return exists(key_path(node_key(node)));
   }
+  // The name of the key by which other nodes know this one.
+  static std::string peer_key(const config::Node& node) { return "peer-" + node.name; }
   // Deletes both halves of a station key, and any draft of them that a killed program left.
   void remove_station_key(uint8_t id) const;
   // Those that the fleet no longer lists.
@@ -76,6 +87,7 @@ class FleetFiles {
   [[nodiscard]] Path path_of(std::string_view name) const {
     return name == kFleetName ? fleet_file_ : resolve(name);
   }
+  [[nodiscard]] std::map<std::string, crypto::Key> peers() const;
   void remove_station_keys(const std::function<bool(unsigned)>& is_retired) const;
 
   Path fleet_file_;

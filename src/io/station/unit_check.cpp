@@ -14,7 +14,7 @@ constexpr uint16_t kFirstFreePort = 1024;
 // All that the node reads, with the folders in which it replaces files.
 std::set<Path> paths_used(const FleetFiles& files, const config::Fleet& fleet,
                           std::set<Path> paths) {
-  paths.insert({files.fleet_path(), files.bundle_path()});
+  paths.insert({files.fleet_path(), files.bundle_path(), files.resolve(FleetFiles::kPeersName)});
   std::error_code missing;
   for (const auto& key : std::filesystem::directory_iterator(files.resolve("keys"), missing)) {
     paths.insert(key.path());
@@ -83,6 +83,9 @@ void check_as_unit(const FleetFiles& files, const config::Fleet& fleet, const co
       host.lacks(fmt::format("the unit could not listen on port {}; choose one from {} up", port,
                              kFirstFreePort));
     }
+  }
+  if (const auto cause = files.lacking_key(node)) {
+    host.caution(*cause);
   }
   host.need_address(node.metrics.address);
   check_free(node.metrics, host);

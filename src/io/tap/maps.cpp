@@ -29,6 +29,7 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"shelves", kArray, sizeof(tap::Shelf), geometry.flow_buckets * tap::Shelf::kPerBucket},
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
       {"queues", kArray, sizeof(tap::Queue), geometry.queues},
+      {"pair_keys", kArray, sizeof(backplane::PairKey), tap::kPairKeys},
       {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kRings},
       {"ports", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
       {"client_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
@@ -120,6 +121,7 @@ void Maps::map_tables(tap::Geometry geometry) {
   tables_.shelves = map_array<tap::Shelf>("shelves", flows * tap::Shelf::kPerBucket);
   tables_.archive = map_array<tap::Archived>("archive_ring", archive);
   tables_.queues = map_array<tap::Queue>("queues", queues);
+  tables_.pair_keys = map_array<backplane::PairKey>("pair_keys", tap::kPairKeys);
 }
 
 void Maps::pin(const Path& folder) const {

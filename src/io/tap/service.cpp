@@ -46,8 +46,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       maps_(open_maps(pin_folder)),
       programs_(maps_) {
   record_file_.record().set_sides(sides_of(self_, devices_));
-  const config::NodeKeys keys = files_.tap_keys(fleet_);
-  backplane_key_ = keys.backplane;
+  keys_ = files_.keys_of(fleet_, self_);
   tap::Shared& shared = maps_.shared();
   static_assert(config::kMaxCheckers <= tap::kRings);
   std::vector<std::vector<Descriptor>> shares(self_.checkers);
@@ -56,9 +55,9 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   }
   shared.checkers = self_.checkers;
   for (size_t i = 0; i < shares.size(); ++i) {
-    checkers_.emplace_back(maps_.tables(), i, std::move(shares[i]), keys, socket_);
+    checkers_.emplace_back(maps_.tables(), i, std::move(shares[i]), keys_, socket_);
   }
-  apply_fleet(shared, fleet_, self_, keys.backplane);
+  apply_fleet(maps_.tables(), fleet_, self_, keys_);
   attach(pin_folder, devices_, maps_, programs_);
   tap::note_attached(shared, now());
   // Before any tag is checked. A tap that can keep no record cannot tell that it is new.
@@ -76,8 +75,8 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   monitor_.emplace(
       self_.metrics, [this](Metrics& metrics) { collect(metrics); },
       [this, daemons_trouble = std::move(daemons_trouble)] {
-        const std::optional<std::string> own = trouble();
-        return own ? own : daemons_trouble();
+        const std::optional<std::string> of_files = daemons_trouble();
+        return of_files ? of_files : trouble();
       });
 }
 
@@ -104,24 +103,24 @@ Maps TapService::open_maps(const Path& pin_folder) {
 
 bool TapService::reload() {
   const config::Fleet fleet = files_.fleet();
-  config::NodeKeys keys = files_.tap_keys(fleet);
+  config::NodeKeys keys = files_.keys_of(fleet, self_);
   config::Tap self = fleet.tap(self_.name);
-  const bool waits = fixed_part(self) != fixed_part(self_) || keys.backplane != backplane_key_;
+  const bool waits = keys.keep_backplane_of(keys_) || fixed_part(self) != fixed_part(self_);
   if (waits) {
     spdlog::warn("{}'s new addresses, interfaces, sizes or backplane key apply at its next start",
                  self_.name);
-    keys.backplane = backplane_key_;
     self.address = self_.address;
     self.port = self_.port;
     self.id = self_.id;
   }
   housekeeping_->set_taps(fleet.taps);
-  apply_fleet(maps_.shared(), fleet, self, keys.backplane);
+  apply_fleet(maps_.tables(), fleet, self, keys);
   housekeeping_->set_pass_link_state(self.pass_link_state);
   for (CheckerThread& checker : checkers_) {
     checker.set_keys(keys);
   }
   fleet_ = fleet;
+  keys_ = keys;
   running_ = self;
   record_file_.record().list(fleet);
   save_record();

@@ -34,7 +34,7 @@ class TapService {
   config::Fleet fleet_;
   config::Tap running_;
   RecordFile record_file_;
-  crypto::Key backplane_key_{};
+  config::NodeKeys keys_;
   Devices devices_;
   Descriptor lock_;
   Descriptor socket_;

@@ -328,7 +328,7 @@ backplane::Claim Handoff::make_claim(const FlowId& flow) {
   return {.flow = flow,
           .passed = passed_,
           .keep_bytes = kSilencedBytes,
-          .will = will.seal(context_.envelope, flow, context_.random),
+          .will = will.seal(context_.wills(), flow, context_.random),
           .path = path_of(distance_, follower_->trace().from_decoy.back().header.ttl),
           .next_seq = (follower_->trace().from_decoy.front().end() + will.handoff_at).value};
 }

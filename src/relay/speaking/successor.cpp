@@ -66,7 +66,7 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
     return nullptr;
   }
   header->seq = {won.next_seq};
-  const auto will = Will::open(won.will, context.envelope, won.flow);
+  const auto will = Will::open(won.will, context.wills(), won.flow);
   const bool is_usable = will && fits_backplane(will->legacy.terms, won.flow);
   const auto profile = is_usable ? context.settings->catalogue().profile(will->profile) : nullptr;
   const int64_t sent = will ? header->seq - will->legacy.first_byte - won.fin_sent : 0;

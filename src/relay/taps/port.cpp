@@ -50,6 +50,7 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
       tap.endpoint = tap.answered_at = listed.endpoint;
     }
     tap.id = listed.id;
+    tap.key = key_of_(listed.id);
     tap.listed_endpoint = listed.endpoint;
     tap.region = listed.region;
     tap.roster_part = listed.roster_part;
@@ -151,7 +152,7 @@ void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now
 void Port::send_padded(Tap& tap, Kind kind, ByteView body, size_t size, Instant now) {
   const MutableBytes room = prepare(tap, size - kHeaderSize);
   std::fill(std::ranges::copy(body, room.begin()).out, room.end(), 0);
-  seal_datagram(self_, tap.channel, {.kind = kind, .to = {tap.id}, .time = now},
+  seal_datagram(self_, tap.key, tap.channel, {.kind = kind, .to = {tap.id}, .time = now},
                 {room.data() - kHeaderSize, kHeaderSize + body.size()});
 }
 
@@ -168,8 +169,8 @@ void Port::measure_room(Tap& tap, Instant now) {
 void Port::seal(Tap& tap, Kind kind, uint32_t number, MutableBytes body, Instant now) {
   tap.pings.note_sent(kind, now);
   const MutableBytes datagram{body.data() - kHeaderSize, kHeaderSize + body.size()};
-  seal_datagram(self_, tap.channel, {.kind = kind, .number = number, .to = {tap.id}, .time = now},
-                datagram);
+  seal_datagram(self_, tap.key, tap.channel,
+                {.kind = kind, .number = number, .to = {tap.id}, .time = now}, datagram);
   if (kind != Kind::kPing && tap.is_lossy()) {
     // The tap takes each counter once. A flow has hundreds of Emits, and any that is lost shows.
     const Bytes sealed = to_bytes(datagram);
@@ -188,7 +189,7 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
   const Header& header = message.header;
   Tap* tap = find(header.from.node);
   if (tap == nullptr || header.size != message.body.size() ||
-      !is_authentic(self_, header, message.body.data())) {
+      !is_authentic(self_, tap->key, header, message.body.data())) {
     return std::nullopt;
   }
   if (header.kind == Kind::kPingRequest) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 
@@ -22,9 +23,12 @@ class Port {
     static std::vector<Listed> of(std::span<const config::Tap> taps);
   };
 
+  // Asked for each tap whenever the taps are set.
+  using KeyOf = std::function<backplane::PairKey(uint16_t tap)>;
+
   // `shards` counts those of our own relay.
-  Port(const backplane::Identity& self, backplane::Sink& sink, unsigned shards = 1)
-      : self_(self), sink_(sink), last_shard_(shards - 1) {}
+  Port(const backplane::Identity& self, KeyOf key_of, backplane::Sink& sink, unsigned shards = 1)
+      : self_(self), key_of_(std::move(key_of)), sink_(sink), last_shard_(shards - 1) {}
 
   // Taps that stay keep their state and their place in memory. `shards` counts the whole fleet's.
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
@@ -77,6 +81,7 @@ class Port {
   void answer_ping_request(const backplane::Message& message, Instant now);
 
   backplane::Identity self_;
+  KeyOf key_of_;
   backplane::Sink& sink_;
   uint8_t last_shard_;
   std::map<uint16_t, Tap> taps_;

@@ -61,6 +61,7 @@ struct Tap {
   size_t room = 0;
   size_t room_before = 0;
   Instant tried = Instant::min();
+  backplane::PairKey key;
 
   [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
   [[nodiscard]] Standing standing(Instant now) const;

@@ -72,7 +72,8 @@ inline bool wrap_for(Host& host, Peer& peer, Instant now) {
     scratch.counters.add(Count::kTooLong);
     return false;
   }
-  if (peer.heard == Instant{} ||
+  const backplane::PairKey* key = host.key_of(peer.id.node);
+  if (peer.heard == Instant{} || key == nullptr ||
       !host.load<backplane::kMaxPacket>(offset, &scratch.request, size) ||
       !host.move_front(static_cast<int32_t>(offset - kBodyOffset)) ||
       !host.cut_to(kBodyOffset + size)) {
@@ -82,7 +83,7 @@ inline bool wrap_for(Host& host, Peer& peer, Instant now) {
   scratch.header.to = peer.id;
   scratch.header.time = now;
   scratch.request.pad(size);
-  peer.channel.seal(host.shared.self, scratch.header, scratch.request.data());
+  peer.channel.seal(host.shared.self, *key, scratch.header, scratch.request.data());
   raw::copy<16>(&scratch.outer, &peer.ethernet);
   return address_to(host, peer, scratch.request);
 }

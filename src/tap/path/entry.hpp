@@ -96,8 +96,10 @@ struct alignas(64) Entry {
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
   // whether one of them, or this one, may have forgotten.
-  uint16_t blanks : 14 = 0;
+  uint16_t blanks : 12 = 0;
   uint16_t one_forgot : 1 = 0;
+  // offer_mark() of the last epoch at which this gate has asked for a successor, or 0.
+  uint16_t offered : 2 = 0;
   // The client's last RST was handed to a gate that has restarted.
   bool gate_had_its_turn : 1 = false;
   union {
@@ -119,6 +121,9 @@ struct alignas(64) Entry {
   LinkHeader link;
   backplane::Passed last;
   backplane::Will will;
+
+  // It differs from the next epoch's, so one offer allows one succession.
+  static uint16_t offer_mark(uint16_t epoch) { return 1 + epoch % 2; }
 
   [[nodiscard]] FlowState state() const { return FlowState::of(raw::peek(state_word)); }
   [[nodiscard]] bool is_live(Instant now) const { return now < expires; }

@@ -61,7 +61,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
       entry.continued = entry.gate_had_its_turn = false;
   entry.next_seq = entry.acknowledged = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
-  entry.longest_pause = entry.blanks = entry.orphaned = entry.unkept = 0;
+  entry.longest_pause = entry.blanks = entry.orphaned = entry.unkept = entry.offered = 0;
   entry.copies = entry.restored_to = entry.archived = entry.round = 0;
   entry.link.size = 0;
   entry.path = notice.path;
@@ -249,6 +249,11 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     notice.state.phase = Phase::kClosed;
   }
   const FlowState before = is_held ? entry->state() : FlowState{};
+  // At its gate, only a claim gives a flow another owner.
+  if (is_held && before.phase == Phase::kOwned && entry->emits && !notice.is_copy &&
+      notice.state.phase == Phase::kOwned && !before.is(notice.state.owner, notice.state.epoch)) {
+    return {Status::kTaken, entry};
+  }
   const auto rises = [&](FlowState old) { return judge(old, notice.state); };
   const Outcome outcome = is_held ? Outcome{change_state(*entry, notice.state, rises), entry}
                                   : make_entry(host, lock, entry, notice, hash, now);
@@ -315,9 +320,9 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
 }
 
 inline Status judge_claim(FlowState old, const backplane::Claim& claim, uint16_t claimant,
-                          bool in_time) {
+                          bool in_time, uint16_t offered) {
   if (old.phase == Phase::kOwned) {
-    const bool succeeds = claim.epoch == old.epoch + 1;
+    const bool succeeds = claim.epoch == old.epoch + 1 && offered == Entry::offer_mark(old.epoch);
     return succeeds || old.is(claimant, claim.epoch) ? Status::kOk : Status::kTaken;
   }
   if (old.phase != Phase::kWatched || claim.epoch != 1 || !in_time) {
@@ -334,6 +339,7 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
                          Instant now) {
   const bool in_time =
       claim.is_late == 0 && takes_first_claim(entry, now) && !is_link_down(host.shared, now);
+  const uint16_t offered = entry.offered;
   const FlowState before = entry.state();
   if (before.phase == Phase::kWatched) {
     if (before.packets == claim.passed && claim.next_seq != 0 && claim.next_seq != entry.next_seq) {
@@ -344,12 +350,12 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   }
   // The daemon must never see a new owner beside the old one's boot, which looks like a restart.
   if (before.silences() && before.epoch != claim.epoch &&
-      judge_claim(before, claim, claimant, in_time) == Status::kOk) {
+      judge_claim(before, claim, claimant, in_time, offered) == Status::kOk) {
     raw::poke(entry.owner_boot, 0);
   }
-  const Status status =
-      change_state(entry, {Phase::kOwned, claimant, claim.epoch},
-                   [&](FlowState old) { return judge_claim(old, claim, claimant, in_time); });
+  const Status status = change_state(
+      entry, {Phase::kOwned, claimant, claim.epoch},
+      [&](FlowState old) { return judge_claim(old, claim, claimant, in_time, offered); });
   if (status != Status::kOk) {
     host.scratch.counters.add(Count::kClaimsRefused);
     return status;

@@ -18,6 +18,8 @@ struct Tables {
   std::span<Queue> queues;
   std::span<Beginnings> beginnings;
   std::span<Shelf> shelves;
+  // By the other node's id. Only those of nodes that have been listed are set.
+  std::span<backplane::PairKey> pair_keys;
 };
 
 // Takes a copy for a checker, or says that there is no room.
@@ -55,6 +57,9 @@ class Host {
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
   Queue* queue(uint32_t index) {
     return index < tables_.queues.size() ? &tables_.queues[index] : nullptr;
+  }
+  [[nodiscard]] const backplane::PairKey* key_of(uint16_t node) const {
+    return &tables_.pair_keys[node];
   }
 
   [[nodiscard]] MutableBytes frame() const { return frame_; }

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 38;
+inline constexpr uint32_t kLayoutVersion = 39;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -21,6 +21,8 @@ inline uint32_t ring_for(uint32_t queue, uint32_t checker, uint32_t checkers) {
 }
 
 inline constexpr uint32_t kMaxPeers = 4096;
+// One for each id that a node can have.
+inline constexpr uint32_t kPairKeys = 4096;
 
 struct alignas(64) Peer {
   // A relay whose kernel still answers for it keeps its flows for this long (liveness.hpp).

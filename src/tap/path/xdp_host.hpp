@@ -11,8 +11,8 @@ struct MapName {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 };
 [[gnu::section(".maps"), gnu::used]] MapName shared, scratch, flow_buckets, flows, syn_buckets,
-    handshakes, begun, shelves, archive_ring, queues, rings, ports, client_fork, decoy_fork,
-    stray_fork, split1, split2, split3, split4;
+    handshakes, begun, shelves, archive_ring, queues, pair_keys, rings, ports, client_fork,
+    decoy_fork, stray_fork, split1, split2, split3, split4;
 }
 
 namespace refract::tap {
@@ -51,6 +51,9 @@ class Host {
   static Shelf* shelf(uint32_t index) { return look_up<Shelf>(shelves, index); }
   static Archived* archived(uint32_t index) { return look_up<Archived>(archive_ring, index); }
   static Queue* queue(uint32_t index) { return look_up<Queue>(queues, index); }
+  static const backplane::PairKey* key_of(uint16_t node) {
+    return look_up<backplane::PairKey>(pair_keys, node);
+  }
 
   [[nodiscard]] uint32_t size() const {
     return pointer(context_->data_end) - pointer(context_->data);

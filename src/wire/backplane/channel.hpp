@@ -47,7 +47,6 @@ class ReplayWindow {
 
 // This end of the backplane.
 struct Identity {
-  MacKey key;
   uint64_t boot = 0;  // random, and not 0
   PeerId id;
   uint32_t unused = 0;
@@ -61,17 +60,18 @@ struct Channel {
   ReplayWindow window;
 
   // Fills in the rest of a header whose kind, size, number, receiver and time are set.
-  void seal(const Identity& self, Header& header, const uint8_t* body) {
-    seal_for(raw::peek(boot), self, header, body);
+  void seal(const Identity& self, const PairKey& key, Header& header, const uint8_t* body) {
+    seal_for(raw::peek(boot), self, key, header, body);
   }
 
   // A pong goes to whichever boot asked.
-  void seal_for(uint64_t to_boot, const Identity& self, Header& header, const uint8_t* body) {
+  void seal_for(uint64_t to_boot, const Identity& self, const PairKey& key, Header& header,
+                const uint8_t* body) {
     header.version = kVersion;
     header.from = self.id;
     header.to_boot = to_boot;
     header.counter = raw::fetch_add(sent, 1) + 1;
-    header.mac = mac_of(self.key, header, body);
+    header.mac = mac_of(key.mac, header, body);
   }
 
   // For any authentic datagram but a pong.
@@ -100,10 +100,11 @@ struct Channel {
   }
 };
 
-// Whether a peer of this fleet made the datagram for us, at some time.
-inline bool is_authentic(const Identity& self, const Header& header, const uint8_t* body) {
+// Whether the peer that shares this key made the datagram for us, at some time.
+inline bool is_authentic(const Identity& self, const PairKey& key, const Header& header,
+                         const uint8_t* body) {
   return header.version == kVersion && header.to.node == self.id.node &&
-         header.to.shard == self.id.shard && header.mac == mac_of(self.key, header, body);
+         header.to.shard == self.id.shard && header.mac == mac_of(key.mac, header, body);
 }
 
 }  // namespace refract::backplane

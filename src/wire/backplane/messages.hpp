@@ -12,7 +12,7 @@
 
 namespace refract::backplane {
 
-inline constexpr uint8_t kVersion = 4;
+inline constexpr uint8_t kVersion = 5;
 
 // The longest IP packet that is carried, and the longest datagram: the backplane's MTU must be at
 // least kLeastMtu.
