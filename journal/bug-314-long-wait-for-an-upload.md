@@ -44,6 +44,18 @@ The room is the same whoever gets it, so others waited instead. Of the unchanged
 **No fix exists.** A program that has half-closed and read its whole answer can be given only an end, a reset or nothing. If its bytes need over a minute, an end may prove false and a reset loses them. Only the wait is true, and the kernel lets it write 35 KB whatever the proxy does.
 
 **A second opinion** (another model's, by reading). That holds for programs, and for destinations below about 600 bytes a second. It does not cover the two destinations at 5 KB a second. Their 0.6 and 1.2 MB waited in the buffers
-of the relay's tunnel and kernel. A relay that took only what its client had lately read would leave a destination little more than the 35 KB above, which is 7 s. Back-pressure was tried only at the client. At the relay it has not been built, and may slow ordinary downloads as it did uploads.
+of the relay's tunnel and kernel. A relay that took only what its client had lately read would leave a destination little more than the 35 KB above, which is 7 s.
+
+**A third attempt: back-pressure at the relay** (263bdc6). A tunnel could hold a fixed base, and what its client had acknowledged in about the last 20 s. The base is needed because a destination sends its whole answer before the tunnel's rate is known.
+The pages model ran 30 users of 6 pages, on mixed routes and seed 4417.
+
+| Base | Median load | Geometric mean |
+|---|---|---|
+| No limit | 3.39 s | 3.41 s |
+| 256 KB | 3.44 s | 3.57 s |
+| 128 KB | 3.51 s | 3.65 s |
+
+Every page pays, since the client orders room by the bytes that the relay holds. The gain was calculated, not run: the relay's socket starts with a window of 128 KB, so even the small base leaves 290 KB waiting, or 58 s at 5 KB a second.
+Slower users would keep the bug. The attempt was dropped.
 
 **Tests.** `*.NobodyWaitsAMinuteForTheEnd*` is expected to fail. The promise check reports `long_wait`.

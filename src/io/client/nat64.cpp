@@ -7,7 +7,9 @@
 namespace refract::io {
 namespace {
 
-constexpr Duration kSearchInterval = 10s;
+// Other programs ask for the name seldom, so the resolver would notice a client that kept asking.
+constexpr Duration kFirstPause = 10s;
+constexpr Duration kLongestPause = 1h;
 // This byte of an address is always zero, and the IPv4 address goes around it.
 constexpr size_t kReservedByte = 8;
 
@@ -47,19 +49,28 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
     return decoy;
   }
   lacks_route_ = !source_for(io_, decoy);
+  if (lacks_route_) {
+    const Endpoint far{embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address),
+                       decoy.port};
+    if (const auto source = source_for(io_, far); std::exchange(source_, source) != source) {
+      pause_ = 0s;
+    }
+  }
   search();
   return lacks_route_ && prefix_ ? Endpoint{embed(*prefix_, decoy.address), decoy.port} : decoy;
 }
 
 void Nat64::search() {
-  if (!needed_ || !lacks_route_ || now() < next_search_) {
+  if (!needed_ || !lacks_route_ || now() - std::max(pause_, kFirstPause) < searched_) {
     return;
   }
-  next_search_ = kNever;
+  searched_ = kNever;
   const auto handle_answers = [this](std::error_code, const auto& answers) {
-    next_search_ = now() + kSearchInterval;
+    searched_ = now();
+    pause_ = std::clamp(6 * pause_, kFirstPause, kLongestPause);
     for (const auto& answer : answers) {
       if (const auto prefix = nat64_prefix(from_asio(answer.endpoint()).address)) {
+        pause_ = kLongestPause;
         if (std::exchange(prefix_, prefix) != prefix) {
           found_();
         }

@@ -37,7 +37,11 @@ class Nat64 {
   bool needed_ = false;
   // So it was for the last IPv4 address.
   bool lacks_route_ = false;
-  Instant next_search_;
+  // Our own IPv6 address. Another one means another network, which is asked afresh.
+  std::optional<IpAddress> source_;
+  // When the last search ended, or kNever while one runs.
+  Instant searched_ = Instant::min();
+  Duration pause_{};
 };
 
 }  // namespace refract::io
