@@ -2,9 +2,20 @@
 
 #include <cstdlib>
 
-// The first byte says where the input is cut in two.
+#include "client/datagram_check.hpp"
+#include "client/socks_datagram.hpp"
+
+// The first byte says where the input is cut in two. All of it is also read as a datagram.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace refract;
+  if (const auto datagram = client::SocksDatagram::parse({data, size})) {
+    client::check_datagram(datagram->payload);
+    const Bytes bytes = datagram->encode();
+    const auto again = client::SocksDatagram::parse(bytes);
+    if (!again || !std::ranges::equal(again->payload, datagram->payload)) {
+      std::abort();
+    }
+  }
   Reader in({data, size});
   const size_t cut = in.u8();
   client::ProxyHandshake handshake;

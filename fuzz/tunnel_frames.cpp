@@ -1,3 +1,5 @@
+#include <cstdlib>
+
 #include "tunnel/keys.hpp"
 #include "tunnel/tunnel.hpp"
 
@@ -6,8 +8,14 @@ namespace {
 using namespace refract;
 using namespace refract::tunnel;
 
-// Echoes every stream, as an owner that follows the rules.
-void serve(Tunnel& tunnel) {
+// Echoes every stream and datagram, as an owner that follows the rules.
+void serve(Tunnel& tunnel, Instant now) {
+  while (const auto datagram = tunnel.poll_datagram()) {
+    if (!datagram->peer.valid() || datagram->payload.size() > kLongestDatagram) {
+      std::abort();
+    }
+    tunnel.send_datagram(datagram->association, datagram->peer, datagram->payload, now);
+  }
   while (const auto event = tunnel.poll_event()) {
     const StreamId id = event->stream;
     for (ByteView part = tunnel.peek(id); !part.empty(); part = tunnel.peek(id)) {
@@ -32,6 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Tunnel tunnel(in.u8() % 2 == 0 ? Role::kRelay : Role::kClient, {}, {.streams = 4});
   if (tunnel.role() == Role::kClient) {
     tunnel.open({"a", 1});
+    tunnel.open(Destination::association());
   }
   tunnel.add_flow(0);
   tunnel.add_flow(1);
@@ -39,7 +48,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const Instant now(record * 1s);
     const ByteView frames = in.prefixed(1);
     tunnel.unpack(record % 2, record, frames, now);
-    serve(tunnel);
+    serve(tunnel, now);
     Bytes room(frames.size());
     tunnel.pack(record % 2, record, room, now);
   }

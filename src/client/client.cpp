@@ -60,7 +60,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
       flow->decoy().last_heard = relay_last_heard_ = now;
       sessions_.handle_word(*flow, now);
     }
-    streams_.collect_events(*session);
+    streams_.collect_events(*session, now);
     while (const auto message = session->tunnel->poll_message()) {
       errands_.handle_message(*session, *message, now);
     }
@@ -247,6 +247,16 @@ StreamId Client::open(const tunnel::Destination& destination, Instant now) {
 void Client::write(StreamId id, ByteView bytes, Instant now) {
   streams_.write(id, bytes, now);
   planner_.replan_by(now + 2ms);
+}
+
+std::optional<DatagramRefusal> Client::send_datagram(StreamId id, const tunnel::Destination& peer,
+                                                     ByteView payload, Instant now) {
+  const auto refusal = check_datagram(payload);
+  if (!refusal) {
+    streams_.send_datagram(id, peer, payload, now);
+    planner_.replan_by(now + 10ms);
+  }
+  return refusal;
 }
 
 void Client::finish(StreamId id, Instant now) {

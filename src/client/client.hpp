@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/datagram_check.hpp"
 #include "client/errands.hpp"
 #include "client/planner.hpp"
 #include "client/status.hpp"
@@ -68,6 +69,13 @@ class Client : private Flow::Listener {
   std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
                                         tunnel::Connection& program, Instant now);
   std::optional<Event> poll_event() { return streams_.poll_event(); }
+
+  // Datagrams, of a stream that was opened to Destination::association(). It stands for one UDP
+  // socket, with any number of peers, and ends as streams do. A few may be sent before kReady.
+  std::optional<DatagramRefusal> send_datagram(StreamId id, const tunnel::Destination& peer,
+                                               ByteView payload, Instant now);
+  // Drain it on kReadable. An answer's peer is named as it was in send_datagram().
+  std::optional<tunnel::Datagram> poll_datagram(StreamId id) { return streams_.poll_datagram(id); }
 
   // About what its flows have put on the wire, both ways, with their packets' headers.
   [[nodiscard]] uint64_t spent() const { return spent_; }

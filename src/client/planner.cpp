@@ -271,7 +271,9 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   }
   const Needs needs = needs_of(*session, now);
   session->saves_data &= needs.contact;
-  replan_by(now + (needs.room ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
+  session->calls.observe(*session->tunnel, now);
+  const bool is_busy = needs.room || session->calls.needs_room(now);
+  replan_by(now + (is_busy ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact && !needs.answer) ||
       now - session->last_started < stagger(*session, parts_.decoys.assessment().pause(now), now) ||
       !may_start(now)) {
@@ -295,6 +297,11 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
       session.demand.can_wait(*session.tunnel, now) && !parts_.streams.any_unanswered();
   const Decoys offered = can_wait ? affordable(decoys, now) : decoys;
   session.saves_data = offered.size() < decoys.size() && session.tunnel->unsent() > 0;
+  if (!parts_.shortage.is_hopeless()) {
+    if (auto for_datagrams = session.calls.choose(supply.room, decoys, now)) {
+      return for_datagrams;
+    }
+  }
   std::optional<Pick> pick;
   if (now - kLongestDebt > session.owing) {
     session.owing = now;

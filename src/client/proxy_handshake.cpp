@@ -2,8 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "client/socks_datagram.hpp"
 #include "crypto/key.hpp"
-#include "wire/address.hpp"
 
 namespace refract::client {
 namespace {
@@ -16,9 +16,7 @@ constexpr uint8_t kNoAuthentication = 0;
 constexpr uint8_t kPassword = 2;
 constexpr uint8_t kNoMethod = 0xff;
 constexpr uint8_t kConnect = 1;
-constexpr uint8_t kIpv4 = 1;
-constexpr uint8_t kName = 3;
-constexpr uint8_t kIpv6 = 4;
+constexpr uint8_t kAssociate = 3;
 constexpr uint8_t kCredentials = 1;
 
 enum class Socks : uint8_t {
@@ -32,8 +30,13 @@ enum class Socks : uint8_t {
   kBadAddressType = 8,
 };
 
-Bytes socks_reply(Socks code) {
-  return Writer().u8(kSocks5).u8(static_cast<uint8_t>(code)).u8(0).u8(kIpv4).u32(0).u16(0).take();
+Bytes socks_reply(Socks code, const tunnel::Destination& bound = {"0.0.0.0", 0}) {
+  return Writer()
+      .u8(kSocks5)
+      .u8(static_cast<uint8_t>(code))
+      .u8(0)
+      .bytes(socks_address(bound))
+      .take();
 }
 
 Bytes socks4_reply(bool granted) {
@@ -147,21 +150,25 @@ size_t ProxyHandshake::read_request() {
   }
   const uint8_t command = in.u8();
   in.u8();
-  const uint8_t type = in.u8();
-  if (in.ok() && type != kIpv4 && type != kName && type != kIpv6) {
-    return fail("unknown SOCKS5 address type", socks_reply(Socks::kBadAddressType));
-  }
-  const ByteView address = type == kName ? in.prefixed(1) : in.bytes(type == kIpv4 ? 4 : 16);
-  const uint16_t port = in.u16();
+  const auto address = read_socks_address(in);
   if (!in.ok()) {
     return 0;
   }
-  if (command != kConnect) {
-    return fail("only SOCKS5 CONNECT is supported, not BIND or UDP",
-                socks_reply(Socks::kBadCommand));
+  if (!address) {
+    return fail("unknown SOCKS5 address type", socks_reply(Socks::kBadAddressType));
   }
-  if (!set_destination(
-          type == kName ? as_text(address) : IpAddress::from_bytes(address).to_string(), port)) {
+  if (command == kAssociate) {
+    // Some programs name their first peer here, and not themselves.
+    const bool is_own = address->host == "0.0.0.0" || address->host == "::" ||
+                        address->host == "0" || address->host == "127.0.0.1" ||
+                        address->host == "::1";
+    datagram_source_ = is_own ? address->port : 0;
+    destination_ = tunnel::Destination::association();
+    state_ = State::kDone;
+  } else if (command != kConnect) {
+    return fail("only SOCKS5 CONNECT and UDP ASSOCIATE are supported, not BIND",
+                socks_reply(Socks::kBadCommand));
+  } else if (!set_destination(address->host, address->port)) {
     return fail("the host name is empty or not printable ASCII", socks_reply(Socks::kFailure));
   }
   return input_.size() - in.remaining();
@@ -205,8 +212,9 @@ bool ProxyHandshake::set_destination(std::string_view host, uint16_t port) {
     host = host.substr(1, host.size() - 2);
   }
   destination_ = {std::string(host), port};
-  state_ = destination_.valid() ? State::kDone : state_;
-  return destination_.valid();
+  const bool is_host = destination_.valid() && !destination_.is_association();
+  state_ = is_host ? State::kDone : state_;
+  return is_host;
 }
 
 Bytes ProxyHandshake::take_early_data() {
@@ -223,6 +231,10 @@ size_t ProxyHandshake::fail(std::string_view error, ByteView reply) {
   error_ = error;
   append(output_, reply);
   return 0;
+}
+
+Bytes ProxyHandshake::association_reply(const Endpoint& port) {
+  return socks_reply(Socks::kSucceeded, {port.address.to_string(), port.port});
 }
 
 Bytes ProxyHandshake::reply(std::optional<Ending> failure) const {

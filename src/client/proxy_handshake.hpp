@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/http_forwarder.hpp"
+#include "wire/address.hpp"
 
 namespace refract::client {
 
@@ -34,6 +35,10 @@ class ProxyHandshake {
   HttpForwarder* forwarder() { return forwarder_ ? &*forwarder_ : nullptr; }
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
+  // If the destination is an association: the port that the program will send from, or 0 if it has
+  // not said, and the reply that tells it where to send.
+  [[nodiscard]] uint16_t datagram_source() const { return datagram_source_; }
+  [[nodiscard]] static Bytes association_reply(const Endpoint& port);
 
  private:
   enum class Stage : uint8_t { kFirstByte, kMethods, kCredentials, kRequest, kSocks4, kHttp };
@@ -59,6 +64,7 @@ class ProxyHandshake {
   Bytes output_;
   std::string_view error_;
   tunnel::Destination destination_;
+  uint16_t datagram_source_ = 0;
   Http1Parser http_{Http1Parser::Kind::kRequests, HttpForwarder::kLongestHead / 4};
   // The request's first bytes.
   std::string opening_;

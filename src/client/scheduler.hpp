@@ -9,6 +9,9 @@
 
 namespace refract::client {
 
+// A flow costs the station as much as this many bytes more.
+inline constexpr float kFlowBytes = 36e3;
+
 struct Pick {
   std::shared_ptr<Decoy> decoy;
   // In its deck.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "client/call.hpp"
 #include "client/decoy.hpp"
 #include "client/demand.hpp"
 #include "crypto/tag.hpp"
@@ -96,6 +97,7 @@ struct Session {
 
   absl::btree_map<tunnel::StreamId, StreamId> streams;
   DemandModel demand{nullptr};
+  CallPlanner calls;
   // Since then it has had streams.
   Instant in_use_since{};
   std::vector<crypto::Token> tokens;

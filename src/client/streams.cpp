@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kLongestWait = 10s;
 // A stream that carries this much in kLongestStall, both ways together, is getting on.
 constexpr uint64_t kStride = 200'000;
+// Of one association's datagrams.
+constexpr size_t kMostEarly = 16;
+constexpr size_t kMostArrived = 512;
 
 bool anywhere(const Session& /*session*/) { return true; }
 
@@ -31,7 +34,11 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
     session->in_use_since = now;
   }
   session->streams[within] = id;
-  session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
+  if (stream.destination.is_association()) {
+    session->calls.expect_answer(now);
+  } else {
+    session->demand.opened_stream(stream.destination.host, *session->tunnel, now);
+  }
 }
 
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
@@ -246,25 +253,66 @@ void Streams::close(StreamId id, tunnel::Ending ending) {
   streams_.erase(id);
 }
 
-void Streams::collect_events(Session& session) {
+void Streams::send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload,
+                            Instant now) {
+  Stream& stream = streams_.at(id);
+  if (stream.failure || !peer.valid()) {
+    return;
+  }
+  if (stream.ready) {
+    stream.tunnel().send_datagram(stream.id(), peer, payload, now);
+    return;
+  }
+  if (stream.early.size() == kMostEarly) {
+    stream.early.erase(stream.early.begin());
+  }
+  stream.early.emplace_back(now, tunnel::Datagram{id, peer, to_bytes(payload)});
+}
+
+std::optional<tunnel::Datagram> Streams::poll_datagram(StreamId id) {
+  std::vector<tunnel::Datagram>& arrived = streams_.at(id).arrived;
+  if (arrived.empty()) {
+    return std::nullopt;
+  }
+  tunnel::Datagram first = std::move(arrived.front());
+  arrived.erase(arrived.begin());
+  return first;
+}
+
+void Streams::collect_events(Session& session, Instant now) {
   while (const auto event = session.tunnel->poll_event()) {
     const StreamId id = session.streams.at(event->stream);
     if (!streams_.at(id).ready) {
-      handle_answer(id, session, *event);
+      handle_answer(id, session, *event, now);
     } else {
       const bool has_room = event->kind == tunnel::Event::Kind::kWritable;
       events_.push_back({has_room ? Event::Kind::kWritable : Event::Kind::kReadable, id});
     }
   }
+  while (auto datagram = session.tunnel->poll_datagram()) {
+    const StreamId id = datagram->association = session.streams.at(datagram->association);
+    if (Stream& stream = streams_.at(id); stream.ready && stream.arrived.size() < kMostArrived) {
+      if (stream.arrived.empty()) {
+        events_.push_back({Event::Kind::kReadable, id});
+      }
+      stream.arrived.push_back(std::move(*datagram));
+    }
+  }
 }
 
-void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& event) {
+void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& event,
+                            Instant now) {
   Stream& stream = streams_.at(id);
   if (event.kind == tunnel::Event::Kind::kConfirmed) {
     stop_waiting(id);
     hang_up(id, [&](const Session& each) { return &each != &session; }, tunnel::Ending::kReset);
     stream.ready = true;
     events_.push_back({Event::Kind::kReady, id});
+    for (const auto& [sent, datagram] : std::exchange(stream.early, {})) {
+      if (now - sent < tunnel::DatagramSender::kLongestWait) {
+        send_datagram(id, datagram.peer, datagram.payload, now);
+      }
+    }
   } else if (const auto refusal = session.tunnel->ending(event.stream)) {
     if (refusal == tunnel::Ending::kTunnelLost) {
       session.draining = true;

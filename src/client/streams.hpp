@@ -12,7 +12,8 @@ struct Event {
   enum class Kind : uint8_t {
     // The relay has reached the destination, and the stream can now be written to.
     kReady,
-    // peek() or ending() has something new. A stream that is refused gets only this.
+    // peek(), poll_datagram() or ending() has something new. A stream that is refused gets only
+    // this.
     kReadable,
     kWritable,
   };
@@ -35,6 +36,8 @@ class Streams {
   void consume(StreamId id, size_t count);
   [[nodiscard]] std::optional<tunnel::Ending> ending(StreamId id) const;
   void close(StreamId id, tunnel::Ending ending);
+  void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload, Instant now);
+  std::optional<tunnel::Datagram> poll_datagram(StreamId id);
   std::optional<Event> poll_event();
   // As StreamEnd::advance(), for a stream that has a tunnel.
   std::optional<tunnel::Ending> advance(StreamId id, tunnel::StreamEnd& end,
@@ -57,7 +60,7 @@ class Streams {
   // Its streams that are ready fail, and the others go on without it.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
-  void collect_events(Session& session);
+  void collect_events(Session& session, Instant now);
 
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
   [[nodiscard]] bool any_unanswered() const;
@@ -90,6 +93,9 @@ class Streams {
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
     Instant gets_on_until{};
+    // Of an association: what was sent before it was ready, and when, and what has come for it.
+    std::vector<std::pair<Instant, tunnel::Datagram>> early;
+    std::vector<tunnel::Datagram> arrived;
 
     [[nodiscard]] tunnel::Tunnel& tunnel() const { return *dials.at(0).session->tunnel; }
     [[nodiscard]] tunnel::StreamId id() const { return dials.at(0).id; }
@@ -100,7 +106,7 @@ class Streams {
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
       constexpr uint64_t kGoodbye = 128;
-      return !finished || !unanswered || *unanswered > kGoodbye;
+      return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);
     }
   };
 
@@ -109,7 +115,7 @@ class Streams {
   void wait(StreamId id);
   void stop_waiting(StreamId id);
   void hang_up(StreamId id, absl::FunctionRef<bool(const Session&)> in, tunnel::Ending ending);
-  void handle_answer(StreamId id, Session& session, const tunnel::Event& event);
+  void handle_answer(StreamId id, Session& session, const tunnel::Event& event, Instant now);
   void fail(StreamId id, tunnel::Ending ending);
 
   absl::btree_map<StreamId, Stream> streams_;

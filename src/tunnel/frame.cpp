@@ -4,7 +4,7 @@ namespace refract::tunnel {
 
 size_t Frame::header_size() const {
   return 1 + (is_ack() ? sizeof(FlowId) : varint_size(id)) + varint_size(offset) +
-         (type == Type::kEnd ? 1 : 0) + (type == Type::kData ? 2 : 0);
+         (type == Type::kEnd ? 1 : 0) + (has_bytes() ? 2 : 0);
 }
 
 void Frame::write(SpanWriter& out) const {
@@ -17,7 +17,7 @@ void Frame::write(SpanWriter& out) const {
   out.varint(offset);
   if (type == Type::kEnd) {
     out.u8(static_cast<uint8_t>(ending));
-  } else if (type == Type::kData) {
+  } else if (has_bytes()) {
     out.u16(length);
   }
 }
@@ -33,10 +33,10 @@ std::optional<Frame> Frame::read(Reader& in) {
   if (frame.type == Type::kEnd) {
     const auto ending = static_cast<Ending>(in.u8());
     frame.ending = ending <= Ending::kTunnelLost ? ending : Ending::kReset;
-  } else if (frame.type == Type::kData) {
+  } else if (frame.has_bytes()) {
     frame.length = in.u16();
   }
-  if (!in.ok() || frame.type > Type::kLastAck || frame.length > in.remaining()) {
+  if (!in.ok() || frame.type > Type::kDatagram || frame.length > in.remaining()) {
     return std::nullopt;
   }
   return frame;

@@ -28,6 +28,9 @@ struct Frame {
     kData = 6,
     // As kAck, and no more of that flow will be read.
     kLastAck = 7,
+    // `length` bytes of datagram number `id` follow, from half of `offset` on. That is odd if they
+    // are its last.
+    kDatagram = 8,
   };
 
   enum Notice : uint8_t {
@@ -52,6 +55,7 @@ struct Frame {
   uint64_t offset = 0;
 
   [[nodiscard]] bool is_ack() const { return type == Type::kAck || type == Type::kLastAck; }
+  [[nodiscard]] bool has_bytes() const { return type == Type::kData || type == Type::kDatagram; }
   // Credit that allows nothing. It only asks for an ack.
   [[nodiscard]] bool is_probe() const { return type == Type::kCredit && offset == 0; }
   [[nodiscard]] size_t header_size() const;

@@ -39,6 +39,16 @@ struct Destination {
   std::string host;
   uint16_t port = 0;
 
+  // A stream to this is an *association*: it carries no bytes, and stands for a UDP socket at the
+  // relay. Port 0 is never dialled, so a relay that knows of no datagrams refuses it.
+  static Destination association() { return {"*udp", 0}; }
+  [[nodiscard]] bool is_association() const { return port == 0 && *this == association(); }
+
+  static Destination read(Reader& in) { return {std::string(as_text(in.prefixed(1))), in.u16()}; }
+  [[nodiscard]] Bytes encode() const {
+    return Writer().prefixed(1, as_bytes(host)).u16(port).take();
+  }
+
   [[nodiscard]] bool valid() const {
     return !host.empty() && host.size() <= 255 &&
            std::ranges::all_of(host, [](char letter) { return letter > ' ' && letter <= '~'; });

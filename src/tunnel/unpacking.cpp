@@ -26,6 +26,8 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
       broken_ = true;
     } else if (frame->is_ack()) {
       handle_ack(*frame, now);
+    } else if (frame->type == Frame::Type::kDatagram) {
+      broken_ = !datagrams().in.receive(*frame, in.bytes(frame->length));
     } else if (frame->type != Frame::Type::kPadding) {
       handle_stream_frame(*frame, in.bytes(frame->length));
       ledger_.received(flow, end, frame->is_probe());
@@ -148,7 +150,7 @@ void Tunnel::handle_progress(StreamId id, Stream& stream) {
   if (!stream.opened) {
     // A stream starts with its destination, which lies within the buffer's first block.
     Reader in(stream.incoming.peek());
-    const Destination destination{std::string(as_text(in.prefixed(1))), in.u16()};
+    const Destination destination = Destination::read(in);
     if (!in.ok()) {
       if (stream.incoming.ending()) {
         close(id, Ending::kReset);

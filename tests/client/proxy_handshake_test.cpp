@@ -53,6 +53,20 @@ TEST(ProxyHandshake, ReadsEveryKindOfRequestInAnyPieces) {
   }
 }
 
+TEST(ProxyHandshake, ReadsARequestForAnAssociation) {
+  for (const auto& [address, source] : {std::pair{"01 00000000 0000", 0},
+                                        {"01 7f000001 1234", 0x1234},
+                                        {"03 0130 1234", 0x1234},
+                                        {"01 c0000201 0035", 0}}) {
+    const ProxyHandshake handshake = fed(hex(std::string("050100 050300") + address), 1);
+    ASSERT_EQ(handshake.state(), State::kDone) << address;
+    EXPECT_TRUE(handshake.destination().is_association());
+    EXPECT_EQ(handshake.datagram_source(), source);
+  }
+  EXPECT_EQ(ProxyHandshake::association_reply(*Endpoint::parse("127.0.0.1:4660")),
+            hex("05000001 7f000001 1234"));
+}
+
 TEST(ProxyHandshake, NamesWhatIsWrong) {
   struct Case {
     Bytes input;
@@ -64,7 +78,8 @@ TEST(ProxyHandshake, NamesWhatIsWrong) {
       {hex("160301"), "neither", hex("05ff")},
       {hex("0500"), "method", hex("05ff")},
       {hex("050102 09"), "credentials", hex("0502 0101")},
-      {hex("050100 05030001 00000000 0000"), "UDP", hex("0500 0507")},
+      {hex("050100 05020001 00000000 0000"), "BIND", hex("0500 0507")},
+      {hex("050100 05010003 042a756470 0000"), "host name", hex("0500 0501")},
       {hex("050100 05010009"), "address type", hex("0500 0508")},
       {hex("050100 05010003 00 0050"), "host name", hex("0500 0501")},
       {hex("050100 05010003 020061 0050"), "host name", hex("0500 0501")},

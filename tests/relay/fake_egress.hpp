@@ -32,6 +32,18 @@ class FakeEgress final : public Egress {
     }
   };
 
+  // One UDP socket.
+  struct Port {
+    Socket::Listener* listener = nullptr;  // null once the relay has dropped the socket
+    std::vector<std::pair<Endpoint, Bytes>> sent;
+    std::deque<std::pair<Endpoint, Bytes>> unread;
+
+    void arrive(const Endpoint& from, Bytes payload, Instant now) {
+      unread.emplace_back(from, std::move(payload));
+      listener->handle_socket(now);
+    }
+  };
+
   struct Query {
     std::string name;
     Lookup::Listener* listener = nullptr;  // null once cancelled
@@ -59,6 +71,11 @@ class FakeEgress final : public Egress {
     return std::make_unique<FakeSocket>(peers.emplace_back(to, &listener));
   }
 
+  std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/,
+                                       Socket::Listener& listener) override {
+    return std::make_unique<FakeDatagramSocket>(ports.emplace_back(&listener));
+  }
+
   [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }
   [[nodiscard]] bool is_behind_unnamed_nat() const override { return has_unnamed_nat; }
   [[nodiscard]] bool can_probe(const IpAddress& address) const override { return address.is_v4(); }
@@ -68,6 +85,7 @@ class FakeEgress final : public Egress {
   bool has_unnamed_nat = false;
   bool throws = false;
   std::deque<Peer> peers;
+  std::deque<Port> ports;
   std::deque<Query> queries;
 
  private:
@@ -76,6 +94,27 @@ class FakeEgress final : public Egress {
     ~FakeLookup() override { query.listener = nullptr; }
 
     Query& query;
+  };
+
+  struct FakeDatagramSocket final : DatagramSocket {
+    explicit FakeDatagramSocket(Port& its) : port(its) {}
+    ~FakeDatagramSocket() override { port.listener = nullptr; }
+
+    bool send(const Endpoint& to, ByteView payload) override {
+      port.sent.emplace_back(to, to_bytes(payload));
+      return true;
+    }
+    std::optional<Arrival> receive(MutableBytes room) override {
+      if (port.unread.empty()) {
+        return std::nullopt;
+      }
+      const auto [from, payload] = std::move(port.unread.front());
+      port.unread.pop_front();
+      std::copy_n(payload.begin(), std::min(payload.size(), room.size()), room.begin());
+      return Arrival{from, payload.size()};
+    }
+
+    Port& port;
   };
 
   struct FakeSocket final : Socket {

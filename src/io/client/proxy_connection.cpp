@@ -42,8 +42,15 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
       ended_(std::move(ended)) {}
 
 void ProxyConnection::handle_event(Kind kind) {
-  if (kind == Kind::kReady) {
-    ready_ = true;
+  ready_ |= kind == Kind::kReady;
+  if (kind == Kind::kReady && port_) {
+    program_.queue(client::ProxyHandshake::association_reply(port_->endpoint()));
+    port_->start(*stream_, [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) {
+        self->end(Ending::kForbidden);
+      }
+    });
+  } else if (kind == Kind::kReady) {
     program_.queue(handshake_.reply(std::nullopt));
     loop_.core().write(*stream_, handshake_.take_early_data(), now());
   }
@@ -62,6 +69,8 @@ void ProxyConnection::advance() {
     discard();
   } else if (!stream_) {
     shake_hands();
+  } else if (ready_ && port_) {
+    tend_association();
   } else if (ready_) {
     carry();
   } else if (const auto failure = loop_.core().ending(*stream_)) {
@@ -85,9 +94,33 @@ void ProxyConnection::shake_hands() {
   }
   program_.queue(output);
   if (handshake_.state() == State::kDone && !program_.broken()) {
+    if (handshake_.destination().is_association() && !open_port()) {
+      refuse(handshake_.reply(Ending::kOverLimit));
+      return;
+    }
     stream_ = loop_.core().open(handshake_.destination(), now());
     loop_.adopt(*stream_, shared_from_this());
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
+    end(Ending::kReset);
+  }
+}
+
+bool ProxyConnection::open_port() {
+  try {
+    port_ = std::make_shared<DatagramPort>(loop_, socket_, handshake_.datagram_source());
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot open a UDP port for a program: {}", error.what());
+  }
+  return port_ != nullptr;
+}
+
+void ProxyConnection::tend_association() {
+  port_->deliver();
+  if (program_.readable()) {
+    program_.read(loop_.scratch());
+  }
+  if (program_.ended() || program_.broken() || loop_.core().ending(*stream_) ||
+      !loop_.core().peek(*stream_).empty()) {
     end(Ending::kReset);
   }
 }
@@ -207,6 +240,9 @@ void ProxyConnection::discard() {
 }
 
 void ProxyConnection::release(Ending ending) {
+  if (port_) {
+    port_->close();
+  }
   if (const auto stream = std::exchange(stream_, std::nullopt)) {
     loop_.core().close(*stream, ending, now());
     loop_.release(*stream);

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "client/proxy_handshake.hpp"
+#include "io/client/datagram_port.hpp"
 #include "io/client/loop.hpp"
 #include "io/client/program_socket.hpp"
 
 namespace refract::io {
 
 // A program's connection to the proxy: its request, and then its stream's bytes. How it ends is up
-// to tunnel::StreamEnd.
+// to tunnel::StreamEnd. One that asks for a UDP association only keeps that open.
 class ProxyConnection : public Loop::StreamOwner,
                         public std::enable_shared_from_this<ProxyConnection> {
  public:
@@ -22,6 +23,8 @@ class ProxyConnection : public Loop::StreamOwner,
   void turn();
   void advance();
   void shake_hands();
+  bool open_port();
+  void tend_association();
   void carry();
   void upload();
   void download();
@@ -43,6 +46,8 @@ class ProxyConnection : public Loop::StreamOwner,
   client::ProxyHandshake handshake_;
   std::function<void()> ended_;
   std::optional<client::StreamId> stream_;
+  // Null unless the stream is an association.
+  std::shared_ptr<DatagramPort> port_;
   tunnel::StreamEnd end_;
   bool ready_ = false;
   bool refused_ = false;

@@ -89,8 +89,7 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   }
   for (const IpAddress& address : addresses) {
     if (std::ranges::count(untried_, address.is_v4(), &IpAddress::is_v4) < kMostOfAFamily &&
-        policy_.permits({address, port_}) &&
-        (policy_.permits_own(address) || !egress_.is_own(address))) {
+        policy_.permits(address, egress_)) {
       untried_.insert(untried_.begin(), address);
     }
   }

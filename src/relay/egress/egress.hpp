@@ -4,6 +4,7 @@
 // with queues. No implementation calls a listener from inside one of these functions.
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -27,6 +28,22 @@ class Socket : public virtual tunnel::Connection {
   };
 
   [[nodiscard]] virtual State state() const = 0;
+};
+
+// A UDP socket with a port of its own.
+class DatagramSocket {
+ public:
+  struct Arrival {
+    Endpoint from;
+    // It may be more than there was room for.
+    size_t size = 0;
+  };
+
+  virtual ~DatagramSocket() = default;
+  // False if there is no way there. One that finds a buffer full counts as sent.
+  virtual bool send(const Endpoint& to, ByteView payload) = 0;
+  // Nothing if none waits. Only after that is its listener sure to hear of the next.
+  virtual std::optional<Arrival> receive(MutableBytes room) = 0;
 };
 
 // A name being resolved. Destroying it cancels the answer.
@@ -56,6 +73,11 @@ class Egress {
   [[nodiscard]] virtual bool can_probe(const IpAddress& /*address*/) const { return false; }
   // Null if the attempt cannot even start, which says nothing of the destination.
   virtual std::unique_ptr<Socket> connect(const Endpoint& to, Socket::Listener& listener) = 0;
+  // A socket for peers of that one's family. Null if none can be had, as in a simulated world.
+  virtual std::unique_ptr<DatagramSocket> bind(const IpAddress& /*peer*/,
+                                               Socket::Listener& /*listener*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace refract::relay

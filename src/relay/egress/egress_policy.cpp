@@ -1,5 +1,7 @@
 #include "relay/egress/egress_policy.hpp"
 
+#include "relay/egress/egress.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -57,9 +59,15 @@ bool EgressPolicy::permits_own(const IpAddress& address) const {
 }
 
 bool EgressPolicy::permits(const Endpoint& destination) const {
-  const IpAddress& address = destination.address;
-  return permits_port(destination.port) && !any_contains(denied_, address) &&
-         (is_public(address) || any_contains(allowed_, address));
+  return permits_port(destination.port) && is_open(destination.address);
+}
+
+bool EgressPolicy::permits(const IpAddress& address, const Egress& egress) const {
+  return is_open(address) && (permits_own(address) || !egress.is_own(address));
+}
+
+bool EgressPolicy::is_open(const IpAddress& address) const {
+  return !any_contains(denied_, address) && (is_public(address) || any_contains(allowed_, address));
 }
 
 }  // namespace refract::relay

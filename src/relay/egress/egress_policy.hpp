@@ -6,6 +6,8 @@
 
 namespace refract::relay {
 
+class Egress;
+
 // Whether a host with this address can reach the internet only through a NAT.
 [[nodiscard]] bool needs_nat(const IpAddress& address);
 
@@ -21,8 +23,12 @@ class EgressPolicy {
   [[nodiscard]] bool permits(const Endpoint& destination) const;
   // An address of the relay's own host must pass this too. The host's services may trust it.
   [[nodiscard]] bool permits_own(const IpAddress& address) const;
+  // Both tests of an address, for the host that `egress` runs on.
+  [[nodiscard]] bool permits(const IpAddress& address, const Egress& egress) const;
 
  private:
+  [[nodiscard]] bool is_open(const IpAddress& address) const;
+
   std::vector<Prefix> allowed_;
   std::vector<Prefix> denied_;
   std::vector<uint16_t> closed_ports_;

@@ -17,8 +17,11 @@ constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
 constexpr size_t kStreamsPerTurn = 4;
+constexpr size_t kDatagramsPerTurn = 32;
 // The streams that wait share what the rate limit allows in this time, so none waits much longer.
 constexpr Duration kRound = 250ms;
+// A datagram is a system call however short it is, so it counts as at least this long.
+constexpr size_t kLeastDatagramCharge = 512;
 constexpr size_t kTokensPerRequest = 32;
 constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
@@ -60,7 +63,7 @@ void Session::poke(Instant now) {
   if (ended() || queued_) {
     return;
   }
-  buffered_.set(tunnel_->buffered() + tunnel_->granted());
+  buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
   update_gauges(now);
   if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
     queued_ = true;
@@ -86,6 +89,7 @@ void Session::serve(Instant now) {
   }
   handle_messages(now);
   send_owed();
+  send_datagrams(now);
   while (const auto event = tunnel_->poll_event()) {
     handle_event(*event, now);
   }
@@ -292,9 +296,39 @@ void Session::move_streams(Instant now) {
   rate_.spend(static_cast<int64_t>(moved) * Duration(8ms) / kilobits, kBurst, now);
 }
 
+void Session::send_datagrams(Instant now) {
+  for (size_t sent = 0; sent < kDatagramsPerTurn; ++sent) {
+    const auto datagram = tunnel_->poll_datagram();
+    if (!datagram) {
+      return;
+    }
+    const auto found = streams_.find(datagram->association);
+    if (found != streams_.end() && found->second->pump() != nullptr) {
+      found->second->pump()->send(*datagram, now);
+    }
+  }
+  wake_by(now + 1us);
+}
+
+size_t Session::associations() const {
+  return std::ranges::count_if(streams_,
+                               [](const auto& entry) { return entry.second->pump() != nullptr; });
+}
+
+// Datagrams count toward the tunnel's rate, but do not wait when streams have used it up. A limit
+// of their own leaves streams a quarter.
+void Session::charge_datagram(size_t bytes, Instant now) {
+  const Duration cost = static_cast<int64_t>(std::max(bytes, kLeastDatagramCharge)) *
+                        Duration(8ms) /
+                        context_.settings->fleet().limits.kilobits_per_second_per_tunnel;
+  context_.stats.useful_bytes += bytes;
+  rate_.spend(cost, kBurst, now);
+  datagram_rate_.spend(cost * 4 / 3, kBurst, now);
+}
+
 // A tunnel may take an eighth of what is spare each way, so the greedy ones give way first.
 void Session::account() {
-  buffered_.set(tunnel_->buffered() + tunnel_->granted());
+  buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
   const tunnel::Limits most = limits_of(context_.settings->fleet().limits);
   const size_t share = context_.admission.spare_memory(*context_.settings) / 8;
   tunnel_->set_stream_limit(most.streams);

@@ -37,6 +37,10 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // Counts the tunnel's buffers, and sets its limits by the settings and by what the shard has
   // left.
   void account();
+  [[nodiscard]] size_t associations() const;
+  // No datagram may pass before this, either way.
+  [[nodiscard]] Instant next_datagram() const { return datagram_rate_.paid_until(); }
+  void charge_datagram(size_t bytes, Instant now);
   // One turn, for the shard's queue.
   void serve(Instant now);
   // Its work has thrown. Its streams are reset, as if the relay had restarted.
@@ -63,6 +67,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   void send_owed();
   Bytes issue_tokens();
   void move_streams(Instant now);
+  void send_datagrams(Instant now);
   void end();
 
   Context& context_;
@@ -84,6 +89,7 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   uint64_t bundle_serial_ = UINT64_MAX;
   bool queued_ = false;
   RateLimit rate_;
+  RateLimit datagram_rate_;
   RateLimit requests_;
 };
 

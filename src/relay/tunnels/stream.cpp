@@ -8,6 +8,7 @@ namespace {
 using tunnel::Ending;
 
 constexpr size_t kLongestTurn = 64 << 10;
+constexpr size_t kMostAssociations = 64;
 
 Ending ending_of(Dialer::State failure) {
   switch (failure) {
@@ -39,6 +40,10 @@ void Stream::handle_socket(Instant now) { session_.poke(*this, now); }
 
 size_t Stream::move(size_t most, Instant now) {
   ready_ = false;
+  if (!socket_ && tunnel_.destination(id_).is_association()) {
+    tend_association(now);
+    return 0;
+  }
   if (!socket_) {
     dial(now);
   }
@@ -79,6 +84,19 @@ void Stream::dial(Instant now) {
   } else {
     context_.stats.own_failures += state == Dialer::State::kOwnFailure ? 1 : 0;
     close(ending_of(state));
+  }
+}
+
+void Stream::tend_association(Instant now) {
+  if (tunnel_.ending(id_) || !tunnel_.peek(id_).empty()) {
+    close(Ending::kReset);
+  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat()) {
+    close(Ending::kTunnelLost);
+  } else if (!pump_ && session_.associations() >= kMostAssociations) {
+    close(Ending::kOverLimit);
+  } else if (!pump_) {
+    pump_ = std::make_unique<DatagramPump>(context_, session_, id_);
+    tunnel_.confirm(id_);
   }
 }
 

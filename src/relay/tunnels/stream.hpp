@@ -2,12 +2,14 @@
 
 #include "relay/context.hpp"
 #include "relay/egress/dialer.hpp"
+#include "relay/tunnels/datagram_pump.hpp"
 #include "tunnel/stream_end.hpp"
 
 namespace refract::relay {
 
 // Joins one stream of a tunnel to its destination. It holds no bytes itself: what the socket will
 // not take stays in the tunnel, whose credit then stops the client, and the other way round.
+// An association has no destination, and only keeps its DatagramPump for as long as it lasts.
 class Stream final : private Socket::Listener, private Timed {
  public:
   Stream(Context& context, Session& session, tunnel::StreamId id);
@@ -18,11 +20,14 @@ class Stream final : private Socket::Listener, private Timed {
   // Does what can be done now, with at most `most` bytes each way, and returns the bytes moved.
   size_t move(size_t most, Instant now);
   [[nodiscard]] bool closed() const { return closed_; }
+  // Null unless it is an association that has been confirmed.
+  [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
 
  private:
   void handle_socket(Instant now) override;
   void handle_timer(Instant now) override { handle_socket(now); }
   void dial(Instant now);
+  void tend_association(Instant now);
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
   void close(tunnel::Ending ending);
@@ -34,6 +39,7 @@ class Stream final : private Socket::Listener, private Timed {
   // First neither, then the one, then the other.
   std::unique_ptr<Dialer> dialer_;
   std::unique_ptr<Socket> socket_;
+  std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
   bool ready_ = false;
   bool closed_ = false;

@@ -1,0 +1,44 @@
+#include "relay/tunnels/datagram_pump.hpp"
+
+#include "relay/tunnels/session.hpp"
+
+namespace refract::relay {
+namespace {
+
+// So that no claim or packet waits long behind them.
+constexpr size_t kReadsPerTurn = 16;
+
+}  // namespace
+
+DatagramPump::DatagramPump(Context& context, Session& session, tunnel::StreamId id)
+    : Timed(context.timers),
+      session_(session),
+      id_(id),
+      association_(context.egress, context.policy, *this) {}
+
+void DatagramPump::send(const tunnel::Datagram& datagram, Instant now) {
+  if (session_.next_datagram() <= now) {
+    session_.charge_datagram(datagram.payload.size(), now);
+    association_.send(datagram.peer, datagram.payload, now);
+  }
+}
+
+// Beyond the rate limit nothing is read, so it is the kernel that drops a flood.
+void DatagramPump::handle_socket(Instant now) {
+  ByteArray<tunnel::kLongestDatagram> room;
+  for (size_t reads = 0; reads < kReadsPerTurn && session_.next_datagram() <= now; ++reads) {
+    const auto answer = association_.receive(room, now);
+    if (!answer) {
+      return;
+    }
+    const bool passes = answer->peer != nullptr && answer->size <= room.size();
+    session_.charge_datagram(passes ? answer->size : 0, now);
+    if (passes) {
+      session_.tunnel()->send_datagram(id_, *answer->peer, ByteView(room).first(answer->size), now);
+      session_.poke(now);
+    }
+  }
+  wake_at(std::max(session_.next_datagram(), now + 1us));
+}
+
+}  // namespace refract::relay

@@ -1,0 +1,153 @@
+#include "client/echo_client.hpp"
+#include "client/socks_datagram.hpp"
+
+namespace refract::client {
+namespace {
+
+const tunnel::Destination kPeer{"turn.example", 3478};
+
+// Each datagram holds the time at which it was sent.
+class CallTest : public testing::Test {
+ protected:
+  CallTest() {
+    world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
+      relay_ = tunnel;
+      far_id_ = event.stream;
+    };
+    run(40s);
+  }
+
+  [[nodiscard]] Bytes stamp() const {
+    return Writer().u64(world_.now().time_since_epoch().count()).bytes(Bytes(92)).take();
+  }
+  void send_up() { EXPECT_FALSE(client_.send_datagram(id_, kPeer, stamp(), world_.now())); }
+  void send_down() { relay_->send_datagram(far_id_, kPeer, stamp(), world_.now()); }
+
+  // Returns how many flows were started.
+  size_t run(Duration span) {
+    const auto age = [&](const tunnel::Datagram& datagram) {
+      EXPECT_EQ(datagram.peer, kPeer);
+      return world_.now() - Instant(Duration(Reader(datagram.payload).u64()));
+    };
+    const size_t before = world_.dialled;
+    world_.run(span, [&] {
+      while (const auto datagram = relay_ ? relay_->poll_datagram() : std::nullopt) {
+        up_.push_back(age(*datagram));
+      }
+      while (const auto datagram = client_.poll_datagram(id_)) {
+        down_.push_back(age(*datagram));
+      }
+      return false;
+    });
+    return world_.dialled - before;
+  }
+
+  size_t talk(Duration span, bool speaks = true) {
+    up_ = down_ = {};
+    size_t flows = 0;
+    for (; span > 0s; span -= 20ms) {
+      if (speaks) {
+        send_up();
+      }
+      send_down();
+      flows += run(20ms);
+    }
+    return flows;
+  }
+
+  [[nodiscard]] auto in_time(const std::vector<Duration>& delays) const {
+    const Duration path = world_.sites[kCalls].round_trip / 2;
+    return std::ranges::count_if(delays, [&](Duration delay) { return delay < path + 150ms; });
+  }
+
+  World world_{sites()};
+  Client& client_ = world_.client();
+  StreamId id_ = client_.open(tunnel::Destination::association(), world_.now());
+  std::shared_ptr<tunnel::Tunnel> relay_;
+  tunnel::StreamId far_id_ = 0;
+  std::vector<Duration> up_;
+  std::vector<Duration> down_;
+};
+
+TEST_F(CallTest, ACallIsOnTimeAndItsSpendingEndsWithIt) {
+  const size_t idle = run(30s);
+  EXPECT_GT(talk(30s), 2 * idle);
+  run(2s);
+  EXPECT_GE(in_time(up_), 0.95 * 1500);
+  EXPECT_GE(in_time(down_), 0.95 * 1500);
+  EXPECT_LE(run(30s), idle + 1);
+}
+
+TEST_F(CallTest, OneWhoOnlyListensGetsACallsRoomToo) {
+  talk(5s, false);
+  talk(10s, false);
+  EXPECT_GE(in_time(down_), 0.95 * 500);
+}
+
+TEST_F(CallTest, ALoneDatagramOrOneBatchArrivesWithoutACallsSpending) {
+  const size_t idle = run(10s);
+  for (const size_t batch : {1, 30}) {
+    up_.clear();
+    for (size_t count = 0; count < batch; ++count) {
+      send_up();
+    }
+    EXPECT_LE(run(10s), idle + 3);
+    EXPECT_EQ(up_.size(), batch);
+  }
+}
+
+TEST_F(CallTest, WhatIsSentBeforeTheAssociationIsReadyWaitsForIt) {
+  id_ = client_.open(tunnel::Destination::association(), world_.now());
+  send_up();
+  run(5s);
+  EXPECT_EQ(up_.size(), 1);
+}
+
+TEST_F(CallTest, AnAssociationEndsWithItsRelayAndANewOneWorks) {
+  talk(2s);
+  world_.kill_relay();
+  ASSERT_TRUE(world_.run(1min, [&] { return client_.ending(id_).has_value(); }));
+  send_up();
+  client_.close(id_, Ending::kReset, world_.now());
+  id_ = client_.open(tunnel::Destination::association(), world_.now());
+  run(5s);
+  talk(5s);
+  EXPECT_GT(in_time(up_), 150);
+}
+
+TEST(DatagramCheck, RefusesQuicsFirstPacketAndWhatIsTooLong) {
+  const auto check = [](std::string_view start, size_t size) {
+    Bytes payload = *from_hex(start);
+    payload.resize(size);
+    return check_datagram(payload);
+  };
+  EXPECT_EQ(check("c3 00000001", 1200), DatagramRefusal::kQuic);
+  EXPECT_EQ(check("d3 6b3343cf", 1350), DatagramRefusal::kQuic);
+  EXPECT_EQ(check("80", tunnel::kLongestDatagram + 1), DatagramRefusal::kTooLong);
+  EXPECT_FALSE(check("80 00000001", 1200)) << "RTP";
+  EXPECT_FALSE(check("c3 00000001", 100));
+  EXPECT_FALSE(check("c3 12345678", tunnel::kLongestDatagram));
+}
+
+TEST(SocksDatagram, EachKindOfAddressIsReadAndWritten) {
+  for (const auto& [text, host] :
+       {std::pair{"000000 01 c0000201 0035 ff", "192.0.2.1"},
+        {"000000 03 03612e62 0035 ff", "a.b"},
+        {"000000 04 20010db8000000000000000000000001 0035 ff", "2001:db8::1"}}) {
+    const Bytes bytes = *from_hex(text);
+    const SocksDatagram datagram = SocksDatagram::parse(bytes).value();
+    EXPECT_EQ(datagram.peer, (tunnel::Destination{host, 53}));
+    EXPECT_EQ(to_hex(datagram.payload), "ff");
+    EXPECT_EQ(datagram.encode(), bytes);
+  }
+}
+
+TEST(SocksDatagram, FragmentsAndMalformedHeadersAreRefused) {
+  for (const char* text : {"", "000001 01 c0000201 0035", "000000 01 c0000201 00", "000000 09 00",
+                           "000000 03 00 0035", "000000 03 0100 0035"}) {
+    EXPECT_FALSE(SocksDatagram::parse(*from_hex(text))) << text;
+  }
+}
+
+}  // namespace
+}  // namespace refract::client

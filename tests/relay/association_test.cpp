@@ -1,0 +1,140 @@
+#include "relay/egress/association.hpp"
+
+#include "relay/session_fixture.hpp"
+
+namespace refract::relay {
+namespace {
+
+struct AssociationTest : SessionTest {
+  AssociationTest() { id = associate(); }
+
+  tunnel::StreamId associate() {
+    const auto opened = client->open(tunnel::Destination::association()).value();
+    exchange();
+    return opened;
+  }
+
+  void send(const std::string& host, uint16_t port = 3478, size_t size = 10) {
+    client->send_datagram(id, {host, port}, Bytes(size), now);
+    exchange(1);
+  }
+
+  // Whom the client hears from when `from` sends to the first socket.
+  std::optional<tunnel::Destination> answer(std::string_view from, size_t size = 10) {
+    egress.ports.at(0).arrive(Endpoint::parse(from).value(), Bytes(size), now);
+    exchange(1);
+    const auto datagram = client->poll_datagram();
+    return datagram ? std::optional(datagram->peer) : std::nullopt;
+  }
+
+  std::vector<std::string> reached(size_t port) {
+    std::vector<std::string> all;
+    std::ranges::transform(egress.ports.at(port).sent, std::back_inserter(all),
+                           [](const auto& each) { return each.first.to_string(); });
+    return all;
+  }
+};
+
+using Texts = std::vector<std::string>;
+
+TEST_F(AssociationTest, AllPeersOfAFamilyShareOneSocket) {
+  send("198.18.0.1");
+  send("2600::1");
+  send("198.18.0.2", 53);
+  ASSERT_EQ(egress.ports.size(), 2);
+  EXPECT_EQ(reached(0), (Texts{"198.18.0.1:3478", "198.18.0.2:53"}));
+  EXPECT_EQ(reached(1), Texts{"[2600::1]:3478"});
+}
+
+TEST_F(AssociationTest, OnlyAPeerThatWasLatelySentToCanAnswer) {
+  send("198.18.0.1");
+  EXPECT_FALSE(answer("198.18.0.2:3478"));
+  EXPECT_FALSE(answer("198.18.0.1:3479"));
+  EXPECT_FALSE(answer("198.18.0.1:3478", tunnel::kLongestDatagram + 1));
+  EXPECT_EQ(answer("198.18.0.1:3478"), (tunnel::Destination{"198.18.0.1", 3478}));
+  for (const Instant end = now + Association::kPeerLife; now < end; now += 1s) {
+    exchange(1);
+  }
+  EXPECT_FALSE(answer("198.18.0.1:3478"));
+  send("198.18.0.1");
+  EXPECT_TRUE(answer("198.18.0.1:3478"));
+}
+
+TEST_F(AssociationTest, ThePolicyHoldsForAddressesAndForNames) {
+  egress.own = address("198.18.0.9");
+  for (const char* host : {"127.0.0.1", "::1", "::ffff:127.0.0.1", "192.168.0.1", "224.0.0.1",
+                           "255.255.255.255", "198.18.0.9"}) {
+    send(host);
+  }
+  send("198.18.0.1", 0);
+  send("198.18.0.1", 25);
+  send("inside.example");
+  egress.queries.at(0).answer({"192.168.0.1", "198.18.0.9", "fe80::1"}, now);
+  send("inside.example");
+  egress.has_unnamed_nat = true;
+  send("198.18.0.1");
+  EXPECT_TRUE(egress.ports.empty());
+  EXPECT_EQ(egress.queries.size(), 1);
+}
+
+TEST_F(AssociationTest, ANameIsLookedUpOnceAndItsAnswersBearIt) {
+  send("turn.example");
+  send("turn.example", 443);
+  egress.queries.at(0).answer({"2600::1", "192.168.0.1", "198.18.0.1"}, now);
+  send("turn.example");
+  EXPECT_EQ(egress.queries.size(), 1);
+  EXPECT_EQ(reached(0), (Texts{"198.18.0.1:3478", "198.18.0.1:443", "198.18.0.1:3478"}));
+  EXPECT_EQ(answer("198.18.0.1:443"), (tunnel::Destination{"turn.example", 443}));
+  egress.own = address("198.18.0.1");
+  send("turn.example");
+  EXPECT_EQ(reached(0).size(), 3);
+  EXPECT_EQ(reached(1), Texts{"[2600::1]:3478"});
+}
+
+TEST_F(AssociationTest, LookupsPeersAndAssociationsAreBounded) {
+  for (size_t count = 0; count <= Association::kMostPeers; ++count) {
+    send(std::to_string(count) + ".example");
+    send("198.18.0.1", 1000 + count);
+  }
+  EXPECT_EQ(egress.queries.size(), Association::kMostLookups);
+  EXPECT_FALSE(answer("198.18.0.1:1000"));
+  EXPECT_TRUE(answer("198.18.0.1:1001"));
+  for (int count = 1; count < 64; ++count) {
+    EXPECT_FALSE(client->ending(associate()));
+  }
+  EXPECT_EQ(client->ending(associate()), tunnel::Ending::kOverLimit);
+}
+
+TEST_F(AssociationTest, AFloodIsReadNoFasterThanTheTunnelsRate) {
+  constexpr size_t kSize = 8000;
+  send("198.18.0.1");
+  const size_t a_second = context.settings->fleet().limits.kilobits_per_second_per_tunnel / 64;
+  FakeEgress::Port& port = egress.ports.at(0);
+  for (size_t count = 0; count < 2 * a_second; ++count) {
+    port.arrive(port.sent.at(0).first, Bytes(kSize), now);
+  }
+  for (const Instant end = now + 1s; now < end; now += 1ms) {
+    serve();
+  }
+  EXPECT_GT(port.unread.size(), a_second);
+  EXPECT_LT(port.unread.size(), a_second * 3 / 2);
+}
+
+TEST_F(AssociationTest, ItsSocketClosesWithIt) {
+  send("198.18.0.1");
+  client->close(id, tunnel::Ending::kReset);
+  exchange();
+  EXPECT_EQ(egress.ports.at(0).listener, nullptr);
+  EXPECT_TRUE(client->settled());
+}
+
+TEST_F(AssociationTest, ItsSocketClosesWhenItsClientIsGone) {
+  send("198.18.0.1");
+  wait(50s);
+  EXPECT_NE(egress.ports.at(0).listener, nullptr);
+  wait(10s);
+  EXPECT_EQ(egress.ports.at(0).listener, nullptr);
+}
+
+}  // namespace
+}  // namespace refract::relay
