@@ -6,7 +6,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace refract;
   constexpr std::array kRequests{
-      "HEAD http://a/ HTTP/1.1\r\n\r\n",
+      "GET http://a/ HTTP/1.1\r\n\r\n", "HEAD http://a/ HTTP/1.1\r\n\r\n",
       "PUT http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
       "PUT http://a/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n",
       "GET http://a/ HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"};
@@ -30,6 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       std::abort();
     }
   }
-  http.read_end();
+  if (!handshake.begin_next_request()) {
+    http.read_end();
+  }
   return 0;
 }

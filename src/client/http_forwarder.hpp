@@ -12,11 +12,14 @@ Bytes http_refusal(unsigned status, std::string_view why);
 
 // Carries one `http://` request that a program has sent to the proxy, and one answer (RFC 9110
 // section 7.6). The program's next request may be for another site and has the proxy's password,
-// so nothing passes beyond the end of either message, and both ends are told that the connection
-// closes. Only a WebSocket goes on, once the site has agreed to it.
+// so nothing passes beyond the end of either message. Only a WebSocket goes on, once the site has
+// agreed to it.
+//
+// A program that saw an answer end too soon would take the rest for the next site's answer. So the
+// connection is kept only after an answer whose end no parser can mistake.
 class HttpForwarder {
  public:
-  static constexpr size_t kLongestHead = 64 << 10;
+  static constexpr size_t kLongestHead = 300 << 10;
 
   // `request` has read its head, and `authority` and `path` are the parts of its target.
   HttpForwarder(Http1Parser request, std::string_view authority, std::string_view path);
@@ -33,14 +36,20 @@ class HttpForwarder {
   // The program has been given a whole answer, and gets nothing more.
   [[nodiscard]] bool has_answered() const { return stage_ == Stage::kAnswered; }
 
+  // The program has been given a whole answer, and may send another request.
+  [[nodiscard]] bool awaits_request() const { return stage_ == Stage::kKept; }
+  // What it has sent behind this request.
+  Bytes take_later_bytes() { return std::exchange(later_bytes_, {}); }
+
   // Unless this is empty, a message cannot be passed on whole, and both ends must get an error.
   // It repeats nothing that they sent.
   [[nodiscard]] std::string_view error() const { return error_; }
 
  private:
-  enum class Stage : uint8_t { kHead, kBody, kAnswered, kWebSocket };
+  enum class Stage : uint8_t { kHead, kBody, kAnswered, kKept, kWebSocket };
 
   Bytes read_head(ByteView& from_site);
+  Bytes read_body(ByteView& from_site);
   Bytes refuse(std::string_view why);
 
   Http1Parser request_;
@@ -49,6 +58,10 @@ class HttpForwarder {
   Stage stage_ = Stage::kHead;
   // The program has sent bytes behind its request.
   bool has_sent_more_ = false;
+  // Nothing so far speaks against another request on this connection.
+  bool may_keep_;
+  bool rewrites_chunks_ = false;
+  Bytes later_bytes_;
   std::string_view error_;
 };
 

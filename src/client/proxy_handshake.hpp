@@ -33,6 +33,9 @@ class ProxyHandshake {
   Bytes take_early_data();
   // Null unless the request is for an `http://` address.
   HttpForwarder* forwarder() { return forwarder_ ? &*forwarder_ : nullptr; }
+  // Once the forwarder has answered, and has been given the whole head of a further request, this
+  // becomes that request's handshake, in kDone or kFailed. Returns whether it did.
+  bool begin_next_request();
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
   // If the destination is an association: the port that the program will send from, or 0 if it has
@@ -65,10 +68,11 @@ class ProxyHandshake {
   std::string_view error_;
   tunnel::Destination destination_;
   uint16_t datagram_source_ = 0;
-  Http1Parser http_{Http1Parser::Kind::kRequests, HttpForwarder::kLongestHead / 4};
+  Http1Parser http_{Http1Parser::Kind::kRequests, HttpForwarder::kLongestHead};
   // The request's first bytes.
   std::string opening_;
   std::optional<HttpForwarder> forwarder_;
+  std::unique_ptr<ProxyHandshake> next_;
 };
 
 }  // namespace refract::client

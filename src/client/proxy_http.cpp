@@ -80,6 +80,23 @@ void ProxyHandshake::accept_http_head() {
   }
 }
 
+bool ProxyHandshake::begin_next_request() {
+  if (!forwarder_ || !forwarder_->awaits_request()) {
+    return false;
+  }
+  if (!next_) {
+    next_ = std::make_unique<ProxyHandshake>(password_);
+    next_->stage_ = Stage::kHttp;
+  }
+  next_->handle_input(forwarder_->take_later_bytes());
+  if (next_->state_ == State::kReading) {
+    return false;
+  }
+  const std::unique_ptr<ProxyHandshake> next = std::move(next_);
+  *this = std::move(*next);
+  return true;
+}
+
 // Some programs leave the brackets off an IPv6 address. Its last group is then the port.
 bool ProxyHandshake::set_authority(std::string_view authority, uint16_t usual_port) {
   const size_t colon = authority.ends_with(']') ? std::string_view::npos : authority.rfind(':');

@@ -89,7 +89,7 @@ TEST(ProxyHandshake, NamesWhatIsWrong) {
       {text("PUT http://a/ HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"), "cannot be told",
        text("HTTP/1.1 400")},
       {text("hello\r\n"), "malformed", text("HTTP/1.1 400")},
-      {text("CONNECT a:1 HTTP/1.1\r\nA: " + std::string(20'000, 'a')), "too long",
+      {text("CONNECT a:1 HTTP/1.1\r\nA: " + std::string(310'000, 'a')), "too long",
        text("HTTP/1.1 431")},
   };
   for (const Case& bad : cases) {

@@ -120,6 +120,24 @@ def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) 
         assert read_all(site) == b""
 
 
+def test_a_kept_connection_serves_its_site_again_and_then_another(lab, server) -> None:
+    answer = b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: keep-alive\r\n\r\n"
+    requests = "GET {0} HTTP/1.1\r\n\r\nGET {0}again HTTP/1.1\r\n\r\n" \
+        f"GET http://blocked.example:{PORT}/secret HTTP/1.1\r\n\r\n"
+    with forwarded(lab, requests) as (program, site):
+        site.sendall(answer + b"a")
+        assert site.makefile("rb").readline() == b"GET /again HTTP/1.1\r\n"
+        site.sendall(answer + b"b")
+        with server.accept()[0] as other:
+            other.settimeout(60)
+            assert other.makefile("rb").readline() == b"GET /secret HTTP/1.1\r\n"
+            with suppress(ConnectionError):
+                site.sendall(answer + b"x")
+            other.sendall(answer + b"c")
+            other.shutdown(socket.SHUT_WR)
+            assert read_all(program) == answer + b"a" + answer + b"b" + answer + b"c"
+
+
 def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:
     with forwarded(lab, "HEAD {} HTTP/1.1\r\n\r\n") as (program, site):
         site.sendall(b"HTTP/1.1 200 OK\r\n\r\n")

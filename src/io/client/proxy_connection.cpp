@@ -86,6 +86,10 @@ void ProxyConnection::advance() {
 void ProxyConnection::shake_hands() {
   const MutableBytes buffer = loop_.scratch().first(kHandshakeRead);
   handshake_.handle_input(buffer.first(program_.read(buffer)));
+  follow_handshake();
+}
+
+void ProxyConnection::follow_handshake() {
   const Bytes output = handshake_.poll_output();
   if (handshake_.state() == State::kFailed) {
     spdlog::warn("refused a program's request: {}", handshake_.error());
@@ -128,6 +132,9 @@ void ProxyConnection::tend_association() {
 void ProxyConnection::carry() {
   upload();
   download();
+  if (!ready_) {
+    return;
+  }
   const client::HttpForwarder* http = handshake_.forwarder();
   if (http != nullptr && !http->error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http->error());
@@ -164,12 +171,38 @@ void ProxyConnection::download() {
       return;
     }
   }
-  if (http != nullptr && core.ending(*stream_) == Ending::kFinished) {
-    program_.queue(http->read_end());
+  if (http != nullptr) {
+    end_exchange(*http);
   }
-  if (http != nullptr && http->has_answered() && http->error().empty()) {
+}
+
+void ProxyConnection::end_exchange(client::HttpForwarder& http) {
+  if (http.awaits_request()) {
+    if (const tunnel::Destination last = handshake_.destination();
+        handshake_.begin_next_request()) {
+      send_next_request(last);
+      return;
+    }
+  }
+  if (loop_.core().ending(*stream_) == Ending::kFinished ||
+      (http.awaits_request() && program_.ended())) {
+    program_.queue(http.read_end());
+  }
+  if (http.has_answered() && http.error().empty()) {
     end_.dismiss();
   }
+}
+
+void ProxyConnection::send_next_request(const tunnel::Destination& last) {
+  if (handshake_.forwarder() != nullptr && handshake_.destination() == last &&
+      !loop_.core().ending(*stream_) && !program_.ended()) {
+    loop_.core().write(*stream_, handshake_.take_early_data(), now());
+    return;
+  }
+  release(Ending::kReset);
+  ready_ = false;
+  end_ = {};
+  follow_handshake();
 }
 
 void ProxyConnection::await_news() {

@@ -25,9 +25,12 @@ class ProxyConnection : public Loop::StreamOwner,
   void shake_hands();
   bool open_port();
   void tend_association();
+  void follow_handshake();
   void carry();
   void upload();
   void download();
+  void end_exchange(client::HttpForwarder& http);
+  void send_next_request(const tunnel::Destination& last);
   void await_news();
   void await(Socket::wait_type what, bool& waiting);
   void wake_by(Instant deadline);
