@@ -127,7 +127,7 @@ int main(int argc, char** argv) {
   return io::run_program(app, argc, argv, [&] {
     crypto::Random random(seed);
     nlohmann::json result{{"rates", crypto::rates(random)},
-                          {"ifma", crypto::PointBatch::vectorised()}};
+                          {"ifma", crypto::widest_vectors() == crypto::Vectors::kIfma}};
     const crypto::Uniformity counts = crypto::uniformity(seed, tags);
     result["worst_bit"] = counts.worst_bit();
     result["worst_coset"] = counts.worst_coset();

@@ -1,9 +1,10 @@
 refract_library(crypto refract_wire PkgConfig::sodium OpenSSL::Crypto)
 
 if(REFRACT_STATION AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  target_sources(refract_crypto PRIVATE x86/aead.cpp x86/ladder.cpp)
-  target_compile_definitions(refract_crypto PRIVATE REFRACT_IFMA)
-  set_source_files_properties(x86/ladder.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512dq;-mavx512ifma")
+  target_sources(refract_crypto PRIVATE x86/aead.cpp x86/avx2.cpp x86/ifma.cpp)
+  target_compile_definitions(refract_crypto PRIVATE REFRACT_X86)
+  set_source_files_properties(x86/avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx2")
+  set_source_files_properties(x86/ifma.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512dq;-mavx512ifma")
   target_link_libraries(refract_crypto PUBLIC IPSec_MB)
 else()
   target_sources(refract_crypto PRIVATE portable/aead.cpp)

@@ -10,11 +10,22 @@ namespace {
 
 Key key(std::string_view hex) { return Reader(*from_hex(hex)).array<32>(); }
 
-Key x25519(const Key& private_key, const Key& point) {
-  Key shared;
-  PointBatch::of_points({&point, 1}).agree(private_key, {&shared, 1});
-  return shared;
-}
+class Ladder : public testing::TestWithParam<Vectors> {
+ protected:
+  void SetUp() override {
+    if (GetParam() > widest_vectors()) {
+      GTEST_SKIP() << "the processor lacks these instructions";
+    }
+  }
+
+  static Key x25519(const Key& private_key, const Key& point) {
+    std::array<Key, 2> shared;
+    PointBatch::of_points(std::array{Key{9}, point}, GetParam()).agree(private_key, shared);
+    return shared[1];
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Each, Ladder, testing::Values(Vectors::kNone, Vectors::kAvx2, Vectors::kIfma));
 
 // Every point of low order, some of them again as p and above, and with the unused top bit set.
 std::vector<Key> awkward_points() {
@@ -30,7 +41,7 @@ std::vector<Key> awkward_points() {
   return points;
 }
 
-TEST(Ladder, PassesRfc7748) {
+TEST_P(Ladder, PassesRfc7748) {
   EXPECT_EQ(x25519(key("a546e36bf0527c9d3b16154b82465edd62144c0ac1fc5a18506a2244ba449ac4"),
                    key("e6db6867583030db3594c1a424b15f7c726624ec26b3353b10a903a6d0ab1c4c")),
             key("c3da55379de9c6908e94ea4df28d084f32eccf03491c71f754b4075577a28552"));
@@ -45,7 +56,8 @@ TEST(Ladder, PassesRfc7748) {
   EXPECT_EQ(scalar, key("684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51"));
 }
 
-RC_GTEST_PROP(Ladder, AgreesWithLibsodiumWhateverElseIsInTheBatch, (uint64_t seed)) {
+TEST_P(Ladder, AgreesWithLibsodiumWhateverElseIsInTheBatch) {
+EXPECT_TRUE(rc::check([](uint64_t seed) {
   Random random(seed);
   const std::vector<Key> awkward = awkward_points();
   std::vector<Key> points(1 + random.below(PointBatch::kCapacity));
@@ -55,16 +67,16 @@ RC_GTEST_PROP(Ladder, AgreesWithLibsodiumWhateverElseIsInTheBatch, (uint64_t see
   }
   const Key private_key = random.key();
   std::vector<Key> shared(points.size());
-  PointBatch::of_points(points).agree(private_key, shared);
+  PointBatch::of_points(points, GetParam()).agree(private_key, shared);
   for (size_t i = 0; i < points.size(); ++i) {
     RC_ASSERT(shared[i] == agree(private_key, points[i]).value_or(Key{}));
   }
 
-  PointBatch::of_representatives(points).agree(private_key, shared);
+  PointBatch::of_representatives(points, GetParam()).agree(private_key, shared);
   for (size_t i = 0; i < points.size(); ++i) {
     RC_ASSERT(shared[i] == agree(private_key, reveal(points[i])).value_or(Key{}));
   }
-}
+}));}
 
 }  // namespace
 }  // namespace refract::crypto

@@ -1,26 +1,31 @@
 #pragma once
 
-// The batched X25519. Call it only on a processor with AVX-512 IFMA. The interface has plain types
-// so that no inline library function gets compiled with instructions that other processors lack.
+// The batched X25519. The interface has plain types so that no inline library function gets
+// compiled with instructions that other processors lack.
 
 #include <cstddef>
 #include <cstdint>
 
-namespace refract::crypto::ifma {
+namespace refract::crypto::x86 {
 
-inline constexpr size_t kLanes = 8;
-inline constexpr size_t kMaxGroups = 4;
+inline constexpr size_t kMostNumbers = 32;
 
-// Eight numbers of 32 bytes, as X25519 writes them.
-struct Group {
-  uint64_t words[kLanes][4];
+// As X25519 writes it.
+struct Number {
+  uint64_t words[4];
 };
 
-// Turns representatives, their top two bits cleared, into the points that they stand for, in place.
-void reveal(Group* groups, size_t count);
+// Both work in place on the first `count` of kMostNumbers numbers, and may change the rest.
+struct Ladder {
+  // Turns representatives, their top two bits cleared, into the points that they stand for.
+  void (*reveal)(Number* numbers, size_t count);
+  // Multiplies points by a 32-byte private key, in a time that depends on neither. A point of low
+  // order gives zero.
+  void (*multiply)(const uint8_t* private_key, Number* points, size_t count);
+};
 
-// Multiplies up to kMaxGroups groups of points by a 32-byte private key, in a time that depends on
-// neither. A point of low order gives zero.
-void multiply(const uint8_t* private_key, const Group* points, size_t count, Group* results);
+// Use each only on a processor that has those instructions.
+extern const Ladder kIfmaLadder;
+extern const Ladder kAvx2Ladder;
 
-}  // namespace refract::crypto::ifma
+}  // namespace refract::crypto::x86

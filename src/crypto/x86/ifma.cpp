@@ -1,12 +1,11 @@
-#pragma once
-
-// Only for a source that is compiled for AVX-512 IFMA.
+// The field's arithmetic by AVX-512 IFMA.
 
 #include <immintrin.h>
 
-#include <cstdint>
+#include "crypto/x86/montgomery.hpp"
 
-namespace refract::crypto::ifma {
+namespace refract::crypto::x86 {
+namespace {
 
 using Words = uint64_t __attribute__((vector_size(64)));
 
@@ -53,6 +52,8 @@ inline Loose operator-(const Loose& a, const Loose& b) {
 //
 // The conversions are implicit so that formulas read as they do for one number.
 struct Lanes {
+  static constexpr size_t kCount = 8;
+
   Words limb[5];
 
   Lanes() = default;
@@ -70,6 +71,13 @@ struct Lanes {
   }
 
   [[nodiscard]] Lanes squared() const;
+
+  static Lanes load(const Number* numbers);
+  static __mmask8 mask_of(unsigned bit) {
+    auto mask = static_cast<__mmask8>(-bit);
+    asm("" : "+k"(mask));
+    return mask;
+  }
 };
 
 // Folds columns 5 to 9 of a product into 0 to 4. The last is below 2^42 + 2^8, so it fits in one.
@@ -117,4 +125,78 @@ struct Lanes {
 
 inline Lanes Lanes::squared() const { return square(*this); }
 
-}  // namespace refract::crypto::ifma
+// Little-endian, without the top bit.
+Lanes Lanes::load(const Number* numbers) {
+  Words word[4];
+  for (size_t i = 0; i < 4 * Lanes::kCount; ++i) {
+    word[i % 4][i / 4] = numbers[i / 4].words[i % 4];
+  }
+  Lanes number;
+  number.limb[0] = word[0];
+  for (int i = 1; i < 4; ++i) {
+    number.limb[i] = word[i - 1] >> (64 - 12 * i) | word[i] << 12 * i;
+  }
+  number.limb[4] = word[3] >> 16 & kTopMask;
+  return number;
+}
+
+// A carried number is below 2p, and adding 19 reaches 2^255 just when it is p or more.
+Loose least_residue(const Lanes& number) {
+  Loose value = number;
+  Words carry = Words{} + 19;
+  for (int i = 0; i < 5; ++i) {
+    carry = (value.limb[i] + carry) >> (i < 4 ? 52 : 47);
+  }
+  carry *= 19;
+  for (int i = 0; i < 5; ++i) {
+    const Words sum = value.limb[i] + carry;
+    value.limb[i] = sum & (i < 4 ? kMask : kTopMask);
+    carry = sum >> 52;
+  }
+  return value;
+}
+
+void store(const Lanes& number, Number* numbers) {
+  const Loose value = least_residue(number);
+  for (int i = 0; i < 4; ++i) {
+    const Words word = value.limb[i] >> 12 * i | value.limb[i + 1] << (52 - 12 * i);
+    for (size_t lane = 0; lane < Lanes::kCount; ++lane) {
+      numbers[lane].words[i] = word[lane];
+    }
+  }
+}
+
+__mmask8 zero_lanes(const Lanes& number) {
+  Words any{};
+  for (const Words limb : least_residue(number).limb) {
+    any |= limb;
+  }
+  return _mm512_testn_epi64_mask((__m512i)any, (__m512i)any);
+}
+
+Lanes select(__mmask8 second, const Lanes& a, const Lanes& b) {
+  Lanes chosen;
+  for (int i = 0; i < 5; ++i) {
+    chosen.limb[i] = (Words)_mm512_mask_blend_epi64(second, (__m512i)a.limb[i], (__m512i)b.limb[i]);
+  }
+  return chosen;
+}
+
+// (A - 2) / 4 times a, plus b.
+Loose scale_and_add(const Lanes& a, Loose b) {
+  const Words factor = Words{} + (kCurveA - 2) / 4;
+  for (int i = 0; i < 5; ++i) {
+    b.limb[i] = add_low(b.limb[i], a.limb[i], factor);
+  }
+  for (int i = 0; i < 4; ++i) {
+    b.limb[i + 1] = add_high(b.limb[i + 1], a.limb[i], factor);
+  }
+  b.limb[0] = add_low(b.limb[0], add_high(Words{}, a.limb[4], factor), Words{} + kWrap);
+  return b;
+}
+
+}  // namespace
+
+constinit const Ladder kIfmaLadder{reveal<Lanes>, multiply<Lanes>};
+
+}  // namespace refract::crypto::x86
