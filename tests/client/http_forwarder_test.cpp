@@ -69,7 +69,7 @@ TEST_P(Forwarder, PassesOneAnswerHoweverItEnds) {
 TEST_P(Forwarder, KnowsThatAnAnswerToHeadHasNoBody) {
   ask("HEAD http://a/ HTTP/1.1\r\n\r\n");
   EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n" + kForged),
-              EndsWith("close\r\n\r\n"));
+              EndsWith("keep-alive\r\n\r\n"));
   EXPECT_TRUE(http().has_answered());
 }
 
