@@ -33,6 +33,22 @@ We had believed that the processor starts one IFMA instruction a cycle. Timed al
 Ten times libsodium leaves 3.6 µs for everything. The instructions of the ladder alone take 3.5 at two a cycle, so no schedule reaches it.
 A windowed Edwards multiplication needs about as many once its table is read in constant time, so it was not built.
 
+## Without IFMA
+
+Such taps used libsodium, at 0.81 to 0.85 times its bare rate. The ladder is now a template over its lanes, and AVX2 has four of them, in ten limbs of 25 and 26 bits.
+Each row is the best of 300 batches on a busy Xeon, where libsodium took 55 µs.
+
+| | Ladder, µs a point | Elligator |
+|---|---|---|
+| Products by inline assembly, sums left to the compiler | 34.1 | 3.3 |
+| Product and sum in one piece of assembly, with a factor in memory | 32.2 | 5.1 |
+| Each sum pinned to a register | 27.5 | 3.2 |
+| That, with the intrinsic for all but the factor 19 (kept) | 26.1 | 3.1 |
+| That, with products not inlined | 28.5 | 3.1 |
+
+That is 1.85 times libsodium. On an EPYC without IFMA, three runs in turn gave only 1.21, 1.38 and 1.39 times for the whole check: ours takes as long there, and libsodium just 37 µs.
+By count a step has about 1,950 vector instructions, so at three a cycle and 3 GHz a check cannot take under 16 µs. Why the EPYC is so far from that was not profiled.
+
 ## The design that avoids it
 
 A client with a tunnel uses one-time tokens, and a tap dismisses a hello without one in a single AES block, over a thousand times

@@ -137,6 +137,7 @@ ByteView HttpForwarder::own_part(ByteView from_program) {
 
 Bytes HttpForwarder::read_answer(ByteView from_site) {
   Bytes passed;
+  may_go_unanswered_ = false;
   while (stage_ == Stage::kHead && !from_site.empty()) {
     append(passed, read_head(from_site));
   }
@@ -145,7 +146,9 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
   } else if (stage_ == Stage::kBody) {
     append(passed, read_body(from_site));
   }
-  if (stage_ == Stage::kKept && !from_site.empty()) {
+  if (stage_ == Stage::kKept && is_followed_) {
+    left_over_ = from_site.size();
+  } else if (stage_ == Stage::kKept && !from_site.empty()) {
     stage_ = Stage::kAnswered;
   }
   return passed;
@@ -164,7 +167,7 @@ Bytes HttpForwarder::read_body(ByteView& from_site) {
 
 // A program sees for itself that a body is cut.
 Bytes HttpForwarder::read_end() {
-  stage_ = stage_ == Stage::kKept ? Stage::kAnswered : stage_;
+  stage_ = stage_ == Stage::kKept || may_go_unanswered_ ? Stage::kAnswered : stage_;
   return stage_ == Stage::kHead ? refuse("The site closed the connection without a whole answer.")
                                 : Bytes();
 }

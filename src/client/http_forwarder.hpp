@@ -29,8 +29,10 @@ class HttpForwarder {
   // The part of the program's bytes that belongs to this request.
   ByteView own_part(ByteView from_program);
 
-  // Takes all of the site's next bytes, and returns what the program gets for them.
+  // Takes the site's next bytes, and returns what the program gets for them.
   Bytes read_answer(ByteView from_site);
+  // So many of those were not taken, since they answer the request that was sent behind this one.
+  [[nodiscard]] size_t left_over() const { return left_over_; }
   // The same for the site's clean end.
   Bytes read_end();
   // The program has been given a whole answer, and gets nothing more.
@@ -40,6 +42,13 @@ class HttpForwarder {
   [[nodiscard]] bool awaits_request() const { return stage_ == Stage::kKept; }
   // What it has sent behind this request.
   Bytes take_later_bytes() { return std::exchange(later_bytes_, {}); }
+
+  // Nothing so far speaks against another request on this connection.
+  [[nodiscard]] bool may_keep() const { return may_keep_; }
+  // Another request has gone to the site on the same stream, behind this one or before it.
+  void set_followed() { is_followed_ = true; }
+  void set_following() { may_go_unanswered_ = true; }
+  [[nodiscard]] bool is_followed() const { return is_followed_; }
 
   // Unless this is empty, a message cannot be passed on whole, and both ends must get an error.
   // It repeats nothing that they sent.
@@ -58,8 +67,11 @@ class HttpForwarder {
   Stage stage_ = Stage::kHead;
   // The program has sent bytes behind its request.
   bool has_sent_more_ = false;
-  // Nothing so far speaks against another request on this connection.
   bool may_keep_;
+  bool is_followed_ = false;
+  // A site may close a kept connection before any answer, and a program then asks again.
+  bool may_go_unanswered_ = false;
+  size_t left_over_ = 0;
   bool rewrites_chunks_ = false;
   Bytes later_bytes_;
   std::string_view error_;

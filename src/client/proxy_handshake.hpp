@@ -36,6 +36,8 @@ class ProxyHandshake {
   // Once the forwarder has answered, and has been given the whole head of a further request, this
   // becomes that request's handshake, in kDone or kFailed. Returns whether it did.
   bool begin_next_request();
+  // Further requests to the same site for whose turn the program has not waited. Nor need they.
+  Bytes take_requests_ahead();
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
   // If the destination is an association: the port that the program will send from, or 0 if it has
@@ -58,6 +60,7 @@ class ProxyHandshake {
   bool set_destination(std::string_view host, uint16_t port);
   bool set_authority(std::string_view authority, uint16_t usual_port);
   void accept_http_head();
+  ProxyHandshake& read_next();
   void refuse_http(unsigned status, std::string_view why);
 
   std::string password_;

@@ -167,6 +167,28 @@ TEST_P(Forwarder, HoldsTheNextRequestUntilTheAnswerIsWhole) {
   EXPECT_EQ(handshake->destination().host, "a");
 }
 
+TEST_P(Forwarder, SendsAheadOnlyRequestsToTheSameSite) {
+  const std::string sent = ask(kGetAndKeep);
+  send(kGetAndKeep + kGetAndKeep + kNext + kGetAndKeep);
+  EXPECT_EQ(as_text(handshake->take_requests_ahead()), sent + sent);
+  EXPECT_EQ(handshake->take_requests_ahead(), Bytes());
+  EXPECT_TRUE(as_text(http().read_answer(as_bytes(kOk + kOk))).ends_with("alive\r\n\r\nok"));
+  EXPECT_EQ(http().left_over(), kOk.size());
+  ASSERT_TRUE(handshake->begin_next_request());
+  EXPECT_EQ(handshake->take_early_data(), Bytes());
+  answer(kOk);
+  ASSERT_TRUE(handshake->begin_next_request());
+  EXPECT_THAT(answer(kOk + kForged), EndsWith("ok"));
+  EXPECT_FALSE(handshake->begin_next_request());
+}
+
+TEST_P(Forwarder, LetsAProgramAskAgainIfTheSiteClosesAKeptConnection) {
+  ask(kGetAndKeep);
+  http().set_following();
+  EXPECT_EQ(http().read_end(), Bytes());
+  EXPECT_TRUE(http().has_answered());
+}
+
 TEST_P(Forwarder, WantsThePasswordInEveryRequest) {
   handshake.emplace("pw").handle_input(
       as_bytes("GET http://a/ HTTP/1.1\r\nProxy-Authorization: Basic OnB3\r\n\r\n"));

@@ -125,9 +125,8 @@ def test_a_kept_connection_serves_its_site_again_and_then_another(lab, server) -
     requests = "GET {0} HTTP/1.1\r\n\r\nGET {0}again HTTP/1.1\r\n\r\n" \
         f"GET http://blocked.example:{PORT}/secret HTTP/1.1\r\n\r\n"
     with forwarded(lab, requests) as (program, site):
-        site.sendall(answer + b"a")
         assert site.makefile("rb").readline() == b"GET /again HTTP/1.1\r\n"
-        site.sendall(answer + b"b")
+        site.sendall(answer + b"a" + answer + b"b")
         with server.accept()[0] as other:
             other.settimeout(60)
             assert other.makefile("rb").readline() == b"GET /secret HTTP/1.1\r\n"

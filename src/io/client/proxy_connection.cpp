@@ -131,14 +131,13 @@ void ProxyConnection::tend_association() {
 
 void ProxyConnection::carry() {
   upload();
-  download();
+  if (handshake_.forwarder() != nullptr) {
+    forward_http();
+  } else {
+    download();
+  }
   if (!ready_) {
     return;
-  }
-  const client::HttpForwarder* http = handshake_.forwarder();
-  if (http != nullptr && !http->error().empty() && !std::exchange(malformed_, true)) {
-    spdlog::warn("reset a connection: {}", http->error());
-    end_.cut();
   }
   if (const auto ending = loop_.core().advance(*stream_, end_, program_, now())) {
     end(*ending);
@@ -160,49 +159,65 @@ void ProxyConnection::upload() {
 
 void ProxyConnection::download() {
   client::Client& core = loop_.core();
-  client::HttpForwarder* http = handshake_.forwarder();
   for (ByteView bytes; !program_.has_queue() && !(bytes = core.peek(*stream_)).empty();) {
-    if (http != nullptr) {
-      program_.queue(http->read_answer(bytes));
-    }
-    const size_t taken = http != nullptr ? bytes.size() : program_.write(bytes);
+    const size_t taken = program_.write(bytes);
     core.consume(*stream_, taken);
     if (taken < bytes.size()) {
       return;
     }
   }
-  if (http != nullptr) {
-    end_exchange(*http);
-  }
 }
 
-void ProxyConnection::end_exchange(client::HttpForwarder& http) {
-  if (http.awaits_request()) {
-    if (const tunnel::Destination last = handshake_.destination();
-        handshake_.begin_next_request()) {
-      send_next_request(last);
-      return;
+void ProxyConnection::forward_http() {
+  client::Client& core = loop_.core();
+  do {
+    // Nothing may follow the program's FIN on this stream.
+    if (const Bytes requests = program_.ended() ? Bytes() : handshake_.take_requests_ahead();
+        !requests.empty()) {
+      core.write(*stream_, requests, now());
     }
+    client::HttpForwarder& http = *handshake_.forwarder();
+    for (ByteView bytes; http.left_over() == 0 && !program_.has_queue() &&
+                         !(bytes = core.peek(*stream_)).empty();) {
+      program_.queue(http.read_answer(bytes));
+      core.consume(*stream_, bytes.size() - http.left_over());
+    }
+  } while (go_on_with_next_request());
+  if (!ready_) {
+    return;
   }
-  if (loop_.core().ending(*stream_) == Ending::kFinished ||
-      (http.awaits_request() && program_.ended())) {
+  client::HttpForwarder& http = *handshake_.forwarder();
+  if (core.ending(*stream_) == Ending::kFinished || (http.awaits_request() && program_.ended())) {
     program_.queue(http.read_end());
   }
-  if (http.has_answered() && http.error().empty()) {
+  if (!http.error().empty() && !std::exchange(malformed_, true)) {
+    spdlog::warn("reset a connection: {}", http.error());
+    end_.cut();
+  } else if (http.has_answered() && !malformed_) {
     end_.dismiss();
   }
 }
 
-void ProxyConnection::send_next_request(const tunnel::Destination& last) {
-  if (handshake_.forwarder() != nullptr && handshake_.destination() == last &&
-      !loop_.core().ending(*stream_) && !program_.ended()) {
-    loop_.core().write(*stream_, handshake_.take_early_data(), now());
-    return;
+// Returns whether there is one, and it uses the same stream.
+bool ProxyConnection::go_on_with_next_request() {
+  const bool was_sent = handshake_.forwarder()->is_followed();
+  const tunnel::Destination last = handshake_.destination();
+  if (!handshake_.begin_next_request()) {
+    return false;
+  }
+  if (was_sent || (handshake_.forwarder() != nullptr && handshake_.destination() == last &&
+                   !loop_.core().ending(*stream_) && !program_.ended())) {
+    handshake_.forwarder()->set_following();
+    if (const Bytes request = handshake_.take_early_data(); !request.empty()) {
+      loop_.core().write(*stream_, request, now());
+    }
+    return true;
   }
   release(Ending::kReset);
   ready_ = false;
   end_ = {};
   follow_handshake();
+  return false;
 }
 
 void ProxyConnection::await_news() {

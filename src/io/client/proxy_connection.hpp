@@ -29,8 +29,8 @@ class ProxyConnection : public Loop::StreamOwner,
   void carry();
   void upload();
   void download();
-  void end_exchange(client::HttpForwarder& http);
-  void send_next_request(const tunnel::Destination& last);
+  void forward_http();
+  bool go_on_with_next_request();
   void await_news();
   void await(Socket::wait_type what, bool& waiting);
   void wake_by(Instant deadline);
