@@ -54,6 +54,8 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
           for name, count in section(counts, "counted apart").items()),
         *(Figure(f"{title}: deaths, {name}", count)
           for name, count in section(counts, "deaths").items()),
+        *(Figure(f"{title}: broken at a fence, {name}", count)
+          for name, count in section(counts, "broken at a fence").items()),
         *_marks_of_loss(title, counts),
         *(Figure(f"{title}: {name}", count) for name, count in section(counts, "flaw").items()),
         Figure(f"{title}: flawed flows", counts.get("flows: flawed", 0), at_most=0),
@@ -63,7 +65,7 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
 
 def main() -> bool:
     arguments = parser(__doc__)
-    arguments.add_argument("--minutes", type=int, default=1, help="for each of four campaigns")
+    arguments.add_argument("--minutes", type=int, default=1, help="for each of five campaigns")
     arguments.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments.add_argument("--handoffs", type=int, default=2_000_000,
                            help="the fewest that pass")
@@ -72,7 +74,8 @@ def main() -> bool:
               "--jobs", options.jobs)
     campaigns = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common),
                  "13 kinds, lone": simulate(*common, "--faults", CORE_FAULTS, "--lone"),
-                 "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS)}
+                 "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS),
+                 "leases": simulate(*common, "--leases", "--drift", 0.0002)}
     handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
         *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),

@@ -8,7 +8,7 @@ ordinary connections that opened afterwards went dead within 14 s. By reading, s
 **Cause.** Such a tap passes a listed decoy's packets only on connections that it has seen begin, and it looked for those in the handshake cache. That is made to last
 for a round trip, and overwrites its oldest.
 
-**Fix.** A table of their own, `src/tap/path/beginnings.hpp`, which is written only until the tap is ready. A connection takes 32 bits: 19 from its hash, and the high 12
+**Fix.** A table of their own, since reworked for [leases](tap-leases.md) as `src/tap/path/fence.hpp`, which is written only until the tap is ready. A connection takes 32 bits: 19 from its hash, and the high 12
 of a sequence number of its client's, which follow the decoy's acknowledgements.
 
 Options that lost, on paper. Refreshing the cache on use still kills a connection that idles for 6 s. Entries in the flow table would leave no room for watches. A Bloom

@@ -1,5 +1,5 @@
-/* With -DLEASES, a relay may leave tap 2 out of a handoff once its lease has lapsed. The programs do
- * not do that yet: journal/tap-leases.md has the design. These are its safeguards. */
+/* With -DLEASES, a relay may leave tap 2 out of a handoff once its lease has lapsed.
+ * docs/silent-taps.md has the design. These are its safeguards. */
 
 #define FENCE 260          /* a tap with no lease holds back a connection that it has not noted */
 #define FENCE_STAYS 261    /* also once it has a lease again, until it has caught up */

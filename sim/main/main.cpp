@@ -18,7 +18,9 @@ namespace {
 
 struct Options {
   Scenario scenario;
-  std::vector<std::string> faults{kFaultNames.begin(), kFaultNames.end()};
+  std::vector<std::string> faults;
+  std::string outage;
+  bool leases = false;
   unsigned busy = 10;
   unsigned quiet = 100;
   unsigned fault_gap = 400;
@@ -33,7 +35,7 @@ struct Options {
 
 void describe(CLI::App& app, Options& options) {
   Scenario& scenario = options.scenario;
-  std::vector<std::string> names = options.faults;
+  std::vector<std::string> names{kFaultNames.begin(), kFaultNames.end()};
   names.emplace_back("none");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", scenario.seed, "The first run's; the same seed gives the same run");
@@ -48,7 +50,15 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--handshakes", scenario.handshakes, "Ordinary ones a second, over all links");
   app.add_option("--busy", options.busy, "Virtual seconds of streams and faults");
   app.add_option("--quiet", options.quiet, "Virtual seconds in which all must then end");
-  app.add_option("--faults", options.faults)->delimiter(',')->check(CLI::IsMember(names));
+  app.add_option("--faults", options.faults, "By default all, but slow-tap only with --leases")
+      ->delimiter(',')
+      ->check(CLI::IsMember(names));
+  app.add_option("--outage", options.outage, "A fault of the first tap, from the fourth second on")
+      ->check(CLI::IsMember({"power-tap", "long-cut-tap", "slow-tap"}));
+  app.add_flag("--leases", options.leases,
+               "Silent taps are left out. With every fourth seed two lie in series, and are not");
+  app.add_option("--drift", scenario.drift, "The most that a node's clock runs fast or slow")
+      ->check(CLI::Range(0.0, 0.5));
   app.add_option("--fault-gap", options.fault_gap, "Mean milliseconds between faults")
       ->check(CLI::PositiveNumber);
   app.add_option("--loss", scenario.loss, "The most that a link loses")
@@ -72,9 +82,15 @@ Scenario scenario_of(const Options& options) {
   scenario.quiet = std::chrono::seconds(options.quiet);
   scenario.fault_gap = std::chrono::milliseconds(options.fault_gap);
   for (size_t i = 0; i < kFaultNames.size(); ++i) {
-    if (std::ranges::count(options.faults, kFaultNames[i]) > 0) {
-      scenario.faults.push_back(static_cast<Fault>(i));
+    const auto fault = static_cast<Fault>(i);
+    if (options.faults.empty() ? fault != Fault::kSlowTap || options.leases
+                               : std::ranges::count(options.faults, kFaultNames[i]) > 0) {
+      scenario.faults.push_back(fault);
     }
+    scenario.outage = options.outage == kFaultNames[i] ? fault : scenario.outage;
+  }
+  if (scenario.outage && scenario.busy <= kOutageStart) {
+    throw Error("an outage needs over four busy seconds");
   }
   if ((scenario.idle || scenario.lingering) && scenario.busy < 2s) {
     throw Error("idle and lingering users need two busy seconds");
@@ -89,6 +105,9 @@ Scenario scenario_of(const Options& options) {
 using Runs = std::vector<std::pair<std::string, Scenario>>;
 
 Runs random_run(const Options& options, Scenario scenario) {
+  if (options.leases) {
+    scenario.leases = scenario.seed % 4 == 0 ? Leases::kBesideSeries : Leases::kAll;
+  }
   if (options.singly && !scenario.faults.empty()) {
     scenario.faults = {scenario.faults[scenario.seed % scenario.faults.size()]};
   }

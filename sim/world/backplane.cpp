@@ -86,6 +86,26 @@ Node::Node(World& world)
       room(world.dice.chance(0.5) ? backplane::kMaxDatagram : backplane::kMaxJoined),
       world_(world) {
   reset_clock();
+  if (world.scenario.drift > 0) {
+    constexpr std::array kShares{-1.0, -0.3, 0.3, 1.0};
+    drift_ = world.scenario.drift * world.dice.pick(kShares);
+  }
+}
+
+Instant Node::to_local(Instant global) const {
+  return global + clock_ahead_ + duration_cast<Duration>((global - Timeline::kStart) * drift_);
+}
+
+// No sooner than now, and no timer is early by its own clock.
+Instant Node::to_global(Instant local) const {
+  if (local == kNever || local <= local_now()) {
+    return local == kNever ? kNever : world_.now();
+  }
+  Instant global = world_.now() + duration_cast<Duration>((local - local_now()) / (1 + drift_));
+  while (to_local(global) < local) {
+    global += 1ns;
+  }
+  return global;
 }
 
 void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
@@ -163,6 +183,7 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   if (is_new) {
     link = {from.distance + receiver.distance, 50us, from.loss, 3ms};
   }
+  link.delay = from.distance + receiver.distance + (world_.now() < from.slow_until ? 250ms : 0ms);
   const bool arrives = link.carry(
       world_.timeline, world_.dice, [this, &receiver, meets_cut, datagram = std::move(datagram)] {
         // A script's cut also takes what is under way, so that it can fall between any two steps.

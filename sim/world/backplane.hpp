@@ -19,6 +19,8 @@ class Node {
   Instant deaf_until;
   // Until then it has no way to some one node, or from it.
   Instant parted_until;
+  // Until then, what it sends is late.
+  Instant slow_until;
   // From the middle of the backplane.
   const Duration distance;
   // Of what it sends.
@@ -27,10 +29,8 @@ class Node {
   const size_t room;
 
  protected:
-  [[nodiscard]] Instant local_now() const { return world_.now() + clock_ahead_; }
-  [[nodiscard]] Instant to_global(Instant local) const {
-    return local == kNever ? kNever : std::max(local, local_now()) - clock_ahead_;
-  }
+  [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
+  [[nodiscard]] Instant to_global(Instant local) const;
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
   // A cut that lasts longer goes on.
   void cut_until(Instant until, Ways ways);
@@ -52,8 +52,11 @@ class Node {
   Outlet outlet_{*this};
 
  private:
+  [[nodiscard]] Instant to_local(Instant global) const;
+
   Alarm departure_{world_.timeline, [this] { flush(); }};
   Duration clock_ahead_{};
+  double drift_ = 0;
 };
 
 // Carries datagrams between nodes, and counts them.

@@ -23,7 +23,11 @@ constexpr Duration kCalm = 1s;
 
 Faults::Faults(World& world) : world_(world) {
   if (!world.scenario.faults.empty()) {
-    world.timeline.after(1s, [this] { draw(); });
+    world.timeline.after(world.scenario.fleet_start() + 600ms, [this] { draw(); });
+  }
+  if (const auto& outage = world.scenario.outage) {
+    const Strike what{.fault = *outage, .lasting = world.scenario.busy - kOutageStart};
+    world.timeline.after(kOutageStart, [this, what] { strike_for_long(what, *world_.taps[0]); });
   }
 }
 
@@ -102,6 +106,10 @@ void Faults::strike(const Strike& what, Connection& connection) {
     case Fault::kTapPowerLoss:
     case Fault::kLongCutTap:
     case Fault::kUnplugTap:
+    case Fault::kSlowTap:
+      if (world_.scenario.outage) {
+        return;
+      }
       return strike_for_long(what, tap);
     case Fault::kCutPair:
       return cut_pair(what);
@@ -126,16 +134,24 @@ void Faults::strike(const Strike& what, Connection& connection) {
 
 // One tap at a time, so that users still have a way.
 void Faults::strike_for_long(const Strike& what, TapNode& tap) {
-  if (world_.now() < outage_until_) {
+  const bool moves_routes = what.fault == Fault::kUnplugTap;
+  if (world_.now() < outage_until_ || (moves_routes && world_.now() < routes_held_until_)) {
     return world_.trace("FAULT is left out: an outage lasts");
   }
   const Duration lasting = what.lasting.value_or(world_.dice.between(3s, 12s));
   world_.trace(fmt::format("FAULT lasts {} ms instead", lasting / 1ms));
   outage_until_ = world_.now() + lasting + 1s;
-  if (what.fault == Fault::kUnplugTap) {
+  if (moves_routes) {
+    routes_held_until_ = outage_until_;
     return tap.unplug(lasting);
   }
-  what.fault == Fault::kTapPowerLoss ? tap.lose_power(lasting) : tap.cut(lasting, ways_of(what));
+  if (what.fault == Fault::kTapPowerLoss) {
+    tap.lose_power(lasting);
+  } else if (what.fault == Fault::kSlowTap) {
+    tap.slow_until = world_.now() + lasting;
+  } else {
+    tap.cut(lasting, ways_of(what));
+  }
   note_no_offers(tap, world_.now() + lasting + kCalm);
   note_cut(tap);
 }
@@ -179,48 +195,16 @@ void Faults::note_parted(Connection& connection) {
   }
 }
 
-// As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
-// it is ready. They stay on one that observes.
+// With leases it may fall into an outage, unless that too moves the routes.
 void Faults::change_fleet(const Strike& what, Duration lasting) {
-  const unsigned tap = what.tap;
-  if (world_.now() < outage_until_ || world_.scenario.taps < 2 * world_.scenario.groups) {
+  const bool is_alone = world_.scenario.leases == Leases::kNone || world_.scenario.lone;
+  Instant& until = is_alone ? outage_until_ : routes_held_until_;
+  if (world_.now() < until || world_.scenario.taps < 2 * world_.scenario.groups) {
     return;
   }
-  outage_until_ = kNever - kRest;
-  config::Tap& listed = world_.station.fleet.taps[tap];
-  const config::Tap before = listed;
-  if (what.observes.value_or(world_.dice.chance(0.3))) {
-    listed.observe_only = true;
-  } else {
-    world_.network->close(tap);
-    listed.clients = {{user_address(0, kMostGroups)}};
-  }
-  deliver_fleet(tap);
-  world_.timeline.after(lasting, [this, tap, &listed, before] {
-    listed = before;
-    deliver_fleet(tap);
-    open_when_ready(tap);
-  });
-}
-
-// The tap that has changed is first, and now and then a node is seconds late.
-void Faults::deliver_fleet(unsigned tap) {
-  world_.taps[tap]->reload();
-  const auto deliver = [&](const auto& node) {
-    const Duration latest = world_.dice.chance(0.1) ? 2s : 20ms;
-    world_.timeline.after(world_.dice.between({}, latest), [&node] { node->reload(); });
-  };
-  std::ranges::for_each(world_.taps, deliver);
-  std::ranges::for_each(world_.relays, deliver);
-}
-
-void Faults::open_when_ready(unsigned tap) {
-  if (world_.taps[tap]->is_ready()) {
-    world_.network->open();
-    outage_until_ = world_.now();
-  } else {
-    world_.timeline.after(1ms, [this, tap] { open_when_ready(tap); });
-  }
+  until = kNever - kRest;
+  operator_.change_tap(what.tap, what.observes.value_or(world_.dice.chance(0.3)), lasting,
+                       [this, &until] { until = world_.now(); });
 }
 
 // The tap cannot offer orphans until then. An owner may fail at any time while that lasts.
@@ -240,7 +224,7 @@ void Faults::note_no_offers(const TapNode& tap, Instant until) {
 
 // A claim in flight brings further flows to the node while it lasts.
 void Faults::note_cut(const Node& node) {
-  const Instant until = std::max(node.mute_until, node.deaf_until);
+  const Instant until = std::max({node.mute_until, node.deaf_until, node.slow_until});
   if (until <= world_.now()) {
     return;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/world/world.hpp"
+#include "sim/world/operator.hpp"
 #include "wire/backplane/messages.hpp"
 
 namespace refract::sim {
@@ -38,16 +38,16 @@ class Faults {
   void cut_pair(const Strike& what);
   void follow_parting();
   void change_fleet(const Strike& what, Duration lasting);
-  void deliver_fleet(unsigned tap);
-  void open_when_ready(unsigned tap);
   void note_cut(const Node& node);
   void note_no_offers(const TapNode& tap, Instant until);
 
   World& world_;
+  Operator operator_{world_};
   Parting parting_;
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;
+  Instant routes_held_until_;
   unsigned flows_to_alter_ = 0;
 };
 

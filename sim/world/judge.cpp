@@ -139,6 +139,10 @@ const Connection* Judge::predecessor(const Connection& connection) {
 
 void Judge::claim_won(Connection& connection, uint16_t epoch) {
   count(epoch == 1 ? "handoffs" : "successions");
+  const Instant outage = Timeline::kStart + kOutageStart;
+  if (scenario_.outage && connection.started > outage && !std::exchange(has_resumed_, true)) {
+    count("milliseconds from the outage to a handoff", (timeline_.now() - outage) / 1ms);
+  }
   connection.handed_off = std::min(connection.handed_off, timeline_.now());
   connection.epoch = epoch;
   connection.released = false;
@@ -314,6 +318,24 @@ void Judge::met_dead_link(Connection& connection) {
   connection.first_met_dead_link = std::min(connection.first_met_dead_link, timeline_.now());
 }
 
+void Judge::fenced(Connection& connection) {
+  if (std::exchange(connection.fenced_at, timeline_.now()) == Instant::min()) {
+    count(connection.handed_off != kNever ? "leases: refracted flows whose decoy a fence silenced"
+          : connection.tagged             ? "broken at a fence: P4, refused flows held back"
+                                          : "broken at a fence: P3, ordinary flows held back");
+  }
+}
+
+void Judge::passed_its_relay_by(Connection& connection, const tcp::Segment& segment) {
+  if (!std::exchange(connection.passed_its_relay_by, true)) {
+    count("leases: refracted flows whose client crossed a fenced tap");
+  }
+  met_dead_link(connection);
+  if (segment.end() != segment.seq) {
+    try_met_dead_link(connection);
+  }
+}
+
 void Judge::try_met_dead_link(Connection& connection) {
   const Instant now = timeline_.now();
   connection.dark_tries.note_dark(connection.last_spoken <= now - kLongestPause, now);
@@ -414,6 +436,9 @@ void Judge::ended(Connection& connection, const Socket& socket) {
     count(fmt::format("ends: {}'s close", owner));
   } else if (refracted && was_owed_a_reset(connection, timeline_.now())) {
     violation("P2 a flow ended in silence that every node had lost", connection);
+  } else if (!refracted && connection.fenced_at != Instant::min()) {
+    count(connection.tagged ? "broken at a fence: P4, refused flows that got no page"
+                            : "broken at a fence: P3, ordinary flows that got no page");
   } else if (connection.first_met_dead_link != kNever &&
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {

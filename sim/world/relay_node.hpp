@@ -24,6 +24,8 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   // Whether it has failed since then in a way that may cost its users their streams.
   [[nodiscard]] bool failed_since(Instant time) const { return failed_until_ >= time; }
   [[nodiscard]] bool dying() const { return dying_; }
+  // No tap that it leaves out may have a lease.
+  void judge_leases();
   void conclude();
 
  private:

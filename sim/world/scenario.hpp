@@ -33,12 +33,14 @@ enum class Fault : uint8_t {
   kChangeFleet,
   // A tap's link loses its carrier for up to 12 s. Half the time its routes move after 300 ms.
   kUnplugTap,
+  // All that a tap sends on the backplane is 250 ms late, for up to 12 s.
+  kSlowTap,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"kill-relay", "pause-relay", "cut-relay", "kill-tap", "pause-tap", "cut-tap", "wipe-tap",
      "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter", "cut-pair", "change-fleet",
-     "unplug-tap"});
+     "unplug-tap", "slow-tap"});
 
 // What a cut loses: all that a node sends, all that is sent to it, or both. Of a pair, the tap's.
 enum class Ways : uint8_t { kInward, kOutward, kBoth };
@@ -99,13 +101,25 @@ enum class Plant : uint8_t {
   kCleanCrash,
 };
 
+// What the operator has stated of the taps' links.
+enum class Leases : uint8_t {
+  kNone,  // Nothing, and any two may lie in series.
+  kAll,   // None lies in series.
+  // The last two taps of each group may, and the others do not.
+  kBesideSeries,
+};
+
 inline constexpr unsigned kMostGroups = 100;
+inline constexpr Duration kOutageStart = 4s;
 
 // One run. The same scenario gives the same run.
 struct Scenario {
   [[nodiscard]] bool has_faults() const {
-    return !faults.empty() || (script && !script->acts.empty());
+    return !faults.empty() || outage || (script && !script->acts.empty());
   }
+
+  // Taps start empty, and take this long to find their peers, and to get their leases.
+  [[nodiscard]] Duration fleet_start() const { return leases == Leases::kNone ? 400ms : 1100ms; }
 
   uint64_t seed = 1;
   unsigned taps = 3;
@@ -114,6 +128,9 @@ struct Scenario {
   unsigned decoys = 4;
   // The taps are split into this many route groups, each with its own client prefix.
   unsigned groups = 1;
+  Leases leases = Leases::kNone;
+  // The most by which a node's clock runs fast or slow, as a share.
+  double drift = 0;
   // For how long users start streams and faults strike, and how long everything then has to end.
   Duration busy = 10s;
   Duration quiet = 100s;
@@ -128,6 +145,8 @@ struct Scenario {
   // Empty for none. The mean gap is between the starts of two faults.
   std::vector<Fault> faults;
   Duration fault_gap = 400ms;
+  // It strikes the first tap at kOutageStart, and lasts for as long as users are busy.
+  std::optional<Fault> outage;
   // No fault begins until the fleet has got over the last.
   bool lone = false;
   // The most that a client's link, a decoy's, and the backplane lose.

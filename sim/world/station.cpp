@@ -61,6 +61,11 @@ unsigned number_of(const IpAddress& address) {
   return Reader(ByteView(address.bytes).last(kNumberSize)).u24();
 }
 
+bool may_lie_in_series(const Scenario& scenario, unsigned tap) {
+  return scenario.leases == Leases::kNone ||
+         (scenario.leases != Leases::kAll && tap + 2 * scenario.groups >= scenario.taps);
+}
+
 Station::Station(const Scenario& scenario) {
   crypto::Random random(scenario.seed);
   tap_keys = {random.key(), {{kKeyId, random.key()}}};
@@ -82,6 +87,10 @@ Station::Station(const Scenario& scenario) {
                                                           : 80 * (scenario.busy / 1s);
     tap.max_flows =
         (scenario.script ? 200 : 2000) + flows_of_a_user * scenario.users / scenario.groups;
+    const bool has_two_peers = i % scenario.groups + 2 * scenario.groups < scenario.taps;
+    tap.not_in_series = scenario.leases == Leases::kBesideSeries ? !may_lie_in_series(scenario, i)
+                                                                 : scenario.leases != Leases::kNone;
+    tap.lease = tap.not_in_series && has_two_peers ? config::Lease::kLeavingOut : tap.lease;
     if (scenario.groups > 1) {
       tap.clients = prefixes_of(i % scenario.groups);
     }

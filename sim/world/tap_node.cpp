@@ -5,6 +5,7 @@
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
+#include "tap/path/lease.hpp"
 
 namespace refract::sim {
 namespace {
@@ -44,7 +45,7 @@ TapNode::TapNode(World& world, unsigned number)
 void TapNode::boot() {
   reset_clock();
   ready_since_ = unready_since_ = world_.now();
-  seen_begin_.clear();
+  seen_.clear();
   const Station& station = world_.station;
   Sink& sink = *this;
   core_.emplace(station.fleet, station.fleet.taps[number_].name, station.tap_keys,
@@ -54,6 +55,14 @@ void TapNode::boot() {
 }
 
 bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
+
+bool TapNode::has_lease() const {
+  return core_ && tap::has_lease(*core_->tables().shared, local_now());
+}
+
+bool TapNode::is_fenced() const {
+  return has_caught_up() && tap::is_fenced(*core_->tables().shared, local_now());
+}
 
 bool TapNode::has_link() const {
   return unplugged_until_ <= world_.now() && (has_caught_up() || (core_ && !ports_went_down_));
@@ -75,6 +84,7 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (!has_link()) {
     return note_loss();
   }
+  const uint64_t fenced = core_->counters()[tap::Count::kFenced];
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
   const std::pair unchanged{onward, to_bytes(packet)};
@@ -87,16 +97,25 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (connection == nullptr) {
     return settle();
   }
+  if (from == Side::kClient && connection->handed_off != kNever && is_fenced() &&
+      forwarded_ == std::vector{unchanged}) {
+    world_.judge.passed_its_relay_by(*connection, *segment);
+  }
   if (from == Side::kDecoy && forwarded_.empty()) {
     note_held(*connection);
   }
-  if (!has_caught_up() && from == Side::kDecoy && segment->has(tcp::kSyn)) {
-    seen_begin_.insert(connection);
+  const bool takes_notes =
+      !has_caught_up() || is_fenced() || core_->tables().shared->lease.is_needed;
+  if (takes_notes && from == Side::kDecoy &&
+      (segment->has(tcp::kSyn) ||
+       (segment->has(tcp::kAck) && forwarded_ == std::vector{unchanged}))) {
+    seen_.insert(connection);
   }
-  const bool may_hold_back =
-      connection->tagged || (from == Side::kDecoy && !seen_begin_.contains(connection));
-  if (!has_caught_up() && may_hold_back && forwarded_.empty()) {
+  const bool is_new_here = from == Side::kDecoy && !seen_.contains(connection);
+  if (!has_caught_up() && (connection->tagged || is_new_here) && forwarded_.empty()) {
     note_loss();
+  } else if (is_new_here && core_->counters()[tap::Count::kFenced] != fenced) {
+    world_.judge.fenced(*connection);
   } else if (!connection->tagged && forwarded_ != std::vector{unchanged}) {
     world_.judge.withheld(*connection, *segment);
   }
@@ -370,7 +389,7 @@ void TapNode::judge_readiness() {
 }
 
 bool TapNode::is_connected() const {
-  return world_.now() > std::max({mute_until, deaf_until, parted_until}) + 1s;
+  return world_.now() > std::max({mute_until, deaf_until, parted_until, slow_until}) + 1s;
 }
 
 }  // namespace refract::sim

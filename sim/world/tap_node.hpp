@@ -21,6 +21,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void reload();
   [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
+  [[nodiscard]] bool has_lease() const;
 
   // The daemon's faults. Forwarding goes on.
   void kill(Duration lasting);
@@ -45,6 +46,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
   [[nodiscard]] bool has_link() const;
+  [[nodiscard]] bool is_fenced() const;
   void note_client(Connection& connection, const tcp::Segment& segment);
   void note_held(const Connection& connection);
   void note_arrival(const backplane::Message& message);
@@ -71,8 +73,9 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   Instant ready_since_;
   Instant unready_since_;
   bool overdue_ = false;
-  // Whose SYN-ACK it has passed while it caught up.
-  absl::flat_hash_set<const Connection*> seen_begin_;
+  // Those that it owes passage whatever befalls it: it has passed a packet of their decoy's while
+  // it caught up, or while it needed a lease.
+  absl::flat_hash_set<const Connection*> seen_;
   Instant paused_until_;
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.

@@ -34,8 +34,8 @@ User::User(World& world, unsigned number)
       }) {
   const Scenario& scenario = world.scenario;
   const Duration latest =
-      scenario.idle || scenario.lingering ? scenario.busy - 1s : 2 * kFleetStart;
-  world.timeline.after(world.dice.between(kFleetStart, latest), [this] { start(); });
+      scenario.idle || scenario.lingering ? scenario.busy - 1s : scenario.fleet_start() + 400ms;
+  world.timeline.after(world.dice.between(scenario.fleet_start(), latest), [this] { start(); });
 }
 
 void User::start() {

@@ -8,9 +8,6 @@
 
 namespace refract::sim {
 
-// Taps start empty, and take this long to find their peers.
-inline constexpr Duration kFleetStart = 400ms;
-
 class Background;
 class Backplane;
 class Decoy;

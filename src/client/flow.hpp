@@ -117,6 +117,7 @@ class Flow {
   void fail(tls::Failure failure, Instant now);
 
   void play(Instant now);
+  [[nodiscard]] bool may_have_repeated_syn() const;
   void write_http(const cover::Step& step, Instant now);
   crypto::Offer make_offer();
   void write_own(size_t size, std::optional<tls::Alert> alert, Instant now);
@@ -165,6 +166,7 @@ class Flow {
   // The instant that the card's timeline counts from, moved as records come early or late.
   Instant origin_;
   Duration longest_wait_{};
+  Duration connect_time_{};
   Duration handshake_time_{};
   bool blocked_ = false;
   // How many of the last records that it wrote were full.

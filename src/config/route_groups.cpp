@@ -49,12 +49,27 @@ std::map<std::string, size_t> regions(std::span<const Tap> taps) {
   return by_name;
 }
 
-uint16_t roster_part(const Tap& tap) {
+std::vector<Tap> region_of(std::span<const Tap> taps, const Tap& tap) {
+  const std::map<std::string, size_t> numbers = regions(taps);
+  std::vector<Tap> region;
+  std::ranges::copy_if(taps, std::back_inserter(region), [&](const Tap& each) {
+    return numbers.at(each.name) == numbers.at(tap.name);
+  });
+  return region;
+}
+
+uint16_t place_digest(const Tap& tap) {
   Writer text;
   text.u16(tap.id).bytes(tap.address.bytes);
   for (const Prefix& prefix : tap.clients) {
     text.bytes(prefix.address.bytes).u8(prefix.bits);
   }
+  return Reader(crypto::derive({}, "roster", {text.take()})).u16();
+}
+
+uint16_t roster_part(const Tap& tap) {
+  Writer text;
+  text.u16(place_digest(tap)).u8(static_cast<uint8_t>(tap.lease)).u8(tap.not_in_series ? 1 : 0);
   return Reader(crypto::derive({}, "roster", {text.take()})).u16();
 }
 

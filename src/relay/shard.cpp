@@ -178,8 +178,9 @@ void Shard::note_refused_taps(Instant now) {
   }
   const auto& listed = context_.settings->fleet().taps;
   for (const config::Tap& silent : listed) {
-    const Standing standing = context_.port.find(silent.id)->standing(now);
-    if (standing != Standing::kPrompt && standing != Standing::kNew) {
+    const Tap& tap = *context_.port.find(silent.id);
+    const Standing standing = tap.standing(now);
+    if (standing != Standing::kPrompt && standing != Standing::kNew && !tap.is_left_out(now)) {
       for (const config::Tap& each : listed) {
         context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
       }
@@ -197,6 +198,7 @@ void Shard::count_taps(Instant now) {
   stats.is_cut_off = true;
   stats.silent_taps.clear();
   stats.narrow_taps.clear();
+  stats.left_out_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
     const Standing standing = tap.standing(now);
     stats.taps_up += standing < Standing::kSilent ? 1 : 0;
@@ -210,7 +212,7 @@ void Shard::count_taps(Instant now) {
     if (!is_late || (late_for < kWorthTelling && tap.channel.boot != 0)) {
       stats.is_cut_off = false;
     } else if (standing != Standing::kNew) {
-      stats.silent_taps.insert(id);
+      (tap.is_left_out(now) ? stats.left_out_taps : stats.silent_taps).insert(id);
     }
   }
 }

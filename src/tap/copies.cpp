@@ -63,7 +63,8 @@ void Copies::send(Instant now) {
   for (const uint16_t place : shared.taps.view()) {
     Peer& tap = shared.peer(place);
     Receiver& receiver = taps_[place];
-    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed()};
+    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed(),
+                      shared.is_intact()};
     const bool lacks_all = !tap.ready && receiver.told != wanted;
     if (!receiver.in_touch || !tap.overlaps || next_step_ != kNever || now < receiver.list_at ||
         (!lacks_all && receiver.away_since == kNever)) {

@@ -19,8 +19,9 @@ class Copies {
   struct Told {
     uint64_t mark = 0;
     uint16_t roster = 0;
-    // We knew every live flow when we began.
+    // We knew every live flow when we began, or all but those that we were left out of.
     bool is_whole = false;
+    bool is_intact = false;
 
     bool operator==(const Told&) const = default;
   };

@@ -41,11 +41,13 @@ Record Record::parse(std::string_view text) {
     const std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
     const std::optional<Endpoint> decoy = Endpoint::parse(words.second);
     unsigned id = 0;
+    const bool is_node = absl::SimpleAtoi(words.second, &id) && id > 0 && id <= config::kMaxNodeId;
     if (words.first == "decoy" && decoy) {
       record.decoys_[*decoy] = {};
-    } else if (words.first == "relay" && absl::SimpleAtoi(words.second, &id) && id > 0 &&
-               id <= config::kMaxNodeId) {
+    } else if (words.first == "relay" && is_node) {
       record.relays_[id] = {};
+    } else if (words.first == "series" && is_node) {
+      record.in_series_.push_back(id);
     } else if (line == kExchange) {
       record.is_to_be_exchanged_ = true;
     } else if (words.first == "port") {
@@ -68,6 +70,9 @@ std::string Record::to_text() const {
   }
   for (const auto& [id, item] : relays_) {
     text += fmt::format("relay {}\n", id);
+  }
+  for (const uint16_t id : in_series_) {
+    text += fmt::format("series {}\n", id);
   }
   for (const auto& [decoy, item] : decoys_) {
     text += fmt::format("decoy {}\n", decoy.to_string());

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "config/route_groups.hpp"
+#include "tap/leasing.hpp"
 #include "wire/error.hpp"
 
 namespace refract::tap {
@@ -136,6 +137,9 @@ void recall(Shared& shared, const Record& record) {
   for (const uint16_t id : record.relays()) {
     place_peer(shared, {.name = "an earlier relay", .id = id}, 0, false);
   }
+  for (const uint16_t id : record.in_series()) {
+    shared.series_of(id).was_seen = true;
+  }
   for (const Endpoint& decoy : record.decoys()) {
     shared.decoys_held.add(decoy);
   }
@@ -151,19 +155,21 @@ void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config:
   }
   raw::fence();
   list_peers(shared, fleet, self);
-  const uint16_t part = roster_part(self);
-  const bool has_new_clients = shared.generation == 0 || shared.roster_part != part;
-  shared.roster_part = part;
+  const uint16_t place = place_digest(self);
+  const bool has_new_clients =
+      std::exchange(shared.place_digest, place) != place || shared.generation == 0;
+  shared.roster_part = roster_part(self);
   review_roster(shared);
   const bool is_renumbered = fleet.tap(self.name).id != shared.self.id.node;
   if (std::exchange(shared.is_renumbered, is_renumbered) != is_renumbered || has_new_clients) {
-    raw::fence();
-    raw::poke(shared.generation, shared.generation + 1);
+    raw::poke(shared.clients_generation, UINT32_MAX);
+    raw::poke(shared.clients_generation, raw::fetch_add(shared.generation, 1) + 1);
   }
+  list_leases(shared, fleet, self);
   list_decoys(shared, fleet);
   shared.address = in_network_order(self.address);
   shared.port = self.port;
-  shared.starts_handoffs = fleet.handoffs && !self.draining && !self.observe_only;
+  shared.starts_handoffs = fleet.handoffs && !self.draining && !self.only_observes();
 }
 
 bool has_unlisted_shards(Shared& shared, const Peer& shard) {
@@ -195,12 +201,12 @@ HeapTables::HeapTables(Geometry geometry)
       handshakes_(handshake_buckets_.size() * Bucket::kWays),
       archive_(geometry.archive_size),
       queues_(geometry.queues),
-      beginnings_(flows_.size()),
+      notes_(flow_buckets_.size() * Notes::kPerBucket),
       shelves_(flow_buckets_.size() * Shelf::kPerBucket),
       tables_{shared_.get(), flow_buckets_,
               flows_,        handshake_buckets_,
               handshakes_,   archive_,
-              queues_,       beginnings_,
+              queues_,       notes_,
               shelves_,      {reinterpret_cast<backplane::PairKey*>(pair_keys_.get()), kPairKeys}} {
 }
 

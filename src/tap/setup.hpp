@@ -58,7 +58,7 @@ class HeapTables {
   std::vector<Handshake> handshakes_;
   std::vector<Archived> archive_;
   std::vector<Queue> queues_;
-  std::vector<Beginnings> beginnings_;
+  std::vector<Notes> notes_;
   std::vector<Shelf> shelves_;
   // Left unwritten, since a fleet uses few of its 8 MB.
   std::unique_ptr<std::byte[]> pair_keys_ =

@@ -53,7 +53,7 @@ class Station:
         self.ctl("init")
         self.ctl("set", "station", "persona", plan.options.persona)
         for node in plan.nodes:
-            ports = ["--client-interface", "west", "--decoy-interface", "east",
+            ports = ["--client-interface", "west", "--decoy-interface", "east", "--source-filter",
                      "--backplane-interface", "backplane"] if node in plan.taps else []
             self.ctl("tap" if ports else "relay", "add", node.name, "--address", node.backplane,
                      "--metrics", f"{node.backplane}:{fleet.METRICS_PORT}", *ports)

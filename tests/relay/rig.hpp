@@ -93,6 +93,8 @@ class Rig : private backplane::Sink {
   // Only short datagrams reach these.
   std::set<uint16_t> narrow;
   std::map<uint16_t, uint32_t> generations;
+  // Whose leases each says have lapsed.
+  std::map<uint16_t, backplane::TapIds> words;
   // Its pongs echo a ping that left so long ago.
   std::map<uint16_t, Duration> pong_delays;
   std::map<uint16_t, backplane::Ping> last_ping;
@@ -146,8 +148,7 @@ class Rig : private backplane::Sink {
                                   .echo = sent.header.time - pong_delays[tap],
                                   .ready = 1,
                                   .link_is_down = unplugged.contains(tap),
-                                  .unused = idle.contains(tap),
-                                  .generation = generations[tap]});
+.generation = generations[tap], .lapsed = words[tap], .roster = last_ping[tap].roster, .unused = {idle.contains(tap)}});
       } else {
         ++unanswered_pings;
       }

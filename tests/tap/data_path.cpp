@@ -118,7 +118,7 @@ class KernelPath : public DataPath {
     zero(memory.flows);
     zero(memory.handshake_buckets);
     zero(memory.queues);
-    zero(memory.beginnings);
+    zero(memory.notes);
     zero(memory.shelves);
     // With one processor, all that a frame causes is ahead of the next frame in every queue.
     cpu_set_t one;

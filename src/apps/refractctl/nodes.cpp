@@ -8,6 +8,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/leases.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -38,19 +39,28 @@ std::string key_file_of(const std::string& name) {
   return io::FleetFiles::key_file(io::FleetFiles::node_key({config::tidy(name)}));
 }
 
-// Each --some-option of `add` becomes the setting some_option.
+// Each --some-option becomes the setting some_option.
+std::vector<FleetText::Setting> settings_of(const CLI::App& command) {
+  std::vector<FleetText::Setting> settings;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->nonpositional() && option->count() > 0) {
+      const std::string key = absl::StrReplaceAll(option->get_lnames().at(0), {{"-", "_"}});
+      const bool list = option->get_expected_max() > 1;
+      settings.emplace_back(key, list ? config::quoted_list(option->results())
+                                      : config::typed_value(option->results().at(0)));
+    }
+  }
+  return settings;
+}
+
 void add_node(const CLI::App& add, const std::string& kind) {
   const auto name = add.get_option("NAME")->as<std::string>();
   const bool delivered = try_change(fleet_files(add), [&](Change& change) {
     std::vector<FleetText::Setting> settings{{"name", config::quoted_value(name)},
                                              {"id", std::to_string(next_id(change))}};
-    for (const CLI::Option* option : add.get_options()) {
-      if (option->nonpositional() && option->count() > 0) {
-        const std::string key = absl::StrReplaceAll(option->get_lnames().at(0), {{"-", "_"}});
-        const bool list = option->get_expected_max() > 1;
-        settings.emplace_back(key, list ? config::quoted_list(option->results())
-                                        : config::typed_value(option->results().at(0)));
-      }
+    std::ranges::move(settings_of(add), std::back_inserter(settings));
+    if (kind == "tap" && add.count("--source-filter") == 0) {
+      settings.emplace_back("source_filter", "false");
     }
     change.text.add(kind, settings);
     // An earlier node of that name may have left its key, and may have been stolen.
@@ -58,6 +68,38 @@ void add_node(const CLI::App& add, const std::string& kind) {
   });
   fmt::print("Added {0}. Next: `refractctl export {0} FOLDER`, and copy that to its machine.\n",
              name);
+  if (kind == "tap" && !add.get_option("--source-filter")->as<bool>()) {
+    fmt::print("It only observes until you run `refractctl tap confirm {} --source-filter`.\n",
+               name);
+  }
+  require_delivered(delivered);
+}
+
+// What only the carrier can know of a link.
+void add_statements(CLI::App& command) {
+  command.add_flag("--source-filter")
+      ->description("State that the carrier lets in no packet that is forged in a decoy's name");
+  command.add_flag("--not-in-series")
+      ->description("State that no packet crosses both this link and another tap's");
+}
+
+void confirm_tap(const CLI::App& confirm) {
+  if (confirm.count("--source-filter") + confirm.count("--not-in-series") == 0) {
+    throw Error("say what you confirm: --source-filter, --not-in-series, or both");
+  }
+  const io::FleetFiles files = fleet_files(confirm);
+  const auto name = confirm.get_option("NAME")->as<std::string>();
+  const bool delivered = try_change(files, [&](Change& change) {
+    for (const FleetText::Setting& setting : settings_of(confirm)) {
+      change.text.set(change.fleet.tap(name).name, setting);
+    }
+  });
+  const config::Fleet fleet = files.fleet();
+  const config::Tap& tap = fleet.tap(name);
+  const auto why = why_awaited(fleet, tap);
+  fmt::print("{} {}. If it falls silent, {}.\n", tap.name,
+             tap.only_observes() ? "only observes" : "is in service",
+             why ? "handoffs wait for it: " + *why : "relays leave it out");
   require_delivered(delivered);
 }
 
@@ -141,6 +183,12 @@ void add_nodes(CLI::App& app) {
       ->take_all();
   tap->add_option("--checkers", "Threads that check tags (1)");
   tap->add_flag("--observe-only")->description("Count tags and start no handoff");
+  add_statements(*tap);
+  CLI::App* confirm = tap->get_parent()->add_subcommand(
+      "confirm", "State what the carrier has confirmed of a tap's link");
+  confirm->add_option("NAME")->required();
+  add_statements(*confirm);
+  confirm->callback([=] { confirm_tap(*confirm); });
 
   CLI::App* relay = add_kind(app, "relay");
   relay->add_option("--shards", "One for each core (1)");

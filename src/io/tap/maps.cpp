@@ -25,7 +25,7 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"flows", kArray, sizeof(tap::Entry), geometry.flow_buckets * Bucket::kWays},
       {"syn_buckets", kArray, sizeof(Bucket), geometry.handshake_buckets},
       {"handshakes", kArray, sizeof(tap::Handshake), geometry.handshake_buckets * Bucket::kWays},
-      {"begun", kArray, sizeof(tap::Beginnings), geometry.flow_buckets * Bucket::kWays},
+      {"noted", kArray, sizeof(tap::Notes), geometry.flow_buckets * tap::Notes::kPerBucket},
       {"shelves", kArray, sizeof(tap::Shelf), geometry.flow_buckets * tap::Shelf::kPerBucket},
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
       {"queues", kArray, sizeof(tap::Queue), geometry.queues},
@@ -117,7 +117,7 @@ void Maps::map_tables(tap::Geometry geometry) {
   tables_.flows = map_array<tap::Entry>("flows", flows * Bucket::kWays);
   tables_.handshake_buckets = map_array<Bucket>("syn_buckets", handshakes);
   tables_.handshakes = map_array<tap::Handshake>("handshakes", handshakes * Bucket::kWays);
-  tables_.beginnings = map_array<tap::Beginnings>("begun", flows * Bucket::kWays);
+  tables_.notes = map_array<tap::Notes>("noted", flows * tap::Notes::kPerBucket);
   tables_.shelves = map_array<tap::Shelf>("shelves", flows * tap::Shelf::kPerBucket);
   tables_.archive = map_array<tap::Archived>("archive_ring", archive);
   tables_.queues = map_array<tap::Queue>("queues", queues);

@@ -42,7 +42,7 @@ bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instan
     asked_ = asked;
     behind_ = true;
   }
-  if (silent || boot_ == 0) {
+  if (silent || boot_ == 0 || tap.is_left_out(now)) {
     behind_ = true;
     return false;
   }

@@ -1,5 +1,7 @@
 #include "relay/taps/notices.hpp"
 
+#include "relay/taps/leaving_out.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -38,8 +40,8 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   close_claim();
   at_gate_.reset();
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
-  // Nor may it, if its retries vanish at a tap that has lost power.
-  const bool decoy_is_gone = decoy_retries_ &&
+  // Nor may it, if its retries vanish at a tap that has lost power or is fenced.
+  const bool decoy_is_gone = decoy_retries_ && !leaves_out() &&
                              !context_.is_silent(context_.port.find(gate_), now) &&
                              !context_.lacks_a_tap_for(flow_.key.client.address, now);
   release_ = {.flow = flow_,
@@ -70,9 +72,15 @@ void Notices::announce(Kind notice, Instant now) {
   retry_at_ = kNever;
   renew_at_ = notice == Kind::kOwn ? now + backplane::kOwnRenewal : kNever;
   for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (concerns(listed)) {
-      waiting_.push_back(listed.id);
-      send_notice(*context_.port.find(listed.id), now);
+    if (!concerns(listed)) {
+      continue;
+    }
+    if (Tap& tap = *context_.port.find(listed.id); notice == Kind::kWatch && tap.is_left_out(now)) {
+      left_out_.push_back(tap.id);
+      tap.left_out_at = now;
+    } else {
+      waiting_.push_back(tap.id);
+      send_notice(tap, now);
     }
   }
 }
@@ -153,9 +161,20 @@ bool Notices::is_known_to_all() const {
                               [&](uint16_t tap) { return context_.port.find(tap) != nullptr; });
 }
 
+bool Notices::may_leave_out(Instant until) const {
+  return std::ranges::all_of(left_out_, [&](uint16_t id) {
+    const Tap* tap = context_.port.find(id);
+    // The flow's start is known by another tap's clock.
+    return tap != nullptr && tap->is_dispensable(born_ - backplane::kSilence, until) &&
+           2 * left_out_.size() < size_of_region(context_.port.taps(), tap->region);
+  });
+}
+
 bool Notices::settled(Instant now) const {
-  return std::ranges::all_of(
-      waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
+  return std::ranges::all_of(waiting_, [&](uint16_t id) {
+    const Tap* tap = context_.port.find(id);
+    return context_.is_silent(tap, now) || tap->is_left_out(now);
+  });
 }
 
 bool Notices::outlives_an_entry(Instant now) const {

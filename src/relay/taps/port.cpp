@@ -1,5 +1,6 @@
 #include "relay/taps/port.hpp"
 
+#include "relay/taps/leaving_out.hpp"
 #include "wire/backplane/load.hpp"
 #include "wire/frame.hpp"
 
@@ -28,14 +29,21 @@ std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
   const std::map<std::string, size_t> regions = config::regions(taps);
   std::vector<Listed> listed;
   for (const config::Tap& tap : taps) {
-    listed.push_back(
-        {tap.id, {tap.address, tap.port}, config::roster_part(tap), regions.at(tap.name)});
+    listed.push_back({tap.id,
+                      {tap.address, tap.port},
+                      config::roster_part(tap),
+                      regions.at(tap.name),
+                      tap.not_in_series,
+                      tap.may_be_left_out()});
   }
   return listed;
 }
 
 void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
+  if (std::ranges::any_of(taps, &Listed::may_be_left_out)) {
+    turn_ = std::min(turn_, kLongestLeaseTurn);
+  }
   const bool is_running = !taps_.empty();
   std::erase_if(taps_, [&](const auto& known) {
     return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
@@ -54,6 +62,10 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
     tap.listed_endpoint = listed.endpoint;
     tap.region = listed.region;
     tap.roster_part = listed.roster_part;
+    // To take the statement back is how the operator says that the links have changed.
+    tap.is_in_series &= listed.not_in_series || !tap.not_in_series;
+    tap.not_in_series = listed.not_in_series;
+    tap.may_be_left_out = listed.may_be_left_out;
   }
   tenure_.set_taps(places);
   review_roster();
@@ -69,7 +81,9 @@ void Port::review_roster() {
     by_region[tap.region] += part;
   }
   for (auto& [id, tap] : taps_) {
-    tap.roster = by_region[tap.region];
+    if (std::exchange(tap.roster, by_region[tap.region]) != by_region[tap.region]) {
+      tap.lapse = {};
+    }
   }
   if (std::exchange(roster_, roster) != roster) {
     for (auto& [id, tap] : taps_) {
@@ -124,18 +138,19 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
   // A shard that refuses a tap's flows would otherwise look the idlest to it.
   backplane::Load load = backplane::Load::unpack(load_);
   load.step = tap.is_refused ? backplane::Load::kSteps : load.step;
-  const Ping ping{.boot = self_.boot,
-                  .floor = tap.channel.window.highest(),
-                  .caught_up = tap.caught_up,
-                  .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
-                  .load = load.pack(),
-                  .accepting = static_cast<uint8_t>(accepting_),
-                  .lossy = static_cast<uint8_t>(tap.is_lossy()),
-                  .unheard = static_cast<uint8_t>(!tap.is_live(now)),
-                  .memory = tenure_.describe(tap.id, now),
-                  .last_shard = last_shard_,
-                  .roster = tap.roster,
-                  .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
+  Ping ping{.boot = self_.boot,
+            .floor = tap.channel.window.highest(),
+            .caught_up = tap.caught_up,
+            .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
+            .load = load.pack(),
+            .accepting = static_cast<uint8_t>(accepting_),
+            .lossy = static_cast<uint8_t>(tap.is_lossy()),
+            .unheard = static_cast<uint8_t>(!tap.is_live(now)),
+            .memory = tenure_.describe(tap.id, now),
+            .last_shard = last_shard_,
+            .roster = tap.roster,
+            .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
+  report_on_taps(taps_, tap, ping, now);
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
@@ -242,6 +257,7 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (old_boot == 0) {
     review_roster();
   }
+  hear_words(taps_, tap, *pong, now);
   tenure_.note_pong(tap.id, *pong);
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {

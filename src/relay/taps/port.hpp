@@ -19,6 +19,8 @@ class Port {
     Endpoint endpoint;
     uint16_t roster_part = 0;
     size_t region = 0;
+    bool not_in_series = false;
+    bool may_be_left_out = false;
 
     static std::vector<Listed> of(std::span<const config::Tap> taps);
   };

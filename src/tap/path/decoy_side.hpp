@@ -3,8 +3,8 @@
 // What a decoy's side sends about a flow besides plain segments: ICMP errors, fragments, and
 // segments behind long chains of extension headers. None of them may outlast the handoff (P1).
 
-#include "tap/path/beginnings.hpp"
 #include "tap/path/client_side.hpp"
+#include "tap/path/fence.hpp"
 #include "tap/path/unlocated.hpp"
 
 namespace refract::tap {

@@ -226,12 +226,13 @@ struct Shelf {
   std::array<Remnant, Bucket::kWays> remnants{};
 };
 
-// One cache line of the connections that began while the tap caught up (beginnings.hpp). There are
-// as many as entries.
-struct alignas(64) Beginnings {
+// Two cache lines of the connections that the tap has noted (fence.hpp).
+struct alignas(64) Notes {
   static constexpr uint32_t kWays = 16;
+  // For each bucket of flows.
+  static constexpr uint32_t kPerBucket = Bucket::kWays / 2;
 
-  std::array<uint32_t, kWays> words{};
+  std::array<uint64_t, kWays> words{};
 };
 
 // On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched

@@ -188,12 +188,16 @@ inline Verdict forward_located(Host& host, Side side) {
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
       const Verdict verdict =
           side == Side::kClient ? from_client(host, *entry, now) : from_decoy(host, *entry, now);
+      // The decoy's packet may be of a later connection, which this tap has yet to be told of.
+      if ((verdict == Verdict::kToClient || verdict == Verdict::kToClientAndBackplane) &&
+          holds_back(host)) {
+        return Verdict::kDrop;
+      }
       if (verdict == Verdict::kToClientAndBackplane || verdict == Verdict::kToDecoyAndBackplane) {
         mirror_again(host, hash, entry->state(), side);
       }
-      // A client's packet that merely passes may start a new connection on the same ports. A
-      // decoy's may be of one that this tap has yet to be told of.
-      if (verdict != onward_from(side) || (side == Side::kDecoy && host.shared.ready)) {
+      // A client's packet that merely passes may start a new connection on the same ports.
+      if (verdict != onward_from(side)) {
         return verdict;
       }
     }

@@ -168,8 +168,8 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
   if (!is_of_expired_entry(notice) || !was_kept) {
     start_entry(*entry, notice, now);
   }
-  if (!host.shared.ready) {
-    // The decoy may have been backing off behind this link while it was down.
+  if (!host.shared.ready || has_gap(host.shared)) {
+    // The decoy may have been backing off behind this link while it was down, or fenced.
     entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
   }
   return {Status::kOk, entry};

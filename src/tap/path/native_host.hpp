@@ -16,7 +16,7 @@ struct Tables {
   std::span<Handshake> handshakes;
   std::span<Archived> archive;
   std::span<Queue> queues;
-  std::span<Beginnings> beginnings;
+  std::span<Notes> notes;
   std::span<Shelf> shelves;
   // By the other node's id. Only those of nodes that have been listed are set.
   std::span<backplane::PairKey> pair_keys;
@@ -52,7 +52,7 @@ class Host {
   Entry* flow(uint32_t index) { return &tables_.flows[index]; }
   Bucket* handshake_bucket(uint32_t index) { return &tables_.handshake_buckets[index]; }
   Handshake* handshake(uint32_t index) { return &tables_.handshakes[index]; }
-  Beginnings* beginnings(uint32_t index) { return &tables_.beginnings[index]; }
+  Notes* notes(uint32_t index) { return &tables_.notes[index]; }
   Shelf* shelf(uint32_t index) { return &tables_.shelves[index]; }
   Archived* archived(uint32_t index) { return &tables_.archive[index]; }
   Queue* queue(uint32_t index) {

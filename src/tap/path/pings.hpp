@@ -18,6 +18,30 @@ inline void note_shard_heard(Shared& shared, Instant now) {
   shared.shards_heard = now;
 }
 
+REFRACT_VERIFIED_ONCE uint32_t renew_lease(Context context, int64_t now) {
+  return with_host(context, [&](Host& host) {
+    count_votes(host.shared, host.scratch, Instant(Duration(now)));
+    return raw::peek(host.scratch.tally);
+  });
+}
+
+// The sender's lease runs from that time stamp of ours.
+inline void take_lease(Exchange& exchange, Instant from) {
+  if (exchange.peer().lease.held_from < from && from <= exchange.now) {
+    exchange.peer().lease.held_from = from;
+    renew_lease(exchange.host, exchange.now.time_since_epoch().count());
+  }
+}
+
+// For the pong in scratch.
+REFRACT_VERIFIED_ONCE uint32_t add_words(Context context, int64_t now) {
+  return with_host(context, [&](Host& host) {
+    auto& pong = *reinterpret_cast<backplane::Pong*>(&host.scratch.reply);
+    give_words(host.shared, host.scratch, pong.lapsed, Instant(Duration(now)));
+    return raw::peek(host.scratch.tally);
+  });
+}
+
 // Even a stale ping is answered, since the pong is how a restarted peer gets fresh again.
 inline void answer_ping(Exchange& exchange, bool fresh) {
   Shared& shared = exchange.host.shared;
@@ -31,11 +55,20 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.load = ping.load;
     from.accepting = ping.accepting != 0 && ping.unheard == 0;
     from.lossy = ping.lossy != 0;
+    from.is_intact &= ping.is_intact != 0;
+    raw::fence();
     from.caught_up = ping.caught_up;
     raw::fence();
     from.memory = ping.memory;
+    from.is_intact = ping.is_intact != 0;
     from.last_shard = ping.last_shard;
     from.roster = ping.roster;
+    raw::assign(from.lacks, ping.lacks);
+    // Under another roster it may be older than the operator's word that the links have changed.
+    if (ping.in_series != 0 && ping.roster == shared.roster) {
+      shared.series_of(ping.in_series).was_seen = true;
+    }
+    take_lease(exchange, ping.lease_from);
     // The daemon does this sum afresh at every tick, but may be away.
     if (from.is_newcomer) {
       from.is_newcomer = false;
@@ -62,6 +95,13 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
   pong.has_served = shared.has_served;
+  pong.roster = shared.roster;
+  pong.needs_lease = shared.lease.is_listed;
+  if (fresh && from.is_tap) {
+    pong.grants_lease = grant_lease(shared, from, exchange.now, exchange.now);
+  } else if (fresh) {
+    add_words(exchange.host, exchange.now.time_since_epoch().count());
+  }
 }
 
 inline void hear_pong(Exchange& exchange) {
@@ -77,6 +117,13 @@ inline void hear_pong(Exchange& exchange) {
     from.answering_boot = pong.boot;
     from.answered = exchange.now;
     from.clock_ahead = exchange.scratch.header.time - exchange.now;
+    from.lease.is_unbound = pong.needs_lease == 0;
+    // The daemon reads the stamp first, and must never find it later than `answered`.
+    raw::fence();
+    from.lease.stamp = exchange.scratch.header.time;
+    if (pong.grants_lease != 0) {
+      take_lease(exchange, pong.echo);
+    }
   }
 }
 

@@ -11,7 +11,7 @@ struct MapName {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 };
 [[gnu::section(".maps"), gnu::used]] MapName shared, scratch, flow_buckets, flows, syn_buckets,
-    handshakes, begun, shelves, archive_ring, queues, pair_keys, rings, ports, client_fork,
+    handshakes, noted, shelves, archive_ring, queues, pair_keys, rings, ports, client_fork,
     decoy_fork, stray_fork, split1, split2, split3, split4;
 }
 
@@ -47,7 +47,7 @@ class Host {
   static Entry* flow(uint32_t index) { return look_up<Entry>(flows, index); }
   static Bucket* handshake_bucket(uint32_t index) { return look_up<Bucket>(syn_buckets, index); }
   static Handshake* handshake(uint32_t index) { return look_up<Handshake>(handshakes, index); }
-  static Beginnings* beginnings(uint32_t index) { return look_up<Beginnings>(begun, index); }
+  static Notes* notes(uint32_t index) { return look_up<Notes>(noted, index); }
   static Shelf* shelf(uint32_t index) { return look_up<Shelf>(shelves, index); }
   static Archived* archived(uint32_t index) { return look_up<Archived>(archive_ring, index); }
   static Queue* queue(uint32_t index) { return look_up<Queue>(queues, index); }

@@ -164,6 +164,9 @@ enum class Status : uint8_t {
   kOutdated,  // The relay and the tap have different rosters, so the flow may lack a tap's watch.
 };
 
+// Nodes, and then zeros.
+using TapIds = std::array<uint16_t, 4>;
+
 // Every shard and every tap's daemon pings every tap, most of them only in turn.
 struct Ping {
   static constexpr Kind kKind = Kind::kPing;
@@ -188,6 +191,14 @@ struct Ping {
   uint16_t roster = 0;  // config/route_groups.hpp
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
+  // From a tap: a time stamp of the receiver's, from which it has the sender's lease. Or zero.
+  Instant lease_from;
+  // From a shard: the taps that do not answer it in time, and one that it has seen in series.
+  TapIds lacks{};
+  uint16_t in_series = 0;
+  // As kWhole, but for flows that left out some other tap than the receiver.
+  uint8_t is_intact = 0;
+  ByteArray<5> unused{};
 };
 
 struct Pong {
@@ -199,9 +210,14 @@ struct Pong {
   uint8_t ready = 0;       // knows every live flow that could cross it
   uint8_t has_served = 0;  // as Ping::kHasServed
   uint8_t link_is_down = 0;
-  uint8_t unused = 0;
-  // Rises when its clients change, and asks to be told of all flows again.
+  uint8_t grants_lease = 0;  // to a tap, from `echo`
+  // Rises when its clients change or its lease has a gap, and asks to be told of all flows again.
   uint32_t generation = 0;
+  // To a shard: its word that these have no lease from it, and get none for kLapseWord.
+  TapIds lapsed{};
+  uint16_t roster = 0;
+  uint8_t needs_lease = 0;
+  ByteArray<5> unused{};
 };
 
 // How long ago a connection began. Of two on the same ports, a tap keeps the younger.

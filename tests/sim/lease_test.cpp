@@ -1,0 +1,70 @@
+// A whole fleet beside a tap that stays silent.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/world/scenario.hpp"
+
+namespace refract::sim {
+namespace {
+
+using enum Fault;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kPause = "milliseconds from the outage to a handoff";
+
+Scenario beside(Fault outage) {
+  return {.users = 2, .leases = Leases::kAll, .busy = kOutageStart + 4s, .outage = outage};
+}
+
+TEST(Leases, HandoffsGoOnBesideATapThatIsDeadCutOffOrSlow) {
+  for (const Fault fault : {kTapPowerLoss, kLongCutTap, kSlowTap}) {
+    Report report = simulate(beside(fault));
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_GT(report.counts[kPause], 1500);
+    EXPECT_LT(report.counts[kPause], 3000);
+    EXPECT_EQ(report.counts["streams: failed with their relay"], 0);
+    EXPECT_EQ(report.counts["streams: found no tunnel"], 0);
+  }
+}
+
+TEST(Leases, NoDecoyIsHeardWhenRoutesMoveOntoATapThatIsLeftOut) {
+  Scenario scenario = beside(kLongCutTap);
+  scenario.faults = {kReroute};
+  scenario.fault_gap = 40ms;
+  scenario.busy += 4s;
+  Report report = simulate(scenario);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_GT(report.counts["leases: refracted flows whose decoy a fence silenced"], 0);
+}
+
+TEST(Leases, HoldWhileClocksDriftByATenthButNotByHalf) {
+  const auto overlaps = [](double drift) {
+    Scenario scenario = beside(kLongCutTap);
+    scenario.users = 0;
+    scenario.drift = drift;
+    std::vector<std::string> found;
+    for (; found.empty() && scenario.seed <= 16; ++scenario.seed) {
+      found = simulate(scenario).violations;
+    }
+    return found;
+  };
+  EXPECT_THAT(overlaps(0.05), IsEmpty());
+  EXPECT_THAT(overlaps(0.3), Contains(HasSubstr("P1 a tap had its lease")));
+}
+
+TEST(Leases, NoTapIsLeftOutThatWasSeenInSeries) {
+  Scenario scenario = beside(kLongCutTap);
+  scenario.quiet = 0s;
+  for (const bool is_seen : {false, true}) {
+    const Route first = is_seen ? Route{{0, 1}, {1, 0}} : Route{{0}, {1}};
+    scenario.script = Script{.route = first, .acts = {{Route{{1}, {2}}, 1s}}};
+    const uint64_t pause = simulate(scenario).counts[kPause];
+    EXPECT_EQ(pause > 0 && pause < 3900, !is_seen) << pause;
+  }
+}
+
+}  // namespace
+}  // namespace refract::sim

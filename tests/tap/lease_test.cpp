@@ -1,0 +1,183 @@
+// How three taps lease to each other, and when relays may leave one out.
+
+#include "tap/fleet_fixture.hpp"
+#include "tap/leasing.hpp"
+#include "tap/path/fence.hpp"
+
+namespace refract::tap::test {
+namespace {
+
+class Leases : public Fleet {
+ protected:
+  Leases() {
+    run(1s);
+    for (config::Tap& tap : fleet.taps) {
+      tap.not_in_series = true;
+      tap.lease = config::Lease::kLeavingOut;
+    }
+    reload();
+  }
+
+  void reload() {
+    for (auto& [id, tap] : taps) {
+      tap->set_fleet(fleet);
+    }
+    for (auto& [id, relay] : relays) {
+      relay->list(fleet.taps);
+    }
+    run(100ms);
+  }
+
+  relay::Tap& seen_by_relay(uint16_t tap) { return *relays[kFirstRelay]->port.find(tap); }
+  bool is_out(uint16_t tap) { return seen_by_relay(tap).is_dispensable(now, now); }
+  bool fences(uint16_t tap) { return is_fenced(*taps[tap]->tables().shared, now); }
+
+  void run_checked(Duration time) {
+    for (const Instant end = now + time; now < end; run(1ms)) {
+      for (const auto& [id, tap] : taps) {
+        ASSERT_FALSE(is_out(id) && has_lease(*tap->tables().shared, now)) << "tap " << id;
+      }
+    }
+  }
+
+  void cut_off(uint16_t tap, Duration time) {
+    mute = deaf = tap;
+    run_checked(time);
+  }
+
+  void stall_backplane() {
+    const auto before = std::exchange(arrives, [](auto&&...) { return false; });
+    run_checked(2s);
+    arrives = before;
+  }
+
+  void hand_off_without_the_third() {
+    pass(2, Side::kDecoy, flow.syn_ack());
+    seen_by_relay(3).left_out_at = now;
+    tell(kFirstRelay, {1, 2}, Watch{flow.id});
+    tell(kFirstRelay, {2}, Claim{flow.id});
+    tell(kFirstRelay, {1, 2}, Own{.flow = flow.id, .gate = 2});
+  }
+};
+
+TEST_F(Leases, ATapThatWasLeftOutLearnsOfTheFlowBeforeItsFenceGoes) {
+  cut_off(3, 2s);
+  ASSERT_TRUE(is_out(3));
+  EXPECT_FALSE(fences(1) || fences(2));
+  hand_off_without_the_third();
+  for (int step = 0; step < 1500; ++step) {
+    cut_off(0, 1ms);
+    ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))) << step;
+  }
+  EXPECT_FALSE(fences(3) || is_out(3));
+}
+
+TEST_F(Leases, ATapThatOnlyTheRelaysMissIsLeftOutToo) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != 3 || to.address.bytes[15] < kFirstRelay;
+  };
+  run_checked(2s);
+  EXPECT_TRUE(is_out(3));
+}
+
+TEST_F(Leases, OneRelayCannotHaveATapFenced) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    return from != 3 || to.address.bytes[15] != kFirstRelay;
+  };
+  run_checked(4s);
+  EXPECT_FALSE(fences(3));
+}
+
+TEST_F(Leases, ADeadDaemonCostsNoLease) {
+  daemonless = 3;
+  cut_off(2, 4s);
+  EXPECT_FALSE(fences(1) || fences(3));
+}
+
+TEST_F(Leases, TapsThatStartEmptyKeepTheirEarlierPromises) {
+  wipe(1);
+  wipe(2);
+  cut_off(3, 2s);
+  ASSERT_TRUE(is_out(3));
+  wipe(1);
+  cut_off(0, 2s);
+  EXPECT_FALSE(is_out(3));
+}
+
+TEST_F(Leases, TapsThatLapseTogetherVouchForEachOther) {
+  // Neither the third tap nor this relay can tell them anything.
+  silent = {kFirstRelay + 1};
+  cut_off(3, 2s);
+  stall_backplane();
+  ASSERT_TRUE(fences(1) && fences(2));
+  run_checked(1500ms);
+  EXPECT_FALSE(fences(1) || fences(2));
+}
+
+TEST_F(Leases, RelaysVouchForATapThatTheyNeverLeftOut) {
+  cut_off(3, 2s);
+  hand_off_without_the_third();
+  stall_backplane();
+  wipe(2);
+  run_checked(2s);
+  EXPECT_TRUE(taps[1]->ready() && taps[2]->ready());
+}
+
+TEST_F(Leases, NobodyVouchesForATapWhoseWitnessesHaveForgotten) {
+  cut_off(3, 2s);
+  hand_off_without_the_third();
+  wipe(1);
+  wipe(2);
+  cut_off(0, 5s);
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Leases, TheFenceOutlastsTheEndOfLeases) {
+  cut_off(3, 2s);
+  hand_off_without_the_third();
+  for (config::Tap& tap : fleet.taps) {
+    tap.lease = config::Lease::kNone;
+  }
+  reload();
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  cut_off(0, 1s);
+  EXPECT_FALSE(fences(3) || pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Leases, ATapWhoseOwnFileAsksForNoLeaseIsNotLeftOut) {
+  taps[3]->set_fleet(small_fleet());
+  run(100ms);
+  cut_off(3, 3s);
+  EXPECT_FALSE(is_out(3));
+}
+
+TEST_F(Leases, ATapSeenInSeriesIsNotLeftOutUntilTheOperatorStatesItAnew) {
+  seen_by_relay(3).is_in_series = true;
+  run(100ms);
+  seen_by_relay(3).is_in_series = false;
+  wipe(1);
+  wipe(2);
+  cut_off(3, 3s);
+  EXPECT_FALSE(is_out(3));
+  for (const bool stated : {false, true}) {
+    fleet.taps[2].not_in_series = stated;
+    reload();
+  }
+  EXPECT_TRUE(is_out(3));
+}
+
+TEST(Notes, AFullLineForgetsTheConnectionThatWasSilentForLongest) {
+  const auto scratch = std::make_unique<Scratch>();
+  tap::Notes line;
+  const auto note = [](int connection, int time) {
+    return Note{static_cast<uint16_t>(2 * connection + 1), static_cast<uint8_t>(time)};
+  };
+  add_note(*scratch, line, note(0, 0));
+  for (int time = 1; time < 1000; ++time) {
+    add_note(*scratch, line, note(time, time));
+    ASSERT_TRUE(time % 6 != 0 || follow_note(line, note(0, time), Numbers::kBoth, true)) << time;
+  }
+}
+
+}  // namespace
+}  // namespace refract::tap::test
