@@ -8,7 +8,7 @@ from typing import Any
 
 from lab import profiles
 from lab.plan import Options
-from lab.runtime import BIN, CACHE, lab_name
+from lab.runtime import CACHE, RELAY_BIN, lab_name
 
 
 def replay(seed: int, taps: int = 2, shards: int = 1, repeats: int = 1,
@@ -17,7 +17,7 @@ def replay(seed: int, taps: int = 2, shards: int = 1, repeats: int = 1,
     tape = CACHE / f"shard-{seed}-{taps}.tape"
     if anew:
         tape.unlink(missing_ok=True)
-    command = [BIN / "bench-tape", tape, *learned.values(), "--seed", seed, "--taps", taps,
+    command = [RELAY_BIN / "bench-tape", tape, *learned.values(), "--seed", seed, "--taps", taps,
                "--shards", shards, "--repeats", repeats]
     said = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True).stdout
     return [json.loads(line) for line in said.splitlines()]

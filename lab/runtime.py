@@ -19,6 +19,8 @@ from lab.plan import Host, Options, Plan
 
 ROOT = Path(__file__).resolve().parent.parent
 BIN = ROOT / "build" / "bin"
+# The relay as it is shipped takes minutes to build, so only `./run test` and `./run bench` use it.
+RELAY_BIN = ROOT / "build" / "guided" if os.environ.get("REFRACT_GUIDED") else BIN
 CACHE = ROOT / "build" / "lab-cache"
 LABS = Path("/run/refract-lab")
 NAMESPACES = Path("/run/netns")

@@ -9,7 +9,7 @@ from pathlib import Path
 from lab import fleet, links
 from lab.errors import LabError
 from lab.plan import Host
-from lab.runtime import BIN, Argv, Lab, in_parallel, run
+from lab.runtime import BIN, RELAY_BIN, Argv, Lab, in_parallel, run
 
 JOB = "daemon"
 PROXY_PORT = 1080
@@ -32,7 +32,7 @@ def _command(lab: Lab, host: Host) -> Argv:
     if host in plan.taps:
         return [BIN / "refract-tap", *node, "--pin-dir", state_dir(lab, host)]
     if host in plan.relays:
-        folder = BIN.parent / "sanitize" / "bin" if plan.options.slow_relays else BIN
+        folder = BIN.parent / "sanitize" / "bin" if plan.options.slow_relays else RELAY_BIN
         ahead = plan.random("clock", host.name).randrange(1, _MONTH_SECONDS)
         skew = ["unshare", "--time", f"--monotonic={ahead}"] if plan.options.skewed else []
         return [*skew, folder / "refract-relay", *node]
