@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "tcp/checksum.hpp"
 #include "tcp/rig.hpp"
 #include "tcp/scripts.hpp"
 
@@ -61,6 +62,40 @@ RC_GTEST_PROP(Segment, RefusesAFlippedBitOrACut, (const Bytes& payload)) {
   RC_ASSERT(!parse_segment(ByteView(packet).first(at), Checksums::kIgnore));
   packet[at] ^= 1 << *rc::gen::inRange(0, 8);
   RC_ASSERT(!parse_segment(packet));
+}
+
+RC_GTEST_PROP(Segment, WithOnlyTimestampsIsReadAsAnyOtherHoweverItIsDamaged,
+              (bool ipv6, uint8_t damage, const Bytes& payload)) {
+  Segment segment = example(ipv6, payload);
+  static_cast<Header&>(segment) = {.seq = {7}, .flags = kAck, .timestamps = {{1, 2}}};
+  Bytes packet = to_packet(segment);
+  RC_ASSERT(static_cast<Header>(parse_segment(packet).value()) == segment);
+  packet[*rc::gen::resize(100, rc::gen::inRange<size_t>(0, packet.size()))] ^= damage;
+  // Ethernet's padding keeps a packet off the short path.
+  Bytes padded = packet;
+  padded.push_back(0);
+  const auto usual = parse_segment(packet);
+  const auto general = parse_segment(padded);
+  RC_ASSERT(usual.has_value() == general.has_value());
+  if (usual) {
+    RC_ASSERT(static_cast<const Header&>(*usual) == *general);
+    RC_ASSERT(to_packet(*usual) == to_packet(*general));
+  }
+}
+
+TEST(Checksum, IsThatOfRfc1071AtEveryLength) {
+  Bytes noise(300);
+  crypto::Random(1).fill(noise);
+  for (const Bytes& bytes : {noise, Bytes(UINT16_MAX, UINT8_MAX)}) {
+    uint32_t sum = 0;
+    for (size_t size = 1; size <= bytes.size(); ++size) {
+      sum += bytes[size - 1] << (size % 2 == 0 ? 8 : 0);
+      sum = (sum & UINT16_MAX) + (sum >> 16);
+      if (bytes.size() - size < noise.size()) {
+        ASSERT_EQ(fold(sum_words(ByteView(bytes).first(size))), sum) << size;
+      }
+    }
+  }
 }
 
 TEST(Segment, KeepsTheOptionsBeforeAMalformedOne) {
