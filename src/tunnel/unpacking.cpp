@@ -72,6 +72,7 @@ bool Tunnel::handle_last_words(const Frame& frame, Stream& stream) {
   const uint8_t before = stream.heard;
   if (frame.type == Frame::Type::kNotice) {
     stream.heard |= frame.offset;
+    peer_gives_notices_ |= frame.id == kControlStream && (frame.offset & Frame::kGivesNotices) != 0;
   } else if (frame.type == Frame::Type::kEnd && frame.ending != Ending::kFinished) {
     stream.heard |= Frame::kFailing | Frame::kClosed;
   }

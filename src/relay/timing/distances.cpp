@@ -31,6 +31,7 @@ std::span<const Duration> around(std::span<const Duration> sorted, Duration cent
 }  // namespace
 
 void Median::add(Duration sample) {
+  shortfall_.reset();
   if (ring_.size() < capacity_) {
     ring_.push_back(sample);
   } else {
@@ -41,13 +42,16 @@ void Median::add(Duration sample) {
 }
 
 Duration Median::shortfall() const {
+  if (shortfall_) {
+    return *shortfall_;
+  }
   const size_t half = size() / 2;
   Duration sum{};
   // The very lowest may be from a path that has just become shorter.
   for (size_t i = 0; i < half; ++i) {
     sum += value() - sorted_[std::max(i, half / 25)];
   }
-  return sum / std::max<int64_t>(half, 1);
+  return shortfall_.emplace(sum / std::max<int64_t>(half, 1));
 }
 
 std::optional<FirstTrips> FirstTrips::of(const tcp::Trace& trace) {

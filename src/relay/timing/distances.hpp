@@ -29,6 +29,8 @@ class Median {
  private:
   size_t capacity_;
   size_t oldest_ = 0;
+  // One handoff asks for it many times.
+  mutable std::optional<Duration> shortfall_;
   std::vector<Duration> ring_;
   std::vector<Duration> sorted_;
 };
