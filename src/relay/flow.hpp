@@ -55,7 +55,8 @@ class Flow final : private Timed {
   // Its work has thrown.
   void handle_failure(Instant now) override;
 
-  void prefetch() const override;
+  // For a packet that cannot wait.
+  void prefetch() const;
 
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own or have owned.
@@ -126,6 +127,7 @@ class Flow final : private Timed {
   [[nodiscard]] bool is_gate_away() const;
   [[nodiscard]] bool must_keep_asking() const;
 
+  void prefetch(Fetcher& fetcher) const override;
   void handle_timer(Instant now) override;
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
@@ -166,6 +168,7 @@ class Flow final : private Timed {
   Instant notices_at_ = kNever;
   std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
       state_;
+  bool turn_needs_records_ = false;
   Footprint for_packets_;
   Footprint for_records_;
 
