@@ -55,8 +55,7 @@ class Flow final : private Timed {
   // Its work has thrown.
   void handle_failure(Instant now) override;
 
-  // For a packet that cannot wait.
-  void prefetch() const;
+  void prefetch() const override;
 
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own or have owned.
@@ -127,7 +126,6 @@ class Flow final : private Timed {
   [[nodiscard]] bool is_gate_away() const;
   [[nodiscard]] bool must_keep_asking() const;
 
-  void prefetch(Fetcher& fetcher) const override;
   void handle_timer(Instant now) override;
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
@@ -168,7 +166,6 @@ class Flow final : private Timed {
   Instant notices_at_ = kNever;
   std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
       state_;
-  bool turn_needs_records_ = false;
   Footprint for_packets_;
   Footprint for_records_;
 

@@ -101,7 +101,6 @@ void Voice::take_packet(ByteView packet, Instant at) {
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
   play(at + connection_.distance().jitter);
   connection_.handle_packet(packet, at);
-  context_.timers.fetch_ahead();
   if (trouble_ && trouble_->may_hurry_start && is_waiting_for_start(packet)) {
     trouble_->may_hurry_start = false;
     connection_.resend_by(at);
@@ -198,9 +197,7 @@ Instant Voice::handle_timer(Instant now) {
   do {
     const Instant until = std::clamp(due_, now, horizon);
     play(until);
-  context_.timers.fetch_ahead();
     connection_.handle_timer(until);
-  context_.timers.fetch_ahead();
     seal_packet();
   } while ((due_ = next_departure()) <= horizon);
   if (is_stalled()) {
@@ -377,7 +374,6 @@ void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at)
 }
 
 void Voice::fill(MutableBytes write) {
-  context_.timers.fetch_ahead();
   count(write.size(), now_);
   while (!write.empty()) {
     const Slot slot = slots_[next_slot_++];
@@ -407,7 +403,6 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 }
 
 MutableBytes Voice::reserve_packet(size_t size) {
-  context_.timers.fetch_ahead();
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
   const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
@@ -463,7 +458,6 @@ void Voice::seal_packet() {
     }
     const uint32_t number = emit_number_ + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
     context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
-  context_.timers.fetch_ahead();
   }
 }
 

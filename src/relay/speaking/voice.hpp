@@ -86,9 +86,6 @@ class Voice final : private tcp::Host {
   }
   // What any packet will need, and what a record will. The second stays if none has passed since.
   void note(Footprint& for_packets, Footprint& for_records);
-  [[nodiscard]] bool may_seal_by(Instant turn) const {
-    return connection_.unfilled() > 0 || write_at_ <= turn;
-  }
 
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   [[nodiscard]] std::optional<tcp::Seq> client_end() const { return connection_.client_end(); }

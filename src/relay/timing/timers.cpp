@@ -10,8 +10,8 @@ namespace refract::relay {
 namespace {
 
 constexpr size_t kWays = 4;
-// What a turn needs of a flow.
-constexpr size_t kOwnerSize = 448;
+// About a flow.
+constexpr size_t kOwnerSize = 768;
 
 }  // namespace
 
@@ -21,9 +21,8 @@ void Timers::run(Instant now, size_t most) {
     Timed& owner = *heap_.front().owner;
     if (&owner != prefetched_) {
       Footprint::fetch(&owner, kOwnerSize);
-      owner.prefetch(fetcher_);
+      owner.prefetch();
     }
-    fetcher_.finish();
     owner.wake_at(kNever);
     look_ahead();
     if (!completes([&] { owner.handle_timer(now); })) {
@@ -39,8 +38,7 @@ void Timers::look_ahead() {
     const auto children = std::span(heap_).subspan(1, kWays);
     Footprint::fetch(std::ranges::min_element(children, {}, &Entry::deadline)->owner, kOwnerSize);
     prefetched_ = heap_.front().owner;
-    prefetched_->prefetch(fetcher_);
- static const bool once = knob("ONCE",0); if (once) fetcher_.finish();
+    prefetched_->prefetch();
   }
 }
 

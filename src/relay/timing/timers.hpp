@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "wire/footprint.hpp"
 #include "wire/time.hpp"
 
 namespace refract::relay {
@@ -31,8 +30,6 @@ class Timers {
   // every kReach at least, or next() may lie in the past.
   static constexpr Duration kReach = 20ms;
   void run(Instant now, size_t most = SIZE_MAX);
-  // A timer calls this between the parts of its work, to fetch more of the next one's memory.
-  void fetch_ahead() { fetcher_.advance(); }
 
  private:
   friend Timed;
@@ -63,7 +60,6 @@ class Timers {
   int64_t next_slot_ = 0;
   size_t in_wheel_ = 0;
   const Timed* prefetched_ = nullptr;
-  Fetcher fetcher_;
 };
 
 // Something with one deadline. It must not outlive its Timers.
@@ -90,7 +86,7 @@ class Timed {
   // handle_timer() has thrown.
   virtual void handle_failure(Instant /*now*/) {}
   // It is the next to be called.
-  virtual void prefetch(Fetcher& /*fetcher*/) const {}
+  virtual void prefetch() const {}
 
   Timers& timers_;
   // In the heap, or in its slot of the wheel.
