@@ -60,7 +60,9 @@ def _at_rest(lab: Lab) -> Counter[str]:
 
 
 def run(seed: int, minutes: float) -> list[Figure]:
-    options = Options(taps=4, relays=4, clients=16, routes="mixed", seed=seed, visits=crowd.VISITS)
+    # With a higher limit a relay reserves memory at its start, in which a leak could hide.
+    options = Options(taps=4, relays=4, clients=16, routes="mixed", seed=seed, visits=crowd.VISITS,
+                      relay_settings=("max_megabytes = 255",))
     dice = random.Random(seed)
     with session.running("soak", options) as lab:
         _churn(lab, dice, WARM_UP_SECONDS)

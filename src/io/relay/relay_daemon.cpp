@@ -240,6 +240,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   check_priority();
   crypto::Random random = system_random();
   SourcePorts ports(random);
+  reserve_huge_pages(settings->self().shards, settings->self().max_megabytes);
   Shards shards;
   for (unsigned index = 0; index < settings->self().shards; ++index) {
     shards.push_back(std::make_unique<ShardThread>(settings, index, ports));
