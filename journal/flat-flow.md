@@ -1,0 +1,45 @@
+# A flatter speaking flow, and the relay's own time
+
+## Problem
+
+A page cost a shard 22.6 ms on a Xeon, of which 13 were in the relay's own code: 10.4 of logic, and the rest ciphers and copies. Their floor was estimated at 4.3, with all caches warm. The aim was twice the pages.
+The guess was that the layers cost much: a packet passed through Flow, Voice, Connection, its hidden half and Outbox, and each turn asked all of them for their timers.
+
+## Measuring
+
+The tape has 2,400 flows at 61 pages a second, on the lab's five decoys. `bench-tape --digest` sums up every byte and due time that the shard sends, and no change below moved that sum.
+
+The machine was shared, and one program took from 12.1 to 14.5 ms a page within a minute, so taking turns showed nothing. All variants therefore ran at once on one core, and the figure is the user time of a whole replay.
+Four cores gave four such ratios, which agree within 2%. The machine has no hardware counters, so instructions are callgrind's, on a small tape and without AVX-512.
+
+## Changes
+
+| Change | Time, against the same without it | Kept |
+|---|---|---|
+| One object for Connection and Outbox, inside the Voice; named stages; faults apart; one timer table; a short way through Flow | 0.97, and 0.98 of the instructions | Yes |
+| Usual headers at fixed places, checksums in registers, wide sums and MAC | 0.98 to 0.99 | Yes |
+| A tunnel remembers its last streams, and a route its shortfall | 0.99 | Yes |
+| Huge pages from a thread's first byte | 0.93 | No: their first touch would make a quiet shard's packets late |
+| &emsp;past its first 32 MB, from a reserve that is touched at the start | 0.97 | Yes |
+| [A guided build](guided-build.md) | 0.90 | Yes |
+| Fetching the next flow's memory twelve lines at a time, between the parts of a turn | 1.015 | No |
+| &emsp;and what records need only if the turn may seal one | 1.01 | No |
+| &emsp;and only into the second cache | 1.01 | No |
+| A pool of 2,048 spare blocks, not 128 | 1.00 | No |
+| **All that was kept** | **0.81 to 0.83** | |
+
+So the relay's own time fell by a factor of 1.22, to about 10.7 ms, and is still 2.5 times its floor.
+
+The reserve costs 96 MB for each shard, and hides that much growth from the resident size. A relay with a low `max_megabytes` takes none, and the soak test sets one.
+
+## Wrong guesses
+
+- **That the layers cost much.** Three of the five objects became one, for 3%. Flow, Voice and Connection remain three classes: the guided build inlines across them, TCP's tests need Connection alone, and Flow has seven other states.
+- **That prefetching stalls because it asks for too much at once.** It is a tenth of the profile. Spread over a turn, the same time showed up in the other functions.
+- **That memory is most of it.** With 260 flows a page of that tape cost 11.0 ms for 2.6 MB of cover, and with 2,400 flows 13.6 ms for 3.5 MB.
+
+## What is left
+
+Shares of the plain build before these changes, which moved none by much: handoffs 13% (a third of it the draw of a visit), tunnel 12%, prefetching 11%, copies 8%, MACs 5%, AES 4%.
+A page has 12 flows and 2,800 turns, and each is cheap. A large gain needs fewer of them, which changes what is sent: better decoys, or a better forecast at the client.
+Not tried: fetching the flows of a whole batch of datagrams together, and drawing a visit only as far as it is played.
