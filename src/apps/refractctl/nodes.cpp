@@ -142,17 +142,18 @@ bool set_draining(const io::FleetFiles& files, const std::string& name, bool dra
   });
 }
 
+// While another command is under way, the folder and the node differ.
+NodeStatus ask_between_changes(const io::FleetFiles& files, const std::string& name) {
+  const FolderLock lock(files);
+  const Standard standard(files);
+  return ask_status(files, standard, standard.fleet.node(name));
+}
+
 void drain(const io::FleetFiles& files, const std::string& name, std::chrono::seconds wait) {
   const bool delivered = set_draining(files, name, true);
   const Instant deadline = io::now() + wait;
-  // While another command is under way, the folder and the node differ.
-  const auto ask_between_changes = [&] {
-    const FolderLock lock(files);
-    const Standard standard(files);
-    return ask_status(files, standard, standard.fleet.node(name));
-  };
   while (true) {
-    const NodeStatus status = ask_between_changes();
+    const NodeStatus status = ask_between_changes(files, name);
     if (status.state != "draining") {
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
@@ -169,6 +170,31 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
     }
     std::this_thread::sleep_for(250ms);
   }
+}
+
+// The old one is drained only once the new one serves, so a swap that fails leaves it serving.
+void swap_relays(const io::FleetFiles& files, const std::string& from, const std::string& to) {
+  constexpr Duration kLongestStart = 10s;
+  const NodeStatus old = ask_between_changes(files, from);
+  const NodeStatus before = ask_between_changes(files, to);
+  if (old.role != "relay" || before.role != "relay" || old.name == before.name) {
+    throw Error("a swap needs two different relays");
+  }
+  if (before.state != "draining" && before.state != "ready") {
+    throw Error("{} cannot take over, since it is {}: {}", to, before.state, before.detail);
+  }
+  // A node that misses this change is reported with the next.
+  set_draining(files, to, false);
+  const Instant deadline = io::now() + kLongestStart;
+  for (NodeStatus next; (next = ask_between_changes(files, to)).state != "ready";) {
+    if (io::now() > deadline) {
+      set_draining(files, to, before.state == "draining");
+      throw Error("{} did not take over, since it is {}: {}", to, next.state, next.detail);
+    }
+    std::this_thread::sleep_for(250ms);
+  }
+  require_delivered(set_draining(files, from, true));
+  fmt::print("{} serves. {} is draining, and keeps its streams until they end.\n", to, from);
 }
 
 }  // namespace
@@ -198,6 +224,14 @@ void add_nodes(CLI::App& app) {
   relay->add_option("--public-addresses", "What a NAT holds for its host; required behind one")
       ->expected(1, 1024)
       ->take_all();
+  relay->add_flag("--draining")->description("Give it no work until a swap or a resume");
+
+  CLI::App* swap = relay->get_parent()->add_subcommand(
+      "swap", "Move new streams to a spare relay at once, and let the old ones end");
+  const CLI::Option* from = swap->add_option("OLD")->required();
+  const CLI::Option* to = swap->add_option("NEW")->required();
+  swap->callback(
+      [=] { swap_relays(fleet_files(*swap), from->as<std::string>(), to->as<std::string>()); });
 
   CLI::App* exported = app.add_subcommand("export", "Write the folder that one node runs from");
   const CLI::Option* node = exported->add_option("NAME")->required();
