@@ -18,7 +18,8 @@ class PointBatch {
   static constexpr size_t kCapacity = 32;
 
   static PointBatch of_points(std::span<const Key> points, Vectors vectors = widest_vectors());
-  static PointBatch of_representatives(std::span<const Key> representatives, Vectors vectors = widest_vectors());
+  static PointBatch of_representatives(std::span<const Key> representatives,
+                                       Vectors vectors = widest_vectors());
 
   // One secret for each point: zero for a point of low order.
   void agree(const Key& private_key, std::span<Key> shared) const;

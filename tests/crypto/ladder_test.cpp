@@ -25,7 +25,8 @@ class Ladder : public testing::TestWithParam<Vectors> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Each, Ladder, testing::Values(Vectors::kNone, Vectors::kAvx2, Vectors::kIfma));
+INSTANTIATE_TEST_SUITE_P(Each, Ladder,
+                         testing::Values(Vectors::kNone, Vectors::kAvx2, Vectors::kIfma));
 
 // Every point of low order, some of them again as p and above, and with the unused top bit set.
 std::vector<Key> awkward_points() {
@@ -57,26 +58,28 @@ TEST_P(Ladder, PassesRfc7748) {
 }
 
 TEST_P(Ladder, AgreesWithLibsodiumWhateverElseIsInTheBatch) {
-EXPECT_TRUE(rc::check([](uint64_t seed) {
-  Random random(seed);
-  const std::vector<Key> awkward = awkward_points();
-  std::vector<Key> points(1 + random.below(PointBatch::kCapacity));
-  for (Key& point : points) {
-    point = random.below(2) == 0 ? random.key()
-                                 : awkward[random.below(random.below(2) == 0 ? 7 : awkward.size())];
-  }
-  const Key private_key = random.key();
-  std::vector<Key> shared(points.size());
-  PointBatch::of_points(points, GetParam()).agree(private_key, shared);
-  for (size_t i = 0; i < points.size(); ++i) {
-    RC_ASSERT(shared[i] == agree(private_key, points[i]).value_or(Key{}));
-  }
+  EXPECT_TRUE(rc::check([](uint64_t seed) {
+    Random random(seed);
+    const std::vector<Key> awkward = awkward_points();
+    std::vector<Key> points(1 + random.below(PointBatch::kCapacity));
+    for (Key& point : points) {
+      point = random.below(2) == 0
+                  ? random.key()
+                  : awkward[random.below(random.below(2) == 0 ? 7 : awkward.size())];
+    }
+    const Key private_key = random.key();
+    std::vector<Key> shared(points.size());
+    PointBatch::of_points(points, GetParam()).agree(private_key, shared);
+    for (size_t i = 0; i < points.size(); ++i) {
+      RC_ASSERT(shared[i] == agree(private_key, points[i]).value_or(Key{}));
+    }
 
-  PointBatch::of_representatives(points, GetParam()).agree(private_key, shared);
-  for (size_t i = 0; i < points.size(); ++i) {
-    RC_ASSERT(shared[i] == agree(private_key, reveal(points[i])).value_or(Key{}));
-  }
-}));}
+    PointBatch::of_representatives(points, GetParam()).agree(private_key, shared);
+    for (size_t i = 0; i < points.size(); ++i) {
+      RC_ASSERT(shared[i] == agree(private_key, reveal(points[i])).value_or(Key{}));
+    }
+  }));
+}
 
 }  // namespace
 }  // namespace refract::crypto

@@ -148,7 +148,10 @@ class Rig : private backplane::Sink {
                                   .echo = sent.header.time - pong_delays[tap],
                                   .ready = 1,
                                   .link_is_down = unplugged.contains(tap),
-.generation = generations[tap], .lapsed = words[tap], .roster = last_ping[tap].roster, .unused = {idle.contains(tap)}});
+                                  .generation = generations[tap],
+                                  .lapsed = words[tap],
+                                  .roster = last_ping[tap].roster,
+                                  .unused = {idle.contains(tap)}});
       } else {
         ++unanswered_pings;
       }

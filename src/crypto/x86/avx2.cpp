@@ -57,7 +57,8 @@ struct Lanes {
   Words limb[kLimbs];
 
   Lanes() = default;
-  explicit Lanes(uint64_t small) : limb{Words{} + (small & ones(0)), Words{} + (small >> width(0))} {}
+  explicit Lanes(uint64_t small)
+      : limb{Words{} + (small & ones(0)), Words{} + (small >> width(0))} {}
 
   [[gnu::always_inline]] Lanes(const Loose& loose) {
     const Words top = loose.limb[9] + (loose.limb[8] >> width(8));
@@ -109,7 +110,8 @@ struct Lanes {
   for (int i = 0; i < kLimbs; ++i) {
 #pragma GCC unroll 10
     for (int j = 0; j < kLimbs; ++j) {
-      add_product(product.limb[(i + j) % kLimbs], a.limb[i] << (i & j & 1), i + j < kLimbs ? b.limb[j] : wrapped[j]);
+      add_product(product.limb[(i + j) % kLimbs], a.limb[i] << (i & j & 1),
+                  i + j < kLimbs ? b.limb[j] : wrapped[j]);
     }
   }
   return product;
@@ -123,7 +125,7 @@ struct Lanes {
     for (int j = 0; j < kLimbs; ++j) {
       if (j >= i) {
         add_product(product.limb[(i + j) % kLimbs], a.limb[i] << ((i & j & 1) + (j > i ? 1 : 0)),
-                  i + j < kLimbs ? a.limb[j] : times_19(a.limb[j]));
+                    i + j < kLimbs ? a.limb[j] : times_19(a.limb[j]));
       }
     }
   }
@@ -173,7 +175,8 @@ Words zero_lanes(const Lanes& number) {
 Lanes select(Words second, const Lanes& a, const Lanes& b) {
   Lanes chosen;
   for (int i = 0; i < kLimbs; ++i) {
-    chosen.limb[i] = (Words)_mm256_blendv_epi8((__m256i)a.limb[i], (__m256i)b.limb[i], (__m256i)second);
+    chosen.limb[i] =
+        (Words)_mm256_blendv_epi8((__m256i)a.limb[i], (__m256i)b.limb[i], (__m256i)second);
   }
   return chosen;
 }

@@ -58,7 +58,8 @@ struct Point {
 // round, so only the one to double has to be selected. Each carry stands behind a product that does
 // not need it: the processor looks only about one product ahead.
 template <typename Lanes>
-[[gnu::always_inline]] inline void step(auto swap, const Lanes& u, Point<Lanes>& twice, Point<Lanes>& sum) {
+[[gnu::always_inline]] inline void step(auto swap, const Lanes& u, Point<Lanes>& twice,
+                                        Point<Lanes>& sum) {
   const Lanes a = twice.x + twice.z;
   const Lanes b = twice.x - twice.z;
   const Lanes c = sum.x + sum.z;
@@ -101,7 +102,8 @@ void reveal(Number* numbers, size_t count) {
   size_t done = 0;
   for (; done + Lanes::kCount < count; done += kGroups * Lanes::kCount) {
     const auto group = [&](size_t i) { return numbers + done + i * Lanes::kCount; };
-    const auto points = elligator_point(Batch<Lanes>::of([&](size_t i) { return Lanes::load(group(i)); }));
+    const auto points =
+        elligator_point(Batch<Lanes>::of([&](size_t i) { return Lanes::load(group(i)); }));
     for (size_t i = 0; i < kGroups; ++i) {
       store(points.group[i], group(i));
     }
