@@ -49,6 +49,7 @@ class RollCall {
   Instant counted_on_since_ = kNever;
   Instant next_hearsay_;
   size_t asked_ = 0;
+  std::optional<std::vector<uint16_t>> noted_;
   std::array<Neighbour, kNeighbours> neighbours_;
 };
 

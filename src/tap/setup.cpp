@@ -81,6 +81,7 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
   for (uint32_t index = 0; index < kMaxPeers; ++index) {
     raw::poke(shared.peer(index).listed, listed[index]);
   }
+  raw::fence();
   shared.taps.assign(taps);
   shared.relays.assign(relays);
 }
