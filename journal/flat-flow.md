@@ -17,20 +17,39 @@ Four cores gave four such ratios, which agree within 2%. The machine has no hard
 | Change | Time, against the same without it | Kept |
 |---|---|---|
 | One object for Connection and Outbox, inside the Voice; named stages; faults apart; one timer table; a short way through Flow | 0.97, and 0.98 of the instructions | Yes |
-| Usual headers at fixed places, checksums in registers, wide sums and MAC | 0.98 to 0.99 | Yes |
-| A tunnel remembers its last streams, and a route its shortfall | 0.99 | Yes |
+| Usual headers at fixed places, checksums in registers, wide sums and MAC | 0.98 to 0.99, and 0.98 of the instructions | Yes |
+| A tunnel remembers its last streams, and a route its shortfall | 0.99, and 0.98 of the instructions | Yes |
 | Huge pages from a thread's first byte | 0.93 | No: their first touch would make a quiet shard's packets late |
 | &emsp;past its first 32 MB, from a reserve that is touched at the start | 0.97 | Yes |
-| [A guided build](guided-build.md) | 0.90 | Yes |
-| Fetching the next flow's memory twelve lines at a time, between the parts of a turn | 1.015 | No |
+| [A guided build](guided-build.md) | 0.89, and 0.85 of the instructions | Yes |
+| Fetching the next flow's memory twelve lines at a time, between the parts of a turn (f411d6b) | 1.015 | No |
 | &emsp;and what records need only if the turn may seal one | 1.01 | No |
 | &emsp;and only into the second cache | 1.01 | No |
 | A pool of 2,048 spare blocks, not 128 | 1.00 | No |
-| **All that was kept** | **0.81 to 0.83** | |
+| **All that was kept** | **0.81 to 0.83**, and 0.80 of the instructions | |
 
 So the relay's own time fell by a factor of 1.22, to about 10.7 ms, and is still 2.5 times its floor.
 
 The reserve costs 96 MB for each shard, and hides that much growth from the resident size. A relay with a low `max_megabytes` takes none, and the soak test sets one.
+
+## In the lab
+
+`./run bench relay --only pages --taps 2 --seed 57102 --rates 22 27`, three times in turn, on an idle 32-core EPYC VM without AVX-512. The second column is e24066d with the commits from 5f09680 to 5a4696d,
+so it also has a newer client, offer and backplane, and 3% fewer flows for a page.
+
+| At 27 pages a second offered | 9e260bd | With these changes |
+|---|---|---|
+| Carried | 25.2, 26.2, 25.9 | 26.9, 26.6, 26.4 |
+| Median, against direct | 2.27, 1.97, 1.99 | 1.82, 1.88, 1.85 |
+| Flows left plain, % | 13.4, 0.0, 4.0 | 0.4, 0.2, 0.2 |
+| Failed loads | 1, 0, 0 | 0, 0, 0 |
+| The shard's core busy | 0.95, 0.94, 0.89 | 0.85, 0.77, 0.75 |
+
+That rate filled the old shard and not the new, so the new capacity was not measured. Its busy time suggests 1.2 times the old at most. **The aim of twice is missed**, and the roofline was put at 2.8.
+
+The last row's two sides are measured differently. The old bench read `/proc/stat`, which a shard's rounds can dodge, and the new one samples whether a core is halted.
+The taps read 0.92 to 1.07 cores by the first and 0.62 to 0.73 by the second, with no work on their speed between. Perhaps the first counts the time in which the host wakes a core. That was not traced,
+so compare no busy time across 4111f88.
 
 ## Wrong guesses
 

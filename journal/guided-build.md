@@ -12,10 +12,10 @@ The tape's decoys are three profiles that the tests of old releases keep, so it 
 
 | | |
 |---|---|
-| Gain alone, on a tape | 1.11 times ([method](flat-flow.md#measuring)) |
+| Gain alone, on a tape | 1.12 times ([method](flat-flow.md#measuring)) |
 | What the shard sends | The same, in every byte and due time |
 | An ordinary build | No change |
-| The target `guided`, cold | 810 s of processor time; its longest step, a link, took 36 s on two cores |
+| The target `guided`, cold | 48 s more on 32 cores |
 
 | What lost, on paper | Why |
 |---|---|
