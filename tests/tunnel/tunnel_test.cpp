@@ -524,6 +524,23 @@ TEST_F(StuckStreams, LeaveAnotherUploadAsMuch) {
   KNOWN_BUG(68, { EXPECT_GE(room, initial_window(Role::kClient)); });
 }
 
+TEST_F(StuckStreams, TheRelayReadsAheadOnlyAsFarAsTheLinkIsFast) {
+  const StreamId id = open();
+  Instant now{1h};
+  const auto download = [&](Duration apart, Duration span) {
+    for (const Instant end = now + span; now < end; now += apart) {
+      pair_.relay->write(id, Bytes(pair_.relay->writable(id)));
+      flow_->down.carry(16'000, now);
+      read_all(*pair_.client, id);
+      flow_->up.carry(100, now);
+    }
+  };
+  download(40ms, 12s);
+  EXPECT_LT(pair_.relay->buffered(), 900'000);
+  download(5ms, 1500ms);
+  EXPECT_GT(pair_.relay->buffered(), 4'000'000);
+}
+
 TEST(TunnelViolation, BreaksTheTunnel) {
   using Type = Frame::Type;
   const std::vector<std::pair<const char*, std::vector<Frame>>> cases{

@@ -30,6 +30,10 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   }
 
   [[nodiscard]] State state() const override { return state_; }
+  void limit_window(size_t bytes) override {
+    const auto limit = static_cast<int>(bytes);
+    setsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &limit, sizeof limit);
+  }
 
  private:
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {

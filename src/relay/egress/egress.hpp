@@ -28,6 +28,8 @@ class Socket : public virtual tunnel::Connection {
   };
 
   [[nodiscard]] virtual State state() const = 0;
+  // Lets the destination send no more than this ahead of read().
+  virtual void limit_window(size_t /*bytes*/) {}
 };
 
 // A UDP socket with a port of its own.

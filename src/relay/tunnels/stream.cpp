@@ -8,6 +8,7 @@ namespace {
 using tunnel::Ending;
 
 constexpr size_t kLongestTurn = 64 << 10;
+constexpr size_t kFastWindow = 512 << 10;
 constexpr size_t kMostAssociations = 64;
 
 Ending ending_of(Dialer::State failure) {
@@ -118,6 +119,11 @@ size_t Stream::download(size_t most, Instant now) {
   const size_t room = socket_->readable() ? std::min(tunnel_.writable(id_), most) : 0;
   if (room == 0) {
     return 0;
+  }
+  // The kernel would hold megabytes more. A fast stream's buffer is left to its own tuning.
+  const size_t window = tunnel_.read_ahead(id_).limit() / 4;
+  if ((window < kFastWindow || window_ > 0) && std::exchange(window_, window) != window) {
+    socket_->limit_window(window);
   }
   const size_t count =
       tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });

@@ -41,6 +41,8 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
+  // Of the socket, once that has been limited.
+  size_t window_ = 0;
   bool ready_ = false;
   bool closed_ = false;
 };
