@@ -10,7 +10,7 @@ lasts 3.7 s. The targets were a median load within 2x direct and at most 2 wire 
 marked *model* come from there; docs/client.md has the lab's. On the same 96 pages the model gave 2.35 s at 2.08 wire bytes and the lab
 2.61 s at 2.08; direct loads took 1.24 s and 1.65 s. So the model is trusted for bytes and for differences, not for the ratio to direct.
 
-The last section describes the present design. Those before it led to `2087eac`.
+"Bursts, strata and early data" describes the present design. The sections before it led to `2087eac`.
 
 ## Two schedulers
 
@@ -351,3 +351,42 @@ Shrinking the inner hello from 517 bytes to 130, as a dictionary could, would ga
 
 **scp.** A trace in the lab showed 2.5 s of login, then 3.3 s for the first 2 MB, and then the other 18 MB in 5.3 s. sftp opens its window as its answers arrive, and each doubling waited for a page's thrifty visits.
 Taking whatever follows a long login for a transfer brought scp from 45% of the direct rate to 52%, and left git at 64% (one run each, two users).
+
+## Toward 1.7 times direct
+
+**The target is missed.** With the five decoys, nothing that was tried leaves the curve. The constants for pages are unchanged.
+
+**Method.** The model was forked at the start of each page, so that every option met the same page, link and coming visits. The differences below are of 300 to 450 pages, and good to about 2%. *Wait* is a smoothed median.
+
+| Option alone | Routes | Wait | Wire | Flows a page |
+|---|---|---|---|---|
+| Patience 0.8, not 1.1: the curve itself | Mixed; split | -7%; -6.5% | +5%; +4.5% | +1.1; +0.6 |
+| Expect each request to be answered as the page's earlier ones were | Mixed | -5% | +3.5% | +0.3 |
+| Order five times as much for the next wave before this one ends | Mixed | -5.5% | +5% | +0.4 |
+| Count the last few KB of a backlog for more | Mixed | -2% | +2% | +0.6 |
+| Choose the decoy by profit, not by profit for its price | Mixed | +1% | +1% | -0.9 |
+| 1.6 times the patience for users without `app` | Mixed | +3% | -4% | -0.2 |
+| Haste for small pages, patience for large ones | Split | -8%, and p99 +24% | +6% | +1.8 |
+| Haste for 3 s, and then great patience | Split | -11% | +6% | +1.4 |
+| Haste, and a long queue counts for little more than a short one | Split | -7% | +4% | +1.0 |
+| Patience 0.8, and half the guesses; and light visits dearer | Split | +2%; 0 | +1%; +1.5% | +0.3; -0.4 |
+| A run's first page may start three flows to an untried decoy, not one (kept; 120 pages) | Split | 0 | -1% | -0.8 |
+
+Then 76 constants, new ones among them, were fitted on 33,000 loads. The table has 1,000 pages a cell, on other seeds: median against direct, wire, and flows a page.
+
+| | Mixed | Split |
+|---|---|---|
+| Before | 2.78x, 2.32, 14.8 | 2.31x, 1.80, 11.1 |
+| Frames in the first cookie | 2.74x, 2.23, 15.8 | 2.34x, 1.81, 11.1 |
+| That, fitted anew | 2.69x, 2.18, 15.2 | 2.18x, 1.86, 11.1 |
+
+The fit was dropped. Rounded and hastened, it gave 2.98 s at 1.96 on split routes, where the old constants with less patience gave 2.96 s at 1.95. On mixed routes it makes the users without `app` wait longer.
+
+**Cause.** A page of 2.4 MB takes five visits to `news` and six to `app`. A `news` visit brings 30 KB in its first five round trips and its bulk after eight. About a third of its bytes come in a second scene, mostly after the page.
+A wave's size is not known until its requests are answered, so room that is ordered sooner is wasted as often as it helps. Less patience would put the relay's benchmark under 2x, but its wire is 1.9 to 2.0 already.
+
+**Kinds.** Hosts of one burst have a kind of their own, so that a nearer site of pages does not oust them. It goes by a visit's whole duration, so a host whose visitors keep their connections open is missed.
+No real one has been measured. A kind for hosts of a few calls was built and dropped: sites near its bounds fell on both sides, which lengthened the search, and on a made-up site a trial had gained 3% for 8 more flows a page.
+
+**Batches.** 30 files of 150 KB, one after another on one stream, were served as a video: each waited 0.9 s for its room. Room is now ordered ahead once three have followed each other with no pause.
+In the lab that took 32 s to 12.2 and 9.7 s (direct: 4.1), for 24 MB where an earlier run had spent 11 to 12.

@@ -36,6 +36,9 @@ Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   if (!many && down > kLight) {
     return Kind::kDownloads;
   }
+  if (down > kLight && duration < 500ms) {
+    return Kind::kBursts;
+  }
   return down > kHeavy ? Kind::kPages : Kind::kLightPages;
 }
 

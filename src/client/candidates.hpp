@@ -23,8 +23,10 @@ enum class Kind : uint8_t {
   kPages,
   kLightPages,
   kDownloads,
+  // As kPages, but soon over, so that little of a visit outlasts the page it was for.
+  kBursts,
 };
-inline constexpr size_t kKinds = static_cast<size_t>(Kind::kDownloads) + 1;
+inline constexpr size_t kKinds = static_cast<size_t>(Kind::kBursts) + 1;
 
 Kind kind_of(const config::Listing& listing);
 

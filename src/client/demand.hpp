@@ -106,6 +106,9 @@ class DemandModel {
   Fading rounds_{12s};
   uint64_t received_before_round_ = 0;
   bool opened_in_round_ = false;
+  // Small rounds in a row, with no pause after their answers.
+  size_t batch_ = 0;
+  Instant last_answered_{};
 };
 
 }  // namespace refract::client

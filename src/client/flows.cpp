@@ -207,6 +207,7 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     load.shaking |= flow->in_handshake() && now - flow->started() < 3 * flow->decoy().round_trip();
     load.trials += flow->undecided() && !flow->is_raced() && now - flow->started() < kTrial ? 1 : 0;
   }
+  const bool is_served = relay_speaks(now);
   const bool has_room =
       flows_.size() < kMostFlows && useful < kMostUsefulFlows && unspent < budget_;
   Decoys decoys = has_room ? all : Decoys();
@@ -214,10 +215,13 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     const Load& load = loads[decoy.get()];
     const bool queues = !decoy->is_counted_on() &&
                         trials_until_[burden_of(*decoy, link).sender] > now + kTrialQueue;
+    // Or a run's first page would go to poorer decoys while each one's first flow is undecided.
+    const bool is_hopeful =
+        !decoy->is_down() && (decoy->has_worked() || (decoy->is_counted_on() && is_served));
     return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
            (load.handshakes >= kMostHandshakes && !load.shaking) ||
            crowds(*decoy, load.open, link) ||
-           (!decoy->works() && load.trials > (decoy->has_worked() && !decoy->is_down() ? 2 : 0));
+           (!decoy->works() && load.trials > (is_hopeful ? 2 : 0));
   });
   return decoys;
 }

@@ -33,6 +33,7 @@ class ThrottledDecoy : public testing::Test {
     return taken;
   }
 
+  Duration mean_download() { return (download() + download() + download() + download()) / 4; }
   Site& favourite() { return *std::ranges::max_element(world_.sites, {}, &Site::flows); }
   size_t throttled() {
     return std::ranges::count_if(world_.client().decoys(),
@@ -50,12 +51,12 @@ TEST_F(ThrottledDecoy, SlowsADownloadLittleMoreThanABlockedOneAndIsUsedAgainLate
   site.policed_rate = 16e3;
   const Duration first = download();
   EXPECT_EQ(throttled(), 1);
-  const Duration second = download();
+  const Duration later = mean_download();
 
   site.route = Route::kBlocked;
-  const Duration blocked = download();
+  const Duration blocked = mean_download();
   EXPECT_LT(first / 1ms, 3 * blocked / 1ms);
-  EXPECT_LT(second / 1ms, 3 * blocked / 2ms);
+  EXPECT_LT(later / 1ms, 3 * blocked / 2ms);
 
   site.policed_rate = 0;
   world_.run(3min);

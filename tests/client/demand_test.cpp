@@ -31,9 +31,9 @@ class DemandTest : public testing::Test {
   void announce(tunnel::StreamId id, uint64_t extent) {
     hear({.type = tunnel::Frame::Type::kExtent, .id = id, .offset = extent});
   }
-  void deliver(tunnel::StreamId id, uint64_t extent) {
+  void deliver(tunnel::StreamId id, uint64_t extent, uint64_t from = 0) {
     constexpr uint32_t kPart = 10'000;
-    for (uint64_t offset = 0; offset < extent; offset += kPart) {
+    for (uint64_t offset = from; offset < extent; offset += kPart) {
       hear({.type = tunnel::Frame::Type::kData, .length = kPart, .id = id, .offset = offset});
     }
   }
@@ -77,6 +77,23 @@ TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
     exchange(30'000);
     deliver(stream_, 30'000);
   }
+}
+
+TEST_F(DemandTest, RoomIsOrderedAheadForABatchButNotForAVideo) {
+  const auto expected_after = [&](Duration pause) {
+    for (int round = 0; round < 6; ++round) {
+      const uint64_t from = extent_;
+      exchange(150'000);
+      deliver(stream_, extent_, from);
+      tunnel_.consume(stream_, 150'000);
+      now_ += pause;
+    }
+    model_.wrote(kHost, 100, tunnel_, now_);
+    return total(predict().expected.down);
+  };
+  open();
+  EXPECT_GT(expected_after(5ms), 300'000);
+  EXPECT_EQ(expected_after(1s), 0);
 }
 
 TEST_F(DemandTest, WhatFollowsALongLoginIsATransferFromItsStart) {

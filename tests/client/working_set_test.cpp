@@ -69,6 +69,14 @@ TEST(WorkingSet, NewClientsFindTheTenthOfDecoysThatWork) {
   EXPECT_GE(served, 19);
 }
 
+TEST(WorkingSet, HostsWhoseVisitsAreSoonOverAreNotOustedByNearerOnesThatLast) {
+  const auto kind = [](uint32_t up, uint32_t down, uint32_t milliseconds, uint32_t turns) {
+    return kind_of({.up = up, .down = down, .milliseconds = milliseconds, .turns = turns});
+  };
+  EXPECT_EQ(kind(2000, 350'000, 20, 10), Kind::kBursts);
+  EXPECT_EQ(kind(2000, 650'000, 1500, 27), Kind::kPages);
+}
+
 TEST(WorkingSet, TheSearchQuickensAsDecoysFail) {
   World world(catalogue());
   for (Site& site : world.sites) {
@@ -134,6 +142,19 @@ TEST(WorkingSet, SettlesOnNearDecoysAndRemembersThem) {
   for (size_t index = 0; index < config::kMaxStarters; ++index) {
     EXPECT_TRUE(index % 3 == 2 || world.sites[index].seeds.empty()) << index;
   }
+}
+
+TEST(WorkingSet, EveryUserSoonReplacesMembersThatAllStopAtOnce) {
+  int late = 0;
+  for (uint64_t user = 1; user <= 40 && late == 0; ++user) {
+    World world(catalogue(), user);
+    ASSERT_TRUE(loads_page(world, 10s));
+    for (Site& site : world.sites) {
+      site.route = site.flows > 0 ? Route::kUntapped : Route::kTapped;
+    }
+    late += loads_page(world, 10s, 0s) ? 0 : 1;
+  }
+  KNOWN_BUG(550, { EXPECT_EQ(late, 0); });
 }
 
 TEST(WorkingSet, ReplacesMembersThatStopWorking) {
