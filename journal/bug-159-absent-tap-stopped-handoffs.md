@@ -25,6 +25,8 @@ Two cures were worked through on paper once taps had a record (bug 175), and nei
 - Each node could keep on its disk which taps it counts on, and write that before it tells one so. This looks sound. But relays would need a record too, and a
   folder that is restored from a copy would leave a running tap out. Today a lost or old record at worst gives the rules that held without one.
 
+[Leases](tap-leases.md) do not end it: a tap may be left out only once it is known to run a fleet file that makes it fence.
+
 **Test.** `Readiness.AnAbsentTapOfOtherClientsStopsNoNodeThatRestarts`, `Readiness.ATapThatJoinsTwoGroupsIsInTheRosterOfBoth` and
 `Ports.KeepToATapsOldPortUntilItAnswersAtItsNewOne`. The open part is the expected failure
 `Readiness.AnAbsentTapOfTheSameClientsStopsNoNodeThatRestarts`.

@@ -1,8 +1,8 @@
-# Leaving out a silent tap by leases (designed and modelled, not built)
+# Leaving out a silent tap by leases
 
 ## Problem
 
-One dead, slow or cut-off tap stops its whole route group until the operator removes it ([bug 121](bug-121-slow-tap-stops-handoffs.md), [bug 159](bug-159-absent-tap-stopped-handoffs.md)). To go on without it lets the decoy be heard
+One dead, slow or cut-off tap stopped its whole route group until the operator removed it ([bug 121](bug-121-slow-tap-stops-handoffs.md), [bug 159](bug-159-absent-tap-stopped-handoffs.md)). To go on without it lets the decoy be heard
 if a route moves there ([bug 2](bug-002-tap-left-out.md)). P1, P3 and service exclude one another here. This design keeps P1 and service, and gives up a little of P3 and P4.
 
 A tap holds a *lease* from the other taps. One with no lease is *fenced*: it holds back what listed decoys send on connections that are new to it. A relay leaves a tap out only on the *word* of most taps that its lease has lapsed.
@@ -37,29 +37,34 @@ Each name is a switch of the model, whose search fails without it. A tap's *list
 
 One more rule is beyond a model of one flow: an entry of an earlier connection on the same ports opens no fence. The trial below leaked without it.
 
-## What to build
+## What was built
 
-| Message | New field |
+[silent-taps.md](../docs/silent-taps.md) has the result. These parts go beyond the model, and rest on argument, unit tests and the simulator.
+
+| Choice | Why |
 |---|---|
-| A tap's Pong to a tap | Whether it grants a lease from the ping's time stamp. XDP decides that, so a dead daemon costs no lease. |
-| A tap's Ping to a tap | A stamp of the receiver's, with its boot, from which it grants one. So a tap whose daemon is dead, and which pings nobody, still gets leases. |
-| A tap's Pong to a shard | The taps on which it gives its word. A shard counts that only under its own roster. |
-| A shard's Ping | The taps that do not answer it within 80 ms, unless those are half or more. No lease goes to a tap that most live shards name, which covers a slow one. |
-| The offer | A flag that the client repeated its SYN. Only it knows. |
-| The fleet file | For each tap, that it is in series with no other. For each group, the stage: off, fencing or leaving out. The stage is part of the roster. |
+| Nobody is left out while the list changes, in place of `ONE_TAP` and `IN_TURN` | Those cannot be kept beside a second dead tap, or with a file edited by hand. To end the leaving out needs only half of the taps. The price is that a group's handoffs stop for a second when its dead tap is removed. |
+| Pings name four taps by id, not all by bit | Bits mean the same only under one list. |
+| A lease or a word is one atomic word for each peer | The trial kept two times, and two processors could have given both. |
+| No word on a tap whose last pong said that it needs no lease | It covers a daemon that restarts with an old fleet file. |
+| Over half of the taps vouch for each other, and shards vouch for a tap that they never left out | With one tap dead, a stall of 2 s fences both others. Without these two rules they stayed fenced, with only the wait of 270 s to end that. |
+| A note has both of a connection's numbers, and one must be within 64 KiB | The older table allowed 16 MiB, which is a second of initial sequence numbers. That is safe for a wiped tap, which fears only earlier connections. A fenced one fears later ones. |
+| Notes are evicted by age, 16 to a line | With 8, one of 672 was lost at under a third of the table's size. |
+| A client infers a repeated SYN from its connect time | It needs no call that differs by system. |
+| The monotonic clock stays | Every timer and XDP share it. So no node may be suspended, which the docs say and nothing enforces. |
 
-| Node | State |
+**Wrong guess.** A shard first called itself incomplete only to the tap that it had left out. Two wiped taps then caught up from the shards, and were witnesses to the third for a flow that the shard had forgotten. A unit test heard the decoy.
+
+**Not built.** The last tap of three is fenced, though nobody can leave it out; all shards' promise could stand in for its lease. And while a tap is left out every entry stays for 270 s, since its decoy may be trying at the fence.
+The default table then takes 4,600 to 9,000 flows a second, and a group's design load is 9,000.
+
+**Campaigns.** No decoy was heard in 225,555 handoffs. The aim was 2 million: a core makes about 200 a second, so that takes three core-hours, which were not spent.
+
+| Run | What else the judge found |
 |---|---|
-| Tap, for each other tap | The stamp from which it has that tap's lease; when it last granted one; when it last gave its word; that tap's last stamp and boot |
-| Tap | When its lease ends; whether it is fenced, which XDP sets at the first packet or ping after that; a table of noted connections, evicted by age |
-| Shard, for each tap | Each other tap's word and its end; since when and until when a majority's has held |
-| Flow | The taps that its watch left out |
-
-- A grantor that hears a tap again stops giving its word, and grants 0.9 s later. Any lapse raises the tap's generation, so that what peers told it before does not count as catching up.
-- A fenced tap may answer inquiries as today. A rule that it should not was in the model, and no search needed it.
-- With no witness, as when the whole backplane has failed, a fenced tap catches up from the shards, if none has restarted. The model has that.
-- `refractctl` makes the changes in turn, and waits 2 s between them, so that no word outlives two. It goes back to "off" before a group has under three taps, or to remove two dead taps at once.
-- Shards ping 24 taps in turn, every 360 ms. A word of 0.8 s then survives one lost ping; a larger group needs a longer one.
+| All faults, 782 changes to the list | No violation. Flaws in 25 of 701 runs: 50 early ACKs, which were not traced; 6 timestamps, as in [bug 541](bug-541-slow-tap-marks-timestamps.md); 4 refused flows with no page. |
+| The same with `--drift 0.05`, 13,869 handoffs | No lease overlapped a word. Clocks so far off spoil the timing of a third of all flows, and 3 streams never ended (seeds 50015 and 50024), which was not traced. |
+| A cut of 58 s | [Bug 540](bug-540-client-waits-behind-a-cut-off-up-tap.md), twice. |
 
 ## Searches
 
@@ -86,7 +91,7 @@ A rough version ran in the simulator and the lab on 0.4.0, with no drift, no cha
 | Handoffs again, with 24 taps | Never | Within 2 s |
 | All faults | No leak in 94,474 handoffs | None in 77,900. 2 of 6,133 ordinary flows, and 14 refused ones, got no page behind a fence |
 
-It did not time the noting of connections against the 50 µs, and one of its four lab starts was not ready in 60 s, which was not traced.
+It did not time the noting of connections against the 50 µs, and one of its four lab starts was not ready in 60 s, which left no logs and has not been reproduced. A suspect is that all its leases lapsed together on its one core, which the vouching above mends.
 
 ## A narrower fence
 

@@ -530,3 +530,26 @@ def test_a_station_that_lists_no_decoy_takes_only_opt_outs_from_users(ctl, liste
 def test_alert_rules_pass_promtool():
     assert "SUCCESS" in subprocess.check_output(
         ["promtool", "check", "rules", ROOT / "packaging/alerts.yml"], text=True)
+
+
+def test_a_new_tap_only_observes_until_its_source_filter_is_confirmed(ctl):
+    assert "say what you confirm" in ctl("tap", "confirm", "tap0", ok=False)
+    said = ctl("tap", "confirm", "tap0", "--not-in-series")
+    assert "tap0 only observes" in said and "its group has under three taps" in said
+    assert "tap0 is in service" in ctl("tap", "confirm", "tap0", "--source-filter")
+
+
+def test_leases_skip_no_stage_where_the_operator_copies_the_files(ctl, tmp_path):
+    def stage_after(wanted):
+        ctl("set", "tap0", "lease", wanted)
+        return (tmp_path / "fleet.toml").read_text().split('lease = "')[1].split('"')[0]
+
+    for number in (1, 2):
+        ctl("tap", "add", f"tap{number}", "--address", f"127.0.1.{number}", *TAP[5:])
+    ctl("tap", "confirm", "tap0", "--not-in-series")
+    assert [stage_after("leaving_out") for _ in range(2)] == ["fencing", "leaving_out"]
+    for change in (("tap", "remove", "tap2"), ("set", "tap0", "lease", "none")):
+        assert 'set its lease to "fencing"' in ctl(*change, ok=False)
+    assert stage_after("fencing") == "fencing"
+    ctl("tap", "remove", "tap2")
+    assert stage_after("fencing") == "none"

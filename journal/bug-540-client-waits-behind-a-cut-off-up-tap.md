@@ -1,0 +1,11 @@
+# Bug 540: a client waits in vain behind an up tap that stays cut off (open)
+
+**Found by** the simulator, once a cut could last for over 12 s: 7 flows in 8 runs of `refract-sim --faults none --outage long-cut-tap --busy 36`. Leases neither cause nor end it.
+
+**How it shows.** A refracted flow that was live when its up tap was cut off gets no answer, not even a reset, until its client gives up after 30 s. Its streams go on over other flows.
+
+**Cause.** The tap diverts the client's packets to a relay that it cannot reach. The owner's gate is well, so the owner takes the client for idle.
+
+**Leads, none built.** The owner could close such a flow once its up tap has been away for 2 s. That sends a packet unasked on every flow of the link at once, which [dead flows](dead-flows.md) must not. The tap cannot reset the client at the decoy's time by itself.
+
+**Test.** `test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off`, expected to fail.
