@@ -30,6 +30,8 @@ struct Burst : Range {
   bool resent = false;  // and that copy is thought to be in flight
   bool ever_resent = false;
   uint32_t sent_stamp = 0;
+  // Its number with BBR's DeliveryMeter. Zero: it has none.
+  uint32_t sending = 0;
 
   [[nodiscard]] int64_t length() const { return size() - fin; }
 

@@ -83,13 +83,17 @@ void Congestion::inherit(int in_flight) {
 void Congestion::begin_reduction() {
   prior_window_ = window_;
   prior_threshold_ = kept_threshold();
-  threshold_ = cubic_.reduce(window_);
+  if (bbr_ != nullptr) {
+    bbr_->note_reduction(window_);
+  } else {
+    threshold_ = cubic_.reduce(window_);
+  }
   credit_ = reduction_delivered_ = reduction_sent_ = 0;
   notice_due_ = true;
 }
 
 void Congestion::reduce(int delivered, int in_flight, bool steady) {
-  if (delivered <= 0) {
+  if (delivered <= 0 || bbr_ != nullptr) {
     return;
   }
   reduction_delivered_ += delivered;
@@ -107,7 +111,7 @@ void Congestion::reduce(int delivered, int in_flight, bool steady) {
 }
 
 void Congestion::end_reduction() {
-  window_ = threshold_;
+  window_ = bbr_ != nullptr ? window_ : threshold_;
   validated_ = clock_.ticks();
 }
 
@@ -135,7 +139,9 @@ void Congestion::rescale(int from, int to) {
 }
 
 void Congestion::undo() {
-  if (prior_threshold_ != 0) {
+  if (prior_threshold_ != 0 && bbr_ != nullptr) {
+    bbr_->note_undo();
+  } else if (prior_threshold_ != 0) {
     window_ = std::max(window_, prior_window_);
     notice_due_ &= prior_threshold_ <= threshold_;
     threshold_ = std::max(threshold_, prior_threshold_);

@@ -3,17 +3,20 @@
 #include <climits>
 #include <utility>
 
+#include "tcp/bbr.hpp"
 #include "tcp/cubic.hpp"
 #include "tcp/habits.hpp"
 
 namespace refract::tcp {
 
 // The congestion window, in segments: growth, validation (RFC 2861), proportional rate reduction
-// (RFC 6937) and undo. The Sender says when each applies.
+// (RFC 6937) and undo. The Sender says when each applies. Under BBR a reduction and its undoing are
+// only passed on.
 class Congestion {
  public:
-  Congestion(const KernelClock& clock, const Habits& habits)
+  Congestion(const KernelClock& clock, const Habits& habits, Bbr* bbr)
       : clock_(clock),
+        bbr_(bbr),
         cubic_(clock),
         initial_(habits.initial_window),
         window_(initial_),
@@ -22,6 +25,7 @@ class Congestion {
   [[nodiscard]] int window() const { return window_; }
   [[nodiscard]] bool in_early_slow_start() const { return window_ < threshold_ / 2; }
 
+  int& window_for_bbr() { return window_; }
   void start_with_one() { window_ = 1; }
   // Fills in the sample's window and least delay.
   void sample(HyStart::Sample sample);
@@ -64,6 +68,7 @@ class Congestion {
   }
 
   const KernelClock& clock_;
+  Bbr* bbr_;
   Cubic cubic_;
   HyStart hystart_;
   int initial_;

@@ -18,6 +18,10 @@ bool is_playable(const Habits& habits) {
 
 }  // namespace
 
+std::string_view name_of(Control control) {
+  return std::array{"CUBIC", "BBR", "BBR behind fq"}.at(static_cast<size_t>(control));
+}
+
 Duration Habits::read_delay(double share) const {
   const size_t above = std::ranges::upper_bound(kReadShares, share) - kReadShares.begin();
   const double part =
@@ -66,13 +70,17 @@ std::optional<Habits> Habits::read(Reader& reader) {
 
 Bytes Habits::supplement() const {
   Writer writer;
-  if (kernel != Habits().kernel || card != Card() || probes_mtu) {
+  const bool paces = control != Control::kCubic;
+  if (kernel != Habits().kernel || card != Card() || probes_mtu || paces) {
     writer.u8(static_cast<uint8_t>(kernel));
     writer.u16(card.block).u16(card.longest_copy).u8(card.fills);
     writer.u16(card.merge_time).u8(card.chains);
   }
-  if (probes_mtu) {
-    writer.u8(1);
+  if (probes_mtu || paces) {
+    writer.u8(probes_mtu);
+  }
+  if (paces) {
+    writer.u8(static_cast<uint8_t>(control));
   }
   return writer.take();
 }
@@ -82,7 +90,8 @@ bool Habits::read_supplement(ByteView stored) {
   kernel = Kernel{reader.u8()};
   card = {reader.u16(), reader.u16(), reader.u8() != 0, reader.u16(), reader.u8() != 0};
   probes_mtu = !reader.empty() && reader.u8() != 0;
-  return reader.done() && kernel <= Kernel::kLinux6_1 &&
+  control = reader.empty() ? Control::kCubic : Control{reader.u8()};
+  return reader.done() && kernel <= Kernel::kLinux6_1 && control <= Control::kBbrBehindFq &&
          (card.block > 0 || (card.longest_copy == 0 && !card.fills));
 }
 

@@ -16,6 +16,12 @@ inline constexpr std::array kReadShares{0.0, 0.1, 0.3, 0.5, 0.7, 0.9, 0.97, 0.99
 // The version whose TCP the decoy's is most like. docs/tcp.md lists what differs.
 enum class Kernel : uint8_t { kLinux6_18, kLinux6_12, kLinux6_1 };
 
+// Its congestion control. BBR keeps its own pace, or leaves that to the queue `fq`.
+enum class Control : uint8_t { kCubic, kBbr, kBbrBehindFq };
+
+// In words for an operator.
+std::string_view name_of(Control control);
+
 // What only some network cards do to received packets.
 struct Card {
   // The memory of the small block into which the driver copies a short frame, or the headers of one
@@ -61,6 +67,7 @@ struct Habits {
   Card card;
   // It shrinks its segments when long ones are lost for seconds: see MtuSearch.
   bool probes_mtu = false;
+  Control control = Control::kCubic;
 
   // `share` is even in [0, 1).
   [[nodiscard]] Duration read_delay(double share) const;
@@ -69,8 +76,8 @@ struct Habits {
   void write(Writer& writer) const;
   // Fails on a version or a value that this stack cannot play.
   static std::optional<Habits> read(Reader& reader);
-  // The kernel, the card and MTU probing are stored apart, where a client passes over them. Empty
-  // if they are the defaults.
+  // The fields from `kernel` on are stored apart, where a client passes over them. Empty if they
+  // are the defaults.
   [[nodiscard]] Bytes supplement() const;
   // False for what this stack cannot play.
   [[nodiscard]] bool read_supplement(ByteView stored);

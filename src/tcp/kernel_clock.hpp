@@ -38,7 +38,9 @@ class KernelClock {
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] Micros micros() const { return micros_; }
   [[nodiscard]] Ticks ticks() const { return ticks_; }
-  [[nodiscard]] uint32_t stamp() const { return origin_stamp_ + micros_ / 1000; }
+  [[nodiscard]] uint32_t stamp(Micros ahead = 0) const {
+    return origin_stamp_ + (micros_ + ahead) / 1000;
+  }
   [[nodiscard]] uint32_t stamp_at(Instant time) const {
     return origin_stamp_ + (time - origin_) / 1ms;
   }
@@ -67,18 +69,22 @@ class KernelClock {
     return origin_ + to_micros(due + is_late(due)) * 1us;
   }
 
+  // Stands for a random number that the kernel draws just now.
+  [[nodiscard]] uint32_t draw() const { return hash(micros_) >> 32; }
+
  private:
   static constexpr Micros kSecond = 1'000'000;
   static constexpr uint64_t kPhases = 1 << 16;
   // Keeps every reading positive, so that zero can mean "never".
   static constexpr std::chrono::milliseconds kHeadStart = 1h;
 
-  // A hash and not a draw, because timers are set again on every ACK and seldom fire.
-  [[nodiscard]] bool is_late(Ticks tick) const {
+  [[nodiscard]] uint64_t hash(int64_t time) const {
     constexpr uint64_t kMixer = 0x9e3779b97f4a7c15;
-    const uint64_t mixed = (tick ^ salt_) * kMixer;
-    return (mixed ^ mixed >> 32) * kMixer >> 56 < late_timers_;
+    const uint64_t mixed = (time ^ salt_) * kMixer;
+    return (mixed ^ mixed >> 32) * kMixer;
   }
+  // A hash and not a draw, because timers are set again on every ACK and seldom fire.
+  [[nodiscard]] bool is_late(Ticks tick) const { return hash(tick) >> 56 < late_timers_; }
 
   int64_t ticks_per_second_;
   uint8_t late_timers_;

@@ -27,7 +27,7 @@ void Connection::start_at(int64_t sent, bool fin_sent) {
 
 void Connection::send(const Outgoing& outgoing) {
   if (waiting_.size() < kMaxWaiting) {
-    waiting_.push_back({outgoing, replica_.clock.now(), socket().sender().acked()});
+    waiting_.push_back({outgoing, socket().sender().leaves_at(), socket().sender().acked()});
     if (waiting_.size() == 1) {
       draw_due();
       // Early, so that the answer is there when the distance has passed.
@@ -89,8 +89,9 @@ bool Connection::flush(Instant now) {
 // show on the way back. So a late packet is stamped as if its cause had been held up.
 void Connection::restamp(Waiting& waiting, Duration late) {
   if (auto& stamps = waiting.outgoing.header.timestamps) {
-    const Seq stamp =
-        std::max(Seq{stamps->value}, Seq{replica_.clock.stamp_at(waiting.sent + late)});
+    const KernelClock& clock = replica_.clock;
+    const Seq stamp = Seq{stamps->value} + (Seq{clock.stamp_at(waiting.sent + late)} -
+                                            Seq{clock.stamp_at(waiting.sent)});
     last_stamp_ = std::max(stamp, last_stamp_.value_or(stamp));
     stamps->value = last_stamp_->value;
   }

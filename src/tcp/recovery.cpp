@@ -26,14 +26,18 @@ void Sender::handle_ack(const Ack& ack) {
     return;
   }
   const int64_t prior_frontier = board_.sacked() > 0 ? board_.highest_sacked() : acked_;
+  const int in_flight_before = board_.in_flight();
   timeouts_ = news.advanced ? 0 : timeouts_;
   window_probes_ = 0;
-  last_ack_ = clock_.ticks();
+  last_ack_ = clock_.micros();
   update_window(ack, news);
   read_sacks(ack, prior_acked, news);
   if (board_.empty()) {
     if (news.dsack) {
       handle_alert(prior_acked, news);
+    }
+    if (paced_) {
+      paced_->bbr.meter().count(news.delivered);
     }
     review_window_probe();
     settle_loss_probe(ack.offset, news);
@@ -60,7 +64,11 @@ void Sender::handle_ack(const Ack& ack) {
   if (news.restart_timer && !arm_loss_probe(true)) {
     arm_retransmit();
   }
-  adjust_window(news);
+  if (paced_) {
+    handle_paced_ack(news, acked_ - prior_acked, in_flight_before);
+  } else {
+    adjust_window(news);
+  }
   resend(what);
 }
 
@@ -149,6 +157,7 @@ void Sender::take_samples(AckNews& news) {
   if (oldest >= 0) {
     round_trip_.sample(oldest, newest, acked_, sent_);
     backoff_ = 0;
+    news.round_trip = newest;
     congestion_.sample({.now = clock_.micros(),
                         .round_trip = for_congestion >= 0 ? for_congestion : newest,
                         .pacing_rate = pacing_rate_,

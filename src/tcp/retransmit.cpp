@@ -19,6 +19,10 @@ void Sender::arm(Timer timer, Ticks delay) {
   held_ = {};
 }
 
+void Sender::arm_after_pace(Timer timer, Ticks delay) {
+  arm(timer, paced_ ? delay + pacing_wait() / clock_.to_micros(1) : delay);
+}
+
 void Sender::hold_timer(Instant from, Instant to) {
   const Duration tick = 1us * clock_.to_micros(1);
   const Duration span = (to - std::max(from, armed_at_)) / tick * tick;
@@ -37,9 +41,9 @@ void Sender::arm_retransmit() {
   if (board_.empty()) {
     arm(Timer::kNone, 0);
   } else if (timer_ == Timer::kReordering || timer_ == Timer::kLossProbe) {
-    arm(Timer::kRetransmit, clock_.to_ticks(std::max<Micros>(until_timeout(), 1)));
+    arm_after_pace(Timer::kRetransmit, clock_.to_ticks(std::max<Micros>(until_timeout(), 1)));
   } else {
-    arm(Timer::kRetransmit, round_trip_.timeout());
+    arm_after_pace(Timer::kRetransmit, round_trip_.timeout());
   }
 }
 
@@ -52,7 +56,7 @@ bool Sender::arm_loss_probe(bool after_progress) {
   const Micros margin = board_.outstanding() == 1 ? kMinTimeout / 1us : 2000;
   const Micros wait = (round_trip_.smoothed8() >> 2) + margin;
   const Micros limit = after_progress ? clock_.to_micros(round_trip_.timeout()) : until_timeout();
-  arm(Timer::kLossProbe, clock_.to_ticks(limit > 0 ? std::min(wait, limit) : wait));
+  arm_after_pace(Timer::kLossProbe, clock_.to_ticks(limit > 0 ? std::min(wait, limit) : wait));
   return true;
 }
 
@@ -75,15 +79,16 @@ void Sender::review_window_probe() {
 void Sender::resend_lost() {
   const int most_segments = burst_segments(segment_size());
   bool restart = false;
-  for (size_t i = 0; i < board_.size() && board_.resent() < board_.lost(); ++i) {
+  for (size_t i = 0; i < board_.size(); ++i) {
     const int room = congestion_.window() - board_.in_flight();
-    if (room <= 0) {
+    if ((paced_ && waits_for_pace()) || room <= 0 || board_.resent() >= board_.lost()) {
       break;
     }
     if (!board_[i].lost || board_[i].resent) {
       continue;
     }
-    if (!resend_burst(i, std::min(room, most_segments))) {
+    if ((paced_ && waits_for_queue(2 * queue_limit(board_[i].length()))) ||
+        !resend_burst(i, std::min(room, most_segments))) {
       break;
     }
     note_resent(i);
@@ -93,7 +98,7 @@ void Sender::resend_lost() {
     restart |= i == 0 && timer_ != Timer::kReordering;
   }
   if (restart && !board_.empty()) {
-    arm(Timer::kRetransmit, round_trip_.timeout());
+    arm_after_pace(Timer::kRetransmit, round_trip_.timeout());
   }
 }
 
@@ -152,7 +157,9 @@ void Sender::lower_mss(int32_t mss) {
   }
   if (mss < mss_) {
     mss_ = mss;
+    clock_lag_ = clock_.micros() - std::max(last_ack_, paced_ ? paced_->resumed : 0);
     resend_long_segments();
+    clock_lag_ = 0;
   }
 }
 
@@ -177,6 +184,14 @@ void Sender::resend_long_segments() {
 }
 
 void Sender::handle_timer() {
+  if (resume_at_ < deadline_) {
+    resume();
+  } else {
+    handle_deadline();
+  }
+}
+
+void Sender::handle_deadline() {
   deadline_ = kNever;
   switch (timer_) {
     case Timer::kRetransmit:
@@ -207,7 +222,7 @@ void Sender::resend_by(Instant at) {
 
 bool Sender::is_out_of_patience() const {
   if (window_ == 0 && !orphan_) {
-    return clock_.ticks() - last_ack_ > clock_.to_ticks(kMaxTimeout);
+    return clock_.micros() - last_ack_ > kMaxTimeout / 1us;
   }
   return timeouts_ > 0 && first_resend_stamp_ &&
          clock_.since(*first_resend_stamp_) >= (orphan_ ? kOrphanPatience : kPatience) / 1us;

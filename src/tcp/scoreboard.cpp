@@ -82,6 +82,7 @@ void Scoreboard::acknowledge(int64_t offset, AckNews& news) {
       continue;
     }
     news.delivered += burst.segments;
+    news.sending = std::max(news.sending, burst.sending);
     if (!burst.ever_resent) {
       news.last_acked = burst.sent;
       news.first_acked = news.first_acked == 0 ? burst.sent : news.first_acked;
@@ -173,6 +174,7 @@ void Scoreboard::mark_sacked(size_t index, AckNews& news) {
   }
   news.sacked = true;
   news.delivered += burst.segments;
+  news.sending = std::max(news.sending, burst.sending);
   highest_sacked_ = sacked_ > 0 ? std::max(highest_sacked_, burst.end) : burst.end;
   update(index, [](Burst& arrived) {
     // A copy of something never given up on, such as a probe, is still on its way.
@@ -188,6 +190,7 @@ void Scoreboard::mark_lost(size_t index, AckNews& news) {
     return;
   }
   news.lost += burst.segments;
+  total_lost_ += burst.segments;
   news.lost_resend |= burst.resent;
   update(index, [](Burst& missing) {
     missing.lost = true;

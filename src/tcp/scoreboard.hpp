@@ -25,6 +25,10 @@ struct AckNews {
   int acked = 0;      // segments, cumulatively
   int delivered = 0;  // segments, by any means
   int lost = 0;
+  // The highest among the delivered bursts.
+  uint32_t sending = 0;
+  // Of the newest burst that it covers. Below zero: no sample.
+  Micros round_trip = -1;
   // When the first and the last of the newly covered bursts were sent. Zero: no clean sample.
   Micros first_acked = 0;
   Micros last_acked = 0;
@@ -59,6 +63,7 @@ class Scoreboard {
   [[nodiscard]] int outstanding() const { return outstanding_; }
   [[nodiscard]] int sacked() const { return sacked_; }
   [[nodiscard]] int lost() const { return lost_; }
+  [[nodiscard]] int64_t total_lost() const { return total_lost_; }
   [[nodiscard]] int resent() const { return resent_; }
   [[nodiscard]] int in_flight() const {
     return outstanding_ - sacked_ - duplicates_ - lost_ + resent_;
@@ -118,6 +123,7 @@ class Scoreboard {
   int duplicates_ = 0;
   int lost_ = 0;
   int resent_ = 0;
+  uint32_t total_lost_ = 0;
   int64_t highest_sacked_ = 0;
 
   // The send time and end of the last-sent burst known to have arrived, and the latest round trip.

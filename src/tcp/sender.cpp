@@ -14,13 +14,15 @@ Sender::Sender(const KernelClock& clock, const Habits& habits, Transmitter& out,
     : clock_(clock),
       out_(out),
       round_trip_(clock),
-      congestion_(clock, habits),
+      paced_(habits.control == Control::kCubic ? nullptr
+                                               : std::make_unique<Paced>(clock, habits.control)),
+      congestion_(clock, habits, paced_ ? &paced_->bbr : nullptr),
       board_(clock, round_trip_, sack),
       last_data_(clock.ticks()),
-      last_ack_(clock.ticks()),
+      last_ack_(clock.micros()),
       mss_(mss),
       header_room_(habits.header_room),
-      slow_start_after_idle_(habits.slow_start_after_idle),
+      slow_start_after_idle_(habits.slow_start_after_idle && !paced_),
       kernel_(habits.kernel) {}
 
 void Sender::establish(Micros round_trip, int64_t window, bool after_loss) {
@@ -29,7 +31,11 @@ void Sender::establish(Micros round_trip, int64_t window, bool after_loss) {
   }
   round_trip_.sample(round_trip, round_trip, acked_, sent_);
   max_window_ = window_ = window;
-  update_pacing_rate();
+  if (paced_) {
+    start_pacing(round_trip);
+  } else {
+    update_pacing_rate();
+  }
   grow_buffer();
 }
 
@@ -38,6 +44,9 @@ void Sender::start_at(int64_t offset, bool fin_sent) {
   if (fin_sent) {
     acked_ = sent_ = offset - 1;
     note_sent({{offset - 1, offset}, clock_.micros(), mss_, 1, false, true});
+  }
+  if (paced_) {
+    inherit_pace();
   }
 }
 
@@ -55,15 +64,20 @@ void Sender::inherit(int64_t acked, Micros sent) {
   }
   acked_ = std::min(acked_, acked);
   congestion_.inherit(board_.in_flight());
+  if (paced_) {
+    inherit_pace();
+  }
   grow_buffer();
   arm_retransmit();
 }
 
 void Sender::adopt(Range range, bool push) {
+  const Micros due = departure_;
+  note_transmission();
   // A copy that no ACK called for came from the decoy's timer, so ours has the same effects.
   const size_t first = board_.find(range.start);
   if (first < board_.size() && clock_.micros() - board_[first].sent > round_trip_.least() / 2) {
-    handle_timer();
+    handle_deadline();
   }
   for (size_t i = board_.find(range.start); i < board_.size() && board_[i].start < range.end; ++i) {
     total_resent_ += !board_[i].ever_resent;
@@ -79,6 +93,9 @@ void Sender::adopt(Range range, bool push) {
     burst.sent_stamp = clock_.stamp();
     burst.push = push;
     burst.cut_into_segments(mss_);
+    if (paced_) {
+      adopt_paced(burst, due);
+    }
     pushed_ = written_ = range.end;
     note_sent(burst);
     finish_sending(burst.segments, false, Push::kAll);
@@ -108,7 +125,8 @@ int32_t Sender::segment_size() const {
 int Sender::burst_segments(int32_t mss) const {
   const int64_t nearness = round_trip_.least() >> 9;
   const int64_t bytes = (pacing_rate_ >> 10) + (nearness < 31 ? largest_burst() >> nearness : 0);
-  return std::max(static_cast<int32_t>(std::min<int64_t>(bytes, largest_burst())) / mss, 2);
+  return std::max(static_cast<int32_t>(std::min<int64_t>(bytes, largest_burst())) / mss,
+                  paced_ ? paced_->bbr.least_burst() : 2);
 }
 
 void Sender::update_pacing_rate() {
@@ -118,17 +136,17 @@ void Sender::update_pacing_rate() {
 }
 
 int64_t Sender::buffer_used() const {
-  const int64_t overhead = kPacketDescriptor + header_room_ + kPacketTrailer;
-  return written_ - acked_ + static_cast<int64_t>(board_.size() + unsent_.size()) * overhead;
+  return written_ - acked_ +
+         static_cast<int64_t>(board_.size() + unsent_.size()) * burst_overhead();
 }
 
-// Room for two windows, at the kernel's generous guess of what a segment takes.
+// Room for two windows, or three under BBR, at the kernel's generous guess of what a segment takes.
 void Sender::grow_buffer() {
   const int64_t per_segment =
       std::bit_ceil(static_cast<uint32_t>(mss_ + header_room_ + kPacketTrailer)) +
       kPacketDescriptor;
   const int64_t segments = std::max({10, congestion_.window(), reordering_ + 1});
-  buffer_ = std::clamp(2 * segments * per_segment, buffer_, kMaxBuffer);
+  buffer_ = std::clamp((paced_ ? 3 : 2) * segments * per_segment, buffer_, kMaxBuffer);
 }
 
 void Sender::restart_if_idle() {
@@ -146,6 +164,9 @@ void Sender::mark_push() {
 }
 
 int64_t Sender::write(int64_t length) {
+  if (paced_) {
+    note_paced_write();
+  }
   const int32_t mss = segment_size();
   const int64_t goal = std::max(half_window(largest_burst()) / mss, 1) * mss;
   int64_t taken = 0;
@@ -174,7 +195,11 @@ int64_t Sender::write(int64_t length) {
   }
   if (taken > 0) {
     mark_push();
-    send_queued(Push::kAll);
+    // Behind a busy queue, a short burst waits for the server's next write.
+    const int64_t last = unsent_.empty() ? goal : unsent_.back().size();
+    if (!paced_ || last >= goal || !waits_for_queue(last + burst_overhead())) {
+      send_queued(Push::kAll);
+    }
   }
   return taken;
 }
@@ -229,8 +254,7 @@ bool Sender::first_segment_fits(int32_t mss) const {
 // Whether to wait for the next ACK, so as to send one larger burst.
 Sender::Hold Sender::should_hold(const Burst& burst, int most_segments) const {
   constexpr Micros kPatience = 1000;
-  if (phase_ >= Phase::kRecovery || clock_.micros() - last_transmission_ > kPatience ||
-      board_.empty()) {
+  if (phase_ >= Phase::kRecovery || clock_.micros() - departure_ > kPatience || board_.empty()) {
     return Hold::kNo;
   }
   const int64_t mss = half_window(mss_);
@@ -259,6 +283,9 @@ void Sender::send_queued(Push mode) {
   int segments = *tried;
   Hold hold = Hold::kNo;
   while (!unsent_.empty() && (mode == Push::kAll || segments == 0)) {
+    if (paced_ && waits_for_pace()) {
+      break;
+    }
     const int room = congestion_.window() - board_.in_flight();
     const bool may_end =
         kernel_ == Kernel::kLinux6_1 && unsent_.front().fin && unsent_.front().length() <= mss;
@@ -276,7 +303,11 @@ void Sender::send_queued(Push mode) {
         break;
       }
     }
-    segments += send_first(std::min(int64_t{quota} * mss, window_end() - sent_), mss);
+    const int64_t most = std::min(int64_t{quota} * mss, window_end() - sent_);
+    if (paced_ && first_waits_for_queue(most)) {
+      break;
+    }
+    segments += send_first(most, mss);
   }
   finish_sending(segments, hold == Hold::kForCongestionWindow, mode);
 }
@@ -292,8 +323,9 @@ int Sender::send_first(int64_t most, int32_t mss, bool push) {
 }
 
 void Sender::transmit(Burst& burst) {
-  burst.sent = clock_.micros();
-  burst.sent_stamp = clock_.stamp();
+  const Micros due = departure_;
+  burst.sent = clock_.micros() + stamp_offset();
+  burst.sent_stamp = clock_.stamp(stamp_offset());
 
   if (burst.length() > 0) {
     if (board_.in_flight() == 0) {
@@ -302,6 +334,9 @@ void Sender::transmit(Burst& burst) {
     last_data_ = clock_.ticks();
   }
   out_.send_burst(burst, burst.length() > 0 && burst.start >= sent_);
+  if (paced_) {
+    note_paced(burst, due);
+  }
 }
 
 void Sender::note_sent(Burst burst) {
@@ -338,7 +373,7 @@ void Sender::stop() {
   board_.clear();
   unsent_.clear();
   timer_ = Timer::kNone;
-  deadline_ = kNever;
+  deadline_ = resume_at_ = kNever;
 }
 
 }  // namespace refract::tcp

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "tcp/congestion.hpp"
+#include "tcp/fair_queue.hpp"
 #include "tcp/mtu_search.hpp"
 #include "tcp/scoreboard.hpp"
 #include "tcp/transmitter.hpp"
@@ -12,7 +13,8 @@ namespace refract::tcp {
 
 // The sending half of a socket. It deals in lengths and offsets, and never sees a byte.
 // sender.cpp decides what leaves when, recovery.cpp reads ACKs, newreno.cpp does so where there
-// is no SACK, retransmit.cpp has the timers, and mtu_trials.cpp tries longer segments.
+// is no SACK, retransmit.cpp has the timers, mtu_trials.cpp tries longer segments, and pacing.cpp
+// serves BBR.
 class Sender {
  public:
   // An acknowledgement of nothing that was never sent.
@@ -46,7 +48,19 @@ class Sender {
   // The server has closed its descriptor, so Linux loses patience sooner.
   void orphan() { orphan_ = true; }
   // Any segment, even a bare ACK, restarts the wait in which a short burst may be held back.
-  void note_transmission() { last_transmission_ = clock_.micros(); }
+  void note_transmission() { departure_ = std::max(departure_, own_time()); }
+  // From now to the time with which a segment is stamped.
+  [[nodiscard]] Micros stamp_offset() const {
+    return std::max(departure_, own_time()) - clock_.micros();
+  }
+  // Until the pace allows the next burst.
+  [[nodiscard]] Micros pacing_wait() const {
+    return std::max<Micros>(departure_ - clock_.micros(), 0);
+  }
+  // When what is sent now leaves the machine.
+  [[nodiscard]] Instant leaves_at() const {
+    return paced_ && paced_->queue ? clock_.now() + 1us * pacing_wait() : clock_.now();
+  }
 
   void handle_ack(const Ack& ack);
   // Sends what the windows allow, and wakes a blocked writer.
@@ -59,7 +73,7 @@ class Sender {
   // Whether the congestion window has been reduced since the last call.
   bool take_reduction_notice() { return congestion_.take_notice(); }
 
-  [[nodiscard]] Instant next_timer() const { return deadline_; }
+  [[nodiscard]] Instant next_timer() const { return std::min(deadline_, resume_at_); }
   // The timer does not count the whole ticks between these instants. Only the longest such span
   // counts, so steady lateness does not put it off for ever.
   void hold_timer(Instant from, Instant to);
@@ -96,13 +110,35 @@ class Sender {
   enum class Resend : uint8_t { kNothing, kLost, kNew };
   enum class Hold : uint8_t { kNo, kForAck, kForCongestionWindow };
 
+  struct Paced {
+    // The pace holds from so many on.
+    static constexpr int64_t kFreeSegments = 10;
+
+    Paced(const KernelClock& clock, Control control) : bbr(clock) {
+      if (control == Control::kBbrBehindFq) {
+        queue.emplace(clock);
+      }
+    }
+
+    Bbr bbr;
+    std::optional<FairQueue> queue;
+    // With data, since the connection began.
+    int64_t segments = 0;
+    Micros resumed = 0;
+    bool adopted_short = true;
+  };
+
   static constexpr int kMaxReordering = 300;
 
   // sender.cpp
+  [[nodiscard]] Micros own_time() const { return clock_.micros() - clock_lag_; }
   [[nodiscard]] int32_t largest_burst() const { return UINT16_MAX - header_room_; }
   [[nodiscard]] int32_t half_window(int32_t size) const;
   [[nodiscard]] int32_t segment_size() const;
   [[nodiscard]] int burst_segments(int32_t mss) const;
+  [[nodiscard]] int64_t burst_overhead() const {
+    return kPacketDescriptor + header_room_ + kPacketTrailer;
+  }
   [[nodiscard]] int64_t buffer_used() const;
   [[nodiscard]] bool is_crowded() const { return buffer_ - buffer_used() < buffer_used() / 2; }
   [[nodiscard]] Hold should_hold(const Burst& burst, int most_segments) const;
@@ -165,9 +201,24 @@ class Sender {
   void accept_mtu_trial();
   void reject_mtu_trial();
 
+  // pacing.cpp. Those that return true have set `resume_at_`.
+  void start_pacing(Micros round_trip);
+  void inherit_pace();
+  void note_paced_write();
+  void adopt_paced(Burst& burst, Micros due);
+  void note_paced(Burst& burst, Micros due);
+  void handle_paced_ack(const AckNews& news, int64_t acked_bytes, int in_flight_before);
+  bool waits_for_pace();
+  bool waits_for_queue(int64_t most_memory);
+  [[nodiscard]] int64_t queue_limit(int64_t length) const;
+  bool first_waits_for_queue(int64_t most);
+  void resume();
+
   // retransmit.cpp
   void resend_long_segments();
   void arm(Timer timer, Ticks delay);
+  // Counts from when the next burst may leave.
+  void arm_after_pace(Timer timer, Ticks delay);
   void arm_retransmit();
   bool arm_loss_probe(bool after_progress);
   [[nodiscard]] Micros until_timeout() const;
@@ -177,6 +228,7 @@ class Sender {
   bool resend_burst(size_t index, int segments);
   void note_resent(size_t index);
   void coalesce(size_t index, int64_t room);
+  void handle_deadline();
   void handle_retransmit_timer();
   void handle_loss_probe_timer();
   void handle_reordering_timer();
@@ -186,6 +238,8 @@ class Sender {
   const KernelClock& clock_;
   Transmitter& out_;
   RoundTrip round_trip_;
+  // Null under CUBIC.
+  std::unique_ptr<Paced> paced_;
   Congestion congestion_;
   Scoreboard board_;
   Queue<Burst> unsent_;
@@ -200,9 +254,12 @@ class Sender {
   int64_t window_from_ = 0;  // the client's offset of the last window update
   int64_t buffer_ = 0;
   int64_t pacing_rate_ = 0;  // CUBIC does not pace, but the rate sizes its bursts
-  Micros last_transmission_ = 0;
+  // When the last segment left, plus the wait that its pace asks for.
+  Micros departure_ = 0;
   Ticks last_data_ = 0;
-  Ticks last_ack_ = 0;
+  Micros last_ack_ = 0;
+  // Linux answers ICMP without reading its clock, so it goes by the time of its last packet.
+  Micros clock_lag_ = 0;
   int32_t mss_;
   int32_t header_room_;
   bool slow_start_after_idle_;
@@ -231,6 +288,7 @@ class Sender {
 
   Timer timer_ = Timer::kNone;
   Instant deadline_ = kNever;
+  Instant resume_at_ = kNever;
   Instant armed_at_;
   // By how much hold_timer() has put this deadline off, and where its last span ended.
   Duration held_{};

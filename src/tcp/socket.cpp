@@ -47,13 +47,14 @@ bool Socket::adopt(const Sighting& from_decoy) {
     last_stamp_ = header.timestamps ? header.timestamps->value : last_stamp_;
     terms_.flow_label = header.flow_label;
   }
-  sender_.note_transmission();
   if (from_decoy.length > 0) {
     const int64_t start = own_offset(header.seq);
     // A timeout that is played again here would draw another label than the decoy's did.
     const uint32_t label = terms_.flow_label;
     sender_.adopt({start, start + from_decoy.length}, header.has(kPsh));
     terms_.flow_label = label;
+  } else {
+    sender_.note_transmission();
   }
   if (header.has(kCwr)) {
     sender_.take_reduction_notice();
@@ -117,8 +118,8 @@ Header Socket::plain_header(int64_t offset, uint8_t flags) const {
                 .flow_label = terms_.flow_label};
   if (terms_.timestamps) {
     // Our estimate of the decoy's clock may lag a little, but must never be seen to go back.
-    const bool lags = clock_.since(last_stamp_) < 0;
-    header.timestamps = {lags ? last_stamp_ : clock_.stamp(), client_stamp_};
+    const Seq stamp{clock_.stamp(sender_.stamp_offset())};
+    header.timestamps = {std::max(stamp, Seq{last_stamp_}).value, client_stamp_};
   }
   return header;
 }

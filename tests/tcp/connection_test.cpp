@@ -371,11 +371,16 @@ RC_GTEST_PROP(Connection, CarriesBothStreamsOverABadLink,
               (uint64_t seed, uint16_t upload, const std::vector<uint8_t>& writes)) {
   carry_both_streams({}, seed, upload, writes);
   carry_both_streams(kStock, seed, upload, writes);
+  carry_both_streams({.control = seed % 2 == 0 ? Control::kBbr : Control::kBbrBehindFq}, seed,
+                     upload, writes);
 }
 
 RC_GTEST_PROP(Connection, SurvivesAHostileClient, (uint64_t seed)) {
   RC_ASSERT(survives_hostile_client(crypto::Random(seed).bytes<1500>()));
   RC_ASSERT(survives_hostile_client(crypto::Random(seed).bytes<1500>(), kStock));
+  for (const Control control : {Control::kBbr, Control::kBbrBehindFq}) {
+    RC_ASSERT(survives_hostile_client(crypto::Random(seed).bytes<1500>(), {.control = control}));
+  }
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ class Linux : public testing::TestWithParam<std::string> {
     EXPECT_GT(result.expected, 0U);
     EXPECT_TRUE(result.difference.empty()) << result.difference;
     EXPECT_LT(result.worst_lag / 1.0ms, 2) << result.most_lagged;
+    EXPECT_LT(result.worst_stamp / 1.0ms, 2);
     return result.rescales_window;
   }
 

@@ -94,7 +94,9 @@ TEST(HabitsLearner, FindsHowTheSenderIsTuned) {
 }
 
 TEST(HabitsLearner, DISABLED_RecordsBbr) {
-  record({.one_way = 30ms, .turns = {{60ms, 600, 1ms, {100'000}}}, .congestion_control = "bbr"})
+  record({.one_way = 30ms,
+          .turns = {{60ms, 600, 1ms, {100'000}}},
+          .habits = {.control = Control::kBbr}})
       .save(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/bbr.gz");
   EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
 }

@@ -195,7 +195,10 @@ class Run {
 
   // The thread is in the server's namespace, since that was made last.
   void configure_server() const {
-    const std::string& control = scenario_.congestion_control;
+    const std::string control = scenario_.habits.control == Control::kCubic ? "cubic" : "bbr";
+    if (scenario_.habits.control == Control::kBbrBehindFq) {
+      shell("tc qdisc replace dev wire root fq");
+    }
     check(setsockopt(listener_, IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()),
           "choose congestion control");
     shell(fmt::format(

@@ -50,10 +50,9 @@ struct Scenario {
   // The client stops reading for this long when the second answer starts.
   Duration client_stall{};
   int client_buffer = 0;
-  // What the server is set up with. Both ends run CUBIC.
+  // What the server is set up with. The client runs CUBIC.
   Habits habits;
   bool server_polls = false;
-  std::string congestion_control = "cubic";
   bool tamper_before_claim = false;
   // How long to go on listening after both ends have closed.
   Duration linger = 60ms;
@@ -62,7 +61,7 @@ struct Scenario {
 };
 
 // Plays the scenario in real time, for at most `limit`.
-Transcript record(const Scenario& scenario, Duration limit = 10s);
+Transcript record(const Scenario& scenario, Duration limit = 15s);
 
 // The habits of the oracle's server socket.
 Habits oracle_habits(const Scenario& scenario);

@@ -351,6 +351,65 @@ Scripts probes() {
   };
 }
 
+// Passes so many bytes a second by the server's timestamps, and drops the rest.
+Tamper policer(int64_t rate, int64_t bucket) {
+  return [=, tokens = bucket, last = std::optional<uint32_t>()](const Segment& segment,
+                                                                const Bytes& packet) mutable {
+    const uint32_t stamp = segment.timestamps->value;
+    tokens = std::min(tokens + (stamp - last.value_or(stamp)) * rate / 1000, bucket);
+    last = stamp;
+    if (tokens < std::ssize(packet)) {
+      return Fate{};
+    }
+    tokens -= std::ssize(packet);
+    return Fate{{packet}};
+  };
+}
+
+// What only BBR has: its later modes, and what it makes of a path.
+Scripts for_bbr() {
+  const auto slow = [](size_t count, Duration spacing) {
+    return with(download(count), [&](Scenario& s) { s.down_spacing = spacing; });
+  };
+  return {
+      {"cruise", slow(24, 2300us)},
+      {"dip", slow(24, 43ms)},
+      {"far_client", with(download(3), [](Scenario& s) { s.one_way = 170ms; })},
+      {"cruise_after_idling",
+       with(slow(10, 2300us),
+            [](Scenario& s) { s.turns.push_back({700ms, 600, 1ms, records(3)}); })},
+      {"long_silence",
+       with(download(2), [](Scenario& s) { s.turns.push_back({10'500ms, 600, 1ms, records(3)}); })},
+      {"policed", down(slow(24, 1100us), policer(300'000, 20'000))},
+      {"requests_between_bursts",
+       {.one_way = 40ms,
+        .turns = {{100ms, 600, 1ms, records(3), 0, true},
+                  {7ms, 3000, 1ms, {300}, 0, true},
+                  {6ms, 3000, 1ms, {300}}}}},
+  };
+}
+
+// Those, and the scripts in which the sender has a say, once more for each way of pacing.
+Scripts paced() {
+  Scripts all;
+  for (const auto& [prefix, control] :
+       {std::pair{"bbr_", Control::kBbr}, {"fq_", Control::kBbrBehindFq}}) {
+    for (const Scripts& group : {conversations(), faults(), settings(), for_bbr()}) {
+      for (auto [name, scenario] : group) {
+        if (scenario.turns.front().writes.size() > 1 || scenario.down) {
+          scenario.habits.control = control;
+          // Those behind `fq` are recorded on Debian's kernel.
+          scenario.habits.header_room = control == Control::kBbrBehindFq ? 320 : 256;
+          all.emplace(prefix + name, scenario);
+        }
+      }
+    }
+  }
+  // Under emulation, one of its bursts has nine segments where ours has ten.
+  all.erase("fq_black_hole");
+  return all;
+}
+
 }  // namespace
 
 Scripts scripts() {
@@ -358,6 +417,7 @@ Scripts scripts() {
   all.merge(faults());
   all.merge(settings());
   all.merge(probes());
+  all.merge(paced());
   return all;
 }
 

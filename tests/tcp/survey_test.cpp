@@ -50,6 +50,7 @@ Scenario draw_scenario(uint64_t seed, double loss, double disorder) {
   if (const char* client = std::getenv("TCP_CLIENT")) {
     scenario.client_settings = {client};
   }
+  scenario.habits.control = Control(setting("TCP_CONTROL", 0));
   for (uint64_t turns = 1 + random.below(5); turns > 0; --turns) {
     const uint64_t kind = random.below(4);
     Scenario::Turn turn{.client_wait = random.below(3) / 2 * random.below(900) * 1ms,
@@ -79,7 +80,8 @@ void survey(double loss, double disorder) {
     }
     std::ranges::for_each(runs, &std::future<Transcript>::wait);
     for (int seed = base; auto& run : runs) {
-      const Comparison result = compare(run.get(), oracle_habits({}), 200);
+      const Comparison result =
+          compare(run.get(), oracle_habits(draw_scenario(seed, loss, disorder)), 200);
       exact += result.difference.empty();
       matched += result.matched;
       if (!result.difference.empty() || result.worst_lag > 3ms) {

@@ -86,6 +86,13 @@ std::vector<Sent> replay(const Transcript& transcript, const Habits& habits, uin
   return std::move(host.sent);
 }
 
+Duration stamp_error(const Sent& own, const Transcript::Event& real) {
+  const auto stamp = [](ByteView packet) {
+    return Seq{parse_segment(packet)->timestamps.value_or(Timestamps{}).value};
+  };
+  return std::chrono::abs(1ms * (stamp(own.packet) - stamp(real.packet)) - (own.at - real.at));
+}
+
 Comparison compare_once(const Transcript& transcript, const std::vector<Sent>& ours) {
   const auto& events = transcript.events;
   const Seq client = parse_segment(events[0].packet)->seq + 1;
@@ -133,6 +140,7 @@ Comparison compare_once(const Transcript& transcript, const std::vector<Sent>& o
             result.most_lagged = fmt::format("{:+.3f} ms at {:.3f}: {}", lag / 1.0ms,
                                              (event.at - events[0].at) / 1.0ms, text);
           }
+          result.worst_stamp = std::max(result.worst_stamp, stamp_error(*own, event));
           ++result.matched;
         } else {
           note_ours(before);

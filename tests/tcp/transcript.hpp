@@ -31,6 +31,8 @@ struct Comparison {
   size_t matched = 0;   // before the first that differs
   Duration worst_lag{};
   std::string most_lagged;
+  // The most by which a timestamp was off, beyond its packet's lag.
+  Duration worst_stamp{};
   // The packets around the first difference. Empty if there is none.
   std::string difference;
   bool rescales_window = true;
