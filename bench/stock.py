@@ -9,10 +9,10 @@ from lab.plan import Options
 from lab.runtime import BIN
 
 
-def is_listed(kernel: Path, card: str, seed: int) -> bool:
+def is_listed(kernel: Path, card: str, control: str, queue: str, seed: int) -> bool:
     options = Options(clients=1, decoys=("docs",), catalogue=2, product=False, seed=seed)
     with session.running("stock", options) as lab:
-        name, folder = guest.start(lab, kernel, card), lab.dir / "station"
+        name, folder = guest.start(lab, kernel, card, control, queue), lab.dir / "station"
         folder.mkdir()
         for words in (["init"], ["set", "station", "roots", str(lab.ca_file)],
                       ["decoy", "survey", name, *"--visits 20 --pause 0 --seconds 1".split()]):
@@ -27,8 +27,10 @@ def main() -> bool:
     arguments.add_argument("kernels", nargs="+", type=Path,
                            help="Debian's linux-image packages; the cloud ones have only virtio")
     arguments.add_argument("--cards", nargs="+", choices=guest.CARDS, default=list(guest.CARDS))
+    arguments.add_argument("--control", choices=["cubic", "bbr"], default="cubic")
+    arguments.add_argument("--queue", choices=["pfifo_fast", "fq"], default="pfifo_fast")
     options = arguments.parse_args()
-    listed = [is_listed(kernel, card, options.seed)
+    listed = [is_listed(kernel, card, options.control, options.queue, options.seed)
               for kernel in options.kernels for card in options.cards]
     return report("stock", options.seed,
                   [Figure("stock servers listed", sum(listed), "", len(listed), ratio_at_least=1)])

@@ -8,7 +8,7 @@ from ipaddress import ip_address
 from pathlib import Path
 from typing import Mapping
 
-from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, server_name
+from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, control_of, server_name
 from lab.plan import Host, Plan
 from lab.runtime import BIN, SEALED, Lab, run
 
@@ -36,11 +36,12 @@ def client(lab: Lab) -> list[object]:
     return [CLIENT, bundle_file(lab), "--publisher", publisher]
 
 
-def note_passed(folder: Path, host: str, *addresses: str, port: int = 443) -> None:
+def note_passed(folder: Path, host: str, *addresses: str, port: int = 443,
+                control: str = "CUBIC") -> None:
     """Leaves in an operator's folder what `decoy check` would, for addresses out of its reach."""
     (folder / "passed" / host).mkdir(parents=True, exist_ok=True)
     for address in addresses:
-        (folder / "passed" / host / f"{ip_address(address)}-{port}").write_text("CUBIC")
+        (folder / "passed" / host / f"{ip_address(address)}-{port}").write_text(control)
 
 
 def _table(header: str, **fields: object) -> list[str]:
@@ -95,6 +96,9 @@ def create(lab: Lab, profiles: Mapping[str, Path]) -> None:
     fleet_file(lab).write_text(_text(lab.plan, _persona(lab)))
     # As in a station of 0.3.0, since the catalogue's profiles are not probed.
     shutil.copy(fleet_file(lab), folder / ".fleet.sent")
+    for site in lab.plan.sites:
+        if control_of(lab.plan, site) == "BBR":
+            note_passed(folder, server_name(site), *site.addresses, control="BBR")
     refractctl(lab, "bundle")
     # All nodes run from this one folder, so of `refractctl export` they need only the key.
     for node in (*lab.plan.taps, *lab.plan.relays):

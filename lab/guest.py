@@ -15,7 +15,8 @@ CARDS = {"virtio-net-pci": "virtio_net", "e1000": "e1000", "e1000e": "e1000e"}
 _MAKE = r"""
 cd "$1" && mkdir -p root/{bin,proc,sys,dev,tmp,m,etc,site,var/log/nginx,var/lib/nginx}
 dpkg -x "$2" kernel && cp kernel/boot/vmlinuz-* vmlinuz
-for m in virtio_ring virtio virtio_pci{_modern_dev,_legacy_dev,} {,net_}failover dimlib "$3"; do
+for m in virtio_ring virtio virtio_pci{_modern_dev,_legacy_dev,} {,net_}failover dimlib "$3" \
+    tcp_bbr sch_fq; do
   f=$(find kernel -name "$m.ko*")
   [[ -z $f ]] || { xz -dcf "$f" >root/m/$m.ko && echo "insmod /m/$m.ko" >>root/m/load; }
 done
@@ -35,6 +36,7 @@ END
 cat >root/init <<END
 #!/bin/busybox sh
 /bin/busybox --install -s /bin; mount -t proc p /proc; mount -t devtmpfs d /dev; sh /m/load
+echo $7 >/proc/sys/net/ipv4/tcp_congestion_control; echo $8 >/proc/sys/net/core/default_qdisc
 ip link set eth0 up; ip address add $5/32 dev eth0; ip route add $6 dev eth0
 ip route add default via $6; exec nginx -c /etc/nginx.conf
 END
@@ -42,13 +44,14 @@ chmod +x root/init && (cd root && find . | cpio --quiet -o -H newc) >initrd && r
 """
 
 
-def start(lab: Lab, kernel: Path, card: str) -> str:
+def start(lab: Lab, kernel: Path, card: str, control: str = "cubic",
+          queue: str = "pfifo_fast") -> str:
     """`kernel` is one of Debian's packages. Returns the site's name, which the operator knows."""
     router, site = lab.plan.sites[:2]
     name, folder = network.server_name(site), lab.dir / "guest"
     folder.mkdir()
     run(["bash", "-ec", _MAKE, "make", folder, kernel.resolve(), CARDS[card],
-         assets.key_and_chain(EXTRA["docs"]), site.ipv4, router.ipv4])
+         assets.key_and_chain(EXTRA["docs"]), site.ipv4, router.ipv4, control, queue])
     lab.output(router, ["sh", "-ec", f"""echo 1 >/proc/sys/net/ipv4/ip_forward
         ip address del {site.ipv4}/32 dev eth0; ip tuntap add guest mode tap
         ip link set guest up; ip route add {site.ipv4} dev guest"""])

@@ -82,10 +82,11 @@ def _set_up(lab: Lab, namespace: str, sysctls: dict[str, int], commands: list[st
 
 def _address_commands(plan: Plan, host: Host) -> list[str]:
     commands = []
+    control = "bbr" if host in plan.decoys and plan.options.bbr else "cubic"
     for address, everything in ((host.ipv4, "0.0.0.0/0"), (host.ipv6, "::/0")):
         if address:
             commands.append(f"address add {address} dev {UPLINK}")
-            commands.append(f"route add {everything} dev {UPLINK} congctl cubic")
+            commands.append(f"route add {everything} dev {UPLINK} congctl {control}")
     commands += [f"address add {address} dev {UPLINK}"
                  for site in plan.sites_on(host) for address in site.addresses]
     if host == plan.censor:

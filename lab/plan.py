@@ -42,6 +42,9 @@ class Options:
     # Off, since it starves all else on the machine. Turn it on after a change to the learner. See
     # journal/busy-recordings.md.
     busy_profiles: bool = os.environ.get("LAB_BUSY_PROFILES") == "1"
+    # The decoys send with BBR, which shows whether relays keep its pace. Off, since the standard
+    # lab has CUBIC. Turn it on after a change to the sender. See journal/bbr.md.
+    bbr: bool = os.environ.get("LAB_BBR") == "1"
     persona: str = "libcurl"
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file

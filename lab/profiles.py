@@ -72,7 +72,7 @@ def _record(name: str, wanted: Options, visits: int, folder: Path) -> None:
     # An overloaded machine would put its own delays into the visits.
     clients = min(most, _CLIENTS_PER_CORE * CORES, math.ceil(in_all / _VISITS_PER_CLIENT))
     options = Options(clients=clients, seed=SEED, decoys=wanted.decoys, product=False,
-                      catalogue=wanted.catalogue, get_only=wanted.get_only,
+                      catalogue=wanted.catalogue, get_only=wanted.get_only, bbr=wanted.bbr,
                       persona=wanted.persona, apart=clients >= 16 and not wanted.busy_profiles)
     with lifecycle.cleaned_up(f"{name[:32]}-learn"):
         lab = lifecycle.start_network(f"{name[:32]}-learn", options)
@@ -123,7 +123,7 @@ def _probed(lab_name: str, options: Options, unprobed: dict[str, Path]) -> dict[
         with lifecycle.cleaned_up(f"{lab_name[:32]}-probe"):
             probe(lifecycle.start_network(f"{lab_name[:32]}-probe", Options(
                 clients=1, seed=SEED, decoys=tuple(drafts), get_only=options.get_only,
-                product=False)), drafts, _PROBE_SECONDS)
+                bbr=options.bbr, product=False)), drafts, _PROBE_SECONDS)
     for name, draft in drafts.items():
         draft.rename(paths[name])
     return paths
@@ -159,6 +159,7 @@ def learned(lab_name: str, options: Options) -> dict[str, Path]:
     kind = "chromium-visits" if options.persona == "chromium" else "visits"
     kind = f"busy-{kind}" if options.busy_profiles else kind
     kind = f"get-only-{kind}" if options.get_only else kind
+    kind = f"bbr-{kind}" if options.bbr else kind
     folder = CACHE / kind / f"{visits}-{traffic_version}"
     plan = Plan(options)
     with locked(folder.with_name(f"{visits}.lock")):

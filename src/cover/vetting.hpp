@@ -9,7 +9,7 @@ namespace refract::cover {
 struct Vetting {
   // Why the learner takes the site for unfit; empty if it does not. Nothing if it left no word.
   std::optional<std::string> objection;
-  // A probe found that the site sends as CUBIC does, and that every path is public.
+  // A probe found how the site sends, and that every path is public.
   bool probed = false;
 
   // Why the profile in `file` cannot be newly listed, and what to do.

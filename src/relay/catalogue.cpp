@@ -83,6 +83,12 @@ std::shared_ptr<const cover::Profile> Catalogue::profile(uint32_t id) const {
   return found == profiles_.end() ? nullptr : found->second;
 }
 
+tcp::Habits Catalogue::habits_for(const cover::Profile& profile) const {
+  const Decoy* decoy = named(profile.host);
+  const tcp::Habits& newest = decoy != nullptr ? decoy->script->whole.habits : profile.habits;
+  return newest.control == profile.habits.control ? profile.habits : newest;
+}
+
 Bytes Catalogue::part(uint64_t place) const {
   Bytes body;
   auto next = ring_.lower_bound(place);

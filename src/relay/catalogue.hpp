@@ -48,6 +48,8 @@ class Catalogue {
   [[nodiscard]] const Decoy* at(const Endpoint& endpoint) const;
   [[nodiscard]] const Decoy* named(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<const cover::Profile> profile(uint32_t id) const;
+  // An earlier profile is played with the congestion control that its site has now.
+  [[nodiscard]] tcp::Habits habits_for(const cover::Profile& profile) const;
 
   // The listings that follow a place on a ring of the decoys outside the bundle. A client keeps its
   // place, so listing one site more changes at most one entry of its part.

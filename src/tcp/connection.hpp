@@ -29,7 +29,7 @@ class Host {
   virtual void ended(Ending ending) = 0;
 };
 
-// The decoy's end of a connection, which answers as Linux with CUBIC would.
+// The decoy's end of a connection, which answers as Linux would.
 //
 // The stack lives in tap time: a client's segment arrives at the instant it passed the up tap.
 // What the stack sends in answer then waits out the Distance as a bare header, and gets its bytes

@@ -11,6 +11,7 @@ namespace refract::tcp {
 namespace {
 
 constexpr size_t kMaxFlows = 1000;
+constexpr double kLeastAccuracy = 0.5;
 constexpr double kLeastGain = 0.05;
 constexpr size_t kFlowsToFit = 300;
 constexpr size_t kMaxSightings = 400;  // of each flow
@@ -230,7 +231,6 @@ struct Obstacle {
 };
 
 Obstacle find_obstacle(std::span<const Trace* const> traces, const HabitsLearner::Result& fit) {
-  constexpr double kLeastAccuracy = 0.5;
   const auto most = [&](auto&& holds) {
     return 2 * std::ranges::count_if(traces, [&](const Trace* trace) { return holds(*trace); }) >
            std::ssize(traces);
@@ -258,7 +258,7 @@ Obstacle find_obstacle(std::span<const Trace* const> traces, const HabitsLearner
         100 * fit.start_accuracy)};
   }
   if (fit.pause_accuracy < kLeastAccuracy) {
-    return {fmt::format("only {:.0f}% of the pauses in its sending are CUBIC's, so it may use BBR",
+    return {fmt::format("only {:.0f}% of the pauses in its sending are CUBIC's or BBR's",
                         100 * fit.pause_accuracy),
             true};
   }
@@ -333,6 +333,10 @@ HabitsLearner::Result HabitsLearner::finish() const {
   fit<uint16_t>(habits, traces, first_pause_score, &Habits::initial_window,
                 {4, 12, 14, 16, 20, 24, 25, 30, 32, 40});
   fit<bool>(habits, traces, first_pause_score, &Habits::slow_start_after_idle, {false});
+  if (accuracy(traces, habits, pause_score) < kLeastAccuracy) {
+    habits.control = Control::kBbr;
+    habits.initial_window = Habits().initial_window;
+  }
   learn_timing(traces, habits);
   habits.keepalive = find_keepalive(traces);
   Result result{habits, "", accuracy(traces, habits, window_score),

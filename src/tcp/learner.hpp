@@ -13,6 +13,8 @@ namespace refract::tcp {
 class HabitsLearner {
  public:
   struct Result {
+    // Their control is BBR if the pauses rule CUBIC out. A capture need not show it, so only a
+    // trial of the site settles it.
     Habits habits;
     // Why our stack cannot pass for this decoy, in words for an operator. Empty if it can.
     std::string obstacle;

@@ -24,7 +24,9 @@ struct LossReaction {
   // Without SACK, Linux answers with one segment fewer.
   bool sack = true;
 
-  // How our stack would have differed, in words for an operator. Nothing if it would not.
+  // BBR, the fastest to pace, spreads such an answer over a quarter of the round trip.
+  [[nodiscard]] bool is_paced() const { return spread > round_trip / 8; }
+  // How CUBIC would have differed, in words for an operator. Nothing if it would not.
   [[nodiscard]] std::optional<std::string> difference() const;
 };
 

@@ -80,6 +80,10 @@ void Sender::handle_paced_ack(const AckNews& news, int64_t acked_bytes, int in_f
   pacing_rate_ = bbr.pace();
 }
 
+Micros Sender::burst_time() const {
+  return paced_ ? Micros{1'000'000} * burst_segments(mss_) * mss_ / pacing_rate_ : 0;
+}
+
 bool Sender::waits_for_pace() {
   if (paced_->queue || departure_ <= own_time()) {
     return false;

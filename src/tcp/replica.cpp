@@ -186,7 +186,7 @@ void Replica::observe_pause(const Sighting& data, Observations& observations) {
   constexpr int kAmpleRoom = 4;
   const Sender& sender = socket.sender();
   const Duration gap = clock.now() - std::exchange(last_data_, clock.now());
-  if (gap > kPause) {
+  if (gap > kPause + 2us * sender.burst_time()) {
     if (room_) {
       ++observations.pauses;
       observations.needless_pauses += *room_ >= kAmpleRoom;

@@ -15,7 +15,8 @@ struct Observations {
   // then, and one miss is all there is to see, since each puts the books right again.
   int flows = 0;
   int false_starts = 0;
-  // Pauses in the middle of a write, and how many came while CUBIC's window had ample room.
+  // Pauses in the middle of a write that no pace explains, and how many came while the window had
+  // ample room.
   int pauses = 0;
   int needless_pauses = 0;
   // The first pause after a silence shows the window exactly, wherever the capture was taken.

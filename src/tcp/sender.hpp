@@ -98,6 +98,8 @@ class Sender {
   // loss, HyStart or the client's window has had a say, since a listener cannot follow those
   // exactly.
   [[nodiscard]] std::optional<int> early_room() const;
+  // The time that its pace gives a full burst. Zero under CUBIC.
+  [[nodiscard]] Micros burst_time() const;
   [[nodiscard]] int32_t mss() const { return mss_; }
   [[nodiscard]] unsigned timeouts() const { return timeouts_; }
   [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }

@@ -53,6 +53,16 @@ TEST(Catalogue, OneSiteMoreChangesOneListingAtMostAndParsesNothingAgain) {
   EXPECT_EQ(before.named("7")->script, after.named("7")->script);
 }
 
+TEST(Catalogue, AnEarlierProfileIsPlayedWithItsSitesPresentControl) {
+  const cover::Profile earlier = cover::Profile::parse(Rig::stored_profile());
+  cover::Profile newer = earlier;
+  newer.habits.control = tcp::Control::kBbr;
+  Catalogue catalogue;
+  EXPECT_EQ(catalogue.habits_for(earlier), earlier.habits);
+  catalogue.add_decoy({.name = earlier.host}, newer.store());
+  EXPECT_EQ(catalogue.habits_for(earlier), newer.habits);
+}
+
 TEST(Catalogue, ListingsThatAreCutOrTooManyAreRefused) {
   const Bytes part = catalogue_of(600).part(0);
   EXPECT_FALSE(config::read_listings(ByteView(part).first(part.size() - 1)));

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "tcp/oracle.hpp"
+#include "tcp/rig.hpp"
 
 namespace refract::tcp::test {
 namespace {
@@ -23,6 +24,25 @@ HabitsLearner::Result learn(
       }
       learner.add(to_packet(*segment), event.at);
     }
+  }
+  return learner.finish();
+}
+
+// A server that leaves 20 ms between its segments, each of which is acknowledged after 40.
+HabitsLearner::Result learn_halting() {
+  Rig rig;
+  HabitsLearner learner;
+  learner.add(to_packet(rig.syn(true)), Rig::kStart);
+  learner.add(to_packet(rig.syn(false)), Rig::kStart);
+  for (int64_t i = 0; i < 30; ++i) {
+    const Instant at = Rig::kStart + 40ms + i * 20ms;
+    Segment ack = rig.segment(true, 0, 0, std::max<int64_t>(i - 1, 0) * 1448, at);
+    ack.timestamps->echo = Rig::stamp(at - 40ms);
+    learner.add(to_packet(ack), at);
+    Segment data = rig.segment(false, i * 1448, 1448, 0, at);
+    data.ip_id = i;
+    data.window = 510;
+    learner.add(to_packet(data), at + 10us);
   }
   return learner.finish();
 }
@@ -98,7 +118,15 @@ TEST(HabitsLearner, DISABLED_RecordsBbr) {
           .turns = {{60ms, 600, 1ms, {100'000}}},
           .habits = {.control = Control::kBbr}})
       .save(REFRACT_SOURCE_DIR "/tests/tcp/transcripts/bbr.gz");
-  EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
+  EXPECT_EQ(learn("bbr").habits.control, Control::kBbr);
+}
+
+TEST(HabitsLearner, TellsBbrFromCubic) {
+  for (const char* name : {"bbr", "bbr_far_client", "fq_far_client"}) {
+    EXPECT_EQ(learn(name).habits.control, Control::kBbr) << name;
+    EXPECT_EQ(learn(name).obstacle, "") << name;
+  }
+  EXPECT_EQ(learn("download").habits.control, Control::kCubic);
 }
 
 TEST(HabitsLearner, FindsKeepAliveProbes) {
@@ -107,7 +135,7 @@ TEST(HabitsLearner, FindsKeepAliveProbes) {
 }
 
 TEST(HabitsLearner, NamesWhatItCannotMimic) {
-  EXPECT_THAT(learn("bbr").obstacle, HasSubstr("BBR"));
+  EXPECT_THAT(learn_halting().obstacle, HasSubstr("CUBIC's or BBR's"));
   EXPECT_THAT(HabitsLearner().finish().obstacle, HasSubstr("no whole TCP handshake"));
   EXPECT_THAT(learn("upload", [](Segment& s) { s.ip_id = 0; }).obstacle, HasSubstr("IP IDs"));
   EXPECT_THAT(learn("upload", [](Segment& s) { s.flags |= kCwr; }).obstacle,
@@ -117,7 +145,7 @@ TEST(HabitsLearner, NamesWhatItCannotMimic) {
 }
 
 TEST(HabitsLearner, TellsWhichObstaclesThePathCanMake) {
-  EXPECT_TRUE(learn("bbr").may_be_the_path);
+  EXPECT_TRUE(learn_halting().may_be_the_path);
   EXPECT_TRUE(HabitsLearner().finish().may_be_the_path);
   EXPECT_FALSE(learn("upload").may_be_the_path);
   EXPECT_FALSE(learn("upload", [](Segment& s) { s.ip_id = 0; }).may_be_the_path);

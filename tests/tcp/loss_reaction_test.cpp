@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tcp/startup_pace.hpp"
+
 namespace refract::tcp {
 namespace {
 
@@ -25,6 +27,15 @@ TEST(LossReaction, WithoutSackCubicPassesAndRenoDoesNot) {
     EXPECT_NE((LossReaction{window, reno, 1ms, 60ms, false}.difference()), std::nullopt);
     EXPECT_NE((LossReaction{window, cubic, 1ms, 60ms}.difference()), std::nullopt);
   }
+}
+
+TEST(StartupPace, OnlyThatOfLinuxsBbrIsNamed) {
+  EXPECT_EQ((StartupPace{10, 286ms, 10ms, 1}.control()), Control::kBbr);
+  EXPECT_EQ((StartupPace{20, 286ms, 5ms, 3}.control()), Control::kBbrBehindFq);
+  // A gain of 2.77, CUBIC behind fq, and a shaper that holds a whole window.
+  EXPECT_EQ((StartupPace{10, 286ms, 10'420us, 1}.control()), std::nullopt);
+  EXPECT_EQ((StartupPace{10, 286ms, 7600us, 3}.control()), std::nullopt);
+  EXPECT_EQ((StartupPace{10, 286ms, 10ms, 20}.control()), std::nullopt);
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ class Findings {
   unsigned obstacles_ = 0;
 };
 
-void check_visits(const Options& options, const tls::Persona& persona, Findings& findings) {
+void check_visits(const Options& options, const tls::Persona& persona,
+                  const std::optional<io::Sending>& sending, Findings& findings) {
   const cover::Learner::Result learned =
       learn_from(options.host, options.captures, options.key_logs);
   for (const auto& [reason, count] : learned.skipped) {
@@ -44,7 +45,11 @@ void check_visits(const Options& options, const tls::Persona& persona, Findings&
   for (const std::string& warning : learned.warnings) {
     findings.note(false, "captures", warning);
   }
-  if (const auto flaw = flaw_of(cover::Profile::parse(learned.profile), persona)) {
+  cover::Profile profile = cover::Profile::parse(learned.profile);
+  if (sending) {
+    sending->apply_to(profile.habits);
+  }
+  if (const auto flaw = flaw_of(profile, persona)) {
     findings.note(false, "captures", *flaw);
   }
   if (findings.clear()) {
@@ -68,9 +73,12 @@ std::vector<IpAddress> addresses_to_check(const Options& options) {
 }
 
 // An address without DF is only warned of, as in a survey: the bit may be cleared on our way alone.
-void check_addresses(const Examiner& examiner, const Options& options, Findings& findings) {
+// Returns how the site sends, if that has a name.
+std::optional<io::Sending> check_addresses(const Examiner& examiner, const Options& options,
+                                           Findings& findings) {
   const std::vector<IpAddress> addresses = addresses_to_check(options);
   size_t without_df = 0;
+  std::optional<io::Sending> named;
   for (const IpAddress& address : addresses) {
     const Endpoint server{address, options.port};
     const io::Probe probe = examiner.probe(options.host, server);
@@ -80,7 +88,11 @@ void check_addresses(const Examiner& examiner, const Options& options, Findings&
     }
     if (std::ranges::all_of(judged, &Finding::fine)) {
       const io::Sending sending = try_address(examiner.files, examiner.site(options.host, server));
-      findings.note(sending.kind == io::Sending::Kind::kCubic, server.to_string(), sending.text);
+      findings.note(sending.kind == io::Sending::Kind::kNamed, server.to_string(), sending.text);
+      if (sending.kind == io::Sending::Kind::kNamed &&
+          std::exchange(named, sending).value_or(sending).control != sending.control) {
+        findings.note(false, options.host, kMixedControls);
+      }
     }
     if (probe.may_fragment) {
       Findings::print("warn", server.to_string(), kMayFragment);
@@ -90,15 +102,25 @@ void check_addresses(const Examiner& examiner, const Options& options, Findings&
   if (without_df == addresses.size()) {
     findings.note(false, options.host, "none of these addresses sets the DF bit");
   }
+  return named;
 }
 
 void check(const io::FleetFiles& files, const Options& options) {
   const Examiner examiner(files);
   examiner.require_consent(options.host);
   Findings findings;
-  check_addresses(examiner, options, findings);
+  const auto sending = check_addresses(examiner, options, findings);
+  const config::Decoy* listed = examiner.fleet.find_decoy(options.host);
+  const auto played = listed != nullptr ? control_of(files, listed->profile) : std::nullopt;
+  if (sending && played && played != sending->control) {
+    findings.note(
+        false, options.host,
+        fmt::format(
+            "its listed profile is for {}, so a censor can tell its users' flows; learn it again",
+            name_of(*played)));
+  }
   if (!options.captures.empty()) {
-    check_visits(options, examiner.persona, findings);
+    check_visits(options, examiner.persona, sending, findings);
   }
   if (!findings.clear()) {
     throw Error("{} cannot be listed", options.host);

@@ -96,13 +96,18 @@ void probe(const io::FleetFiles& files, const Options& options) {
   const Examiner examiner(files);
   examiner.require_consent(profile.host);
   const std::vector<IpAddress> addresses = addresses_to_probe(profile.host, options);
+  std::optional<tcp::Control> control;
   for (const IpAddress& address : addresses) {
     const io::Sending sending =
         try_address(examiner.files, examiner.site(profile.host, {address, options.port}));
-    if (sending.kind != io::Sending::Kind::kCubic) {
+    if (sending.kind != io::Sending::Kind::kNamed) {
       throw Error("{} cannot be listed: at {}, {}", profile.host, address.to_string(),
                   sending.text);
     }
+    if (std::exchange(control, sending.control).value_or(sending.control) != sending.control) {
+      throw Error("{} cannot be listed: {}", profile.host, kMixedControls);
+    }
+    sending.apply_to(profile.habits);
   }
   const io::Site site = examiner.site(profile.host, {addresses.front(), options.port});
   // Before any of its visits is made.
@@ -113,6 +118,7 @@ void probe(const io::FleetFiles& files, const Options& options) {
   profile.vetting.probed = true;
   profile.version = cover::Profile::kNewestVersion;
   io::write_file(options.file, as_text(profile.store()));
+  fmt::print("{:17} {}\n", "TCP sends as", name_of(profile.habits.control));
   print(profile.limits);
   const auto keepalive = profile.habits.keepalive.count();
   fmt::print("{:17} {}\n", "TCP keep-alive",

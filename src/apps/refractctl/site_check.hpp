@@ -15,6 +15,9 @@ struct Finding {
 inline constexpr std::string_view kMayFragment =
     "it sends data without the DF bit, and a relay takes over no such connection";
 
+inline constexpr std::string_view kMixedControls =
+    "its addresses differ in their congestion control, and a profile holds only one";
+
 // Meets sites as the station's clients would. With no fleet file yet, it goes by the defaults.
 struct Examiner {
   explicit Examiner(const io::FleetFiles& folder);

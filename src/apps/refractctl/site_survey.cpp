@@ -59,9 +59,10 @@ std::string describe(const cover::Profile& profile) {
                     : kilobytes >= 100   ? "pages"
                     : mean.requests >= 5 ? "opening connections and short requests"
                                          : "chat and idle tunnels";
-  return fmt::format("good for {}: {} visits, of {} requests, {} KB up and {} KB down on average",
-                     use, profile.recordings.size(), mean.requests, mean.bytes.client / 1000,
-                     kilobytes);
+  return fmt::format(
+      "good for {}: {} visits, of {} requests, {} KB up and {} KB down on average, sent by {}", use,
+      profile.recordings.size(), mean.requests, mean.bytes.client / 1000, kilobytes,
+      name_of(profile.habits.control));
 }
 
 std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options) {
@@ -104,8 +105,8 @@ io::Crawler crawler_of(const Examiner& examiner, const io::Site& site,
 }
 
 // Its paths are public, since only logged-out visitors have asked for them.
-cover::Profile learn(const Examiner& examiner, const io::Site& site, const SiteRecord& options,
-                     io::Browsing::Habits habits) {
+cover::Profile learn(const Examiner& examiner, const io::Site& site, const io::Sending& sending,
+                     const SiteRecord& options, io::Browsing::Habits habits) {
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
   habits.pause = pause_of(options);
@@ -135,6 +136,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const SiteR
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
   }
+  sending.apply_to(profile.habits);
   profile.yardstick_ns = yardstick / 1ns;
   // Until it has closed, the crawler's connection counts against a site's limit.
   std::this_thread::sleep_for(std::max<Duration>(habits.pause, 250ms));
@@ -143,10 +145,14 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const SiteR
   return profile;
 }
 
+struct Checked : io::Probe {
+  io::Sending sending;
+};
+
 // Throws Error if the address fails a check, and io::Unfit if its users would stand out.
-io::Probe check(const Examiner& examiner, const std::string& host, const Endpoint& server,
-                double relay_ms) {
-  io::Probe probe = examiner.probe(host, server);
+Checked check(const Examiner& examiner, const std::string& host, const Endpoint& server,
+              double relay_ms) {
+  const io::Probe probe = examiner.probe(host, server);
   for (const Finding& finding : examiner.judge(probe, relay_ms)) {
     if (!finding.fine) {
       throw Error("at {}, {}", server.address.to_string(), finding.text);
@@ -160,10 +166,10 @@ io::Probe check(const Examiner& examiner, const std::string& host, const Endpoin
   if (sending.kind == io::Sending::Kind::kUnknown) {
     throw Error("{}", text);
   }
-  return probe;
+  return {probe, sending};
 }
 
-using Passed = std::map<IpAddress, io::Probe>;
+using Passed = std::map<IpAddress, Checked>;
 
 // The way from here is not the users' way. So a site that they have needs one address that
 // passes, and any other site needs all.
@@ -173,7 +179,10 @@ Passed check_all(const Examiner& examiner, const std::string& host,
   Passed passed;
   for (const IpAddress& address : addresses) {
     try {
-      const io::Probe probe = check(examiner, host, {address, options.port}, options.relay_ms);
+      const Checked probe = check(examiner, host, {address, options.port}, options.relay_ms);
+      if (!passed.empty() && passed.begin()->second.sending.control != probe.sending.control) {
+        throw io::Unfit("{}", kMixedControls);
+      }
       passed.emplace(address, probe);
       if (probe.may_fragment) {
         warnings.push_back(fmt::format("at {}, {}", address.to_string(), kMayFragment));
@@ -215,9 +224,10 @@ std::vector<IpAddress> addresses_to_list(const io::Addresses& now, const Passed&
 }
 
 // Fills in the record, and the profile unless `listed` still describes the site.
-void survey_content(const Examiner& examiner, const io::Site& site, const tls::Session& session,
+void survey_content(const Examiner& examiner, const io::Site& site, const Checked& checked,
                     const std::optional<SiteRecord>& listed, Surveyed& found) {
   SiteRecord& record = found.record;
+  const tls::Session& session = checked.session;
   std::optional crawler(crawler_of(examiner, site, record));
   record.traits = fmt::format(
       "\"{}\" with {}, suite {:x} and group {:x}", crawler->get(crawler->front_page()).server,
@@ -246,7 +256,8 @@ void survey_content(const Examiner& examiner, const io::Site& site, const tls::S
   const std::string cookies = cookies_for(*crawler, record);
   // Its idle connection would count against a site's limit.
   crawler.reset();
-  const cover::Profile profile = learn(examiner, site, record, {crawl.pages, cookies});
+  const cover::Profile profile =
+      learn(examiner, site, checked.sending, record, {crawl.pages, cookies});
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
 }
@@ -266,9 +277,12 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const Passed passed =
       check_all(examiner, host, addresses.to_check, options, in_use, found.warnings);
   found.addresses = addresses_to_list(addresses, passed, listed_at);
-  if (!table || table->unlisted || table->port != options.port) {
+  const tcp::Control control = passed.begin()->second.sending.control;
+  const bool sends_otherwise =
+      table && control_of(examiner.files, table->profile).value_or(control) != control;
+  if (!table || table->unlisted || table->port != options.port || sends_otherwise) {
     std::erase_if(found.addresses, [&](const IpAddress& address) {
-      return !has_passed(examiner.files, host, {address, options.port});
+      return !has_passed(examiner.files, host, {address, options.port}, control);
     });
   }
   const auto& [visited, probe] = *std::ranges::max_element(passed, {}, [](const auto& each) {
@@ -276,8 +290,18 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   });
 
   const io::Site site = examiner.site(host, {visited, options.port});
+  if (sends_otherwise) {
+    try {
+      survey_content(examiner, site, probe, std::nullopt, found);
+    } catch (const std::exception& error) {
+      throw io::Unfit("{}, unlike its profile, and was not learned again: {}", probe.sending.text,
+                      error.what());
+    }
+    found.news.insert(0, probe.sending.text + " now; ");
+    return found;
+  }
   try {
-    survey_content(examiner, site, probe.session, listed, found);
+    survey_content(examiner, site, probe, listed, found);
   } catch (const Passing& passing) {
     if (!listed) {
       throw;

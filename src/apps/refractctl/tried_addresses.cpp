@@ -1,5 +1,6 @@
 #include "apps/refractctl/tried_addresses.hpp"
 
+#include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_check.hpp"
 #include "wire/error.hpp"
@@ -51,10 +52,18 @@ Listed listed_already(const FleetFiles& files, const State& last,
   return listed;
 }
 
-void require_pass(const FleetFiles& files, const io::Site& site) try {
+bool changes_control(const FleetFiles& files, const config::Decoy& decoy, const State& last) {
+  const auto hash = last.profiles.find(decoy.name);
+  const std::string old = hash == last.profiles.end() ? "" : archive_name(hash->second);
+  // Versions that kept no copy knew only CUBIC.
+  return old != decoy.profile && control_of(files, decoy.profile).value_or(tcp::Control::kCubic) !=
+                                     control_of(files, old).value_or(tcp::Control::kCubic);
+}
+
+void require_pass(const FleetFiles& files, const io::Site& site, tcp::Control control) try {
   if (const io::Sending sending = try_address(files, site);
-      sending.kind != io::Sending::Kind::kCubic) {
-    throw Error("{}", sending.text);
+      sending.kind != io::Sending::Kind::kNamed || sending.control != control) {
+    throw Error("its profile is for {}, and {}", name_of(control), sending.text);
   }
 } catch (const Error& error) {
   throw Error(
@@ -72,16 +81,27 @@ io::Sending try_address(const FleetFiles& files, const io::Site& site) {
   if (!exists(files.fleet_path())) {
     return sending;
   }
-  if (sending.kind == io::Sending::Kind::kOther) {
+  const bool named = sending.kind == io::Sending::Kind::kNamed;
+  if (sending.kind == io::Sending::Kind::kOther ||
+      (named && exists(note) && !has_passed(files, site.host, site.address, sending.control))) {
     remove_all(note.parent_path());
-  } else if (sending.kind == io::Sending::Kind::kCubic && !exists(note)) {
-    io::write_file(note, "CUBIC");
+  }
+  if (named && !exists(note)) {
+    io::write_file(note, name_of(sending.control));
   }
   return sending;
 }
 
-bool has_passed(const FleetFiles& files, const std::string& host, const Endpoint& address) {
-  return exists(note_of(files, host, address));
+bool has_passed(const FleetFiles& files, const std::string& host, const Endpoint& address,
+                tcp::Control control) {
+  const io::Path note = note_of(files, host, address);
+  return exists(note) && io::read_file(note) == name_of(control);
+}
+
+std::optional<tcp::Control> control_of(const FleetFiles& files, const std::string& profile) try {
+  return cover::Profile::parse(as_bytes(io::read_file(files.resolve(profile)))).habits.control;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 void check_new_addresses(const FleetFiles& files, const config::Fleet& fleet, const State& last,
@@ -89,15 +109,21 @@ void check_new_addresses(const FleetFiles& files, const config::Fleet& fleet, co
   const Listed listed = listed_already(files, last, nodes);
   std::optional<Examiner> examiner;
   for (const config::Decoy& decoy : fleet.decoys) {
-    for (const IpAddress& address : decoy.addresses) {
-      if (listed.contains({decoy.name, address, decoy.port}) ||
-          has_passed(files, decoy.name, {address, decoy.port})) {
+    std::vector<IpAddress> added = decoy.addresses;
+    if (!changes_control(files, decoy, last)) {
+      std::erase_if(added, [&](const IpAddress& address) {
+        return listed.contains({decoy.name, address, decoy.port});
+      });
+    }
+    const auto control = added.empty() ? std::nullopt : control_of(files, decoy.profile);
+    for (const IpAddress& address : added) {
+      if (has_passed(files, decoy.name, {address, decoy.port}, control.value())) {
         continue;
       }
       if (!examiner) {
         examiner.emplace(files, fleet);
       }
-      require_pass(files, examiner->site(decoy.name, {address, decoy.port}));
+      require_pass(files, examiner->site(decoy.name, {address, decoy.port}), *control);
     }
   }
 }

@@ -13,10 +13,14 @@ namespace refract::ctl {
 // another way takes all of the site's notes with it, since the others may have changed too.
 io::Sending try_address(const io::FleetFiles& files, const io::Site& site);
 
-bool has_passed(const io::FleetFiles& files, const std::string& host, const Endpoint& address);
+bool has_passed(const io::FleetFiles& files, const std::string& host, const Endpoint& address,
+                tcp::Control control);
 
-// Tries each listed address that has not passed, and that neither the folder nor one of the nodes
-// has given to users already. Throws Error if one fails.
+// With which relays play a profile of the folder. Nothing for a bad file.
+std::optional<tcp::Control> control_of(const io::FleetFiles& files, const std::string& profile);
+
+// Tries each listed address that has not passed with its profile's control, unless the folder or a
+// node has given it to users with that already. Throws Error if one fails.
 void check_new_addresses(const io::FleetFiles& files, const config::Fleet& fleet, const State& last,
                          const std::vector<Holding>& nodes);
 

@@ -11,6 +11,7 @@
 #include "io/system/clock.hpp"
 #include "tcp/loss_reaction.hpp"
 #include "tcp/segment.hpp"
+#include "tcp/startup_pace.hpp"
 
 namespace refract::io {
 namespace {
@@ -62,7 +63,11 @@ class Caller {
   struct Flight {
     // By sequence number. A card may have merged several into one.
     std::map<tcp::Seq, Bytes> segments;
+    // From the first of them to the second, and to the last.
+    Duration first_gap{};
     Duration spread{};
+    // Those that did not acknowledge all that we had sent.
+    int stale = 0;
   };
 
   Caller(const Endpoint& server, tcp::Seq first)
@@ -119,6 +124,8 @@ class Caller {
         }
         flight.segments[seq] = to_bytes(in.bytes(std::min<size_t>(in.remaining(), kTinySegment)));
         flight.spread = arrival->at - first;
+        flight.first_gap = flight.segments.size() == 2 ? flight.spread : flight.first_gap;
+        flight.stale += arrival->segment.ack != next_ ? 1 : 0;
       }
     }
     return flight;
@@ -213,24 +220,63 @@ Bytes answer_to(tls::Client& tls, ByteView flight) {
   return tls.poll_output();
 }
 
-tcp::LossReaction react(const Site& site, Duration hold) {
-  crypto::Random random = system_random();
-  tls::Client tls(site.persona, site.roots, {site.host, random.key(), random.key(), {}, wall_now()},
-                  random, now());
-  Caller caller(site.address, {static_cast<uint32_t>(random.u64())});
-  const Duration round_trip = caller.connect(hold);
-  const auto is_window = [](const Caller::Flight& flight) {
-    return std::ssize(flight.segments) >= tcp::LossReaction::kLeastWindow;
-  };
-  caller.write(tls.poll_output());
-  Caller::Flight window = caller.await(hold);
-  if (!is_window(window)) {
-    caller.write(answer_to(tls, caller.take(window)));
+// A handshake up to the site's first full window, which is not yet acknowledged.
+struct Opening {
+  // We take so many of its round trips to answer that window.
+  Opening(const Site& site, Duration hold, double delay)
+      : caller(site.address, {static_cast<uint32_t>(system_random().u64())}) {
+    crypto::Random random = system_random();
+    tls::Client tls(site.persona, site.roots,
+                    {site.host, random.key(), random.key(), {}, wall_now()}, random, now());
+    const Bytes hello = tls.poll_output();
+    round_trip = caller.connect(hold);
+    hold += std::chrono::round<Duration>((delay - 1) * round_trip);
+    const auto is_full = [&] {
+      return std::ssize(window.segments) >= tcp::LossReaction::kLeastWindow;
+    };
+    caller.write(hello);
     window = caller.await(hold);
+    if (!is_full()) {
+      earlier_segments = static_cast<int>(window.segments.size());
+      caller.write(answer_to(tls, caller.take(window)));
+      window = caller.await(hold);
+    }
+    if (!is_full()) {
+      throw Spoiled("its first window has under {} segments", tcp::LossReaction::kLeastWindow);
+    }
   }
-  if (!is_window(window)) {
-    throw Spoiled("its first window has under {} segments", tcp::LossReaction::kLeastWindow);
+
+  Caller caller;
+  Duration round_trip{};
+  Caller::Flight window;
+  // Of a HelloRetryRequest. Each has widened the window.
+  int earlier_segments = 0;
+};
+
+tcp::StartupPace time_startup(const Site& site, Duration hold) {
+  // Late enough that the ACK shows no higher rate, and too soon for a loss probe.
+  Opening opening(site, hold, 1.5);
+  Caller& caller = opening.caller;
+  caller.take(opening.window);
+  caller.acknowledge();
+  // As a ChangeCipherSpec begins.
+  caller.write(Bytes{20});
+  const Caller::Flight answer = caller.await(opening.round_trip);
+  caller.take(answer);
+  const int initial_window =
+      static_cast<int>(opening.window.segments.size()) - opening.earlier_segments;
+  if (answer.segments.size() < 6 || initial_window < 1) {
+    throw Spoiled("its handshake is too short to show its pace");
   }
+  // After a silence the first gap is shorter.
+  return {initial_window, opening.round_trip,
+          (answer.spread - answer.first_gap) / (std::ssize(answer.segments) - 2), answer.stale};
+}
+
+tcp::LossReaction react(const Site& site, Duration hold) {
+  Opening opening(site, hold, 1);
+  Caller& caller = opening.caller;
+  Caller::Flight& window = opening.window;
   const auto first_window = static_cast<int>(window.segments.size());
   const tcp::Seq lost = window.segments.begin()->first;
   // A server that has seen reordering on this path would widen its window at each report until its
@@ -257,31 +303,65 @@ tcp::LossReaction react(const Site& site, Duration hold) {
   if (caller.take(caller.await(0s)).empty()) {
     throw Spoiled("its handshake is too short to fill two windows");
   }
-  return {first_window, static_cast<int>(answer.segments.size()), answer.spread, round_trip,
+  return {first_window, static_cast<int>(answer.segments.size()), answer.spread, opening.round_trip,
           caller.has_sack()};
+}
+
+Sending try_once(const Site& site, Duration hold) {
+  // Against a longer round trip, the jitter of the way is under a percent.
+  constexpr Duration kLongerHold = 200ms;
+  const auto named = [](tcp::Control control, int window) {
+    return Sending{Sending::Kind::kNamed, fmt::format("it sends as {} does", name_of(control)),
+                   control, static_cast<uint16_t>(window)};
+  };
+  const tcp::LossReaction reaction = react(site, hold);
+  const auto difference = reaction.difference();
+  if (!difference) {
+    return named(tcp::Control::kCubic, 0);
+  }
+  if (!reaction.is_paced()) {
+    return {Sending::Kind::kOther, *difference};
+  }
+  const tcp::StartupPace pace = time_startup(site, hold + kLongerHold);
+  if (const auto control = pace.control()) {
+    return named(*control, pace.initial_window);
+  }
+  return {Sending::Kind::kOther,
+          fmt::format("{}, but not as Linux's BBR does: at {}% of its pace, with {} made at once",
+                      *difference, pace.percent(), pace.stale_segments)};
 }
 
 }  // namespace
 
+void Sending::apply_to(tcp::Habits& habits) const {
+  if (control != tcp::Control::kCubic) {
+    habits.control = control;
+    habits.initial_window = initial_window;
+  } else if (habits.control != control) {
+    throw Error("its visits were paced as by BBR, though {}; the cause may be a slow way from here",
+                text);
+  }
+}
+
 Sending try_loss(const Site& site) {
-  std::map<std::string, int> differences;
+  std::map<std::pair<std::string, int>, int> seen;
   std::string last;
   for (int tries = 1; tries <= kTries; ++tries) {
     try {
-      const auto difference = react(site, tries * kHoldStep).difference();
-      if (!difference) {
-        return {Sending::Kind::kCubic, "it sends as CUBIC does"};
+      Sending sending = try_once(site, tries * kHoldStep);
+      const int needed = sending.kind == Sending::Kind::kOther     ? kAlike
+                         : sending.control == tcp::Control::kCubic ? 1
+                                                                   : 2;
+      if (++seen[{sending.text, sending.initial_window}] == needed) {
+        return sending;
       }
-      if (++differences[*difference] == kAlike) {
-        return {Sending::Kind::kOther, *difference};
-      }
-      last = *difference;
+      last = sending.text;
     } catch (const Spoiled& spoiled) {
       last = spoiled.what();
     }
   }
   return {Sending::Kind::kUnknown,
-          fmt::format("none of {} tries showed that it sends as CUBIC does; in the last, {}",
+          fmt::format("{} tries did not show that it sends as CUBIC or BBR does; in the last, {}",
                       kTries, last)};
 }
 

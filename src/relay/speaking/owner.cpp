@@ -217,15 +217,16 @@ std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeo
   }
   takeover.follower.add_jitter(takeover.distance, takeover.jitter_seed);
   const Instant finished = arrival(takeover.follower.trace(), takeover.found.script_at);
-  Voice::Part part{.profile = takeover.profile,
-                   .habits = calibration.applied_to(takeover.profile->habits),
-                   .player = {calibration.applied_to(
-                                  cover::draw(*takeover.profile, {takeover.found.offer.seed})),
-                              cover::Side::kServer, finished},
-                   .records = std::make_unique<TunnelRecords>(context, takeover, now),
-                   .offset = takeover.follower.decoy_bytes().size(),
-                   .timer = std::move(timer)};
-  part.player.take_over(takeover.preamble, now);
+  Voice::Part part{
+      .profile = takeover.profile,
+      .habits = calibration.applied_to(context.settings->catalogue().habits_for(*takeover.profile)),
+      .player = {calibration.applied_to(
+                     cover::draw(*takeover.profile, {takeover.found.offer.seed})),
+                 cover::Side::kServer, finished},
+      .records = std::make_unique<TunnelRecords>(context, takeover, now),
+      .offset = takeover.follower.decoy_bytes().size(),
+      .timer = std::move(timer)};
+  part.player.take_over(takeover.preamble.records, now);
   const auto early = early_bytes(takeover);
   auto voice = std::make_unique<Voice>(context, notices, std::move(part),
                                        std::move(takeover.follower), takeover.distance);

@@ -83,13 +83,14 @@ std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
   const Instant began = gate.to_local(will->began) - seed.round_trip() / 2;
   const auto offsets = position(*will, visit, sent, received);
   const int64_t counted = received - will->client_script_at;
-  Voice::Part part{.profile = profile,
-                   .habits = calibration->applied_to(profile->habits),
-                   .player = cover::Player::resume(std::move(visit), offsets, now, began),
-                   .records = std::make_unique<FillerRecords>(will->filler_key, counted),
-                   .offset = static_cast<uint64_t>(sent),
-                   .handoff_at = will->handoff_at,
-                   .silent_since = gate.to_local(won.last.time)};
+  Voice::Part part{
+      .profile = profile,
+      .habits = calibration->applied_to(context.settings->catalogue().habits_for(*profile)),
+      .player = cover::Player::resume(std::move(visit), offsets, now, began),
+      .records = std::make_unique<FillerRecords>(will->filler_key, counted),
+      .offset = static_cast<uint64_t>(sent),
+      .handoff_at = will->handoff_at,
+      .silent_since = gate.to_local(won.last.time)};
   tcp::LastHeaders last{.next_seq = header->seq,
                         .ack = header->ack,
                         .timestamps = header->timestamps.value_or(tcp::Timestamps{}),

@@ -158,9 +158,8 @@ def congestion_control(lab, name, *more):
         lab.output("docs", ["ip", "route", "change", *route])
 
 
-@pytest.mark.parametrize("control, cause", [("bbr", "it paces its segments"),
-                                            ("reno", "keeps 5 segments of 10")])
-def test_a_site_that_does_not_send_as_cubic_does_is_not_listed(operator, tmp_path, control, cause):
+def test_a_site_that_sends_as_neither_cubic_nor_bbr_does_is_not_listed(operator, tmp_path):
+    control, cause = "reno", "keeps 5 segments of 10"
     site, name = operator.lab.plan.sites[0], operator.names[0]
     profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
     with congestion_control(operator.lab, control):
@@ -170,6 +169,28 @@ def test_a_site_that_does_not_send_as_cubic_does_is_not_listed(operator, tmp_pat
         said = operator.ctl("decoy", "survey", *operator.names[:2], *QUICK, ok=False)
     assert f"at {site.ipv4}, " in said and cause in said
     assert set(operator.listed()) == set(operator.names) - {name}
+
+
+def test_a_site_with_bbr_at_only_one_address_is_not_listed(operator, tmp_path):
+    name, cause = operator.names[0], "its addresses differ in their congestion control"
+    profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
+    with congestion_control(operator.lab, "bbr"):
+        assert cause in operator.ctl("decoy", "check", name, ok=False)
+        assert cause in operator.ctl("profile", "probe", profile, ok=False)
+        operator.resolve(operator.names[1], operator.lab.plan.sites[1].ipv6)
+        assert cause in operator.ctl("decoy", "survey", *operator.names[:2], *QUICK, ok=False)
+    assert set(operator.listed()) == set(operator.names) - {name}
+
+
+def test_a_site_that_turns_to_bbr_is_learned_again(operator):
+    site, name = operator.lab.plan.sites[0], operator.names[0]
+    operator.resolve(name, site.ipv4)
+    with congestion_control(operator.lab, "bbr"):
+        assert "its listed profile is for CUBIC" in operator.ctl("decoy", "check", name, ok=False)
+        assert "it sends as BBR does now" in operator.ctl("decoy", "survey", name, *QUICK)
+        operator.ctl("decoy", "check", name)
+    said = operator.ctl("set", name, "addresses", site.ipv6, ok=False)
+    assert "its profile is for BBR, and it sends as CUBIC does" in said
 
 
 def test_an_address_is_tried_when_it_is_listed_by_hand(operator):
@@ -185,7 +206,7 @@ def test_an_address_is_tried_when_it_is_listed_by_hand(operator):
 
 @pytest.mark.parametrize("reordering", [4, 12])
 @pytest.mark.parametrize("control, said", [("cubic", "it sends as CUBIC does"),
-                                           ("bbr", "it paces its segments"),
+                                           ("bbr", "it sends as BBR does"),
                                            ("reno", "keeps 5 segments of 10")])
 def test_a_server_that_remembers_reordering_is_judged_alike(operator, control, said, reordering):
     """Linux keeps what it has seen of a client's path, and is then slow to call a segment lost."""
