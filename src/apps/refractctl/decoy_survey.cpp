@@ -41,6 +41,7 @@ struct Job {
   std::optional<Surveyed> found;
   // It failed with io::Unfit.
   bool unfit = false;
+  Embedding embedding;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
   [[nodiscard]] bool moved() const {
@@ -168,11 +169,15 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
+    job.embedding = {record->embedder, record->pages};
+    for (const auto& [url, size] : record->sizes) {
+      job.embedding.files.insert(url);
+    }
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
   const bool posts = record && job.table && !holds_only_get(files.resolve(job.table->profile));
   job.found = survey_site(examiner, job.host, options, job.table && !posts ? record : std::nullopt,
-                          job.table, job.in_use);
+                          job.table, job.in_use, job.embedding);
   job.found->news.insert(0, posts ? "its profile held requests other than GET; " : "");
   const bool learned = !job.found->profile.empty();
   const std::string move =
@@ -193,6 +198,53 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
 } catch (const std::exception& error) {
   job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
+}
+
+void run_all(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
+             const Options& options, bool by_name) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers(std::min(options.at_once, jobs.size()));
+  std::ranges::generate(workers, [&] {
+    return std::jthread([&] {
+      for (size_t i = next++; i < jobs.size(); i = next++) {
+        run(files, jobs[i], examiner, options, by_name);
+      }
+    });
+  });
+}
+
+bool is_host_name(const std::string& word) try {
+  return host_in(word) == word;
+} catch (const Error&) {
+  return false;
+}
+
+// Surveys the hosts whose files these sites embed, unless the station has ever known them. Nobody
+// asked for them, so one that cannot be a decoy is no failure.
+void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
+                  Options options) {
+  const State state = read_unchecked_state(files);
+  std::map<std::string, Embedding> found;
+  for (const Job& job : jobs) {
+    if (job.passed()) {
+      found.insert(job.found->embedded.begin(), job.found->embedded.end());
+    }
+  }
+  std::vector<Job> more;
+  for (const auto& [host, embedding] : found) {
+    if (!is_host_name(host) || state.former.contains(host) ||
+        std::ranges::count(jobs, host, &Job::host) > 0) {
+      continue;
+    }
+    if (Job job = job_for(files, examiner.fleet, host); !job.table && !job.record) {
+      job.embedding = embedding;
+      report(job, "found", fmt::format("pages of {} embed its files", embedding.site));
+      more.push_back(std::move(job));
+    }
+  }
+  options.port = SurveyOptions().port;
+  run_all(files, more, examiner, options, true);
+  std::ranges::copy_if(more, std::back_inserter(jobs), &Job::passed);
 }
 
 // Returns false if the job's findings had to be dropped.
@@ -262,20 +314,13 @@ void survey(const io::FleetFiles& files, const Options& options) {
   }
   io::Browsing::check_host(examiner.persona);
   fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} min.\n", jobs.size(),
-             std::ceil((options.timeout_seconds +
-                        (options.pause + 1) * static_cast<double>(options.visits + 20)) /
+             std::ceil((options.timeout_seconds + (examiner.persona.name == "chromium" ? 4 : 1) *
+                                                      (options.pause + 1) *
+                                                      static_cast<double>(options.visits + 20)) /
                        60));
   std::fflush(stdout);
-  std::atomic<size_t> next = 0;
-  std::vector<std::jthread> workers(std::min(options.at_once, jobs.size()));
-  std::ranges::generate(workers, [&] {
-    return std::jthread([&] {
-      for (size_t i = next++; i < jobs.size(); i = next++) {
-        run(files, jobs[i], examiner, options, by_name);
-      }
-    });
-  });
-  workers.clear();
+  run_all(files, jobs, examiner, options, by_name);
+  add_embedded(files, jobs, examiner, options);
 
   const size_t failed = std::ranges::count_if(jobs, &Job::failed);
   const size_t working = std::ranges::count_if(jobs, &Job::passed);

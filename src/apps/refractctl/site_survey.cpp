@@ -76,11 +76,33 @@ std::string cookies_for(const io::Crawler& crawler, const SurveyOptions& options
   return cookies;
 }
 
+// Each costs the site another survey's visits.
+std::map<std::string, Embedding> most_embedded(const std::string& site,
+                                               const io::Browsing& browsing, size_t visits) {
+  constexpr size_t kMostHosts = 4;
+  std::multimap<size_t, std::string, std::greater<>> by_use;
+  for (const auto& [host, use] : browsing.embedded()) {
+    if (4 * use.visits >= visits) {
+      by_use.emplace(use.visits, host);
+    }
+  }
+  std::map<std::string, Embedding> most;
+  for (const auto& [count, host] : by_use | std::views::take(kMostHosts)) {
+    const io::Browsing::Embedded& use = browsing.embedded().at(host);
+    most[host] = {site, use.pages, use.files};
+  }
+  return most;
+}
+
 // Most of what can fail here is ours: the browser, the capture, or the room for it.
-cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Habits& habits) try {
+cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Habits& habits,
+                                    Surveyed& found) try {
   const io::Browsing browsing(site, habits);
   if (!exists(browsing.key_log())) {
     throw Error("its program made no connection");
+  }
+  if (found.record.embedder.empty()) {
+    found.embedded = most_embedded(site.host, browsing, habits.visits);
   }
   cover::Learner::Result learned =
       learn_from(site.host, {browsing.capture()}, {browsing.key_log()}, true);
@@ -106,7 +128,8 @@ io::Crawler crawler_of(const Examiner& examiner, const io::Site& site,
 
 // Its paths are public, since only logged-out visitors have asked for them.
 cover::Profile learn(const Examiner& examiner, const io::Site& site, const io::Sending& sending,
-                     const SiteRecord& options, io::Browsing::Habits habits) {
+                     io::Browsing::Habits habits, Surveyed& found) {
+  const SiteRecord& options = found.record;
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
   habits.pause = pause_of(options);
@@ -117,7 +140,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const io::S
         "chromium needs none, and if scripts set more, say how many with --cookie-bytes",
         habits.cookies.size(), cover::kOfferRoom);
   }
-  const cover::Learner::Result learned = learn_visits(site, habits);
+  const cover::Learner::Result learned = learn_visits(site, habits, found);
   const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
   if (const auto doubt = doubt_about(learned, habits.pages)) {
     throw Passing("{}", *doubt);
@@ -223,9 +246,26 @@ std::vector<IpAddress> addresses_to_list(const io::Addresses& now, const Passed&
   return {all.begin(), all.end()};
 }
 
+io::Crawler::Crawl sample(io::Crawler& crawler, const std::set<std::string>& files) {
+  // A query may be an order to the site.
+  const auto is_plain = [&](const std::string& url) {
+    return crawler.is_open(url) && url.find('?') == std::string::npos;
+  };
+  io::Crawler::Crawl crawl;
+  for (const std::string& url : files | std::views::filter(is_plain) | std::views::take(kSamples)) {
+    const io::Crawler::Answer answer = crawler.get(url);
+    crawl.errors += answer.is_error() ? 1 : 0;
+    if (answer.status == 200) {
+      crawl.pages.push_back({url, answer.body.size()});
+    }
+  }
+  return crawl;
+}
+
 // Fills in the record, and the profile unless `listed` still describes the site.
 void survey_content(const Examiner& examiner, const io::Site& site, const Checked& checked,
-                    const std::optional<SiteRecord>& listed, Surveyed& found) {
+                    const std::optional<SiteRecord>& listed, const Embedding& embedding,
+                    Surveyed& found) {
   SiteRecord& record = found.record;
   const tls::Session& session = checked.session;
   std::optional crawler(crawler_of(examiner, site, record));
@@ -244,7 +284,9 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
     found.news = *change + "; ";
   }
 
-  const io::Crawler::Crawl crawl = crawler->find_pages(kPages);
+  const bool has_pages = embedding.site.empty();
+  const io::Crawler::Crawl crawl =
+      has_pages ? crawler->find_pages(kPages) : sample(*crawler, embedding.files);
   const bool has_lasted =
       listed && listed->doubted != 0 && 1s * (record.learned - listed->doubted) > kLongestDoubt;
   if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
@@ -256,8 +298,12 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
   const std::string cookies = cookies_for(*crawler, record);
   // Its idle connection would count against a site's limit.
   crawler.reset();
+  std::vector<io::Crawler::Page> pages;
+  for (const std::string& url : embedding.pages) {
+    pages.push_back({url});
+  }
   const cover::Profile profile =
-      learn(examiner, site, checked.sending, record, {crawl.pages, cookies});
+      learn(examiner, site, checked.sending, {has_pages ? crawl.pages : pages, cookies}, found);
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
 }
@@ -266,14 +312,18 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::optional<config::Decoy>& table, bool in_use) {
+                     const std::optional<config::Decoy>& table, bool in_use,
+                     const Embedding& embedding) {
   examiner.require_consent(host);
+  examiner.require_consent(embedding.site);
   // Nothing tells where a removed site was listed, so its users may need any of its addresses.
   const std::vector<IpAddress> listed_at = table    ? table->addresses
                                            : in_use ? io::every_address_of(host)
                                                     : std::vector<IpAddress>();
   const io::Addresses addresses = io::addresses_of(host, listed_at);
   Surveyed found{.record = {options, io::wall_now().time_since_epoch() / 1s}};
+  found.record.embedder = embedding.site;
+  found.record.pages = embedding.pages;
   const Passed passed =
       check_all(examiner, host, addresses.to_check, options, in_use, found.warnings);
   found.addresses = addresses_to_list(addresses, passed, listed_at);
@@ -292,7 +342,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   const io::Site site = examiner.site(host, {visited, options.port});
   if (sends_otherwise) {
     try {
-      survey_content(examiner, site, probe, std::nullopt, found);
+      survey_content(examiner, site, probe, std::nullopt, embedding, found);
     } catch (const std::exception& error) {
       throw io::Unfit("{}, unlike its profile, and was not learned again: {}", probe.sending.text,
                       error.what());
@@ -301,7 +351,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     return found;
   }
   try {
-    survey_content(examiner, site, probe, listed, found);
+    survey_content(examiner, site, probe, listed, embedding, found);
   } catch (const Passing& passing) {
     if (!listed) {
       throw;

@@ -25,10 +25,21 @@ struct SiteRecord : SurveyOptions {
   Sample sizes;
   // Since when every survey has taken its content for a passing state. Zero: the last did not.
   int64_t doubted = 0;
+  // For a host of pictures, scripts or tiles: the site, and its pages, by which it is visited.
+  std::string embedder;
+  std::set<std::string> pages;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
                                               cookie_bytes, timeout_seconds, learned, traits, sizes,
-                                              doubted)
+                                              doubted, embedder, pages)
+};
+
+// How a host is visited that has no pages of its own. Without a site, it has.
+struct Embedding {
+  std::string site;
+  std::set<std::string> pages;
+  // Some of the host's own, to tell by when it has changed.
+  std::set<std::string> files;
 };
 
 struct Surveyed {
@@ -42,12 +53,15 @@ struct Surveyed {
   std::string news;
   // Its content was neither learned nor judged, and `news` says why. Its addresses stand.
   bool put_off = false;
+  // By name, the few other hosts that most visits reached.
+  std::map<std::string, Embedding> embedded;
 };
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
 // if that fails; io::Unfit is the one kind that unlists. It is `in_use` if users may hold it.
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
-                     const std::optional<config::Decoy>& table, bool in_use);
+                     const std::optional<config::Decoy>& table, bool in_use,
+                     const Embedding& embedding);
 
 }  // namespace refract::ctl

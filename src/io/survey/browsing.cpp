@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/survey/child.hpp"
+#include "io/survey/net_log.hpp"
 #include "io/survey/recorder.hpp"
 #include "io/system/clock.hpp"
 
@@ -14,6 +15,10 @@ namespace {
 using Command = std::vector<std::string>;
 
 constexpr Duration kLongestVisit = 60s;
+constexpr Duration kLastPackets = 100ms;
+// A reader who stays gives the browser this long, and then reads for up to so many pauses.
+constexpr Duration kLoading = 4s;
+constexpr int kLongestStay = 10;
 constexpr uid_t kNobody = 65534;
 
 // What a person on Linux sends, where the headless browser would name itself.
@@ -76,9 +81,17 @@ Command curl_visit(const Site& site, const Browsing::Habits& habits, const Path&
   return command;
 }
 
-// One profile for all visits keeps the site's cookies, and no cache keeps its objects.
+struct Reading {
+  std::string url;
+  // It has the cache of the earlier readers who had one, and so mostly revalidates.
+  bool returns = false;
+  // For how long the page stays open, and makes its own calls. Zero: only until it has loaded.
+  Duration stay{};
+};
+
+// One profile for all visits keeps the site's cookies.
 Command chromium_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
-                       const std::string& url) {
+                       const Reading& reading) {
   Command command{"chromium",
                   "--headless",
                   "--disable-gpu",
@@ -89,7 +102,8 @@ Command chromium_visit(const Site& site, const Browsing::Habits& habits, const P
                   "--disable-component-update",
                   "--disable-sync",
                   "--password-store=basic",
-                  "--disk-cache-dir=/dev/null",
+                  "--disk-cache-dir=" + (reading.returns ? folder / "cache" : "/dev/null").string(),
+                  "--log-net-log=" + (folder / "net.json").string(),
                   "--user-data-dir=" + (folder / "browser").string(),
                   "--load-extension=" + (folder / "filter").string(),
                   fmt::format("--user-agent={}", kUserAgent),
@@ -99,7 +113,10 @@ Command chromium_visit(const Site& site, const Browsing::Habits& habits, const P
     // It takes roots only from a database. The site was checked against them at this address.
     command.emplace_back("--ignore-certificate-errors");
   }
-  command.insert(command.end(), {"--dump-dom", fmt::format("https://{}/{}", kEntrance, url)});
+  if (reading.stay == 0s) {
+    command.emplace_back("--dump-dom");
+  }
+  command.push_back(fmt::format("https://{}/{}", kEntrance, reading.url));
   return command;
 }
 
@@ -135,19 +152,43 @@ Browsing::Browsing(const Site& site, const Habits& habits) {
   }
   crypto::Random random = system_random();
   if (browser) {
-    run(chromium_visit(site, habits, folder_.path, habits.pages.front().url));
-    // That visit only fetched the cookies.
-    remove(key_log());
+    browse(site, habits, random);
+    return;
   }
   for (size_t i = 0; i < habits.visits; ++i) {
-    run(browser ? chromium_visit(site, habits, folder_.path, draw_page(habits, random).url)
-                : curl_visit(site, habits, folder_.path, random));
-    std::this_thread::sleep_for(std::max<Duration>(habits.pause, 100ms));
+    run(curl_visit(site, habits, folder_.path, random));
+    std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
   }
 }
 
+void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& random) {
+  run(chromium_visit(site, habits, folder_.path, {habits.pages.front().url, true}));
+  // That visit only fetched the cookies, and began the cache.
+  remove(key_log());
+  // A returning reader may make no connection at all, so those come on top.
+  for (size_t i = 0; i < habits.visits * 4 / 3; ++i) {
+    const Reading reading{
+        draw_page(habits, random).url, i % 4 == 3,
+        random.below(2) == 0 || habits.pause == 0s
+            ? 0s
+            : kLoading + std::chrono::round<Duration>(habits.pause * kLongestStay * random.unit())};
+    run(chromium_visit(site, habits, folder_.path, reading), reading.stay);
+    std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
+    const Path log = folder_.path / "net.json";
+    for (auto& [host, files] :
+         fetched_by_pages(is_regular_file(symlink_status(log)) ? read_file(log) : "")) {
+      Embedded& other = embedded_[host];
+      ++other.visits;
+      other.pages.insert(reading.url);
+      other.files.merge(files);
+    }
+    remove(log);
+  }
+  embedded_.erase(site.host);
+}
+
 // What a site sends must not run with the rights to read the station's keys.
-void Browsing::run(std::vector<std::string> command) const {
+void Browsing::run(std::vector<std::string> command, Duration stay) const {
   command.insert(command.begin(),
                  {"env", "HOME=" + folder_.path.string(), "SSLKEYLOGFILE=" + key_log().string()});
   if (geteuid() == 0) {
@@ -155,9 +196,16 @@ void Browsing::run(std::vector<std::string> command) const {
                                      absl::StrCat("--regid=", kNobody)});
   }
   const Child child(std::move(command));
-  for (const Instant deadline = now() + kLongestVisit; child.running() && now() < deadline;) {
-    std::this_thread::sleep_for(20ms);
+  const auto wait = [&](Duration most) {
+    for (const Instant deadline = now() + most; child.running() && now() < deadline;) {
+      std::this_thread::sleep_for(20ms);
+    }
+  };
+  if (stay > 0s) {
+    wait(stay);
+    child.ask_to_end();
   }
+  wait(kLongestVisit);
 }
 
 }  // namespace refract::io

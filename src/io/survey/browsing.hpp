@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "io/survey/crawler.hpp"
 #include "io/survey/tls_link.hpp"
 #include "io/system/files.hpp"
@@ -11,6 +14,7 @@ namespace refract::io {
 class Browsing {
  public:
   struct Habits {
+    // The site's own, or those of another that embed its files.
     std::vector<Crawler::Page> pages;
     // For curl. A browser collects its own.
     std::string cookies;
@@ -18,6 +22,13 @@ class Browsing {
     std::string roots;
     size_t visits = 0;
     Duration pause{};
+  };
+
+  // Another host, from which the pages have made the browser fetch files.
+  struct Embedded {
+    size_t visits = 0;
+    std::set<std::string> pages;
+    std::set<std::string> files;
   };
 
   // Throws Error if this machine could browse no site at all.
@@ -28,6 +39,7 @@ class Browsing {
 
   [[nodiscard]] Path capture() const { return folder_.path / "visits.pcap"; }
   [[nodiscard]] Path key_log() const { return folder_.path / "visits.keys"; }
+  [[nodiscard]] const std::map<std::string, Embedded>& embedded() const { return embedded_; }
 
  private:
   struct Folder {
@@ -38,9 +50,12 @@ class Browsing {
     Path path;
   };
 
-  void run(std::vector<std::string> command) const;
+  void browse(const Site& site, const Habits& habits, crypto::Random& random);
+  // After `stay`, unless that is zero, the program is asked to end.
+  void run(std::vector<std::string> command, Duration stay = {}) const;
 
   Folder folder_;
+  std::map<std::string, Embedded> embedded_;
 };
 
 }  // namespace refract::io

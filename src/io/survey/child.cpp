@@ -35,6 +35,8 @@ Child::~Child() {
   waitpid(id_, nullptr, 0);
 }
 
+void Child::ask_to_end() const { kill(id_, SIGTERM); }
+
 // Leaves it unreaped, so that its id stays ours.
 bool Child::running() const {
   siginfo_t info{};

@@ -16,6 +16,7 @@ class Child {
   ~Child();
 
   [[nodiscard]] bool running() const;
+  void ask_to_end() const;
 
  private:
   pid_t id_ = 0;
