@@ -46,9 +46,9 @@ def _options(args: Namespace, name: str) -> Options:
     bed = BEDS[name]
     options = Options(taps=2, relays=8, clients=args.newcomers if name == "large" else args.clients,
                       routes=bed.routes, seed=args.seed, catalogue=bed.catalogue,
-                      get_only=bed.get_only, visits=args.visits,
+                      get_only=bed.get_only, surveyed=bed.surveyed, visits=args.visits,
                       client_flags=tuple(args.client_flags.split()))
-    return replace(options, visits=profiles.visits_for(options))
+    return options if bed.surveyed else replace(options, visits=profiles.visits_for(options))
 
 
 def _settle(trial: Trial) -> None:
@@ -105,7 +105,8 @@ def main() -> int:
     arguments.add_argument("--reading", type=float, nargs=2, default=[5, 60], metavar="SECONDS")
     arguments.add_argument("--visits", type=int, default=0, help="to learn each profile from")
     arguments.add_argument("--newcomers", type=int, default=100, help="to the large catalogue")
-    arguments.add_argument("--beds", nargs="+", choices=list(BEDS), default=list(BEDS))
+    arguments.add_argument("--beds", nargs="+", choices=list(BEDS),
+                           default=[name for name, bed in BEDS.items() if not bed.surveyed])
     arguments.add_argument("--only", nargs="+", choices=list(PARTS), default=list(PARTS))
     arguments.add_argument("--client-flags", default="", help="as in --client-flags='--thrift 1'")
     arguments.add_argument("--frontier", type=Path, metavar="PLOT",

@@ -66,6 +66,7 @@ def _add_options(up: argparse.ArgumentParser) -> None:
                     help=f"default {','.join(usual.decoys)}")
     up.add_argument("--catalogue", type=int, metavar="N", help="list this many sites in all")
     up.add_argument("--get-only", action="store_true", help="only decoys that are sent no POST")
+    up.add_argument("--surveyed", action="store_true", help="real sites, listed by a survey")
     up.add_argument("--visits", type=int, metavar="N", help="to learn each decoy's profile from")
     up.add_argument("--persona", help=f"default {usual.persona}")
     up.add_argument("--no-jitter", dest="jitter", action="store_false")

@@ -32,7 +32,7 @@ def start_sites(lab: Lab) -> None:
 
 def check(options: Options) -> None:
     options.check()
-    known = traffic.DECOYS | traffic.EXTRA
+    known = traffic.ALL
     for decoy in options.decoys:
         if decoy not in known:
             raise LabError(f"there is no decoy '{decoy}'; there are {', '.join(known)}")

@@ -10,6 +10,7 @@ from pathlib import Path
 from lab import wiring
 from lab.plan import BACKPLANE_PREFIX, Host, Plan
 from lab.runtime import NAMESPACES, Lab, end_process, in_parallel, namespace_prefix, run
+from lab.traffic.sites import ALL
 from lab.wiring import BACKPLANE, INTERNET
 
 # `ip netns exec` lays the files in NAME/ here over those in /etc.
@@ -39,6 +40,11 @@ def backplane_mac(host: Host) -> str:
 
 def server_name(decoy: Host) -> str:
     return f"{decoy.name}.example"
+
+
+def control_of(plan: Plan, host: Host) -> str:
+    site = ALL.get(host.machine)
+    return "BBR" if site and (plan.options.bbr or site.bbr) else "CUBIC"
 
 
 def _cables(plan: Plan, host: Host) -> list[Cable]:
@@ -82,7 +88,7 @@ def _set_up(lab: Lab, namespace: str, sysctls: dict[str, int], commands: list[st
 
 def _address_commands(plan: Plan, host: Host) -> list[str]:
     commands = []
-    control = "bbr" if host in plan.decoys and plan.options.bbr else "cubic"
+    control = control_of(plan, host).lower()
     for address, everything in ((host.ipv4, "0.0.0.0/0"), (host.ipv6, "::/0")):
         if address:
             commands.append(f"address add {address} dev {UPLINK}")

@@ -10,6 +10,8 @@ from lab.errors import LabError
 
 STANDARD_DECOYS = ("news", "files", "app", "photos", "feed")
 GET_ONLY_DECOYS = ("news", "files", "feed", "docs", "tiles")
+SURVEYED_DECOYS = ("python", "postgres", "httpd", "sqlite", "ikiwiki", "gallery", "pictures",
+                   "atlas", "relief", "monitor")
 ROUTE_MODES = ("symmetric", "split", "mixed", "sparse", "series", "one-way", "untapped")
 MAX_HOSTS = 250
 MAX_CATALOGUE = 5000
@@ -32,6 +34,9 @@ class Options:
     # Shows users whose decoys take no uploads: pages took 1.91 times the direct time, against 1.65.
     # Off, since real sites are mixed. Turn it on to work on uploads. See journal/scheduler.md.
     get_only: bool = False
+    # Real sites that `decoy survey` has listed: the station that an operator gets. Off, since the
+    # survey takes many minutes. Turn it on to see what users pay. See journal/surveyed-bed.md.
+    surveyed: bool = False
     narrow: int = 0  # of the clients, the last so many pass a gate on the way to one decoy only
     skewed: bool = False  # each relay's steady clock is up to a month ahead of the taps'
     shards: int = 1
@@ -63,12 +68,20 @@ class Options:
     def __post_init__(self) -> None:
         if self.get_only and self.decoys == STANDARD_DECOYS:
             object.__setattr__(self, "decoys", GET_ONLY_DECOYS)
+        if self.surveyed:
+            object.__setattr__(self, "persona", "chromium")
+        if self.surveyed and self.decoys == STANDARD_DECOYS:
+            object.__setattr__(self, "decoys", SURVEYED_DECOYS)
 
     def check(self) -> None:
         if self.catalogue and not len(self.decoys) <= self.catalogue <= MAX_CATALOGUE:
             raise LabError(f"--catalogue must be between {len(self.decoys)} and {MAX_CATALOGUE}")
         if self.get_only and not set(self.decoys) <= set(GET_ONLY_DECOYS):
             raise LabError(f"--get-only has only {', '.join(GET_ONLY_DECOYS)}")
+        if any((name in SURVEYED_DECOYS) != self.surveyed for name in self.decoys):
+            raise LabError(f"{', '.join(SURVEYED_DECOYS)} go with --surveyed, and no others do")
+        if self.surveyed and self.catalogue:
+            raise LabError("--surveyed has no --catalogue")
         for kind in ("taps", "relays", "clients", "shards"):
             if not 1 <= getattr(self, kind) <= MAX_HOSTS:
                 raise LabError(f"--{kind} must be between 1 and {MAX_HOSTS}")

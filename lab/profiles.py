@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Iterable
 
-from lab import lifecycle, traffic
+from lab import lifecycle, surveyed, traffic
 from lab.capture import Recorder
 from lab.network import server_name
 from lab.plan import Host, Options, Plan
@@ -154,6 +154,8 @@ def _of_catalogue(lab_name: str, plan: Plan, cache: Path, version: str) -> dict[
 
 def learned(lab_name: str, options: Options) -> dict[str, Path]:
     """Each site's profile file."""
+    if options.surveyed:
+        return surveyed.profiles(lab_name, options)
     sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*")]
     visits, traffic_version = visits_for(options), _digest(sources)
     kind = "chromium-visits" if options.persona == "chromium" else "visits"

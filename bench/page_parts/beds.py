@@ -16,12 +16,14 @@ class Bed:
     flows: float | None = None
     catalogue: int = 0
     get_only: bool = False
+    surveyed: bool = False
 
 
 BEDS = {"symmetric": Bed("symmetric"),
         "mixed": Bed("mixed"),
         "catalogue": Bed("mixed", 1.5, 1.8, 8, catalogue=50),
         "get-only": Bed("mixed", 2, 2.2, catalogue=50, get_only=True),
+        "surveyed": Bed("symmetric", 1.7, surveyed=True),
         "large": Bed("sparse", catalogue=2000)}
 
 

@@ -42,7 +42,7 @@ def bulk(trial: Trial) -> list[Figure]:
     lab, clean, figures = trial.lab, _lossless(trial), []
     lossy = [client for client in trial.clients if client not in clean]
     # In GET requests alone, 10 MB would take many minutes.
-    upload = 500_000 if trial.bed.get_only else 10_000_000
+    upload = 500_000 if trial.bed.get_only else 1_000_000 if trial.bed.surveyed else 10_000_000
     for kind, size, wire in (("download", 50_000_000, 1.3), ("upload", upload, 1.6)):
         activity: Argv = [kind, "--bytes", size, "--timeout", 300]
         # One connection on a lossy link would take minutes, and reaches its rate long before.

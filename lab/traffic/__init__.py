@@ -3,9 +3,10 @@
 from lab.traffic.assets import LAB_WEB, ca_file
 from lab.traffic.ordinary import record_visits, start_ordinary, stop_ordinary, visits_made
 from lab.traffic.servers import start_decoy, start_origin
-from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, Site
+from lab.traffic.sites import ALL, DECOYS, EXTRA, ORIGIN, Site
 
 __all__ = [
+    "ALL",
     "DECOYS",
     "EXTRA",
     "LAB_WEB",

@@ -4,9 +4,11 @@ import shutil
 import subprocess
 from functools import cache
 from pathlib import Path
+from typing import Callable, Iterable
 
 from lab.runtime import BIN, CACHE, locked
-from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, Site
+from lab.traffic import surveyed_pages
+from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, SURVEYED, Site
 
 LAB_WEB = str(BIN / "lab-web")
 
@@ -32,23 +34,41 @@ def issuer_file() -> Path:
 
 
 def key_and_chain(site: Site) -> Path:
-    return _prepared() / f"{site.name}.pem"
+    return _folder_of(site) / f"{site.name}.pem"
 
 
 def document_root(site: Site) -> Path:
-    return _prepared() / site.name
+    return Path(site.root) if site.root else _folder_of(site) / site.name
+
+
+def _folder_of(site: Site) -> Path:
+    if site.name in SURVEYED:
+        return _made(_prepared() / "surveyed-1", _write_surveyed)
+    return _prepared()
+
+
+def _prepared() -> Path:
+    return _made(_FOLDER, _write_files, _write_certificates)
 
 
 @cache
-def _prepared() -> Path:
-    with locked(_FOLDER.with_suffix(".lock")):
-        if not _FOLDER.exists():
-            draft = _FOLDER.with_suffix(".draft")
+def _made(folder: Path, *writers: Callable[[Path], None]) -> Path:
+    with locked(folder.with_suffix(".lock")):
+        if not folder.exists():
+            draft = folder.with_suffix(".draft")
             shutil.rmtree(draft, ignore_errors=True)
-            _write_files(draft)
-            _write_certificates(draft)
-            draft.rename(_FOLDER)
-    return _FOLDER
+            for write in writers:
+                write(draft)
+            draft.rename(folder)
+    return folder
+
+
+def _write_surveyed(folder: Path) -> None:
+    folder.mkdir()
+    surveyed_pages.write(folder)
+    for part in ("issuer.crt", "issuer.key"):
+        shutil.copy(_FOLDER / part, folder)
+    _certify(folder, SURVEYED.values())
 
 
 def _write_files(folder: Path) -> None:
@@ -63,7 +83,11 @@ def _write_files(folder: Path) -> None:
 def _write_certificates(folder: Path) -> None:
     _issue(folder, "root", "Lab Root", "ecdsa", _AUTHORITY, None)
     _issue(folder, "issuer", "Lab Issuer", "rsa", _AUTHORITY, "root")
-    for site in (*DECOYS.values(), *EXTRA.values(), ORIGIN):
+    _certify(folder, (*DECOYS.values(), *EXTRA.values(), ORIGIN))
+
+
+def _certify(folder: Path, sites: Iterable[Site]) -> None:
+    for site in sites:
         extensions = [
             "basicConstraints=critical,CA:FALSE",
             "extendedKeyUsage=serverAuth",

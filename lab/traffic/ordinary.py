@@ -7,6 +7,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
+from lab.errors import LabError
 from lab.runtime import ROOT, Lab
 from lab.traffic.assets import LAB_WEB, ca_file, issuer_file
 
@@ -18,6 +19,8 @@ _MANY = 20
 
 
 def visitor_command(lab: Lab, decoys: list[str], rate: float, seed: int, host: str) -> list[str]:
+    if lab.plan.options.surveyed:
+        raise LabError("the surveyed sites have no ordinary visitors")
     own_seed = zlib.crc32(f"{seed} {host}".encode())
     options = ["--rate", str(rate), "--seed", str(own_seed), "--decoy", *decoys]
     options += ["--get-only"] if lab.plan.options.get_only else []

@@ -5,7 +5,7 @@ from string import Template
 
 from lab.runtime import Lab
 from lab.traffic.assets import LAB_WEB, document_root, key_and_chain
-from lab.traffic.sites import DECOYS, EXTRA, ORIGIN, Site
+from lab.traffic.sites import ALL, ORIGIN, SURVEYED, Site
 
 _TEMPLATES = Path(__file__).with_name("templates")
 # Ordinary visitors bring a cookie of their own. One who comes by the front page is given one.
@@ -17,7 +17,7 @@ _DOCS = f"""gzip on;
 
 
 def start_decoy(lab: Lab, name: str) -> None:
-    _start(lab, (DECOYS | EXTRA)[name])
+    _start(lab, ALL[name])
 
 
 def start_origin(lab: Lab) -> None:
@@ -25,8 +25,13 @@ def start_origin(lab: Lab) -> None:
 
 
 def _start(lab: Lab, site: Site) -> None:
-    """Returns at once. The site is ready when its host listens on port 443."""
-    if not site.static:
+    """The site is ready when its host listens on port 443."""
+    if site.name == "monitor":
+        lab.spawn(site.name, "backend", ["prometheus", "--web.listen-address=127.0.0.1:9000",
+                                         f"--storage.tsdb.path={lab.dir / 'metrics'}"])
+        lab.wait_for(site.name, "backend", lambda: lab.run(
+            site.name, "curl -fso /dev/null 127.0.0.1:9000/-/ready".split()).returncode == 0)
+    elif not site.static:
         checks = ["--check-uploads"] if site is ORIGIN else []
         lab.spawn(site.name, "backend", [LAB_WEB, "backend", *checks])
     lab.spawn(site.name, "server", _server_command(site, lab.dir / "sites" / site.name))
@@ -59,7 +64,8 @@ def _server_command(site: Site, folder: Path) -> list[str]:
 
 def _nginx_locations(site: Site) -> str:
     if site.static:
-        return _DOCS if site.name == "docs" else ""
+        plain = "gzip on;" if site.name in SURVEYED else ""
+        return _DOCS if site.name == "docs" or site.sets_cookie else plain
     if site is not ORIGIN:
         return "location / { proxy_pass http://backend; }"
     return """

@@ -13,6 +13,12 @@ class Site:
     key: Literal["rsa", "ecdsa"]
     # A static site is files on disk. The others pass every request to the back end.
     static: bool = False
+    # For a surveyed site: its files, unless the lab writes them.
+    root: str = ""
+    sets_cookie: bool = False
+    bbr: bool = False
+    # The survey must find it in another site's pages.
+    embedded: bool = False
 
 
 DECOYS = {
@@ -32,5 +38,29 @@ EXTRA = {
     "docs": Site("docs", "docs.example", "nginx", "h2", "ecdsa", static=True),
     "tiles": Site("tiles", "tiles.example", "nginx", "http/1.1", "ecdsa"),
 }
+
+_DOC = "/usr/share/doc"
+# Software and content from Debian. Nothing may be tuned to httpd or sqlite.
+SURVEYED = {
+    site.name: site
+    for site in (
+        Site("python", "python.example", "nginx", "h2", "ecdsa", True, f"{_DOC}/python3-doc/html"),
+        Site("postgres", "postgres.example", "nginx", "http/1.1", "rsa", True,
+             f"{_DOC}/postgresql-doc-15/html", sets_cookie=True, bbr=True),
+        Site("httpd", "httpd.example", "nginx", "h2", "rsa", True, f"{_DOC}/apache2-doc/manual"),
+        Site("sqlite", "sqlite.example", "nginx", "http/1.1", "ecdsa", True, f"{_DOC}/sqlite3",
+             bbr=True),
+        Site("ikiwiki", "ikiwiki.example", "nginx", "h2", "ecdsa", True, f"{_DOC}/ikiwiki/html",
+             sets_cookie=True),
+        Site("gallery", "gallery.example", "nginx", "h2", "ecdsa", True, sets_cookie=True),
+        Site("pictures", "pictures.example", "nginx", "h2", "ecdsa", True,
+             "/usr/share/backgrounds/mate/nature", bbr=True, embedded=True),
+        Site("atlas", "atlas.example", "nginx", "h2", "ecdsa", True, sets_cookie=True),
+        Site("relief", "relief.example", "nginx", "http/1.1", "rsa", True,
+             "/usr/share/marble/data/maps/earth/srtm", embedded=True),
+        Site("monitor", "monitor.example", "caddy", "h2", "ecdsa"),
+    )
+}
+ALL = DECOYS | EXTRA | SURVEYED
 
 ORIGIN = Site("origin", "blocked.example", "nginx", "h2", "ecdsa")

@@ -1,0 +1,57 @@
+"""The profiles of the --surveyed sites, which come from `refractctl decoy survey` alone.
+
+The survey's folder is kept. Delete it to see what a change to the survey does.
+"""
+
+import shutil
+import sys
+import tomllib
+from pathlib import Path
+
+from lab import lifecycle, network
+from lab.errors import LabError
+from lab.plan import Options
+from lab.runtime import BIN, CACHE, locked
+from lab.traffic.sites import SURVEYED
+
+# Only the waits are shorter than the survey's defaults.
+_WAITS = ["--pause", 0.1, "--seconds", 1]
+
+
+def _survey(lab_name: str, options: Options, names: list[str], folder: Path) -> None:
+    print(f"Surveying {', '.join(names)}. This happens once.", file=sys.stderr)
+    with lifecycle.cleaned_up(lab_name):
+        lab = lifecycle.start_network(lab_name, Options(clients=1, seed=-1, decoys=options.decoys,
+                                                        surveyed=True, product=False))
+        # No name server answers the operator.
+        (network.ETC / lab.namespace(lab.plan.operator) / "nsswitch.conf").write_text(
+            "passwd: files\nhosts: files\n")
+
+        def ctl(*words: object) -> None:
+            lab.run("operator", [BIN / "refractctl", *words], cwd=folder, stdout=sys.stderr)
+
+        if not folder.exists():
+            folder.mkdir()
+            ctl("init")
+        shutil.copy(lab.ca_file, folder / "ca.pem")
+        ctl("set", "station", "roots", "ca.pem")
+        ctl("decoy", "survey", *names, *_WAITS,
+            *(["--visits", options.visits] if options.visits else []))
+
+
+def _listed(folder: Path) -> dict[str, Path]:
+    fleet = tomllib.loads((folder / "fleet.toml").read_text()) if folder.exists() else {}
+    return {decoy["name"].removesuffix(".example"): folder / decoy["profile"]
+            for decoy in fleet.get("decoy", [])}
+
+
+def profiles(lab_name: str, options: Options) -> dict[str, Path]:
+    folder = CACHE / f"surveyed-{options.visits}"
+    with locked(folder.with_suffix(".lock")):
+        if names := [SURVEYED[name].server_name for name in options.decoys
+                     if name not in _listed(folder) and not SURVEYED[name].embedded]:
+            _survey(f"{lab_name[:32]}-survey", options, names, folder)
+        listed = _listed(folder)
+    if missing := [name for name in options.decoys if name not in listed]:
+        raise LabError(f"the survey in {folder} has not listed {', '.join(missing)}")
+    return {name: listed[name] for name in options.decoys}
