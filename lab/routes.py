@@ -79,5 +79,6 @@ def with_a_station(plan: Plan) -> list[Host]:
 def able_to_browse(plan: Plan) -> list[Host]:
     """The clients with such a route to some decoy that could carry a page."""
     # The other kinds have a few KB a visit for answers.
-    carriers = ("news", "files", "app", "docs", "tiles")
+    carriers = ("news", "files", "app", "docs", "tiles",
+                "python", "httpd", "pictures", "atlas", "relief", "monitor")
     return [client for client in plan.clients if _reaches(plan, client, carriers)]

@@ -70,6 +70,25 @@ Micros first_round_trip(const Trace& trace, const Distance& distance, const Kern
   return std::clamp<Micros>(round_trip, 1, 60s / 1us);
 }
 
+// Taps pass on no bare ACK before the hello, which may follow it by many milliseconds. BBR takes
+// its pace from that ACK's round trip, for which that of the decoy's first data then stands.
+Micros paced_round_trip(const Trace& trace, const Distance& distance, Micros first) {
+  const auto data = std::ranges::find_if(trace.from_decoy, &Sighting::length);
+  if (trace.from_client.size() < 2 || trace.from_client[1].length == 0 ||
+      data == trace.from_decoy.end()) {
+    return first;
+  }
+  const auto answer = std::ranges::find_if(trace.from_client, [&](const Sighting& seen) {
+    return seen.header.has(kAck) && seen.header.ack >= data->end();
+  });
+  // Beyond this, the difference comes from a queue that has drained.
+  constexpr Micros kLatestHello = 20'000;
+  return answer == trace.from_client.end()
+             ? first
+             : std::clamp<Micros>((answer->at - sent_at(data->at, distance)) / 1us,
+                                  std::max<Micros>(first - kLatestHello, 1), first);
+}
+
 // Linux does so after it has sent its SYN-ACK three times, which the taps do not record. It shows
 // as a first write whose second segment waits for the ACK of the first.
 bool started_with_one_segment(const Trace& trace) {
@@ -84,10 +103,12 @@ bool started_with_one_segment(const Trace& trace) {
          });
 }
 
-Origin origin_of(const Trace& trace, const Distance& distance, const KernelClock& clock) {
+Origin origin_of(const Trace& trace, const Habits& habits, const Distance& distance,
+                 const KernelClock& clock) {
   const Header& syn = trace.from_client.front().header;
   const Sighting& syn_ack = trace.from_decoy.front();
   const Terms terms = Terms::of(trace);
+  const Micros round_trip = first_round_trip(trace, distance, clock);
 
   return {.terms = terms,
           .ipv4 = trace.client.address.is_v4(),
@@ -98,7 +119,9 @@ Origin origin_of(const Trace& trace, const Distance& distance, const KernelClock
                                ? syn.window
                                : int64_t{trace.from_client[1].header.window} << terms.client_scale,
           .client_stamp = syn.timestamps.value_or(Timestamps{}).value,
-          .round_trip = first_round_trip(trace, distance, clock),
+          .round_trip = habits.control == Control::kCubic
+                            ? round_trip
+                            : paced_round_trip(trace, distance, round_trip),
           .after_loss = started_with_one_segment(trace)};
 }
 
@@ -131,7 +154,7 @@ Instant Follower::settle_clock(const Distance& distance, uint64_t seed, Instant 
 Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
                  crypto::Random& random, Observations* observations)
     : clock(find_clock(trace.from_decoy, trace.phase, habits, distance, birth(trace), random)),
-      socket(clock, habits, origin_of(trace, distance, clock), random) {
+      socket(clock, habits, origin_of(trace, habits, distance, clock), random) {
   for (const Sighting& decoy : std::span(trace.from_decoy).subspan(1)) {
     for (; client_sightings < trace.from_client.size(); ++client_sightings) {
       const Sighting& client = trace.from_client[client_sightings];

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "tcp/rig.hpp"
 #include "tcp/transcript.hpp"
 
@@ -92,6 +93,27 @@ TEST(Bbr, ASuccessorPacesFromItsFirstSegment) {
   ASSERT_EQ(rig.host.sent.size(), 10U);
   // Pairs leave every 2.8 ms at this round trip of 40, and after a silence the first wait is half.
   EXPECT_NEAR((rig.host.sent.back().at - rig.host.sent.front().at) / 1.0ms, 9.8, 0.2);
+}
+
+// In milliseconds, if the hello came after 40 and the decoy's answer is acknowledged after `later`.
+double first_gap(Duration later) {
+  Rig rig;
+  Follower follower = rig.follower();
+  const Instant at = rig.host.now += later;
+  follower.handle_segment(rig.segment(true, Rig::kHello, 0, Rig::kAnswer, at), at);
+  Connection connection(std::move(follower), {.control = Control::kBbr}, {}, rig.host, rig.random);
+  connection.write(size_t{12} * 1448, at + 1ms);
+  rig.host.run(connection, at + 10ms);
+  EXPECT_EQ(rig.host.sent.size(), 11U);
+  return (rig.host.sent.back().at - rig.host.sent.front().at) / 1.0ms;
+}
+
+// Linux leaves 7% of the handshake's round trip between two pairs.
+TEST(Bbr, ALateHelloDoesNotSlowThePace) { EXPECT_NEAR(first_gap(25ms), 0.07 * 25, 0.1); }
+
+TEST(Bbr, AQueueDuringTheHandshakeSlowsThePace) {
+  const double gap = first_gap(10ms);
+  KNOWN_BUG(601, { EXPECT_NEAR(gap, 0.07 * 40, 0.1); });
 }
 
 TEST(Bbr, IsStoredWithTheHabits) {

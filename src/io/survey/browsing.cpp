@@ -195,17 +195,22 @@ void Browsing::run(std::vector<std::string> command, Duration stay) const {
     command.insert(command.begin(), {"setpriv", "--clear-groups", absl::StrCat("--reuid=", kNobody),
                                      absl::StrCat("--regid=", kNobody)});
   }
+  std::error_code missing;
+  const auto keys = file_size(key_log(), missing);
   const Child child(std::move(command));
-  const auto wait = [&](Duration most) {
-    for (const Instant deadline = now() + most; child.running() && now() < deadline;) {
-      std::this_thread::sleep_for(20ms);
+  Instant leaving = kNever;
+  for (const Instant deadline = now() + stay + kLongestVisit;
+       child.running() && now() < deadline;) {
+    // From its first handshake on, since a busy machine is slow to start a browser.
+    if (stay > 0s && file_size(key_log(), missing) != keys) {
+      leaving = now() + std::exchange(stay, 0s);
     }
-  };
-  if (stay > 0s) {
-    wait(stay);
-    child.ask_to_end();
+    if (now() >= leaving) {
+      child.ask_to_end();
+      leaving = kNever;
+    }
+    std::this_thread::sleep_for(20ms);
   }
-  wait(kLongestVisit);
 }
 
 }  // namespace refract::io

@@ -226,7 +226,7 @@ std::unique_ptr<Voice> take_over(Context& context, const Notices& notices, Takeo
       .records = std::make_unique<TunnelRecords>(context, takeover, now),
       .offset = takeover.follower.decoy_bytes().size(),
       .timer = std::move(timer)};
-  part.player.take_over(takeover.preamble.records, now);
+  part.player.take_over(takeover.preamble, now);
   const auto early = early_bytes(takeover);
   auto voice = std::make_unique<Voice>(context, notices, std::move(part),
                                        std::move(takeover.follower), takeover.distance);
