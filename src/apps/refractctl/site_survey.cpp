@@ -299,6 +299,7 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
   // Its idle connection would count against a site's limit.
   crawler.reset();
   std::vector<io::Crawler::Page> pages;
+  pages.reserve(embedding.pages.size());
   for (const std::string& url : embedding.pages) {
     pages.push_back({url});
   }
