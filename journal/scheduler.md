@@ -382,6 +382,8 @@ Then 76 constants, new ones among them, were fitted on 33,000 loads. The table h
 
 The fit was dropped. Rounded and hastened, it gave 2.98 s at 1.96 on split routes, where the old constants with less patience gave 2.96 s at 1.95. On mixed routes it makes the users without `app` wait longer.
 
+One small lab run (seed 81733, mixed routes, 20 users, 120 pages, 5 cores) gave 1.96x at 2.19 wire bytes and 10.9 flows, with p99 at 0.79x.
+
 **Cause.** A page of 2.4 MB takes five visits to `news` and six to `app`. A `news` visit brings 30 KB in its first five round trips and its bulk after eight. About a third of its bytes come in a second scene, mostly after the page.
 A wave's size is not known until its requests are answered, so room that is ordered sooner is wasted as often as it helps. Less patience would put the relay's benchmark under 2x, but its wire is 1.9 to 2.0 already.
 
