@@ -30,6 +30,10 @@ struct Options {
   std::string sweep;
   std::optional<size_t> step;
   bool singly = false;
+  bool has_crowd = false;
+  Crowd crowd;
+  unsigned gathers = 10;
+  unsigned counts_from = 20;
   bool json = false;
 };
 
@@ -73,6 +77,20 @@ void describe(CLI::App& app, Options& options) {
   app.add_flag("--lone", scenario.lone, "Faults never overlap");
   app.add_flag("--idle", scenario.idle, "Users only open their tunnels");
   app.add_flag("--lingering", scenario.lingering, "Flows stay open, so that many are at once");
+  CLI::Option* crowd = app.add_flag("--crowd", options.has_crowd, "Users wait for page after page");
+  app.add_flag("--chats", options.crowd.chats, "They also chat")->needs(crowd);
+  app.add_option("--gathers", options.gathers, "Virtual seconds over which they come")
+      ->needs(crowd)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--newcomers", options.crowd.newcomers, "So many come later")->needs(crowd);
+  app.add_option("--counts-from", options.counts_from, "Virtual seconds before pages are counted")
+      ->needs(crowd);
+  Capacity& capacity = scenario.capacity;
+  app.add_option("--backplane", capacity.backplane_megabits, "Mbit/s for all taps; 0 is no limit");
+  app.add_flag("!--no-priority", capacity.has_priority, "It does not put urgent messages first");
+  app.add_option("--slowness", capacity.relay_slowness, "Of relays, against a real core; 0 is none")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--decoy-handshakes", capacity.decoy_handshakes, "A second; 0 is no limit");
   app.add_flag("--json", options.json, "Print the counts as one line of JSON");
 }
 
@@ -94,6 +112,14 @@ Scenario scenario_of(const Options& options) {
   }
   if ((scenario.idle || scenario.lingering) && scenario.busy < 2s) {
     throw Error("idle and lingering users need two busy seconds");
+  }
+  if (options.has_crowd) {
+    scenario.crowd = options.crowd;
+    scenario.crowd->gathers = std::chrono::seconds(options.gathers);
+    scenario.crowd->counts_from = std::chrono::seconds(options.counts_from);
+    if (options.gathers > options.busy) {
+      throw Error("a crowd must gather within the busy seconds");
+    }
   }
   if (scenario.groups > scenario.taps) {
     throw Error("there are more route groups than taps");

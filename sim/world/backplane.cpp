@@ -6,6 +6,7 @@
 #include "sim/world/playback.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
+#include "wire/backplane/priority.hpp"
 #include "wire/backplane/unpack.hpp"
 
 namespace refract::sim {
@@ -142,6 +143,18 @@ bool Backplane::is_severed(const Node& from, const Node& to) const {
          (pair != severed_.end() && world_.now() < pair->second);
 }
 
+bool Backplane::squeeze(bool to_tap, size_t bytes, bool is_urgent, const Timeline::Action& onward) {
+  constexpr size_t kEthernetOverhead = 38;
+  const Capacity& capacity = world_.scenario.capacity;
+  if (capacity.backplane_megabits == 0) {
+    onward();
+    return true;
+  }
+  return (to_tap ? to_taps_ : to_relays_)
+      .carry(kEthernetOverhead + kIpAndUdpHeaders + bytes, is_urgent && capacity.has_priority,
+             onward);
+}
+
 void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   if (world_.busy() && world_.now() + 1s >= Timeline::kStart + world_.scenario.busy) {
     Volume& volume = volumes_[message_in(datagram).header.kind];
@@ -184,17 +197,27 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
     link = {from.distance + receiver.distance, 50us, from.loss, 3ms};
   }
   link.delay = from.distance + receiver.distance + (world_.now() < from.slow_until ? 250ms : 0ms);
-  const bool arrives = link.carry(
-      world_.timeline, world_.dice, [this, &receiver, meets_cut, datagram = std::move(datagram)] {
-        // A script's cut also takes what is under way, so that it can fall between any two steps.
-        if (world_.playback->lets_arrive(datagram) && !(world_.scenario.script && meets_cut())) {
-          trace(world_, datagram);
-          receiver.handle_datagram(datagram);
+  const size_t size = datagram.size();
+  const bool is_urgent = backplane::is_urgent(message_in(datagram).header.kind);
+  Timeline::Action arrive = [this, &receiver, meets_cut, datagram = std::move(datagram)] {
+    // A script's cut also takes what is under way, so that it can fall between any two steps.
+    if (world_.playback->lets_arrive(datagram) && !(world_.scenario.script && meets_cut())) {
+      trace(world_, datagram);
+      receiver.handle_datagram(datagram);
+    }
+  };
+  const bool arrives =
+      link.carry(world_.timeline, world_.dice, [=, this, arrive = std::move(arrive)] {
+        if (!squeeze(number < taps, size, is_urgent, arrive)) {
+          note_lost(connections, number);
         }
       });
-  if (arrives) {
-    return;
+  if (!arrives) {
+    note_lost(connections, number);
   }
+}
+
+void Backplane::note_lost(std::span<Connection* const> connections, size_t number) {
   for (Connection* connection : connections) {
     world_.judge.lost(*connection);
     if (world_.traces(connection->id.key)) {

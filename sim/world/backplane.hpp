@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/world/bottleneck.hpp"
 #include "sim/world/link.hpp"
 #include "sim/world/world.hpp"
 #include "wire/backplane/packer.hpp"
@@ -68,9 +69,12 @@ class Backplane {
   // Loses what one node sends to another until then.
   void sever(const Node& from, const Node& to, Instant until) { severed_[{&from, &to}] = until; }
   [[nodiscard]] bool is_severed(const Node& from, const Node& to) const;
+  // Through the link that all taps share, if it has a limit. False if it is dropped there.
+  bool squeeze(bool to_tap, size_t bytes, bool is_urgent, const Timeline::Action& onward);
   void conclude();
 
  private:
+  void note_lost(std::span<Connection* const> connections, size_t number);
   void note_sent(const backplane::Message& message);
 
   struct Volume {
@@ -82,6 +86,8 @@ class Backplane {
   absl::flat_hash_map<std::pair<const Node*, const Node*>, Link> links_;
   absl::flat_hash_map<std::pair<const Node*, const Node*>, Instant> severed_;
   std::map<backplane::Kind, Volume> volumes_;
+  Bottleneck to_taps_{world_.timeline, world_.scenario.capacity.backplane_megabits};
+  Bottleneck to_relays_{world_.timeline, world_.scenario.capacity.backplane_megabits};
 };
 
 std::string name_of(backplane::Kind kind);

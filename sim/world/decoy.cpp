@@ -51,6 +51,7 @@ class Decoy::Visit {
             [&world = decoy.world_](const tcp::Segment& sent) { world.network->from_decoy(sent); }),
         world_(decoy.world_),
         site_(decoy.site_),
+        served_from_(decoy.busy_until_),
         connection_(world_.judge.find(syn, true)),
         tls_(site_.credentials, {.protocol = http2() ? "h2" : "http/1.1"}, decoy.random_),
         http_(cover::HttpReader::make(site_.protocol, cover::Side::kClient)),
@@ -81,7 +82,7 @@ class Decoy::Visit {
       note_bad_record(from);
       return hang_up();
     }
-    writer_.set(world_.now() + world_.dice.between(20us, 400us));
+    writer_.set(std::max(world_.now(), served_from_) + world_.dice.between(20us, 400us));
     timeout_.set(world_.now() + kIdleTimeout);
   }
 
@@ -131,6 +132,7 @@ class Decoy::Visit {
 
   World& world_;
   const Station::Site& site_;
+  Instant served_from_;
   const Connection* connection_;
   TlsServer tls_;
   tls::RecordSplitter splitter_;
@@ -146,6 +148,19 @@ Decoy::Decoy(World& world, unsigned number)
 
 Decoy::~Decoy() = default;
 
+// A server that is a second behind has a full queue, and drops the SYN.
+bool Decoy::take_handshake() {
+  const unsigned rate = world_.scenario.capacity.decoy_handshakes;
+  if (busy_until_ > world_.now() + 1s) {
+    world_.judge.count("SYNs that a full decoy dropped");
+    return false;
+  }
+  if (rate > 0) {
+    busy_until_ = std::max(busy_until_, world_.now()) + Duration(1s) / rate;
+  }
+  return true;
+}
+
 void Decoy::handle_segment(const tcp::Segment& segment) {
   if (world_.now() > next_sweep_) {
     next_sweep_ = world_.now() + 1s;
@@ -155,6 +170,9 @@ void Decoy::handle_segment(const tcp::Segment& segment) {
   const auto found = visits_.find(key);
   const Socket* socket = found == visits_.end() ? nullptr : &found->second->socket;
   if (segment.flags == tcp::kSyn && (socket == nullptr || socket->over())) {
+    if (!take_handshake()) {
+      return;
+    }
     (visits_[key] = std::make_unique<Visit>(*this, segment))->socket.handle(segment);
   } else if (socket != nullptr && !socket->gone()) {
     found->second->socket.handle(segment);

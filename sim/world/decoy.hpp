@@ -20,10 +20,13 @@ class Decoy {
  private:
   class Visit;
 
+  bool take_handshake();
+
   World& world_;
   const Station::Site& site_;
   crypto::Random random_;
   std::map<FlowKey, std::unique_ptr<Visit>> visits_;
+  Instant busy_until_;
   Instant next_sweep_;
 };
 

@@ -34,7 +34,7 @@ Network::Network(World& world) : world_(world) {
   }
   // Some decoys are so near that claims and answers race closely.
   for (unsigned decoy = 0; decoy < scenario.decoys; ++decoy) {
-    const bool near = decoy >= 2 && dice.chance(0.4);
+    const bool near = decoy >= 2 && !scenario.crowd && dice.chance(0.4);
     decoy_paths_.push_back(near ? path(100us, 500us, 300us) : path(2ms, 20ms, 300us));
   }
   if (const auto& script = scenario.script) {
@@ -52,13 +52,13 @@ unsigned Network::draw_tap(unsigned user) {
   return group + groups * (group + groups * place == closed_ ? (place + 1) % taps : place);
 }
 
-// The first two decoys always have a gate, so that every user can be served.
+// The first two decoys always have a gate, so that every user can be served. A crowd's all do.
 Route Network::draw_route(unsigned user, unsigned decoy) {
   const unsigned one = draw_tap(user);
   const unsigned other = draw_tap(user);
   const bool are_in_series = one != other && may_lie_in_series(world_.scenario, one) &&
                              may_lie_in_series(world_.scenario, other);
-  switch (world_.dice.below(decoy < 2 ? 7 : 10)) {
+  switch (world_.dice.below(decoy < 2 || world_.scenario.crowd ? 7 : 10)) {
     case 0:
     case 1:
       return {{one}, {one}};

@@ -89,7 +89,9 @@ class Origin::Socket : public relay::Socket {
     waiting_ = false;
     room_ = 1 + dice.below(32'000);
     state_ = State::kOpen;
-    if (carries_ && transfer_.up.whole()) {
+    if (carries_ && transfer_.echoes) {
+      available_ = transfer_.up.arrived - transfer_.down.sent;
+    } else if (carries_ && transfer_.up.whole()) {
       const size_t left = transfer_.down.size - transfer_.down.sent;
       available_ = std::min<size_t>(left, available_ + 1 + dice.below(64'000));
       at_end_ = available_ == left && !transfer_.doomed;
@@ -134,7 +136,7 @@ Transfer& Origin::plan(unsigned user) {
 std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
-  if (!transfer.relays.empty() && !world_.scenario.has_faults()) {
+  if (!transfer.relays.empty() && !world_.scenario.may_refuse()) {
     violation("P2 a stream was dialled twice, with no fault", transfer);
   }
   if (transfer.up.arrived == 0) {
@@ -167,9 +169,35 @@ void Origin::consume(const Transfer& transfer, Transfer::Direction& direction, B
   }
 }
 
-void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
+std::optional<tunnel::Ending> Origin::move_bytes(Transfer& transfer, client::Client& client,
+                                                 client::StreamId id) {
+  for (Transfer::Direction& up = transfer.up; up.sent < up.size && client.writable(id) > 0;) {
+    Bytes bytes(std::min(client.writable(id), up.size - up.sent));
+    produce(transfer, up, bytes);
+    client.write(id, bytes, world_.now());
+    if (up.sent == up.size && !transfer.echoes) {
+      client.finish(id, world_.now());
+    }
+  }
+  for (ByteView bytes; !(bytes = client.peek(id)).empty();) {
+    consume(transfer, transfer.down, bytes);
+    client.consume(id, bytes.size());
+  }
+  const auto ending = client.ending(id);
+  if (ending) {
+    ended_at_client(transfer, *ending == tunnel::Ending::kFinished);
+    client.close(id, *ending, world_.now());
+  }
+  return ending;
+}
+
+void Origin::forgo(Transfer& transfer) {
   transfer.ended = true;
   ++ended_;
+}
+
+void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
+  forgo(transfer);
   if (cleanly && (transfer.doomed || !transfer.down.whole())) {
     violation("P2 the client saw a cut stream end cleanly", transfer);
   } else if (cleanly) {
@@ -178,7 +206,7 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
     world_.judge.count("streams: reset by the destination");
   } else if (transfer.up.sent == 0 && world_.now() - transfer.opened < kLongestSearch) {
     world_.judge.count("streams: found no tunnel");
-    if (!world_.scenario.has_faults()) {
+    if (!world_.scenario.may_refuse()) {
       violation("P4 a stream found no tunnel, with no fault", transfer);
     }
   } else if (excused(transfer)) {

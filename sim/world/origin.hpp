@@ -1,9 +1,13 @@
 #pragma once
 
+#include "client/client.hpp"
 #include "relay/egress/egress.hpp"
 #include "sim/world/world.hpp"
 
 namespace refract::sim {
+
+// A stream's number is that of its destination's address, and of its port beyond this.
+inline constexpr uint16_t kOriginPort = 443;
 
 // One of a user's streams. Its bytes follow from its number, so both ends can check each one.
 struct Transfer {
@@ -22,6 +26,8 @@ struct Transfer {
   Direction down;
   // The origin resets the connection in place of its FIN.
   bool doomed = false;
+  // Both sizes may yet grow, and the origin answers each byte with one.
+  bool echoes = false;
   // The one that brought its bytes, and until there are any, all that have dialled for it.
   std::vector<const RelayNode*> relays;
   bool ended = false;
@@ -41,7 +47,12 @@ class Origin {
   static void produce(const Transfer& transfer, Transfer::Direction& direction, MutableBytes room);
   // Checks the next bytes at the other end.
   void consume(const Transfer& transfer, Transfer::Direction& direction, ByteView bytes);
+  // Plays the program at the client's end. If the stream has ended, it is closed too.
+  std::optional<tunnel::Ending> move_bytes(Transfer& transfer, client::Client& client,
+                                           client::StreamId id);
   void ended_at_client(Transfer& transfer, bool cleanly);
+  // It will not be opened after all.
+  void forgo(Transfer& transfer);
 
   [[nodiscard]] bool all_ended() const { return ended_ == transfers_.size(); }
   void conclude();

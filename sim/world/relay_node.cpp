@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "sim/world/origin.hpp"
 #include "sim/world/tap_node.hpp"
 
@@ -12,6 +14,12 @@ namespace {
 constexpr size_t kMostWaiting = 4096;
 // The longest pause that must cost no stream.
 constexpr Duration kHarmlessPause = 3s;
+
+// On a real core, with the kernel's part. A page of the lab then takes the 22 ms that it does
+// there.
+constexpr Duration kPerFlow = 400us;
+constexpr Duration kPerMessage = 3500ns;
+constexpr Duration kBusyMemory = 200ms;
 
 }  // namespace
 
@@ -46,9 +54,18 @@ void RelayNode::boot() {
   alarm_.set(world_.now());
 }
 
+MutableBytes RelayNode::datagram(const Endpoint& to, size_t size) {
+  work_ += kPerMessage;
+  return outlet_.datagram(to, size);
+}
+
 void RelayNode::handle_datagram(ByteView datagram) {
   if (waiting_.size() < kMostWaiting) {
-    call([this, copy = to_bytes(datagram)](Instant now) { core_->handle_datagram(copy, now); });
+    call([this, copy = to_bytes(datagram)](Instant now) {
+      const size_t flows = core_->stats().flows;
+      core_->handle_datagram(copy, now);
+      work_ += core_->stats().flows > flows ? kPerFlow : kPerMessage;
+    });
   }
 }
 
@@ -56,17 +73,49 @@ void RelayNode::call(std::function<void(Instant)> action) {
   if (!core_) {
     return;
   }
-  if (world_.now() < paused_until_ || !waiting_.empty()) {
+  if (world_.now() < std::max(paused_until_, works_until_) || !waiting_.empty()) {
     waiting_.push_back(std::move(action));
     return;
   }
   action(local_now());
   flush();
   alarm_.set(to_global(core_->next_timer()));
+  if (world_.scenario.capacity.relay_slowness > 0) {
+    take_time();
+  }
+}
+
+// The shard does its work in an instant, and then stands still for as long as that would have
+// taken.
+void RelayNode::take_time() {
+  const auto takes = std::chrono::round<Duration>(std::exchange(work_, {}) *
+                                                  world_.scenario.capacity.relay_slowness);
+  const Duration since = world_.now() - std::exchange(worked_at_, world_.now());
+  busy_ = busy_ * std::exp(-since / (1.0 * kBusyMemory)) + takes / (1.0 * kBusyMemory);
+  core_->set_busy(std::min(busy_, 1.0));
+  works_until_ = world_.now() + takes;
+  alarm_.set(takes > 0s || !waiting_.empty() ? works_until_ : to_global(core_->next_timer()));
+}
+
+// As a shard's thread does: all that waits, and then a slice of what is due.
+void RelayNode::work_off() {
+  constexpr Duration kSlice = 100us;
+  core_->set_wall_time(world_.wall_time());
+  for (const auto& action : std::exchange(waiting_, {})) {
+    action(local_now());
+  }
+  for (const Duration end = work_ + kSlice; core_->next_timer() <= local_now() && work_ < end;) {
+    core_->handle_timer(local_now());
+  }
+  flush();
+  take_time();
 }
 
 // After a pause, timers may run before the waiting datagrams are read, or after.
 void RelayNode::wake() {
+  if (core_ && world_.scenario.capacity.relay_slowness > 0) {
+    return work_off();
+  }
   const auto run_timers = [this](Instant now) {
     core_->set_wall_time(world_.wall_time());
     if (core_->next_timer() <= now) {
@@ -85,7 +134,7 @@ void RelayNode::wake() {
 
 std::unique_ptr<relay::Socket> RelayNode::connect(const Endpoint& to,
                                                   relay::Socket::Listener& listener) {
-  return world_.origin->accept(number_of(to.address), *this, listener);
+  return world_.origin->accept(number_of(to.address) + to.port - kOriginPort, *this, listener);
 }
 
 void RelayNode::kill(Duration lasting) {

@@ -29,9 +29,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void conclude();
 
  private:
-  MutableBytes datagram(const Endpoint& to, size_t size) override {
-    return outlet_.datagram(to, size);
-  }
+  MutableBytes datagram(const Endpoint& to, size_t size) override;
   void hold_until(Instant due) override { outlet_.hold_until(to_global(due)); }
   void join_up_to(size_t most) override { outlet_.join_up_to(most); }
   std::unique_ptr<relay::Lookup> resolve(std::string_view, relay::Lookup::Listener&) override {
@@ -41,6 +39,8 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
                                          relay::Socket::Listener& listener) override;
   void boot();
   void wake();
+  void take_time();
+  void work_off();
   void note_absence(Instant until);
 
   unsigned number_;
@@ -53,6 +53,11 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   Instant away_until_;
   Instant failed_until_;
   bool dying_ = false;
+  // What it has done and not yet taken the time for.
+  Duration work_{};
+  Instant worked_at_;
+  Instant works_until_;
+  double busy_ = 0;
   std::vector<std::function<void(Instant)>> waiting_;
 };
 

@@ -109,6 +109,29 @@ enum class Leases : uint8_t {
   kBesideSeries,
 };
 
+// What the station can carry. Zero is no limit.
+struct Capacity {
+  // Of one link that all taps share, each way.
+  unsigned backplane_megabits = 0;
+  // Whether that link puts urgent messages first.
+  bool has_priority = true;
+  // How many times longer than on a real core a relay's work takes.
+  double relay_slowness = 0;
+  // A second, for each decoy.
+  unsigned decoy_handshakes = 0;
+};
+
+// Users who each wait for one page after another, in place of starting streams at random.
+struct Crowd {
+  // They come evenly over this time, but for the newcomers, who come evenly after it.
+  Duration gathers = 10s;
+  unsigned newcomers = 0;
+  // Each also says a line every 5 s, and waits for its echo.
+  bool chats = false;
+  // Pages and lines that end sooner after the start are not counted.
+  Duration counts_from = 20s;
+};
+
 inline constexpr unsigned kMostGroups = 100;
 inline constexpr Duration kOutageStart = 4s;
 
@@ -117,6 +140,7 @@ struct Scenario {
   [[nodiscard]] bool has_faults() const {
     return !faults.empty() || outage || (script && !script->acts.empty());
   }
+  [[nodiscard]] bool may_refuse() const { return has_faults() || crowd.has_value(); }
 
   // Taps start empty, and take this long to find their peers, and to get their leases.
   [[nodiscard]] Duration fleet_start() const { return leases == Leases::kNone ? 400ms : 1100ms; }
@@ -141,6 +165,8 @@ struct Scenario {
   bool idle = false;
   // Users come throughout the run and browse once. Their visits are small, and outlast the run.
   bool lingering = false;
+  std::optional<Crowd> crowd;
+  Capacity capacity;
 
   // Empty for none. The mean gap is between the starts of two faults.
   std::vector<Fault> faults;

@@ -43,6 +43,28 @@ cover::SampleOptions visits_to(const std::string& host, unsigned number) {
   }
 }
 
+// Visits of the sizes that real sites have: a feed, downloads, an app's calls and pages.
+cover::SampleOptions visits_for_a_crowd(const std::string& host, unsigned number) {
+  using enum cover::Protocol;
+  switch (number % 4) {
+    case 0:
+      return {.host = host,
+              .protocol = kHttp2,
+              .upload = 600,
+              .download = 600,
+              .calls = 8,
+              .pushes = 16,
+              .overlapping = true,
+              .pause = {500'000, 2'000'000}};
+    case 1:
+      return {.host = host, .protocol = kHttp1, .download = 600'000, .calls = 1};
+    case 2:
+      return {.host = host, .protocol = kHttp2, .upload = 4'000, .download = 12'000, .calls = 8};
+    default:
+      return {.host = host, .protocol = kHttp1, .download = 100'000, .calls = 4};
+  }
+}
+
 }  // namespace
 
 IpAddress user_address(unsigned user, unsigned group) {
@@ -99,11 +121,14 @@ Station::Station(const Scenario& scenario) {
     config::Relay relay{node(fmt::format("relay{}", i), 1 + scenario.taps + i)};
     // A tenth full, as at the real fleet's peak.
     relay.max_tunnels = std::max(100U, 10 * scenario.users / scenario.relays);
+    if (scenario.crowd) {
+      relay.max_tunnels = config::Relay{}.max_tunnels;
+    }
     fleet.relays.push_back(relay);
   }
   for (unsigned i = 0; i < scenario.decoys; ++i) {
     const std::string host = fmt::format("decoy{}.example", i);
-    cover::SampleOptions visits = visits_to(host, i);
+    cover::SampleOptions visits = scenario.crowd ? visits_for_a_crowd(host, i) : visits_to(host, i);
     visits.receptions = true;
     if (scenario.lingering) {
       visits.upload /= 4;

@@ -21,6 +21,15 @@ Bytes plain_request(bool http2) {
   return out.u24(3).u8(1).u8(5).u32(1).u24(0x828784).take();
 }
 
+std::pair<Duration, Duration> arrival_of(unsigned user, const Scenario& scenario) {
+  const Duration start = scenario.fleet_start();
+  if (const auto& crowd = scenario.crowd) {
+    return user < crowd->newcomers ? std::pair(crowd->gathers, scenario.busy)
+                                   : std::pair(start, std::max(start, crowd->gathers));
+  }
+  return {start, scenario.idle || scenario.lingering ? scenario.busy - 1s : start + 400ms};
+}
+
 }  // namespace
 
 User::User(World& world, unsigned number)
@@ -32,10 +41,8 @@ User::User(World& world, unsigned number)
         core_->handle_timer(world_.now());
         settle();
       }) {
-  const Scenario& scenario = world.scenario;
-  const Duration latest =
-      scenario.idle || scenario.lingering ? scenario.busy - 1s : scenario.fleet_start() + 400ms;
-  world.timeline.after(world.dice.between(scenario.fleet_start(), latest), [this] { start(); });
+  const auto [earliest, latest] = arrival_of(number, world.scenario);
+  world.timeline.after(world.dice.between(earliest, latest), [this] { start(); });
 }
 
 void User::start() {
@@ -45,6 +52,11 @@ void User::start() {
     options.scheduler.spacing = 200ms;  // for fewer flows beside the one whose steps count
   }
   core_.emplace(world_.station.bundle, options, host, random_, world_.now());
+  if (world_.scenario.crowd) {
+    habits_.emplace(world_, number_, *core_, [this] { settle(); });
+    world_.timeline.at(Timeline::kStart + world_.scenario.busy, [this] { habits_->conclude(); });
+    return settle();
+  }
   if (world_.scenario.idle) {
     world_.timeline.after(1s, [this] { vanish(); });
   } else {
@@ -68,7 +80,7 @@ void User::browse() {
   const uint64_t streams = world_.scenario.script ? 1 : 4 - world_.dice.below(4);
   for (uint64_t i = 0; i < streams; ++i) {
     Transfer& transfer = world_.origin->plan(number_);
-    const tunnel::Destination origin{origin_address(transfer.number).to_string(), 443};
+    const tunnel::Destination origin{origin_address(transfer.number).to_string(), kOriginPort};
     streams_[core_->open(origin, world_.now())] = &transfer;
   }
   settle();
@@ -195,31 +207,13 @@ void User::settle() {
     return;
   }
   while (const auto event = core_->poll_event()) {
-    move_bytes(event->stream);
-  }
-  alarm_.set(core_->next_timer());
-}
-
-void User::move_bytes(client::StreamId id) {
-  Transfer& transfer = *streams_.at(id);
-  Origin& origin = *world_.origin;
-  for (Transfer::Direction& up = transfer.up; up.sent < up.size && core_->writable(id) > 0;) {
-    Bytes bytes(std::min(core_->writable(id), up.size - up.sent));
-    Origin::produce(transfer, up, bytes);
-    core_->write(id, bytes, world_.now());
-    if (up.sent == up.size) {
-      core_->finish(id, world_.now());
+    if (habits_) {
+      habits_->handle_event(event->stream);
+    } else if (world_.origin->move_bytes(*streams_.at(event->stream), *core_, event->stream)) {
+      streams_.erase(event->stream);
     }
   }
-  for (ByteView bytes; !(bytes = core_->peek(id)).empty();) {
-    origin.consume(transfer, transfer.down, bytes);
-    core_->consume(id, bytes.size());
-  }
-  if (const auto ending = core_->ending(id)) {
-    origin.ended_at_client(transfer, *ending == tunnel::Ending::kFinished);
-    core_->close(id, *ending, world_.now());
-    streams_.erase(id);
-  }
+  alarm_.set(core_->next_timer());
 }
 
 bool User::idle() const {

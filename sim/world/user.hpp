@@ -1,7 +1,6 @@
 #pragma once
 
-#include "client/client.hpp"
-#include "sim/world/origin.hpp"
+#include "sim/world/habits.hpp"
 
 namespace refract::sim {
 
@@ -36,7 +35,6 @@ class User : private client::Host {
   void browse();
   void visit_ordinarily();
   void settle();
-  void move_bytes(client::StreamId id);
 
   World& world_;
   unsigned number_;
@@ -47,6 +45,7 @@ class User : private client::Host {
   uint16_t next_port_ = 32768;
 
   std::optional<client::Client> core_;
+  std::optional<Habits> habits_;
   Alarm alarm_;
   std::map<client::SocketId, Port*> flows_;
   std::map<client::StreamId, Transfer*> streams_;
