@@ -12,11 +12,12 @@ from bench.sim import Counts, section, simulate
 from lab.runtime import BIN, in_parallel
 
 # Of what fills the station. The first is the baseline of a page's time.
-LOADS = (0.3, 0.8, 1, 1.3, 3, 10)
+LOADS = (0.3, 1, 1.5, 3, 10)
 SECONDS, COUNTED = 70, 40
 # One relay's share of a million users online, and of 1,700 new ones a second.
 ONLINE, NEWCOMERS_A_SECOND, SHARDS = 6700, 1700 / 150, 4
 LINE_SECONDS = 5
+CRISIS_GATHERS, CRISIS_SECONDS, CRISIS_COUNTED = 20, 50, 25
 
 
 class Station(NamedTuple):
@@ -25,15 +26,16 @@ class Station(NamedTuple):
 
 
 STATIONS = {
-    "backplane": Station(70, ("--relays", 3, "--backplane", 100)),
-    "many-relays": Station(70, ("--relays", 60, "--backplane", 100)),
-    "time": Station(70, ("--relays", 1, "--slowness", 8)),
+    "backplane": Station(40, ("--relays", 3, "--backplane", 100)),
+    "many-relays": Station(40, ("--relays", 60, "--backplane", 100)),
+    "time": Station(25, ("--relays", 1, "--slowness", 8)),
 }
 
 
-def _run(args: tuple[object, ...], seed: int, program: Path) -> Counts:
+def _run(args: tuple[object, ...], seed: int, program: Path, seconds: int = SECONDS,
+         counted: int = COUNTED) -> Counts:
     return simulate("--crowd", "--faults", "none", "--loss", 0, "--quiet", 0, "--seed", seed,
-                    "--busy", SECONDS, "--counts-from", SECONDS - COUNTED, *args, program=program)
+                    "--busy", seconds, "--counts-from", seconds - counted, *args, program=program)
 
 
 def _times(counts: Counts, what: str) -> list[float]:
@@ -75,11 +77,11 @@ def _surge(name: str, runs: dict[float, Counts]) -> list[Figure]:
 def _crisis(online: int, seed: int, program: Path) -> list[Figure]:
     """With fewer users than a relay's share, the relay is as much smaller."""
     share = online / ONLINE
-    newcomers = round(share * NEWCOMERS_A_SECOND * (COUNTED + 10))
+    newcomers = round(share * NEWCOMERS_A_SECOND * (CRISIS_SECONDS - CRISIS_GATHERS))
     counts = _run(("--chats", "--users", online + newcomers, "--newcomers", newcomers,
-                   "--gathers", SECONDS - COUNTED - 10, "--relays", SHARDS, "--slowness", 1 / share,
+                   "--gathers", CRISIS_GATHERS, "--relays", SHARDS, "--slowness", 1 / share,
                    "--backplane", round(800 * share), "--decoy-handshakes", round(4000 * share)),
-                  seed, program)
+                  seed, program, CRISIS_SECONDS, CRISIS_COUNTED)
     lines = _times(counts, "lines")
     lines += [math.inf for age in _times(counts, "unanswered lines") if age > LINE_SECONDS]
     return [
@@ -88,7 +90,8 @@ def _crisis(online: int, seed: int, program: Path) -> list[Figure]:
         Figure("crisis: lines echoed within 5 s",
                100 * sum(time <= LINE_SECONDS for time in lines) / len(lines), "%", at_least=95),
         Figure("crisis: median line", _quantile(lines, 0.5), "s"),
-        Figure("crisis: pages", len(_times(counts, "pages")) / COUNTED, "/s", at_least=share),
+        Figure("crisis: pages", len(_times(counts, "pages")) / CRISIS_COUNTED, "/s",
+               at_least=share),
         *_harm("crisis", [counts]),
     ]
 

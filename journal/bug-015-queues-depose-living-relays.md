@@ -17,3 +17,5 @@ To learn from the length of silences was rejected: a cut or a power loss is as l
 less the ways there and back. Whatever the tap waits, some burst is longer. No stream is lost by it.
 
 **Tests.** `QueuedRelay.KeepsItsFlowsThroughBurstsThatGrow`, `KeepsItsFlowsThroughTheBurstsAfterASuddenOne` and `LosesThemAsSoonAsEverOnceTheBurstsAreForgotten`. `KeepsItsFlowsThroughASuddenBurst` is expected to fail.
+
+**Since then** pings and probes are marked urgent, so on a backplane that honours DSCP they wait in no such queue ([seats](seats.md)).

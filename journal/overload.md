@@ -1,5 +1,7 @@
 # Refusing before degrading
 
+[Seats](seats.md) have since replaced the rules for newcomers and heavy users below.
+
 ## Problem
 
 Overload had been tested only with `max_tunnels`, a limit that nobody reaches by accident. Reading the code for what else runs out showed that

@@ -20,6 +20,7 @@ class Conditions:
     routes: str = ""  # replaces the lab's own kind of routes
     decoy_delay_ms: dict[str, float] = field(default_factory=dict)  # replaces the drawn distance
     rough: bool = False  # between taps and decoys 0.3% are lost, and 1% are overtaken
+    backplane_mbit_s: float = 0  # for each pair of nodes, each way; 0 is no limit
     backplane_loss: float = 0  # the share of datagrams, each way
 
 

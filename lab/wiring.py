@@ -137,6 +137,7 @@ def backplane(plan: Plan, conditions: Conditions) -> dict[str, Any]:
         for peer in backplane_peers(plan, host):
             pair = {host.name, peer.name}
             if not pair & away and pair != {*conditions.parted}:
-                link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss)
+                link = replace(plan.backplane(host, peer), loss=conditions.backplane_loss,
+                               mbit_s=conditions.backplane_mbit_s)
                 wiring.add(host.name, peer.name, [link], destination=peer.backplane)
     return wiring.config()

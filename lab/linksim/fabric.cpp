@@ -29,6 +29,13 @@ std::pair<Ip, Ip> addresses(ByteView frame) {
   return {};
 }
 
+// IPv4 with DSCP 46.
+bool is_urgent(ByteView frame) {
+  Reader reader(frame);
+  reader.bytes(12);
+  return reader.u16() == kIpv4 && (reader.u16() & 0xfc) == 46 << 2;
+}
+
 }  // namespace
 
 void Fabric::configure(const Config& config) {
@@ -74,7 +81,7 @@ void Fabric::handle_frame(int port, ByteView frame, Instant sent) {
   }
   Instant due = sent;
   for (Link* link : route->links) {
-    const std::optional<Instant> arrival = link->carry(due, frame.size());
+    const std::optional<Instant> arrival = link->carry(due, frame.size(), is_urgent(frame));
     if (!arrival) {
       return;
     }

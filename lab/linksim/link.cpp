@@ -6,24 +6,26 @@ namespace refract::linksim {
 
 double Link::uniform() { return std::uniform_real_distribution<double>()(random_); }
 
-std::optional<Instant> Link::carry(Instant sent, size_t bytes) {
+std::optional<Instant> Link::carry(Instant sent, size_t bytes, bool is_urgent) {
+  const bool skips = is_urgent && spec_.bits_per_second > 0;
   if (spec_.bits_per_second > 0) {
-    if (line_free_ - sent > spec_.buffer) {
+    if (!skips && line_free_ - sent > spec_.buffer) {
       ++overflowed_;
       return std::nullopt;
     }
     const Duration on_line(static_cast<int64_t>(8e9 * bytes / spec_.bits_per_second));
     line_free_ = std::max(line_free_, sent) + on_line;
-    sent = line_free_;
+    sent = skips ? sent + on_line : line_free_;
   }
   if (spec_.loss > 0 && uniform() < spec_.loss) {
     ++lost_;
     return std::nullopt;
   }
   const Duration jitter(static_cast<int64_t>(uniform() * spec_.jitter.count()));
-  last_arrival_ = std::max(last_arrival_, sent + spec_.delay + jitter);
+  Instant& last = skips ? last_urgent_arrival_ : last_arrival_;
+  last = std::max(last, sent + spec_.delay + jitter);
   const bool held = spec_.reordering > 0 && uniform() < spec_.reordering;
-  return last_arrival_ + (held ? spec_.hold : 0ns);
+  return last + (held ? spec_.hold : 0ns);
 }
 
 }  // namespace refract::linksim

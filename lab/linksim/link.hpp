@@ -19,6 +19,7 @@ struct LinkSpec {
 };
 
 // One direction of one link: a tail-drop queue, a line with a rate, then a delay that keeps order.
+// An urgent frame skips the queue, and delays those that come after it.
 class Link {
  public:
   explicit Link(uint64_t seed) : random_(seed) {}
@@ -26,7 +27,7 @@ class Link {
   void set(const LinkSpec& spec) { spec_ = spec; }
 
   // When a frame that enters at `sent` leaves the far end, if it does.
-  std::optional<Instant> carry(Instant sent, size_t bytes);
+  std::optional<Instant> carry(Instant sent, size_t bytes, bool is_urgent = false);
 
   [[nodiscard]] uint64_t lost() const { return lost_; }
   [[nodiscard]] uint64_t overflowed() const { return overflowed_; }
@@ -38,6 +39,7 @@ class Link {
   std::mt19937_64 random_;
   Instant line_free_{};
   Instant last_arrival_{};
+  Instant last_urgent_arrival_{};
   uint64_t lost_ = 0;
   uint64_t overflowed_ = 0;
 };

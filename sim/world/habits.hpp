@@ -13,6 +13,8 @@ class Habits {
   Habits(World& world, unsigned user, client::Client& client, Timeline::Action settle);
 
   void handle_event(client::StreamId id);
+  // Call it whenever the client has run.
+  void note_seat();
   // Counts what is still waited for.
   void conclude();
 
@@ -37,6 +39,9 @@ class Habits {
   size_t loading_ = 0;
   bool page_failed_ = false;
   Instant page_began_;
+  // Of the time since then, on a small seat.
+  Duration waited_{};
+  Instant small_since_ = kNever;
 
   std::optional<client::StreamId> chat_;
   // When each line was typed whose echo is not back.

@@ -198,6 +198,7 @@ void RelayNode::conclude() {
   }
   world_.judge.count("tunnels at the end", stats.tunnels);
   world_.judge.count("flows at the end", stats.flows);
+  world_.judge.count("tunnels in line at the end", stats.in_line);
   uint64_t& most = world_.report.counts["tunnels on the busiest relay"];
   most = std::max<uint64_t>(most, stats.tunnels);
 }

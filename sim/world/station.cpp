@@ -113,6 +113,10 @@ Station::Station(const Scenario& scenario) {
     tap.not_in_series = scenario.leases == Leases::kBesideSeries ? !may_lie_in_series(scenario, i)
                                                                  : scenario.leases != Leases::kNone;
     tap.lease = tap.not_in_series && has_two_peers ? config::Lease::kLeavingOut : tap.lease;
+    if (scenario.crowd) {
+      // Most of a crowd waits, and a table takes kilobytes for each flow.
+      tap.max_flows = 20'000 + 25 * scenario.users;
+    }
     if (scenario.groups > 1) {
       tap.clients = prefixes_of(i % scenario.groups);
     }

@@ -252,11 +252,15 @@ void TapNode::probe(uint16_t relay, const Endpoint& /*control_port*/) {
   if (world_.backplane->is_severed(*this, node) || world_.backplane->is_severed(node, *this)) {
     return;
   }
-  world_.timeline.after(2 * (distance + node.distance), [this, relay, &node] {
+  const auto answer = [this, relay, &node, sent = world_.now()] {
     if (core_) {
-      core_->handle_probe_answer(relay, node.is_up(), local_now());
+      const Duration queued = world_.now() - sent - 2 * (distance + node.distance);
+      core_->handle_probe_answer(relay, node.is_up(), local_now(), queued);
       settle();
     }
+  };
+  world_.timeline.after(2 * (distance + node.distance), [&backplane = *world_.backplane, answer] {
+    backplane.squeeze(false, 0, true, [&, answer] { backplane.squeeze(true, 0, true, answer); });
   });
 }
 

@@ -213,6 +213,9 @@ void User::settle() {
       streams_.erase(event->stream);
     }
   }
+  if (habits_) {
+    habits_->note_seat();
+  }
   alarm_.set(core_->next_timer());
 }
 

@@ -10,6 +10,9 @@ constexpr Duration kSeekAgain = 400ms;
 // Leaving a visit early is rare in ordinary use, so those under way may pass the allowance by this.
 constexpr uint64_t kOverdraft = 2'000'000;
 
+// The user is not told of a shorter wait for a turn.
+constexpr Duration kNotableWait = 2s;
+
 // With the headers of its packets, and of those that acknowledge them.
 constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
 
@@ -198,6 +201,12 @@ void Client::plan(Instant now) {
   }
   streams_.fail_waiting(session.get(), now);
   streams_.fail_unanswered(now);
+  for (const auto& each : sessions_.all()) {
+    if (each->seat.is_small()) {
+      const bool has_new_streams = each == session && streams_.any_unanswered();
+      each->seat.review(*each->tunnel, has_new_streams || each->calls.needs_room(now), now);
+    }
+  }
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);
   }
@@ -213,9 +222,9 @@ void Client::review_shortage(Instant now) {
     shortage_.lift();
   }
   const auto session = sessions_.current();
-  // A line that waits to save data lacks no room.
+  // A line that waits to save data lacks no room, nor does a page that waits for its turn.
   const bool is_held = session && session->saves_data && session->tunnel->streams_aside() == 0;
-  shortage_.review(is_held ? nullptr : session.get(), decoys_.decoys(), now);
+  shortage_.review(is_held || has_small_seat() ? nullptr : session.get(), decoys_.decoys(), now);
   // In this tunnel a newer bundle would wait behind profiles. In a new one it comes first.
   if (shortage_.is_hopeless() && session && session->errands_answered &&
       session->tunnel->settled() && now - session->greeted > Shortage::kRecheck) {
@@ -283,10 +292,23 @@ void Client::set_reach(Status reach) {
   reach_ = reach;
   // A late answer shows that there is a network. Where it leads is known when that flow is decided.
   const bool is_refuted = reach == Status::kNoNetwork && flows_.gets_on_slowly();
-  const Status status = is_refuted ? Status::kConnecting : with_shortage(reach, shortage_.degree());
+  Status status = is_refuted ? Status::kConnecting : with_shortage(reach, shortage_.degree());
+  const auto session = sessions_.current();
+  const bool waits = status == Status::kConnected && session && !session->streams.empty() &&
+                     session->seat.wait() >= kNotableWait;
+  status = waits ? Status::kPagesWait : status;
   if (std::exchange(status_, status) != status) {
     host_.status_changed(status);
   }
+  if (const Duration wait = waits ? session->seat.wait() : 0s;
+      std::exchange(wait_, wait) != wait && waits) {
+    host_.turn_expected(wait);
+  }
+}
+
+bool Client::has_small_seat() const {
+  const auto session = sessions_.current();
+  return session && session->seat.is_small();
 }
 
 void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {

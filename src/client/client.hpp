@@ -84,6 +84,7 @@ class Client : private Flow::Listener {
   void set_allowance(uint64_t bytes, Instant now);
 
   [[nodiscard]] Status status() const { return status_; }
+  [[nodiscard]] bool has_small_seat() const;
   [[nodiscard]] size_t flow_count() const { return flows_.size(); }
 
  private:
@@ -112,6 +113,8 @@ class Client : private Flow::Listener {
   // The state, but for any shortage.
   Status reach_ = Status::kConnecting;
   Status status_ = Status::kConnecting;
+  // For a turn at the relay, as the user was last told.
+  Duration wait_{};
   // On this network.
   bool met_station_ = false;
   // When something last waited for the idle budget.

@@ -101,6 +101,10 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
         reader->read(in.rest(), now);
       }
       break;
+    case MessageType::kSeat:
+      session.seat.hear(tunnel::Seat::parse(message.body), now);
+      session.stagger = session.seat.is_small() ? session.stagger : 0s;
+      break;
     case MessageType::kGoAway:
       session.draining = true;
       break;

@@ -33,6 +33,8 @@ enum class Status : uint8_t {
   kNoRoom,
   // The last has opted out.
   kNoDecoy,
+  // The relay is crowded. Short messages pass, and all else waits for its turn.
+  kPagesWait,
 };
 
 enum class Outcome : uint8_t {
@@ -78,6 +80,8 @@ class Host {
   virtual void status_changed(Status /*status*/) {}
   // Said once, when small talk or pushes first wait for the idle budget.
   virtual void saves_data() {}
+  // With kPagesWait, and whenever the relay changes its estimate.
+  virtual void turn_expected(Duration /*wait*/) {}
   virtual void bundle_refused(std::string_view /*cause*/) {}
   // Worth keeping for the next run. Both have been checked.
   virtual void bundle_refreshed(std::string_view /*text*/) {}

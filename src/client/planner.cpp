@@ -272,7 +272,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
   const Needs needs = needs_of(*session, now);
   session->saves_data &= needs.contact;
   session->calls.observe(*session->tunnel, now);
-  const bool is_busy = needs.room || session->calls.needs_room(now);
+  const bool is_busy = (needs.room || session->calls.needs_room(now)) && !session->seat.is_small();
   replan_by(now + (is_busy ? kBusyTick : needs.contact || needs.answer ? kIdleTick : 10s));
   if ((!needs.room && !needs.contact && !needs.answer) ||
       now - session->last_started < stagger(*session, parts_.decoys.assessment().pause(now), now) ||
@@ -280,8 +280,10 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     return;
   }
   if (const auto pick = choose(*session, needs, now); pick && !parts_.flows.is_busy(*pick->decoy)) {
-    parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
-    session->stagger = pick->decoy->horizon() == UINT64_MAX ? Duration{} : kBrokenStagger;
+    Card card = pick->decoy->play(pick->stratum);
+    session->stagger = std::max(pick->decoy->horizon() == UINT64_MAX ? 0s : kBrokenStagger,
+                                session->seat.pause_after(card));
+    parts_.flows.start(pick->decoy, std::move(card), session, now);
     replan_by(now + scheduler_.spacing);
   }
 }
@@ -334,6 +336,9 @@ std::optional<Pick> Planner::choose_carrier(Session& session, Needs needs, const
     const Decoys all = now - kLongStuck > session.mute_since ? playable_if_rested(now) : decoys;
     return next_in_turn(can_wait ? affordable(all, now) : all);
   }
+  if (session.seat.is_small()) {
+    return session.seat.choose(*session.tunnel, supply.room, decoys, now);
+  }
   if (needs.room) {
     const auto comparison = session.tunnel->awaited() > kCalmBacklog
                                 ? parts_.rates.take_comparison(decoys)
@@ -353,9 +358,10 @@ std::optional<Pick> Planner::listen(Session& session, Needs needs, const Supply&
     return std::nullopt;
   }
   const Duration silence = now - session.last_heard();
-  const bool is_idle = can_wait || !needs.room;
-  const bool is_early = now < session.next_listener ||
-                        (!needs.room && are_all_held(session) && silence < kLongestDeafness);
+  const bool is_idle = can_wait || !needs.room || session.seat.is_small();
+  // A small seat has to hear of its turn.
+  const bool dozes = !needs.room && are_all_held(session) && !session.seat.is_small();
+  const bool is_early = now < session.next_listener || (dozes && silence < kLongestDeafness);
   if (is_idle && is_early && (silence < session.longest_saving() || supply.steady > 0ms)) {
     session.saves_data |= silence > 2 * kLongestSilence;
     return std::nullopt;
@@ -423,6 +429,7 @@ Demand Planner::demand_of(Session& session, const Supply& supply, Instant now) {
   if (demand.up > kLargeUpload && demand.up > demand.down) {
     demand.wire_per_useful = std::max(demand.wire_per_useful, price_upward(parts_.decoys.decoys()));
   }
+  session.seat.price(demand);
   if (now < session.hurries_until) {
     demand.most_thrift = kRecoveryThrift;
   }

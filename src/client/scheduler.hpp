@@ -63,6 +63,10 @@ inline constexpr float kLineBytes = 110;
 // A light visit that would now bring room for a line into a gap between the times in `coming`.
 std::optional<Pick> choose_talker(const Decoys& decoys, std::span<const Duration> coming);
 
+// The decoy that most cheaply brings room in that time for so many bytes each way. None unless
+// one of the two is above zero.
+std::optional<Pick> choose_cheapest(const Decoys& decoys, float up, float down, Duration within);
+
 // The decoy whose visits bring the most room each way soon, for a tunnel that has no flow yet.
 std::optional<Pick> choose_opener(const Decoys& decoys);
 

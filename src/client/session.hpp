@@ -7,6 +7,7 @@
 #include "client/call.hpp"
 #include "client/decoy.hpp"
 #include "client/demand.hpp"
+#include "client/seat.hpp"
 #include "crypto/tag.hpp"
 #include "tunnel/keys.hpp"
 #include "tunnel/tunnel.hpp"
@@ -98,6 +99,7 @@ struct Session {
   absl::btree_map<tunnel::StreamId, StreamId> streams;
   DemandModel demand{nullptr};
   CallPlanner calls;
+  Seat seat;
   // Since then it has had streams.
   Instant in_use_since{};
   std::vector<crypto::Token> tokens;

@@ -18,7 +18,7 @@ Status with_shortage(Status status, Shortage::Degree shortage);
 // The network or the station seems to be away.
 constexpr bool is_cut_off(Status status) {
   return status != Status::kConnecting && status != Status::kConnected &&
-         status != Status::kLittleRoom && status != Status::kNoRoom;
+         status != Status::kLittleRoom && status != Status::kNoRoom && status != Status::kPagesWait;
 }
 
 }  // namespace refract::client

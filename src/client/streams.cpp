@@ -41,7 +41,32 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   }
 }
 
+// A chat needs a connection or two. A page's further ones wait here, where they take none of the
+// relay's memory, and no destination loses patience with them. That wait counts toward no limit.
+void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
+  constexpr size_t kStreamsOfAChat = 2;
+  absl::btree_map<std::string_view, size_t> dialled;
+  for (const auto& [within, id] : session->streams) {
+    const Stream& stream = streams_.at(id);
+    dialled[stream.destination.host] += stream.opened >= session->seat.small_since() ? 1 : 0;
+  }
+  for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
+    Stream& stream = streams_.at(id);
+    stream.opened = now;
+    if (stream.has_dial_in(session.get())) {
+      stop_waiting(id);
+    } else if (session->tunnel->has_room() &&
+               dialled[stream.destination.host]++ < kStreamsOfAChat) {
+      stop_waiting(id);
+      dial(id, session, now);
+    }
+  }
+}
+
 void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now) {
+  if (session && session->seat.is_small() && !waiting_.empty()) {
+    return place_on_small_seat(session, now);
+  }
   for (; session && !waiting_.empty(); waiting_.pop_front()) {
     Stream& stream = streams_.at(waiting_.front());
     if (!stream.has_dial_in(session.get())) {
@@ -101,8 +126,10 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
       gets_on_until_ = stream.gets_on_until = now + kLongestStall;
     }
     if (stream.ready) {
-      stream.tunnel().set_aside(stream.id(), now >= stream.gets_on_until &&
-                                                 shortage.starves(stream.tunnel(), stream.id()));
+      tunnel::Tunnel& tunnel = stream.tunnel();
+      const bool starves = now >= stream.gets_on_until && shortage.starves(tunnel, stream.id());
+      tunnel.set_aside(stream.id(),
+                       starves || stream.dials.at(0).session->seat.holds(tunnel, stream.id()));
     } else if (shortage.is_surely_hopeless(now) && now >= gets_on_until_) {
       fail(id, tunnel::Ending::kTunnelLost);
     }

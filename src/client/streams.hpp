@@ -110,6 +110,7 @@ class Streams {
     }
   };
 
+  void place_on_small_seat(const std::shared_ptr<Session>& session, Instant now);
   void dial(StreamId id, const std::shared_ptr<Session>& session, Instant now);
   void go_on_without(StreamId id, const Session& session);
   void wait(StreamId id);

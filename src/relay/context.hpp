@@ -13,6 +13,7 @@
 #include "relay/timing/roughness.hpp"
 #include "relay/timing/segment_sizes.hpp"
 #include "relay/timing/timers.hpp"
+#include "relay/tunnels/seats.hpp"
 #include "relay/tunnels/sessions.hpp"
 
 namespace refract::relay {
@@ -40,6 +41,7 @@ struct Context {
   Departures departures{port};
   Timers timers;
   Uplink uplink{settings, egress, timers};
+  Seats seats;
   Sessions sessions;
 
   [[nodiscard]] crypto::Envelope wills() const { return crypto::Envelope(settings->keys().wills); }

@@ -217,6 +217,20 @@ void Shard::count_taps(Instant now) {
   }
 }
 
+void Shard::review_seats(Instant now) {
+  Stats& stats = context_.stats;
+  Seats& seats = context_.seats;
+  context_.admission.set_queue(context_.port.queue(now));
+  stats.pressure = context_.admission.pressure(*context_.settings);
+  if (seats.review(stats.pressure, now)) {
+    context_.sessions.reseat(seats, now);
+  }
+  context_.admission.set_full_of_chats(seats.are_exhausted());
+  stats.rationing = seats.rations() ? 1 : 0;
+  stats.large_seats = seats.large();
+  stats.in_line = seats.in_line();
+}
+
 void Shard::ping(Instant now) {
   const Settings& settings = *context_.settings;
   Stats& stats = context_.stats;
@@ -231,9 +245,10 @@ void Shard::ping(Instant now) {
   stats.outage = context_.uplink.outage();
   context_.admission.set_way_out(context_.uplink.takes_new_users(now));
   context_.admission.review(settings, now);
+  review_seats(now);
   stats.load = context_.admission.load(settings);
   count_taps(now);
-  const bool accepting = settings.fleet().handoffs && !context_.admission.check_tunnel(settings);
+  const bool accepting = settings.fleet().handoffs && context_.admission.is_accepting(settings);
   note_refused_taps(now);
   context_.port.ping_due(context_.admission.rank(settings), accepting, now);
   ping_at_ = now + backplane::kPingInterval;

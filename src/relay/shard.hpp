@@ -50,6 +50,7 @@ class Shard {
   void excuse_taps(Duration deaf_for, Instant now);
   void note_refused_taps(Instant now);
   void count_taps(Instant now);
+  void review_seats(Instant now);
   void ping(Instant now);
   void catch_up(Instant now);
 

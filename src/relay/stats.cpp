@@ -55,10 +55,14 @@ Stats& Stats::operator+=(const Stats& other) {
   tunnels += other.tunnels;
   bound_tunnels += other.bound_tunnels;
   streams += other.streams;
+  rationing += other.rationing;
+  large_seats += other.large_seats;
+  in_line += other.in_line;
   buffered += other.buffered;
   in_flight += other.in_flight;
   taps_up = std::min(taps_up, other.taps_up);
   load = std::max(load, other.load);
+  pressure = std::max(pressure, other.pressure);
   silent_taps.insert(other.silent_taps.begin(), other.silent_taps.end());
   left_out_taps.insert(other.left_out_taps.begin(), other.left_out_taps.end());
   narrow_taps.insert(other.narrow_taps.begin(), other.narrow_taps.end());

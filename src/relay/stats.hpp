@@ -16,6 +16,7 @@ enum class Outcome : uint8_t {
   kSucceeded,
   // Refused before any claim.
   kOverloaded,
+  kSmallSeat,
   kStopped,
   kFlowLimit,
   kTunnelLimit,
@@ -59,6 +60,7 @@ inline constexpr auto kOutcomeNames = std::to_array<OutcomeName>({
     {"won", ""},
     {"succeeded", ""},
     {"refused", "overloaded"},
+    {"refused", "small_seat"},
     {"refused", "stopped"},
     {"refused", "flow_limit"},
     {"refused", "tunnel_limit"},
@@ -135,6 +137,10 @@ struct Stats {
   // Those whose client gives no notices, and would lose its next stream to a restart.
   size_t bound_tunnels = 0;
   size_t streams = 0;
+  // Shards that ration, their tunnels whose turn it is, and those that wait for one.
+  size_t rationing = 0;
+  size_t large_seats = 0;
+  size_t in_line = 0;
   // Read from destinations and not yet acknowledged by clients, or promised to clients as credit.
   size_t buffered = 0;
   // Records that TCP holds until they are acknowledged.
@@ -142,6 +148,7 @@ struct Stats {
   // Of several shards, the least and the greatest.
   size_t taps_up = 0;
   double load = 0;
+  double pressure = 0;
   // By id: the taps that some shard has for a while not heard, or heard too late for its claims.
   std::set<uint16_t> silent_taps;
   // Not among them: those that it does without.

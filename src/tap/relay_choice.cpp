@@ -20,6 +20,11 @@ bool is_about_as_near(const Peer& shard, uint64_t nearest_us) {
   return shard.round_trip_us <= nearest_us * 3 / 2 + kNoiseUs;
 }
 
+bool is_nearly_idle(const Peer& shard) {
+  const Load load = Load::unpack(shard.load);
+  return load.step < Load::kSteps / 4 && load.tunnels < Load::kAllTunnels / 100;
+}
+
 bool is_clearly_busier(const Peer& shard, const Peer& other) {
   constexpr uint32_t kFewTunnels = Load::kAllTunnels / 1000;
   const Load own = Load::unpack(shard.load);
@@ -28,22 +33,23 @@ bool is_clearly_busier(const Peer& shard, const Peer& other) {
          (own.step >= others.step && own.tunnels > others.tunnels * 5 / 4 + kFewTunnels);
 }
 
-// The signs that a shard will refuse a new user though it has room, and so stay the idlest. They
+// The signs that a shard will serve a new user badly, or refuse one and so stay the idlest. They
 // are only compared, since the fault may be this tap's, or that of clients which are out of date.
 uint32_t unfitness(const Shared& shared, const Peer& shard) {
+  constexpr uint32_t kIsCrowded = 4;
   constexpr uint32_t kLacksATap = 8;
   constexpr uint32_t kHasOtherTaps = 32;
   const Load load = Load::unpack(shard.load);
-  // A shard that accepts tunnels reports full load only while it cannot reach a tap of our clients.
-  return load.misses + (load.step == Load::kSteps ? kLacksATap : 0) +
+  // A shard reports full load only while it cannot reach a tap of our clients.
+  return load.misses + (load.step == Load::kCrowded ? kIsCrowded : 0) +
+         (load.step == Load::kSteps ? kLacksATap : 0) +
          (shard.roster != shared.roster ? kHasOtherTaps : 0);
 }
 
 // Draws at random, so that the neighbours of dead shards get no more than their share. Only when
 // few qualify does it walk the list.
 template <typename Qualifies>
-Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
-  const std::span<const uint16_t> relays = shared.relays.view();
+Peer* choose(Shared& shared, std::span<const uint16_t> relays, uint64_t draw, Qualifies qualifies) {
   const size_t count = relays.size();
   std::array<Peer*, kSample> sample{};
   size_t found = 0;
@@ -78,6 +84,26 @@ Peer* choose(Shared& shared, uint64_t draw, Qualifies qualifies) {
   return first;
 }
 
+// Each pair of a tap and a shard with flows costs pings, however few the flows. So the shards fill
+// in the list's order: only the first few that are nearly idle qualify, and any before them.
+template <typename Qualifies>
+Peer* choose_packed(Shared& shared, uint64_t draw, Qualifies qualifies) {
+  constexpr size_t kFewestIdle = 8;
+  std::span<const uint16_t> relays = shared.relays.view();
+  uint32_t nearest = UINT32_MAX;
+  for (const uint16_t place : relays) {
+    if (const Peer& peer = shared.peer(place); qualifies(peer)) {
+      nearest = std::min(nearest, peer.round_trip_us);
+    }
+  }
+  size_t count = 0;
+  for (size_t idle = 0; count < relays.size() && idle < kFewestIdle; ++count) {
+    const Peer& peer = shared.peer(relays[count]);
+    idle += qualifies(peer) && is_nearly_idle(peer) && is_about_as_near(peer, nearest) ? 1 : 0;
+  }
+  return choose(shared, relays.first(count), draw, qualifies);
+}
+
 template <typename IsOpen>
 Peer* choose_fittest(Shared& shared, uint64_t draw, IsOpen is_open) {
   uint32_t least = UINT32_MAX;
@@ -89,12 +115,12 @@ Peer* choose_fittest(Shared& shared, uint64_t draw, IsOpen is_open) {
   const auto accepts = [&](const Peer& peer) {
     return is_open(peer) && unfitness(shared, peer) <= least + 1;
   };
-  Peer* any = choose(shared, draw, accepts);
+  Peer* any = choose_packed(shared, draw, accepts);
   Peer* dealt =
-      choose(shared, draw, [&](const Peer& peer) { return peer.is_dealt && accepts(peer); });
+      choose_packed(shared, draw, [&](const Peer& peer) { return peer.is_dealt && accepts(peer); });
   const bool will_do = any != nullptr && dealt != nullptr &&
                        is_about_as_near(*dealt, any->round_trip_us) &&
-                       !is_clearly_busier(*dealt, *any);
+                       (is_nearly_idle(*dealt) || !is_clearly_busier(*dealt, *any));
   return will_do ? dealt : any;
 }
 
@@ -116,7 +142,7 @@ Peer* choose_successor(Shared& shared, uint64_t draw, Instant now) {
   if (now - shared.steady_since <= backplane::kSilence / 2 || !hears_relays(shared, now)) {
     return nullptr;
   }
-  return choose(shared, draw, [&](const Peer& peer) {
+  return choose(shared, shared.relays.view(), draw, [&](const Peer& peer) {
     return peer.is_live(now) && now - peer.heard < 2 * backplane::kPingInterval;
   });
 }

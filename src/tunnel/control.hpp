@@ -35,6 +35,10 @@ enum class MessageType : uint8_t {
   kWantStarter = 11,
   // Client. The ids (4 each) of all streams that it has set aside. The tunnel handles it itself.
   kSetAside = 12,
+  // From the relay: a Seat's size in 1 byte, and its wait in seconds in 2.
+  kSeat = 13,
+  // From the client, empty: it wants a large seat. The relay answers with kSeat.
+  kWantTurn = 14,
 };
 
 // Messages arrive once and in order.

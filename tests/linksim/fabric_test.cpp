@@ -52,6 +52,15 @@ TEST(Link, RateSpacesABurstAndItsBufferDropsTheTail) {
   EXPECT_EQ(link.carry(kStart + 1s, 1000), kStart + 1001ms);
 }
 
+TEST(Link, AnUrgentFrameSkipsAFullQueueAndStillTakesItsTime) {
+  Link link(1);
+  link.set({.bits_per_second = 8e6, .buffer = 10ms});
+  while (link.carry(kStart, 1000)) {
+  }
+  EXPECT_EQ(link.carry(kStart, 1000, true), kStart + 1ms);
+  EXPECT_EQ(link.carry(kStart + 5ms, 1000), kStart + 13ms);
+}
+
 TEST(Link, LosesItsShare) {
   Link link(1);
   link.set({.loss = 0.01});

@@ -13,33 +13,29 @@ struct AdmissionTest : testing::Test {
     settings->catalogue().add_decoy(small_fleet().decoys[0], Rig::stored_profile());
   }
 
-  // Why it refuses a new user, a heavy user's flow, a light user's, and any flow.
-  using Refusals = std::array<std::optional<Outcome>, 4>;
+  // Why it refuses a new user, a large seat's flow, and any flow.
+  using Refusals = std::array<std::optional<Outcome>, 3>;
   Refusals refusals() {
-    return {admission.check_tunnel(*settings), admission.check_join(*settings, 50),
-            admission.check_join(*settings, 1),
+    return {admission.check_tunnel(*settings), admission.check_large_seat(*settings),
             admission.check_flow(*settings, {address("198.18.4.1"), 443})};
   }
 
   // `fill` takes the shard to a share of its limit.
   void expect_refusals_in_order(Outcome why, const std::function<void(double)>& fill) {
-    fill(0.45);
-    EXPECT_EQ(refusals(), Refusals{});
     fill(0.85);
+    EXPECT_EQ(refusals(), Refusals{});
+    EXPECT_LT(admission.pressure(*settings), 1);
+    EXPECT_EQ(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
+    fill(0.93);
     EXPECT_EQ(refusals(), (Refusals{why}));
-    fill(0.95);
+    EXPECT_GT(admission.pressure(*settings), 1);
+    stats.rationing = 1;
+    EXPECT_EQ(refusals(), Refusals{}) << "a new user gets a small seat";
+    stats.rationing = 0;
+    fill(0.97);
     EXPECT_EQ(refusals(), (Refusals{why, why}));
     fill(1);
-    EXPECT_EQ(refusals(), (Refusals{why, why, std::nullopt, why}));
-  }
-
-  size_t let_in_a_crowd() {
-    const size_t before = stats.tunnels;
-    while (!admission.check_tunnel(*settings) &&
-           !admission.charge_source(*settings, address("198.18.0.1"), now)) {
-      ++stats.tunnels;
-    }
-    return stats.tunnels - before;
+    EXPECT_EQ(refusals(), (Refusals{why, why, why}));
   }
 
   std::shared_ptr<Settings> settings = settings_of(small_fleet());
@@ -52,7 +48,7 @@ struct AdmissionTest : testing::Test {
 TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   expect_refusals_in_order(Outcome::kOverloaded, [&](double share) {
     admission.set_busy(share);
-    admission.add_lag(share < 0.9 ? 2ms : share < 1 ? 5ms : 8ms, 5s);
+    admission.add_lag(share < 0.9 ? 2ms : share < 0.95 ? 5ms : share < 1 ? 6500us : 8ms, 5s);
   });
 }
 
@@ -65,7 +61,7 @@ TEST_F(AdmissionTest, FormerUsersAreGreetedInAShortageButTakeLittleFromLightOnes
   EXPECT_EQ(admission.check_surplus(*settings), Outcome::kOverloaded);
   admission.surplus_tunnels() = 10;
   EXPECT_EQ(admission.check_surplus(*settings), std::nullopt);
-  EXPECT_EQ(admission.check_join(*settings, 1, true), Outcome::kOverloaded);
+  EXPECT_EQ(admission.check_shortage(*settings), Outcome::kOverloaded);
 }
 
 TEST_F(AdmissionTest, SilentTunnelsHoldNoPlaceButAreBounded) {
@@ -89,10 +85,11 @@ TEST_F(AdmissionTest, StallsCountThoughTheShardSeemsIdle) {
   EXPECT_EQ(refusals(), Refusals{});
   EXPECT_TRUE(admission.has_room_for_orphan(*settings));
   stall_for(50ms, 100ms);
-  EXPECT_EQ(refusals(), (Refusals{why, why}));
+  EXPECT_EQ(refusals(), Refusals{why});
+  EXPECT_GT(admission.pressure(*settings), 1);
   EXPECT_FALSE(admission.has_room_for_orphan(*settings));
   stall_for(80ms, 100ms);
-  EXPECT_EQ(refusals(), (Refusals{why, why, std::nullopt, why}));
+  EXPECT_EQ(refusals(), (Refusals{why, why, why}));
   admission.add_lag(0ms, 1s);
   EXPECT_EQ(refusals(), Refusals{});
 }
@@ -109,27 +106,20 @@ TEST_F(AdmissionTest, ShortOfMemoryLikewise) {
   });
 }
 
-TEST_F(AdmissionTest, TheLullAfterARefusalIsNoRoomForNewUsers) {
-  stats.tunnels = 1;
-  stats.flows = settings->self().max_flows;
-  admission.review(*settings, now);
-  stats.flows = 0;
-  admission.review(*settings, now + 1s);
-  EXPECT_EQ(refusals(), Refusals{Outcome::kFlowLimit});
-  admission.review(*settings, now + 10s);
-  EXPECT_EQ(refusals(), Refusals{});
+TEST_F(AdmissionTest, AShardThatIsFullOfChatsRefusesOnlyNewUsers) {
+  admission.set_full_of_chats(true);
+  EXPECT_EQ(refusals(), Refusals{Outcome::kOverloaded});
 }
 
-TEST_F(AdmissionTest, ACrowdIsLetInOnlyAsFarAsItWouldFitOnceItsLoadShows) {
-  stats.tunnels = 100;
-  admission.set_busy(0.4);
-  admission.review(*settings, now);
-  EXPECT_NEAR(let_in_a_crowd(), 100, 1);
-  // They turn out to be idle.
-  for (const Instant end = now + 10s; now < end; now += 15ms) {
-    admission.review(*settings, now);
-  }
-  EXPECT_NEAR(let_in_a_crowd(), 200, 3);
+// Or taps would spread new users over idle shards, whose pings would fill it further.
+TEST_F(AdmissionTest, AFullBackplaneIsPressureButNoLoadOfTheShard) {
+  admission.set_queue(30ms);
+  EXPECT_GT(admission.pressure(*settings), 1);
+  EXPECT_EQ(admission.rank(*settings), 0);
+  EXPECT_EQ(refusals(), Refusals{});
+  admission.set_full_of_chats(true);
+  EXPECT_EQ(refusals(), Refusals{Outcome::kOverloaded});
+  EXPECT_TRUE(admission.is_accepting(*settings));
 }
 
 TEST_F(AdmissionTest, StreamsThatFillTheirBuffersLeaveRoomForOtherUsers) {

@@ -1,6 +1,7 @@
 // Which offers a relay refuses.
 
 #include "relay/handoff_fixture.hpp"
+#include "wire/backplane/load.hpp"
 
 namespace refract::relay {
 namespace {
@@ -88,8 +89,17 @@ TEST_F(HandoffTest, RefusesARetiredStationKey) {
   expect_plain(Outcome::kUnknownKey);
 }
 
-TEST_F(HandoffTest, ABusyShardTakesNoNewUserAndSaysSo) {
+TEST_F(HandoffTest, ABusyShardTakesANewUserAndSaysThatItIsCrowded) {
   rig.shard().set_busy(0.85);
+  talk.hello();
+  EXPECT_EQ(rig.stats().flows, 1);
+  EXPECT_TRUE(rig.last_ping[1].accepting);
+  EXPECT_EQ(backplane::Load::unpack(rig.last_ping[1].load).step, backplane::Load::kCrowded);
+}
+
+TEST_F(HandoffTest, ALateShardTakesNoNewUserAndSaysSo) {
+  rig.now += 500ms;
+  rig.wait(1ms);
   talk.hello();
   EXPECT_EQ(rig.stats()[Outcome::kOverloaded], 1);
   EXPECT_TRUE(rig.take(Kind::kWatch).empty());

@@ -139,6 +139,11 @@ class Rig : private backplane::Sink {
       std::memcpy(&sent.header, datagram.data(), backplane::kHeaderSize);
       if (sent.header.kind == backplane::Kind::kMeasure && Reader(sent.body).u64() == 0) {
         answer_length_trial(sent.header.to.node);
+      } else if (sent.header.kind == backplane::Kind::kMeasure &&
+                 sent.body.size() == sizeof(backplane::Measure)) {
+        if (!silent.contains(sent.header.to.node)) {
+          send(sent.header.to.node, backplane::Kind::kMeasured, sent.body, datagram.size());
+        }
       } else if (sent.header.kind != backplane::Kind::kPing) {
         sent_[sent.header.kind].push_back(sent);
       } else if (const uint16_t tap = sent.header.to.node; !silent.contains(tap)) {

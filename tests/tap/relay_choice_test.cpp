@@ -70,6 +70,34 @@ TEST_F(RouteGroups, EachKeepsToRelaysOfItsOwn) {
   }
 }
 
+TEST_F(RouteGroups, FewUsersArePackedOnFewShardsAndManyUseThemAll) {
+  for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+    change(relay, [](Peer& shard) { shard.is_dealt = true; });
+  }
+  for (int count = 0; count < 1000; ++count) {
+    open_tunnel(random_.below(taps_.size()));
+  }
+  EXPECT_EQ(tunnels_.size(), 8);
+  for (int count = 0; count < 9000; ++count) {
+    open_tunnel(random_.below(taps_.size()));
+  }
+  for (uint16_t relay = 1; relay <= kRelays; ++relay) {
+    EXPECT_NEAR(tunnels_[relay], 500, 25) << relay;
+  }
+}
+
+TEST_F(RouteGroups, ACrowdedShardGetsNewUsersOnlyIfAllAre) {
+  for (uint16_t relay = 1; relay < kRelays; ++relay) {
+    change(relay, [](Peer& shard) { shard.load = Load{.step = Load::kCrowded}.pack(); });
+  }
+  change(kRelays, [](Peer& shard) { shard.load = Load{.step = Load::kCrowded - 1}.pack(); });
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_EQ(open_tunnel(0), kRelays);
+  }
+  change(kRelays, [](Peer& shard) { shard.load = Load{.step = Load::kCrowded}.pack(); });
+  EXPECT_EQ(group_of(open_tunnel(0)), 0);
+}
+
 TEST_F(RouteGroups, OneWithMostOfTheUsersSpillsOver) {
   constexpr int kEach = 2000;
   for (int count = 0; count < kEach * kRelays; ++count) {

@@ -42,6 +42,17 @@ TEST(Backplane, TheMacIsLibsodiumsSipHashOfTheHeaderAndTwoDigests) {
   }));
 }
 
+TEST(Backplane, APacketThatAPingHasOvertakenByThousandsIsTakenOnce) {
+  Identity self;
+  self.boot = 7;
+  Channel channel;
+  const Header emit{.kind = Kind::kEmit, .to_boot = 7, .counter = 1};
+  EXPECT_TRUE(channel.is_fresh(self, {.kind = Kind::kPing, .to_boot = 7, .counter = 10'000}));
+  EXPECT_TRUE(channel.is_fresh(self, emit));
+  EXPECT_FALSE(channel.is_fresh(self, emit));
+  EXPECT_EQ(channel.floor(), 10'000);
+}
+
 TEST(Backplane, TheWindowTakesARecentCounterExactlyOnce) {
   EXPECT_TRUE(rc::check([] {
     ReplayWindow window;

@@ -47,6 +47,8 @@ std::string_view describe(Status status) {
       return "no room: a relay answers, but no decoy that works from this network can carry a "
              "page, so connections are refused until one does. Try another network, or a newer "
              "bundle";
+    case Status::kPagesWait:
+      return "pages wait: the station is crowded. Messages pass, and pages and files take turns";
     case Status::kNoDecoy:
       return "no decoy: the bundle's sites have asked not to be used. Get a newer bundle";
     case Status::kNoStation:
@@ -247,6 +249,10 @@ class Service : private client::Host {
     spdlog::info(
         "saving data: no decoy with light visits serves this network, so chats and notifications "
         "may wait up to 40 s. --idle-budget lifts that");
+  }
+
+  void turn_expected(Duration wait) override {
+    spdlog::info("your turn comes in about {} s", wait / 1s);
   }
 
   void bundle_refused(std::string_view cause) override {

@@ -29,7 +29,7 @@ void FrameSender::add(const backplane::Datagram& datagram, int interface,
   std::ranges::copy(ethernet, frame.to.sll_addr);
 
   // The MAC covers every byte, so UDP needs no checksum.
-  frame.ip_and_udp = {};
+  frame.ip_and_udp = {0, backplane::service_of(datagram.kind())};
   uint8_t* udp = &frame.ip_and_udp[frame::kIpv4Size];
   const size_t size = frame.ip_and_udp.size() + datagram.size;
   write_ipv4(frame.ip_and_udp.data(), frame::kUdp, size, in_network_order(local_),

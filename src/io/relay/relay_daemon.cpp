@@ -181,6 +181,10 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_tunnels", "Tunnels", stats.tunnels);
   metrics.gauge("refract_relay_bound_tunnels", "Tunnels whose client cannot move a new stream",
                 stats.bound_tunnels);
+  metrics.gauge("refract_relay_pressure", "On the worst shard; over 1 is too much", stats.pressure);
+  metrics.gauge("refract_relay_rationing_shards", "Shards where pages take turns", stats.rationing);
+  metrics.gauge("refract_relay_large_seats", "Tunnels whose turn it is", stats.large_seats);
+  metrics.gauge("refract_relay_tunnels_in_line", "Tunnels that wait for a turn", stats.in_line);
   metrics.gauge("refract_relay_streams", "Streams", stats.streams);
   metrics.gauge("refract_relay_buffered_bytes", "Bytes held for clients", stats.buffered);
   metrics.gauge("refract_relay_reserved_bytes", "Counted against max_megabytes", stats.reserved());

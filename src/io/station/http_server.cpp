@@ -9,6 +9,7 @@
 #include <deque>
 #include <thread>
 
+#include "wire/backplane/priority.hpp"
 #include "wire/error.hpp"
 #include "wire/time.hpp"
 
@@ -185,6 +186,9 @@ class HttpServer::Listener {
       : shared_{std::move(routes)},
         acceptor_(shared_.io, {asio::ip::make_address(listen.address.to_string()), listen.port}),
         port_(acceptor_.local_endpoint().port()) {
+    // Taps probe this port to learn whether a relay lives.
+    constexpr int kService = backplane::kUrgentService;
+    setsockopt(acceptor_.native_handle(), SOL_IP, IP_TOS, &kService, sizeof kService);
     accept();
     thread_ = std::jthread([this] { shared_.io.run(); });
   }

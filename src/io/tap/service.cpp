@@ -22,6 +22,8 @@ Descriptor bind_backplane(const config::Tap& self) {
   const int buffer = 4 << 20;
   checked(setsockopt(bound.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer, sizeof buffer),
           "size a socket's buffer");
+  constexpr int kService = backplane::kUrgentService;
+  checked(setsockopt(bound.get(), SOL_IP, IP_TOS, &kService, sizeof kService), "mark a socket");
   return bound;
 }
 

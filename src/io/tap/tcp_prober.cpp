@@ -14,6 +14,8 @@ void TcpProber::probe(uint16_t relay, const Endpoint& control_port) {
   // The handshake's last ACK is held back, and closing sends a RST in its place.
   constexpr int kOff = 0;
   constexpr linger kReset{.l_onoff = 1};
+  constexpr int kService = backplane::kUrgentService;
+  setsockopt(link.get(), SOL_IP, IP_TOS, &kService, sizeof kService);
   setsockopt(link.get(), SOL_TCP, TCP_QUICKACK, &kOff, sizeof kOff);
   setsockopt(link.get(), SOL_SOCKET, SO_LINGER, &kReset, sizeof kReset);
   const SocketAddress to = SocketAddress::of(control_port);

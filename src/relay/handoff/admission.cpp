@@ -7,35 +7,35 @@
 namespace refract::relay {
 namespace {
 
-// The rest of the time and of the flows is kept for the users that we have.
-constexpr double kFullForNewTunnels = 0.8;
-constexpr double kFullForHeavyUsers = 0.9;
-// Buffers shrink as memory fills, and that slows everyone. So new users are refused well before.
-constexpr double kMemoryForNewTunnels = 0.5;
+// Shares of a limit. Pressure rises from 0 to 1 between the first and the third.
+constexpr double kAmple = 0.7;
+constexpr double kCrowded = 0.8;
+constexpr double kShort = 0.9;
+// The rest is kept for small seats.
+constexpr double kFullForLargeSeats = 0.95;
 constexpr double kFullForBuffers = 0.75;
 // Only flows can empty buffers and end streams, so they may always have this much.
 constexpr double kMemoryKeptForFlows = 0.1;
-// A new tunnel's load shows within about this time.
-constexpr Duration kSettlingTime = 2s;
-// A few tunnels say little about one's cost in time, since each wakes the shard for itself alone.
-constexpr double kFewestToJudgeTimeBy = 64;
-// Clients back off when their flows are refused, and that lull must not pass for room.
-constexpr Duration kShortageMemory = 5s;
 constexpr Duration kLagMemory = 500ms;
 // Up to here few claims lose their race, and a refused flow costs more than a late one: its client
 // opens another.
 constexpr Duration kTolerableLag = 4ms;
+constexpr Duration kLagForLargeSeats = 6ms;
 constexpr Duration kHopelessLag = 7ms;
+// Visits come in bursts, so a link with a shorter queue is idle much of the time.
+constexpr Duration kTolerableQueue = 20ms;
+constexpr Duration kHopelessQueue = 40ms;
+// While a shard rations, a new user gets only a small seat, and large ones make room for it.
+constexpr double kPressureForSmallSeats = 1.5;
 // A stall loses every race while it lasts, however long that is. So it counts as this much lag.
 constexpr Duration kMaxLagSample = 10ms;
 // Enough to chat and to browse slowly.
-constexpr size_t kFlowsOfALightUser = 4;
 constexpr size_t kStreamsOfALightUser = 12;
 // Anyone can claim to have had a tunnel, so those who do get little of what is kept for light
 // users.
 constexpr size_t kFlowsPerSurplusTunnel = 16;
 // One for each light user of a relay like this one.
-constexpr size_t kFlowsPerSpareFlow = kFlowsOfALightUser;
+constexpr size_t kFlowsPerSpareFlow = 4;
 constexpr size_t kFlowsPerSlowHandshake = 8;
 // A silent tunnel holds its place for over a third of the time for which it is kept.
 constexpr size_t kTunnelsPerPlace = 3;
@@ -59,23 +59,10 @@ void Admission::add_lag(Duration lag, Duration lasting) {
 }
 
 void Admission::review(const Settings& settings, Instant now) {
-  newcomers_ *= std::max(0.0, 1 - (now - std::exchange(reviewed_at_, now)) / (1.0 * kSettlingTime));
+  reviewed_at_ = now;
   const uint64_t misses =
       stats_[Outcome::kUnknownKey] + stats_[Outcome::kUnknownProfile] + unknown_decoys_;
   settings.misses().add(misses - std::exchange(misses_added_, misses), now);
-  const auto shortage = check_shortage(settings);
-  if (shortage && stats_.tunnels > 0) {
-    shortage_ = shortage;
-    short_until_ = now + kShortageMemory;
-  } else if (short_until_ <= now) {
-    shortage_.reset();
-  }
-}
-
-// A crowd would all be let in before any of it showed, so each newcomer counts as a mean user.
-double Admission::forecast(double share, double fewest) const {
-  const double settled = std::max(static_cast<double>(stats_.tunnels) - newcomers_, fewest);
-  return share * (1 + newcomers_ / settled);
 }
 
 double Admission::flows(const Settings& settings) const {
@@ -97,6 +84,19 @@ double Admission::load(const Settings& settings) const {
                             part(places_held(), settings.share(settings.self().max_tunnels))}));
 }
 
+std::pair<double, Outcome> Admission::worst(const Settings& settings) const {
+  const auto of_share = [](double share) {
+    return std::max(share - kAmple, 0.0) / (kShort - kAmple);
+  };
+  return std::max({std::pair(lag_ / (1.0 * kTolerableLag), Outcome::kOverloaded),
+                   std::pair(of_share(flows(settings)), Outcome::kFlowLimit),
+                   std::pair(of_share(memory(settings)), Outcome::kMemoryLimit)});
+}
+
+double Admission::pressure(const Settings& settings) const {
+  return std::max(worst(settings).first, queue_ / (1.0 * kTolerableQueue));
+}
+
 uint32_t Admission::rank(const Settings& settings) const {
   using backplane::Load;
   const size_t most = settings.share(settings.self().max_tunnels);
@@ -105,9 +105,10 @@ uint32_t Admission::rank(const Settings& settings) const {
   // make any number.
   const uint32_t portless = std::min(settings.portless_dials().digits(reviewed_at_), 2U);
   const uint32_t misses = settings.misses().digits(reviewed_at_) + portless;
-  return Load{static_cast<uint32_t>(load(settings) * Load::kSteps), static_cast<uint32_t>(tunnels),
-              misses}
-      .pack();
+  // A full backplane does not count. It is most likely full for the other shards too.
+  const double share = load(settings);
+  const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);
+  return Load{step, static_cast<uint32_t>(tunnels), misses}.pack();
 }
 
 std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy,
@@ -134,10 +135,14 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   return std::nullopt;
 }
 
-std::optional<Outcome> Admission::check_join(const Settings& settings, size_t flows_of_tunnel,
-                                             bool is_surplus) const {
-  return flows_of_tunnel < kFlowsOfALightUser && !is_surplus ? std::nullopt
-                                                             : check_shortage(settings);
+std::optional<Outcome> Admission::check_large_seat(const Settings& settings) const {
+  if (flows(settings) > kFullForLargeSeats) {
+    return Outcome::kFlowLimit;
+  }
+  if (memory(settings) > kFullForLargeSeats) {
+    return Outcome::kMemoryLimit;
+  }
+  return lag_ > kLagForLargeSeats ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_surplus(const Settings& settings,
@@ -149,17 +154,24 @@ std::optional<Outcome> Admission::check_surplus(const Settings& settings,
 }
 
 std::optional<Outcome> Admission::check_shortage(const Settings& settings) const {
-  return flows(settings) > kFullForHeavyUsers ? Outcome::kFlowLimit : check_strain(settings);
+  return flows(settings) > kShort ? Outcome::kFlowLimit : check_strain(settings);
 }
 
 std::optional<Outcome> Admission::check_strain(const Settings& settings) const {
-  if (memory(settings) > kFullForHeavyUsers) {
+  if (memory(settings) > kShort) {
     return Outcome::kMemoryLimit;
   }
   return lag_ > kTolerableLag ? std::optional(Outcome::kOverloaded) : std::nullopt;
 }
 
 std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool replaces_one) const {
+  const auto refusal = check_own_room(settings, replaces_one);
+  return !refusal && (is_full_of_chats_ || queue_ > kHopelessQueue) ? Outcome::kOverloaded
+                                                                    : refusal;
+}
+
+std::optional<Outcome> Admission::check_own_room(const Settings& settings,
+                                                 bool replaces_one) const {
   if (settings.self().draining && !replaces_one) {
     return Outcome::kStopped;
   }
@@ -170,18 +182,17 @@ std::optional<Outcome> Admission::check_tunnel(const Settings& settings, bool re
       stats_.tunnels >= kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
     return Outcome::kTunnelLimit;
   }
-  // The flow that asks may be counted already.
-  if (flows_held() > 1 && forecast(flows(settings), 1) > kFullForNewTunnels) {
-    return Outcome::kFlowLimit;
-  }
-  if (forecast(memory(settings), 1) > kMemoryForNewTunnels) {
-    return Outcome::kMemoryLimit;
-  }
-  if (descriptors(settings) > kFullForNewTunnels) {
+  if (descriptors(settings) > kCrowded) {
     return Outcome::kDescriptorLimit;
   }
-  const bool is_full = forecast(busy_, kFewestToJudgeTimeBy) > kFullForNewTunnels;
-  return is_full || lag_ > kTolerableLag ? Outcome::kOverloaded : shortage_;
+  const auto [pressure, cause] = worst(settings);
+  if (is_full_of_chats_ && pressure * kTolerableQueue > queue_) {
+    return cause;
+  }
+  // The flow that asks may be counted already.
+  const bool is_alone = cause == Outcome::kFlowLimit && flows_held() <= 1;
+  const double most = stats_.rationing == 0 ? 1 : kPressureForSmallSeats;
+  return pressure > most && !is_alone ? std::optional(cause) : std::nullopt;
 }
 
 bool Admission::has_spare_flow(const Settings& settings) const {
@@ -194,8 +205,7 @@ bool Admission::has_room_for_slow_handshake(const Settings& settings, const Endp
   const Catalogue::Decoy* known = settings.catalogue().at(decoy);
   return known != nullptr &&
          slow_handshakes_ * kFlowsPerSlowHandshake < settings.share(settings.self().max_flows) &&
-         part(flows_to(settings, decoy), settings.share(known->listed.max_flows)) <=
-             kFullForNewTunnels;
+         part(flows_to(settings, decoy), settings.share(known->listed.max_flows)) <= kCrowded;
 }
 
 bool Admission::has_free_place(const Settings& settings) const {
@@ -204,7 +214,7 @@ bool Admission::has_free_place(const Settings& settings) const {
 
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
   return std::max(memory(settings), descriptors(settings)) <
-         (streams_of_tunnel < kStreamsOfALightUser ? 1 : kFullForHeavyUsers);
+         (streams_of_tunnel < kStreamsOfALightUser ? 1 : kShort);
 }
 
 size_t Admission::spare_memory(const Settings& settings) const {
@@ -224,7 +234,6 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
     return Outcome::kSourceLimit;
   }
   bucket.spend(cost, 1min, now);
-  ++newcomers_;
   return std::nullopt;
 }
 

@@ -20,8 +20,9 @@ enum class Place : uint8_t {
   kNone,
 };
 
-// Decides what a shard takes on. It turns new users away well before it is full, then the further
-// flows of its heaviest users, and only then anyone's. What it refuses stays a plain connection.
+// Decides what a shard takes on. Its pressure sets the number of Seats, which should keep it from
+// filling. If it does fill, it turns new users away, then large seats' further flows, and only then
+// anyone's. What it refuses stays a plain connection.
 class Admission {
  public:
   Admission(const Stats& stats, crypto::Random& random) : stats_(stats), key_(random.key()) {}
@@ -31,6 +32,10 @@ class Admission {
   // How many the whole relay has for streams.
   void set_descriptors(size_t count) { descriptors_ = count; }
   void set_way_out(bool exists) { has_way_out_ = exists; }
+  // How long its packets wait on the backplane.
+  void set_queue(Duration queue) { queue_ = queue; }
+  // The pressure has lasted though next to no large seat is left.
+  void set_full_of_chats(bool is_full) { is_full_of_chats_ = is_full; }
   // For `lasting`, work waited `lag` before the shard came to it.
   void add_lag(Duration lag, Duration lasting);
 
@@ -39,19 +44,29 @@ class Admission {
 
   // From 0 to 1: the scarcest of time, flows, tunnels, memory and descriptors.
   [[nodiscard]] double load(const Settings& settings) const;
+  // The worst of lag, flows, memory and the backplane's queue. It is 0 while there is ample room,
+  // and 1 where users begin to suffer.
+  [[nodiscard]] double pressure(const Settings& settings) const;
   // Taps give a new tunnel to a shard of low rank.
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
 
   // Each gives the reason to refuse, or nothing.
   [[nodiscard]] std::optional<Outcome> check_flow(const Settings& settings, const Endpoint& decoy,
                                                   bool is_spare = false);
-  [[nodiscard]] std::optional<Outcome> check_join(const Settings& settings, size_t flows_of_tunnel,
-                                                  bool is_surplus = false) const;
+  // For a flow that a small seat would have no room for.
+  [[nodiscard]] std::optional<Outcome> check_large_seat(const Settings& settings) const;
+  // For a further flow of a surplus tunnel.
+  [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
   // A shard that is draining still greets a client whose tunnel it has forgotten, who cannot
   // otherwise know.
   [[nodiscard]] std::optional<Outcome> check_tunnel(const Settings& settings,
                                                     bool replaces_one = false) const;
-  // So does one that has no room, with a surplus tunnel that takes no stream.
+  // What taps are told. It leaves out a full backplane: taps would send the users to idle shards,
+  // whose pings would fill it further.
+  [[nodiscard]] bool is_accepting(const Settings& settings) const {
+    return !check_own_room(settings, false);
+  }
+  // A shard with no room greets such a client too, with a surplus tunnel that takes no stream.
   [[nodiscard]] std::optional<Outcome> check_surplus(const Settings& settings,
                                                      bool on_spare_flow = false) const;
   // Counts a new tunnel against its source, unless that is over its limit.
@@ -87,9 +102,11 @@ class Admission {
   size_t& placeless_tunnels() { return placeless_tunnels_; }
 
  private:
-  // Why the heaviest users get no further flows.
-  [[nodiscard]] std::optional<Outcome> check_shortage(const Settings& settings) const;
-  // The same, for want of memory or time alone.
+  [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
+                                                      bool replaces_one) const;
+  // The pressure but for the backplane's, and its cause.
+  [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings) const;
+  // A shortage of memory or time alone.
   [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
   [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_; }
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
@@ -97,7 +114,6 @@ class Admission {
   [[nodiscard]] double flows(const Settings& settings) const;
   [[nodiscard]] double memory(const Settings& settings) const;
   [[nodiscard]] double descriptors(const Settings& settings) const;
-  [[nodiscard]] double forecast(double share, double fewest) const;
 
   const Stats& stats_;
   size_t spare_flows_ = 0;
@@ -105,20 +121,17 @@ class Admission {
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;
-  // Tunnels so new that their load has yet to show. It decays.
-  double newcomers_ = 0;
   Instant reviewed_at_;
   // Counts of flows since the shard started.
   uint64_t unknown_decoys_ = 0;
   uint64_t misses_added_ = 0;
-  // Why it has lately refused its own users' flows.
-  std::optional<Outcome> shortage_;
-  Instant short_until_;
   double busy_ = 0;
   size_t descriptors_ = INT32_MAX;
+  bool is_full_of_chats_ = false;
   bool has_way_out_ = true;
   // The mean over the last half second or so.
   Duration lag_{};
+  Duration queue_{};
   absl::node_hash_map<std::string, size_t> decoy_flows_;
   // Sources share buckets by a secret hash, so the table is bounded and holds no address.
   crypto::Key key_;

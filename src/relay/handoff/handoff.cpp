@@ -288,8 +288,7 @@ std::optional<Outcome> Handoff::admit(Instant now) {
     return Outcome::kRepeatedTag;
   }
   if (session_) {
-    return context_.admission.check_join(settings, session_->tunnel()->flow_count(),
-                                         session_->is_surplus());
+    return session_->admit_flow(now);
   }
   // A token has no point to start a tunnel from.
   if (from_token_) {

@@ -11,6 +11,7 @@ using namespace backplane;
 namespace {
 
 constexpr Duration kMeasureInterval = 2s;
+constexpr size_t kShortMeasure = kHeaderSize + sizeof(Measure);
 
 // A tap moves only when it restarts, so a silent one is sought at its old port and its new in
 // turn.
@@ -118,6 +119,9 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
     if (is_gate && tap.tried + kMeasureInterval <= now) {
       measure_room(tap, now);
     }
+    if (is_gate && tap.is_live(now) && tap.packets.sounds(now)) {
+      send_padded(tap, Measure{now}, kShortMeasure, now);
+    }
     if (tap.pings.is_due(is_gate, turn_, self_.boot * id, now)) {
       // Or four lost pings would make a gate give our flows away.
       if (is_gate && tap.pings.has_just_missed(now)) {
@@ -134,12 +138,23 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   }
 }
 
+Duration Port::queue(Instant now) {
+  Duration sum{};
+  int64_t flows = 0;
+  for (const auto& [id, tap] : taps_) {
+    const auto claims = static_cast<int64_t>(tap.is_live(now) ? claims_[id] : 0);
+    sum += claims * tap.packets.queue();
+    flows += claims;
+  }
+  return sum / std::max<int64_t>(flows, 1);
+}
+
 void Port::ping(Tap& tap, Instant now, Instant due) {
   // A shard that refuses a tap's flows would otherwise look the idlest to it.
   backplane::Load load = backplane::Load::unpack(load_);
   load.step = tap.is_refused ? backplane::Load::kSteps : load.step;
   Ping ping{.boot = self_.boot,
-            .floor = tap.channel.window.highest(),
+            .floor = tap.channel.floor(),
             .caught_up = tap.caught_up,
             .round_trip_us = static_cast<uint32_t>(tap.round_trip / 1us),
             .load = load.pack(),
@@ -217,7 +232,10 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
     return std::nullopt;
   }
   tap->pings.note_heard(header.kind == Kind::kCollected ? Kind::kDiverted : header.kind, now);
-  if (header.kind == Kind::kMeasured) {
+  if (header.kind == Kind::kMeasured && header.number == kShortMeasure) {
+    tap->packets.note_answer(message.as<Measure>().value_or(Measure{}).round, tap->pings.latency(),
+                             now);
+  } else if (header.kind == Kind::kMeasured) {
     tap->long_datagrams.note_answer();
     if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
       tap->room = std::max<size_t>(tap->room, header.number);

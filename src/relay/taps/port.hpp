@@ -49,6 +49,8 @@ class Port {
   [[nodiscard]] Duration turn() const { return turn_; }
   // The gauge of the flows that we claim or own at a gate. It outlasts the tap's listing.
   size_t& claims_at(uint16_t gate) { return claims_[gate]; }
+  // How long packets wait on the backplane, as a mean over those flows.
+  [[nodiscard]] Duration queue(Instant now);
 
   template <typename Body>
   void send(Tap& tap, const Body& body, Instant now) {

@@ -4,6 +4,7 @@
 #include "relay/taps/length_trial.hpp"
 #include "relay/taps/loss_meter.hpp"
 #include "relay/taps/ping_schedule.hpp"
+#include "relay/taps/queue_meter.hpp"
 #include "relay/taps/tap_clock.hpp"
 #include "wire/backplane/sink.hpp"
 
@@ -35,6 +36,7 @@ struct Tap {
   backplane::Channel channel;
   PingSchedule pings;
   LossMeter losses;
+  QueueMeter packets;
   LengthTrial long_datagrams;
   TapClock clock;
   // Its last reading.

@@ -22,6 +22,8 @@ constexpr size_t kDatagramsPerTurn = 32;
 constexpr Duration kRound = 250ms;
 // A datagram is a system call however short it is, so it counts as at least this long.
 constexpr size_t kLeastDatagramCharge = 512;
+// Pages that wait must leave the memory to those whose turn it is.
+constexpr size_t kSmallSeatsBuffer = 64 << 10;
 constexpr size_t kTokensPerRequest = 32;
 constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
@@ -40,7 +42,8 @@ tunnel::Limits limits_of(const config::Limits& limits) {
 
 Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
                  Place place)
-    : Timed(context.timers),
+    : Holder(context.seats),
+      Timed(context.timers),
       context_(context),
       id_(id),
       started_(now),
@@ -54,8 +57,42 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(expiry());
+  tell_seat();
   if (is_surplus() || context.settings->self().draining) {
     send_away();
+  }
+}
+
+std::optional<Outcome> Session::admit_flow(Instant now) {
+  tell_seat();
+  if (is_surplus()) {
+    return context_.admission.check_shortage(*context_.settings);
+  }
+  if (fits_small_seat(now)) {
+    return std::nullopt;
+  }
+  return has_small_seat() ? Outcome::kSmallSeat
+                          : context_.admission.check_large_seat(*context_.settings);
+}
+
+Seats::Holder::Use Session::use() const {
+  return {tunnel_->counters().sent, tunnel_->counters().received,
+          tunnel_->unsent() >= tunnel::Seat::kBulk, !tunnel_->settled()};
+}
+
+// A client with no flow hears of its seat with its next one.
+void Session::handle_seat(Instant now) {
+  account();
+  if (tunnel_->flow_count() > 0) {
+    tell_seat();
+    poke(now);
+  }
+}
+
+void Session::tell_seat() {
+  if (told_seat_ != seat_size() &&
+      tunnel_->send_message(tunnel::MessageType::kSeat, context_.seats.seat_of(*this).store())) {
+    told_seat_ = seat_size();
   }
 }
 
@@ -63,6 +100,7 @@ void Session::poke(Instant now) {
   if (ended() || queued_) {
     return;
   }
+  tell_seat();
   buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
   update_gauges(now);
   if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
@@ -200,12 +238,12 @@ void Session::handle_messages(Instant now) {
       return;
     }
     requests_.spend(kRequestGap, kRequestBurst, now);
-    handle_message(*message);
+    handle_message(*message, now);
   }
   wake_by(requests_.paid_until());
 }
 
-void Session::handle_message(const tunnel::Message& message) {
+void Session::handle_message(const tunnel::Message& message, Instant now) {
   using tunnel::MessageType;
   const std::shared_ptr<const Settings>& settings = context_.settings;
   Reader request(message.body);
@@ -231,6 +269,10 @@ void Session::handle_message(const tunnel::Message& message) {
   } else if (message.type == MessageType::kWantBundle) {
     bundle_serial_ = request.u64();
     offer_bundle();
+  } else if (message.type == MessageType::kWantTurn) {
+    context_.seats.ask(*this, now);
+    told_seat_.reset();
+    tell_seat();
   }
 }
 
@@ -258,10 +300,18 @@ void Session::owe(Owed message) {
   send_owed();
 }
 
-// Profiles together are more than the tunnel buffers, so each message waits for room.
+// Profiles together are more than the tunnel buffers, so each message waits for room. On a small
+// seat a whole profile would hold up all other messages, so it waits for a turn.
 void Session::send_owed() {
-  while (!owed_.empty() && tunnel_->send_message(owed_.front().type, owed_.front().body)) {
-    owed_.erase(owed_.begin());
+  for (auto next = owed_.begin(); next != owed_.end();) {
+    if (has_small_seat() && next->type == tunnel::MessageType::kProfile &&
+        next->body.size() >= tunnel::Seat::kBulk) {
+      ++next;
+    } else if (tunnel_->send_message(next->type, next->body)) {
+      next = owed_.erase(next);
+    } else {
+      return;
+    }
   }
 }
 
@@ -330,13 +380,15 @@ void Session::charge_datagram(size_t bytes, Instant now) {
 void Session::account() {
   buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
   const tunnel::Limits most = limits_of(context_.settings->fleet().limits);
-  const size_t share = context_.admission.spare_memory(*context_.settings) / 8;
+  const size_t share = std::min(context_.admission.spare_memory(*context_.settings) / 8,
+                                has_small_seat() ? kSmallSeatsBuffer : SIZE_MAX);
   tunnel_->set_stream_limit(most.streams);
   tunnel_->set_send_budget(std::min(most.send_budget, share));
   tunnel_->set_receive_budget(std::min(most.receive_budget, share));
 }
 
 void Session::end() {
+  give_up_seat();
   buffered_.set(0);
   counted_streams_.set(0);
   surplus_.set(0);

@@ -9,7 +9,9 @@
 namespace refract::relay {
 
 // The relay's end of one user's tunnel: its streams with their sockets, and its control messages.
-class Session final : public std::enable_shared_from_this<Session>, private Timed {
+class Session final : public std::enable_shared_from_this<Session>,
+                      public Seats::Holder,
+                      private Timed {
  public:
   Session(Context& context, uint64_t id, const tunnel::Secret& secret, Instant now,
           Place place = Place::kHeld);
@@ -24,6 +26,9 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   // The client has said that it has left, or has been out of touch for longer than it keeps a
   // stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
+
+  // The reason to refuse a flow that would join it, or nothing.
+  [[nodiscard]] std::optional<Outcome> admit_flow(Instant now);
 
   // Tells the client to open its new streams elsewhere.
   void send_away() { owe({tunnel::MessageType::kGoAway}); }
@@ -56,12 +61,16 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   [[nodiscard]] Instant desertion() const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;
+  [[nodiscard]] Use use() const override;
+  void handle_seat(Instant now) override;
+  [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
+  void tell_seat();
   void take_place(Instant now);
   void update_gauges(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
-  void handle_message(const tunnel::Message& message);
+  void handle_message(const tunnel::Message& message, Instant now);
   void offer_bundle();
   void owe(Owed message);
   void send_owed();
@@ -87,6 +96,8 @@ class Session final : public std::enable_shared_from_this<Session>, private Time
   std::vector<Owed> owed_;
   // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
+  // Empty if the client has asked since.
+  std::optional<tunnel::Seat::Size> told_seat_ = tunnel::Seat::Size::kLarge;
   bool queued_ = false;
   RateLimit rate_;
   RateLimit datagram_rate_;

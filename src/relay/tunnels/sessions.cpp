@@ -21,6 +21,12 @@ void Sessions::send_away() {
   }
 }
 
+void Sessions::reseat(Seats& seats, Instant now) {
+  for (const auto& [id, session] : table_) {
+    seats.reseat(*session, now);
+  }
+}
+
 void Sessions::account() {
   for (const auto& [id, session] : table_) {
     session->account();

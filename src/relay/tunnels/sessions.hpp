@@ -11,6 +11,7 @@
 
 namespace refract::relay {
 
+class Seats;
 class Session;
 
 // A shard's tunnels, and the queue of those that have work for their sockets. That work has no
@@ -22,6 +23,8 @@ class Sessions {
   void add(std::shared_ptr<Session> session);
   void remove(uint64_t tunnel) { table_.erase(tunnel); }
   void send_away();
+  // Rationing has begun or ended.
+  void reseat(Seats& seats, Instant now);
   // Applies changed limits.
   void account();
   // Has each client sent the newer bundle, a few at a time.

@@ -82,6 +82,7 @@ inline bool address_to(Host& host, const Peer& peer, const BodyRoom& body) {
   raw::store_be16(outer + 12, frame::kIpv4Type);
   raw::store(ip, uint32_t{0});
   raw::store(ip + 4, uint64_t{0});
+  ip[1] = backplane::service_of(host.scratch.header.kind);
   write_ipv4(ip, frame::kUdp, frame::kIpv4Size + udp_size, host.shared.address, peer.address);
   raw::store_be16(udp, host.shared.port);
   raw::store_be16(udp + 2, peer.port);

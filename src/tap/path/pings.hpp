@@ -89,7 +89,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   const Instant echo = exchange.scratch.header.time;
   auto& pong = exchange.reply<backplane::Pong>();
   pong.boot = shared.self.boot;
-  pong.floor = from.channel.window.highest();
+  pong.floor = from.channel.floor();
   pong.echo = echo;
   pong.link_is_down = is_link_down(shared, exchange.now);
   pong.generation = raw::peek(shared.generation);

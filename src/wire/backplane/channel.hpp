@@ -5,6 +5,7 @@
 // has restarted learns from pings and pongs where its counter may go on.
 
 #include "wire/backplane/mac.hpp"
+#include "wire/backplane/priority.hpp"
 
 namespace refract::backplane {
 
@@ -57,7 +58,13 @@ struct Channel {
   uint64_t boot = 0;
   uint64_t sent = 0;
   Instant last_echo;
-  ReplayWindow window;
+  // One for urgent messages and one for the rest, since those may be overtaken by thousands.
+  std::array<ReplayWindow, 2> windows;
+
+  // The highest counter that has come from the peer.
+  [[nodiscard]] uint64_t floor() const {
+    return std::max(windows[0].highest(), windows[1].highest());
+  }
 
   // Fills in the rest of a header whose kind, size, number, receiver and time are set.
   void seal(const Identity& self, const PairKey& key, Header& header, const uint8_t* body) {
@@ -76,7 +83,8 @@ struct Channel {
 
   // For any authentic datagram but a pong.
   bool is_fresh(const Identity& self, const Header& header) {
-    return header.to_boot == self.boot && window.accept(header.counter);
+    return header.to_boot == self.boot &&
+           windows[is_urgent(header.kind) ? 1 : 0].accept(header.counter);
   }
 
   // A pong is fresh if it echoes a later ping of this boot than the last one did.

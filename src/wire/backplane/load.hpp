@@ -9,6 +9,8 @@ namespace refract::backplane {
 // shows in it only later. So within a step of load, tunnels decide.
 struct Load {
   static constexpr uint32_t kSteps = 8;
+  // The step of a shard where a new user may get only a small seat.
+  static constexpr uint32_t kCrowded = kSteps - 1;
   static constexpr uint32_t kAllTunnels = 1 << 24;
 
   static Load unpack(uint32_t packed) {

@@ -1,0 +1,53 @@
+# Seats: sharing a station that is too small
+
+## Problem
+
+The full fleet collapsed on a full backplane ([fleet runs](fleet-runs.md)), and at three times a shard's capacity admitted users timed out ([bug 16](bug-016-admitted-users-time-out.md)).
+The simulator could show neither, since its nodes and links were infinitely fast. It now has a shared link, relays whose work takes time, decoys with a rate of handshakes, and users who wait for each page.
+One seed each, with pages of 520 KB, before any change:
+
+| Station | Users | Pages a second | p99, s | Failed pages |
+|---|---|---|---|---|
+| 100 Mbit/s, 3 relays | 70; 210 | 9.9; 10.2 | 29; 47 | 0; 27 |
+| The same, 60 relays | 70; 210 | 5.6; 5.2 | 53; 62 | 0; 12 |
+| 3 relays, and **priority alone** | 210 | **2.0**, and 878 flows died | 66 | 0 |
+| One relay, 8 times slower than a real one | 70; 210 | 5.0; 5.0, for about 25 users | 12; 20 | 156; 612 |
+
+Nothing admitted by the backplane: lost claims were its only brake, and priority takes that away. A shard that was short of time kept its rate, but only by shutting all later users out.
+
+## Options
+
+| | |
+|---|---|
+| Refuse flows beyond a tunnel's fourth, as before | A refused flow is a whole plain visit, and the client cannot tell it from a dead relay |
+| Refuse users with no seat, by their address | Many users share an address, and in a surge of days nine in ten get nothing |
+| **Tell each tunnel its seat** | The client does the limiting, so next to nothing is refused. The relay only checks a small seat's rate of flows |
+
+A small seat is limited by the rate at which its flows start, and not by their number, since a turn leaves long visits playing. A page's further streams wait in the client: each would take 66 KB and a descriptor at the relay.
+
+The queue is the difference between a Measure and a ping. A trip against the shortest one would take jitter for load, as in [bug 138](bug-138-jitter-as-load.md). A backplane that ignores DSCP therefore shows no queue, and keeps its old brake.
+Priority needed a second replay window: one ping that overtakes 1,024 Emits would have made them all stale.
+
+## What failed on the way
+
+| Rule | Result | Change |
+|---|---|---|
+| Seats grow faster the longer there is no pressure, and a client whose turn is far off listens only every 10 s | Turns went unheard, so no load showed. Seats swung between 19 and 193 | A client in line always listens. Seats change in proportion to the pressure's distance from a target |
+| A shard under any pressure refuses new users | On a full backplane taps sent them to idle relays, which do not ration: 1.4 pages a second with 60 relays | The backplane is no load of the shard's |
+| A shard refuses new users as soon as its large seats are nearly gone | That happens for a moment in every surge. With 60 relays the median page took 4 s and others a minute | Only once the pressure has outlasted a turn. A longer line also grows its seats faster. Together: median 26 s, and 7.7 pages a second in place of 5.5, with the last row below |
+| A turn ends after 1.5 s with no bytes | It ended just as the next page had started a dozen flows | Starting flows counts as use |
+| A mean pressure of 0.75 | 18% of flows lost their race, against 11% at 0.5. Lag samples are cut at 10 ms, so a mean of 3 ms is a shard that is far behind for a third of the time | 0.55 |
+| A turn spends as usual | 4.3 pages a second on the slow relay. With cover 2 and 3 times as dear 5.2 and 5.9, and a page's turn took 2.1 s in all three. With a surcharge on light visits and the lower target, 6.5 to 6.8 | Three times, and the surcharge |
+
+That last rule pays for the waiting users' chats and listening. Without it the slow relay carried less at ten times its load than at its peak of 6.0.
+
+## Deleted
+
+The limit of four flows, the forecast of newcomers' load, the 5 s memory of a shortage, and the refusal of new users at 80% busy or half the memory. The client's back-off stays: refusals before a tunnel exists, and lost races, still need it.
+
+Successors are not packed: one is chosen among the shards heard in the last 30 ms, and a dead shard's flows are best spread thin.
+
+## Missed
+
+On a full backplane three relays keep 86% and 75% of their peak at three and ten times the load, against a target of 90%. The likely cause is the listening visits of the hundreds who wait, which was not measured apart.
+With 60 relays a tenfold surge still collapses ([bug 590](bug-590-a-surge-spreads-over-idle-shards.md)).

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/time.hpp"
+
+namespace refract::relay {
+
+// How much longer flows' packets wait on the way to a tap and back than urgent messages do.
+//
+// A short Measure travels with the packets, and pings go ahead of them. Only a full link makes a
+// lasting difference between the two: distance, jitter and a busy shard delay both alike.
+class QueueMeter {
+ public:
+  // Whether to send a Measure now.
+  bool sounds(Instant now) {
+    if (now < sent_ + (is_answered_ ? kInterval : kPatience)) {
+      return false;
+    }
+    if (now > sent_ + kMemory) {
+      queue_ = 0s;
+    } else if (!is_answered_) {
+      add(kLongest);
+    }
+    sent_ = now;
+    is_answered_ = false;
+    return true;
+  }
+
+  // `ping` is how long the latest ping took.
+  void note_answer(Instant sent, Duration ping, Instant now) {
+    if (sent == sent_ && !std::exchange(is_answered_, true)) {
+      add(std::clamp(now - sent - ping, -kLongest, kLongest));
+    }
+  }
+
+  [[nodiscard]] Duration queue() const { return queue_; }
+
+ private:
+  static constexpr Duration kInterval = 55ms;
+  // After this it counts as dropped by a full buffer.
+  static constexpr Duration kPatience = 150ms;
+  static constexpr Duration kMemory = 1s;
+  static constexpr Duration kLongest = 50ms;
+
+  void add(Duration sample) { queue_ += (sample - queue_) / 8; }
+
+  Instant sent_ = Instant::min();
+  bool is_answered_ = true;
+  Duration queue_{};
+};
+
+}  // namespace refract::relay

@@ -1,0 +1,188 @@
+#include "relay/tunnels/seats.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace refract::relay {
+namespace {
+
+using Size = tunnel::Seat::Size;
+
+// A client starts about so many flows for a page before it can have heard that its seat is small.
+constexpr Duration kFlowBurst = 12 * tunnel::Seat::kFlowGap;
+
+// Longer than the lag that a stall leaves behind.
+constexpr Duration kOnset = 600ms;
+// A longer time between two reviews was a stall.
+constexpr Duration kLongestStep = 50ms;
+// Rationing ends after this long with no pressure, and with seats for all who ask.
+constexpr Duration kCalm = 3s;
+
+// The mean pressure to aim for. Nearer to 1, every burst makes claims lose their races.
+constexpr double kTarget = 0.55;
+// A pressure that has stayed under 1 for this long does no harm, and may not be the seats' doing.
+constexpr Duration kBurstMemory = 10s;
+// The share by which the seats change in a second, for each unit of pressure off the target.
+constexpr double kGain = 0.15;
+// Above the first pressure no turn begins. If the second lasts, turns are cut short too.
+constexpr double kBurst = 1.25;
+constexpr double kSevere = 1.6;
+constexpr double kSevereFall = 0.3;
+// A turn's load shows only a second or two later, so turns begin little faster than they end.
+constexpr double kPace = 1.3;
+// Less than one seat is a turn now and then.
+constexpr double kFewest = 0.25;
+
+// A turn is over once it has carried nothing of bulk for this long. Until it has carried a page's
+// first objects, it may be waiting for handshakes.
+constexpr Duration kIdle = 1500ms;
+constexpr Duration kIdleAtFirst = 3s;
+constexpr uint64_t kFirstObjects = 100'000;
+// Nearly every page fits into one turn.
+constexpr Duration kLongestTurn = 15s;
+constexpr Duration kPollInterval = 100ms;
+
+uint64_t carried(const Seats::Holder::Use& use) { return use.sent + use.received; }
+
+}  // namespace
+
+bool Seats::Holder::fits_small_seat(Instant now) {
+  got_on_ = starts_many(now) ? now : got_on_;
+  const bool fits = flows_.paid_until() <= now;
+  if (fits) {
+    flows_.spend(tunnel::Seat::kFlowGap, kFlowBurst, now);
+  }
+  return fits;
+}
+
+bool Seats::Holder::starts_many(Instant now) const {
+  return flows_.paid_until() > now - kFlowBurst + 2 * tunnel::Seat::kFlowGap;
+}
+
+void Seats::Holder::give_up_seat() {
+  if (const Size size = std::exchange(size_, Size::kSmall); size != Size::kSmall) {
+    (size == Size::kTurn ? seats_.large_ : seats_.line_).erase(place_);
+  }
+}
+
+bool Seats::review(double pressure, Instant now) {
+  const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kLongestStep);
+  overloaded_for_ = pressure > 1 ? overloaded_for_ + elapsed : 0s;
+  overloaded_ = pressure > 1 ? now : overloaded_;
+  if (!rations_) {
+    count_ = 1;
+    too_many_ = now;
+    return rations_ = overloaded_for_ >= kOnset;
+  }
+  adapt(pressure, elapsed, now);
+  if (now >= next_poll_) {
+    next_poll_ = now + kPollInterval;
+    end_turns(now);
+  }
+  if (pressure <= kBurst || large_.empty()) {
+    begin_turns(now);
+  }
+  if (static_cast<double>(large_.size() + line_.size()) > count_) {
+    too_few_ = now;
+  }
+  rations_ = now - std::max(too_many_, too_few_) < kCalm;
+  return !rations_;
+}
+
+void Seats::adapt(double pressure, Duration elapsed, Instant now) {
+  const double seconds = elapsed / 1.0s;
+  const auto taken = static_cast<double>(large_.size());
+  const double target = now - overloaded_ < kBurstMemory ? kTarget : 1;
+  const bool is_severe = pressure > kSevere && overloaded_for_ >= 2 * kOnset;
+  const double change = (is_severe ? -kSevereFall : kGain * (target - pressure)) * seconds;
+  if (change < 0) {
+    too_many_ = now;
+    count_ = std::max(kFewest, std::min(count_, 2 * (taken + 1)) * (1 + change));
+  } else if (!line_.empty()) {
+    // Of shards that share a link, the one with the longer line gains on the others.
+    count_ += (count_ + std::sqrt(line_.size())) * change;
+  }
+  exhausted_for_ = count_ == kFewest ? exhausted_for_ + elapsed : 0s;
+  while (is_severe && static_cast<double>(large_.size()) > std::ceil(count_)) {
+    Holder& newest = *large_.back();
+    move(newest, Size::kInLine, now);
+    newest.number_ = line_.front()->number_ - 1;
+    line_.splice(line_.begin(), line_, newest.place_);
+    newest.handle_seat(now);
+  }
+}
+
+void Seats::end_turns(Instant now) {
+  for (auto next = large_.begin(); next != large_.end();) {
+    if (Holder& holder = **next++; is_over(holder, now)) {
+      mean_turn_ += (std::min(now - holder.since_, kLongestTurn) - mean_turn_) / 16;
+      move(holder, Size::kSmall, now);
+      holder.handle_seat(now);
+    }
+  }
+}
+
+bool Seats::is_over(Holder& holder, Instant now) const {
+  const Holder::Use use = holder.use();
+  const bool has_yet_to_hear = use.sent == holder.at_first_.sent && use.has_streams;
+  if (has_yet_to_hear || use.has_backlog ||
+      carried(use) >= carried(holder.at_last_) + tunnel::Seat::kBulk) {
+    holder.at_last_ = use;
+    holder.got_on_ = now;
+  }
+  const bool has_begun = carried(use) >= carried(holder.at_first_) + kFirstObjects;
+  return now - holder.got_on_ >= (has_begun ? kIdle : kIdleAtFirst) ||
+         (now - holder.since_ >= kLongestTurn && !line_.empty());
+}
+
+void Seats::begin_turns(Instant now) {
+  while (!line_.empty() && static_cast<double>(large_.size()) < count_ &&
+         turns_.paid_until() <= now) {
+    Holder& first = *line_.front();
+    const bool still_waits = first.use().has_streams;
+    if (still_waits) {
+      turns_.spend(std::chrono::round<Duration>(mean_turn_ / (kPace * count_)), kPollInterval, now);
+    }
+    move(first, still_waits ? Size::kTurn : Size::kSmall, now);
+    first.handle_seat(now);
+  }
+}
+
+void Seats::move(Holder& holder, Size size, Instant now) {
+  if (holder.size_ == Size::kTurn) {
+    holder.flows_ = {};
+  }
+  holder.give_up_seat();
+  holder.size_ = size;
+  holder.since_ = holder.got_on_ = now;
+  if (size == Size::kTurn) {
+    holder.at_first_ = holder.at_last_ = holder.use();
+    holder.place_ = large_.insert(large_.end(), &holder);
+  } else if (size == Size::kInLine) {
+    holder.number_ = ++numbers_;
+    holder.place_ = line_.insert(line_.end(), &holder);
+  }
+}
+
+void Seats::reseat(Holder& holder, Instant now) {
+  const bool has_turn = rations_ && (holder.starts_many(now) || holder.use().has_backlog);
+  move(holder, has_turn ? Size::kTurn : Size::kSmall, now);
+  count_ = std::max(count_, static_cast<double>(large_.size()));
+  holder.handle_seat(now);
+}
+
+void Seats::ask(Holder& holder, Instant now) {
+  if (holder.seat_size() == Size::kSmall) {
+    move(holder, Size::kInLine, now);
+  }
+}
+
+tunnel::Seat Seats::seat_of(const Holder& holder) const {
+  if (holder.seat_size() != Size::kInLine) {
+    return {holder.seat_size()};
+  }
+  const int64_t turns = holder.number_ - line_.front()->number_ + 1;
+  return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / count_)};
+}
+
+}  // namespace refract::relay

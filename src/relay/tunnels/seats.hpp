@@ -1,0 +1,106 @@
+#pragma once
+
+#include <list>
+
+#include "relay/rate_limit.hpp"
+#include "tunnel/seat.hpp"
+
+namespace refract::relay {
+
+// Shares a shard that is too small for its users' pages.
+//
+// To refuse a flow saves little, since its client starts another. So a shard under pressure tells
+// its clients to keep to a small seat, which carries a chat, and hands a few large seats round. It
+// finds their number as TCP finds its window: fewer while the pressure lasts, and more once it is
+// over. With no pressure it does not ration, and every seat is large.
+class Seats {
+ public:
+  // A tunnel.
+  class Holder {
+   public:
+    struct Use {
+      // Counts of bytes.
+      uint64_t sent = 0;
+      uint64_t received = 0;
+      bool has_backlog = false;
+      bool has_streams = false;
+    };
+
+    explicit Holder(Seats& seats) : seats_(seats) {}
+    Holder(const Holder&) = delete;
+    Holder& operator=(const Holder&) = delete;
+    virtual ~Holder() { give_up_seat(); }
+
+    [[nodiscard]] tunnel::Seat::Size seat_size() const {
+      return seats_.rations_ ? size_ : tunnel::Seat::Size::kLarge;
+    }
+    // Counts a new flow. False if a small seat has no room for it.
+    bool fits_small_seat(Instant now);
+    void give_up_seat();
+
+   private:
+    friend Seats;
+
+    [[nodiscard]] virtual Use use() const = 0;
+    // Its turn has begun or ended.
+    virtual void handle_seat(Instant now) = 0;
+    [[nodiscard]] bool starts_many(Instant now) const;
+
+    Seats& seats_;
+    tunnel::Seat::Size size_ = tunnel::Seat::Size::kSmall;
+    // In the list for that size.
+    std::list<Holder*>::iterator place_;
+    Instant since_;
+    // Counts those who have joined the line.
+    int64_t number_ = 0;
+    // What it had used when its turn began, and when it last got on.
+    Use at_first_;
+    Use at_last_;
+    Instant got_on_;
+    RateLimit flows_;
+  };
+
+  // Call it every few milliseconds, with Admission::pressure(). True if rationing has begun or
+  // ended: then call reseat() for every tunnel.
+  [[nodiscard]] bool review(double pressure, Instant now);
+  // One that is in the middle of a page when rationing begins has the first turn.
+  void reseat(Holder& holder, Instant now);
+  // Puts a small seat in line.
+  void ask(Holder& holder, Instant now);
+  [[nodiscard]] tunnel::Seat seat_of(const Holder& holder) const;
+
+  [[nodiscard]] bool rations() const { return rations_; }
+  // Large seats can give way no further, and the pressure has outlasted their turns.
+  [[nodiscard]] bool are_exhausted() const { return exhausted_for_ > mean_turn_; }
+  // Both are 0 unless it rations.
+  [[nodiscard]] size_t large() const { return large_.size(); }
+  [[nodiscard]] size_t in_line() const { return line_.size(); }
+
+ private:
+  void adapt(double pressure, Duration elapsed, Instant now);
+  void end_turns(Instant now);
+  [[nodiscard]] bool is_over(Holder& holder, Instant now) const;
+  void begin_turns(Instant now);
+  void move(Holder& holder, tunnel::Seat::Size size, Instant now);
+
+  bool rations_ = false;
+  // How many large seats there are.
+  double count_ = 0;
+  // Both have the oldest first.
+  std::list<Holder*> large_;
+  std::list<Holder*> line_;
+  int64_t numbers_ = 0;
+  Duration mean_turn_ = 5s;
+  RateLimit turns_;
+  Instant reviewed_;
+  Instant next_poll_;
+  // When the pressure was last over 1, and for how long it has been without a break.
+  Instant overloaded_;
+  Duration overloaded_for_{};
+  Duration exhausted_for_{};
+  // When there last were too many large seats, and too few.
+  Instant too_many_;
+  Instant too_few_;
+};
+
+}  // namespace refract::relay

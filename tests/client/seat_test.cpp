@@ -1,0 +1,91 @@
+#include "client/echo_client.hpp"
+
+namespace refract::client {
+namespace {
+
+using Size = tunnel::Seat::Size;
+
+// A stream to port 80 gets a page, and any other is echoed.
+class SeatTest : public ClientTest {
+ protected:
+  static constexpr size_t kPage = 2'000'000;
+
+  SeatTest() {
+    world_.destination = [this, echo = world_.destination](const auto& tunnel,
+                                                           const tunnel::Event& event) {
+      if (tunnel->destination(event.stream).port != 80) {
+        return echo(tunnel, event);
+      }
+      size_t& left = left_.try_emplace(event.stream, kPage).first->second;
+      while (const size_t size = std::min(left, tunnel->writable(event.stream))) {
+        tunnel->write(event.stream, Bytes(size));
+        left -= size;
+      }
+    };
+    EXPECT_TRUE(world_.run(10s, [&] { return programs_[chat_].ready; }));
+    world_.run(20s);
+  }
+
+  void tell(tunnel::Seat seat) {
+    world_.tell_client(tunnel::MessageType::kSeat, seat.store());
+    world_.run(5s, [&] { return client_.has_small_seat() == (seat.size >= Size::kSmall); });
+  }
+
+  bool line_is_echoed(StreamId chat) {
+    programs_[chat].heard.clear();
+    client_.write(chat, as_bytes("hello"), world_.now());
+    world_.run(5s);
+    return programs_[chat].heard == "hello";
+  }
+
+  StreamId open_page() { return client_.open({"pages.example", 80}, world_.now()); }
+
+  std::map<tunnel::StreamId, size_t> left_;
+  StreamId chat_ = client_.open({"chat.example", 443}, world_.now());
+};
+
+TEST_F(SeatTest, OnASmallOneLinesPassAndPagesWaitCheaplyAndAreWholeInTheirTurn) {
+  std::vector pages{open_page()};
+  tell({Size::kInLine, 3min});
+  for (int i = 0; i < 5; ++i) {
+    pages.push_back(open_page());
+  }
+  world_.run(10s);
+  const uint64_t before = client_.spent();
+  for (int line = 0; line < 30; ++line) {
+    EXPECT_TRUE(line_is_echoed(chat_)) << line;
+  }
+  EXPECT_LT(client_.spent() - before, 150 * 20'000);
+  EXPECT_THAT(world_.statuses, testing::ElementsAre(Status::kConnected, Status::kPagesWait));
+  EXPECT_FALSE(programs_[pages.back()].ready) << "or it would take the relay's memory";
+
+  tell({Size::kTurn});
+  for (const StreamId page : pages) {
+    EXPECT_TRUE(world_.run(2min, [&] { return programs_[page].heard.size() == kPage; }));
+  }
+  EXPECT_EQ(client_.status(), Status::kConnected);
+}
+
+TEST_F(SeatTest, ANewChatGoesAheadOfAPageThatWaits) {
+  tell({Size::kInLine, 3min});
+  for (int i = 0; i < 20; ++i) {
+    open_page();
+  }
+  world_.run(30s);
+  const StreamId chat = client_.open({"other.example", 443}, world_.now());
+  ASSERT_TRUE(world_.run(5s, [&] { return programs_[chat].ready; }));
+  EXPECT_TRUE(line_is_echoed(chat));
+}
+
+TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
+  tell({Size::kInLine, 3min});
+  const StreamId page = open_page();
+  world_.run(30s);
+  world_.kill_relay();
+  world_.run(5s);
+  EXPECT_EQ(programs_[chat_].ending, Ending::kTunnelLost);
+  EXPECT_EQ(programs_[page].ending, Ending::kTunnelLost);
+}
+
+}  // namespace
+}  // namespace refract::client

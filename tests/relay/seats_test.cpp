@@ -1,0 +1,176 @@
+#include "relay/tunnels/seats.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+
+#include "crypto/random.hpp"
+#include "relay/taps/queue_meter.hpp"
+
+namespace refract::relay {
+namespace {
+
+using Size = tunnel::Seat::Size;
+
+// It asks for the next turn as soon as one has ended.
+struct User : Seats::Holder {
+  explicit User(Seats& seats) : Holder(seats) {}
+
+  [[nodiscard]] Use use() const override { return used; }
+  void handle_seat(Instant /*now*/) override { turns += seat_size() == Size::kTurn ? 1 : 0; }
+
+  Use used{.has_streams = true};
+  int turns = 0;
+  bool downloads = false;
+};
+
+struct SeatsTest : testing::Test {
+  void add_users(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      users.emplace_back(seats);
+    }
+  }
+
+  void run(Duration span, const std::function<double()>& pressure) {
+    for (const Instant end = now + span; now < end; now += 15ms) {
+      const bool has_changed = seats.review(pressure(), now);
+      for (User& user : users) {
+        user.used.sent += user.downloads ? 10'000 : 1;
+        if (has_changed) {
+          seats.reseat(user, now);
+        }
+        if (user.used.has_streams) {
+          seats.ask(user, now);
+        }
+      }
+    }
+  }
+
+  // On a shard that so many large seats fill.
+  void run(Duration span, double room) {
+    run(span, [&] {
+      const auto large = static_cast<double>(seats.rations() ? seats.large() : users.size());
+      return std::clamp((large / room - 0.7) / 0.2, 0.0, 2.5);
+    });
+  }
+
+  Seats seats;
+  std::deque<User> users;
+  Instant now{100s};
+};
+
+TEST_F(SeatsTest, NeitherABusyShardNorABurstRations) {
+  add_users(100);
+  run(1min, [] { return 1.0; });
+  run(500ms, [] { return 2.5; });
+  EXPECT_FALSE(seats.rations());
+  EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+}
+
+TEST_F(SeatsTest, TenTimesTooManyUsersFillTheShardAndTakeEqualTurns) {
+  add_users(500);
+  run(3min, 50);
+  EXPECT_NEAR(seats.large(), 41, 4);
+  const auto [least, most] = std::ranges::minmax_element(users, {}, &User::turns);
+  EXPECT_GE(least->turns, 3);
+  EXPECT_LE(most->turns, least->turns + 1);
+}
+
+TEST_F(SeatsTest, TheWaitThatIsToldIsAboutRight) {
+  add_users(500);
+  run(90s, 50);
+  User& last = users.emplace_back(seats);
+  seats.ask(last, now);
+  const Duration told = seats.seat_of(last).wait;
+  run(told * 8 / 10, 50);
+  EXPECT_EQ(last.turns, 0);
+  run(told * 4 / 10, 50);
+  EXPECT_EQ(last.turns, 1);
+}
+
+TEST_F(SeatsTest, DownloadsWithoutEndGiveWay) {
+  add_users(20);
+  for (User& user : users) {
+    user.downloads = true;
+  }
+  run(3min, 5);
+  EXPECT_GE(std::ranges::min_element(users, {}, &User::turns)->turns, 1);
+}
+
+TEST_F(SeatsTest, UsersInMidPageKeepGoingUntilThePressureIsSevereAndThenAreFirstInLine) {
+  add_users(200);
+  for (size_t i = 100; i < users.size(); ++i) {
+    users[i].used.has_backlog = true;
+  }
+  run(2s, [] { return 1.2; });
+  EXPECT_EQ(seats.large(), 100);
+  run(3s, [] { return 2.5; });
+  EXPECT_LT(seats.large(), 50);
+  EXPECT_LT(seats.seat_of(users.back()).wait, seats.seat_of(users.front()).wait);
+}
+
+TEST_F(SeatsTest, RationingEndsOnceTheCrowdHasGone) {
+  add_users(500);
+  run(1min, 50);
+  while (users.size() > 10) {
+    users.pop_back();
+  }
+  run(5s, 50);
+  EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+  EXPECT_EQ(seats.large() + seats.in_line(), 0);
+}
+
+TEST_F(SeatsTest, ANoisyHostsLagDoesNotKeepItRationing) {
+  add_users(20);
+  run(2s, [] { return 1.5; });
+  ASSERT_TRUE(seats.rations());
+  run(2min, [] { return 0.7; });
+  EXPECT_FALSE(seats.rations());
+}
+
+TEST_F(SeatsTest, OnlyPressureThatOutlastsTheLargeSeatsExhaustsThem) {
+  add_users(100);
+  run(5s, [] { return 1.5; });
+  EXPECT_FALSE(seats.are_exhausted());
+  run(20s, [] { return 1.5; });
+  EXPECT_TRUE(seats.are_exhausted());
+  run(100ms, [] { return 0.0; });
+  EXPECT_FALSE(seats.are_exhausted());
+}
+
+TEST_F(SeatsTest, ASmallSeatHasRoomForABurstAndThenForAChatsFlows) {
+  User user(seats);
+  int burst = 0;
+  for (; user.fits_small_seat(now); ++burst) {
+  }
+  EXPECT_NEAR(burst, 12, 1);
+  now += tunnel::Seat::kFlowGap;
+  EXPECT_TRUE(user.fits_small_seat(now));
+  EXPECT_FALSE(user.fits_small_seat(now));
+}
+
+// The longest that it reports in a minute. `trip` gives a Measure's time, or nothing if it is lost.
+Duration longest_queue(const std::function<std::optional<Duration>()>& trip,
+                       const std::function<Duration()>& ping) {
+  QueueMeter meter;
+  Duration longest{};
+  for (Instant now{100s}; now < Instant{160s}; now += 15ms) {
+    if (const auto takes = meter.sounds(now) ? trip() : std::nullopt) {
+      meter.note_answer(now, ping(), now + *takes);
+    }
+    longest = std::max(longest, meter.queue());
+  }
+  return longest;
+}
+
+TEST(QueueMeter, TellsAFullLinkFromAFarOrJitteryOne) {
+  crypto::Random random(1);
+  const auto jittery = [&] { return 40ms + 1ms * static_cast<int>(random.below(20)); };
+  EXPECT_LT(longest_queue(jittery, jittery), 10ms);
+  EXPECT_GT(longest_queue([] { return 31ms; }, [] { return 1ms; }), 29ms);
+  EXPECT_GT(longest_queue([] { return std::nullopt; }, [] { return 1ms; }), 29ms);
+}
+
+}  // namespace
+}  // namespace refract::relay

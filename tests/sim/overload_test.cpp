@@ -1,0 +1,43 @@
+// Short surges. `./run bench seats` measures long ones.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/world/scenario.hpp"
+
+namespace refract::sim {
+namespace {
+
+// How many of them took so long at most.
+uint64_t within(const Report& report, const std::string& what, Duration most = 1h) {
+  const std::string title = what + " by tenths: ";
+  uint64_t total = 0;
+  for (const auto& [name, count] : report.counts) {
+    total +=
+        name.starts_with(title) && 100ms * std::stoi(name.substr(title.size())) <= most ? count : 0;
+  }
+  return total;
+}
+
+void expect_service(Capacity capacity) {
+  const Report report = simulate({.relays = 1,
+                                  .users = 16,
+                                  .busy = 16s,
+                                  .quiet = 0s,
+                                  .crowd = Crowd{.gathers = 5s, .chats = true, .counts_from = 8s},
+                                  .capacity = capacity,
+                                  .loss = 0});
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(report.counts.at("tunnels in line at the end"), 0);
+  EXPECT_GE(within(report, "lines", 5s), 20);
+  EXPECT_EQ(within(report, "unanswered lines", 5s), within(report, "unanswered lines"));
+  EXPECT_GE(within(report, "turns", 5s), 4);
+  EXPECT_EQ(within(report, "failed pages"), 0);
+}
+
+TEST(Overload, OnAFullBackplaneLinesPassAndPagesTakeTurns) {
+  expect_service({.backplane_megabits = 16});
+}
+
+}  // namespace
+}  // namespace refract::sim
