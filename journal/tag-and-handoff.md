@@ -26,6 +26,8 @@ Five bits a character, where six would fit: with six, one of the 64 values needs
 need 262 characters, more than the shortest cookies of ordinary visits. A keyed marker replaces a fixed offset because a POST may
 put its body in the same record.
 
+The offer was later [halved](small-offer.md), and now has six.
+
 The first plan was a time window of minutes. But the offer is bound to its connection, so a replayed tag gains nothing, and the window
 only locked out users with wrong clocks. It is 26 hours.
 

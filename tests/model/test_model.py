@@ -13,6 +13,7 @@ MODELS = {
     "rules": ["handoff.pml"],
     "lease_rules": ["-DLEASES", "-DLOSSES=1", "handoff.pml"],
     **{name: [f"{name}.pml"] for name in ("lease_times", "lease_votes", "held_finished")},
+    "early_takeover": ["early_takeover.pml"],
 }
 
 
@@ -22,9 +23,9 @@ def safeguards(model: str) -> dict[str, str]:
     return dict(re.findall(r"^#define (\w+) (\d+)", head, re.M))
 
 
-def search(folder: Path, model: str, without: str) -> str:
+def search(folder: Path, model: str, without: str, *defines: str) -> str:
     shutil.copytree(MODEL, folder, dirs_exist_ok=True)
-    for command in (["spin", f"-DWITHOUT={without}", "-a", *MODELS[model]],
+    for command in (["spin", f"-DWITHOUT={without}", *defines, "-a", *MODELS[model]],
                     ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
     return subprocess.check_output(["./pan", "-E", "-w24", "-m100000"], cwd=folder, text=True)
@@ -35,6 +36,10 @@ def test_no_order_of_events_breaks_a_promise(tmp_path: Path, model: str) -> None
     report = search(tmp_path, model, "0")
     assert "errors: 0" in report, report
     assert "Search not completed" not in report and "depth too small" not in report, report
+
+
+def test_a_takeover_at_the_hello_breaks_no_promise_but_for_replays(tmp_path: Path) -> None:
+    assert "errors: 0" in search(tmp_path, "early_takeover", "FRESH", "-DREPLAYS=false")
 
 
 def test_every_rule_has_a_switch() -> None:

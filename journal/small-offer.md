@@ -1,0 +1,30 @@
+# A small offer, and frames in the first request
+
+## Problem
+
+The offer took 210 characters of a cookie. That shut out every site that sets none, and left a flow's first request with no room for the tunnel. A flow costs a relay about 700 µs, and a page takes 12, so
+a smaller offer must not cost the relay much.
+
+## How the relay gets what it needs
+
+Times are medians of 401 calls of our own code, with Debian 12's libraries, on one core of a busy machine.
+
+| The offer holds | Characters | The relay's time for a flow | Verdict |
+|---|---|---|---|
+| Both directions' keys, sealed, at five bits a character | 210 | 12.6 µs | The old one |
+| No key: the client's key share comes from the tag, and the relay repeats the exchange | About 30; about 100 when resuming | 56 to 94 µs for the key schedule, plus 63 for X25519, 100 for P-256, 384 with ML-KEM, or 1,680 for P-384 | Lost. The `libcurl` persona's share is P-384. A resumed flow needs its ticket's key too, so the room to reserve is no smaller. |
+| The handshake secret | 77 or 98 | 56 to 94 µs more | Lost. A stolen tap would also get the tickets' keys. |
+| No key, and a MAC over the request | About 50 | Little | Unsound. It cannot cover the record's own AEAD tag, so a flipped bit there would draw a page where the decoy sends an alert. |
+| **The client's key alone** | **81 or 102** | **8.1 µs** | Chosen |
+
+Only the first and the last were built. Of the others the costly calls were timed.
+
+The relay had used the decoy's key for three things. To count the records after the handshake, it now gets the handshake's count. An alert is known by its length. To find tickets it gets one byte of keystream for each of four records.
+A fifth ticket is therefore lost, and a padded alert is noticed only by the FIN behind it.
+
+The offer's own MAC went, since the record must open under the key in the offer, and that covers every bit. Six bits a character had been ruled out because one value needs a backslash. A salt gets round that: one in five works, and all fail for under one offer in a million.
+
+Profile, seed and tunnel could move into the tag, for 25 characters less. That was left: Chromium's minor fields have room for 102, and beside curl's `User-Agent` no offer fits at all.
+
+A relay also takes frames from the rest of the cookie, but no client sends any yet.
+[A takeover before the first request](early-takeover.md) would free the whole record, and was not built.
