@@ -439,18 +439,23 @@ void Flow::write_http(const cover::Step& step, Instant now) {
     return;
   }
   cover::Visitor::Content content = visitor_->content(step);
-  // What a trial loses must be sent again, and the decoys that work may have little room for it.
-  const bool carries_frames =
-      decoy_->has_worked() && content.bytes.size() + cover::kRecordFrame == step.size;
+  const bool fits = content.bytes.size() + cover::kRecordFrame == step.size;
   if (content.offer_at) {
     const auto cookie = MutableBytes(content.bytes).subspan(*content.offer_at, content.cookie_size);
-    const crypto::Offer offer = make_offer();
+    crypto::Offer offer = make_offer();
+    if (fits && session_) {
+      offer.frame_groups = tunnel::frame_groups(cookie.size() - offer.characters());
+      seal_cookie(lane_, sent_ + step.size,
+                  cookie.subspan(offer.characters(), offer.frame_groups * tunnel::kGroupChars),
+                  now);
+    }
     Bytes keystream(*content.offer_at + offer.characters());
     tls_->writer().keystream(tls_->writer().sequence(), keystream);
     spell_offer(offer, offer_key(tag_.secret, tls_->session().server_random, transcript_),
                 ByteView(keystream).last(offer.characters()), cookie, context_.random);
   }
-  if (carries_frames) {
+  // What a trial loses must be sent again, and the decoys that work may lack room for a whole body.
+  if (fits && decoy_->has_worked()) {
     lane_.seal_early(sent_ + step.size, MutableBytes(content.bytes).last(content.noise), now);
   }
   tls_->write(content.bytes);

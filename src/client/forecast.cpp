@@ -1,6 +1,7 @@
 #include "client/forecast.hpp"
 
-#include "tunnel/lane.hpp"
+#include "cover/request_writer.hpp"
+#include "tunnel/cookie_frames.hpp"
 
 namespace refract::client {
 namespace {
@@ -19,8 +20,13 @@ constexpr auto kBinOfTick = [] {
   return bins;
 }();
 
+int room_in_cookie(const cover::Visit& visit) {
+  const size_t spare = std::max<size_t>(visit.cookie, cover::kOfferRoom) - cover::kOfferRoom;
+  return std::max(static_cast<int>(tunnel::cookie_room(spare)) - kFrameHeader, 0);
+}
+
 // What the client sends before the relay's first record can have come is HTTP, with room only in a
-// body.
+// body and in the first cookie.
 int room_in(const cover::Visit& visit, Side side, size_t index, Duration round_trip) {
   const cover::Step& step = visit.steps[side][index];
   int room = step.size - static_cast<int>(cover::kRecordFrame) - kFrameHeader;
@@ -28,6 +34,7 @@ int room_in(const cover::Visit& visit, Side side, size_t index, Duration round_t
     const auto parts = std::ranges::equal_range(visit.parts, index, {}, &cover::Part::step);
     const bool body = !parts.empty() && parts.back().kind == cover::Part::Kind::kBody;
     room = body ? std::min<int>(room, parts.back().size) - int{tunnel::Lane::kEarlyOverhead} : 0;
+    room += index == visit.first_request() ? room_in_cookie(visit) : 0;
   }
   return step.action == cover::Action::kRecord ? std::max(room, 0) : 0;
 }
@@ -101,6 +108,7 @@ Timeline::Timeline(const cover::Visit& visit, Duration round_trip, uint64_t hori
            visit.steps[side][next].after_peer <= slots_[other(side)].size();
   };
   wire_bytes_ = kHandshakeBytes;
+  cookie_room_ = static_cast<float>(room_in_cookie(visit));
   cover::PerSide<uint32_t> written{};
   // The first of the server's steps that does not arrive, nor does anything that it causes.
   size_t broken = SIZE_MAX;

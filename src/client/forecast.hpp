@@ -59,6 +59,8 @@ class Timeline {
   [[nodiscard]] std::vector<Duration> room_times(float bytes, Duration elapsed) const;
   // In all of that side's records.
   [[nodiscard]] float room(cover::Side sender) const;
+  // The part of the client's that lies in its first cookie. A tunnel's first flow cannot use that.
+  [[nodiscard]] float cookie_room() const { return cookie_room_; }
   // About what the whole connection puts on the wire.
   [[nodiscard]] float wire_bytes() const { return wire_bytes_; }
 
@@ -71,6 +73,7 @@ class Timeline {
 
   cover::PerSide<std::vector<Slot>> slots_;
   float wire_bytes_ = 0;
+  float cookie_room_ = 0;
 };
 
 }  // namespace refract::client

@@ -203,7 +203,8 @@ void WorkingSet::review(Instant now) {
     fill(static_cast<Kind>(kind), now);
     // While the best has trouble, its challenger may be all that works.
     const bool sound = !group.members.empty() && is_proven(*group.members.front()) &&
-                       group.members.front()->rests_until() <= now;
+                       group.members.front()->rests_until() <= now &&
+                       !group.members.front()->standing().has_failed();
     offered_.insert(offered_.end(), group.members.begin(),
                     sound ? group.members.begin() + 1 : group.members.end());
   }
@@ -314,6 +315,10 @@ void WorkingSet::keep_nearest(Group& group) {
     }
     const bool wins =
         !is_proven(*best) || best->is_down() || is_nearer(member->round_trip(), best->round_trip());
+    // Both stay until it is known whether the best still works.
+    if (!wins && best->standing().has_failed()) {
+      continue;
+    }
     if (wins) {
       std::iter_swap(group.members.begin(), std::ranges::find(group.members, member));
     }

@@ -108,7 +108,8 @@ TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
 }
 
 TEST(Client, ANewStreamWorksSoonAfterACrashThoughItsOnlyDecoyIsSlowToSpeak) {
-  World world({site({.download = 3000, .calls = 12, .pause = {2'000'000, 2'000'000}})});
+  World world({site(
+      {.download = 3000, .calls = 12, .pause = {2'000'000, 2'000'000}, .has_cookie = false})});
   world.destination = [](const auto& tunnel, const tunnel::Event& event) {
     tunnel->write(event.stream, tunnel->peek(event.stream));
     tunnel->consume(event.stream, tunnel->peek(event.stream).size());

@@ -11,8 +11,9 @@ using testing::HasSubstr;
 using testing::Not;
 
 TEST(Client, TriesItsOnlyDecoyWithRoomUpwardAgainOnceItsFlowsAreNoLongerCut) {
-  World world({site({.host = "files.example", .download = 20'000, .calls = 1}),
-               site({.host = "calls.example", .download = 300'000, .calls = 8})});
+  World world(
+      {site({.host = "files.example", .download = 20'000, .calls = 1, .has_cookie = false}),
+       site({.host = "calls.example", .download = 300'000, .calls = 8, .has_cookie = false})});
   size_t arrived = 0;
   world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
     arrived += tunnel->peek(event.stream).size();
@@ -33,7 +34,7 @@ TEST(Client, TriesItsOnlyDecoyWithRoomUpwardAgainOnceItsFlowsAreNoLongerCut) {
 }
 
 TEST(Client, TriesRestingDecoysWhenThoseThatWorkHaveNoRoomUpward) {
-  World world({site({.host = "files.example", .download = 2000, .calls = 1}),
+  World world({site({.host = "files.example", .download = 2000, .calls = 1, .has_cookie = false}),
                site({.host = "calls.example", .upload = 8000, .download = 3000, .calls = 20})});
   bool arrived = false;
   world.destination = [&](const auto&, const tunnel::Event&) { arrived = true; };
@@ -237,8 +238,8 @@ TEST(Client, ListensOnNoFlowThatItsRelayHasTakenOutOfTheTunnel) {
   EXPECT_EQ(heard, "news");
 }
 
-TEST(Client, StreamsOutliveAFreezeThoughItsOnlyDecoyServesLargeFiles) {
-  World world({site({.download = 1'500'000})});
+bool sends_behind_a_freeze(bool has_cookie) {
+  World world({site({.download = 1'500'000, .has_cookie = has_cookie})});
   world.sites[0].freeze_after = 20'000;
   size_t arrived = 0;
   world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
@@ -251,7 +252,15 @@ TEST(Client, StreamsOutliveAFreezeThoughItsOnlyDecoyServesLargeFiles) {
     }
   };
   world.client().open({"blocked.example", 443}, world.now());
-  KNOWN_BUG(301, { EXPECT_TRUE(world.run(1min, [&] { return arrived == 2000; })); });
+  return world.run(1min, [&] { return arrived == 2000; });
+}
+
+TEST(Client, StreamsOutliveAFreezeByTheCookiesOfADecoyOfLargeFiles) {
+  EXPECT_TRUE(sends_behind_a_freeze(true));
+}
+
+TEST(Client, StreamsOutliveAFreezeThoughThatDecoySetsNoCookie) {
+  KNOWN_BUG(301, { EXPECT_TRUE(sends_behind_a_freeze(false)); });
 }
 
 TEST(Client, CountsOnNoFrozenFlowThoughItsCallsGoOnByTheClock) {

@@ -91,7 +91,11 @@ TEST_F(OnlyUploadsWork, ASiteThatWasUnlistedForAWhileServesAgain) {
 }
 
 TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
-  World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
+  World world({site({.host = "feed.example",
+                     .download = 3000,
+                     .calls = 1,
+                     .pushes = 60,
+                     .has_cookie = false}),
                site({.host = "files.example"})});
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).whole, 1);
   config::Bundle next = world.bundle;
@@ -345,7 +349,7 @@ TEST(ScarceRoom, ATrickleIsCalledLittleRoomAndStillCarriesAPage) {
 }
 
 TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteSaysSoAndServesWhatItCan) {
-  World world({site({.download = 2'000'000, .calls = 2})});
+  World world({site({.download = 2'000'000, .calls = 2, .has_cookie = false})});
   const Fetched pages = fetch(world, 30, 1s, 4000, 20'000);
   ASSERT_GT(pages.whole, 0);
   ASSERT_GT(pages.failed, 0);
@@ -454,7 +458,11 @@ TEST_P(ManyHeldStreams, NoneIsSilentForAMinute) {
 INSTANTIATE_TEST_SUITE_P(UpToTheLimit, ManyHeldStreams, testing::Values(60, 512));
 
 TEST(ScarceRoom, AnUploadIsHeldWhileNoDecoyHasRoomForIt) {
-  World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 60}),
+  World world({site({.host = "feed.example",
+                     .download = 3000,
+                     .calls = 1,
+                     .pushes = 60,
+                     .has_cookie = false}),
                sites()[kCalls]});
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100).whole, 1);
   world.up.bits_per_second = 1e6;

@@ -21,7 +21,7 @@ TEST(Client, SoonStopsPayingForItsOwnErrandsWhenNoProgramUsesIt) {
 }
 
 TEST(Client, StopsSpendingWhenItsProgramsHaveLeftAndItHasNoRoomToSaySo) {
-  World world({site({.download = 20'000, .calls = 1})});
+  World world({site({.download = 20'000, .calls = 1, .has_cookie = false})});
   const StreamId id = world.client().open({"blocked.example", 443}, world.now());
   world.run(20s);
   world.client().close(id, Ending::kReset, world.now());

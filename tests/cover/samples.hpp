@@ -26,6 +26,8 @@ struct SampleOptions {
   Limits limits;
   // The least and the most microseconds before each later call or push.
   std::pair<uint32_t, uint32_t> pause{10'000, 300'000};
+  // Without one, a first request has no room for frames.
+  bool has_cookie = true;
 };
 
 class SampleBuilder {
@@ -45,7 +47,7 @@ class SampleBuilder {
         .first_overlaps = options_.overlapping,
         .later_overlap = options_.overlapping,
         .gaps = {{{20, 80}}, {{100, 400}}, {{options_.pause.first, options_.pause.second}}},
-        .cookies = {{250, 450}},
+        .cookies = options_.has_cookie ? Quantiles{{250, 450}} : Quantiles{{0, 0}},
         .texts = {options_.upload > 0 ? "POST /call" : "GET /call",
                   "accept: */*\nuser-agent: sample\n", std::string(as_text(settings.view())),
                   std::string(as_text(ack.view()))}};
