@@ -53,7 +53,6 @@ Stats& Stats::operator+=(const Stats& other) {
   flows += other.flows;
   entries += other.entries;
   tunnels += other.tunnels;
-  bound_tunnels += other.bound_tunnels;
   streams += other.streams;
   rationing += other.rationing;
   large_seats += other.large_seats;

@@ -134,8 +134,6 @@ struct Stats {
   size_t flows = 0;
   size_t entries = 0;
   size_t tunnels = 0;
-  // Those whose client gives no notices, and would lose its next stream to a restart.
-  size_t bound_tunnels = 0;
   size_t streams = 0;
   // Shards that ration, their tunnels whose turn it is, and those that wait for one.
   size_t rationing = 0;

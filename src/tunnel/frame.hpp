@@ -34,8 +34,6 @@ struct Frame {
   };
 
   enum Notice : uint8_t {
-    // On the control stream: its sender gives the other notices. Version 0.3.0 does not.
-    kGivesNotices = 1,
     // Every byte up to the clean end has reached its reader's TCP.
     kDelivered = 2,
     // Its sender reads no more, and an error will follow the bytes that it still has to send.

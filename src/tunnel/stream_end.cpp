@@ -17,7 +17,7 @@ constexpr size_t kSurelyUnblocked = 32 << 10;
 
 std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection& connection,
                                          bool lost, Instant now) {
-  const bool answered = tunnel.delivered(id) || (lost && tunnel.may_go_unacknowledged(id));
+  const bool answered = tunnel.has_receipt(id);
   const Parts parts{tunnel, id, connection, answered};
   next_look_ = kNever;
   const bool fin_is_due = !passed_fin_ && (dismissed_ || tunnel.ending(id) == Ending::kFinished);

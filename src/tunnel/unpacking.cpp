@@ -61,9 +61,6 @@ void Tunnel::handle_arrival(const Frame& frame, Stream& stream) {
   } else if (frame.type == Frame::Type::kEnd) {
     stream.untold &= frame.ending == Ending::kFinished ? ~kCleanEnd : 0;
   }
-  if (stream.finished && stream.incoming.ending() && delivered(frame.id)) {
-    signal(frame.id, stream);
-  }
   retire(frame.id, stream);
 }
 
@@ -72,7 +69,6 @@ bool Tunnel::handle_last_words(const Frame& frame, Stream& stream) {
   const uint8_t before = stream.heard;
   if (frame.type == Frame::Type::kNotice) {
     stream.heard |= frame.offset;
-    peer_gives_notices_ |= frame.id == kControlStream && (frame.offset & Frame::kGivesNotices) != 0;
   } else if (frame.type == Frame::Type::kEnd && frame.ending != Ending::kFinished) {
     stream.heard |= Frame::kFailing | Frame::kClosed;
   }

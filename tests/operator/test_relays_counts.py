@@ -29,13 +29,11 @@ def report(ctl):
             server.kill()
 
 
-def test_a_drain_waits_for_bound_tunnels_and_for_all_of_a_relay_that_cannot_tell(ctl, report):
-    for samples in (["tunnels 2"], ["tunnels 2", "bound_tunnels 1"]):
-        report(*samples)
-        assert "tunnels that idle users count on" in ctl("drain", "relay0", "--wait=0", ok=False)
-    for samples in (["tunnels 0"], ["tunnels 2", "bound_tunnels 0"]):
-        report(*samples)
-        assert "is idle" in ctl("drain", "relay0", "--wait=0")
+def test_a_drain_waits_for_streams_and_not_for_idle_tunnels(ctl, report):
+    report("tunnels 2", "streams 1")
+    assert "and 1 streams" in ctl("drain", "relay0", "--wait=0", ok=False)
+    report("tunnels 2")
+    assert "is idle" in ctl("drain", "relay0", "--wait=0")
 
 
 def test_status_names_the_tap_to_which_long_datagrams_are_lost(ctl, report):

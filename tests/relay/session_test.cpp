@@ -655,27 +655,6 @@ TEST_F(SessionTest, ADrainingRelayDialsForNoNewStreamAndKeepsTheOldOnes) {
   EXPECT_EQ(as_text(old.received), "old");
 }
 
-TEST_F(SessionTest, OnlyTheTunnelOfAClientThatGivesNoNoticesHoldsUpADrainUntilItLapses) {
-  client->send_message(tunnel::MessageType::kWantTokens, {});
-  exchange();
-  EXPECT_EQ(context.stats.bound_tunnels, 0);
-
-  const auto old = std::make_shared<Session>(context, 2, secret, now);
-  context.sessions.add(old);
-  Bytes record(100);
-  SpanWriter out(record);
-  tunnel::Frame{.type = tunnel::Frame::Type::kData, .length = 1, .id = tunnel::kControlStream}
-      .write(out);
-  old->tunnel()->add_flow(1);
-  old->tunnel()->unpack(1, record.size(), record, now);
-  old->tunnel()->remove_flow(1);
-  old->poke(now);
-  wait(149s);
-  EXPECT_EQ(context.stats.bound_tunnels, 1);
-  wait(2s);
-  EXPECT_EQ(context.stats.bound_tunnels, 0);
-}
-
 TEST_F(SessionTest, ATunnelBeyondTheLimitSendsItsClientAwayAndSoonGoes) {
   session = std::make_shared<Session>(context, 2, secret, now, Place::kNone);
   context.sessions.add(session);

@@ -418,39 +418,5 @@ TEST_P(StreamEndTest, ALostTunnelsErrorFollowsItsBytes) {
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 
-// Version 0.3.0 gives no notices, and falls silent once it has the answer and its end.
-TEST(StreamEnd, AnOldClientsUploadEndsCleanlyThoughItsAnswerIsNeverAcknowledged) {
-  constexpr size_t kUpload = 1000;
-  const Bytes stream =
-      Writer().prefixed(1, as_bytes(kSomewhere.host)).u16(443).bytes(Bytes(kUpload)).take();
-  Bytes record(2000);
-  SpanWriter out(record);
-  Frame{.type = Frame::Type::kEnd, .id = 1, .offset = stream.size()}.write(out);
-  Frame{.type = Frame::Type::kData, .length = static_cast<uint32_t>(stream.size()), .id = 1}.write(
-      out);
-  out.bytes(stream);
-  Tunnel tunnel(Role::kRelay, {}, {});
-  tunnel.add_flow(1);
-  tunnel.unpack(1, record.size(), record, {});
-
-  End relay{tunnel};
-  Outsider& destination = relay.outsider;
-  destination.appetite = 0;
-  destination.unread = 8;
-  destination.sent_fin = true;
-  Instant now{1s};
-  relay.step(now);
-  relay.step(now);
-  tunnel.pack(1, record.size(), record, now);
-  for (relay.lost = true; now < Instant{10min}; now += 1s) {
-    relay.step(now);
-  }
-  destination.appetite = kUpload;
-  relay.step(now);
-  EXPECT_EQ(destination.got, kUpload);
-  EXPECT_TRUE(destination.got_fin);
-  EXPECT_EQ(relay.ending, Ending::kFinished);
-}
-
 }  // namespace
 }  // namespace refract::tunnel

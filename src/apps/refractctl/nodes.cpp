@@ -158,15 +158,14 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
       throw Error("{} is {}: {}", name, status.state, status.detail);
     }
     const uint64_t flows = status.gated.value_or(status.flows);
-    const uint64_t tunnels = status.bound.value_or(status.tunnels);
-    if (flows + status.streams + tunnels == 0) {
+    if (flows + status.streams == 0) {
       fmt::print("{} is idle, and can be stopped.\n", name);
       require_delivered(delivered);
       return;
     }
     if (io::now() > deadline) {
-      throw Error("{} is draining, and still has {} flows and {} streams{}", name, flows,
-                  status.streams, tunnels > 0 ? ", and tunnels that idle users count on" : "");
+      throw Error("{} is draining, and still has {} flows and {} streams", name, flows,
+                  status.streams);
     }
     std::this_thread::sleep_for(250ms);
   }

@@ -50,8 +50,6 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.in_series.insert(label(line, "id"));
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
-    } else if (name == "bound_tunnels") {
-      status.bound = static_cast<uint64_t>(value);
     } else if (name == "load") {
       status.load = std::max(status.load, value);
     } else if (name == "handoffs_total") {

@@ -21,8 +21,6 @@ struct NodeStatus {
   uint64_t flows = 0;
   // Of a tap that starts no handoff: the flows that would die with it.
   std::optional<uint64_t> gated;
-  // Of a relay that can tell: the tunnels whose next stream would die with it.
-  std::optional<uint64_t> bound;
   // A tap's totals.
   uint64_t packets = 0;
   uint64_t tags = 0;

@@ -179,8 +179,6 @@ void report(const relay::Stats& stats, Metrics& metrics) {
   metrics.gauge("refract_relay_flows", "Flows being followed or spoken for", stats.flows);
   metrics.gauge("refract_relay_entries", "Flows in the table, TIME-WAIT included", stats.entries);
   metrics.gauge("refract_relay_tunnels", "Tunnels", stats.tunnels);
-  metrics.gauge("refract_relay_bound_tunnels", "Tunnels whose client cannot move a new stream",
-                stats.bound_tunnels);
   metrics.gauge("refract_relay_pressure", "On the worst shard; over 1 is too much", stats.pressure);
   metrics.gauge("refract_relay_rationing_shards", "Shards where pages take turns", stats.rationing);
   metrics.gauge("refract_relay_large_seats", "Tunnels whose turn it is", stats.large_seats);

@@ -53,7 +53,6 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       placeless_(context.admission.placeless_tunnels(), place == Place::kHeld ? 0 : 1),
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
-      counted_as_bound_(context.stats.bound_tunnels, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
                                                limits_of(context.settings->fleet().limits))) {
   wake_at(expiry());
@@ -168,7 +167,6 @@ Instant Session::desertion() const {
 void Session::update_gauges(Instant now) {
   // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
-  counted_as_bound_.set(tunnel_->counters().received > 0 && !tunnel_->peer_gives_notices() ? 1 : 0);
   // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
   placeless_.set(place_ != Place::kHeld || (deserted(now) && streams_.empty()) ? 1 : 0);
 }
@@ -214,8 +212,7 @@ void Session::handle_timer(Instant now) {
 void Session::handle_event(const tunnel::Event& event, Instant now) {
   if (event.kind == tunnel::Event::Kind::kOpened) {
     // An idle client has not heard that we are draining, and we may have been called idle already.
-    // An older client has told its program "success", and cannot take the stream elsewhere.
-    if (is_surplus() || (context_.settings->self().draining && tunnel_->peer_gives_notices())) {
+    if (is_surplus() || context_.settings->self().draining) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }
@@ -393,7 +390,6 @@ void Session::end() {
   counted_streams_.set(0);
   surplus_.set(0);
   placeless_.set(0);
-  counted_as_bound_.set(0);
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

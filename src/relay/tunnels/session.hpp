@@ -88,7 +88,6 @@ class Session final : public std::enable_shared_from_this<Session>,
   Counted placeless_;
   Counted buffered_;
   Counted counted_streams_;
-  Counted counted_as_bound_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;
