@@ -16,3 +16,5 @@ again for the first bytes. None of its waits was under 3.1 s. The next crash com
 first wait alone passes 2 s. Holding a second tunnel ready would save only the greeting. So the limit cannot be met for a user with no quicker decoy.
 
 **Test.** `Client.ANewStreamWorksSoonAfterACrashThoughItsOnlyDecoyIsSlowToSpeak`, expected to fail.
+
+**Since [frames ride in the first cookie](small-offer.md)** that test's stream, of one byte, works within 2 s if the site has cookies. So the test now uses a site with none. A TLS hello fits no one cookie, and the promise check has not been run again.

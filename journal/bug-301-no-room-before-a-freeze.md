@@ -21,4 +21,6 @@ Writing sooner or more would be a visit that no real client makes, and the paylo
 - The forecast credited `news` with 508 bytes upward before the horizon, and `app` with twice its room: a request that waits for nothing itself was counted, though one in front of it waits for ever.
   That is mended. Users of `news` now come to `no room`, where they had stayed in `little room`. Pages by `app` take as long as before.
 
-**Tests.** `Client.StreamsOutliveAFreezeThoughItsOnlyDecoyServesLargeFiles` is an expected failure. `Timeline.HasNoRoomBehindARequestThatWaitsForARecordPastTheHorizon` shows the forecast's error.
+**Tests.** `Client.StreamsOutliveAFreezeThoughThatDecoySetsNoCookie` is an expected failure. `Timeline.HasNoRoomBehindARequestThatWaitsForARecordPastTheHorizon` shows the forecast's error.
+
+**Since [frames ride in the first cookie](small-offer.md)** such a user can send, if the site's cookies are over 150 bytes: `Client.StreamsOutliveAFreezeByTheCookies*`. The lab has not been run again. With no cookie the bug stays.

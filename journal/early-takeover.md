@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only the cookie of a first request can carry frames, since the request must be valid HTTP. In the pages model, room in the whole request was worth 19% of the wait at equal wire, and cut a chat from 21 to 8 MB an hour.
+Only the cookie of a first request carries frames, since the request must be valid HTTP. In the pages model, room in the whole request was worth 19% of the wait at equal wire, and cut a chat from 21 to 8 MB an hour.
 That run only pretended that a relay had proved itself in time. Can one?
 
 ## The model

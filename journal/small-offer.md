@@ -26,5 +26,30 @@ The offer's own MAC went, since the record must open under the key in the offer,
 
 Profile, seed and tunnel could move into the tag, for 25 characters less. That was left: Chromium's minor fields have room for 102, and beside curl's `User-Agent` no offer fits at all.
 
-A relay also takes frames from the rest of the cookie, but no client sends any yet.
+## Frames in the cookie
+
+Pages model: five decoys, mixed routes, profiles of 600 visits, 48 users of 10 pages, seed 71000. The scheduler was not refitted.
+
+| | Median | Geometric mean | p90 | Wire | Flows a page |
+|---|---|---|---|---|---|
+| Before | 2.60x | 2.16x | 1.49x | 2.28 | 11.3 |
+| With frames in the cookie | 2.59x | 2.13x | 1.38x | 2.23 | 11.8 |
+
+At 12% of wait for 5% of wire, that is about 6% less wait at equal wire, for 4% more flows; the model is good to about 3%. An emulation had promised 13%. It took the offer to be 28 characters, which left half as much room again.
+The larger gain is that a site whose visits have one GET can now carry a stream at all.
+
+### What went wrong
+
+At first only decoys that had worked got such frames, as with bodies. A page then took far longer when all of a user's decoys had lost their route, over 24 seeds:
+
+| | Median | Over 3 s |
+|---|---|---|
+| No frames in cookies | 1.3 s | 5 |
+| Only for decoys that have worked | 4.2 s | 16 |
+| For trials too | 2.4 s | 11 |
+| And a challenger that works stays while the best of its kind is failing | 1.3 s | 5 |
+
+The forecast had counted on room that a trial did not use. The last row mends an older fault, which without frames takes the 5 to 2. So a refused flow that holds a stream's opening still costs something.
+The choice of a tunnel's first flow leaves the cookie's room out, since that flow has no key for frames.
+
 [A takeover before the first request](early-takeover.md) would free the whole record, and was not built.

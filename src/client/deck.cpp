@@ -83,7 +83,9 @@ Deck::Draw Deck::draw() {
   const float bytes = card.timeline.wire_bytes();
   mean_wire_bytes_ += (bytes - mean_wire_bytes_) / static_cast<float>(++drawn_);
   return {card.seed, bytes,
-          (total(card.forecast.up, kEarly) + total(card.forecast.down, kEarly)) / bytes};
+          (total(card.forecast.up, kEarly) - card.timeline.cookie_room() +
+           total(card.forecast.down, kEarly)) /
+              bytes};
 }
 
 Deck::Stratum& Deck::add(const Draw& drawn) {

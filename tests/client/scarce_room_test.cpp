@@ -96,7 +96,7 @@ TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
                      .calls = 1,
                      .pushes = 60,
                      .has_cookie = false}),
-               site({.host = "files.example"})});
+               site({.host = "files.example", .has_cookie = false})});
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).whole, 1);
   config::Bundle next = world.bundle;
   ++next.serial;
