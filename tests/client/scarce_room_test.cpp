@@ -96,7 +96,12 @@ TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
                      .calls = 1,
                      .pushes = 60,
                      .has_cookie = false}),
-               site({.host = "files.example", .has_cookie = false})});
+               site({.host = "files.example"})});
+  // An idle stream makes it visit the feed.
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  const StreamId idle = world.client().open({"blocked.example", 443}, world.now());
+  world.run(10s);
+  world.client().close(idle, Ending::kReset, world.now());
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).whole, 1);
   config::Bundle next = world.bundle;
   ++next.serial;
