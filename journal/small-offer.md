@@ -50,6 +50,8 @@ At first only decoys that had worked got such frames, as with bodies. A page the
 | And a challenger that works stays while the best of its kind is failing | 1.3 s | 5 |
 
 The forecast had counted on room that a trial did not use. The last row mends an older fault, which without frames takes the 5 to 2. So a refused flow that holds a stream's opening still costs something.
-The choice of a tunnel's first flow leaves the cookie's room out, since that flow has no key for frames.
+The choice of a tunnel's first flow leaves the cookie's room out, since that flow has no key for frames. So does the relief of a large upload, which had bought a flow for every 130 bytes.
+
+The change also uncovered that bytes in refused flows counted as progress, which put off `no room` for minutes. Only acknowledged ones do now.
 
 [A takeover before the first request](early-takeover.md) would free the whole record, and was not built.

@@ -58,7 +58,7 @@ uint64_t backlog(const tunnel::Tunnel& tunnel, Side sender) {
 }
 
 uint64_t carried(const tunnel::Tunnel& tunnel, Side sender) {
-  return sender == Side::kClient ? tunnel.counters().sent : tunnel.counters().received;
+  return sender == Side::kClient ? tunnel.counters().acknowledged : tunnel.counters().received;
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
   }
   if (buffered_ < buffered) {
     last_freed_ = now;
+    counters_.acknowledged += buffered - buffered_;
   }
   if (buffered_ < buffered || credited) {
     wake_writers();
