@@ -154,7 +154,7 @@ TEST(WorkingSet, EveryUserSoonReplacesMembersThatAllStopAtOnce) {
     }
     late += loads_page(world, 10s, 0s) ? 0 : 1;
   }
-  KNOWN_BUG(550, { EXPECT_EQ(late, 0); });
+  EXPECT_EQ(late, 0);
 }
 
 TEST(WorkingSet, ReplacesMembersThatStopWorking) {
