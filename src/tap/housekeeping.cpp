@@ -10,6 +10,7 @@ namespace refract::tap {
 void Housekeeping::handle_timer(Instant now) {
   const bool was_informed = shared_.is_informed();
   tend_own_lease(shared_, now);
+  compare_decoys(shared_, now);
   review_roster(shared_);
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
   const bool shard_was_lost = review_shards(now);

@@ -1,6 +1,9 @@
 #include "tap/leasing.hpp"
 
+#include <memory>
+
 #include "config/route_groups.hpp"
+#include "crypto/key.hpp"
 
 namespace refract::tap {
 namespace {
@@ -62,6 +65,29 @@ void tend_own_lease(Shared& shared, Instant now) {
     raw::poke(shared.lease.is_needed, is_listed);
   }
   review_lease(shared, now);
+}
+
+uint32_t digest_of(const DecoyFilter& decoys) {
+  return Reader(crypto::derive({}, "decoys", {backplane::bytes_of(decoys)})).u32() | 1;
+}
+
+void compare_decoys(Shared& shared, Instant now) {
+  const uint32_t digest = raw::peek(shared.decoys_digest);
+  bool is_news = raw::peek(shared.agreed_digest) != digest;
+  visit_voters(shared, [&](const Peer& tap) {
+    is_news = is_news && raw::peek(tap.lease.decoys) == digest && now - tap.answered < kFreshStamp;
+  });
+  if (!is_news) {
+    return;
+  }
+  // Another thread may be listing other decoys.
+  if (const auto decoys = std::make_unique<DecoyFilter>(shared.decoys);
+      digest_of(*decoys) == digest) {
+    for (size_t i = 0; i < decoys->words.size(); ++i) {
+      raw::poke(shared.decoys_of_all.words[i], decoys->words[i]);
+    }
+    raw::poke(shared.agreed_digest, digest);
+  }
 }
 
 void hear_accusations(Shared& shared, Instant now) {

@@ -91,14 +91,18 @@ void list_decoys(Shared& shared, const config::Fleet& fleet) {
   const auto filter = std::make_unique<DecoyFilter>();
   for (const config::Decoy& decoy : fleet.decoys) {
     for (const IpAddress& address : decoy.addresses) {
-      shared.decoys_held.add({address, decoy.port});
       filter->add({address, decoy.port});
       filter->add({address, DecoyFilter::kAnyPort});
     }
   }
   for (size_t i = 0; i < filter->words.size(); ++i) {
+    raw::poke(shared.decoys_held.words[i], shared.decoys_held.words[i] | filter->words[i]);
     raw::poke(shared.decoys.words[i], filter->words[i]);
+    raw::poke(shared.decoys_of_all.words[i], shared.decoys_of_all.words[i] & filter->words[i]);
   }
+  raw::poke(shared.agreed_digest, 0);
+  raw::fence();
+  raw::poke(shared.decoys_digest, digest_of(*filter));
 }
 
 }  // namespace

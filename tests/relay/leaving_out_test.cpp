@@ -53,6 +53,11 @@ TEST_F(LeavingOut, TakesAWordFromBeforeTheFlowBegan) {
   EXPECT_FALSE(claims());
 }
 
+TEST_F(LeavingOut, IsNotForADecoyThatTheTapMayNotList) {
+  talk.all_fence_decoy = false;
+  EXPECT_FALSE(claims());
+}
+
 TEST_F(LeavingOut, IsNotForAClientThatRepeatedItsSyn) {
   talk.offer.syn_repeated = true;
   EXPECT_FALSE(claims());

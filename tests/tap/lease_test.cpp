@@ -1,5 +1,6 @@
 // How three taps lease to each other, and when relays may leave one out.
 
+#include "known_bug.hpp"
 #include "tap/fleet_fixture.hpp"
 #include "tap/leasing.hpp"
 #include "tap/path/fence.hpp"
@@ -49,6 +50,19 @@ class Leases : public Fleet {
     const auto before = std::exchange(arrives, [](auto&&...) { return false; });
     run_checked(2s);
     arrives = before;
+  }
+
+  // How many of the first two taps say so of a new flow's decoy.
+  int say_all_fence(const Endpoint& decoy) {
+    FlowId id = flow.id;
+    id.key.decoy = decoy;
+    id.key.client.port = ++flow.id.key.client.port;
+    tell(kFirstRelay, {1, 2}, Watch{id});
+    int count = 0;
+    for (const auto& reply : received(Kind::kWatchReply)) {
+      count += reply.as<WatchReply>().all_fence_decoy;
+    }
+    return count;
   }
 
   void hand_off_without_the_third() {
@@ -164,6 +178,44 @@ TEST_F(Leases, ATapSeenInSeriesIsNotLeftOutUntilTheOperatorStatesItAnew) {
     reload();
   }
   EXPECT_TRUE(is_out(3));
+}
+
+TEST_F(Leases, ASilentTapIsCountedOnToFenceOnlyTheDecoysThatItHasListed) {
+  const Endpoint old = flow.id.key.decoy;
+  const Endpoint added{old.address, 8443};
+  cut_off(3, 2s);
+  fleet.decoys.push_back({.name = "new.example", .addresses = {added.address}, .port = added.port});
+  taps[1]->set_fleet(fleet);
+  taps[2]->set_fleet(fleet);
+  run(100ms);
+  EXPECT_EQ(say_all_fence(old), 2);
+  EXPECT_EQ(say_all_fence(added), 0);
+  wipe(2);
+  run(2s);
+  EXPECT_EQ(say_all_fence(old), 1);
+  EXPECT_EQ(say_all_fence(added), 0);
+  cut_off(0, 2s);
+  EXPECT_EQ(say_all_fence(added), 0);
+  reload();
+  EXPECT_EQ(say_all_fence(added), 2);
+}
+
+TEST_F(Leases, NoDecoyIsHeardAtATapWhoseClockStoodStill) {
+  daemonless = 3;
+  cut_off(3, 2s);
+  ASSERT_TRUE(is_out(3));
+  hand_off_without_the_third();
+  ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  ahead[3] = -2s;
+  KNOWN_BUG(651, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
+}
+
+TEST_F(Leases, NoDecoyIsHeardOnAFlowWithAnEarlierConnectionsNumbers) {
+  ASSERT_TRUE(pass(3, Side::kDecoy, flow.syn_ack()));
+  cut_off(3, 2s);
+  ahead[3] = kSequenceWrap;
+  hand_off_without_the_third();
+  KNOWN_BUG(652, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
 }
 
 TEST(Notes, AFullLineForgetsTheConnectionThatWasSilentForLongest) {

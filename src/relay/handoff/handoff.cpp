@@ -52,6 +52,7 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
   first_watched_at_ = std::min(first_watched_at_, at);
   watched_at_ = std::max(watched_at_, at);
   look_for_series(reply.syn_ack, tap);
+  all_fence_decoy_ |= reply.all_fence_decoy != 0;
   if (reply.status == backplane::Status::kOutdated) {
     failure_ = Outcome::kFleetDiffers;
   } else if (reply.status != backplane::Status::kOk) {
@@ -200,7 +201,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
       const Outcome why = saw_flight ? Outcome::kNoOffer : Outcome::kWatchLate;
       return finder_.exhausted() ? Decision(why) : wait();
     }
-    if (notices.leaves_out() && !had_one_syn_ack()) {
+    if (notices.leaves_out() && !(all_fence_decoy_ && had_one_syn_ack())) {
       return Outcome::kTapSilent;
     }
     if (const auto refusal = measure(*context_.port.find(route_.gate))) {

@@ -93,6 +93,8 @@ class Handoff {
     Instant at;
     std::array<uint32_t, 3> marks{};
   } crossing_;
+  // By any one tap's reply, since another may have started empty.
+  bool all_fence_decoy_ = false;
 
   std::optional<tcp::Follower> follower_;
   uint8_t syn_ack_copies_ = 0;

@@ -97,6 +97,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.has_served = shared.has_served;
   pong.roster = shared.roster;
   pong.needs_lease = shared.lease.is_listed;
+  pong.decoys = raw::peek(shared.decoys_digest);
   if (fresh && from.is_tap) {
     pong.grants_lease = grant_lease(shared, from, exchange.now, exchange.now);
   } else if (fresh) {
@@ -118,6 +119,7 @@ inline void hear_pong(Exchange& exchange) {
     from.answered = exchange.now;
     from.clock_ahead = exchange.scratch.header.time - exchange.now;
     from.lease.is_unbound = pong.needs_lease == 0;
+    from.lease.decoys = pong.decoys;
     // The daemon reads the stamp first, and must never find it later than `answered`.
     raw::fence();
     from.lease.stamp = exchange.scratch.header.time;

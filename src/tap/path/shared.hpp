@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 41;
+inline constexpr uint32_t kLayoutVersion = 42;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -31,6 +31,7 @@ struct PeerLease {
   Instant accused_until;
   // By its last pong it would put up no fence.
   bool is_unbound = false;
+  uint32_t decoys = 0;  // Pong::decoys
   // That pong's time, on its clock.
   Instant stamp;
   // Its lease to us runs from then.
@@ -280,6 +281,11 @@ struct Shared {
   DecoyFilter decoys_used;
   // Every decoy that it has listed since it started empty, or lately before (record.hpp).
   DecoyFilter decoys_held;
+  // The listed ones that every tap of its region is known to have listed too.
+  DecoyFilter decoys_of_all;
+  // Of `decoys`: now, and when all those taps last had the same. The first is never 0.
+  uint32_t decoys_digest = 0;
+  uint32_t agreed_digest = 0;
   std::array<Peer, kMaxPeers> peers{};
   std::array<Series, kMaxPeers> series{};  // by node
   HoleTables holes;

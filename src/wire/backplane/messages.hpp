@@ -217,7 +217,8 @@ struct Pong {
   TapIds lapsed{};
   uint16_t roster = 0;
   uint8_t needs_lease = 0;
-  ByteArray<5> unused{};
+  ByteArray<1> unused{};
+  uint32_t decoys = 0;  // a digest of those that it lists
 };
 
 // How long ago a connection began. Of two on the same ports, a tap keeps the younger.
@@ -258,7 +259,10 @@ struct WatchReply {
 
   FlowId flow;
   Status status{};
-  uint8_t is_gate = 0;  // it saw the SYN-ACK
+  uint8_t is_gate : 1 = 0;  // it saw the SYN-ACK
+  // It knows that every tap of its region would hold this decoy back at a fence.
+  uint8_t all_fence_decoy : 1 = 0;
+  uint8_t unused : 6 = 0;
   Roughness roughness;
   Passed syn_ack;
 };
