@@ -8,7 +8,10 @@ namespace {
 // They count as ending a byte early. That leaves a nonce and an offset for frames in a body.
 constexpr uint64_t kAhead = 1;
 
-absl::string_view text_of(ByteView bytes) { return {as_text(bytes).data(), bytes.size()}; }
+absl::string_view text_of(ByteView bytes) {
+  const std::string_view text = as_text(bytes);
+  return {text.data(), text.size()};
+}
 
 // Empty if it is not base64url.
 Bytes decode(ByteView groups) {
