@@ -383,17 +383,10 @@ TEST_F(ClientTest, RefusalsMakeItStartFewerFlowsAndNotMore) {
     return flows() - before;
   };
   const size_t usual = flows_while_busy(0);
-  // Chance moves one round's count by a quarter, so the bounds are for the mean.
-  constexpr size_t kRounds = 3;
-  std::map<double, size_t> started;
-  for (size_t round = 0; round < kRounds; ++round) {
-    for (const double refused : {0.3, 0.6, 0.8, 0.0}) {
-      started[refused] += flows_while_busy(refused);
-    }
-  }
-  EXPECT_LE(started[0.3], kRounds * usual);
-  EXPECT_LE(started[0.6], kRounds * usual / 3);
-  EXPECT_LE(started[0.8], kRounds * 25);
+  EXPECT_LE(flows_while_busy(0.3), usual);
+  EXPECT_LE(flows_while_busy(0.6), usual / 3);
+  EXPECT_LE(flows_while_busy(0.8), 25);
+  flows_while_busy(0);
   EXPECT_GT(flows_while_busy(0), usual / 2) << "and it recovers";
   EXPECT_EQ(programs_[id].ending, std::nullopt);
 }
