@@ -9,3 +9,6 @@
 **Fix.** The sender does the same, and a late packet's timestamp is moved by its lateness where it was raised to the present.
 
 **Test.** `Linux.Recorded/smaller_mtu`, `smaller_mtu_ipv6` and `tiny_mtu`, each of which failed without the fix.
+
+**The first fix was wrong.** A burst's segments share one header, and each added the lateness to it again. After a pause of 364 ms one flow's clock ran over a second ahead, and any lateness left a smaller mark.
+A pinned seed of the simulator showed it. Each segment now starts from the burst's own timestamp: `ConnectionTest.CountsItsLatenessOnceInEachSegmentOfABurst`.

@@ -67,6 +67,7 @@ bool Connection::flush(Instant now) {
       break;
     }
     const Duration late = now - due_;
+    const auto stamps = waiting_.front().outgoing.header.timestamps;
     restamp(waiting_.front(), late);
     if (recalled == Recalled::kLost) {
       emit_reset(waiting_.front().outgoing);
@@ -75,6 +76,8 @@ bool Connection::flush(Instant now) {
     }
     if (emit_segment(waiting_.front().outgoing)) {
       waiting_.pop_front();
+    } else {
+      waiting_.front().outgoing.header.timestamps = stamps;
     }
     if (!waiting_.empty()) {
       draw_due();

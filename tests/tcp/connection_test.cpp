@@ -105,6 +105,14 @@ TEST_F(ConnectionTest, StampsALatePacketWhenItLeaves) {
   EXPECT_NEAR(last_sent().timestamps->value, stamp(host.now), 1);
 }
 
+TEST_F(ConnectionTest, CountsItsLatenessOnceInEachSegmentOfABurst) {
+  take_over().write(8000, host.now);
+  host.now += 70ms;
+  connection->handle_timer(host.now);
+  ASSERT_GE(host.sent.size(), 5);
+  EXPECT_NEAR(last_sent().timestamps->value, stamp(host.now), 1);
+}
+
 TEST_F(ConnectionTest, DoesNotReadWhileBusyWithAnEarlierRequest) {
   for (const bool busy : {false, true}) {
     take_over();
