@@ -19,9 +19,10 @@ constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes
 // A later visit should have told this flow's relay by now that its tunnel is given up.
 bool farewell_is_overdue(const Flow& flow, Instant now) {
   const Session& session = *flow.session();
+  // The farewell's own visit may be slow to speak. Or it has no room at all, if the others rest.
+  const Duration grace = flow.started() > session.last_unsettled ? 5s : 0s;
   return session.tunnel->owes_farewell() && session.farewells > 0 &&
-         flow.started() <= session.last_unsettled &&
-         now - session.last_started > std::max<Duration>(1s, 6 * flow.decoy().round_trip());
+         now - session.last_started > grace + std::max<Duration>(1s, 6 * flow.decoy().round_trip());
 }
 
 }  // namespace

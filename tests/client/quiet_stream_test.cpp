@@ -1,6 +1,7 @@
 // Streams on which the user says nothing, while one long visit with no room upward listens.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -93,6 +94,44 @@ TEST_P(LongListener, AtTheDailyCapTheRelayIsToldThoughBytesWaitAheadOfTheEnd) {
   client_.write(id_, Bytes(1'000'000), world_.now());
   client_.set_allowance(client_.spent(), world_.now());
   EXPECT_TRUE(world_.run(10s, [&] { return relay_->peer_has_left(); }));
+}
+
+// For how long a relay hears from a capped client, whose decoy with room upward has been blocked
+// for `blocked`. Unless a farewell has ended it, destinations wait 58 s more.
+Duration contact_past_the_cap(uint32_t pause_in_seconds, Duration blocked, bool has_cookie) {
+  const uint32_t pause = pause_in_seconds * 1'000'000;
+  World world({sites()[kCalls], site({.host = "feed.example",
+                                      .download = 100,
+                                      .calls = 1,
+                                      .pushes = 200,
+                                      .pause = {pause, pause + 1'000'000},
+                                      .has_cookie = has_cookie})});
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& /*event*/) { relay = tunnel; };
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  world.run(10s);
+  world.sites[0].route = Route::kBlocked;
+  world.run(blocked);
+  world.sites[0].route = Route::kSilent;
+  world.client().set_allowance(world.client().spent(), world.now());
+  EXPECT_TRUE(world.run(5s, [&] { return world.client().ending(id) == Ending::kOverLimit; }));
+  world.client().close(id, Ending::kReset, world.now());
+  const Instant reset = world.now();
+  world.run(10min, [&] { return relay->peer_has_left(); });
+  return relay->last_contact() - reset;
+}
+
+TEST(SlowListener, AFarewellsOwnVisitIsLeftIfItHasNoRoom) {
+  for (Duration blocked = 30s; blocked < 90s; blocked += 7s) {
+    for (const bool has_cookie : {false, true}) {
+      EXPECT_LT(contact_past_the_cap(2, blocked, has_cookie) / 1s, 20) << blocked / 1s;
+    }
+  }
+}
+
+TEST(SlowListener, AtTheDailyCapNoDestinationWaitsAMinute) {
+  const Duration contact = contact_past_the_cap(25, 30s, false);
+  KNOWN_BUG(671, { EXPECT_LT(contact / 1s, 2); });
 }
 
 // The flow is silent for so long anyway that it outlives the cut.
