@@ -23,6 +23,6 @@ where that chat needs 34. Once 4 KB wait they are served as a page is; the alter
 | Listen by the decoy that is steadiest for its bytes | That is `files`: 136 MB an hour. The lightest is used where the budget cannot pay for the steadiest |
 | In debt, pause for twice a visit's own price | Answers up to 30 s late with `app`. Twice the mean price gives 12 s |
 
-**Cost.** For these users a dead relay shows only at the next visit, and an outage that begins late in a pause has 17 to 25 s, not 45, before streams are reset.
+**Cost.** For these users a dead relay shows only at the next visit, and an outage that begins late in a pause has 17 to 25 s, not 45, before streams are reset ([bug 670](bug-670-idle-budget-or-outage.md)).
 
 **Tests.** `IdleBudget.*`.

@@ -1,6 +1,7 @@
 // What light use costs where only heavy decoys work.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -60,6 +61,37 @@ TEST(IdleBudget, BoundsAChatWhoseLinesAllArrive) {
   EXPECT_LT(cost(chat.world, 20min, [&] { chat.say(40); }), 100);
   EXPECT_TRUE(chat.is_answered(2min));
   EXPECT_THAT(chat.world.statuses, testing::Each(Status::kConnected));
+}
+
+TEST(IdleBudget, AStreamOutlivesAnOutageWheneverThatBegins) {
+  const auto streams_lost_in = [](Duration outage) {
+    int lost = 0;
+    for (Duration phase = 0s; phase < 40s; phase += 4s) {
+      World world({site({.download = 1'200'000})});
+      world.destination = [](const auto&, const tunnel::Event&) {};
+      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+      world.run(1min + phase);
+      world.lose_network(outage, false);
+      world.run(1min);
+      lost += world.client().ending(id) ? 1 : 0;
+    }
+    return lost;
+  };
+  EXPECT_EQ(streams_lost_in(12s), 0);
+  const int lost = streams_lost_in(38s);
+  KNOWN_BUG(670, { EXPECT_EQ(lost, 0); });
+}
+
+TEST(IdleBudget, ADeadRelayShowsAtTheNextVisit) {
+  for (Duration phase = 0s; phase < 40s; phase += 4s) {
+    World world({site({.download = 1'200'000})});
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(1min + phase);
+    ASSERT_GT(world.client().writable(id), 0);
+    world.kill_relay();
+    EXPECT_TRUE(world.run(43s, [&] { return world.client().ending(id) == Ending::kTunnelLost; }));
+  }
 }
 
 TEST(IdleBudget, CanBeLifted) {

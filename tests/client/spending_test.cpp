@@ -122,6 +122,21 @@ TEST_F(AmpleBudget, PausesBetweenCostlyListeningVisits) {
   EXPECT_TRUE(echoes(id, "still here"));
 }
 
+TEST_F(ClientTest, PausesBetweenCostlyListeningVisitsNoLongerThanTheBudgetNeeds) {
+  world_.sites[kPushes].route = Route::kBlocked;
+  const StreamId id = open();
+  world_.run(60s);
+  const Instant began = world_.now();
+  const uint64_t before = world_.up.bytes + world_.down.bytes;
+  for (int pauses = 0; pauses < 20; ++pauses) {
+    ASSERT_TRUE(world_.run(30s, [&] { return client_.flow_count() == 0; }));
+    ASSERT_TRUE(world_.run(kLongestDeafness, [&] { return client_.flow_count() > 0; }));
+  }
+  const auto spent = static_cast<double>(world_.up.bytes + world_.down.bytes - before);
+  EXPECT_NEAR(spent / ratio(world_.now() - began, 1h), 85e6, 15e6);
+  EXPECT_TRUE(echoes(id, "still here"));
+}
+
 TEST_F(ClientTest, ListensWithinABudgetWhenOnlyLargeVisitsWork) {
   world_.sites[kCalls].route = world_.sites[kPushes].route = Route::kBlocked;
   const StreamId id = open();

@@ -347,6 +347,15 @@ TEST(WorkingSet, ButSaysSoSoonOnceTheLastDecoysAreCutToo) {
   EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kHandshakesFail; }));
 }
 
+TEST(WorkingSet, OrIfItSavesDataAsSoonAsADeadRelayWouldShow) {
+  World world(five_of_thirty_work(Route::kClosing));
+  ASSERT_TRUE(loads_page(world, 45s));
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(20s);
+  std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
+  EXPECT_TRUE(world.run(43s, [&] { return world.client().status() == Status::kHandshakesFail; }));
+}
+
 // A program tries every 5 s.
 void keep_trying(World& world, Duration span) {
   for (const Instant until = world.now() + span; world.now() < until;) {
