@@ -10,6 +10,6 @@
 promise about idle tunnels. That is worse than the late error, which loses nothing, so it was undone. Leaving a visit after its first answer would be cheap, but
 a censor could tell such visits from the decoy's usual ones.
 
-**Since the [idle budget](idle-budget.md)** the pause is up to 38 s, and about 5 s for users of `app` with no `feed`. `--idle-budget` buys the 5 s back.
+**Since the [idle budget](idle-budget.md)** the pause is still up to 10 s ([bug 670](bug-670-idle-budget-or-outage.md)), but about 5 s for users of `app` with no `feed`. `--idle-budget` buys the 5 s back.
 
 **Test.** `Client.AnIdleStreamFailsSoonAfterARestartThoughItsOnlyDecoyServesLargeFiles`, expected to fail.

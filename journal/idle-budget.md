@@ -25,4 +25,6 @@ where that chat needs 34. Once 4 KB wait they are served as a page is; the alter
 
 **Cost.** For these users a dead relay shows only at the next visit, and an outage that begins late in a pause has 17 to 25 s, not 45, before streams are reset ([bug 670](bug-670-idle-budget-or-outage.md)).
 
+**Since then** the longest pause is 10 s again, for that reason. The table is from before; its last two rows no longer hold, and it was not measured again.
+
 **Tests.** `IdleBudget.*`.

@@ -31,6 +31,8 @@ constexpr Duration kOverlap = 800ms;
 // After a costly one the next waits for this much silence instead, which still leaves a push on
 // time.
 constexpr Duration kCostlyPause = 1200ms;
+// If the budget takes longer to pay for the steadiest decoy's visit, the lightest listens.
+constexpr Duration kDearestListener = 38s;
 // Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
 // started anyway.
 constexpr Duration kLongestDebt = 3s;
@@ -370,7 +372,7 @@ std::optional<Pick> Planner::listen(Session& session, Needs needs, const Supply&
     return std::nullopt;
   }
   auto pick = choose_listener(decoys);
-  if (pick && budget_.time_for(mean_bytes(pick->decoy)) > kLongestSaving) {
+  if (pick && budget_.time_for(mean_bytes(pick->decoy)) > kDearestListener) {
     const auto lightest = std::ranges::min(
         decoys, {}, [](const auto& each) { return std::pair(!each->works(), mean_bytes(each)); });
     pick = {lightest, lightest->deck().most_owed()};

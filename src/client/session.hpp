@@ -21,9 +21,9 @@ using StreamId = uint64_t;
 // destination.
 inline constexpr Duration kLongestStall = 45s;
 // So much of a pause in which the client has not asked its relay is no silence of the relay's.
+// Whatever it costs, the relay is then asked: it gives a tunnel up within a minute, so a longer
+// pause would come out of kLongestStall.
 inline constexpr Duration kLongestDeafness = 10s;
-// Whatever it costs, a relay is asked after this long. Both ends give a tunnel up within a minute.
-inline constexpr Duration kLongestSaving = 38s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
@@ -47,8 +47,8 @@ struct Session {
   }
   // A short answer has room for a byte of a few dozen held streams, so many need more visits.
   [[nodiscard]] Duration longest_saving() const {
-    constexpr int64_t kFew = 24;
-    return kLongestSaving * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
+    constexpr int64_t kFew = 64;
+    return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
   }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
