@@ -11,6 +11,6 @@
 **Bug 60 must not return.** A request for another site gets a new stream, and the old one is dropped with whatever it still brings. What remains is a program that sees a body end earlier than the proxy does, and takes the rest for the next answer.
 So a connection is kept only after HTTP/1.1 with one plain length under 2^31, or with chunks, which the proxy writes anew.
 
-An upload is the last request on its connection, since the close is what tells a program that all of it arrived ([bug 373](bug-373-early-answer-hid-a-cut-upload.md)).
+An upload gets a new stream, which no close can be racing. It is the last request on its connection, since the close is what tells a program that all of it arrived ([bug 373](bug-373-early-answer-hid-a-cut-upload.md)).
 
 **A mistake.** The first version answered 502 when a site closed a kept connection before its next answer. Programs expect that race, and ask again only if they get no answer at all.

@@ -205,8 +205,10 @@ bool ProxyConnection::go_on_with_next_request() {
   if (!handshake_.begin_next_request()) {
     return false;
   }
-  if (was_sent || (handshake_.forwarder() != nullptr && handshake_.destination() == last &&
-                   !loop_.core().ending(*stream_) && !program_.ended())) {
+  // The site's close may be on its way, and a program does not repeat an upload.
+  if (was_sent ||
+      (handshake_.forwarder() != nullptr && handshake_.forwarder()->may_keep() &&
+       handshake_.destination() == last && !loop_.core().ending(*stream_) && !program_.ended())) {
     handshake_.forwarder()->set_following();
     if (const Bytes request = handshake_.take_early_data(); !request.empty()) {
       loop_.core().write(*stream_, request, now());
