@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
 #include "sim/world/scenario.hpp"
 
 namespace refract::sim {
@@ -37,6 +38,23 @@ void expect_service(Capacity capacity) {
 
 TEST(Overload, OnAFullBackplaneLinesPassAndPagesTakeTurns) {
   expect_service({.backplane_megabits = 16});
+}
+
+// The link has room for about ten pages in the time that counts.
+TEST(Overload, PagesStillLoadWhenASurgeSpreadsOverManyRelays) {
+  const Report report = simulate({.relays = 12,
+                                  .users = 32,
+                                  .busy = 18s,
+                                  .quiet = 0s,
+                                  .crowd = Crowd{.gathers = 2s, .counts_from = 8s},
+                                  .capacity = {.backplane_megabits = 12},
+                                  .loss = 0});
+  ASSERT_GT(report.counts.at("handoffs"), 0);
+  KNOWN_BUG(590, {
+    EXPECT_GE(within(report, "pages"), 5);
+    EXPECT_EQ(within(report, "failed pages"), 0);
+    EXPECT_THAT(report.violations, testing::IsEmpty());
+  });
 }
 
 }  // namespace
