@@ -233,9 +233,14 @@ def test_clients_leave_a_site_that_opts_out(running):
     wait_until(lambda: running.fetch() and "newer bundle" in log.read_text()[seen:], "a bundle", 60)
     since = time.time_ns()
     lab.output(client, [traffic.LAB_WEB, "download", "--proxy", station.PROXY, "--bytes", 3 << 20])
-    visited = {flow.decoy_ip for flow, logged in labels.client_flows(lab).items()
-               if flow.client_ip == client.ipv4 and logged[-1].start_ns > since}
-    assert visited and lab.plan.host("files").ipv4 not in visited
+
+    def visited():
+        return {flow.decoy_ip for flow, logged in labels.client_flows(lab).items()
+                if flow.client_ip == client.ipv4 and logged[-1].start_ns > since}
+
+    # A visit is logged when it ends, which may be after the download.
+    wait_until(visited, "a visit's end", 60)
+    assert lab.plan.host("files").ipv4 not in visited()
 
 
 def test_the_status_page_in_a_browser(running, tmp_path):
