@@ -131,3 +131,32 @@ At 24 and 28 the later commit's middle run is the slower one, though the ranges 
 | Taps, ms a page | 56, 36, 41 | 46, 49, 38 |
 
 The milliseconds are each step's busy cores over the pages that it carried. The direct loads' p99 was 15 to 19 s where it was printed, so the ratios at p99 say little.
+
+## With seats, the small offer and the guided build
+
+`./run bench relay --only pages --taps 2 --seed 759957 --rates 25 30 35`, in turn, on a 32-core AMD EPYC VM without IFMA, with Linux 6.18.44. *Old* is 9f973d2, patched to load there, and *new* is fc7869f.
+The host was busy: *wait* is the seconds for which the VM's cores waited for it. Times for a page are by `/proc/stat`, and then by samples.
+
+| run (wait) | offered | carried | failed | median x | p99 x | wire | plain % | shard ms | taps ms |
+|---|---|---|---|---|---|---|---|---|---|
+| old 1 (586) | 25 | 20.3 | 0 | 3.44 | 1.00 | 2.52 | 29.9 | 45.8/45.4 | 57.3/53.1 |
+| | 30 | 19.3 | 0 | 4.96 | 0.95 | 3.02 | 48.1 | 50.0/50.2 | 67.2/67.0 |
+| | 35 | 19.7 | 0 | 6.11 | 0.84 | 3.16 | 51.9 | 49.0/49.4 | 71.9/70.0 |
+| new 1 (63) | 25 | 22.6 | 0 | 2.48 | 0.69 | 1.88 | 2.5 | 38.2/36.6 | 42.9/30.4 |
+| | 30 | 28.6 | 0 | 2.15 | 0.66 | 1.81 | 0.4 | 30.9/30.7 | 35.0/25.2 |
+| | 35 | 26.1 | 0 | 4.51 | 0.88 | 1.94 | 2.2 | 34.4/34.2 | 37.9/26.7 |
+| old 2 (5) | 25 | 24.4 | 0 | 2.19 | 0.67 | 1.88 | 2.1 | 36.0/34.9 | 37.7/25.1 |
+| | 30 | 28.6 | 0 | 2.28 | 0.62 | 1.89 | 4.8 | 32.6/32.8 | 36.1/25.4 |
+| | 35 | 27.2 | 0 | 3.82 | 0.56 | 2.60 | 34.3 | 36.1/35.6 | 46.7/33.8 |
+| new 2 (667) | 25 | 22.1 | 0 | 2.61 | 0.66 | 1.87 | 1.8 | 38.9/37.3 | 44.4/31.6 |
+| | 30 | 15.6 | 0 | 12.40 | 1.19 | 2.11 | 7.5 | 60.7/61.4 | 71.2/63.2 |
+| | 35 | 14.3 | 5 | 15.91 | 1.12 | 2.32 | 14.6 | 65.1/65.7 | 81.1/74.8 |
+| old 3 (346) | 25 | 16.9 | 0 | 4.67 | 1.23 | 2.95 | 43.4 | 57.0/55.3 | 79.3/79.0 |
+| | 30 | 19.6 | 1 | 4.54 | 1.13 | 3.24 | 48.2 | 50.1/50.0 | 73.5/62.6 |
+| | 35 | 17.8 | 62 | 7.96 | inf | 3.86 | 55.3 | 55.1/55.4 | 81.2/63.3 |
+| new 3 (26) | 25 | 23.8 | 0 | 2.29 | 0.70 | 1.93 | 1.8 | 39.4/38.8 | 44.2/30.6 |
+| | 30 | 15.5 | 1 | 10.87 | 1.07 | 2.11 | 6.9 | 60.0/61.6 | 65.9/46.5 |
+| | 35 | 16.0 | 0 | 12.14 | 0.96 | 2.11 | 6.8 | 57.6/59.6 | 65.4/47.1 |
+
+No rate of either was within the limits, and **no gain in capacity is shown**, though a tape's replay takes 0.82 of its old time. Past capacity the new shard leaves far fewer flows plain, but twice fell to 14 to 16 pages a second, once with little wait.
+That was not traced. Seats may let in more than a real shard can carry: they were fitted in the simulator. The two measures of the taps' time differ by up to a third, which is also untraced, so compare only like with like.
