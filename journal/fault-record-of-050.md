@@ -81,3 +81,17 @@ The goals for skipped IP IDs (bug 21), for fallbacks with sound taps (3.6%), for
 ## Not recorded
 
 Chromium's persona, sanitizer builds, several shards, a full backplane, the idle budget by itself, and everything after ce9b374. Frames in a cookie had only the last two runs.
+
+## Again, on enough cores
+
+At 12a636e, with the same seeds, 60 s and at least ten cores a lab, `crashes` and `absences` had no violation in two runs each. `overlapping` failed, so it ran once more, and once at ce9b374 with leases off:
+
+| | With leases, two runs | Without |
+|---|---|---|
+| Handoffs | 991; 1,292 | 933 |
+| Decoy heard, wrong byte or lost stream | 0 | 0 |
+| `unwatched` | 197; 232 | 0 |
+| Ordinary flows harmed | 9; 8 | 0 |
+| `broken_fallback`, not traced | 0; 1 | 2 |
+
+So both counts come with leases. The lab's judge still convicts every handoff beside a tap that is away, and has yet to learn when one may be left out. The harm is likely the fence's, but the flows were not read.
