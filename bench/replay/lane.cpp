@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "io/system/clock.hpp"
+#include "io/station/boot_clock.hpp"
 
 namespace refract::replay {
 namespace {
@@ -50,8 +50,8 @@ Duration Delays::percentile(double share) const {
 void Lane::run(const Schedule& schedule) {
   auto& [west, east] = ends_;
   const Instant end = schedule.start + schedule.length;
-  for (Instant now = io::now(); now < end || west.in_flight() + east.in_flight() > 0;
-       now = io::now()) {
+  for (Instant now = io::boot_now(); now < end || west.in_flight() + east.in_flight() > 0;
+       now = io::boot_now()) {
     if (now >= schedule.start && now < end) {
       send(schedule, now);
     }
@@ -94,8 +94,9 @@ void Lane::send(const Schedule& schedule, Instant now) {
 
 void Lane::receive(End& from, End& at) {
   std::optional<Instant> now;
-  at.socket.receive([&](ByteView frame) { check(from, frame, now ? *now : *(now = io::now())); });
-  if (!now && from.in_flight() > 0 && io::now() - from.last_arrival > kGiveUp) {
+  at.socket.receive(
+      [&](ByteView frame) { check(from, frame, now ? *now : *(now = io::boot_now())); });
+  if (!now && from.in_flight() > 0 && io::boot_now() - from.last_arrival > kGiveUp) {
     tally_.missing += from.in_flight();
     from.settled = from.socket.queued();
   }

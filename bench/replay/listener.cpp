@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 
@@ -26,17 +27,17 @@ Listener::Listener(const config::Fleet& fleet, const config::NodeKeys& keys)
 }
 
 void Listener::step() {
-  if (io::now() >= next_ping_) {
-    next_ping_ = io::now() + kPingInterval;
+  if (io::boot_now() >= next_ping_) {
+    next_ping_ = io::boot_now() + kPingInterval;
     tap_->caught_up = tap_->mark();
-    port_.ping_due(0, true, io::now());
+    port_.ping_due(0, true, io::boot_now());
   }
   sink_.flush();
   pollfd readable{socket_.get(), POLLIN};
   poll(&readable, 1, 1);
   ByteArray<kMaxDatagram> datagram;
   for (ssize_t size = 0; (size = recv(socket_.get(), datagram.data(), datagram.size(), 0)) > 0;) {
-    const auto message = port_.open(ByteView(datagram).first(size), io::now());
+    const auto message = port_.open(ByteView(datagram).first(size), io::boot_now());
     if (message && message->header.kind == Kind::kTagged) {
       tagged_.insert(message->as<Tagged>()->flow);
     } else if (message && message->header.kind == Kind::kOwnReply) {
@@ -47,13 +48,13 @@ void Listener::step() {
 }
 
 void Listener::run_until(Instant end) {
-  while (io::now() < end) {
+  while (io::boot_now() < end) {
     step();
   }
 }
 
 uint64_t Listener::fill(uint32_t count) {
-  run_until(io::now() + kSilence);
+  run_until(io::boot_now() + kSilence);
   // At another tap's gate, so that the flows are nobody's orphans when this program ends.
   const auto own_of = [](std::string_view client, std::string_view decoy) {
     return Own{.flow = {{*Endpoint::parse(client), *Endpoint::parse(decoy)}}, .gate = UINT16_MAX};
@@ -64,7 +65,7 @@ uint64_t Listener::fill(uint32_t count) {
     Own& own = owns[i % 2];
     own.flow.key.client.address.bytes[15] = i >> 16;
     own.flow.key.client.port = i;
-    port_.send(*tap_, own, io::now());
+    port_.send(*tap_, own, io::boot_now());
     for (int waits = 0; i >= answered_ + 128 && waits < 1000; ++waits) {
       step();
     }
@@ -72,7 +73,7 @@ uint64_t Listener::fill(uint32_t count) {
       throw Error("the tap stopped answering after {} owner notices", answered_);
     }
   }
-  run_until(io::now() + kSilence);
+  run_until(io::boot_now() + kSilence);
   return taken_;
 }
 

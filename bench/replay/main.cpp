@@ -1,7 +1,7 @@
 #include <iostream>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/fleet_files.hpp"
-#include "io/system/clock.hpp"
 #include "io/system/program.hpp"
 #include "replay/listener.hpp"
 #include "replay/play.hpp"
@@ -53,7 +53,7 @@ int main(int argc, char** argv) {
   fill.callback([&] { std::cout << as_relay(options).fill(entries) << '\n'; });
 
   app.add_subcommand("greet", "Be the tap's relay for half a second")->callback([&] {
-    as_relay(options).run_until(io::now() + 500ms);
+    as_relay(options).run_until(io::boot_now() + 500ms);
   });
 
   app.add_subcommand("bare", "Be a bare XDP redirect until standard input closes")->callback([&] {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/fleet_files.hpp"
 #include "io/system/clock.hpp"
 #include "replay/lane.hpp"
@@ -130,7 +131,7 @@ nlohmann::json play(const PlayOptions& options) {
   });
 
   Listener listener(fleet, files.keys_of(fleet, fleet.relays.at(0)));
-  const Schedule schedule{io::now() + 200ms, duration_cast<Duration>(options.seconds * 1s),
+  const Schedule schedule{io::boot_now() + 200ms, duration_cast<Duration>(options.seconds * 1s),
                           options.unpaced ? 0s : count / options.frames_per_second * 1s,
                           options.blind};
   fmt::print("started\n");

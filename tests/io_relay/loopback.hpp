@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "io/relay/poller.hpp"
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
-#include "io/system/clock.hpp"
 
 namespace refract::io {
 
@@ -27,7 +27,8 @@ inline Descriptor bound_socket(int type, uint16_t port = 0) {
 // False if `done` is still false after far longer than loopback can take.
 template <typename Done>
 bool poll_until(Poller& poller, Done&& done) {
-  for (const Instant deadline = now() + 20s; now() < deadline; poller.wait(now() + 1ms)) {
+  for (const Instant deadline = boot_now() + 20s; boot_now() < deadline;
+       poller.wait(boot_now() + 1ms)) {
     if (done()) {
       return true;
     }

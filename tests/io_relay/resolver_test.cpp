@@ -70,7 +70,7 @@ struct ResolverTest : testing::Test {
   std::vector<IpAddress> wait_for(const Asker& asker) {
     poll_until(poller, [&] {
       serve();
-      resolver.handle_timer(now());
+      resolver.handle_timer(boot_now());
       return asker.answer.has_value();
     });
     return asker.answer.value();
@@ -107,7 +107,7 @@ TEST_F(ResolverTest, ABurstLeavesOneChannelBehind) {
     wait_for(asker);
   }
   ASSERT_EQ(resolver.channel_count(), 8);
-  Instant later = now();
+  Instant later = boot_now();
   poll_until(poller, [&] {
     serve();
     resolver.handle_timer(later += 1min);
@@ -206,7 +206,7 @@ TEST_F(ResolverTest, FollowsTheSystemsFileWithNoReload) {
     before.lookup = resolver.resolve("known.example", before);
     EXPECT_TRUE(wait_for(before).empty());
     std::ofstream("/etc/resolv.conf") << "nameserver 127.0.0.1\n";
-    resolver.handle_timer(now() + 5s);
+    resolver.handle_timer(boot_now() + 5s);
     Asker after;
     after.lookup = resolver.resolve("known.example", after);
     EXPECT_EQ(wait_for(after), std::vector{address});

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/tcp.h>
 
+#include "io/system/clock.hpp"
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {

@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "io/system/clock.hpp"
+#include "io/station/boot_clock.hpp"
 #include "io/tap/attachment.hpp"
 #include "io/tap/ring_reader.hpp"
 #include "tap/frames.hpp"
@@ -130,7 +130,7 @@ class KernelPath : public DataPath {
   ~KernelPath() override { sched_setaffinity(0, sizeof all_, &all_); }
 
   [[nodiscard]] const Tables& tables() const override { return kernel_.maps.tables(); }
-  [[nodiscard]] Instant now() const override { return io::now(); }
+  [[nodiscard]] Instant now() const override { return io::boot_now(); }
   void wait(Duration time) override { std::this_thread::sleep_for(time); }
 
   Effects send(Interface from, ByteView frame) override {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
-#include "io/system/clock.hpp"
 #include "io/tap/tcp_prober.hpp"
 #include "tap/fleet_fixture.hpp"
 
@@ -131,11 +131,12 @@ TEST(TcpProber, TellsAListenerFromAClosedPortAndLeavesNothingToAccept) {
   using testing::ElementsAre;
   using testing::FieldsAre;
   prober.probe(7, address.endpoint());
-  EXPECT_THAT(prober.await(io::now() + 900ms), ElementsAre(FieldsAre(7, false, testing::_)));
+  EXPECT_THAT(prober.await(io::boot_now() + 900ms), ElementsAre(FieldsAre(7, false, testing::_)));
   ASSERT_EQ(listen(listener.get(), 1), 0);
   for (int i = 0; i < 20; ++i) {
     prober.probe(7, address.endpoint());
-    EXPECT_THAT(prober.await(io::now() + 900ms), ElementsAre(FieldsAre(7, true, testing::Gt(0us))));
+    EXPECT_THAT(prober.await(io::boot_now() + 900ms),
+                ElementsAre(FieldsAre(7, true, testing::Gt(0us))));
   }
   EXPECT_LT(accept(listener.get(), nullptr, nullptr), 0);
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "io/system/clock.hpp"
+#include "io/station/boot_clock.hpp"
 
 namespace refract::io {
 
@@ -27,12 +27,12 @@ void Poller::forget(int fd) {
 }
 
 Duration Poller::wait(Instant deadline) {
-  const Instant start = now();
+  const Instant start = boot_now();
   const Duration patience = std::clamp(deadline, start, start + 999ms) - start;
   const timespec timeout{.tv_nsec = patience.count()};
   std::array<epoll_event, 32> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
-  const Instant woke = now();
+  const Instant woke = boot_now();
   for (int i = 0; i < count; ++i) {
     const uint64_t mark = events[i].data.u64;
     const int fd = static_cast<int32_t>(mark);

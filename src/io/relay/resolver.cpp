@@ -4,8 +4,8 @@
 #include <absl/strings/str_join.h>
 
 #include "io/relay/descriptor_limit.hpp"
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
-#include "io/system/clock.hpp"
 
 namespace refract::io {
 namespace {
@@ -168,7 +168,7 @@ std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
                                                  relay::Lookup::Listener& listener) {
   const std::string key(name);
   Name& entry = names_[key];
-  if (entry.expires <= now()) {
+  if (entry.expires <= boot_now()) {
     if (queries_.size() >= kMostQueries && !drop_unwanted()) {
       return std::make_unique<Waiter>(listener, answered_);
     }
@@ -243,7 +243,7 @@ void Resolver::handle_answer(void* query, int status, int /*timeouts*/, ares_add
   if (--self.open == 0) {
     self.due = Instant();
   } else if (!self.addresses.empty()) {
-    self.due = now() + (self.addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
+    self.due = boot_now() + (self.addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
   }
   self.resolver.next_due_ = std::min(self.resolver.next_due_, self.due);
 }

@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include "io/system/clock.hpp"
+#include "io/station/boot_clock.hpp"
 #include "io/tap/attachment.hpp"
 #include "io/tap/cards.hpp"
 
@@ -55,9 +55,9 @@ PortKeeper::PortKeeper(Path folder, Devices& devices, const Maps& maps, const Pr
 void PortKeeper::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ports");
   for (Instant due; !stop.stop_requested();) {
-    if (await_change(changes_) || now() >= due) {
+    if (await_change(changes_) || boot_now() >= due) {
       keep_all();
-      due = now() + kLookAgain;
+      due = boot_now() + kLookAgain;
     }
   }
 }

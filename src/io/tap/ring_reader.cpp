@@ -5,7 +5,7 @@
 #include <atomic>
 #include <thread>
 
-#include "io/system/clock.hpp"
+#include "io/station/boot_clock.hpp"
 
 namespace refract::io {
 namespace {
@@ -35,7 +35,7 @@ RingReader::RingReader(std::vector<Descriptor> rings, bool& sleeps, Take take)
 int RingReader::read() { return ring_buffer__consume(reader_.get()); }
 
 int RingReader::await(std::chrono::milliseconds patience) {
-  if (const Instant time = now(); time >= period_end_) {
+  if (const Instant time = boot_now(); time >= period_end_) {
     taken_before_ = time < period_end_ + kPeriod ? taken_ : 0;
     taken_ = 0;
     period_end_ = time + kPeriod;

@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
@@ -64,7 +65,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
   }
   apply_fleet(maps_.tables(), fleet_, self_, keys_);
   attach(pin_folder, devices_, maps_, programs_);
-  tap::note_attached(shared, now());
+  tap::note_attached(shared, boot_now());
   // Before any tag is checked. A tap that can keep no record cannot tell that it is new.
   record_file_.record().list(fleet_);
   if (!record_file_.save()) {
@@ -99,7 +100,7 @@ Maps TapService::open_maps(const Path& pin_folder) {
   detach(pin_folder);
   Maps maps(geometry);
   crypto::Random random = system_random();
-  start_empty(maps.shared(), self_, geometry, random, now());
+  start_empty(maps.shared(), self_, geometry, random, boot_now());
   if (record_file_.existed()) {
     recall(maps.shared(), record_file_.record());
   }
@@ -147,7 +148,7 @@ void TapService::save_record() {
 }
 
 void TapService::tend() {
-  record_file_.record().age(now());
+  record_file_.record().age(boot_now());
   record_file_.record().set_in_series(seen_in_series(maps_.shared()));
   save_record();
   try {
@@ -163,7 +164,7 @@ void TapService::collect(Metrics& metrics) const {
   report_tap(maps_.counters(), checkers, housekeeping_->counts(),
              devices_[0].drops() + devices_[1].drops(), metrics);
   metrics.gauge("refract_tap_fenced", "1 from a lapse of its lease until it has caught up.",
-                is_fenced(maps_.shared(), now()) ? 1 : 0);
+                is_fenced(maps_.shared(), boot_now()) ? 1 : 0);
   for (const uint16_t id : seen_in_series(maps_.shared())) {
     metrics.gauge("refract_tap_seen_in_series", "1 for a tap that was seen in series with another.",
                   1, {{"id", std::to_string(id)}});
@@ -171,7 +172,7 @@ void TapService::collect(Metrics& metrics) const {
   // A drain cannot wait for the census, which is seconds behind. No new flow adds to this count.
   if (!raw::peek(maps_.shared().starts_handoffs)) {
     uint64_t gated = 0;
-    tap::visit_live(maps_.tables(), now(), [&](const tap::Entry& entry) {
+    tap::visit_live(maps_.tables(), boot_now(), [&](const tap::Entry& entry) {
       const tap::Phase phase = entry.state().phase;
       const bool is_open = phase == tap::Phase::kWatched || phase == tap::Phase::kOwned;
       gated += is_open && entry.gate == self_.id ? 1 : 0;
@@ -196,7 +197,7 @@ std::optional<std::string> TapService::trouble() const {
   if (std::optional<std::string> fault = ports_->trouble()) {
     return fault;
   }
-  if (!has_lease(maps_.shared(), now())) {
+  if (!has_lease(maps_.shared(), boot_now())) {
     return "it has no lease from most taps, and holds back connections that move to its link";
   }
   if (maps_.shared().is_informed()) {

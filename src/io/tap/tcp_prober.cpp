@@ -3,8 +3,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
-#include "io/system/clock.hpp"
 
 namespace refract::io {
 
@@ -20,12 +20,12 @@ void TcpProber::probe(uint16_t relay, const Endpoint& control_port) {
   setsockopt(link.get(), SOL_SOCKET, SO_LINGER, &kReset, sizeof kReset);
   const SocketAddress to = SocketAddress::of(control_port);
   if (connect(link.get(), &to.any, to.size()) == 0 || errno == EINPROGRESS) {
-    probes_.push_back({std::move(link), relay, now()});
+    probes_.push_back({std::move(link), relay, boot_now()});
   }
 }
 
 std::vector<TcpProber::Answer> TcpProber::await(Instant deadline) {
-  const Instant start = now();
+  const Instant start = boot_now();
   std::erase_if(probes_, [&](const Probe& probe) {
     return probe.socket.get() < 0 || probe.sent + tap::Peer::kLongestStall < start;
   });

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/station/boot_clock.hpp"
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 
@@ -28,7 +29,7 @@ CheckerThread::CheckerThread(const tap::Tables& tables, size_t index, std::vecto
       checker_(tables, keys, system_random(), sink_),
       ring_(std::move(rings), tables.shared->checker_sleeps.at(index),
             [this](const tap::HelloCopy& copy) {
-              checker_.handle_copy(copy, now(), wall_now());
+              checker_.handle_copy(copy, boot_now(), wall_now());
               sink_.flush();
             }) {}
 
@@ -44,7 +45,7 @@ void CheckerThread::run(const std::stop_token& stop) {
       checker_.set_keys(*keys);
     }
     if (checker_.has_backlog()) {
-      checker_.check_batch(now(), wall_now());
+      checker_.check_batch(boot_now(), wall_now());
       sink_.flush();
     }
     counts_.set(checker_.counts());
@@ -56,22 +57,22 @@ HousekeepingThread::HousekeepingThread(const tap::Tables& tables, const PortKeep
     : shared_(*tables.shared),
       ports_(ports),
       sink_(socket),
-      housekeeping_(tables, sink_, now()),
-      liveness_(*tables.shared, prober_, now()),
+      housekeeping_(tables, sink_, boot_now()),
+      liveness_(*tables.shared, prober_, boot_now()),
       link_watch_(*tables.shared),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void HousekeepingThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "housekeeping");
   while (!stop.stop_requested()) {
-    liveness_.handle_timer(now());
-    housekeeping_.handle_timer(now());
+    liveness_.handle_timer(boot_now());
+    housekeeping_.handle_timer(boot_now());
     sink_.flush();
     counts_.set(housekeeping_.counts());
-    tend_link(now());
+    tend_link(boot_now());
     for (const TcpProber::Answer& answer :
          prober_.await(std::min(housekeeping_.next_timer(), liveness_.next_timer()))) {
-      liveness_.handle_answer(answer, now());
+      liveness_.handle_answer(answer, boot_now());
     }
   }
 }

@@ -41,7 +41,7 @@ class Host {
 
   operator Context() const { return context_; }
 
-  static Instant now() { return Instant(Duration(call<int64_t>(BPF_FUNC_ktime_get_ns))); }
+  static Instant now() { return Instant(Duration(call<int64_t>(BPF_FUNC_ktime_get_boot_ns))); }
 
   static Bucket* flow_bucket(uint32_t index) { return look_up<Bucket>(flow_buckets, index); }
   static Entry* flow(uint32_t index) { return look_up<Entry>(flows, index); }
