@@ -17,6 +17,9 @@ constexpr Duration kLongestFlight = 250ms;
 constexpr int kTries = 8;
 // No further scene is added to a visit this long.
 constexpr size_t kMaxSteps = 1 << 16;
+// Where a seed has the number of the recording that it deals, from 1.
+constexpr int kDealtAt = 45;
+static_assert(uint64_t{Seed::kMostDealt + 1} << kDealtAt == uint64_t{1} << Seed::kReceptionAt);
 
 // The last step of each side that something waits for, counted from 1. Zero is the visit's start.
 using Anchor = PerSide<uint32_t>;
@@ -39,6 +42,7 @@ class Composer {
  public:
   Composer(const Profile& profile, Seed seed)
       : profile_(profile),
+        dealt_(dealt_by(profile, seed)),
         random_(
             (profile.receptions.empty() ? seed : seed.with_reception(0)).with_round_trip({}).bits),
         one_way_(std::max<Duration>(seed.round_trip() / 2, 1us)),
@@ -47,6 +51,9 @@ class Composer {
 
   // The recordings that give the visit's outline, and its first scene.
   std::pair<const Recording&, const Recording&> pick_sources() {
+    if (dealt_ != nullptr) {
+      return {*dealt_, *dealt_};
+    }
     const Recording& outline = pick_opening();
     const Recording& stranger = pick_opening();
     // A stream of pushed events belongs with the request that asked for it.
@@ -109,6 +116,9 @@ class Composer {
   }
 
   int spread(int reach) { return static_cast<int>(random_.below(2 * reach + 1)) - reach; }
+  [[nodiscard]] bool deals(Side side, size_t scene) const {
+    return dealt_ != nullptr && scene < dealt_->scenes[side].size();
+  }
 
   uint16_t rank_in(int band) {
     const int rank = any_rank(random_);
@@ -136,7 +146,7 @@ class Composer {
     std::vector<Pause> list;
     for (const Pause& pause : pauses) {
       list.push_back(nudged(pause));
-      if (list.size() > 2) {
+      if (list.size() > 2 && dealt_ == nullptr) {
         std::swap(list.back(), list[1 + random_.below(list.size() - 1)]);
       }
     }
@@ -176,7 +186,9 @@ class Composer {
     for (size_t i = 0; i < list.size() && !full(); ++i) {
       const Anchor anchor = profile_.overlaps(i + 1) ? Anchor{last_start, 0} : end();
       last_start = end().client + 1;
-      found = call_after(found, pool_of(outline, Side::kClient, i + 1));
+      found = deals(Side::kClient, i + 1)
+                  ? Profile::SceneRef{found.recording, found.scene + 1}
+                  : call_after(found, pool_of(outline, Side::kClient, i + 1));
       add(scene_at(Side::kClient, found), anchor, list[i]);
       const Recording& donor = profile_.recordings[found.recording];
       ended = found.scene + 1 == donor.length(Side::kClient) ? &donor : nullptr;
@@ -195,7 +207,10 @@ class Composer {
     Anchor anchor{0, opened.server};
     for (size_t i = 0; i < list.size() && !full(); ++i) {
       const Anchor next{0, end().server + 1};
-      add(scene_at(Side::kServer, pick(pool_of(outline, Side::kServer, i))), anchor, list[i]);
+      add(deals(Side::kServer, i)
+              ? outline.scenes.server[i]
+              : scene_at(Side::kServer, pick(pool_of(outline, Side::kServer, i))),
+          anchor, list[i]);
       anchor = next;
     }
   }
@@ -234,7 +249,7 @@ class Composer {
 
   // Beats with no cause in the scene wait for `anchor`. None comes before the steps in `behind`.
   void add(const Scene& scene, Anchor anchor, std::optional<Pause> pause, Anchor behind = {}) {
-    if (!scene.exchanges.empty()) {
+    if (!scene.exchanges.empty() && dealt_ == nullptr) {
       add(remix(profile_, scene, random_), anchor, pause, behind);
       return;
     }
@@ -341,6 +356,7 @@ class Composer {
   }
 
   const Profile& profile_;
+  const Recording* dealt_;
   crypto::Random random_;
   Duration one_way_;
   uint32_t cookie_;
@@ -351,15 +367,11 @@ class Composer {
   Visit visit_;
 };
 
-}  // namespace
-
-Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random) {
-  const bool resumes =
-      random.below(profile.recordings.size()) < profile.pools[opening_pool(true)].size();
+Seed any_seed(const Profile& profile, bool resumed, uint64_t dealt, crypto::Random& random) {
+  const int free_bits = profile.version >= Profile::kDealingVersion ? kDealtAt : Seed::kReceptionAt;
   const auto any = [&] {
-    return Seed{random.u64()}
-        .with_reception(0)
-        .with_resumed(has_ticket && resumes)
+    return Seed{(random.u64() & ((uint64_t{1} << free_bits) - 1)) | dealt << kDealtAt}
+        .with_resumed(resumed)
         .with_round_trip(80ms);
   };
   Seed seed = any();
@@ -367,6 +379,28 @@ Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random
     seed = any();
   }
   return seed;
+}
+
+}  // namespace
+
+Seed Seed::fresh(const Profile& profile, bool has_ticket, crypto::Random& random) {
+  const bool resumes =
+      random.below(profile.recordings.size()) < profile.pools[opening_pool(true)].size();
+  return any_seed(profile, has_ticket && resumes, 0, random);
+}
+
+Seed Seed::dealing(const Profile& profile, size_t recording, crypto::Random& random) {
+  return any_seed(profile, profile.recordings.at(recording).resumed, recording + 1, random);
+}
+
+const Recording* dealt_by(const Profile& profile, Seed seed) {
+  const size_t number = seed.bits >> kDealtAt & Seed::kMostDealt;
+  if (profile.version < Profile::kDealingVersion || number == 0 ||
+      number > profile.recordings.size()) {
+    return nullptr;
+  }
+  const Recording& recording = profile.recordings[number - 1];
+  return recording.resumed == seed.resumed() ? &recording : nullptr;
 }
 
 Visit draw(const Profile& profile, Seed seed) {

@@ -12,6 +12,8 @@ struct Seed {
   // Resumes as often as the profile's visitors do, if the client has a ticket. Passes over a draw
   // that no visitor would make.
   static Seed fresh(const Profile& profile, bool has_ticket, crypto::Random& random);
+  // Plays one of the first kMostDealt recordings, of a profile of kDealingVersion.
+  static Seed dealing(const Profile& profile, size_t recording, crypto::Random& random);
 
   // Whether the handshake resumes, which decides the tickets that follow it.
   [[nodiscard]] bool resumed() const { return (bits & 1) != 0; }
@@ -33,10 +35,16 @@ struct Seed {
 
   static constexpr Duration kRoundTripUnit = 2ms;
   static constexpr int kReceptionAt = 54;
+  static constexpr size_t kMostDealt = 511;
 };
 
-// A new visit, the same on every machine. One recording gives the number of scenes, the pauses and
-// the ending; each scene comes from another, with its free sizes and all its gaps drawn afresh.
+// The recording that the seed plays whole, or null if it remixes. It also remixes where the
+// handshake has resumed and the recording's did not, or the other way round.
+const Recording* dealt_by(const Profile& profile, Seed seed);
+
+// A new visit, the same on every machine. In a remix one recording gives the number of scenes, the
+// pauses and the ending; each scene comes from another. Free sizes and gaps are always drawn
+// afresh.
 Visit draw(const Profile& profile, Seed seed);
 
 // The recording whose first scene opens that visit.

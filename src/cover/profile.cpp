@@ -1,34 +1,12 @@
 #include "cover/profile.hpp"
 
-#include <map>
+#include "cover/excerpt.hpp"
 
 namespace refract::cover {
 namespace {
 
 constexpr uint64_t kTopRank = UINT16_MAX;
 constexpr size_t kClientPlaces = 3;
-
-constexpr size_t kStarterQuantiles = 9;
-
-// Copies the entries of a table that are asked for, and numbers them anew.
-template <typename T>
-class Excerpt {
- public:
-  Excerpt(const std::vector<T>& from, std::vector<T>& to) : from_(from), to_(to) {}
-
-  uint32_t operator()(uint32_t index) {
-    const auto [entry, added] = numbers_.try_emplace(index, to_.size());
-    if (added) {
-      to_.push_back(from_[index]);
-    }
-    return entry->second;
-  }
-
- private:
-  const std::vector<T>& from_;
-  std::vector<T>& to_;
-  std::map<uint32_t, uint32_t> numbers_;
-};
 
 }  // namespace
 
@@ -91,50 +69,13 @@ bool parts_with_alert(const Profile& profile) {
 }
 
 Bytes starter_profile(const Profile& profile) {
-  Profile starter{.version = profile.version,
-                  .host = profile.host,
-                  .protocol = profile.protocol,
-                  .picks_ml_kem = profile.picks_ml_kem,
-                  .habits = profile.habits,
-                  .limits = profile.limits,
-                  .yardstick_ns = profile.yardstick_ns,
-                  .first_overlaps = profile.first_overlaps,
-                  .later_overlap = profile.later_overlap,
-                  .cookies = Quantiles::of(profile.cookies.points, kStarterQuantiles),
-                  .dates = Quantiles::of(profile.dates.points, kStarterQuantiles)};
-  Excerpt gap(profile.gaps, starter.gaps);
-  Excerpt text(profile.texts, starter.texts);
-  std::ranges::transform(
-      profile.flight_gaps, starter.flight_gaps.begin(),
-      [](const Quantiles& gaps) { return Quantiles::of(gaps.points, kStarterQuantiles); });
-  const auto renumber = [&](Scene& scene) {
-    for (Beat& beat : scene.beats) {
-      beat.gap = gap(beat.gap);
-    }
-    for (Part& part : scene.parts) {
-      part.text = text(part.text);
-      part.fields = text(part.fields);
-    }
-  };
-  const auto renumber_pause = [&](Pause& pause) { pause.gap = gap(pause.gap); };
-  for (const Recording& whole : profile.recordings) {
-    if (starter.recordings.size() == kStarterRecordings || !whole.has_all_scenes()) {
-      continue;
-    }
-    Recording& recording = starter.recordings.emplace_back(whole);
-    for (const Side side : kSides) {
-      std::ranges::for_each(recording.scenes[side], renumber);
-      std::ranges::for_each(recording.pauses[side], renumber_pause);
-    }
-    renumber(recording.ending);
-    if (recording.abandoned) {
-      renumber_pause(*recording.abandoned);
+  std::vector<const Recording*> first;
+  for (const Recording& recording : profile.recordings) {
+    if (first.size() < kStarterRecordings && recording.has_all_scenes()) {
+      first.push_back(&recording);
     }
   }
-  for (Quantiles& gaps : starter.gaps) {
-    gaps = Quantiles::of(gaps.points, kStarterQuantiles);
-  }
-  return starter.store();
+  return excerpt(profile, first, Detail::kCoarse).store();
 }
 
 }  // namespace refract::cover

@@ -166,6 +166,8 @@ struct Reception {
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
   static constexpr uint8_t kNewestVersion = 5;
+  // The layout of version 5, but a seed may name one recording. Only a batch's shares have it.
+  static constexpr uint8_t kDealingVersion = 6;
   static constexpr size_t kMaxReceptions = 1023;
 
   // A profile is stored in the version that it was read in, and so keeps its id.

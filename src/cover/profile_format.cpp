@@ -400,9 +400,9 @@ Bytes inflate_body(ByteView stored) {
     throw Error("this is not a profile; `refractctl profile learn` makes one");
   }
   if (const uint8_t version = in.u8();
-      in.ok() && (version < Profile::kOldestVersion || version > Profile::kNewestVersion)) {
+      in.ok() && (version < Profile::kOldestVersion || version > Profile::kDealingVersion)) {
     throw Error("the profile has version {}, and this program reads versions {} to {}", version,
-                Profile::kOldestVersion, Profile::kNewestVersion);
+                Profile::kOldestVersion, Profile::kDealingVersion);
   }
   uLongf size = in.u32();
   const ByteView packed = in.rest();

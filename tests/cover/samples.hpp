@@ -28,6 +28,8 @@ struct SampleOptions {
   std::pair<uint32_t, uint32_t> pause{10'000, 300'000};
   // Without one, a first request has no room for frames.
   bool has_cookie = true;
+  size_t recordings = 40;
+  uint64_t seed = 1;
 };
 
 class SampleBuilder {
@@ -55,7 +57,7 @@ class SampleBuilder {
       const auto gap = static_cast<uint32_t>(options_.keep_alive.count());
       profile.gaps.push_back({{gap, gap}});
     }
-    for (size_t i = 0; i < kRecordings; ++i) {
+    for (size_t i = 0; i < options_.recordings; ++i) {
       profile.recordings.push_back(recording(i % 4 == 3));
     }
     if (options_.receptions && http2()) {
@@ -68,7 +70,6 @@ class SampleBuilder {
   }
 
  private:
-  static constexpr size_t kRecordings = 40;
   enum Gap : uint8_t { kBurst, kThought, kPause, kKeepAlive };
   enum Text : uint8_t { kRequest, kFields, kPreface, kSettingsAck };
 
@@ -175,7 +176,7 @@ class SampleBuilder {
   Pause pause() { return {kPause, static_cast<uint16_t>(random_.below(UINT16_MAX))}; }
 
   SampleOptions options_;
-  crypto::Random random_{1};
+  crypto::Random random_{options_.seed};
 };
 
 inline Profile sample_profile(SampleOptions options = {}) {

@@ -1,0 +1,82 @@
+#include "cover/share.hpp"
+
+#include <bitset>
+
+#include "cover/excerpt.hpp"
+
+namespace refract::cover {
+namespace {
+
+// As many as a relay chooses among.
+constexpr size_t kReceptions = 256;
+
+using Pile = std::vector<const Recording*>;
+
+// It has a scene for every place in its visits, and for a client that has no ticket.
+bool stands_alone(const Pile& pile, const Profile& whole) {
+  std::bitset<kPools> needed;
+  std::bitset<kPools> held;
+  needed[opening_pool(false)] = !whole.pools[opening_pool(false)].empty();
+  for (const Recording* recording : pile) {
+    for (const Side side : kSides) {
+      for (size_t scene = 0; scene < recording->length(side); ++scene) {
+        (scene < recording->scenes[side].size() ? held : needed)
+            .set(pool_of(*recording, side, scene));
+      }
+    }
+  }
+  return (needed & ~held).none() && std::ranges::any_of(pile, &Recording::has_all_scenes);
+}
+
+// In turns, since only a profile's first recordings are sure to have all their scenes. Empty if not
+// even two would stand alone.
+std::vector<Pile> piles_of(const Profile& whole) {
+  for (size_t count = whole.recordings.size() / kShareRecordings; count > 1; count /= 2) {
+    std::vector<Pile> piles(count);
+    size_t turn = 0;
+    for (const Recording& recording : whole.recordings) {
+      // In a small pile, a few that hung would pass for a habit.
+      if (!recording.hung) {
+        piles[turn++ % count].push_back(&recording);
+      }
+    }
+    if (std::ranges::all_of(piles, [&](const Pile& pile) { return stands_alone(pile, whole); })) {
+      return piles;
+    }
+  }
+  return {};
+}
+
+std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, uint8_t version) {
+  std::vector<Share> shares;
+  shares.reserve(piles.size());
+  size_t next_reception = 0;
+  for (const Pile& pile : piles) {
+    Profile part = excerpt(whole, pile, Detail::kFull);
+    part.version = version;
+    Share& share = shares.emplace_back(Share{part.store()});
+    share.profile = Profile::parse(share.stored);
+    share.profile.receptions.resize(std::min(kReceptions, whole.receptions.size()));
+    std::ranges::generate(share.profile.receptions, [&] {
+      return whole.receptions[next_reception++ % whole.receptions.size()];
+    });
+  }
+  return shares;
+}
+
+}  // namespace
+
+std::vector<Share> shares_of_listed(const Profile& profile) {
+  return cut(profile, piles_of(profile), profile.version);
+}
+
+std::vector<Share> shares_of_batch(const Profile& batch) {
+  std::vector<Pile> piles = piles_of(batch);
+  if (piles.empty()) {
+    std::ranges::transform(batch.recordings, std::back_inserter(piles.emplace_back()),
+                           [](const Recording& recording) { return &recording; });
+  }
+  return cut(batch, piles, Profile::kDealingVersion);
+}
+
+}  // namespace refract::cover
