@@ -84,12 +84,13 @@ def visits_to(folder: Path, decoy: str) -> list[str]:
     return lines
 
 
-def profile_of(folder: Path, decoy: str, visits: list[str]) -> Path:
+def profile_of(folder: Path, decoy: str, visits: list[str], batch: int = 0) -> Path:
     """The product's own profile of just these visits, since it gets no other's keys.
 
     It is kept until the capture or refractctl changes, and for good if the capture is deleted.
+    Profiles of one size need a `batch` number each.
     """
-    profile = folder / f"{decoy}-{len(visits)}.profile"
+    profile = folder / f"{decoy}-{len(visits)}{f'-{batch}' if batch else ''}.profile"
     capture, learner = folder / f"{decoy}.pcap", BIN / "refractctl"
     if not profile.exists() or (capture.exists() and profile.stat().st_mtime < max(
             each.stat().st_mtime for each in (capture, learner))):

@@ -37,13 +37,19 @@ def _drawn(name: str, folder: Path, decoy: str, recorded: list[str], count: int,
     kind, _, *counted = name.split(":")
     if kind == "real":
         return list(map(parse, recorded[:count])), ""
-    if kind == "remix":
-        words: list[object] = [corpus.profile_of(folder, decoy, recorded), count, seed]
+    if kind in ("remix", "starter"):
+        words: list[object] = ["remix", corpus.profile_of(folder, decoy, recorded), count, seed,
+                               *["--starter"] * (kind == "starter")]
+    elif kind in ("shares", "dealt"):
+        size = int(counted[0]) if counted else len(recorded)
+        batches = [corpus.profile_of(folder, decoy, recorded[at:at + size], at)
+                   for at in range(0, len(recorded), size)]
+        words = ["shares", count, seed, *["--played"] * (kind == "shares"), "--batches", *batches]
     else:
-        words = ["/dev/stdin", count, seed, "--counted", *(counted or ["0"]),
+        words = [kind, "/dev/stdin", count, seed, "--counted", *(counted or ["0"]),
                  "--requests", folder / f"{decoy}.requests",
                  "--census", folder / f"{decoy}-census.jsonl"]
-    done = subprocess.run([scripts.PROGRAM, kind, *map(str, words)], capture_output=True,
+    done = subprocess.run([scripts.PROGRAM, *map(str, words)], capture_output=True,
                           input="\n".join(recorded), text=True)
     if done.returncode != 0:
         raise LabError(f"{name} of {decoy}: {done.stderr.strip()}")
@@ -70,9 +76,10 @@ def _score(args: argparse.Namespace) -> None:
 
 
 def _design(name: str) -> str:
-    if not re.fullmatch(r"(real|remix):[1-9]\d*|model:[1-9]\d*(:\d+)?", name):
+    if not re.fullmatch(r"(real|remix|starter):[1-9]\d*|model:[1-9]\d*(:\d+)?"
+                        r"|(shares|dealt)(:[1-9]\d*){1,2}", name):
         raise argparse.ArgumentTypeError(
-            f"'{name}' is no design: try real:1000, remix:100, model:100 or model:100:30000")
+            f"'{name}' is no design: try real:1000, remix:100, dealt:1000:125 or model:100:30000")
     return name
 
 

@@ -3,7 +3,8 @@
 #include <chrono>
 #include <iostream>
 
-#include "cover/draw.hpp"
+#include "cover/dealer.hpp"
+#include "cover/hand.hpp"
 #include "cover/learn/dissector.hpp"
 #include "cover/model/model_learner.hpp"
 #include "cover/reception.hpp"
@@ -24,6 +25,9 @@ struct Options {
   std::string ca_file;
   std::string requests;
   std::string census;
+  std::vector<std::string> batches;
+  bool played = false;
+  bool starter = false;
   size_t counted = 0;
   size_t count = 0;
   uint64_t seed = 1;
@@ -69,26 +73,62 @@ void print_draws(const Options& options, const std::function<RecordSizes(crypto:
   }
 }
 
-// As a relay would play them to clients whose flights come as the recorded ones did.
-void remix(const Options& options) {
-  const Profile profile = Profile::parse(as_bytes(io::read_file(options.file)));
-  print_draws(options, [&](crypto::Random& random) {
-    Seed seed = Seed::fresh(profile, true, random);
-    if (!profile.receptions.empty()) {
-      const auto& arrivals = profile.receptions[random.below(profile.receptions.size())].arrivals;
-      seed = choose_reception(profile, seed, {1us * arrivals[0], 1us * arrivals[1]}, 0);
-    }
-    const Visit visit = draw(profile, seed);
-    RecordSizes sizes;
-    for (const Side side : kSides) {
-      for (const Step& step : visit.steps[side]) {
-        if (step.size > 0) {
-          sizes[side].push_back(step.size);
-        }
+// As a relay would play it to a client whose flights come as the recorded ones did.
+RecordSizes play(const Profile& profile, Seed seed, crypto::Random& random) {
+  if (!profile.receptions.empty()) {
+    const auto& arrivals = profile.receptions[random.below(profile.receptions.size())].arrivals;
+    seed = choose_reception(profile, seed, {1us * arrivals[0], 1us * arrivals[1]}, 0);
+  }
+  const Visit visit = draw(profile, seed);
+  RecordSizes sizes;
+  for (const Side side : kSides) {
+    for (const Step& step : visit.steps[side]) {
+      if (step.size > 0) {
+        sizes[side].push_back(step.size);
       }
     }
-    return sizes;
+  }
+  return sizes;
+}
+
+void remix(const Options& options) {
+  Profile profile = Profile::parse(as_bytes(io::read_file(options.file)));
+  if (options.starter) {
+    profile = Profile::parse(starter_profile(profile));
+  }
+  print_draws(options, [&](crypto::Random& random) {
+    return play(profile, Seed::fresh(profile, true, random), random);
   });
+}
+
+// One relay deals, and each share is played for as many visits as it has recordings.
+void shares(const Options& options) {
+  Dealer dealer(0);
+  for (const std::string& file : options.batches) {
+    const auto batch = std::make_shared<Dealer::Batch>(
+        Profile::parse(as_bytes(io::read_file(file))),
+        options.played ? std::nullopt : std::optional(Dealer::Place()));
+    for (const Share& share : batch->shares()) {
+      dealer.add({ShareKind::kPlayed, {batch, &share}});
+    }
+    dealer.add_unplayed(batch);
+  }
+  std::optional<Hand> hand;
+  size_t left = 0;
+  size_t fetched = 0;
+  print_draws(options, [&](crypto::Random& random) {
+    if (left == 0) {
+      const auto [kind, share] = dealer.next().value();
+      const std::shared_ptr<const Profile> profile(share, &share->profile);
+      hand.emplace(profile).take(profile, kind, {});
+      left = profile->recordings.size();
+      fetched += share->stored.size();
+    }
+    --left;
+    const Hand::Pick pick = hand->next(random);
+    return play(*pick.profile, pick.seed, random);
+  });
+  fmt::print(stderr, "{} bytes fetched a visit\n", fetched / options.count);
 }
 
 void model(const Options& options) {
@@ -126,8 +166,13 @@ int main(int argc, char** argv) {
 
   CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
   CLI::App* model = add("model", "Visits drawn from a model of those `real` printed", cover::model);
-  for (CLI::App* drawing : {remix, model}) {
-    drawing->add_option("file", options.file)->required();
+  CLI::App* shares = add("shares", "Visits from the shares of a pool's batches", cover::shares);
+  remix->add_option("file", options.file)->required();
+  remix->add_flag("--starter", options.starter, "Only from its starter");
+  model->add_option("file", options.file)->required();
+  shares->add_option("--batches", options.batches)->required();
+  shares->add_flag("--played", options.played, "All have been played, and are only remixed");
+  for (CLI::App* drawing : {remix, model, shares}) {
     drawing->add_option("count", options.count)->required()->check(CLI::PositiveNumber);
     drawing->add_option("seed", options.seed);
   }
