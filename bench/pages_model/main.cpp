@@ -73,7 +73,7 @@ json run(const json& task) {
   world.up.bytes = world.down.bytes = 0;
   for (Site& site : world.sites) {
     site.flows = 0;
-    site.seeds.clear();
+    site.played.clear();
   }
 
   crypto::Random random(seed);

@@ -210,6 +210,10 @@ void Client::plan(Instant now) {
   }
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);
+    // Where room is scarce, even the request would cost whole visits.
+    if (shortage_.degree() == Shortage::Degree::kNone) {
+      errands_.renew_shares(*session, now);
+    }
   }
   rates_.review(flows_, decoys_.decoys(), now);
   planner_.plan(now);

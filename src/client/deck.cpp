@@ -24,10 +24,10 @@ Card::Card(std::shared_ptr<const cover::Profile> from, cover::Seed drawn, Path p
   forecast.slow_to(path.rate);
 }
 
-Deck::Deck(std::shared_ptr<const cover::Profile> profile, Card::Path path, crypto::Random random)
-    : profile_(std::move(profile)), path_(path), random_(std::move(random)) {
+Deck::Deck(cover::Hand hand, Card::Path path, crypto::Random random)
+    : hand_(std::move(hand)), path_(path), random_(std::move(random)) {
   std::array<Draw, kSizes * kPaces * kSamples> samples;
-  std::ranges::generate(samples, [this] { return draw(); });
+  std::ranges::generate(samples, [this] { return measure(hand_.remix(random_)); });
   std::ranges::sort(samples, {}, &Draw::bytes);
   for (size_t size = 0; size < kSizes; ++size) {
     const auto row = std::span(samples).subspan(size * kPaces * kSamples, kPaces * kSamples);
@@ -73,16 +73,17 @@ Card Deck::play(size_t stratum) {
   played.seeds.pop_front();
   --played.owed;
   ++played_;
+  hand_.count_visit();
   show(played);
   ++add(draw()).owed;
   return card;
 }
 
-Deck::Draw Deck::draw() {
-  const Card card(profile_, cover::Seed::fresh(*profile_, true, random_), {kUsualRoundTrip});
+Deck::Draw Deck::measure(cover::Hand::Pick pick) {
+  const Card card(pick.profile, pick.seed, {kUsualRoundTrip});
   const float bytes = card.timeline.wire_bytes();
   mean_wire_bytes_ += (bytes - mean_wire_bytes_) / static_cast<float>(++drawn_);
-  return {card.seed, bytes,
+  return {std::move(pick), bytes,
           (total(card.forecast.up, kEarly) - card.timeline.cookie_room() +
            total(card.forecast.down, kEarly)) /
               bytes};
@@ -92,7 +93,14 @@ Deck::Stratum& Deck::add(const Draw& drawn) {
   const size_t size = std::ranges::upper_bound(sizes_, drawn.bytes) - sizes_.begin();
   const size_t pace = std::ranges::upper_bound(paces_[size], drawn.pace) - paces_[size].begin();
   Stratum& stratum = strata_[size * kPaces + pace];
-  stratum.seeds.push_back(drawn.seed);
+  // An unplayed recording passes the remixes that wait. It never displaces the card, or one that
+  // nobody wants to play would be buried.
+  auto place = stratum.seeds.end();
+  if (drawn.pick.is_dealt() && !stratum.seeds.empty()) {
+    place =
+        std::ranges::find_if_not(stratum.seeds.begin() + 1, place, &cover::Hand::Pick::is_dealt);
+  }
+  stratum.seeds.insert(place, drawn.pick);
   if (stratum.seeds.size() == 1) {
     show(stratum);
   }
@@ -100,7 +108,9 @@ Deck::Stratum& Deck::add(const Draw& drawn) {
 }
 
 void Deck::show(Stratum& stratum) const {
-  stratum.card = stratum.seeds.empty() ? Card() : Card(profile_, stratum.seeds.front(), path_);
+  stratum.card = stratum.seeds.empty()
+                     ? Card()
+                     : Card(stratum.seeds.front().profile, stratum.seeds.front().seed, path_);
 }
 
 }  // namespace refract::client

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/forecast.hpp"
-#include "cover/draw.hpp"
+#include "cover/hand.hpp"
 
 namespace refract::client {
 
@@ -41,10 +41,14 @@ class Deck {
     // Blind draws less plays.
     int owed = 0;
     // Of the card, and of those behind it.
-    std::deque<cover::Seed> seeds;
+    std::deque<cover::Hand::Pick> seeds;
   };
 
-  Deck(std::shared_ptr<const cover::Profile> profile, Card::Path path, crypto::Random random);
+  Deck(cover::Hand hand, Card::Path path, crypto::Random random);
+
+  // Where the visits that are yet to be drawn come from.
+  cover::Hand& hand() { return hand_; }
+  [[nodiscard]] const cover::Hand& hand() const { return hand_; }
 
   void replan(Card::Path path);
 
@@ -75,17 +79,18 @@ class Deck {
   static constexpr size_t kPaces = 3;
 
   struct Draw {
-    cover::Seed seed;
+    cover::Hand::Pick pick;
     float bytes = 0;
     // The share of them that comes early.
     float pace = 0;
   };
 
-  Draw draw();
+  Draw measure(cover::Hand::Pick pick);
+  Draw draw() { return measure(hand_.next(random_)); }
   Stratum& add(const Draw& drawn);
   void show(Stratum& stratum) const;
 
-  std::shared_ptr<const cover::Profile> profile_;
+  cover::Hand hand_;
   Card::Path path_;
   crypto::Random random_;
   // Where each size but the first begins, and each pace within it.

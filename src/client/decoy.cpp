@@ -20,8 +20,13 @@ Decoy::Decoy(DecoyId id, config::Bundle::Decoy listing, crypto::Random random, b
 }
 
 void Decoy::set_profile(std::shared_ptr<const cover::Profile> profile) {
-  profile_ = std::move(profile);
-  deck_.emplace(profile_, path(), random_.fork());
+  deck_.emplace(cover::Hand(std::move(profile)), path(), random_.fork());
+}
+
+void Decoy::expire_shares(Instant at) {
+  if (hand().expire(at)) {
+    deck_ = Deck(std::move(hand()), path(), random_.fork());
+  }
 }
 
 Card Decoy::starter_card() {

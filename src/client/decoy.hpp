@@ -27,8 +27,12 @@ class Decoy {
   [[nodiscard]] Endpoint endpoint() const { return addresses_.current(); }
   [[nodiscard]] const std::vector<Endpoint>& endpoints() const { return endpoints_; }
   Addresses& addresses() { return addresses_; }
-  [[nodiscard]] const cover::Profile& profile() const { return *profile_; }
+  [[nodiscard]] const cover::Profile& profile() const { return deck_->hand().lasting(); }
+  // In place of all that it holds.
   void set_profile(std::shared_ptr<const cover::Profile> profile);
+  cover::Hand& hand() { return deck_->hand(); }
+  // Gives up the visits that relays may no longer play by then.
+  void expire_shares(Instant at);
 
   [[nodiscard]] const Deck& deck() const { return *deck_; }
   Card play(size_t stratum) { return deck_->play(stratum); }
@@ -75,7 +79,6 @@ class Decoy {
   DecoyId id_;
   config::Bundle::Decoy listing_;
   std::shared_ptr<const cover::Profile> starter_;
-  std::shared_ptr<const cover::Profile> profile_;
   crypto::Random random_;
   std::optional<Deck> deck_;
   std::deque<tls::Ticket> tickets_;

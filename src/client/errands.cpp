@@ -12,6 +12,27 @@ constexpr Duration kRefreshInterval = 1h;
 constexpr size_t kFewTokens = 16;
 constexpr size_t kMostTokens = 256;
 constexpr size_t kMostSilencedReaders = 128;
+constexpr size_t kMostShareIds = 64;
+
+// Where visits bring little, fetching a share would otherwise wear out the one before.
+bool affords_share(const Session& session, Instant now) {
+  constexpr uint64_t kBytesPerShareByte = 20;
+  constexpr uint64_t kFreeBytesPerSecond = 16;
+  return !session.saves_data &&
+         session.share_bytes <= session.tunnel->counters().user_bytes / kBytesPerShareByte +
+                                    (now - session.greeted) / 1s * kFreeBytesPerSecond;
+}
+
+Bytes shares_held(Decoy& decoy) {
+  std::vector<uint32_t> ids = decoy.hand().ids();
+  ids.resize(std::min(ids.size(), kMostShareIds));
+  Writer body;
+  body.u8(ids.size());
+  for (const uint32_t id : ids) {
+    body.u32(id);
+  }
+  return body.bytes(as_bytes(decoy.name())).take();
+}
 
 }  // namespace
 
@@ -60,12 +81,22 @@ void Errands::ask(Session& session, Instant now) {
   }
   for (const auto& decoy : decoys_.settled()) {
     if (session.profiles_asked.insert(decoy).second) {
-      tunnel.send_message(MessageType::kWantProfile,
-                          Writer().u32(decoy->profile().id).bytes(as_bytes(decoy->name())).view());
+      tunnel.send_message(MessageType::kCheckShares, shares_held(*decoy));
     }
   }
   while (const auto name = decoys_.poll_wanted_starter()) {
     tunnel.send_message(MessageType::kWantStarter, as_bytes(*name));
+  }
+}
+
+void Errands::renew_shares(Session& session, Instant now) {
+  if (!affords_share(session, now)) {
+    return;
+  }
+  for (const auto& decoy : decoys_.decoys()) {
+    if (session.profiles_asked.contains(decoy) && decoy->hand().poll_worn()) {
+      session.tunnel->send_message(MessageType::kWantShare, as_bytes(decoy->name()));
+    }
   }
 }
 
@@ -83,6 +114,10 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       if (const Decoy* decoy = decoys_.use_profile(message.body)) {
         host_.profile_received(decoy->listing(), message.body);
       }
+      break;
+    case MessageType::kShare:
+      session.share_bytes += message.body.size();
+      take_share(in, now);
       break;
     case MessageType::kBundle:
       if (refresh_bundle(as_text(message.body))) {
@@ -110,6 +145,16 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       break;
     default:
       break;
+  }
+}
+
+void Errands::take_share(Reader& in, Instant now) {
+  const auto kind = static_cast<cover::ShareKind>(in.u8());
+  const ByteView stored = in.rest();
+  // A batch's share is never stored, so no later run plays its recordings again.
+  if (const Decoy* decoy = decoys_.use_share(stored, kind, now);
+      decoy != nullptr && kind == cover::ShareKind::kLasting) {
+    host_.profile_received(decoy->listing(), stored);
   }
 }
 

@@ -6,7 +6,7 @@
 namespace refract::client {
 
 // What the client fetches from relays for itself: tokens, tickets, its part of the catalogue,
-// profiles and newer bundles.
+// shares and newer bundles.
 class Errands {
  public:
   // Gives the bundle to `decoys` and `flows`. Throws Error if it is of no use.
@@ -15,11 +15,14 @@ class Errands {
   [[nodiscard]] const config::Bundle& bundle() const { return bundle_; }
 
   void ask(Session& session, Instant now);
+  // Asks for others in place of those that are worn.
+  void renew_shares(Session& session, Instant now);
   void expect_tickets(SilencedReader reader);
   void handle_message(Session& session, const tunnel::Message& message, Instant now);
 
  private:
   void adopt(config::Bundle bundle);
+  void take_share(Reader& in, Instant now);
   bool refresh_bundle(std::string_view text);
 
   Host& host_;

@@ -109,6 +109,8 @@ struct Session {
   // The relay has answered its first requests, that for a newer bundle among them.
   bool errands_answered = false;
   Instant next_refresh{};
+  // Of the shares that it has brought, but for each decoy's first.
+  uint64_t share_bytes = 0;
   // Since the last refresh.
   std::set<std::weak_ptr<Decoy>, std::owner_less<>> profiles_asked;
 };

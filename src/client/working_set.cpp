@@ -146,6 +146,18 @@ const Decoy* WorkingSet::use_profile(ByteView stored) {
   }
 }
 
+const Decoy* WorkingSet::use_share(ByteView stored, cover::ShareKind kind, Instant now) try {
+  auto share = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
+  const auto member = std::ranges::find(offered_, share->host, &Decoy::name);
+  if (member == offered_.end()) {
+    return nullptr;
+  }
+  (*member)->hand().take(std::move(share), kind, now);
+  return member->get();
+} catch (const Error&) {
+  return nullptr;
+}
+
 std::optional<std::string> WorkingSet::poll_wanted_starter() {
   if (wanted_.empty()) {
     return std::nullopt;
@@ -155,8 +167,7 @@ std::optional<std::string> WorkingSet::poll_wanted_starter() {
   return name;
 }
 
-// Starters are public and repeat themselves, so a decoy that is in use needs its whole profile
-// soon.
+// Starters are public and repeat themselves, so a decoy that is in use needs a share soon.
 Decoys WorkingSet::settled() const {
   if (keeps_all()) {
     return offered_;
@@ -179,6 +190,7 @@ void WorkingSet::review(Instant now) {
   for (const Group& group : groups_) {
     for (const auto& member : group.members) {
       ask_for_starter(candidate_of(*member), now);
+      member->expire_shares(now);
     }
   }
   offered_.clear();
@@ -526,6 +538,12 @@ void WorkingSet::met_station(const IpAddress& address) {
 }
 
 void WorkingSet::search_anew() {
+  // The clock stands still during a sleep.
+  for (const Group& group : groups_) {
+    for (const auto& member : group.members) {
+      member->expire_shares(kNever);
+    }
+  }
   log_ = {};
   reassess();
   std::ranges::for_each(groups_, &Group::resume_trials);

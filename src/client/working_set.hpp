@@ -25,11 +25,14 @@ class WorkingSet {
   std::optional<Bytes> poll_learned();
   uint64_t place() { return candidates_.place(); }
 
-  // A starter or a whole profile. Returns the member, if it was a whole one and is in use now.
+  // A starter, a lasting share or a whole profile. Returns the member, if it was no starter and is
+  // in use now.
   const Decoy* use_profile(ByteView stored);
+  // Returns the member that took it, if any.
+  const Decoy* use_share(ByteView stored, cover::ShareKind kind, Instant now);
   // The name of a decoy whose starter is to be fetched.
   std::optional<std::string> poll_wanted_starter();
-  // Members that are worth their whole profile.
+  // Members that are worth a share.
   [[nodiscard]] Decoys settled() const;
 
   // Admits and drops members by how their flows have fared.

@@ -1,5 +1,7 @@
 #include "relay/catalogue.hpp"
 
+#include <utility>
+
 #include "crypto/key.hpp"
 #include "wire/error.hpp"
 
@@ -30,7 +32,8 @@ Catalogue::Script::Script(Bytes bytes)
       whole(cover::Profile::parse(stored)),
       stored_starter(cover::starter_profile(whole)),
       starter(cover::Profile::parse(stored_starter)),
-      summary(cover::summarise(whole, kSummaryDraws)) {}
+      summary(cover::summarise(whole, kSummaryDraws)),
+      shares(cover::shares_of_listed(whole)) {}
 
 std::shared_ptr<const Catalogue::Script> Catalogue::add_profile(Bytes stored,
                                                                 const Catalogue* earlier) {
@@ -42,12 +45,21 @@ std::shared_ptr<const Catalogue::Script> Catalogue::add_profile(Bytes stored,
     script = std::make_shared<const Script>(std::move(stored));
   }
   for (const cover::Profile* each : {&script->whole, &script->starter}) {
-    const auto& held = profiles_.try_emplace(each->id, script, each).first->second;
-    if (held->host != each->host) {
+    if (const auto held = profile(each->id); held && held->host != each->host) {
       throw Error("by chance it has the id of a profile of {}; learn it again", held->host);
     }
+    profiles_.try_emplace(each->id, script, each);
+  }
+  for (const cover::Share& share : script->shares) {
+    plays({script, &share});
   }
   return script;
+}
+
+// Shares are many and keep changing, so one may have another's id by chance. It is then not dealt.
+bool Catalogue::plays(const std::shared_ptr<const cover::Share>& share) {
+  return !profiles_.contains(share->profile.id) &&
+         shares_.try_emplace(share->profile.id, share).first->second == share;
 }
 
 void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
@@ -56,6 +68,16 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
   const Decoy* old = earlier != nullptr ? earlier->named(decoy.name) : nullptr;
   decoys_.push_back({decoy, add_profile(std::move(stored_profile), earlier),
                      old != nullptr ? old->use : std::make_shared<Use>()});
+  Decoy& added = decoys_.back();
+  added.dealer =
+      std::make_shared<cover::Dealer>(old != nullptr ? old->dealer->turn() : place_.index);
+  added.current = {added.script->whole.id};
+  for (const cover::Share& each : added.script->shares) {
+    if (const std::shared_ptr<const cover::Share> share(added.script, &each); plays(share)) {
+      added.current.push_back(each.profile.id);
+      added.dealer->add({cover::ShareKind::kLasting, share});
+    }
+  }
   by_name_[decoy.name] = index;
   for (const IpAddress& address : decoy.addresses) {
     // A flow is admitted before its site is known, so the lowest limit holds for a shared address.
@@ -66,6 +88,55 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
     const crypto::Key place = crypto::hash(as_bytes(decoy.name));
     ring_[Reader(place).u64()] = listing_of(decoys_.back());
   }
+}
+
+std::vector<std::string> Catalogue::add_pool(std::string_view name, const std::vector<Batch>& pool,
+                                             const Catalogue* earlier) {
+  Decoy& decoy = decoys_[by_name_.at(std::string(name))];
+  std::vector<std::string> faults;
+  for (const Batch& given : pool) {
+    try {
+      const auto batch = load(given, earlier);
+      if (const std::string& host = batch->shares().front().profile.host;
+          host != decoy.script->whole.host) {
+        throw Error("it was learned from {}", host);
+      }
+      // A site is learned anew because it has changed.
+      const bool is_current = given.listed.since >= WallTime(1s * decoy.listed.learned);
+      const bool is_dealt = is_current && given.listed.state == cover::PoolIndex::State::kOpen;
+      for (const cover::Share& each : batch->shares()) {
+        if (const std::shared_ptr<const cover::Share> share(batch, &each); plays(share)) {
+          decoy.current.push_back(each.profile.id);
+          if (is_dealt) {
+            decoy.dealer->add({cover::ShareKind::kPlayed, share});
+          }
+        }
+      }
+      if (is_dealt) {
+        decoy.dealer->add_unplayed(batch);
+      }
+    } catch (const Error& error) {
+      faults.push_back(
+          fmt::format("{}: {}", cover::PoolIndex::file_of(name, given.listed.slot), error.what()));
+    }
+  }
+  return faults;
+}
+
+std::shared_ptr<cover::Dealer::Batch> Catalogue::load(const Batch& given,
+                                                      const Catalogue* earlier) {
+  const crypto::Key hash = crypto::hash(given.stored);
+  for (const Catalogue* holder : {&std::as_const(*this), earlier}) {
+    if (holder != nullptr && holder->batches_.contains(hash)) {
+      const auto known = holder->batches_.at(hash);
+      return batches_[hash] = known;
+    }
+  }
+  // One that is open already may have been dealt by this relay's last run.
+  const bool is_unplayed = given.listed.state == cover::PoolIndex::State::kWaiting;
+  const auto made = std::make_shared<cover::Dealer::Batch>(
+      cover::Profile::parse(given.stored), is_unplayed ? std::optional(place_) : std::nullopt);
+  return batches_[hash] = made;
 }
 
 const Catalogue::Decoy* Catalogue::at(const Endpoint& endpoint) const {
@@ -79,8 +150,13 @@ const Catalogue::Decoy* Catalogue::named(std::string_view name) const {
 }
 
 std::shared_ptr<const cover::Profile> Catalogue::profile(uint32_t id) const {
-  const auto found = profiles_.find(id);
-  return found == profiles_.end() ? nullptr : found->second;
+  if (const auto found = profiles_.find(id); found != profiles_.end()) {
+    return found->second;
+  }
+  if (const auto found = shares_.find(id); found != shares_.end()) {
+    return {found->second, &found->second->profile};
+  }
+  return nullptr;
 }
 
 tcp::Habits Catalogue::habits_for(const cover::Profile& profile) const {

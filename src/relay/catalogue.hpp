@@ -8,6 +8,8 @@
 
 #include "config/catalogue.hpp"
 #include "config/fleet.hpp"
+#include "cover/dealer.hpp"
+#include "cover/pool_index.hpp"
 #include "cover/summary.hpp"
 
 namespace refract::relay {
@@ -24,6 +26,11 @@ class Catalogue {
     Bytes stored_starter;
     cover::Profile starter;
     cover::Summary summary;
+    std::vector<cover::Share> shares;
+  };
+  struct Batch {
+    cover::PoolIndex::Batch listed;
+    Bytes stored;
   };
   // Counted by all shards, and kept over reloads.
   struct Use {
@@ -34,14 +41,23 @@ class Catalogue {
     config::Decoy listed;
     std::shared_ptr<const Script> script;
     std::shared_ptr<Use> use;
+    std::shared_ptr<cover::Dealer> dealer;
+    // The ids of its listed profile, and of the shares of that and of its pool.
+    std::vector<uint32_t> current;
   };
 
-  // Plays a profile and its starter. One that `earlier` has too is shared with that, so a reload
-  // pays only for what changed. Throws Error if it does not parse.
+  explicit Catalogue(cover::Dealer::Place place = {}) : place_(place) {}
+
+  // Plays a profile, its starter and its shares. One that `earlier` has too is shared with that, so
+  // a reload pays only for what changed. Throws Error if it does not parse.
   std::shared_ptr<const Script> add_profile(Bytes stored, const Catalogue* earlier = nullptr);
   // In the order of the fleet file, whose first decoys are in the bundle.
   void add_decoy(const config::Decoy& decoy, Bytes stored_profile,
                  const Catalogue* earlier = nullptr);
+  // Newest first, once all decoys have been added. A batch can be recorded again, so a bad one is
+  // left out. Returns what was wrong with each such.
+  std::vector<std::string> add_pool(std::string_view name, const std::vector<Batch>& pool,
+                                    const Catalogue* earlier = nullptr);
 
   [[nodiscard]] std::span<const Decoy> decoys() const { return decoys_; }
   // Each is null if there is none.
@@ -56,11 +72,17 @@ class Catalogue {
   [[nodiscard]] Bytes part(uint64_t place) const;
 
  private:
+  std::shared_ptr<cover::Dealer::Batch> load(const Batch& given, const Catalogue* earlier);
+  bool plays(const std::shared_ptr<const cover::Share>& share);
+
+  cover::Dealer::Place place_;
   std::vector<Decoy> decoys_;
   absl::flat_hash_map<Endpoint, size_t> by_address_;
   absl::flat_hash_map<std::string, size_t> by_name_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Profile>> profiles_;
   absl::flat_hash_map<ByteArray<32>, std::shared_ptr<const Script>> scripts_;
+  absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Share>> shares_;
+  absl::flat_hash_map<ByteArray<32>, std::shared_ptr<cover::Dealer::Batch>> batches_;
   absl::btree_map<uint64_t, config::Listing> ring_;
 };
 

@@ -12,9 +12,9 @@ enum class MessageType : uint8_t {
   kWantTokens = 1,
   // From the relay: tokens, one after another.
   kTokens = 2,
-  // From the client: the id of the profile that it has, in 4 bytes, then the decoy's name. The
-  // relay answers with kProfile if its own has another id.
-  kWantProfile = 3,
+  // From the client: a count in 1 byte, the ids (4 each) of the profiles that it plays, and their
+  // decoy's name. Unless all are current, the relay answers with a lasting share, as kProfile.
+  kCheckShares = 3,
   // From the relay: a profile in its stored format.
   kProfile = 4,
   // From the client: the serial number of its bundle, in 8 bytes.
@@ -39,6 +39,10 @@ enum class MessageType : uint8_t {
   kSeat = 13,
   // From the client, empty: it wants a large seat. The relay answers with kSeat.
   kWantTurn = 14,
+  // From the client: a decoy's name. The relay answers with kShare if it has shares of that.
+  kWantShare = 24,
+  // From the relay: a cover::ShareKind in 1 byte, and a share in its stored format.
+  kShare = 25,
 };
 
 // Messages arrive once and in order.

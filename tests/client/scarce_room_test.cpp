@@ -109,7 +109,7 @@ TEST(ScarceRoom, ASiteThatWasUnlistedBesideOneWithNoRoomUpwardServesAgain) {
   world.tell_client(tunnel::MessageType::kBundle, as_bytes(sign_bundle(next, world.publisher)));
   ASSERT_EQ(fetch(world, 1, 0s, 100, 1'000'000).whole, 1);
   ASSERT_EQ(world.refreshed.size(), 1);
-  ASSERT_FALSE(world.sites[0].seeds.empty());
+  ASSERT_FALSE(world.sites[0].played.empty());
   world.sites[1].route = Route::kUntapped;
   world.run(30s);
   ASSERT_EQ(fetch(world, 1, 0s, 100, 100'000).failed, 1);

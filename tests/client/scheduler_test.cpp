@@ -74,7 +74,7 @@ TEST(Deck, EvenTheGreediestChoiceHardlyShiftsWhatIsPlayed) {
   const auto played = [&](float preference) {
     std::vector<float> sizes;
     for (uint64_t user = 0; user < 200; ++user) {
-      Deck deck(profile, {80ms}, crypto::Random(user));
+      Deck deck(cover::Hand(profile), {80ms}, crypto::Random(user));
       for (int visit = 0; visit < 60; ++visit) {
         const auto best =
             std::ranges::max_element(deck.strata(), {}, [&](const Deck::Stratum& each) {

@@ -132,7 +132,7 @@ TEST(WorkingSet, SettlesOnNearDecoysAndRemembersThem) {
 
   const size_t visited = sites_visited(world);
   const size_t profiles = world.profiles_received;
-  std::ranges::for_each(world.sites, [](Site& site) { site.seeds.clear(); });
+  std::ranges::for_each(world.sites, [](Site& site) { site.played.clear(); });
   world.restart_client();
   for (int page = 0; page < 3; ++page) {
     ASSERT_TRUE(loads_page(world, 10s));
@@ -140,7 +140,7 @@ TEST(WorkingSet, SettlesOnNearDecoysAndRemembersThem) {
   EXPECT_EQ(sites_visited(world), visited);
   EXPECT_EQ(world.profiles_received, profiles);
   for (size_t index = 0; index < config::kMaxStarters; ++index) {
-    EXPECT_TRUE(index % 3 == 2 || world.sites[index].seeds.empty()) << index;
+    EXPECT_TRUE(index % 3 == 2 || world.sites[index].played.empty()) << index;
   }
 }
 

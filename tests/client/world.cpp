@@ -30,7 +30,8 @@ struct World::Hosted {
   explicit Hosted(const Bytes& stored)
       : full(cover::Profile::parse(stored)),
         stored_starter(starter_profile(full)),
-        starter(cover::Profile::parse(stored_starter)),
+        starter(std::make_shared<cover::Profile>(cover::Profile::parse(stored_starter))),
+        shares(shares_of_listed(full)),
         credentials(sim::Credentials::make(full.host, kToday)) {}
 
   static std::shared_ptr<const Hosted> of(const Bytes& stored) {
@@ -41,7 +42,8 @@ struct World::Hosted {
 
   cover::Profile full;
   Bytes stored_starter;
-  cover::Profile starter;
+  std::shared_ptr<const cover::Profile> starter;
+  std::vector<cover::Share> shares;
   sim::Credentials credentials;
 };
 
@@ -222,10 +224,11 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
   }
 
   bool take_over(const crypto::Offer& offer) {
-    const bool full = offer.profile == hosted_.full.id;
+    const bool full = offer.profile != hosted_.starter->id;
+    const auto& current = world_.pools_.at(hosted_.full.host)->current;
     const auto known = world_.tunnels_.find(rehomed_ ? 0 : offer.tunnel);
     if ((site_.refused > 0 && world_.random_.unit() < site_.refused) ||
-        (full && !world_.relay_has_profiles) ||
+        (full && !(world_.relay_has_profiles && current.contains(offer.profile))) ||
         (relay_ < world_.relay_ && tagged_ < world_.away_until_) ||
         (known == world_.tunnels_.end() && ((world_.fleet_is_full && offer.tunnel == 0) ||
                                             verdict_.kind == crypto::Verdict::Kind::kToken))) {
@@ -240,9 +243,9 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     lane_->attach(tunnel);
     tunnel_ = tunnel;
     site_.resumed += tls_.resumed() ? 1 : 0;
-    site_.seeds.push_back({offer.seed});
-    player_.emplace(draw(full ? hosted_.full : hosted_.starter, {offer.seed}), cover::Side::kServer,
-                    finished_at_);
+    const auto profile = full ? current.at(offer.profile) : hosted_.starter;
+    site_.played.push_back({profile, {offer.seed}});
+    player_.emplace(draw(*profile, {offer.seed}), cover::Side::kServer, finished_at_);
     for (const Instant arrival : arrivals_) {
       player_->handle_record(arrival);
     }
@@ -320,6 +323,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
 
 World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
     : sites(std::move(listed)),
+      first_turn_(seed),
       options_{scheduler},
       random_(seed),
       checker_({kTagKey}),
@@ -334,6 +338,7 @@ World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
   for (const Site& site : sites) {
     const ByteArray<4> address{198, 19, 0, static_cast<uint8_t>(hosted_.size())};
     const Hosted& hosted = *hosted_.emplace_back(Hosted::of(site.profile));
+    drop_batches(hosted_.size() - 1);
     bundle.roots += hosted.credentials.root;
     IpAddress ipv6 = *IpAddress::parse("2001:db8::");
     ipv6.bytes.back() = address.back();
@@ -349,6 +354,30 @@ World::World(std::vector<Site> listed, uint64_t seed, Scheduler scheduler)
     }
   }
   restart_client();
+}
+
+void World::Pool::add(const cover::Dealer::Deal& deal) {
+  dealer.add(deal);
+  current[deal.share->profile.id] = {deal.share, &deal.share->profile};
+}
+
+void World::add_batch(size_t site, ByteView stored) {
+  Pool& pool = *pools_.at(hosted_[site]->full.host);
+  const auto batch =
+      std::make_shared<cover::Dealer::Batch>(cover::Profile::parse(stored), cover::Dealer::Place());
+  for (const cover::Share& share : batch->shares()) {
+    pool.add({cover::ShareKind::kPlayed, {batch, &share}});
+  }
+  pool.dealer.add_unplayed(batch);
+}
+
+void World::drop_batches(size_t site) {
+  const auto& hosted = hosted_[site];
+  Pool& pool = *(pools_[hosted->full.host] = std::make_unique<Pool>(first_turn_));
+  pool.current[hosted->full.id] = {hosted, &hosted->full};
+  for (const cover::Share& share : hosted->shares) {
+    pool.add({cover::ShareKind::kLasting, {hosted, &share}});
+  }
 }
 
 void World::restart_client(std::optional<config::Bundle> former) {
@@ -371,9 +400,9 @@ World::~World() = default;
 
 std::map<std::string, std::vector<std::array<double, 3>>> measure_visits(const Site& site) {
   const cover::Profile profile = cover::Profile::parse(site.profile);
-  const auto measure = [&](cover::Seed seed) {
-    const cover::Visit visit = draw(profile, seed.with_round_trip(80ms));
-    const cover::Recording& outline = outline_of(profile, seed);
+  const auto measure = [](const cover::Profile& from, cover::Seed seed) {
+    const cover::Visit visit = draw(from, seed.with_round_trip(80ms));
+    const cover::Recording& outline = outline_of(from, seed);
     return std::array<double, 3>{static_cast<double>(visit.offset(cover::Side::kClient) +
                                                      visit.offset(cover::Side::kServer)),
                                  std::chrono::duration<double>(visit.duration()).count(),
@@ -381,11 +410,11 @@ std::map<std::string, std::vector<std::array<double, 3>>> measure_visits(const S
                                                      outline.length(cover::Side::kServer))};
   };
   std::map<std::string, std::vector<std::array<double, 3>>> visits{{"played", {}}, {"blind", {}}};
-  for (const cover::Seed seed : site.seeds) {
-    visits["played"].push_back(measure(seed));
+  for (const auto& [from, seed] : site.played) {
+    visits["played"].push_back(measure(*from, seed));
     crypto::Random random(seed.bits);
     for (int count = 0; count < 4; ++count) {
-      visits["blind"].push_back(measure(cover::Seed::fresh(profile, true, random)));
+      visits["blind"].push_back(measure(profile, cover::Seed::fresh(profile, true, random)));
     }
   }
   return visits;
@@ -508,14 +537,26 @@ void World::answer(tunnel::Tunnel& tunnel, const tunnel::Message& message) {
     send(MessageType::kCatalogue, config::write_listings(listings_));
   }
   Reader in(message.body);
-  const uint32_t held = message.type == MessageType::kWantProfile ? in.u32() : 0;
+  std::vector<uint32_t> held(message.type == MessageType::kCheckShares ? in.u8() : 0);
+  std::ranges::generate(held, [&] { return in.u32(); });
   const std::string_view name = as_text(in.rest());
   for (size_t site = 0; site < sites.size(); ++site) {
     const Hosted& hosted = *hosted_[site];
-    if (hosted.full.host == name && message.type == MessageType::kWantStarter) {
+    if (hosted.full.host != name) {
+      continue;
+    }
+    Pool& pool = *pools_.at(hosted.full.host);
+    const auto is_current = [&](uint32_t id) { return pool.current.contains(id); };
+    if (message.type == MessageType::kWantStarter) {
       send(MessageType::kProfile, hosted.stored_starter);
-    } else if (hosted.full.host == name && hosted.full.id != held && relay_has_profiles) {
-      send(MessageType::kProfile, sites[site].profile);
+    } else if (message.type == MessageType::kWantShare) {
+      if (const auto deal = pool.dealer.next()) {
+        send(MessageType::kShare,
+             Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).view());
+      }
+    } else if (!std::ranges::all_of(held, is_current) && relay_has_profiles) {
+      const auto deal = pool.dealer.lasting();
+      send(MessageType::kProfile, deal ? deal->share->stored : sites[site].profile);
     }
   }
 }

@@ -6,6 +6,7 @@
 
 #include "client/client.hpp"
 #include "client/network.hpp"
+#include "cover/dealer.hpp"
 #include "sim/tls_server/tls_server.hpp"
 
 namespace refract::client {
@@ -50,7 +51,7 @@ struct Site {
   size_t resumed = 0;
   // What the decoy itself was sent.
   std::string heard;
-  std::vector<cover::Seed> seeds;
+  std::vector<cover::Hand::Pick> played;
 };
 
 // The bytes, seconds and scenes of each visit that was played to a site, and of blind draws.
@@ -81,6 +82,9 @@ class World : private Host {
   void reset_flows();
   // As a relay does after two TCP timeouts. The flows recover, and their visits play on.
   void drop_flows_from_tunnels();
+  // To a site's pool, as unplayed.
+  void add_batch(size_t site, ByteView stored);
+  void drop_batches(size_t site);
   // As a relay says it.
   void tell_client(tunnel::MessageType type, ByteView body);
   [[nodiscard]] size_t tunnels() const { return tunnels_.size(); }
@@ -128,6 +132,14 @@ class World : private Host {
  private:
   class FarEnd;
   struct Hosted;
+  // What relays deal and play of a site.
+  struct Pool {
+    explicit Pool(size_t turn) : dealer(turn) {}
+    void add(const cover::Dealer::Deal& deal);
+
+    cover::Dealer dealer;
+    std::map<uint32_t, std::shared_ptr<const cover::Profile>> current;
+  };
 
   void connect(SocketId socket, const Endpoint& decoy) override;
   bool send(SocketId socket, ByteView bytes) override;
@@ -144,6 +156,8 @@ class World : private Host {
   void answer(tunnel::Tunnel& tunnel, const tunnel::Message& message);
   [[nodiscard]] uint16_t chosen_relay() const;
 
+  // Other users have been dealt so many shares.
+  size_t first_turn_;
   Options options_;
   std::map<std::string, Bytes> stored_profiles_;
   // The sites that the bundle has no room for.
@@ -152,6 +166,7 @@ class World : private Host {
   crypto::TagChecker checker_;
   crypto::TokenMint mint_;
   std::vector<std::shared_ptr<const Hosted>> hosted_;
+  std::map<std::string, std::unique_ptr<Pool>> pools_;
   uint16_t relay_ = 1;
   Instant left_{};
   Instant away_until_{};

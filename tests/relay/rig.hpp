@@ -86,6 +86,8 @@ class Rig : private backplane::Sink {
   // How long ago the taps sent what they are told to.
   Duration queued_for{};
   FakeEgress egress;
+  // From the next reload on.
+  std::vector<Catalogue::Batch> pool;
   std::set<uint16_t> silent;
   std::set<uint16_t> unplugged;
   // These set their pongs' spare byte, as a tap would to say that nothing crosses its link.
@@ -108,6 +110,7 @@ class Rig : private backplane::Sink {
   [[nodiscard]] std::shared_ptr<Settings> settings_with_decoy(const config::Fleet& fleet) const {
     auto settings = settings_of(fleet);
     settings->catalogue().add_decoy(fleet.decoys.front(), profile_);
+    settings->catalogue().add_pool(fleet.decoys.front().name, pool);
     return settings;
   }
 

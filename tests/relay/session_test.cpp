@@ -599,13 +599,42 @@ TEST_F(SessionTest, AProfileThatIsTooLargeToSendHoldsUpNoOtherMessage) {
                                   large.bytes(small.subspan(kHeaders)).take());
   context.settings = settings;
 
-  client->send_message(tunnel::MessageType::kWantProfile,
-                       Writer().u32(0).bytes(as_bytes("a.example")).view());
+  client->send_message(tunnel::MessageType::kCheckShares,
+                       Writer().u8(1).u32(0).bytes(as_bytes("a.example")).view());
   client->send_message(tunnel::MessageType::kWantTokens, {});
   exchange(10);
   const auto message = client->poll_message();
   ASSERT_TRUE(message);
   EXPECT_EQ(message->type, tunnel::MessageType::kTokens);
+}
+
+TEST_F(SessionTest, ItSendsAShareToAClientThatHasAnUnknownOneOrAsksForMore) {
+  using tunnel::MessageType;
+  const auto settings = settings_of(small_fleet());
+  settings->catalogue().add_decoy({.name = "a.example"},
+                                  cover::SampleBuilder({.recordings = 640}).store());
+  context.settings = settings;
+  const auto ask = [&](MessageType type, Writer& body) {
+    client->send_message(type, body.bytes(as_bytes("a.example")).view());
+    exchange(20);
+    return client->poll_message();
+  };
+  const auto first = ask(MessageType::kCheckShares, Writer().u8(1).u32(7)).value();
+  ASSERT_EQ(first.type, MessageType::kProfile);
+  const cover::Profile share = cover::Profile::parse(first.body);
+  EXPECT_EQ(share.recordings.size(), cover::kShareRecordings);
+  EXPECT_FALSE(ask(MessageType::kCheckShares, Writer().u8(1).u32(share.id)));
+  EXPECT_TRUE(ask(MessageType::kCheckShares, Writer().u8(2).u32(share.id).u32(7)));
+  EXPECT_FALSE(ask(MessageType::kCheckShares, Writer().u8(200)));
+  EXPECT_FALSE(ask(MessageType::kWantShare, Writer().u8('b')));
+
+  const auto next = ask(MessageType::kWantShare, Writer().bytes({})).value();
+  ASSERT_EQ(next.type, MessageType::kShare);
+  Reader in(next.body);
+  EXPECT_EQ(static_cast<cover::ShareKind>(in.u8()), cover::ShareKind::kLasting);
+  const uint32_t id_of_next = cover::Profile::parse(in.rest()).id;
+  EXPECT_NE(id_of_next, share.id);
+  EXPECT_TRUE(settings->catalogue().profile(id_of_next));
 }
 
 TEST_F(SessionTest, AFloodOfRequestsIsAnsweredAFewAtATime) {

@@ -11,9 +11,12 @@ namespace refract::relay {
 struct VoiceTest : testing::Test {
   using Opened = tunnel::Lane::Opened;
 
-  explicit VoiceTest(const Bytes& profile = Rig::stored_profile())
+  explicit VoiceTest(
+      const Bytes& profile = Rig::stored_profile(),
+      const std::function<void(Rig&, crypto::Offer&)>& prepare = [](auto&, auto&) {})
       : rig(small_fleet(), 1, profile) {
     talk.offer.profile = cover::Profile::parse(profile).id;
+    prepare(rig, talk.offer);
     talk.offer_in_time();
     claim = rig.take<backplane::Claim>().at(0);
     talk.answer_claim(backplane::Status::kOk);
@@ -41,9 +44,9 @@ struct VoiceTest : testing::Test {
     return all;
   }
 
-  void expect_the_visits_records() const {
+  void expect_the_visits_records(const cover::Visit& visit = Conversation::visit) const {
     std::vector<size_t> expected;
-    for (const cover::Step& step : talk.visit.steps.server) {
+    for (const cover::Step& step : visit.steps.server) {
       if (step.size > 0) {
         expected.push_back(step.size);
       }

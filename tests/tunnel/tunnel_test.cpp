@@ -484,7 +484,7 @@ TEST_F(TunnelTest, MessagesArriveWholeAndInOrder) {
     }
   }
   EXPECT_TRUE(heard == (std::vector{empty, large}));
-  EXPECT_FALSE(client_.send_message(MessageType::kWantProfile, Bytes(2000)));
+  EXPECT_FALSE(client_.send_message(MessageType::kCheckShares, Bytes(2000)));
 }
 
 // Sixteen streams whose readers have stopped, in tunnels with the default budgets.

@@ -36,11 +36,31 @@ bool keep_identity(const relay::Settings& running, config::Fleet& fleet, config:
   return false;
 }
 
+// A relay does without the batches that it cannot read, and leaves their flows plain.
+void read_pool(const FleetFiles& files, const std::string& host, relay::Catalogue& catalogue,
+               const relay::Catalogue* known) try {
+  using cover::PoolIndex;
+  const PoolIndex index = PoolIndex::parse(files.read(PoolIndex::file_of(host)).value_or(""));
+  std::vector<relay::Catalogue::Batch> pool;
+  for (const PoolIndex::Batch& batch : index.batches()) {
+    const std::string stored = files.read(PoolIndex::file_of(host, batch.slot)).value_or("");
+    pool.push_back({batch, to_bytes(as_bytes(stored))});
+  }
+  for (const std::string& fault : catalogue.add_pool(host, pool, known)) {
+    spdlog::warn("leaves out {}", fault);
+  }
+} catch (const Error& error) {
+  spdlog::warn("leaves out the pool of {}: {}", host, error.what());
+}
+
 std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const std::string& name,
                                                const config::Fleet& fleet,
                                                const config::NodeKeys& keys,
                                                const relay::Settings* running) {
   auto settings = std::make_shared<relay::Settings>(fleet, name, keys);
+  const size_t index =
+      std::ranges::find(fleet.relays, name, &config::Relay::name) - fleet.relays.begin();
+  settings->catalogue() = relay::Catalogue({index, fleet.relays.size()});
   const relay::Catalogue* known = running != nullptr ? &running->catalogue() : nullptr;
   for (const config::Decoy& decoy : fleet.decoys) {
     parse_file(files.resolve(decoy.profile), [&](const std::string& stored) {
@@ -51,6 +71,9 @@ std::shared_ptr<relay::Settings> read_settings(const FleetFiles& files, const st
         settings->catalogue().add_profile(to_bytes(as_bytes(stored)), known);
       });
     }
+  }
+  for (const config::Decoy& decoy : fleet.decoys) {
+    read_pool(files, decoy.name, settings->catalogue(), known);
   }
   if (exists(files.bundle_path())) {
     parse_file(files.bundle_path(), [&](const std::string& text) {

@@ -247,12 +247,10 @@ void Session::handle_message(const tunnel::Message& message, Instant now) {
   if (message.type == MessageType::kWantTokens) {
     const auto tokens = std::make_shared<Bytes>(issue_tokens());
     owe({MessageType::kTokens, *tokens, tokens});
-  } else if (message.type == MessageType::kWantProfile) {
-    const uint32_t held = request.u32();
-    const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()));
-    if (decoy != nullptr && decoy->script->whole.id != held) {
-      owe({MessageType::kProfile, decoy->script->stored, decoy->script});
-    }
+  } else if (message.type == MessageType::kCheckShares) {
+    check_shares(request);
+  } else if (message.type == MessageType::kWantShare) {
+    deal_share(as_text(message.body));
   } else if (message.type == MessageType::kWantStarter) {
     if (const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
       owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
@@ -270,6 +268,35 @@ void Session::handle_message(const tunnel::Message& message, Instant now) {
     context_.seats.ask(*this, now);
     told_seat_.reset();
     tell_seat();
+  }
+}
+
+void Session::check_shares(Reader& request) {
+  std::vector<uint32_t> held(request.u8());
+  std::ranges::generate(held, [&] { return request.u32(); });
+  const Catalogue::Decoy* decoy = context_.settings->catalogue().named(as_text(request.rest()));
+  if (decoy == nullptr || std::ranges::all_of(held, [&](uint32_t id) {
+        return std::ranges::count(decoy->current, id) > 0;
+      })) {
+    return;
+  }
+  if (const auto deal = decoy->dealer->lasting()) {
+    owe({tunnel::MessageType::kProfile, deal->share->stored, deal->share});
+  } else {
+    owe({tunnel::MessageType::kProfile, decoy->script->stored, decoy->script});
+  }
+}
+
+void Session::deal_share(std::string_view name) {
+  const Catalogue::Decoy* decoy = context_.settings->catalogue().named(name);
+  if (decoy == nullptr || owed_.size() >= kMaxOwed) {
+    return;
+  }
+  if (const auto deal = decoy->dealer->next()) {
+    const auto body = std::make_shared<Bytes>(
+        Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).take());
+    owed_.push_back({tunnel::MessageType::kShare, *body, body});
+    send_owed();
   }
 }
 

@@ -71,6 +71,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
   void handle_message(const tunnel::Message& message, Instant now);
+  void check_shares(Reader& request);
+  void deal_share(std::string_view name);
   void offer_bundle();
   void owe(Owed message);
   void send_owed();
