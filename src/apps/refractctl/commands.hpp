@@ -17,6 +17,7 @@ void add_nodes(CLI::App& app);
 void add_decoys(CLI::App& app);
 void add_decoy_check(CLI::App& app);
 void add_decoy_survey(CLI::App& app);
+void add_decoy_record(CLI::App& app);
 void add_persona(CLI::App& app);
 void add_profile(CLI::App& app);
 void add_profile_probe(CLI::App& app);

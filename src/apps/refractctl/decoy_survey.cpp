@@ -169,10 +169,7 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
-    job.embedding = {record->embedder, record->pages};
-    for (const auto& [url, size] : record->sizes) {
-      job.embedding.files.insert(url);
-    }
+    job.embedding = embedding_of(*record);
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
   const bool posts = record && job.table && !holds_only_get(files.resolve(job.table->profile));

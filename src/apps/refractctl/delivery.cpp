@@ -6,6 +6,7 @@
 
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/peer_keys.hpp"
+#include "apps/refractctl/pools.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -138,6 +139,7 @@ std::vector<File> gather(const FleetFiles& files, const config::Fleet& fleet,
       names.insert(decoy.profile);
       names.insert(decoy.earlier_profiles.begin(), decoy.earlier_profiles.end());
       optional.push_back(record_name(decoy.name));
+      std::ranges::move(pool_files(files, changed, decoy.name), std::back_inserter(optional));
     }
   }
   for (const std::string& name : optional) {

@@ -127,8 +127,8 @@ io::Crawler crawler_of(const Examiner& examiner, const io::Site& site,
 }
 
 // Its paths are public, since only logged-out visitors have asked for them.
-cover::Profile learn(const Examiner& examiner, const io::Site& site, const io::Sending& sending,
-                     io::Browsing::Habits habits, Surveyed& found) {
+cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsing::Habits habits,
+                     Surveyed& found) {
   const SiteRecord& options = found.record;
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
@@ -159,13 +159,17 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, const io::S
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
   }
-  sending.apply_to(profile.habits);
   profile.yardstick_ns = yardstick / 1ns;
+  return profile;
+}
+
+void probe_into(cover::Profile& profile, const io::Site& site, const io::Sending& sending,
+                const SurveyOptions& options) {
+  sending.apply_to(profile.habits);
   // Until it has closed, the crawler's connection counts against a site's limit.
-  std::this_thread::sleep_for(std::max<Duration>(habits.pause, 250ms));
+  std::this_thread::sleep_for(std::max<Duration>(pause_of(options), 250ms));
   io::probe_limits(site, profile, 1s * options.timeout_seconds);
   profile.vetting.probed = true;
-  return profile;
 }
 
 struct Checked : io::Probe {
@@ -262,6 +266,42 @@ io::Crawler::Crawl sample(io::Crawler& crawler, const std::set<std::string>& fil
   return crawl;
 }
 
+// Finds the pages to visit, and notes a sample of the site's files in `record`.
+io::Browsing::Habits plan_visits(io::Crawler& crawler, const Embedding& embedding,
+                                 const std::optional<Drift>& drift, bool has_lasted,
+                                 SiteRecord& record) {
+  const bool has_pages = embedding.site.empty();
+  const io::Crawler::Crawl crawl =
+      has_pages ? crawler.find_pages(kPages) : sample(crawler, embedding.files);
+  if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
+    throw Passing("{}", *doubt);
+  }
+  record.sizes.clear();
+  for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
+    record.sizes[page.url] = page.size;
+  }
+  std::vector<io::Crawler::Page> pages;
+  pages.reserve(embedding.pages.size());
+  for (const std::string& url : embedding.pages) {
+    pages.push_back({url});
+  }
+  return {has_pages ? crawl.pages : pages, cookies_for(crawler, record)};
+}
+
+// The first of its listed addresses that answers.
+io::Site reach(const Examiner& examiner, const config::Decoy& table) {
+  std::string failure;
+  for (const IpAddress& address : table.addresses) {
+    try {
+      std::ignore = examiner.probe(table.name, {address, table.port});
+      return examiner.site(table.name, {address, table.port});
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+  }
+  throw Error("{}", failure);
+}
+
 // Fills in the record, and the profile unless `listed` still describes the site.
 void survey_content(const Examiner& examiner, const io::Site& site, const Checked& checked,
                     const std::optional<SiteRecord>& listed, const Embedding& embedding,
@@ -284,32 +324,26 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
     found.news = *change + "; ";
   }
 
-  const bool has_pages = embedding.site.empty();
-  const io::Crawler::Crawl crawl =
-      has_pages ? crawler->find_pages(kPages) : sample(*crawler, embedding.files);
   const bool has_lasted =
       listed && listed->doubted != 0 && 1s * (record.learned - listed->doubted) > kLongestDoubt;
-  if (const auto doubt = doubt_about(crawl, drift); doubt && !has_lasted) {
-    throw Passing("{}", *doubt);
-  }
-  for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
-    record.sizes[page.url] = page.size;
-  }
-  const std::string cookies = cookies_for(*crawler, record);
+  const io::Browsing::Habits habits = plan_visits(*crawler, embedding, drift, has_lasted, record);
   // Its idle connection would count against a site's limit.
   crawler.reset();
-  std::vector<io::Crawler::Page> pages;
-  pages.reserve(embedding.pages.size());
-  for (const std::string& url : embedding.pages) {
-    pages.push_back({url});
-  }
-  const cover::Profile profile =
-      learn(examiner, site, checked.sending, {has_pages ? crawl.pages : pages, cookies}, found);
+  cover::Profile profile = learn(examiner, site, habits, found);
+  probe_into(profile, site, checked.sending, record);
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
 }
 
 }  // namespace
+
+Embedding embedding_of(const SiteRecord& record) {
+  Embedding embedding{record.embedder, record.pages};
+  for (const auto& [url, size] : record.sizes) {
+    embedding.files.insert(url);
+  }
+  return embedding;
+}
 
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
@@ -365,6 +399,19 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
   }
   static_cast<SurveyOptions&>(found.record) = options;
   return found;
+}
+
+cover::Profile record_batch(const Examiner& examiner, const config::Decoy& table,
+                            const SiteRecord& record, const std::function<void()>& before_each) {
+  examiner.require_consent(record.embedder);
+  const io::Site site = reach(examiner, table);
+  Surveyed found{.record = record};
+  std::optional crawler(crawler_of(examiner, site, record));
+  io::Browsing::Habits habits = plan_visits(*crawler, embedding_of(record),
+                                            Drift(*crawler, record.sizes), false, found.record);
+  crawler.reset();
+  habits.before_each = before_each;
+  return learn(examiner, site, habits, found);
 }
 
 }  // namespace refract::ctl

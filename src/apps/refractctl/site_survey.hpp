@@ -42,6 +42,8 @@ struct Embedding {
   std::set<std::string> files;
 };
 
+Embedding embedding_of(const SiteRecord& record);
+
 struct Surveyed {
   std::vector<IpAddress> addresses;
   SiteRecord record;
@@ -63,5 +65,10 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table, bool in_use,
                      const Embedding& embedding);
+
+// Learns a listed site again, from as many new visits as `record` says. It makes no probe, so the
+// result has no limits. Throws Error, naming the cause, as `before_each` visit may.
+cover::Profile record_batch(const Examiner& examiner, const config::Decoy& table,
+                            const SiteRecord& record, const std::function<void()>& before_each);
 
 }  // namespace refract::ctl

@@ -156,6 +156,7 @@ Browsing::Browsing(const Site& site, const Habits& habits) {
     return;
   }
   for (size_t i = 0; i < habits.visits; ++i) {
+    habits.before_each();
     run(curl_visit(site, habits, folder_.path, random));
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
   }
@@ -172,6 +173,7 @@ void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& ra
         random.below(2) == 0 || habits.pause == 0s
             ? 0s
             : kLoading + std::chrono::round<Duration>(habits.pause * kLongestStay * random.unit())};
+    habits.before_each();
     run(chromium_visit(site, habits, folder_.path, reading), reading.stay);
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
     const Path log = folder_.path / "net.json";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -22,6 +23,8 @@ class Browsing {
     std::string roots;
     size_t visits = 0;
     Duration pause{};
+    // It may throw, to end the visits.
+    std::function<void()> before_each = [] {};
   };
 
   // Another host, from which the pages have made the browser fetch files.

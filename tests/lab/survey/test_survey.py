@@ -3,11 +3,12 @@
 import signal
 import subprocess
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from lab import fleet
-from lab.runtime import BIN
+from lab.runtime import BIN, wait_until
 from surveying import QUICK, Operator, closed_to_robots
 
 pytestmark = pytest.mark.long
@@ -136,3 +137,20 @@ def test_a_browser_that_distrusts_the_site_is_named_as_the_cause(operator, tmp_p
     fresh.resolve(fresh.names[0], fresh.lab.plan.sites[0].ipv4)
     said = fresh.ctl("decoy", "survey", fresh.names[0], *QUICK, ok=False)
     assert "the visits as chromium failed" in said and "`roots`" in said
+
+
+def test_the_recorder_fills_a_pool_and_stops_at_an_opt_out(operator, tmp_path):
+    name, log = operator.names[1], tmp_path / "log"
+    record = ["decoy", "record", name, "--pause", 0.5, "--rounds", 1, "--visits"]
+    bundle = (operator.folder / "bundle.txt").read_text()
+    assert f"recorded   {name}" in operator.ctl(*record, 20)
+    assert (operator.folder / f"pools/{name}/index.txt").read_text().startswith("0 open ")
+    assert name in operator.ctl("profile", "show", f"pools/{name}/0.profile")
+    assert (operator.folder / "bundle.txt").read_text() == bundle
+
+    with operator.serving("", log), ThreadPoolExecutor() as beside:
+        recorder = beside.submit(operator.ctl, *record, 200, ok=False)
+        wait_until(log.read_text, "the recorder's first request")
+        assert "another" in operator.ctl(*record, 20, ok=False)
+        assert "has opted out, but not" in operator.ctl("decoy", "opt-out", name, ok=False)
+        assert f"{name} has opted out" in recorder.result()

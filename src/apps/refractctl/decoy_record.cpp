@@ -1,0 +1,174 @@
+// refractctl decoy record, and decoy add-batch
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <atomic>
+#include <thread>
+
+#include "apps/refractctl/commands.hpp"
+#include "apps/refractctl/pools.hpp"
+#include "apps/refractctl/site_survey.hpp"
+#include "config/section.hpp"
+#include "io/survey/browsing.hpp"
+
+namespace refract::ctl {
+namespace {
+
+// Faster, a pool would run out of slots.
+constexpr Duration kShortestRound = 10min;
+
+struct Options {
+  std::vector<std::string> hosts;
+  size_t visits = 128;
+  double pause = 5;
+  size_t at_once = 4;
+  unsigned rounds = 0;
+};
+
+void report(std::string_view verdict, const std::string& host, const std::string& detail) {
+  // A site chose some of these words.
+  fmt::print("{:10} {}: {}\n", verdict, host, absl::CHexEscape(detail));
+  std::fflush(stdout);
+}
+
+SiteRecord record_of(const io::FleetFiles& files, const std::string& host) {
+  const auto text = files.read(record_name(host));
+  if (!text) {
+    throw Error(
+        "{} was not listed by a survey, so a crawler's visits may not be like its profile's; "
+        "use `refractctl decoy add-batch`",
+        host);
+  }
+  return nlohmann::json::parse(*text).get<SiteRecord>();
+}
+
+// A second recorder would double the load on the sites.
+io::Descriptor lock_recorder(const io::FleetFiles& files) {
+  const io::Path path = files.resolve(".recorder");
+  io::Descriptor lock(io::checked(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
+                                  "open " + path.string()));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error("another `refractctl decoy record` is running in this folder");
+  }
+  return lock;
+}
+
+std::optional<cover::Profile> visit_site(const Examiner& examiner, const std::string& host,
+                                         const Options& options) try {
+  const config::Decoy& table = listed_decoy(examiner.fleet, host);
+  SiteRecord record = record_of(examiner.files, host);
+  record.visits = options.visits;
+  record.pause = std::max(record.pause, options.pause);
+  return record_batch(examiner, table, record, [&] {
+    // An opt-out ends the visits at once.
+    const Examiner latest(examiner.files);
+    latest.require_consent(record.embedder);
+    listed_decoy(latest.fleet, host);
+  });
+} catch (const std::exception& error) {
+  report("failed", host, error.what());
+  return std::nullopt;
+}
+
+std::vector<std::optional<cover::Profile>> visit_sites(const Examiner& examiner,
+                                                       const Options& options) {
+  std::vector<std::optional<cover::Profile>> batches(options.hosts.size());
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers(std::min(options.at_once, batches.size()));
+  std::ranges::generate(workers, [&] {
+    return std::jthread([&] {
+      for (size_t i = next++; i < batches.size(); i = next++) {
+        batches[i] = visit_site(examiner, options.hosts[i], options);
+      }
+    });
+  });
+  workers.clear();
+  return batches;
+}
+
+void record_round(const io::FleetFiles& files, const Options& options) {
+  // No site is visited for a batch that could only wait.
+  require_delivered(roll_pools(files, [](Change&) {}));
+  const auto batches = visit_sites(Examiner(files), options);
+  size_t added = 0;
+  require_delivered(roll_pools(files, [&](Change& change) {
+    for (const std::optional<cover::Profile>& batch : batches) {
+      if (!batch) {
+        continue;
+      }
+      try {
+        add_batch(files, change, *batch);
+        report("recorded", batch->host, fmt::format("{} visits", batch->recordings.size()));
+        ++added;
+      } catch (const Error& error) {
+        report("failed", batch->host, error.what());
+      }
+    }
+  }));
+  if (added < batches.size()) {
+    throw Error("{} of {} sites got no new batch", batches.size() - added, batches.size());
+  }
+}
+
+void record(const io::FleetFiles& files, Options options) {
+  const std::set<std::string> hosts(options.hosts.begin(), options.hosts.end());
+  options.hosts.assign(hosts.begin(), hosts.end());
+  const Examiner examiner(files);
+  for (const std::string& host : hosts) {
+    record_of(files, listed_decoy(examiner.fleet, host).name);
+  }
+  io::Browsing::check_host(examiner.persona);
+  const io::Descriptor lock = lock_recorder(files);
+  for (unsigned round = 1; round != options.rounds; ++round) {
+    const auto next = std::chrono::steady_clock::now() + kShortestRound;
+    try {
+      record_round(files, options);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "warning: {}\n", error.what());
+    }
+    std::this_thread::sleep_until(next);
+  }
+  record_round(files, options);
+}
+
+void add_by_hand(const io::FleetFiles& files, const io::Path& path) {
+  const cover::Profile batch = io::parse_file(
+      path, [](const std::string& stored) { return cover::Profile::parse(as_bytes(stored)); });
+  if (const auto lack = batch.vetting.lack(path.string())) {
+    throw Error("nothing was changed: {}", *lack);
+  }
+  if (!roll_pools(files, [&](Change& change) { add_batch(files, change, batch); })) {
+    throw Error("the batch waits until every node has it; add it again when they are back");
+  }
+}
+
+}  // namespace
+
+void add_decoy_record(CLI::App& app) {
+  CLI::App* decoy = app.get_subcommand("decoy");
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = decoy->add_subcommand(
+      "record", "Keep visiting surveyed sites, so that users have fresh visits to play");
+  command->option_defaults()->always_capture_default();
+  command->add_option("HOST", options->hosts)
+      ->default_str("")
+      ->required()
+      ->transform(config::host_name);
+  command->add_option("--visits", options->visits, "To each site in a round of 10 minutes or more")
+      ->check(CLI::Range(20, 1000));
+  command->add_option("--pause", options->pause, "Seconds between two visits to a site")
+      ->check(CLI::Range(0.5, 600.0));
+  command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
+  command->add_option("--rounds", options->rounds, "Stop after so many; 0 for never");
+  command->callback([=] { record(fleet_files(*command), *options); });
+
+  CLI::App* add = decoy->add_subcommand(
+      "add-batch", "Add a newer profile of a listed site to its pool, with no new bundle");
+  const CLI::Option* file =
+      add->add_option("PROFILE", "From `refractctl profile learn` and `probe`")->required();
+  add->callback([=] { add_by_hand(fleet_files(*add), file->as<std::string>()); });
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,107 @@
+#include "apps/refractctl/pools.hpp"
+
+#include "apps/refractctl/publish.hpp"
+#include "cover/pool_index.hpp"
+#include "io/survey/profile_size.hpp"
+#include "io/system/clock.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using cover::PoolIndex;
+
+// A damaged one must hold up no other change. Its batches can be recorded again.
+PoolIndex index_of(const io::FleetFiles& files, const Contents& changed, std::string_view host) {
+  const std::string name = PoolIndex::file_of(host);
+  const auto text = changed.contains(name) ? changed.at(name) : files.read(name);
+  try {
+    return PoolIndex::parse(text.value_or(""));
+  } catch (const Error& error) {
+    fmt::print(stderr, "warning: {}: {}, so the pool counts as empty.\n", name, error.what());
+    return {};
+  }
+}
+
+// By host, the text of each index in which a batch waits.
+std::map<std::string, std::string> waiting_pools(const io::FleetFiles& files,
+                                                 const Change& change) {
+  std::map<std::string, std::string> pools;
+  for (const config::Decoy& decoy : change.fleet.decoys) {
+    if (const PoolIndex index = index_of(files, change.files, decoy.name); index.has_waiting()) {
+      pools[decoy.name] = index.text();
+    }
+  }
+  return pools;
+}
+
+}  // namespace
+
+std::vector<std::string> pool_files(const io::FleetFiles& files, const Contents& changed,
+                                    std::string_view host) {
+  std::vector<std::string> names{PoolIndex::file_of(host)};
+  std::ranges::transform(
+      index_of(files, changed, host).batches(), std::back_inserter(names),
+      [&](const PoolIndex::Batch& batch) { return PoolIndex::file_of(host, batch.slot); });
+  return names;
+}
+
+const config::Decoy& listed_decoy(const config::Fleet& fleet, std::string_view host) {
+  const config::Decoy* decoy = fleet.find_decoy(host);
+  if (decoy == nullptr || decoy->unlisted || decoy->opted_out) {
+    throw Error("{} {}", host,
+                decoy != nullptr && decoy->opted_out ? "has opted out" : "is not listed");
+  }
+  return *decoy;
+}
+
+void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch) {
+  const config::Decoy& decoy = listed_decoy(change.fleet, batch.host);
+  const auto listed = cover::Profile::parse(as_bytes(io::read_file(files.resolve(decoy.profile))));
+  if (batch.protocol != listed.protocol) {
+    throw Error("{} speaks another version of HTTP than its profile; list it anew", decoy.name);
+  }
+  if (const auto flaw = flaw_of(batch, tls::load_persona(persona_of(files, change.fleet)))) {
+    throw Error("the batch does not suit {}: {}", decoy.name, *flaw);
+  }
+  batch.habits = listed.habits;
+  batch.limits = listed.limits;
+  const Bytes stored = io::store_surveyed(batch);
+  PoolIndex index = index_of(files, change.files, decoy.name);
+  for (const PoolIndex::Batch& held : index.batches()) {
+    if (files.read(PoolIndex::file_of(decoy.name, held.slot)) == as_text(stored)) {
+      if (held.state == PoolIndex::State::kWaiting) {
+        return;
+      }
+      throw Error("the pool of {} has that batch already", decoy.name);
+    }
+  }
+  const auto slot = index.add(io::wall_now());
+  if (!slot) {
+    throw Error("users may still be playing all {} batches of {}; try again in an hour",
+                PoolIndex::kSlots, decoy.name);
+  }
+  change.files[PoolIndex::file_of(decoy.name, *slot)] = as_text(stored);
+  change.files[PoolIndex::file_of(decoy.name)] = index.text();
+}
+
+bool roll_pools(const io::FleetFiles& files, const Edit& edit) {
+  std::map<std::string, std::string> sent;
+  if (!try_change(files, [&](Change& change) {
+        edit(change);
+        sent = waiting_pools(files, change);
+      })) {
+    return false;
+  }
+  return sent.empty() || try_change(files, [&](Change& change) {
+           for (const auto& [host, text] : waiting_pools(files, change)) {
+             // Another command may have added one meanwhile, which not every node has.
+             if (sent[host] == text) {
+               PoolIndex index = PoolIndex::parse(text);
+               index.open(io::wall_now());
+               change.files[PoolIndex::file_of(host)] = index.text();
+             }
+           }
+         });
+}
+
+}  // namespace refract::ctl

@@ -1,0 +1,25 @@
+#pragma once
+
+// How batches get into the sites' pools. cover/pool_index.hpp has the idea.
+
+#include "apps/refractctl/change.hpp"
+#include "cover/profile.hpp"
+
+namespace refract::ctl {
+
+// The names of a pool's index and batches, as the change leaves them. Any may be missing.
+std::vector<std::string> pool_files(const io::FleetFiles& files, const Contents& changed,
+                                    std::string_view host);
+
+// Throws Error unless the site is in use.
+const config::Decoy& listed_decoy(const config::Fleet& fleet, std::string_view host);
+
+// The batch then waits. It takes its TCP habits and limits from the listed profile, which was
+// probed. Throws Error, and leaves the change as it was, if it does not suit or the pool is full.
+void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch);
+
+// Makes the change, and once every node has it, opens the batches that wait. Returns false if a
+// node did not answer.
+[[nodiscard]] bool roll_pools(const io::FleetFiles& files, const Edit& edit);
+
+}  // namespace refract::ctl
