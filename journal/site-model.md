@@ -90,7 +90,7 @@ What is left: on `news`, the first objects of a page are merged a little too sel
 
 ## Proposal for the next format
 
-Make the model the format, and keep the remix for the sites that it does not fit. Build no shares.
+Make the model the format, and keep the remix for the sites that it does not fit. Build no shares. ([They were built](shares.md) all the same, in a format that has room for the model.)
 
 | Part | Holds | Size, compressed | Renewed |
 |---|---|---|---|
