@@ -25,6 +25,7 @@ class SharesTest : public ClientTest {
     }
     client_.finish(id, world_.now());
     EXPECT_TRUE(world_.run(30s, [&] { return programs_[id].ending.has_value(); }));
+    client_.close(id, Ending::kFinished, world_.now());
     return played();
   }
 
@@ -68,9 +69,11 @@ TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {
 }
 
 TEST_F(SharesTest, ItOffersNoVisitOfABatchThatMayHaveRolledAway) {
-  world_.add_batch(0, recordings(kShareRecordings, 2));
-  ASSERT_TRUE(std::ranges::any_of(browse(kShareRecordings), &cover::Hand::Pick::is_dealt));
-  world_.run(cover::kShareLife);
+  world_.add_batch(0, recordings(40 * kShareRecordings, 2));
+  // Until the deck has no card left of the stored share.
+  ASSERT_TRUE(std::ranges::any_of(browse(4 * kShareRecordings), &cover::Hand::Pick::is_dealt));
+  ASSERT_TRUE(world_.run(5min, [&] { return client_.flow_count() == 0; }));
+  world_.run(cover::kShareLife + 1min);
   world_.drop_batches(0);
   browse(kShareRecordings);
   EXPECT_THAT(world_.outcomes, Each(Outcome::kRefracted));
