@@ -49,6 +49,8 @@ class Flow final : private Timed {
   // A tap finds that the client waits for an answer, or for the ports. Returns whether that has
   // ended the flow.
   bool ends_at_doubt(Instant now);
+  // Does nothing once it has been claimed.
+  void stay_plain(Outcome why, Instant now);
   // The tap is back, or asks to be told of every flow.
   void remind(const Tap& tap, bool restarted, Instant now);
   void handle_news(const Tap& tap, GateNews news, Instant now);

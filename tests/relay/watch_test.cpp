@@ -166,6 +166,16 @@ TEST_F(HandoffTest, Rule3AStrayThatHasWaitedLongerThanAPathHoldsOneIsLost) {
   }
 }
 
+TEST_F(HandoffTest, Rule3AStrayFromASlowTapIsLostAndEndsTheWatch) {
+  rig.pong_delays[3] = 250ms;
+  rig.wait(2s);
+  watch_from({1, 2, 3});
+  rig.queued_for = 200ms;
+  rig.send(3, Kind::kStray, talk.decoy_packet(Bytes(10)));
+  EXPECT_TRUE(rig.take(Kind::kStray).empty());
+  expect_plain(Outcome::kTapSilent);
+}
+
 TEST_F(HandoffTest, Rule3AStrayOfADeadWatcherGoesToEveryOtherTap) {
   rig.send(3, Kind::kStray, talk.decoy_packet(Bytes(10)));
   EXPECT_EQ(rig.take(Kind::kStray).size(), 2);

@@ -59,14 +59,15 @@ def test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link():
     assert section(simulate("--seed", 851888000568, "--runs", 1), "flaw") == {}
 
 
-# These two are not strict: only some runs have such a flow.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 540: no relay hears the client")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 540, which only some runs show")
 def test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off():
-    counts = campaign("none", "--outage", "long-cut-tap", busy=36, runs=4)
-    assert section(counts, "violation") == {}
+    found = section(campaign("none", "--outage", "long-cut-tap", busy=36, runs=4), "violation")
+    waited = found.pop("P2 a refracted flow died without cause", 0)
+    if found:
+        pytest.fail(f"not of this bug: {found}")
+    assert waited == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 541: its packets come late")
 def test_a_slow_tap_leaves_no_mark_in_the_timestamps():
     counts = campaign("reroute", "--outage", "slow-tap", "--fault-gap", 40, busy=7, runs=4)
     assert section(counts, "flaw") == {}

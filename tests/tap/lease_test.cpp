@@ -218,6 +218,44 @@ TEST_F(Leases, NoDecoyIsHeardOnAFlowWithAnEarlierConnectionsNumbers) {
   KNOWN_BUG(652, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
 }
 
+TEST_F(Leases, AConnectionThatEndedOnTheLinkOpensNoFenceOnceItsNumbersHaveComeRound) {
+  const Bytes fin = flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 100, 0);
+  ASSERT_TRUE(pass(3, Side::kDecoy, fin));
+  cut_off(3, 2s);
+  for (int tries = 0; tries < 3; ++tries) {
+    ahead[3] += kLongestBackoff;
+    ASSERT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  }
+  ahead[3] = 2 * kSequenceWrap;
+  hand_off_without_the_third();
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.packet(Side::kDecoy, tcp::kRst, 100, 0)));
+}
+
+TEST_F(Leases, AnOpenConnectionMayIdleAtAFenceThoughAnEarlierOneHasEnded) {
+  ASSERT_TRUE(pass(3, Side::kDecoy, flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 100, 0)));
+  ASSERT_TRUE(pass(3, Side::kDecoy, flow.syn_ack()));
+  cut_off(3, 2s);
+  ahead[3] = 20min;
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(Leases, NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt) {
+  pass(2, Side::kDecoy, flow.syn_ack());
+  tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
+  const Tables& tables = taps[3]->tables();
+  const auto is_heard_after = [&](Duration delay) {
+    to_client = 0;
+    Courier(tables, *this)
+        .send(tables.shared->peer(tables.shared->find_peer({2})),
+              Header{.kind = Kind::kStray, .time = now - delay}, flow.down(0, 100));
+    deliver();
+    return to_client > 0;
+  };
+  ASSERT_TRUE(is_heard_after(0ms));
+  KNOWN_BUG(541, { EXPECT_FALSE(is_heard_after(250ms)); });
+}
+
 TEST(Notes, AFullLineForgetsTheConnectionThatWasSilentForLongest) {
   const auto scratch = std::make_unique<Scratch>();
   tap::Notes line;

@@ -16,20 +16,23 @@ struct Note {
   static constexpr int kTimeBits = 34;  // 17 s, which wrap after 73 minutes
   static constexpr uint32_t kRounded = ~0U << kByteBits;
 
-  uint16_t mark = 0;
+  uint16_t mark = 0;  // odd
   uint8_t time = 0;
   // How far the decoy has sent, and acknowledged, rounded down.
   uint32_t sent = 0;
   uint32_t acknowledged = 0;
+  // The decoy has closed or aborted it.
+  bool has_ended = false;
 
   static Note of(uint64_t word) {
-    return {static_cast<uint16_t>(word), static_cast<uint8_t>(word >> 16),
+    return {static_cast<uint16_t>(word | 1), static_cast<uint8_t>(word >> 16),
             static_cast<uint32_t>(word >> 12) & kRounded,
-            static_cast<uint32_t>(word >> 32) & kRounded};
+            static_cast<uint32_t>(word >> 32) & kRounded, (word & 1) == 0};
   }
 
   [[nodiscard]] uint64_t word() const {
-    return mark | uint64_t{time} << 16 | uint64_t{sent} << 12 | uint64_t{acknowledged} << 32;
+    return (mark ^ static_cast<uint64_t>(has_ended)) | uint64_t{time} << 16 | uint64_t{sent} << 12 |
+           uint64_t{acknowledged} << 32;
   }
 };
 
@@ -52,18 +55,28 @@ inline bool continues(Note noted, Note packet, Numbers numbers, bool fears_later
   return is_in_reach(one) && is_in_reach(other) && (!fears_later || is_near(one) || is_near(other));
 }
 
+// Initial sequence numbers come round, so a connection that has ended is known only for as long as
+// its decoy may try again. That leaves bug 652 to those whose end the tap has not seen in time.
+inline bool is_over(Note noted, uint8_t time) {
+  constexpr uint8_t kLongestPause = (backplane::kLongestBackoff.count() >> Note::kTimeBits) + 1;
+  return noted.has_ended && static_cast<uint8_t>(time - noted.time) > kLongestPause;
+}
+
 // Says whether the packet's connection is noted, and has the note follow it.
-inline bool follow_note(Notes& line, Note packet, Numbers numbers, bool fears_later) {
+inline bool follow_note(Notes& line, Note packet, Numbers numbers, bool fears_later,
+                        bool is_syn = false) {
 #pragma GCC unroll 1
   for (uint64_t& word : line.words) {
     const uint64_t old = raw::peek(word);
     const Note noted = Note::of(old);
-    if (noted.mark != packet.mark || !continues(noted, packet, numbers, fears_later)) {
+    if (noted.mark != packet.mark || !continues(noted, packet, numbers, fears_later) ||
+        (fears_later && is_over(noted, packet.time))) {
       continue;
     }
     const auto later = [](uint32_t a, uint32_t b) { return seq_before(a, b) ? b : a; };
     packet.sent = later(packet.sent, noted.sent);
     packet.acknowledged = later(packet.acknowledged, noted.acknowledged);
+    packet.has_ended |= noted.has_ended && !is_syn;
     if (numbers == Numbers::kBoth && packet.word() != old) {
       raw::poke(word, packet.word());
     }
@@ -104,9 +117,11 @@ inline bool stops_at_fence(Host& host, bool is_quote) {
   const Instant now = host.now();
   const Note packet{
       hash.mark(), static_cast<uint8_t>(now.time_since_epoch().count() >> Note::kTimeBits),
-      layout.seq & Note::kRounded, (is_quote ? layout.seq : layout.ack) & Note::kRounded};
+      layout.seq & Note::kRounded, (is_quote ? layout.seq : layout.ack) & Note::kRounded,
+      layout.has(Layout::kFin | Layout::kRst)};
   if (line == nullptr ||
-      follow_note(*line, packet, numbers, shared.lease.is_needed || has_gap(shared))) {
+      follow_note(*line, packet, numbers, shared.lease.is_needed || has_gap(shared),
+                  layout.has(Layout::kSyn))) {
     return false;
   }
   if (!layout.has(Layout::kSyn) && (!shared.ready || is_fenced(shared, now))) {
