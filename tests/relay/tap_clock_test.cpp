@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -38,6 +40,21 @@ TEST_F(TapClockTest, FollowsAClockThatDrifts) {
     drift = each;
     EXPECT_LT(error_after(20min, 0ms, 0ms), 50us);
   }
+}
+
+TEST_F(TapClockTest, IsRightAtTheFirstPongAfterASilence) {
+  ASSERT_EQ(error_after(2s, 0ms, 0ms), 0ns);
+  for (const Duration drifted : {3ms, -3ms}) {
+    now += 7s;
+    ahead += drifted;
+    EXPECT_EQ(error_after(100ms, 0ms, 0ms), 0ns);
+  }
+}
+
+TEST_F(TapClockTest, FollowsAClockThatDriftsBehindAQueue) {
+  drift = 40us;
+  ASSERT_LT(error_after(1min, 0ms, 0ms), 500us);
+  KNOWN_BUG(653, { EXPECT_LT(error_after(7s, 0ms, 250ms), 1ms); });
 }
 
 TEST_F(TapClockTest, FollowsAClockThatJumps) {

@@ -7,6 +7,15 @@ constexpr Duration kLongestOverload = 5min;
 // Two clocks drift apart by microseconds in this time.
 constexpr Duration kMeasurementLife = 500ms;
 constexpr unsigned kLeastSamples = 4;
+// Only a silence makes a period last so long.
+constexpr Duration kLongestPeriod = 2500ms;
+
+// By as much as two clocks may have drifted apart: Linux steers each by 500 ppm at most.
+void loosen(TapClock::Ways& ways, Duration age) {
+  if (ways.there != Duration::max()) {
+    ways = {ways.there + age / 1000, ways.back + age / 1000};
+  }
+}
 
 }  // namespace
 
@@ -19,6 +28,11 @@ void CalmRoundTrip::add(Duration round_trip, Instant now) {
 }
 
 TapClock::Reading TapClock::add(Ways ping, Instant now) {
+  if (period_began_ != Instant::min() && period_began_ + kLongestPeriod < now) {
+    const Duration age = now - std::exchange(period_began_, now);
+    loosen(quickest_, age);
+    loosen(quickest_before_, age);
+  }
   if (++samples_ > kLeastSamples && period_began_ + kMeasurementLife < now) {
     samples_ = 1;
     quickest_before_ = std::exchange(quickest_, {});
