@@ -66,6 +66,17 @@ The default table then takes 4,600 to 9,000 flows a second, and a group's design
 | The same with `--drift 0.05`, 13,869 handoffs | No lease overlapped a word. Clocks so far off spoil the timing of a third of all flows, and 3 streams never ended (seeds 50015 and 50024), which was not traced. |
 | A cut of 58 s | [Bug 540](bug-540-client-waits-behind-a-cut-off-up-tap.md), twice. |
 
+## Review
+
+A reviewer (a model) who had not written it found three ways to hear a decoy that the old rule did not have: bugs [650](bug-650-silent-tap-missed-a-decoy.md), [651](bug-651-clock-stands-still.md) and [652](bug-652-same-numbers.md).
+No campaign could have: the simulator changes no decoy list, stops no clock, and opens no flow late enough for numbers to wrap. The early ACKs and the drift of 5% are in [bug 653](bug-653-drift-behind-a-slow-tap.md).
+
+**No page behind a fence.** One run with 11 such flows was traced. While one tap was fenced, both others lost their memory and a relay was killed, so nobody could vouch for it, and the fence stood for 270 s.
+To open it sooner would be a guess against P1. The judge now counts a missing page against a fence only if the connection never went on after it.
+
+**Entries of 270 s.** An expired entry's place is given to a new flow, and its remnant cannot be copied to the tap that returns. Two leads, neither built: remnants that keep their addresses and ports,
+or a tap that has made such a remnant is no witness until that has run out, which keeps the fence up for longer. Until then `max_flows` must be 270 times the group's flows a second.
+
 ## Searches
 
 | Model | States | Switches |

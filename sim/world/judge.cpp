@@ -55,6 +55,11 @@ bool was_owed_a_reset(const Connection& connection, Instant now) {
   return connection.forgotten && connection.met_unready_tap + kStall < now;
 }
 
+// A fence explains nothing once the connection has gone on. Only a tagged flow's reads are known.
+bool ended_at_a_fence(const Connection& connection) {
+  return connection.fenced_at > (connection.tagged ? connection.last_read : connection.last_spoken);
+}
+
 // With the clause held-watch, if that held the decoy back until the client gave up.
 std::string no_page(const Connection& connection, const char* kind) {
   const bool was_held = connection.held_at > connection.last_read;
@@ -436,7 +441,7 @@ void Judge::ended(Connection& connection, const Socket& socket) {
     count(fmt::format("ends: {}'s close", owner));
   } else if (refracted && was_owed_a_reset(connection, timeline_.now())) {
     violation("P2 a flow ended in silence that every node had lost", connection);
-  } else if (!refracted && connection.fenced_at != Instant::min()) {
+  } else if (!refracted && ended_at_a_fence(connection)) {
     count(connection.tagged ? "broken at a fence: P4, refused flows that got no page"
                             : "broken at a fence: P3, ordinary flows that got no page");
   } else if (connection.first_met_dead_link != kNever &&
