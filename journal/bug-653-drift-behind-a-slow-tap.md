@@ -6,7 +6,7 @@
 
 | The tap was | Then | State |
 |---|---|---|
-| Silent | The quickest pings from before the silence still set the offset for half a second after it. | Mended: they count for less by a thousandth of their age. |
+| Silent | The quickest pings from before the silence still set the offset for half a second after it. | Mended: they count for less by a thousandth of their age. Seeds 1029, 2000 and 2050 had 8 such flows, and have none. |
 | Slow in one direction | Pings bound the offset on one side only, so it does not follow a drift to the other. | Open. That this made the traced flows early is inferred. |
 
 **Lead, not built.** Measure the two clocks' rates while the backplane is calm, and carry the offset on by that. Clocks that NTP steers drift far less than these.

@@ -69,7 +69,7 @@ inline bool follow_note(Notes& line, Note packet, Numbers numbers, bool fears_la
   for (uint64_t& word : line.words) {
     const uint64_t old = raw::peek(word);
     const Note noted = Note::of(old);
-    if (noted.mark != packet.mark || !continues(noted, packet, numbers, fears_later) ||
+    if (noted.mark != packet.mark || old == 0 || !continues(noted, packet, numbers, fears_later) ||
         (fears_later && is_over(noted, packet.time))) {
       continue;
     }
