@@ -136,8 +136,11 @@ Transfer& Origin::plan(unsigned user) {
 std::unique_ptr<relay::Socket> Origin::accept(unsigned number, RelayNode& relay,
                                               relay::Socket::Listener& listener) {
   Transfer& transfer = transfers_.at(number);
-  if (!transfer.relays.empty() && !world_.scenario.may_refuse()) {
-    violation("P2 a stream was dialled twice, with no fault", transfer);
+  if (!transfer.relays.empty()) {
+    world_.judge.count("dials beyond a stream's first");
+    if (!may_miss_its_relay(transfer)) {
+      violation("P2 a stream was dialled twice, with no fault", transfer);
+    }
   }
   if (transfer.up.arrived == 0) {
     transfer.relays.push_back(&relay);
@@ -206,7 +209,7 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
     world_.judge.count("streams: reset by the destination");
   } else if (transfer.up.sent == 0 && world_.now() - transfer.opened < kLongestSearch) {
     world_.judge.count("streams: found no tunnel");
-    if (!world_.scenario.may_refuse()) {
+    if (!may_miss_its_relay(transfer)) {
       violation("P4 a stream found no tunnel, with no fault", transfer);
     }
   } else if (excused(transfer)) {
@@ -214,6 +217,13 @@ void Origin::ended_at_client(Transfer& transfer, bool cleanly) {
   } else {
     violation("P2 a stream failed though its relay did not", transfer);
   }
+}
+
+// In a crowd, only a user whose own flows were refused has cause to seek another.
+bool Origin::may_miss_its_relay(const Transfer& transfer) const {
+  const auto refused = refused_.find(transfer.user);
+  return world_.scenario.has_faults() || (world_.scenario.crowd && refused != refused_.end() &&
+                                          refused->second > transfer.opened - kUnnoticed);
 }
 
 bool Origin::excused(const Transfer& transfer) const {

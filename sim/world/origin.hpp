@@ -53,6 +53,8 @@ class Origin {
   void ended_at_client(Transfer& transfer, bool cleanly);
   // It will not be opened after all.
   void forgo(Transfer& transfer);
+  // One of the user's flows has stayed plain.
+  void note_refusal(unsigned user) { refused_[user] = world_.now(); }
 
   [[nodiscard]] bool all_ended() const { return ended_ == transfers_.size(); }
   void conclude();
@@ -61,11 +63,13 @@ class Origin {
   class Socket;
 
   void begin(Transfer& transfer, const RelayNode& relay);
+  [[nodiscard]] bool may_miss_its_relay(const Transfer& transfer) const;
   [[nodiscard]] bool excused(const Transfer& transfer) const;
   void violation(const std::string& kind, const Transfer& transfer);
 
   World& world_;
   std::deque<Transfer> transfers_;
+  std::map<unsigned, Instant> refused_;
   size_t ended_ = 0;
 };
 

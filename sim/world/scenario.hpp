@@ -140,7 +140,6 @@ struct Scenario {
   [[nodiscard]] bool has_faults() const {
     return !faults.empty() || outage || (script && !script->acts.empty());
   }
-  [[nodiscard]] bool may_refuse() const { return has_faults() || crowd.has_value(); }
 
   // Taps start empty, and take this long to find their peers, and to get their leases.
   [[nodiscard]] Duration fleet_start() const { return leases == Leases::kNone ? 400ms : 1100ms; }

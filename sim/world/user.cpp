@@ -187,6 +187,9 @@ void User::close(client::SocketId id, bool reset, const client::FlowReport& repo
   if (const auto flow = flows_.extract(id)) {
     Port& port = *flow.mapped();
     port.connection->served = report.outcome == client::Outcome::kFallback;
+    if (port.connection->served) {
+      world_.origin->note_refusal(number_);
+    }
     world_.judge.left(*port.connection, reading_ == id);
     reset ? port.socket->reset() : port.socket->close();
   }
