@@ -69,6 +69,8 @@ def _surge(name: str, runs: dict[float, Counts]) -> list[Figure]:
             Figure(f"{title}: median page", _quantile(_times(counts, "pages"), 0.5), "s"),
             Figure(f"{title}: p99 once its turn has come, to a light load's",
                    _quantile(_times(counts, "turns"), 0.99), "s", alone),
+            Figure(f"{title}: the same, without the search for a first tunnel",
+                   _quantile(_times(counts, "admitted turns"), 0.99), "s", alone),
             Figure(f"{title}: flows left plain", 100 * plain / (plain + counts["handoffs"]), "%"),
         ]
     return figures + _harm(name, list(runs.values()))

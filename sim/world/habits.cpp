@@ -112,12 +112,16 @@ void Habits::handle_end(client::StreamId id, tunnel::Ending ending) {
 void Habits::note_seat() {
   waited_ += world_.now() - std::min(small_since_, world_.now());
   small_since_ = client_.has_small_seat() ? world_.now() : kNever;
+  if (client_.has_small_seat() || client_.status() == client::Status::kConnected) {
+    admitted_ = std::min(admitted_, world_.now());
+  }
 }
 
 void Habits::end_page() {
   note_seat();
   if (!page_failed_) {
     count_time("turns", page_began_ + waited_);
+    count_time("admitted turns", std::clamp(admitted_, page_began_, world_.now()) + waited_);
   }
   count_time(page_failed_ ? "failed pages" : "pages", page_began_);
   world_.timeline.after(world_.dice.between(10ms, kLongestReading), [this] { load_page(); });

@@ -42,6 +42,8 @@ class Habits {
   // Of the time since then, on a small seat.
   Duration waited_{};
   Instant small_since_ = kNever;
+  // When it first had a tunnel.
+  Instant admitted_ = kNever;
 
   std::optional<client::StreamId> chat_;
   // When each line was typed whose echo is not back.
