@@ -47,8 +47,10 @@ void RelayNode::boot() {
   backplane::Sink& sink = *this;
   relay::Egress& egress = *this;
   core_.emplace(settings_, 0, sink, egress, random_, world_.wall_time(), local_now());
-  // Or a few users would seldom be enough for taps to hold their ACKs.
-  if (world_.dice.chance(0.3)) {
+  // Or a few users would seldom be enough for taps to hold their ACKs. Those Collects take
+  // 13 Mbit/s for each tap, which no real shard spends on so few, so not where the link has a
+  // limit.
+  if (world_.dice.chance(0.3) && world_.scenario.capacity.backplane_megabits == 0) {
     core_->collector().start_at(0.1);
   }
   alarm_.set(world_.now());
@@ -197,6 +199,7 @@ void RelayNode::conclude() {
                        stats.outcomes[i]);
   }
   world_.judge.count("tunnels at the end", stats.tunnels);
+  world_.judge.count("relays with tunnels at the end", stats.tunnels > 0 ? 1 : 0);
   world_.judge.count("flows at the end", stats.flows);
   world_.judge.count("tunnels in line at the end", stats.in_line);
   uint64_t& most = world_.report.counts["tunnels on the busiest relay"];
