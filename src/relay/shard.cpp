@@ -1,5 +1,7 @@
 #include "relay/shard.hpp"
 
+#include "wire/backplane/priority.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -88,8 +90,13 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
     return;
   }
   Tap& tap = *context_.port.find(message->header.from.node);
+  // A wait that urgent messages are spared is the backplane's, and another shard would fare no
+  // better.
+  constexpr Duration kNoQueue = 2ms;
+  const bool was_queued =
+      !backplane::is_urgent(message->header.kind) && tap.packets.queue() > kNoQueue;
   // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
-  if (message->header.kind < backplane::Kind::kTagged) {
+  if (message->header.kind < backplane::Kind::kTagged && !was_queued) {
     backlog_.note(tap.id, now - tap.to_local(message->header.time) - tap.round_trip / 2, now);
   }
   if (message->header.kind == backplane::Kind::kCollected) {

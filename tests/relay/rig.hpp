@@ -94,6 +94,8 @@ class Rig : private backplane::Sink {
   std::set<uint16_t> idle;
   // Only short datagrams reach these.
   std::set<uint16_t> narrow;
+  // Only urgent messages reach any tap.
+  bool is_full = false;
   std::map<uint16_t, uint32_t> generations;
   // Whose leases each says have lapsed.
   std::map<uint16_t, backplane::TapIds> words;
@@ -130,7 +132,7 @@ class Rig : private backplane::Sink {
   }
 
   void answer_length_trial(uint16_t tap) {
-    if (!silent.contains(tap) && !narrow.contains(tap)) {
+    if (!silent.contains(tap) && !narrow.contains(tap) && !is_full) {
       send(tap, backplane::Measure{}, backplane::Kind::kMeasured);
     }
   }
@@ -144,7 +146,7 @@ class Rig : private backplane::Sink {
         answer_length_trial(sent.header.to.node);
       } else if (sent.header.kind == backplane::Kind::kMeasure &&
                  sent.body.size() == sizeof(backplane::Measure)) {
-        if (!silent.contains(sent.header.to.node)) {
+        if (!silent.contains(sent.header.to.node) && !is_full) {
           send(sent.header.to.node, backplane::Kind::kMeasured, sent.body, datagram.size());
         }
       } else if (sent.header.kind != backplane::Kind::kPing) {

@@ -24,6 +24,8 @@ class LengthTrial {
   }
 
   void note_answer() { unanswered_ = 0; }
+  // The link is full, so a loss says nothing of its MTU.
+  void excuse() { unanswered_ = has_failed() ? kTries : 0; }
   [[nodiscard]] bool has_failed() const { return unanswered_ == kTries; }
 
  private:

@@ -110,17 +110,14 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   // Silent taps share one more ping, so that the return of one is noticed at once.
   Tap* neglected = nullptr;
   for (auto& [id, tap] : taps_) {
-    if (!tap.is_live(now)) {
-      seek(tap, now);
-    } else if (tap.long_datagrams.begins(taps_.size(), now)) {
-      send_padded(tap, Measure{}, kMaxDatagram, now);
-    }
     const bool is_gate = claims_[id] > 0;
+    if (tap.is_live(now)) {
+      try_link(tap, is_gate, now);
+    } else {
+      seek(tap, now);
+    }
     if (is_gate && tap.tried + kMeasureInterval <= now) {
       measure_room(tap, now);
-    }
-    if (is_gate && tap.is_live(now) && tap.packets.sounds(now)) {
-      send_padded(tap, Measure{now}, kShortMeasure, now);
     }
     if (tap.pings.is_due(is_gate, turn_, self_.boot * id, now)) {
       // Or four lost pings would make a gate give our flows away.
@@ -136,17 +133,60 @@ void Port::ping_due(uint32_t load, bool accepting, Instant now) {
   if (neglected != nullptr) {
     ping(*neglected, now);
   }
+  sound_full_link(now);
+}
+
+void Port::try_link(Tap& tap, bool is_gate, Instant now) {
+  if (tap.packets.seems_full()) {
+    tap.long_datagrams.excuse();
+  }
+  const bool tries_length = tap.long_datagrams.begins(taps_.size(), now);
+  if (is_gate || tries_length) {
+    sound(tap, now);
+  }
+  if (tries_length) {
+    send_padded(tap, Measure{}, kMaxDatagram, now);
+  }
+}
+
+void Port::sound(Tap& tap, Instant now) {
+  if (tap.packets.sounds(now)) {
+    send_padded(tap, Measure{now}, kShortMeasure, now);
+  }
+}
+
+// A shard with no flow must know of a full link too, or it would give each newcomer a large seat.
+// Such links take turns, since there may be one for every tap.
+void Port::sound_full_link(Instant now) {
+  constexpr Duration kInterval = 55ms;
+  if (now < next_sounding_) {
+    return;
+  }
+  next_sounding_ = now + kInterval;
+  Tap* next = nullptr;
+  for (auto& [id, tap] : taps_) {
+    if (tap.packets.seems_full() && tap.is_live(now) &&
+        (next == nullptr || tap.packets.sounded() < next->packets.sounded())) {
+      next = &tap;
+    }
+  }
+  if (next != nullptr) {
+    sound(*next, now);
+  }
 }
 
 Duration Port::queue(Instant now) {
+  const bool is_idle = std::ranges::all_of(claims_, [](const auto& at) { return at.second == 0; });
   Duration sum{};
-  int64_t flows = 0;
+  int64_t weights = 0;
   for (const auto& [id, tap] : taps_) {
-    const auto claims = static_cast<int64_t>(tap.is_live(now) ? claims_[id] : 0);
-    sum += claims * tap.packets.queue();
-    flows += claims;
+    if (tap.is_live(now)) {
+      const auto weight = static_cast<int64_t>(is_idle ? 1 : claims_[id]);
+      sum += weight * (is_idle ? tap.packets.glimpse() : tap.packets.queue());
+      weights += weight;
+    }
   }
-  return sum / std::max<int64_t>(flows, 1);
+  return sum / std::max<int64_t>(weights, 1);
 }
 
 void Port::ping(Tap& tap, Instant now, Instant due) {

@@ -49,7 +49,7 @@ class Port {
   [[nodiscard]] Duration turn() const { return turn_; }
   // The gauge of the flows that we claim or own at a gate. It outlasts the tap's listing.
   size_t& claims_at(uint16_t gate) { return claims_[gate]; }
-  // How long packets wait on the backplane, as a mean over those flows.
+  // How long packets wait on the backplane, as a mean over those flows, or else over the taps.
   [[nodiscard]] Duration queue(Instant now);
 
   template <typename Body>
@@ -80,6 +80,9 @@ class Port {
  private:
   void send_padded(Tap& tap, backplane::Kind kind, ByteView body, size_t size, Instant now);
   void review_roster();
+  void sound(Tap& tap, Instant now);
+  void sound_full_link(Instant now);
+  void try_link(Tap& tap, bool is_gate, Instant now);
   void measure_room(Tap& tap, Instant now);
   bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
   void answer_ping_request(const backplane::Message& message, Instant now);
@@ -90,6 +93,7 @@ class Port {
   uint8_t last_shard_;
   std::map<uint16_t, Tap> taps_;
   std::map<uint16_t, size_t> claims_;
+  Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
   uint16_t roster_ = 0;
   Tenure tenure_;

@@ -36,18 +36,29 @@ class QueueMeter {
   }
 
   [[nodiscard]] Duration queue() const { return queue_; }
+  // A rougher figure, for a link that is seldom sounded.
+  [[nodiscard]] Duration glimpse() const { return std::min(before_, latest_); }
+  [[nodiscard]] Instant sounded() const { return sent_; }
+  // The link may be dropping packets for lack of room. One bad trip is enough for that.
+  [[nodiscard]] bool seems_full() const { return std::max(latest_, queue_) > kLong; }
 
  private:
   static constexpr Duration kInterval = 55ms;
   // After this it counts as dropped by a full buffer.
   static constexpr Duration kPatience = 150ms;
   static constexpr Duration kMemory = 1s;
+  static constexpr Duration kLong = 25ms;
   static constexpr Duration kLongest = 50ms;
 
-  void add(Duration sample) { queue_ += (sample - queue_) / 8; }
+  void add(Duration sample) {
+    before_ = std::exchange(latest_, sample);
+    queue_ += (sample - queue_) / 8;
+  }
 
   Instant sent_ = Instant::min();
   bool is_answered_ = true;
+  Duration before_{};
+  Duration latest_{};
   Duration queue_{};
 };
 
