@@ -24,9 +24,18 @@ constexpr double kTarget = 0.55;
 constexpr Duration kBurstMemory = 10s;
 // The share by which the seats change in a second, for each unit of pressure off the target.
 constexpr double kGain = 0.15;
+// A link shows next to no pressure until it is nearly full, and a turn's load comes seconds late.
+// So at that gain the seats would swing, and it falls to this share as recent peaks near
+// kNearlyFull.
+constexpr double kLeastGain = 0.25;
+constexpr double kNearlyFull = 0.4;
+constexpr Duration kPeakMemory = 3s;
+// Seats that nobody has taken yet say nothing of the load. They grow to so many for each taken one.
+constexpr double kMostLead = 1.6;
 // Above the first pressure no turn begins. If the second lasts, turns are cut short too.
-constexpr double kBurst = 1.25;
+constexpr double kBurst = 1;
 constexpr double kSevere = 1.6;
+constexpr Duration kSevereOnset = 3s;
 constexpr double kSevereFall = 0.3;
 // A turn's load shows only a second or two later, so turns begin little faster than they end.
 constexpr double kPace = 1.3;
@@ -93,12 +102,16 @@ void Seats::adapt(double pressure, Duration elapsed, Instant now) {
   const double seconds = elapsed / 1.0s;
   const auto taken = static_cast<double>(large_.size());
   const double target = now - overloaded_ < kBurstMemory ? kTarget : 1;
-  const bool is_severe = pressure > kSevere && overloaded_for_ >= 2 * kOnset;
-  const double change = (is_severe ? -kSevereFall : kGain * (target - pressure)) * seconds;
+  const bool is_severe = pressure > kSevere && overloaded_for_ >= kSevereOnset;
+  peak_ = std::max(std::min(pressure, kTarget), peak_ * (1 - elapsed / (1.0 * kPeakMemory)));
+  // An overload that lasts is no swing, nor is a long time without one.
+  const bool may_swing = overloaded_for_ < kSevereOnset && now - overloaded_ < 3 * kBurstMemory;
+  const double gain = kGain * (may_swing ? std::max(kLeastGain, 1 - peak_ / kNearlyFull) : 1);
+  const double change = (is_severe ? -kSevereFall : gain * (target - pressure)) * seconds;
   if (change < 0) {
     too_many_ = now;
     count_ = std::max(kFewest, std::min(count_, 2 * (taken + 1)) * (1 + change));
-  } else if (!line_.empty()) {
+  } else if (!line_.empty() && count_ < kMostLead * (taken + 1)) {
     // Of shards that share a link, the one with the longer line gains on the others.
     count_ += (count_ + std::sqrt(line_.size())) * change;
   }

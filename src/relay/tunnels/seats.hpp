@@ -86,6 +86,8 @@ class Seats {
   bool rations_ = false;
   // How many large seats there are.
   double count_ = 0;
+  // The highest recent pressure, which fades.
+  double peak_ = 0;
   // Both have the oldest first.
   std::list<Holder*> large_;
   std::list<Holder*> line_;
