@@ -1,13 +1,25 @@
-# Bug 590: a surge spreads over idle shards, and fills a narrow backplane (open)
+# Bug 590: a surge spread over idle shards, and filled a narrow backplane
 
 **Found** by `./run bench seats --only many-relays --seed 2`: 60 relays share 100 Mbit/s, and 400 users come within 10 s.
 
-**Showed** as 0.03 pages a second, where 120 users got 7.6, with 1,598 violations of P2; those printed were flows that died or drew no reset. With three relays the same surge got 8.4.
+| Seed 2 | Pages a second | Flows that died |
+|---|---|---|
+| Before seats, 979617c | 0 | 7,702 |
+| The same, with no forced Collects | 0.1 | 10,545 |
+| With seats, 37f87f8 | 1.1 | 99 |
+| The same, with no forced Collects | 7.0 | 27 |
+| And the first form of the fix, before [damping](seats.md#damping) | 8.8 | 0 |
 
-**Cause,** not traced. The users were spread over far more than the eight shards that packing should keep them to. Each further shard adds pings, which go ahead of the packets, and begins by not rationing.
+No byte was wrong, and no decoy was heard.
 
-**Tried.** The guess was that full shards sent newcomers to idle ones. Now a shard that is short only of backplane refuses them, and still tells taps that it accepts. That was kept, but is no cure: 0.1 pages a second and 260 violations, with 204 tunnels, of which the busiest relay had 12.
+**The simulator's part.** To exercise held ACKs, it made 30% of relays send Collects for a single flow. Those take 13 Mbit/s for each tap. It no longer does so on a link with a limit.
 
-**Leads.** A long Measure that a full buffer drops makes a tap seem narrow, and the shard then reports full load. Queued packets also count as a shard's own lag. Either sends users elsewhere. And an idle shard does not know of the queue, which its tap could tell it.
+**Cause.** The users were spread over 54 shards, where packing should keep them to eight. A long Measure that the full buffer dropped made a tap seem narrow, and queued packets counted as a shard's own lag. Both sent newcomers to an idle shard,
+which knew of no queue and gave them large seats. Then it seemed unfit too. So the buffer stayed full, and the one dead flow that was traced had lost six resends in a row.
 
-**Test.** Only that benchmark; the run takes minutes.
+**Fix.** A full backplane is held against no shard. A short Measure goes with each long one, and losses count as a low MTU only while that is prompt. Only urgent messages count for lag while packets queue. A shard with no flow follows a full link, and rations before its first user comes.
+The users then stayed on eight shards. The three were not measured apart.
+
+**Failed.** Refusing newcomers while telling taps that the shard accepts was kept, but was no cure. The fix's first form sounded every full link as often as a gate, which floods a slow backplane. Those links now take turns.
+
+**Tests.** `FullBackplane.*`. [Bug 680](bug-680-too-many-shards-for-a-link.md) is what remains.

@@ -50,4 +50,26 @@ Successors are not packed: one is chosen among the shards heard in the last 30 m
 ## Missed
 
 On a full backplane three relays keep 86% and 75% of their peak at three and ten times the load, against a target of 90%. The likely cause is the listening visits of the hundreds who wait, which was not measured apart.
-With 60 relays a tenfold surge still collapses ([bug 590](bug-590-a-surge-spreads-over-idle-shards.md)).
+With 60 relays a tenfold surge collapsed ([bug 590](bug-590-a-surge-spreads-over-idle-shards.md)).
+
+## Damping
+
+That guess was wrong: listening takes about 4% of the link. The large seats swung between 20 and 90 every 20 s, where 50 fit. A link shows no queue until it is nearly full, and a turn's load comes seconds late.
+Pages a second with 3 relays and 400 users, where the peak is 11.0 to 11.4:
+
+| Gain near a full load | Seats for each taken one | Severe after, s | No turn above | Other | Seed 1 | Seed 2 |
+|---|---|---|---|---|---|---|
+| 1 | 1.2 | 1.2 | 1.25 | | | 9.1 |
+| 1 | 1.05 | 3 | 0.7 | Pace 1.15 | | 8.4 |
+| 0.25 | 1.2 | 1.2 | 1.25 | | | 9.4 |
+| 0.25 | 1.2 | 2.4 | 1.25 | | 9.2 | 9.8 |
+| 0.25 | 1.2 | 2.4 | 0.8 | Pace 1.15 | 7.7 | 10.7 |
+| 0.15 | 1.2 | 3.6 | 1.25 | From here on a peak counts as 0.6 at most. Fall 0.2 | 10.0 | 10.6 |
+| 0.3 | 1.4 | 3.6 | 1.25 | Pace 1.15 | 9.2 | 10.1 |
+| 0.25 | 1.2 | 3.6 | 1.6 | | 10.3 | 10.7 |
+| 0.25 | 1.6 | 3.6 | 0.9 | | 10.6 | 10.6 |
+
+The last was taken, with 1 for 0.9 and 0.55 for 0.6. Seed 3, which had no part in the choice, then gave 10.6, and 120 users got 11.2 on seed 2. The slow relay gave 8.0, against 7.9.
+But three unit tests showed it too slow under a lasting pressure. So that, and 30 s without an overload, restore the whole gain, and severe is 3 s.
+
+At ten times the load the p99 of a turn rose from about 8 s to 11 s. That figure includes a refused newcomer's search for its first tunnel. Without the search it was 3.9 s, against a light load's 1.9 s. The benchmark prints both.
