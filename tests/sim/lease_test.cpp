@@ -35,9 +35,14 @@ TEST(Leases, NoDecoyIsHeardWhenRoutesMoveOntoATapThatIsLeftOut) {
   scenario.faults = {kReroute};
   scenario.fault_gap = 40ms;
   scenario.busy += 4s;
-  Report report = simulate(scenario);
-  EXPECT_THAT(report.violations, IsEmpty());
-  EXPECT_GT(report.counts["leases: refracted flows whose decoy a fence silenced"], 0);
+  // In a third of the runs no decoy happens to speak at the fence.
+  uint64_t silenced = 0;
+  for (; scenario.seed <= 4; ++scenario.seed) {
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    silenced += report.counts["leases: refracted flows whose decoy a fence silenced"];
+  }
+  EXPECT_GT(silenced, 0);
 }
 
 TEST(Leases, HoldWhileClocksDriftByATenthButNotByHalf) {
