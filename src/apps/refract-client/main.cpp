@@ -4,6 +4,7 @@
 #include "io/client/bundle_finder.hpp"
 #include "io/client/managed_transport.hpp"
 #include "io/client/publisher.hpp"
+#include "io/client/tun.hpp"
 #include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "io/system/program.hpp"
@@ -14,7 +15,10 @@ namespace {
 
 struct Arguments {
   std::optional<std::string> bundle;
-  std::string listen = "127.0.0.1:1080";
+  std::optional<std::string> listen;
+  io::Path tun_socket;
+  std::vector<std::string> direct;
+  io::Path direct_file;
   io::Path state;
   io::Path password_file;
   std::optional<std::string> publisher;
@@ -74,11 +78,36 @@ void serve(const Arguments& arguments) {
   io::run_client(text, state, arguments.settings);
 }
 
+device::DirectRules direct_rules(const Arguments& arguments) {
+  device::DirectRules rules;
+  for (const std::string& rule : arguments.direct) {
+    rules.add(rule);
+  }
+  const std::string lines =
+      arguments.direct_file.empty() ? "" : io::read_text(arguments.direct_file);
+  try {
+    rules.add_lines(lines);
+  } catch (const Error& error) {
+    throw Error("{}: {}", arguments.direct_file.string(), error.what());
+  }
+  return rules;
+}
+
 void run(Arguments arguments) {
+  arguments.settings.direct = direct_rules(arguments);
+  if (!arguments.tun_socket.empty()) {
+    arguments.settings.tun = io::Tun::receive_descriptor(arguments.tun_socket);
+  }
+  if (arguments.settings.tun) {
+    io::Tun::prepare(*arguments.settings.tun);
+  }
   if (!arguments.password_file.empty()) {
     arguments.settings.password = read_password(arguments.password_file);
   }
-  arguments.settings.listen = listen_endpoint(arguments.listen, !arguments.password_file.empty());
+  if (arguments.listen || !arguments.settings.tun) {
+    arguments.settings.listen = listen_endpoint(arguments.listen.value_or("127.0.0.1:1080"),
+                                                !arguments.password_file.empty());
+  }
   arguments.settings.listening = [](const Endpoint& address) {
     spdlog::info("SOCKS5 and HTTP CONNECT proxy at {}", address.to_string());
   };
@@ -113,9 +142,22 @@ int main(int argc, char** argv) {
   app.add_option(
       "bundle", arguments.bundle,
       "The bundle's file, or the bundle itself as one line [the one beside the program]");
-  app.add_option("--listen", arguments.listen, "Where to serve SOCKS and HTTP")
-      ->type_name("ADDRESS:PORT")
-      ->capture_default_str();
+  app.add_option("--listen", arguments.listen,
+                 "Where to serve SOCKS and HTTP [127.0.0.1:1080, or nowhere with a TUN device]")
+      ->type_name("ADDRESS:PORT");
+  app.add_option("--direct", arguments.direct,
+                 "Reach this site outside the tunnel, in the censor's sight. May be repeated")
+      ->allow_extra_args(false)
+      ->type_name("NAME|PREFIX");
+  app.add_option("--direct-file", arguments.direct_file, "Holds such sites, one on each line")
+      ->type_name("FILE");
+  CLI::Option* tun = app.add_option("--tun-fd", arguments.settings.tun,
+                                    "Serve the TUN device with this inherited descriptor")
+                         ->type_name("NUMBER");
+  app.add_option("--tun-socket", arguments.tun_socket,
+                 "Serve the TUN device whose descriptor this Unix socket sends")
+      ->excludes(tun)
+      ->type_name("PATH");
   app.add_option("--password-file", arguments.password_file,
                  "Holds a password that programs must give. Needed to listen beyond loopback")
       ->type_name("FILE");

@@ -61,7 +61,7 @@ void DatagramPort::handle_datagram(ByteView bytes) {
   }
   program_ = sender_;
   const auto refusal =
-      loop_.core().send_datagram(association_, datagram->peer, datagram->payload, now());
+      loop_.router().send_datagram(association_, datagram->peer, datagram->payload, now());
   if (!refusal) {
     has_carried_ = true;
   } else if (refusal == client::DatagramRefusal::kTooLong) {
@@ -82,7 +82,7 @@ void DatagramPort::complain(std::string_view why) {
 }
 
 void DatagramPort::deliver() {
-  while (const auto datagram = loop_.core().poll_datagram(association_)) {
+  while (const auto datagram = loop_.router().poll_datagram(association_)) {
     const Bytes bytes = client::SocksDatagram{datagram->peer, datagram->payload}.encode();
     std::error_code dropped;
     socket_.send_to(asio::buffer(bytes), program_, 0, dropped);

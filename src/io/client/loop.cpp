@@ -15,10 +15,23 @@ Endpoint from_asio(const asio::ip::tcp::endpoint& endpoint) {
           endpoint.port()};
 }
 
+Loop::Loop(asio::io_context& io, client::Client& core, device::DirectRules rules)
+    : core_(core),
+      router_(io, core, std::move(rules),
+              [this](client::Event event) {
+                dispatch(event);
+                settle();
+              }),
+      timer_(io) {}
+
+void Loop::dispatch(client::Event event) {
+  const std::shared_ptr<StreamOwner> owner = owners_.at(event.stream);
+  owner->handle_event(event.kind);
+}
+
 void Loop::settle() {
   while (const auto event = core_.poll_event()) {
-    const std::shared_ptr<StreamOwner> owner = owners_.at(event->stream);
-    owner->handle_event(event->kind);
+    dispatch(*event);
   }
   // A timer that fires early is harmless, so it is only ever moved forward.
   if (const Instant next = core_.next_timer(); next < armed_) {

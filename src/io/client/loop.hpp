@@ -6,7 +6,7 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
 
-#include "client/client.hpp"
+#include "io/client/router.hpp"
 
 namespace refract::io {
 
@@ -27,9 +27,10 @@ class Loop {
     virtual void handle_event(client::Event::Kind kind) = 0;
   };
 
-  Loop(asio::io_context& io, client::Client& core) : core_(core), timer_(io) {}
+  Loop(asio::io_context& io, client::Client& core, device::DirectRules rules = {});
 
   client::Client& core() { return core_; }
+  Router& router() { return router_; }
   // For reads whose bytes are passed on at once.
   MutableBytes scratch() { return scratch_; }
 
@@ -44,7 +45,10 @@ class Loop {
   [[nodiscard]] Duration lateness() const { return lateness_; }
 
  private:
+  void dispatch(client::Event event);
+
   client::Client& core_;
+  Router router_;
   asio::steady_timer timer_;
   Instant armed_ = kNever;
   Duration lateness_ = 40us;

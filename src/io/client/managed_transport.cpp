@@ -71,7 +71,10 @@ std::optional<ManagedTransport> ManagedTransport::from_environment() {
 }
 
 void ManagedTransport::configure(ClientSettings& settings) const {
-  settings.listen.port = 0;
+  if (!settings.listen) {
+    give_up("ENV-ERROR Tor needs the proxy, so a TUN device needs --listen too");
+  }
+  settings.listen->port = 0;
   settings.sources = sources_;
   settings.exit_with_stdin = exit_with_stdin_;
   settings.listening = [](const Endpoint& address) {

@@ -25,7 +25,9 @@ void ProgramSocket::refresh() {
   flush();
 }
 
-tunnel::Connection::Insight ProgramSocket::insight() const { return os::insight(fd()); }
+tunnel::Connection::Insight ProgramSocket::insight() const {
+  return other_end_ ? os::insight(other_end_->first, other_end_->second) : os::insight(fd());
+}
 
 void ProgramSocket::queue(ByteView bytes) {
   append(queue_, bytes);

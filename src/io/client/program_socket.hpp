@@ -1,14 +1,21 @@
 #pragma once
 
 #include "io/system/tcp_stream.hpp"
+#include "wire/address.hpp"
 
 namespace refract::io {
 
-// The proxy's socket to a program. What the proxy makes up itself has no place in the tunnel to
-// wait in, so it waits here, ahead of all else.
+// The proxy's socket to a program, or to a direct site. What the proxy makes up itself has no place
+// in the tunnel to wait in, so it waits here, ahead of all else.
 class ProgramSocket final : public TcpStream {
  public:
+  using TcpStream::break_off;
   using TcpStream::TcpStream;
+
+  // Behind the device, the program's socket has other addresses than this one sees.
+  void set_other_end(const Endpoint& local, const Endpoint& remote) {
+    other_end_ = {local, remote};
+  }
 
   // Asks the kernel for news, and sends what waits.
   void refresh();
@@ -29,6 +36,7 @@ class ProgramSocket final : public TcpStream {
   void flush();
 
   Bytes queue_;
+  std::optional<std::pair<Endpoint, Endpoint>> other_end_;
   bool finishing_ = false;
   bool closing_ = false;
   bool probing_ = false;

@@ -41,6 +41,15 @@ ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& p
       handshake_(password),
       ended_(std::move(ended)) {}
 
+void ProxyConnection::take_over(client::StreamId stream, const Endpoint& program,
+                                const Endpoint& target) {
+  stream_ = stream;
+  ready_ = true;
+  program_.set_other_end(program, target);
+  loop_.adopt(stream, shared_from_this());
+  turn();
+}
+
 void ProxyConnection::handle_event(Kind kind) {
   ready_ |= kind == Kind::kReady;
   if (kind == Kind::kReady && port_) {
@@ -52,7 +61,7 @@ void ProxyConnection::handle_event(Kind kind) {
     });
   } else if (kind == Kind::kReady) {
     program_.queue(handshake_.reply(std::nullopt));
-    loop_.core().write(*stream_, handshake_.take_early_data(), now());
+    loop_.router().write(*stream_, handshake_.take_early_data(), now());
   }
   turn();
 }
@@ -73,7 +82,7 @@ void ProxyConnection::advance() {
     tend_association();
   } else if (ready_) {
     carry();
-  } else if (const auto failure = loop_.core().ending(*stream_)) {
+  } else if (const auto failure = loop_.router().ending(*stream_)) {
     refuse(handshake_.reply(failure));
   } else if (program_.broken()) {
     end(Ending::kReset);
@@ -102,7 +111,7 @@ void ProxyConnection::follow_handshake() {
       refuse(handshake_.reply(Ending::kOverLimit));
       return;
     }
-    stream_ = loop_.core().open(handshake_.destination(), now());
+    stream_ = loop_.router().open(handshake_.destination(), now());
     loop_.adopt(*stream_, shared_from_this());
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
@@ -123,8 +132,8 @@ void ProxyConnection::tend_association() {
   if (program_.readable()) {
     program_.read(loop_.scratch());
   }
-  if (program_.ended() || program_.broken() || loop_.core().ending(*stream_) ||
-      !loop_.core().peek(*stream_).empty()) {
+  if (program_.ended() || program_.broken() || loop_.router().ending(*stream_) ||
+      !loop_.router().peek(*stream_).empty()) {
     end(Ending::kReset);
   }
 }
@@ -139,29 +148,29 @@ void ProxyConnection::carry() {
   if (!ready_) {
     return;
   }
-  if (const auto ending = loop_.core().advance(*stream_, end_, program_, now())) {
+  if (const auto ending = loop_.router().advance(*stream_, end_, program_, now())) {
     end(*ending);
   }
 }
 
 void ProxyConnection::upload() {
-  client::Client& core = loop_.core();
-  const size_t room = program_.readable() ? core.writable(*stream_) : 0;
+  Router& router = loop_.router();
+  const size_t room = program_.readable() ? router.writable(*stream_) : 0;
   if (room == 0) {
     return;
   }
   const MutableBytes buffer = loop_.scratch().first(std::min(room, loop_.scratch().size()));
   const ByteView bytes = buffer.first(program_.read(buffer));
   if (client::HttpForwarder* http = handshake_.forwarder(); !bytes.empty()) {
-    core.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
+    router.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
   }
 }
 
 void ProxyConnection::download() {
-  client::Client& core = loop_.core();
-  for (ByteView bytes; !program_.has_queue() && !(bytes = core.peek(*stream_)).empty();) {
+  Router& router = loop_.router();
+  for (ByteView bytes; !program_.has_queue() && !(bytes = router.peek(*stream_)).empty();) {
     const size_t taken = program_.write(bytes);
-    core.consume(*stream_, taken);
+    router.consume(*stream_, taken);
     if (taken < bytes.size()) {
       return;
     }
@@ -169,32 +178,32 @@ void ProxyConnection::download() {
 }
 
 void ProxyConnection::forward_http() {
-  client::Client& core = loop_.core();
+  Router& router = loop_.router();
   do {
     // Nothing may follow the program's FIN on this stream.
     if (const Bytes requests = program_.ended() ? Bytes() : handshake_.take_requests_ahead();
         !requests.empty()) {
-      core.write(*stream_, requests, now());
+      router.write(*stream_, requests, now());
     }
     client::HttpForwarder& http = *handshake_.forwarder();
     for (ByteView bytes; http.left_over() == 0 && !program_.has_queue() &&
-                         !(bytes = core.peek(*stream_)).empty();) {
+                         !(bytes = router.peek(*stream_)).empty();) {
       program_.queue(http.read_answer(bytes));
-      core.consume(*stream_, bytes.size() - http.left_over());
+      router.consume(*stream_, bytes.size() - http.left_over());
     }
   } while (go_on_with_next_request());
   if (!ready_) {
     return;
   }
   client::HttpForwarder& http = *handshake_.forwarder();
-  if (core.ending(*stream_) == Ending::kFinished || (http.awaits_request() && program_.ended())) {
+  if (router.ending(*stream_) == Ending::kFinished || (http.awaits_request() && program_.ended())) {
     program_.queue(http.read_end());
   }
   if (!http.error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http.error());
-    end_.cut();
+    router.cut(*stream_, end_);
   } else if (http.has_answered() && !malformed_) {
-    end_.dismiss();
+    router.dismiss(*stream_, end_);
   }
 }
 
@@ -208,10 +217,10 @@ bool ProxyConnection::go_on_with_next_request() {
   // The site's close may be on its way, and a program does not repeat an upload.
   if (was_sent ||
       (handshake_.forwarder() != nullptr && handshake_.forwarder()->may_keep() &&
-       handshake_.destination() == last && !loop_.core().ending(*stream_) && !program_.ended())) {
+       handshake_.destination() == last && !loop_.router().ending(*stream_) && !program_.ended())) {
     handshake_.forwarder()->set_following();
     if (const Bytes request = handshake_.take_early_data(); !request.empty()) {
-      loop_.core().write(*stream_, request, now());
+      loop_.router().write(*stream_, request, now());
     }
     return true;
   }
@@ -223,13 +232,13 @@ bool ProxyConnection::go_on_with_next_request() {
 }
 
 void ProxyConnection::await_news() {
-  client::Client& core = loop_.core();
+  Router& router = loop_.router();
   const bool may_bring_more = program_.readable() || (!program_.ended() && !program_.broken());
-  const bool reads = !stream_ || (may_bring_more && core.writable(*stream_) > 0);
+  const bool reads = !stream_ || (may_bring_more && router.writable(*stream_) > 0);
   if (reads) {
     await(Socket::wait_read, awaiting_input_);
   }
-  if (!program_.broken() && (program_.has_queue() || (ready_ && !core.peek(*stream_).empty()))) {
+  if (!program_.broken() && (program_.has_queue() || (ready_ && !router.peek(*stream_).empty()))) {
     await(Socket::wait_write, awaiting_room_);
   }
   wake_by(stream_ ? end_.next_look() : deadline_);
@@ -294,7 +303,7 @@ void ProxyConnection::release(Ending ending) {
     port_->close();
   }
   if (const auto stream = std::exchange(stream_, std::nullopt)) {
-    loop_.core().close(*stream, ending, now());
+    loop_.router().close(*stream, ending, now());
     loop_.release(*stream);
   }
 }

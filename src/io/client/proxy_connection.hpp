@@ -15,6 +15,9 @@ class ProxyConnection : public Loop::StreamOwner,
   ProxyConnection(Loop& loop, Socket socket, const std::string& password,
                   std::function<void()> ended);
   void start() { turn(); }
+  // In place of start(), for a connection through the device: it makes no request, and its stream
+  // is ready. The endpoints are those of the program's own socket.
+  void take_over(client::StreamId stream, const Endpoint& program, const Endpoint& target);
 
  private:
   void handle_event(client::Event::Kind kind) override;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "io/client/decoy_socket.hpp"
+#include "io/client/device_service.hpp"
 #include "io/client/nat64.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/saver.hpp"
@@ -32,6 +33,7 @@ using Note = StateFolder::Note;
 constexpr Duration kSleep = 10s;
 constexpr Duration kNoteInterval = 5s;
 constexpr Duration kAcceptRetry = 100ms;
+constexpr size_t kMostThroughDevice = 2048;
 
 std::string_view describe(Status status) {
   switch (status) {
@@ -112,7 +114,8 @@ class Service : private client::Host {
         sources_(settings.sources),
         spending_(state.read(Note::kSpent), settings.daily_cap),
         core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former},
-              *this, random_, now()) {
+              *this, random_, now()),
+        loop_(io_, core_, settings.direct) {
     for (const int signal : os::stop_signals()) {
       signals_.add(signal);
     }
@@ -150,6 +153,14 @@ class Service : private client::Host {
     }
     accept();
     return from_asio(acceptor_.local_endpoint());
+  }
+
+  void attach(int tun) {
+    // A direct one takes two descriptors.
+    const size_t share = std::min(kMostThroughDevice, most_connections_ / 3);
+    most_connections_ -= 2 * share;
+    device_ = serve_device(io_, loop_, state_, random_, {tun, share, [this] { notice_sleep(); }});
+    spdlog::info("serving the whole device");
   }
 
   void run() {
@@ -195,10 +206,7 @@ class Service : private client::Host {
         accept_retry_.async_wait([this](std::error_code) { accept(); });
         return;
       }
-      if (const Duration offset = clock_offset(); abs(offset - clock_offset_) > kSleep) {
-        clock_offset_ = offset;
-        core_.handle_network_change(now());
-      }
+      notice_sleep();
       ++connections_;
       accept();
       std::make_shared<ProxyConnection>(loop_, std::move(socket), password_, [this] {
@@ -206,6 +214,13 @@ class Service : private client::Host {
       })->start();
       loop_.settle();
     });
+  }
+
+  void notice_sleep() {
+    if (const Duration offset = clock_offset(); abs(offset - clock_offset_) > kSleep) {
+      clock_offset_ = offset;
+      core_.handle_network_change(now());
+    }
   }
 
   void handle_ended() {
@@ -289,7 +304,7 @@ class Service : private client::Host {
                  loop_.settle();
                }};
   client::Client core_;
-  Loop loop_{io_, core_};
+  Loop loop_;
   asio::ip::tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_retry_{io_};
   asio::steady_timer notes_due_{io_};
@@ -298,6 +313,7 @@ class Service : private client::Host {
   Yardstick yardstick_;
   Duration clock_offset_ = clock_offset();
   SourceWatch source_watch_{io_};
+  std::shared_ptr<void> device_;
 };
 
 }  // namespace
@@ -311,7 +327,16 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
     service->log_flows(settings.flow_log);
   }
   survive_broken_invariants();
-  settings.listening(service->listen(settings.listen));
+  if (settings.direct.size() > 0) {
+    spdlog::info("rules for direct sites: {}. This network sees what goes to those",
+                 settings.direct.size());
+  }
+  if (settings.tun) {
+    service->attach(*settings.tun);
+  }
+  if (settings.listen) {
+    settings.listening(service->listen(*settings.listen));
+  }
   if (settings.exit_with_stdin) {
     std::thread([] {
       while (std::getchar() != EOF) {

@@ -4,12 +4,19 @@
 #include <optional>
 
 #include "client/scheduler.hpp"
+#include "device/rules.hpp"
 #include "io/client/state_folder.hpp"
 
 namespace refract::io {
 
 struct ClientSettings {
-  Endpoint listen;
+  // Where the proxy is served, if it is.
+  std::optional<Endpoint> listen;
+  // The descriptor of a TUN device to serve.
+  std::optional<int> tun;
+  // These sites cost no cover, and see the user's own address. None by default, since the censor
+  // sees them too. Add those that refuse foreign visitors. See journal/whole-device.md.
+  device::DirectRules direct;
   // Keeps other programs and machines from using the proxy; that gain is not measured. Empty by
   // default, since Chromium cannot give a SOCKS password. Set it on a shared machine; beyond
   // loopback it is required. See journal/bug-044-local-exposures.md.
@@ -31,7 +38,7 @@ struct ClientSettings {
   std::function<void(const Endpoint&)> listening;
 };
 
-// Serves the proxy until SIGINT, SIGTERM or SIGHUP. `bundle` is its text, for `state` to admit.
+// Serves programs until SIGINT, SIGTERM or SIGHUP. `bundle` is its text, for `state` to admit.
 // Throws Error if it cannot start.
 void run_client(std::string_view bundle, const StateFolder& state, const ClientSettings& settings);
 

@@ -44,6 +44,8 @@ class StateFolder {
   enum class Note : uint8_t { kDecoys, kSpent };
   [[nodiscard]] std::string read(Note note) const;
   void save(Note note, std::string_view content) const;
+  // The file that says how far the device has counted out its addresses.
+  [[nodiscard]] Path address_count() const { return path_ / "addresses"; }
 
  private:
   [[nodiscard]] Path profile_path(const config::Bundle::Decoy& decoy) const;

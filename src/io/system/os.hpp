@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tunnel/connection.hpp"
+#include "wire/address.hpp"
 #include "wire/time.hpp"
 
 namespace refract::io::os {
@@ -75,6 +76,8 @@ extern const bool kFinHidesCount;
 // Where a reset destroys what its reader has yet to read, how long to hold one back.
 extern const Duration kTimeToRead;
 tunnel::Connection::Insight insight(int socket);
+// The same, of the socket on this machine that has these ends.
+tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remote);
 
 // Connections to decoys, where times matter. What a system cannot measure is nothing, or zero.
 

@@ -19,6 +19,7 @@ class TcpStream : public virtual tunnel::Connection {
   [[nodiscard]] bool has_finished() const override { return has_finished_; }
   [[nodiscard]] bool ended() const override { return exhausted_ && has_finished_; }
   [[nodiscard]] bool broken() const override { return broken_; }
+  [[nodiscard]] bool has_sent_fin() const { return sent_fin_; }
   [[nodiscard]] size_t undelivered() const override;
   [[nodiscard]] size_t backlog() const override;
 
@@ -30,10 +31,9 @@ class TcpStream : public virtual tunnel::Connection {
 
  protected:
   [[nodiscard]] int fd() const { return fd_; }
-
- private:
   void break_off(int error);
 
+ private:
   int fd_;
   // Bytes that were written, and not yet seen to be acknowledged.
   mutable size_t unconfirmed_ = 0;

@@ -42,8 +42,8 @@ void put(const asio::ip::tcp::endpoint& endpoint, void* address, uint16_t& port)
 }
 
 // The socket at the other end of a connection, as sock_diag(7) describes it, if this kernel has it.
-std::optional<inet_diag_msg> other_end_of(int fd) {
-  const auto theirs = endpoint_of(fd, getpeername);
+std::optional<inet_diag_msg> other_end_of(const asio::ip::tcp::endpoint& theirs,
+                                          const asio::ip::tcp::endpoint& ours) {
   NetlinkMessage<inet_diag_req_v2> question{
       {.nlmsg_len = sizeof question,
        .nlmsg_type = SOCK_DIAG_BY_FAMILY,
@@ -54,7 +54,7 @@ std::optional<inet_diag_msg> other_end_of(int fd) {
               .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   inet_diag_sockid& id = question.body.id;
   put(theirs, id.idiag_src, id.idiag_sport);
-  put(endpoint_of(fd, getsockname), id.idiag_dst, id.idiag_dport);
+  put(ours, id.idiag_dst, id.idiag_dport);
 
   NetlinkMessage<inet_diag_msg> answer{};
   ::send(kKernel, &question, sizeof question, MSG_DONTWAIT);
@@ -65,16 +65,26 @@ std::optional<inet_diag_msg> other_end_of(int fd) {
   return found ? std::optional(answer.body) : std::nullopt;
 }
 
-}  // namespace
-
-tunnel::Connection::Insight insight(int socket) {
-  const auto program = other_end_of(socket);
+tunnel::Connection::Insight insight_from(const std::optional<inet_diag_msg>& program) {
   if (!program) {
     return {};
   }
   return {
       .unread = program->idiag_rqueue,
       .finished = program->idiag_state == TCP_FIN_WAIT1 || program->idiag_state == TCP_FIN_WAIT2};
+}
+
+}  // namespace
+
+tunnel::Connection::Insight insight(int socket) {
+  return insight_from(
+      other_end_of(endpoint_of(socket, getpeername), endpoint_of(socket, getsockname)));
+}
+
+tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remote) {
+  return insight_from(
+      other_end_of({asio::ip::make_address(local.address.to_string()), local.port},
+                   {asio::ip::make_address(remote.address.to_string()), remote.port}));
 }
 
 }  // namespace refract::io::os

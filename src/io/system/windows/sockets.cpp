@@ -108,6 +108,7 @@ size_t unacknowledged(int socket, size_t at_most) {
 }
 
 tunnel::Connection::Insight insight(int /*socket*/) { return {}; }
+tunnel::Connection::Insight insight(const Endpoint&, const Endpoint&) { return {}; }
 
 void leave_port_to_connect(int /*socket*/) {}
 

@@ -1,0 +1,1 @@
+refract_library(device refract_client refract_tcp)

@@ -1,0 +1,126 @@
+#include "device/device.hpp"
+
+#include "client/datagram_check.hpp"
+
+namespace refract::device {
+namespace {
+
+constexpr Duration kSweepInterval = 5s;
+
+// Nobody expects an error for a multicast, and it is no business of a relay's.
+bool is_between_hosts(const auto& packet) {
+  const IpAddress &from = packet.source.address, &to = packet.destination.address;
+  return !is_no_host(from) && !is_no_host(to) && from.is_v4() == to.is_v4();
+}
+
+}  // namespace
+
+void Device::handle_packet(ByteView packet, Instant now) {
+  next_sweep_ = std::min(next_sweep_, now + kSweepInterval);
+  if (const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore)) {
+    if (is_between_hosts(*segment) && connections_.handle_segment(*segment, now)) {
+      handle_syn(*segment, now);
+    }
+  } else if (const auto datagram = UdpPacket::parse(packet)) {
+    if (is_between_hosts(*datagram) && !carry(*datagram, now)) {
+      host_.write(unreachable(Unreachable::kPort, datagram->source.address,
+                              datagram->destination.address, packet));
+    }
+  }
+}
+
+void Device::handle_syn(const tcp::Segment& syn, Instant now) {
+  if (syn.destination.port == kDnsPort) {
+    connections_.open(syn, std::nullopt, now);
+  } else if (const auto destination = destination_at(syn.destination)) {
+    connections_.open(syn, destination, now);
+  } else {
+    connections_.reset(syn);
+  }
+}
+
+bool Device::carry(const UdpPacket& datagram, Instant now) {
+  if (datagram.destination.port == kDnsPort) {
+    const Bytes answer = answer_query(datagram.payload, names_, rules_);
+    if (!answer.empty()) {
+      host_.write(UdpPacket{datagram.destination, datagram.source, answer}.encode());
+    }
+    return !answer.empty();
+  }
+  const auto peer = destination_at(datagram.destination);
+  if (!peer || client::check_datagram(datagram.payload)) {
+    return false;
+  }
+  Association& association = association_for(datagram.source, rules_.covers(peer->host));
+  if (association.stream) {
+    association.expires = now + kAssociationLife;
+    host_.send_datagram(*association.stream, *peer, datagram.payload);
+  }
+  return association.stream.has_value();
+}
+
+Device::Association& Device::association_for(const Endpoint& program, bool is_direct) {
+  for (Association& known : associations_) {
+    if (known.program == program && known.is_direct == is_direct) {
+      return known;
+    }
+  }
+  // Nothing shows that a program has closed its socket, so the quietest makes room.
+  if (associations_.size() == kMostAssociations) {
+    const auto quietest = std::ranges::min_element(associations_, {}, &Association::expires);
+    close(*quietest);
+    associations_.erase(quietest);
+  }
+  associations_.push_back({program, is_direct, host_.open_association(is_direct)});
+  return associations_.back();
+}
+
+void Device::close(const Association& association) {
+  if (association.stream) {
+    host_.close(*association.stream);
+  }
+}
+
+std::optional<tunnel::Destination> Device::destination_at(const Endpoint& target) {
+  const auto host =
+      is_made_up(target.address) ? names_.name_at(target.address) : target.address.to_string();
+  if (!host || target.port == 0 || (is_local(target.address) && !rules_.covers(*host))) {
+    return std::nullopt;
+  }
+  return tunnel::Destination{*host, target.port};
+}
+
+void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {
+  const auto found = std::ranges::find(associations_, std::optional(id), &Association::stream);
+  if (found == associations_.end()) {
+    connections_.handle_failure(id, ending);
+    return;
+  }
+  close(*found);
+  found->stream.reset();
+  found->expires = now + 1s;
+}
+
+void Device::handle_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload,
+                             Instant now) {
+  const auto found = std::ranges::find(associations_, std::optional(id), &Association::stream);
+  const auto literal = IpAddress::parse(peer.host);
+  const auto from = literal ? literal : names_.address_of(peer.host);
+  if (found != associations_.end() && from && from->is_v4() == found->program.address.is_v4()) {
+    found->expires = now + kAssociationLife;
+    host_.write(UdpPacket{{*from, peer.port}, found->program, payload}.encode());
+  }
+}
+
+void Device::handle_timer(Instant now) {
+  connections_.expire(now);
+  std::erase_if(associations_, [&](const Association& association) {
+    if (association.expires <= now) {
+      close(association);
+    }
+    return association.expires <= now;
+  });
+  next_sweep_ = connections_.empty() && associations_.empty() ? kNever : now + kSweepInterval;
+}
+
+}  // namespace refract::device

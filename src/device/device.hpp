@@ -1,0 +1,63 @@
+#pragma once
+
+#include "device/connections.hpp"
+#include "device/dns.hpp"
+#include "device/packet.hpp"
+
+namespace refract::device {
+
+// The far side of a TUN device, without the device or a clock: programs' IP packets in, streams and
+// datagrams out. Whatever is sent to port 53 of any address is answered here, and goes no further.
+class Device {
+ public:
+  static constexpr size_t kMostAssociations = 128;
+  // RFC 4787 asks for at least two minutes.
+  static constexpr Duration kAssociationLife = 150s;
+
+  // `listener` and `most_connections` are as for Connections. The rest must outlive the device.
+  Device(Host& host, Names& names, const DirectRules& rules, uint16_t listener,
+         size_t most_connections)
+      : host_(host), names_(names), rules_(rules), connections_(host, listener, most_connections) {}
+
+  void handle_packet(ByteView packet, Instant now);
+
+  // News of the streams that it has opened, until they are closed or accepted.
+  void handle_ready(StreamId id, Instant now) { connections_.handle_ready(id, now); }
+  void handle_ending(StreamId id, tunnel::Ending ending, Instant now);
+  void handle_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload, Instant now);
+
+  std::optional<Connections::Accepted> accept(const Endpoint& peer) {
+    return connections_.accept(peer);
+  }
+  void release(uint16_t peer_port, Instant now) { connections_.release(peer_port, now); }
+
+  void handle_timer(Instant now);
+  // Only handle_packet() and handle_timer() change it.
+  [[nodiscard]] Instant next_timer() const { return next_sweep_; }
+
+ private:
+  // For one UDP socket of a program, and either its direct peers or all its others.
+  struct Association {
+    Endpoint program;
+    bool is_direct = false;
+    // Nothing if it has failed. Datagrams are then refused until it expires.
+    std::optional<StreamId> stream;
+    Instant expires;
+  };
+
+  void handle_syn(const tcp::Segment& syn, Instant now);
+  // Returns false if it is refused.
+  bool carry(const UdpPacket& datagram, Instant now);
+  Association& association_for(const Endpoint& program, bool is_direct);
+  void close(const Association& association);
+  std::optional<tunnel::Destination> destination_at(const Endpoint& target);
+
+  Host& host_;
+  Names& names_;
+  const DirectRules& rules_;
+  Connections connections_;
+  std::vector<Association> associations_;
+  Instant next_sweep_ = kNever;
+};
+
+}  // namespace refract::device

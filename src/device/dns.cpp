@@ -1,0 +1,81 @@
+#include "device/dns.hpp"
+
+namespace refract::device {
+namespace {
+
+constexpr size_t kHeaderSize = 12, kLongestName = 254, kLongestLabel = 63;
+constexpr uint16_t kIsAnswer = 0x8000, kOpcode = 0x7800, kWantsRecursion = 0x100, kRecurses = 0x80;
+constexpr uint16_t kInternet = 1, kA = 1, kAaaa = 28, kSvcb = 64, kHttps = 65;
+constexpr uint16_t kNameInQuestion = 0xc000 | kHeaderSize;
+// In seconds. An address is of no use once the client has restarted.
+constexpr uint32_t kTimeToLive = 1;
+
+enum Code : uint8_t { kFine = 0, kMalformed = 1, kFailed = 2, kNoSuchName = 3, kUnsupported = 4 };
+
+// No relay can reach these, so none should hear of them. The last tells Firefox to leave its own
+// DNS off.
+bool is_private(const std::string& name) {
+  const std::string dotted = "." + name;
+  return name.find('.') == std::string::npos ||
+         std::ranges::any_of(
+             std::array{".arpa", ".home", ".internal", ".invalid", ".lan", ".local", ".localdomain",
+                        ".localhost", ".onion", ".use-application-dns.net"},
+             [&](const char* end) { return dotted.ends_with(end); });
+}
+
+// With a last dot. A dot within a label becomes a letter that no host's name has.
+std::string read_name(Reader& in) {
+  std::string name;
+  for (ByteView label; !(label = in.prefixed(1)).empty();) {
+    std::ranges::replace_copy(as_text(label), std::back_inserter(name), '.', '?');
+    name += '.';
+    if (label.size() > kLongestLabel || name.size() > kLongestName) {
+      in.fail();
+    }
+  }
+  return name;
+}
+
+}  // namespace
+
+Bytes answer_query(ByteView query, Names& names, const DirectRules& rules) {
+  Reader in(query);
+  const uint16_t id = in.u16(), flags = in.u16(), questions = in.u16();
+  in.bytes(6);
+  if (!in.ok() || (flags & kIsAnswer) != 0) {
+    return {};
+  }
+  const auto name = plain_name(read_name(in));
+  const uint16_t type = in.u16(), network = in.u16();
+  const bool is_sound = in.ok() && questions == 1;
+
+  const auto reply = [&](Code code, std::optional<IpAddress> address = std::nullopt) {
+    Writer out;
+    out.u16(id).u16(kIsAnswer | kRecurses | (flags & (kOpcode | kWantsRecursion)) | code);
+    out.u16(is_sound ? 1 : 0).u16(address ? 1 : 0).u32(0);
+    if (is_sound) {
+      out.bytes(query.first(query.size() - in.remaining()).subspan(kHeaderSize));
+    }
+    if (address) {
+      out.u16(kNameInQuestion).u16(kA).u16(kInternet).u32(kTimeToLive).prefixed(2, address->raw());
+    }
+    return out.take();
+  };
+  if (!is_sound) {
+    return reply(kMalformed);
+  }
+  if ((flags & kOpcode) != 0 || network != kInternet) {
+    return reply(kUnsupported);
+  }
+  if (!name || (is_private(*name) && !rules.covers(*name))) {
+    return reply(kNoSuchName);
+  }
+  if (type == kA) {
+    const auto address = names.assign(*name);
+    return reply(address ? kFine : kFailed, address);
+  }
+  // To deny other records would be a wrong answer: without an MX, mail goes to another host.
+  return reply(type == kAaaa || type == kSvcb || type == kHttps ? kFine : kUnsupported);
+}
+
+}  // namespace refract::device

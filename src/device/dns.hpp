@@ -1,0 +1,14 @@
+#pragma once
+
+#include "device/names.hpp"
+#include "device/rules.hpp"
+
+namespace refract::device {
+
+inline constexpr uint16_t kDnsPort = 53;
+
+// Answers a DNS query without asking anybody: a host has one IPv4 address, which stands for its
+// name. Empty if `query` is no query.
+Bytes answer_query(ByteView query, Names& names, const DirectRules& rules);
+
+}  // namespace refract::device

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "tunnel/types.hpp"
+
+namespace refract::device {
+
+using tunnel::StreamId;
+
+// What the device's core asks of its surroundings. No call may call the core back.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // An IP packet for the kernel.
+  virtual void write(ByteView packet) = 0;
+  virtual StreamId open(const tunnel::Destination& destination) = 0;
+  // One for direct peers needs no tunnel.
+  virtual StreamId open_association(bool is_direct) = 0;
+  virtual void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) = 0;
+  virtual void close(StreamId id) = 0;
+};
+
+}  // namespace refract::device

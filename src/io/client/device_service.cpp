@@ -1,0 +1,198 @@
+#include "io/client/device_service.hpp"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "device/device.hpp"
+#include "io/client/dns_connection.hpp"
+#include "io/client/proxy_connection.hpp"
+#include "io/client/tun.hpp"
+#include "io/system/clock.hpp"
+#include "wire/invariant.hpp"
+
+namespace refract::io {
+namespace {
+
+using client::StreamId;
+
+constexpr Duration kAcceptRetry = 100ms;
+
+uint32_t first_address(const Path& file, crypto::Random& random) {
+  using device::kEndOfNames, device::kFirstForNames;
+  // Anywhere in the first half, in case a program outlived an earlier file.
+  uint32_t first = kFirstForNames + random() % ((kEndOfNames - kFirstForNames) / 2);
+  if (exists(file) && (!absl::SimpleAtoi(read_file(file), &first) || first < kFirstForNames ||
+                       first > kEndOfNames - device::Names::kReservedAtOnce)) {
+    throw Error(
+        "{} is damaged, or the addresses that it counts are used up. Delete it and restart the "
+        "machine, so that no program keeps an old address",
+        file.string());
+  }
+  return first;
+}
+
+bool reserve_addresses(const Path& file, uint32_t end) {
+  try {
+    write_file(file, std::to_string(end), Access::kPrivate);
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn("new names cannot be looked up: {}", error.what());
+    return false;
+  }
+}
+
+asio::ip::tcp::acceptor listen_on_device(asio::io_context& io) {
+  const IpAddress own = device::address_from(device::kOwn);
+  try {
+    return {io, to_asio({own, 0}), false};
+  } catch (const std::system_error& error) {
+    throw Error("cannot listen on {}, which must be the TUN device's address: {}", own.to_string(),
+                error.code().message());
+  }
+}
+
+class DeviceService : private device::Host {
+ public:
+  DeviceService(asio::io_context& io, Loop& loop, const Path& count, crypto::Random& random,
+                DeviceSettings settings)
+      : loop_(loop),
+        in_demand_(std::move(settings.in_demand)),
+        acceptor_(listen_on_device(io)),
+        accept_retry_(io),
+        timer_(io),
+        names_(first_address(count, random), std::bind_front(reserve_addresses, count)),
+        core_(*this, names_, router().rules(), acceptor_.local_endpoint().port(),
+              settings.most_connections),
+        tun_(Tun::open(io, settings.descriptor,
+                       std::bind_front(&DeviceService::handle_packet, this), [&io] {
+                         spdlog::info("the device has been removed");
+                         io.stop();
+                       })) {
+    accept();
+  }
+
+ private:
+  // Has a stream's events until a connection takes it over.
+  struct Owner : Loop::StreamOwner {
+    Owner(DeviceService& of, StreamId stream) : service(of), id(stream) {}
+    void handle_event(client::Event::Kind kind) override { service.handle_event(id, kind); }
+
+    DeviceService& service;
+    StreamId id;
+  };
+
+  Router& router() { return loop_.router(); }
+
+  void handle_packet(ByteView packet) {
+    // One that throws is lost, and no more.
+    static_cast<void>(completes([&] { core_.handle_packet(packet, now()); }));
+    settle();
+  }
+
+  void handle_event(StreamId id, client::Event::Kind kind) {
+    if (kind == client::Event::Kind::kReady) {
+      core_.handle_ready(id, now());
+    }
+    while (const auto datagram = router().poll_datagram(id)) {
+      core_.handle_datagram(id, datagram->peer, datagram->payload, now());
+    }
+    if (const auto ending = router().ending(id)) {
+      core_.handle_ending(id, *ending, now());
+    }
+  }
+
+  void settle() {
+    loop_.settle();
+    if (core_.next_timer() < armed_) {
+      armed_ = core_.next_timer();
+      timer_.expires_at(armed_);
+      timer_.async_wait([this](std::error_code cancelled) {
+        if (!cancelled) {
+          armed_ = kNever;
+          core_.handle_timer(now());
+          settle();
+        }
+      });
+    }
+  }
+
+  void accept() {
+    acceptor_.async_accept(peer_, [this](std::error_code error, Socket socket) {
+      if (error) {
+        accept_retry_.expires_after(kAcceptRetry);
+        accept_retry_.async_wait([this](std::error_code) { accept(); });
+        return;
+      }
+      serve(std::move(socket), from_asio(peer_));
+      accept();
+      settle();
+    });
+  }
+
+  void serve(Socket socket, const Endpoint& peer) {
+    const auto accepted = core_.accept(peer);
+    if (!accepted) {
+      std::error_code ignored;
+      socket.set_option(Socket::linger(true, 0), ignored);
+      socket.close(ignored);
+      return;
+    }
+    const auto ended = [this, peer] { core_.release(peer.port, now()); };
+    if (accepted->stream) {
+      std::make_shared<ProxyConnection>(loop_, std::move(socket), "", ended)
+          ->take_over(*accepted->stream, accepted->ends.program, accepted->ends.target);
+    } else {
+      const auto answer = [this](ByteView query) {
+        return device::answer_query(query, names_, router().rules());
+      };
+      std::make_shared<DnsConnection>(std::move(socket), answer, ended)->start();
+    }
+  }
+
+  StreamId own(StreamId id) {
+    loop_.adopt(id, std::make_shared<Owner>(*this, id));
+    return id;
+  }
+
+  void write(ByteView packet) override { tun_->write(packet); }
+
+  StreamId open(const tunnel::Destination& destination) override {
+    in_demand_();
+    return own(router().open(destination, now()));
+  }
+
+  StreamId open_association(bool is_direct) override {
+    return is_direct ? own(router().open_direct_association())
+                     : open(tunnel::Destination::association());
+  }
+
+  void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) override {
+    router().send_datagram(id, peer, payload, now());
+  }
+
+  void close(StreamId id) override {
+    router().close(id, tunnel::Ending::kReset, now());
+    loop_.release(id);
+  }
+
+  Loop& loop_;
+  std::function<void()> in_demand_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::ip::tcp::endpoint peer_;
+  asio::steady_timer accept_retry_;
+  asio::steady_timer timer_;
+  Instant armed_ = kNever;
+  device::Names names_;
+  device::Device core_;
+  std::unique_ptr<Tun> tun_;
+};
+
+}  // namespace
+
+std::shared_ptr<void> serve_device(asio::io_context& io, Loop& loop, const StateFolder& state,
+                                   crypto::Random& random, DeviceSettings settings) {
+  return std::make_shared<DeviceService>(io, loop, state.address_count(), random,
+                                         std::move(settings));
+}
+
+}  // namespace refract::io

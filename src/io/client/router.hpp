@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/client.hpp"
+#include "io/client/direct_datagrams.hpp"
+#include "io/client/direct_stream.hpp"
+
+namespace refract::io {
+
+// Programs' streams and datagrams, with the calls of client::Client. They take the tunnel unless a
+// rule sends them direct. Neither way ever stands in for the other.
+class Router {
+ public:
+  using Id = client::StreamId;
+
+  // `notify` gets the events of what goes direct, and never from within a call.
+  Router(asio::io_context& io, client::Client& core, device::DirectRules rules,
+         std::function<void(client::Event)> notify)
+      : io_(io), core_(core), rules_(std::move(rules)), notify_(std::move(notify)) {}
+
+  [[nodiscard]] const device::DirectRules& rules() const { return rules_; }
+
+  Id open(const tunnel::Destination& destination, Instant now);
+  // It serves only direct peers.
+  Id open_direct_association() { return next_direct_++; }
+  size_t writable(Id id);
+  void write(Id id, ByteView bytes, Instant now);
+  [[nodiscard]] ByteView peek(Id id) const;
+  void consume(Id id, size_t count);
+  [[nodiscard]] std::optional<tunnel::Ending> ending(Id id) const;
+  std::optional<tunnel::Ending> advance(Id id, tunnel::StreamEnd& end, ProgramSocket& program,
+                                        Instant now);
+  void cut(Id id, tunnel::StreamEnd& end);
+  void dismiss(Id id, tunnel::StreamEnd& end);
+  void close(Id id, tunnel::Ending ending, Instant now);
+
+  std::optional<client::DatagramRefusal> send_datagram(Id id, const tunnel::Destination& peer,
+                                                       ByteView payload, Instant now);
+  std::optional<tunnel::Datagram> poll_datagram(Id id);
+
+ private:
+  // The core counts its own from 1.
+  static constexpr Id kFirstDirect = Id{1} << 63;
+  static bool is_direct(Id id) { return id >= kFirstDirect; }
+
+  asio::io_context& io_;
+  client::Client& core_;
+  device::DirectRules rules_;
+  std::function<void(client::Event)> notify_;
+  Id next_direct_ = kFirstDirect;
+  absl::btree_map<Id, std::shared_ptr<DirectStream>> streams_;
+  absl::btree_map<Id, std::shared_ptr<DirectDatagrams>> datagrams_;
+};
+
+}  // namespace refract::io

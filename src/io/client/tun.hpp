@@ -1,0 +1,27 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <functional>
+
+#include "io/system/files.hpp"
+#include "wire/bytes.hpp"
+
+namespace refract::io {
+
+// A TUN device that a parent has set up. linux/ and windows/ implement it. Failures throw Error.
+class Tun {
+ public:
+  // Connects to a Unix socket, and waits to be sent a descriptor.
+  static int receive_descriptor(const Path& socket);
+  // A descriptor of /dev/net/tun that has no device yet is attached to refract0.
+  static void prepare(int descriptor);
+  static std::unique_ptr<Tun> open(asio::io_context& io, int descriptor,
+                                   const std::function<void(ByteView)>& arrived,
+                                   const std::function<void()>& removed);
+
+  virtual ~Tun() = default;
+  // A packet that the kernel does not take is lost.
+  virtual void write(ByteView packet) = 0;
+};
+
+}  // namespace refract::io

@@ -1,0 +1,19 @@
+#include "io/client/tun.hpp"
+
+namespace refract::io {
+namespace {
+
+[[noreturn]] void refuse() { throw Error("the whole device can be served only on Linux"); }
+
+}  // namespace
+
+int Tun::receive_descriptor(const Path&) { refuse(); }
+
+void Tun::prepare(int) { refuse(); }
+
+std::unique_ptr<Tun> Tun::open(asio::io_context&, int, const std::function<void(ByteView)>&,
+                               const std::function<void()>&) {
+  refuse();
+}
+
+}  // namespace refract::io
