@@ -28,17 +28,18 @@ bool Connections::handle_segment(const tcp::Segment& segment, Instant now) {
     return is_syn;
   }
   const uint16_t port = found->second;
-  const State state = entries_.at(port).state;
+  State& state = entries_.at(port).state;
   const bool is_new = is_syn && segment.seq != entries_.at(port).syn.seq;
   if (is_new) {
     by_ends_.erase(found);
   } else if (state != State::kDialling) {
     to_listener(port, segment, now);
   }
-  // A program that has given up answers the SYN-ACK with a bare reset. One that has connected and
-  // then aborts sets ACK too, and the listener still gets its connection, with any bytes.
-  if (state < State::kAccepted && (is_new || segment.flags == tcp::kRst)) {
+  // A program that has given up answers the SYN-ACK with a reset.
+  if (state < State::kConnected && (is_new || segment.has(tcp::kRst))) {
     forget(port);
+  } else if (state == State::kShakingHands && segment.has(tcp::kAck)) {
+    state = State::kConnected;
   }
   return is_new;
 }
@@ -109,7 +110,7 @@ void Connections::handle_failure(StreamId id, tunnel::Ending ending) {
 std::optional<Connections::Accepted> Connections::accept(const Endpoint& peer) {
   const auto found = entries_.find(peer.port);
   if (peer.address != address_from(kPeer) || found == entries_.end() ||
-      found->second.state != State::kShakingHands) {
+      found->second.state != State::kConnected) {
     return std::nullopt;
   }
   Entry& entry = found->second;

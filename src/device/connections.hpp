@@ -50,7 +50,7 @@ class Connections {
 
  private:
   // In kClosed, the kernel may still be delivering the last bytes.
-  enum class State : uint8_t { kDialling, kShakingHands, kAccepted, kClosed };
+  enum class State : uint8_t { kDialling, kShakingHands, kConnected, kAccepted, kClosed };
   struct Entry {
     State state;
     tcp::Segment syn;

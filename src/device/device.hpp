@@ -10,7 +10,8 @@ namespace refract::device {
 // datagrams out. Whatever is sent to port 53 of any address is answered here, and goes no further.
 class Device {
  public:
-  static constexpr size_t kMostAssociations = 128;
+  // A relay allows 64, and counts closed ones until it has heard of that.
+  static constexpr size_t kMostAssociations = 48;
   // RFC 4787 asks for at least two minutes.
   static constexpr Duration kAssociationLife = 150s;
 

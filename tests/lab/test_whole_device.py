@@ -1,24 +1,34 @@
 """Programs with no proxy setting, through refract-device and a real station."""
 
+import fcntl
 import os
 import select
 import shutil
 import signal
 import socket
+import struct
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import pytest
+from test_datagrams import carry
+from test_proxy import LEAKY_PAGE
+from test_stream_ends import Story, read
 
 from lab import faults, fleet, network, session
 from lab.capture import Recorder
-from lab.datagrams import Plain
+from lab.datagrams import Plain, Proxied
 from lab.plan import Options
-from lab.runtime import run, wait_until
+from lab.runtime import ROOT, run, wait_until
 
 PAGE = "https://www.blocked.example/"
-SCRIPT = Path("packaging/refract-device").resolve()
+SCRIPT = ROOT / "packaging/refract-device"
+PATIENCE = 60
+# The other readers take over half a minute.
+QUICK = ("at once", "slowly")
+COULD_NOT_CONNECT = 7
 
 
 @pytest.fixture(scope="module")
@@ -35,20 +45,47 @@ def folder():
         yield Path(name)
 
 
-def start(lab, host, folder, job):
+def start(lab, host, folder, job, *options):
     program, *words = fleet.client(lab)
-    pid = lab.spawn(host, job, [SCRIPT, "up", *words], {
+    pid = lab.spawn(host, job, [SCRIPT, "up", *words, *options], {
         "REFRACT_ACCOUNT": "nobody", "REFRACT_STATE": str(folder / "state"),
         "REFRACT_CLIENT": shutil.copy(program, folder)})
     lab.wait_for(host, job, lambda: "serving the whole" in lab.log(host, job).read_text())
     return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
 
 
-def exchange_datagrams(lab, host, address):
+def remove_proxy(lab, host):
+    faults.kill(lab, host)
+    lab.output(host, ["ss", "--kill", "--tcp", "--numeric", "state", "connected"])
+
+
+def await_end(lab, host, job):
+    wait_until(lambda: lab.pid(host, job) is None, "the client's end")
+    lab.forget(host, job)
+
+
+def settings_of(lab, host):
+    return lab.output(host, ["sh", "-ec", "nft -s list ruleset; ip -br link; ip -4 rule; "
+                                          "ip -6 rule; ip route show table all"])
+
+
+def connect(lab, host, address, site="origin"):
+    """A program's socket and its destination's."""
+    with lab.inside(site):
+        listener = socket.create_server(("", 8000))
+    with listener, lab.inside(host):
+        program = socket.create_connection((address, 8000), PATIENCE)
+        listener.settimeout(PATIENCE)
+        destination = listener.accept()[0]
+    destination.settimeout(PATIENCE)
+    return program, destination
+
+
+def exchange_datagrams(lab, host, address, seen_as, site="origin"):
     with lab.inside(host):
         program = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET,
                                 socket.SOCK_DGRAM)
-    with program, closing(Plain(lab, "origin")) as peer:
+    with program, closing(Plain(lab, site)) as peer:
         def arrives(send, receiver):
             send()
             return select.select([receiver], [], [], 1)[0]
@@ -56,7 +93,7 @@ def exchange_datagrams(lab, host, address):
         program.connect((address, peer.port))
         wait_until(lambda: arrives(lambda: program.send(b"?" * 999), peer.socket), "a datagram")
         payload, source = peer.receive()
-        assert payload == b"?" * 999 and source[0] in lab.plan.relays[0].addresses
+        assert payload == b"?" * 999 and source[0] in seen_as.addresses
         wait_until(lambda: arrives(lambda: peer.send(b"!" * 999, source), program), "its answer")
         assert program.recv(2000) == b"!" * 999
 
@@ -72,8 +109,9 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
     def at(address):
         return "--connect-to", f"::[{address}]:" if ":" in address else f"::{address}:", PAGE
 
-    faults.kill(lab, host)
+    remove_proxy(lab, host)
     (network.ETC / lab.namespace(host) / "hosts").write_text("127.0.0.1 localhost\n")
+    before = settings_of(lab, host)
     client = start(lab, host, folder, "first")
     wire = Recorder(lab, host, folder / "wire.pcap", 128)
 
@@ -82,15 +120,16 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
     assert lab.output(host, ["dig", "+short", "+tcp", "www.blocked.example"]).strip() == kept
     for address in (kept, *origin.addresses):
         assert "Courier" in curl(*at(address)).stdout
-        exchange_datagrams(lab, host, address)
+        exchange_datagrams(lab, host, address, lab.plan.relays[0])
     digest = ["sh", "-c", f"curl -fsS -m 60 {PAGE}bytes/1000000/a | sha256sum"]
     assert lab.output(host, digest) == lab.output("abroad", digest)
-    could_not_connect = 7
-    assert curl("http://www.blocked.example:8999/").returncode == could_not_connect
-    assert "Courier" in lab.output(host, [
-        "timeout", 90, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--no-first-run",
-        "--disable-background-networking", "--disable-component-update", "--dump-dom",
-        f"--user-data-dir={folder / 'chromium'}", "--ignore-certificate-errors", PAGE])
+    assert curl("http://www.blocked.example:8999/").returncode == COULD_NOT_CONNECT
+    (folder / "page.html").write_text(LEAKY_PAGE.replace("ORIGIN", origin.ipv4))
+    for url, mark in (((folder / "page.html").as_uri(), "iframe"), (PAGE, "Courier")):
+        assert mark in lab.output(host, [
+            "timeout", 90, "chromium", "--headless", "--no-sandbox", "--disable-gpu",
+            "--disable-background-networking", "--disable-component-update", "--dump-dom",
+            f"--user-data-dir={folder / mark}", "--ignore-certificate-errors", url])
     assert "Courier" in lab.output(host, [
         "env", "NODE_TLS_REJECT_UNAUTHORIZED=0", "node", "-e",
         f"fetch('{PAGE}').then(answer => answer.text()).then(console.log)"])
@@ -98,20 +137,88 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
     for way in ("eth0", host.addresses[0]):
         assert curl("--interface", way, *at(real), seconds=1).returncode != 0
 
-    os.kill(client, signal.SIGKILL)
-    wait_until(lambda: lab.pid(host, "first") is None, "the client's end")
-    lab.forget(host, "first")
+    program, destination = connect(lab, host, kept)
+    with program, destination:
+        os.kill(client, signal.SIGKILL)
+        assert read(program) == (b"", "error")
+    await_end(lab, host, "first")
     for words in ([PAGE], at(real)):
         assert curl(*words, seconds=0.5).returncode != 0
     start(lab, host, folder, "second")
     assert "Courier" in curl(PAGE).stdout
-    assert curl(*at(kept)).returncode == could_not_connect
+    assert curl(*at(kept)).returncode == COULD_NOT_CONNECT
 
     wire.stop()
+    # The last packets of the killed client's flows had no owner, and must still have left.
+    leaving = lab.output(host, "nft list chain inet refract_device leaving".split())
+    assert "l4proto tcp counter packets 0 " in leaving
     lab.output(host, [SCRIPT, "down"])
-    wait_until(lambda: lab.pid(host, "second") is None, "the client's end")
-    lab.forget(host, "second")
+    await_end(lab, host, "second")
+    assert settings_of(lab, host) == before
     decoys = " or ".join(f"host {each}" for decoy in lab.plan.decoys for each in decoy.addresses)
     flows = f"(tcp port 443 and ({decoys}))"
     assert run(["tcpdump", "-nr", wire.path, flows])
     assert run(["tcpdump", "-nr", wire.path, f"not {flows}"]) == ""
+
+
+def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(lab, folder):
+    host, origin, relay = lab.plan.clients[1], lab.plan.origin, lab.plan.relays[0]
+    site, abroad = lab.plan.decoys[0], lab.plan.hosts["abroad"]
+    remove_proxy(lab, host)
+    (network.ETC / lab.namespace(host) / "hosts").write_text(
+        f"{site.ipv4} www.bank.example\n127.0.0.1 localhost inner.bank.example\n")
+    (folder / "rules").write_text("# Mine\nbank.example\n")
+    earlier = connect(lab, host, site.ipv4, site)
+    start(lab, host, folder, "ruled", "--direct-file", folder / "rules",
+          "--direct", f"{site.ipv4}/32", "--listen", "127.0.0.1:1080")
+    with earlier[0], earlier[1]:
+        earlier[0].send(b"secret")
+        assert read(earlier[0]) == (b"", "error")
+        assert not select.select([earlier[1]], [], [], 0)[0]
+
+    bank, inner = (lab.output(host, ["dig", "+short", f"{name}.bank.example"]).strip()
+                   for name in ("www", "inner"))
+    for address in (bank, site.ipv4):
+        exchange_datagrams(lab, host, address, host, site)
+    with closing(Proxied(lab, host)) as program, closing(Plain(lab, site)) as peer:
+        source = carry(program, b"?", ("www.bank.example", peer.port), peer)
+        assert source[0] == host.ipv4
+        assert carry(peer, b"!", source, program) == ("www.bank.example", peer.port)
+    for closed in ((bank, 8999), (inner, 1080)):
+        with lab.inside(host), pytest.raises(OSError, match="refused|No route"):
+            socket.create_connection(closed, PATIENCE)
+
+    stories = [story for story in map(Story.draw, range(64)) if story.stayer_reads in QUICK]
+    with ThreadPoolExecutor(6 * len(stories)) as pool:
+        def play(story, seen_as, *way):
+            program, destination = connect(lab, *way)
+            assert destination.getpeername()[0] == seen_as.ipv4
+            leaver, stayer = (program, destination)[::1 if story.program_leaves else -1]
+            return pool.submit(story.leave, leaver), pool.submit(story.stay, stayer)
+
+        plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4),
+                  play(story, host, host, bank, site)) for story in stories]
+    for story, ways in zip(stories, plays):
+        plain, tunnelled, direct = ([part.result() for part in way] for way in ways)
+        assert (tunnelled == plain, direct == plain) == (True, True), story
+
+
+def test_an_unprivileged_client_is_sent_its_device(lab, folder):
+    host = lab.plan.clients[2]
+    remove_proxy(lab, host)
+    program, bundle, *words = fleet.client(lab)
+    copies = [shutil.copy(each, folder) for each in (program, bundle)]
+    lab.output(host, ["env", "REFRACT_ACCOUNT=nobody", SCRIPT, "block"])
+    with socket.create_server(str(folder / "parent"), family=socket.AF_UNIX) as parent:
+        for each in (folder, folder / "parent", *copies):
+            shutil.chown(each, "nobody")
+        lab.spawn(host, "child", [
+            "setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", *copies, *words,
+            "--state", folder / "state", "--tun-socket", folder / "parent"])
+        parent.settimeout(PATIENCE)
+        with lab.inside(host), open("/dev/net/tun", "r+b", 0) as tun, parent.accept()[0] as child:
+            set_interface, bare_packets = 0x400454ca, 0x1001
+            fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", b"refract0", bare_packets))
+            socket.send_fds(child, [b"x"], [tun.fileno()])
+    assert "Courier" in lab.output(host, ["curl", "-fsS", "-m", PATIENCE, PAGE])
+    assert not lab.listening(host, 1080)

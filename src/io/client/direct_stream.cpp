@@ -12,7 +12,7 @@ using tunnel::Ending;
 constexpr size_t kBufferSize = 32 << 10;
 constexpr Duration kTimeForAnAddress = 4s, kTimeForTheLast = 30s;
 // Nothing signals that bytes have been delivered.
-constexpr Duration kLookInterval = 20ms;
+constexpr Duration kSoonestLook = 10ms, kLatestLook = 1s;
 
 }  // namespace
 
@@ -74,35 +74,30 @@ std::optional<Ending> DirectStream::ending() const {
   if (!site_ || !unread_.empty() || site_->readable()) {
     return failure_;
   }
-  if (site_->broken()) {
-    return Ending::kReset;
+  if (site_->ended()) {
+    return Ending::kFinished;
   }
-  return site_->ended() ? Ending::kFinished : failure_;
+  return site_->broken() ? Ending::kReset : failure_;
 }
 
 std::optional<Ending> DirectStream::advance(ProgramSocket& program, Instant now) {
   site_->refresh();
-  const bool is_failing = failure_ || site_->broken() || program.broken();
-  if (is_failing) {
-    const bool owes_site = program.readable() || site_->undelivered() > 0;
-    const bool owes_program = !(dismissed_ || ending()) || program.undelivered() > 0;
-    const bool owes = program.broken() ? owes_site && !site_->broken() : owes_program;
-    if (!owes || has_waited_enough(program, now)) {
+  // To vanish after a clean end is no error until something cannot be delivered.
+  const bool owes_site = program.backlog() > 0 || site_->undelivered() > 0;
+  const bool owes_program =
+      (!dismissed_ && (!unread_.empty() || site_->backlog() > 0)) || program.undelivered() > 0;
+  const bool program_failed = program.broken() && (!program.has_finished() || owes_program);
+  const bool site_failed = site_->broken() && (!site_->has_finished() || owes_site);
+  if (program_failed) {
+    if (!awaits_reader(*site_, program.readable(), now)) {
       return Ending::kReset;
     }
-  } else {
-    const bool site_is_done = dismissed_ || ending();
-    if (program.ended()) {
-      site_->finish();
+  } else if (site_failed || failure_) {
+    if (!awaits_reader(program, !dismissed_ && !ending(), now)) {
+      return Ending::kReset;
     }
-    if (site_is_done) {
-      program.finish();
-    }
-    if (site_is_done && program.ended() && site_->has_sent_fin() && program.has_sent_fin()) {
-      site_->close();
-      program.close();
-      return Ending::kFinished;
-    }
+  } else if (pass_clean_ends(program)) {
+    return Ending::kFinished;
   }
   if (unread_.empty() && !ending()) {
     await(Socket::wait_read, awaiting_input_);
@@ -110,24 +105,52 @@ std::optional<Ending> DirectStream::advance(ProgramSocket& program, Instant now)
   if (site_->has_queue() && !site_->broken()) {
     await(Socket::wait_write, awaiting_room_);
   }
-  if (is_failing || site_->holds_fin()) {
-    timer_.expires_after(kLookInterval);
-    timer_.async_wait([self = shared_from_this()](std::error_code cancelled) {
-      if (!cancelled) {
-        self->tell(Kind::kWritable);
-      }
-    });
-  }
   return std::nullopt;
 }
 
-bool DirectStream::has_waited_enough(const ProgramSocket& program, Instant now) {
-  const std::pair progress(
-      moved_, site_->undelivered() + program.undelivered() + program.insight().unread.value_or(0));
+bool DirectStream::pass_clean_ends(ProgramSocket& program) {
+  if (program.ended()) {
+    site_->finish();
+  }
+  if (dismissed_ || ending()) {
+    program.finish();
+  }
+  if (site_->holds_fin()) {
+    look_again_in(kSoonestLook);
+  }
+  const auto needs_nothing = [](const ProgramSocket& side) {
+    return side.has_sent_fin() || side.broken();
+  };
+  if (!needs_nothing(program) || !needs_nothing(*site_)) {
+    return false;
+  }
+  site_->close();
+  program.close();
+  return true;
+}
+
+bool DirectStream::awaits_reader(const ProgramSocket& reader, bool has_more_to_get, Instant now) {
+  using tunnel::StreamEnd;
+  const auto unread = reader.insight().unread;
+  const std::pair progress(moved_, reader.undelivered() + unread.value_or(0));
   if (std::exchange(progress_, progress) != progress) {
     progressed_ = now;
   }
-  return now - progressed_ >= tunnel::StreamEnd::kPatience;
+  look_again_in(std::clamp((now - progressed_) / 2, kSoonestLook, kLatestLook));
+  const bool may_be_blocked = !reader.has_finished() && reader.backlog() > kBufferSize;
+  const Duration patience =
+      unread || may_be_blocked ? StreamEnd::kPatience : StreamEnd::kBlindPatience;
+  return !reader.broken() && (has_more_to_get || reader.undelivered() > 0) &&
+         now - progressed_ < patience;
+}
+
+void DirectStream::look_again_in(Duration time) {
+  timer_.expires_after(time);
+  timer_.async_wait([self = shared_from_this()](std::error_code cancelled) {
+    if (!cancelled) {
+      self->tell(Kind::kWritable);
+    }
+  });
 }
 
 void DirectStream::await(Socket::wait_type what, bool& waiting) {

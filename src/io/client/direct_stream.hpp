@@ -33,7 +33,11 @@ class DirectStream : public std::enable_shared_from_this<DirectStream> {
 
  private:
   void try_next(tunnel::Ending otherwise);
-  bool has_waited_enough(const ProgramSocket& program, Instant now);
+  // Returns whether both directions are over.
+  bool pass_clean_ends(ProgramSocket& program);
+  // Whether an error must still wait for the bytes before it.
+  bool awaits_reader(const ProgramSocket& reader, bool has_more_to_get, Instant now);
+  void look_again_in(Duration time);
   void await(asio::socket_base::wait_type what, bool& waiting);
   void tell(client::Event::Kind kind);
 
