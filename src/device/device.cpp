@@ -6,6 +6,7 @@ namespace refract::device {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
+constexpr Duration kPauseAfterLoss = 900ms;
 
 // Nobody expects an error for a multicast, and it is no business of a relay's.
 bool is_between_hosts(const auto& packet) {
@@ -98,7 +99,8 @@ void Device::handle_ending(StreamId id, tunnel::Ending ending, Instant now) {
   }
   close(*found);
   found->stream.reset();
-  found->expires = now + 1s;
+  found->expires = now + kPauseAfterLoss;
+  next_sweep_ = std::min(next_sweep_, found->expires);
 }
 
 void Device::handle_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload,

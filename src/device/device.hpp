@@ -33,7 +33,6 @@ class Device {
   void release(uint16_t peer_port, Instant now) { connections_.release(peer_port, now); }
 
   void handle_timer(Instant now);
-  // Only handle_packet() and handle_timer() change it.
   [[nodiscard]] Instant next_timer() const { return next_sweep_; }
 
  private:

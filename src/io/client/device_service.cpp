@@ -98,11 +98,16 @@ class DeviceService : private device::Host {
     }
     if (const auto ending = router().ending(id)) {
       core_.handle_ending(id, *ending, now());
+      arm();
     }
   }
 
   void settle() {
     loop_.settle();
+    arm();
+  }
+
+  void arm() {
     if (core_.next_timer() < armed_) {
       armed_ = core_.next_timer();
       timer_.expires_at(armed_);

@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "device/bench.hpp"
+#include "wire/error.hpp"
+
+namespace refract::device {
+namespace {
+
+TEST(Names, NoAddressIsGivenTwiceWheneverTheClientIsKilled) {
+  uint32_t stored = kFirstForNames;
+  std::set<IpAddress> given;
+  for (const int count : {1, 0, 1023, 1024, 1025, 3000, 1}) {
+    Names names(stored, [&](uint32_t end) {
+      stored = end;
+      return true;
+    });
+    for (int name = 0; name < count; ++name) {
+      ASSERT_TRUE(given.insert(names.assign(std::to_string(name)).value()).second);
+    }
+  }
+}
+
+TEST(Names, GivesNoneThatIsNotStoredOrIsBeyondTheRange) {
+  bool has_disk = false;
+  Names names(kEndOfNames - Names::kReservedAtOnce, [&](uint32_t) { return has_disk; });
+  EXPECT_FALSE(names.assign("first"));
+  has_disk = true;
+  for (uint32_t name = 0; name < Names::kReservedAtOnce; ++name) {
+    ASSERT_TRUE(is_made_up(names.assign(std::to_string(name)).value()));
+  }
+  EXPECT_FALSE(names.assign("last"));
+  EXPECT_TRUE(names.assign("0"));
+}
+
+TEST(Names, ForgetsTheLongestUnused) {
+  Bench bench;
+  const IpAddress used = *bench.names.assign("used"), idle = *bench.names.assign("idle");
+  for (size_t name = 1; name < Names::kMost; ++name) {
+    ASSERT_EQ(bench.names.name_at(used), "used");
+    bench.names.assign(std::to_string(name));
+  }
+  EXPECT_FALSE(bench.names.name_at(idle));
+}
+
+// The answer's code, and how many records it has.
+std::pair<int, int> outcome(Bench& bench, ByteView query) {
+  const Bytes answer = answer_query(query, bench.names, bench.rules);
+  return {answer.at(3) & 15, answer.at(7)};
+}
+
+TEST(Dns, DeniesOnlyWhatItKnows) {
+  Bench bench;
+  bench.rules.add("nas.lan");
+  EXPECT_EQ(outcome(bench, query_for("News.Example")), std::pair(0, 1));
+  EXPECT_TRUE(bench.names.address_of("news.example"));
+  EXPECT_EQ(outcome(bench, query_for("news.example", 28)), std::pair(0, 0));
+  EXPECT_EQ(outcome(bench, query_for("news.example", 15)), std::pair(4, 0));
+  EXPECT_EQ(outcome(bench, query_for("nas.lan")), std::pair(0, 1));
+  for (const char* name :
+       {"tv.lan", "wpad", "a.onion", "192.0.2.1", "a b.example", "use-application-dns.net"}) {
+    EXPECT_EQ(outcome(bench, query_for(name)), std::pair(3, 0)) << name;
+  }
+}
+
+TEST(Dns, RefusesWhatIsMalformed) {
+  Bench bench;
+  Bytes query = query_for("a-bank.example");
+  for (size_t size = 12; size < query.size(); ++size) {
+    EXPECT_EQ(outcome(bench, ByteView(query).first(size)), std::pair(1, 0));
+  }
+  query[14] = '.';
+  EXPECT_EQ(outcome(bench, query), std::pair(3, 0));
+  query[2] |= 0x80;
+  EXPECT_TRUE(answer_query(query, bench.names, bench.rules).empty());
+}
+
+TEST(DirectRules, CoverWholeLabelsAndPrefixesOfTheirOwnFamily) {
+  DirectRules rules;
+  EXPECT_FALSE(rules.covers("bank.example"));
+  rules.add_lines("# Mine\n Bank.example. # savings\n\n192.0.2.77/25\n::/0");
+  for (const char* host :
+       {"bank.example", "WWW.bank.example.", "192.0.2.127", "::ffff:192.0.2.1", "2001:db8::1"}) {
+    EXPECT_TRUE(rules.covers(host)) << host;
+  }
+  for (const char* host : {"mybank.example", "bank.example.org", "example", "192.0.2.128", "",
+                           "*udp", "a/.bank.example"}) {
+    EXPECT_FALSE(rules.covers(host)) << host;
+  }
+}
+
+TEST(DirectRules, ANameLeadsToALocalAddressOnlyByARuleForThat) {
+  DirectRules rules;
+  rules.add("192.168.1.0/24");
+  for (const char* address : {"192.168.1.9", "203.0.113.1"}) {
+    EXPECT_TRUE(rules.may_lead_to(*IpAddress::parse(address))) << address;
+  }
+  for (const char* address : {"192.168.2.9", "127.0.0.1", "0.0.0.0", "::", "::1", "240.1.1.1"}) {
+    EXPECT_FALSE(rules.may_lead_to(*IpAddress::parse(address))) << address;
+  }
+}
+
+TEST(DirectRules, ABadOneIsNamedWithItsLine) {
+  for (const std::string rule :
+       {"*.example", "10.0.0.0/33", "10.0.0", "https://a.example", ".", "банк.рф"}) {
+    EXPECT_THAT([&] { DirectRules().add_lines("a.example\n" + rule); },
+                testing::ThrowsMessage<Error>(testing::StartsWith("line 2: \"" + rule)));
+  }
+}
+
+}  // namespace
+}  // namespace refract::device
