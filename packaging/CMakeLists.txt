@@ -8,7 +8,9 @@ function(install_documents part)
 endfunction()
 
 install_documents(client)
-install(PROGRAMS refract-browser TYPE BIN COMPONENT client)
+install(PROGRAMS refract-browser refract-device TYPE BIN COMPONENT client)
+install(FILES systemd/refract-device.service systemd/refract-device-block.service
+        DESTINATION lib/systemd/system COMPONENT client)
 install(FILES systemd/refract-client.service DESTINATION lib/systemd/user COMPONENT client)
 install(FILES apparmor/refract-client DESTINATION /etc/apparmor.d/abstractions COMPONENT client)
 
@@ -31,6 +33,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS ca-certificates)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME refract-client)
+set(CPACK_DEBIAN_CLIENT_PACKAGE_RECOMMENDS "iproute2, nftables")
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "A local proxy that reaches blocked sites through connections to allowed ones.")
 set(CPACK_DEBIAN_STATION_PACKAGE_NAME refract-station)
 set(CPACK_DEBIAN_STATION_PACKAGE_SUGGESTS "chromium, curl")

@@ -198,6 +198,7 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
 
         plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4),
                   play(story, host, host, bank, site)) for story in stories]
+    lab.stop(host, "ruled")
     for story, ways in zip(stories, plays):
         plain, tunnelled, direct = ([part.result() for part in way] for way in ways)
         assert (tunnelled == plain, direct == plain) == (True, True), story
@@ -222,3 +223,4 @@ def test_an_unprivileged_client_is_sent_its_device(lab, folder):
             socket.send_fds(child, [b"x"], [tun.fileno()])
     assert "Courier" in lab.output(host, ["curl", "-fsS", "-m", PATIENCE, PAGE])
     assert not lab.listening(host, 1080)
+    lab.stop(host, "child")
