@@ -49,6 +49,7 @@ io::Devices make_sealed_devices() {
   io::checked(mount("bpf", "/sys/fs/bpf", "bpf", 0, nullptr), "mount a BPF file system");
   const char* script = R"(set -e
     echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6
+    ip link set lo up
     for name in west east back; do
       ip link add $name mtu 3400 up type veth peer name $name-far mtu 3400
       ip link set $name-far up
@@ -102,7 +103,10 @@ struct Kernel {
   io::RingReader ring{maps.replace_rings(), maps.shared().checker_sleeps[0],
                       [this](const auto& copy) { hellos.push_back(copy); }};
 
-  Kernel() { io::attach("/sys/fs/bpf", devices, maps, io::Programs(maps)); }
+  Kernel() {
+    maps.pin("/sys/fs/bpf");
+    io::attach("/sys/fs/bpf", devices, maps, io::Programs(maps));
+  }
 };
 
 class KernelPath : public DataPath {

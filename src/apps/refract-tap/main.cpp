@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include "apps/refract-tap/census.hpp"
+#include "config/section.hpp"
 #include "io/station/daemon.hpp"
 #include "io/station/unit_check.hpp"
 #include "io/system/program.hpp"
@@ -17,20 +19,32 @@ int main(int argc, char** argv) {
   io::Path pin_folder;
   bool only_check = false;
   bool only_detach = false;
-  app.add_option("--fleet", fleet_file, "The fleet file")->required();
-  app.add_option("--name", name, "This tap's name in it")->required();
+  app.add_option("--fleet", fleet_file, "The fleet file; a census needs none");
+  app.add_option("--name", name, "This tap's name in it");
   app.add_option("--pin-dir", pin_folder,
                  "Where the data path is pinned (default: /sys/fs/bpf/refract/NAME)");
   auto* check = app.add_flag("--check", only_check, "Say what this host lacks, and change nothing");
-  app.add_flag("--detach", only_detach, "Stop forwarding, and forget every flow")->excludes(check);
+  auto* detach = app.add_flag("--detach", only_detach, "Stop forwarding, and forget every flow");
+  CensusOptions census;
+  add_census_options(app, census)->excludes(check, detach->excludes(check));
 
   return io::run_program(app, argc, argv, [&] {
+    if (fleet_file.empty() && census.seconds == 0) {
+      throw CLI::RequiredError("--fleet");
+    }
+    if (name.empty() && census.mirrors.empty()) {
+      throw CLI::RequiredError("--name");
+    }
+    if (pin_folder.empty()) {
+      pin_folder = "/sys/fs/bpf/refract/" + config::tidy(name);
+    }
+    if (census.seconds > 0) {
+      print_census(census, pin_folder);
+      return;
+    }
     const io::FleetFiles files(fleet_file);
     const config::Fleet fleet = files.fleet();
     const config::Tap& self = fleet.tap(name);
-    if (pin_folder.empty()) {
-      pin_folder = "/sys/fs/bpf/refract/" + self.name;
-    }
     if (only_detach) {
       const io::Descriptor lock = io::lock_folder(pin_folder);
       io::detach(pin_folder);

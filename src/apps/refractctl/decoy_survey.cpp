@@ -15,6 +15,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
+#include "config/site_name.hpp"
 #include "cover/profile.hpp"
 #include "io/survey/browsing.hpp"
 #include "io/survey/verdict.hpp"
@@ -76,11 +77,7 @@ std::string host_in(std::string_view word) {
   std::string host = config::tidy(word);
   host.erase(0, host.starts_with("https://") ? 8 : 0);
   host.erase(host.find_last_not_of("./") + 1);
-  // A resolver would take a number for an address, and a lone word for a machine of this network.
-  const size_t dot = host.rfind('.');
-  if (dot == std::string::npos || !absl::ascii_isalpha(host[dot + 1]) || host.front() == '.' ||
-      host.front() == '-' || host.size() > 240 ||
-      host.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-._") != std::string::npos) {
+  if (!config::is_site_name(host)) {
     throw Error("\"{}\" is not a site's host name, such as news.example",
                 absl::CHexEscape(std::string(word)));
   }
@@ -210,12 +207,6 @@ void run_all(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner
   });
 }
 
-bool is_host_name(const std::string& word) try {
-  return host_in(word) == word;
-} catch (const Error&) {
-  return false;
-}
-
 // Surveys the hosts whose files these sites embed, unless the station has ever known them. Nobody
 // asked for them, so one that cannot be a decoy is no failure.
 void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Examiner& examiner,
@@ -229,7 +220,7 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
   }
   std::vector<Job> more;
   for (const auto& [host, embedding] : found) {
-    if (!is_host_name(host) || state.former.contains(host) ||
+    if (!config::is_site_name(host) || state.former.contains(host) ||
         std::ranges::count(jobs, host, &Job::host) > 0) {
       continue;
     }

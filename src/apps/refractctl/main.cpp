@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
   ctl::add_recover(app);
   ctl::add_nodes(app);
   ctl::add_decoys(app);
+  ctl::add_decoy_candidates(app);
   ctl::add_decoy_check(app);
   ctl::add_decoy_survey(app);
   ctl::add_decoy_record(app);

@@ -9,9 +9,6 @@ namespace {
 
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-// The time that a relay needs for a claim, beyond its round trip to the gate.
-constexpr Milliseconds kLeastSlack = 2ms;
-
 }  // namespace
 
 Examiner::Examiner(const io::FleetFiles& folder)

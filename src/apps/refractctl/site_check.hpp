@@ -6,6 +6,9 @@
 
 namespace refract::ctl {
 
+// The time that a relay needs for a claim, beyond its round trip to the gate.
+inline constexpr std::chrono::milliseconds kLeastSlack = 2ms;
+
 struct Finding {
   bool fine = false;
   std::string text;

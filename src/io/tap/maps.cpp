@@ -30,7 +30,7 @@ std::vector<Shape> shapes(tap::Geometry geometry) {
       {"archive_ring", kArray, sizeof(tap::Archived), geometry.archive_size},
       {"queues", kArray, sizeof(tap::Queue), geometry.queues},
       {"pair_keys", kArray, sizeof(backplane::PairKey), tap::kPairKeys},
-      {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kRings},
+      {"rings", BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(int), tap::kCensusRing + 1},
       {"ports", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
       {"client_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},
       {"decoy_fork", BPF_MAP_TYPE_DEVMAP, sizeof(bpf_devmap_val), tap::kInterfaceCount},

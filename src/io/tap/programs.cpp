@@ -29,22 +29,28 @@ int keep_complaint(libbpf_print_level level, const char* format, va_list argumen
 
 }  // namespace
 
-Programs::Programs(const Maps& maps) : object_(nullptr, bpf_object__close) {
+BpfObject load_object(std::string_view compiled,
+                      const std::function<int(const std::string&)>& map_named) {
   libbpf_set_print(keep_complaint);
-  object_.reset(bpf_object__open_mem(refract_tap_object,
-                                     refract_tap_object_end - refract_tap_object, nullptr));
-  if (!object_) {
+  BpfObject object(bpf_object__open_mem(compiled.data(), compiled.size(), nullptr),
+                   bpf_object__close);
+  if (!object) {
     throw Error("cannot read the built-in XDP program: {}", complaints);
   }
   bpf_map* map = nullptr;
-  bpf_object__for_each_map(map, object_.get()) {
-    checked(bpf_map__reuse_fd(map, maps.fd(bpf_map__name(map))), "hand a map to the XDP program");
+  bpf_object__for_each_map(map, object.get()) {
+    checked(bpf_map__reuse_fd(map, map_named(bpf_map__name(map))), "hand a map to the XDP program");
   }
-  if (bpf_object__load(object_.get()) != 0) {
+  if (bpf_object__load(object.get()) != 0) {
     throw Error("the kernel refused the XDP program, which needs Linux 5.18 or later:\n{}",
                 complaints);
   }
+  return object;
 }
+
+Programs::Programs(const Maps& maps)
+    : object_(load_object({refract_tap_object, refract_tap_object_end},
+                          [&](const std::string& map) { return maps.fd(map); })) {}
 
 int Programs::ingress(tap::Interface interface) const {
   constexpr std::array kNames{"tap_client", "tap_decoy", "tap_backplane"};

@@ -10,11 +10,13 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 43;
+inline constexpr uint32_t kLayoutVersion = 44;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
 inline constexpr uint32_t kRings = 32;
+// One more is for a census of servers.
+inline constexpr uint32_t kCensusRing = kRings;
 
 inline uint32_t ring_for(uint32_t queue, uint32_t checker, uint32_t checkers) {
   return queue % (kRings / checkers) * checkers + checker;
@@ -237,6 +239,8 @@ struct Shared {
   bool is_renumbered = false;
   // Until an entry has left one, no packet looks for a remnant.
   bool has_remnants = false;
+  // Handshakes with any server are copied to kCensusRing.
+  bool takes_census = false;
   // The client's port has no carrier (link_watch.hpp).
   Instant link_down_until;
 

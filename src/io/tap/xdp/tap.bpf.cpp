@@ -1,5 +1,6 @@
 // The data path's entry points in XDP.
 
+#include "io/tap/xdp/census_in_line.hpp"
 #include "tap/path/answer.hpp"
 #include "tap/path/encapsulate.hpp"
 
@@ -58,6 +59,7 @@ extern "C" {
 
 [[gnu::section("xdp")]] int tap_client(xdp_md* context) {
   return with_host(context, [](Host& host) {
+    show_to_census(host, refract::Side::kClient);
     const Verdict verdict = forward_from_client(host);
     const bool is_held = verdict == Verdict::kToBackplane && hold_packet(host) != 0;
     return carry_out(is_held ? Verdict::kDrop : verdict);
@@ -65,7 +67,10 @@ extern "C" {
 }
 
 [[gnu::section("xdp")]] int tap_decoy(xdp_md* context) {
-  return with_host(context, [](Host& host) { return carry_out(forward_from_decoy(host)); });
+  return with_host(context, [](Host& host) {
+    show_to_census(host, refract::Side::kDecoy);
+    return carry_out(forward_from_decoy(host));
+  });
 }
 
 [[gnu::section("xdp")]] int tap_backplane(xdp_md* context) {

@@ -1,0 +1,30 @@
+#include <cstdlib>
+
+#include "census/candidates.hpp"
+#include "census/counter.hpp"
+#include "census/hellos.hpp"
+#include "wire/error.hpp"
+
+// The input is tried as a hello, as frames that may be cut short, and as a stored census.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace refract;
+  const ByteView input(data, size);
+  census::name_asked_for(input);
+  census::Counter counter({}, {});
+  for (Reader frames(input); !frames.empty();) {
+    const ByteView start = frames.prefixed(1);
+    const uint32_t whole = start.size() + frames.u8();
+    for (size_t i = 0; i < census::Counter::kLeastReported; ++i) {
+      counter.count(start, whole, {});
+    }
+  }
+  if (const auto taken = counter.census({}); census::Census::parse(taken.to_text()) != taken) {
+    std::abort();
+  }
+  try {
+    census::find_candidates({{census::Census::parse(as_text(input))}}, 3ms);
+  } catch (const Error&) {
+    return 0;
+  }
+  return 0;
+}

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "census/counter.hpp"
+#include "io/tap/maps.hpp"
+
+struct ring_buffer;
+
+namespace refract::io {
+
+// Hands a counter the kernel's copies of handshakes, for as long as it lives.
+class CensusFeed {
+ public:
+  // From the data path that is pinned in that folder, whether or not its daemon runs.
+  CensusFeed(census::Counter& counter, const Path& pin_folder);
+  // From all the frames on these interfaces.
+  CensusFeed(census::Counter& counter, std::span<const std::string> mirrors);
+  CensusFeed(const CensusFeed&) = delete;
+  ~CensusFeed();
+
+  // Counts the copies that are waiting. False if it has fallen so far behind that some may be lost.
+  bool read();
+
+  // The data path has been detached, or feeds a later census.
+  [[nodiscard]] bool is_cut_off() const;
+
+ private:
+  explicit CensusFeed(census::Counter& counter);
+  static int take(void* self, void* data, size_t size);
+
+  census::Counter& counter_;
+  Descriptor ring_;
+  std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> reader_;
+  census::Counter::Time booted_;
+  // Bytes in this read.
+  size_t taken_ = 0;
+
+  Path pin_folder_;
+  std::optional<Maps> maps_;
+  uint32_t ring_id_ = 0;
+
+  std::vector<Descriptor> sockets_;
+};
+
+}  // namespace refract::io

@@ -1,0 +1,1 @@
+refract_test(census refract_census refract_tap)
