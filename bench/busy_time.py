@@ -1,8 +1,11 @@
 """How long cores are busy, with interrupts and the kernel's work on packets.
 
-/proc/stat goes by what each tick of the kernel finds. A shard whose rounds divide the tick is
-always met in the same phase, and has read half as busy as it was. So each core is sampled here at a
-period that nothing else keeps to, and is idle only if the sample finds it halted. That needs root.
+Each of two measures can read too low, so this takes the higher.
+
+/proc/stat may go by what each tick of the kernel finds. A shard whose rounds divide the tick is
+always met in the same phase, and has read half as busy as it was. So each core is also sampled, at
+a period that nothing else keeps to, which needs root. But no sample can be taken in an interrupt,
+so those that wake a halted core pass for idleness.
 """
 
 import ctypes
@@ -24,6 +27,7 @@ _SOFTWARE, _CPU_CLOCK, _WITH_ADDRESS, _SAMPLE, _CLOSE_ON_EXEC = 1, 0, 1, 9, 8
 _HEAD_AT, _TAIL_AT = 1024, 1032
 # Ten minutes of samples.
 _RING = 4 << 20
+HALTING = "safe_halt|^(default|poll|mwait|intel|io)_idle|^cpu_idle_poll"
 
 
 @cache
@@ -31,7 +35,13 @@ def _halting_code() -> list[range]:
     rows = map(str.split, Path("/proc/kallsyms").read_text().splitlines())
     symbols = sorted((int(row[0], 16), row[2]) for row in rows)
     return [range(start, end) for (start, name), (end, _) in pairwise(symbols)
-            if re.search("safe_halt|^(default|poll|mwait|intel|io)_idle|^cpu_idle_poll", name)]
+            if re.search(HALTING, name)]
+
+
+def _idle_seconds(core: int) -> float:
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    row = next(row for row in rows if row[0] == f"cpu{core}")
+    return (int(row[4]) + int(row[5])) / os.sysconf("SC_CLK_TCK")
 
 
 class _Sampler:
@@ -45,6 +55,7 @@ class _Sampler:
         self._ring = mmap.mmap(descriptor, mmap.PAGESIZE + _RING)
         os.close(descriptor)
         self._read_at, self._busy = time.monotonic(), 0.0
+        self._core, self._idle = core, _idle_seconds(core)
 
     def _take_addresses(self) -> list[int]:
         head, tail = struct.unpack_from("QQ", self._ring, _HEAD_AT)
@@ -62,7 +73,9 @@ class _Sampler:
         if addresses := self._take_addresses():
             halts = {at for at in set(addresses) if any(at in code for code in self._halting)}
             share = sum(at not in halts for at in addresses) / len(addresses)
-            self._read_at, self._busy = now, self._busy + share * (now - self._read_at)
+            seconds, idle = now - self._read_at, _idle_seconds(self._core)
+            self._busy += max(share * seconds, seconds - (idle - self._idle))
+            self._read_at, self._idle = now, idle
         return self._busy
 
 

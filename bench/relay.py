@@ -157,6 +157,8 @@ def main() -> int:
     arguments.add_argument("--rates", type=float, nargs="+", help="to try, in place of the search")
     arguments.add_argument("--slow", action="store_true",
                            help="pages on the sanitizer build, which is easier to overload")
+    arguments.add_argument("--profile", action="store_true",
+                           help="say where a page's time goes, which needs perf and costs a little")
     arguments.add_argument("--shards", type=int, default=8, help="to set beside one")
     args = arguments.parse_args()
     figures = []

@@ -77,6 +77,7 @@ class Search:
 
 
 def _search(rig: PagesRig, args: Namespace, taps: int) -> Search:
+    rig.is_profiled = args.profile
     search = Search([_step(rig, rate) for rate in args.rates or [args.first_rate]])
     while not args.rates and (rate := search.next_rate()):
         search.steps.append(_step(rig, rate))

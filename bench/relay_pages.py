@@ -15,6 +15,7 @@ from bench.affinity import confined_to
 from bench.busy_time import busy_seconds
 from bench.crowds import Crowd
 from bench.relay_cores import Cores, pin, set_relay_apart, set_tap_apart
+from bench.relay_profile import Profile
 from bench.users import quantile
 from lab import fleet, lifecycle, links, network, profiles, station, wiring
 from lab.plan import Options
@@ -106,6 +107,7 @@ class PagesRig:
         self._decoy_cores = decoy_cores
         self._crowd = Crowd(lab, len(cores.others))
         self._wired = 0
+        self.is_profiled = False
         self._direct: dict[int, float] = {}
 
     def _totals(self) -> Counter[str]:
@@ -202,9 +204,13 @@ class PagesRig:
             self._crowd.order(verb, self._arrivals(strangers, start))
         _sleep_until(start + FILLING_SECONDS)
         before = self._totals()
+        profile = (Profile(self.lab.dir / "perf.data", self._cores.measured, self._tap_cores)
+                   if self.is_profiled else None)
         _sleep_until(start + _STEP_SECONDS)
         done = self._totals()
         done.subtract(before)
+        if profile:
+            profile.stop()
         while (sum(load.page < count for load in self._crowd.loads("page")) < count
                and time.time() < start + _STEP_SECONDS + patience):
             time.sleep(0.5)
@@ -214,6 +220,8 @@ class PagesRig:
         step = self._judge(rate + newcomers, range(counted), count, done, before["time"],
                            self._crowd.wire_bytes() - wire, self._missed() - missed)
         self._crowd.restart()
+        if profile:
+            print(profile.summary(max(1, step.carried * done["time"])), file=sys.stderr)
         return step
 
     def _judge(self, rate: float, counted: range, users: int, done: Counter[str], since: float,
