@@ -4,12 +4,17 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <numeric>
 #include <thread>
 
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {
 namespace {
+
+FrameSenders senders_for(const Endpoint& tap) {
+  return PortQueues(std::span(&tap.address, 1)).open_for_next_shard();
+}
 
 TEST(BackplaneSocket, KeepsDatagramsApartOnAWayThatIsNotEthernet) {
   BackplaneSocket sender(kAnyLoopbackPort);
@@ -48,7 +53,7 @@ TEST(BackplaneSocket, SendsJoinedEmitsToTheGatewayOfTheirRoute) {
       echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null)"),
               0);
     const Endpoint tap = *Endpoint::parse("198.19.1.1:7000");
-    BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"));
+    BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"), senders_for(tap));
     const auto write = [&](backplane::Kind kind, size_t size) {
       Bytes message(size, 0x41);
       message[offsetof(backplane::Header, kind)] = static_cast<uint8_t>(kind);
@@ -104,7 +109,7 @@ TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
       ip address add 198.19.0.1/24 dev near
       ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near)"),
               0);
-    BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"));
+    BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"), senders_for(tap));
     Poller idle;
     const auto ping_arrives = [&](size_t size) {
       Bytes ping(size, 0x41);
@@ -123,6 +128,117 @@ TEST(BackplaneSocket, ReachesATapAtOnceAfterItsKernelHasForgottenTheWay) {
     // The sender looks its hop up again after a second.
     std::this_thread::sleep_for(1010ms);
     EXPECT_TRUE(ping_arrives(200));
+  }).join();
+}
+
+// A relay's port, with a tap at its far end. The kernel's stack can send nothing by it.
+class Cable {
+ public:
+  Cable() {
+    EXPECT_EQ(unshare(CLONE_NEWNET), 0);
+    tap_ = across_a_cable(address_);
+    EXPECT_EQ(std::system(R"(set -e
+      ip link set near up
+      ip address add 198.19.0.1/24 dev near
+      ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near
+      tc qdisc add dev near root pfifo limit 0)"),
+              0);
+  }
+
+  PortQueues queues() { return PortQueues(std::span(&address_.address, 1)); }
+
+  // It has found its way.
+  std::unique_ptr<BackplaneSocket> start_shard(PortQueues& queues) {
+    auto shard = std::make_unique<BackplaneSocket>(
+        Endpoint{*IpAddress::parse("198.19.0.1"), next_port_++}, queues.open_for_next_shard());
+    send(*shard, {100}, backplane::Kind::kPing);
+    return shard;
+  }
+
+  void send(BackplaneSocket& shard, const std::vector<size_t>& sizes,
+            backplane::Kind kind = backplane::Kind::kEmit) {
+    for (const size_t size : sizes) {
+      std::ranges::fill(shard.datagram(address_, size), static_cast<uint8_t>(kind));
+    }
+    shard.send_due({});
+  }
+
+  std::vector<size_t> receive(size_t count) {
+    Poller idle;
+    std::vector<size_t> sizes;
+    poll_until(idle, [&] {
+      tap_->receive([&](ByteView datagram) { sizes.push_back(datagram.size()); });
+      return sizes.size() >= count;
+    });
+    return sizes;
+  }
+
+ private:
+  Endpoint address_ = *Endpoint::parse("198.19.0.2:7000");
+  std::unique_ptr<BackplaneSocket> tap_;
+  uint16_t next_port_ = 7000;
+};
+
+TEST(BackplaneSocket, ShardsShareAPortsOnlyQueue) {
+  std::jthread([] {
+    Cable cable;
+    PortQueues queues = cable.queues();
+    const std::array shards{cable.start_shard(queues), cable.start_shard(queues)};
+    // More than the queue's memory holds.
+    std::vector<size_t> sizes(700);
+    std::iota(sizes.begin(), sizes.end(), 100);
+    for (const auto& shard : shards) {
+      cable.send(*shard, sizes);
+      EXPECT_EQ(cable.receive(sizes.size()), sizes);
+    }
+  }).join();
+}
+
+TEST(BackplaneSocket, WhatIsSentWhileThePortIsDownNeverLeaves) {
+  std::jthread([] {
+    Cable cable;
+    PortQueues queues = cable.queues();
+    const auto shard = cable.start_shard(queues);
+    ASSERT_EQ(std::system("ip link set near down"), 0);
+    cable.send(*shard, std::vector<size_t>(100, 200));
+    EXPECT_EQ(shard->next_sending(), kNever);
+    ASSERT_EQ(std::system("ip link set near up"), 0);
+    cable.send(*shard, {300});
+    EXPECT_EQ(cable.receive(1), std::vector<size_t>{300});
+  }).join();
+}
+
+TEST(BackplaneSocket, NoFrameIsLongerThanItsPortsMtu) {
+  std::jthread([] {
+    Cable cable;
+    ASSERT_EQ(std::system("ip link set near mtu 1000"), 0);
+    PortQueues queues = cable.queues();
+    cable.send(*cable.start_shard(queues), {973, 972});
+    EXPECT_EQ(cable.receive(1), std::vector<size_t>{972});
+  }).join();
+}
+
+TEST(BackplaneSocket, AFrameThatThePortDropsHoldsUpNoOther) {
+  std::jthread([] {
+    Cable cable;
+    ASSERT_EQ(std::system("ip link set near mtu 3400"), 0);
+    PortQueues queues = cable.queues();
+    // The far end takes 1,500 bytes.
+    std::vector<size_t> sizes(700, 3000);
+    sizes.push_back(100);
+    cable.send(*cable.start_shard(queues), sizes);
+    EXPECT_EQ(cable.receive(1), std::vector<size_t>{100});
+  }).join();
+}
+
+TEST(BackplaneSocket, ReachesATapWhileAnotherRelayHasThePortsQueue) {
+  std::jthread([] {
+    Cable cable;
+    std::array queues{cable.queues(), cable.queues()};
+    const std::array relays{cable.start_shard(queues[0]), cable.start_shard(queues[1])};
+    ASSERT_EQ(std::system("tc qdisc delete dev near root"), 0);
+    cable.send(*relays[1], {200});
+    EXPECT_EQ(cable.receive(1), std::vector<size_t>{200});
   }).join();
 }
 
@@ -145,7 +261,7 @@ TEST(BackplaneSocket, SendsNothingByAWiderRouteWhileItsPortIsDown) {
         ip neighbour add 198.19.0.2 lladdr 02:00:00:00:00:07 dev near)"),
                 0);
       ASSERT_EQ(std::system(neighbour), 0);
-      BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"));
+      BackplaneSocket sender(*Endpoint::parse("198.19.0.1:7000"), senders_for(tap));
       const auto send = [&](BackplaneSocket& from, backplane::Kind kind, size_t size) {
         Bytes message(size, 0x41);
         message[offsetof(backplane::Header, kind)] = static_cast<uint8_t>(kind);

@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   std::string fleet;
   std::string name;
   std::vector<std::string> public_addresses;
+  std::optional<bool> rounds;
   bool check = false;
   app.add_option("--fleet", fleet, "The fleet file")->required()->type_name("FILE");
   app.add_option("--name", name, "This relay's name in it")->required()->type_name("NAME");
@@ -16,10 +17,14 @@ int main(int argc, char** argv) {
       ->envname("REFRACT_PUBLIC_ADDRESSES")
       ->delimiter(',')
       ->type_name("ADDRESS");
+  app.add_option("--rounds", rounds,
+                 "For measuring: work in rounds always or never, whatever the load")
+      ->envname("REFRACT_ROUNDS")
+      ->type_name("yes|no");
   app.add_flag("--check", check, "Say what this host or its files lack, and change nothing");
   return refract::io::run_program(app, argc, argv, [&] {
     const refract::io::FleetFiles files(fleet);
-    refract::io::RelayOptions options{.name = name};
+    refract::io::RelayOptions options{.name = name, .rounds = rounds};
     for (const std::string& text : public_addresses) {
       const auto prefix = refract::Prefix::parse(text);
       if (!prefix) {

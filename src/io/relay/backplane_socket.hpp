@@ -16,10 +16,15 @@ namespace refract::io {
 // A shard's UDP port. What the kernel does not take is lost, as it would be on a wire.
 class BackplaneSocket final : public backplane::Packer {
  public:
-  explicit BackplaneSocket(const Endpoint& local);
+  // Datagrams for a port that has none of the senders go through the kernel's stack.
+  explicit BackplaneSocket(const Endpoint& local, FrameSenders senders = {});
   BackplaneSocket(BackplaneSocket&&) = delete;
 
   [[nodiscard]] int fd() const { return socket_.get(); }
+
+  // These also see to the frames that wait for a full port.
+  void send_due(Instant now);
+  [[nodiscard]] Instant next_sending() const { return std::min(next_timer(), retry_at_); }
 
   // Reads one batch.
   void receive(const std::function<void(ByteView)>& handle);
@@ -39,12 +44,19 @@ class BackplaneSocket final : public backplane::Packer {
   struct Way {
     std::optional<NextHop> hop;
     Instant asked = Instant::min();
+    FrameSender* frames = nullptr;
+    // Seconds in a row for which it has been on Ethernet, and has had none.
+    unsigned slow_for = 0;
   };
 
   void send(std::span<const backplane::Datagram> datagrams) override;
+  void review(Way& way, const IpAddress& tap);
+  void flush_frames();
 
+  Endpoint local_;
   Descriptor socket_;
-  FrameSender frames_;
+  FrameSenders senders_;
+  Instant retry_at_ = kNever;
   absl::flat_hash_map<IpAddress, Way> ways_;
   Bytes incoming_;
   // Set up once, since a batch is mostly far from full.

@@ -1,60 +1,95 @@
 #include "io/relay/frame_sender.hpp"
 
+#include <net/if.h>
+
+#include "io/station/card.hpp"
 #include "wire/ipv4.hpp"
 
 namespace refract::io {
 namespace {
 
-iovec piece_of(ByteView bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
+constexpr size_t kUdpSize = 8;
+constexpr size_t kOuterSize = frame::kEthernetSize + frame::kIpv4Size + kUdpSize;
+static_assert(kOuterSize + backplane::kMaxJoined <= XdpQueue::kChunkSize);
 
 uint32_t in_network_order(const Endpoint& endpoint) {
   return raw::load<uint32_t>(endpoint.address.raw().data());
 }
 
-}  // namespace
-
-// With protocol 0 it receives nothing.
-FrameSender::FrameSender(const Endpoint& local)
-    : local_(local),
-      socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "open a packet socket")) {}
-
-void FrameSender::add(const backplane::Datagram& datagram, int interface,
-                      const ByteArray<6>& ethernet) {
-  Frame& frame = frames_[count_];
-  frame.to = {.sll_family = AF_PACKET,
-              .sll_protocol = __builtin_bswap16(frame::kIpv4Type),
-              .sll_ifindex = interface,
-              .sll_halen = sizeof ethernet};
-  std::ranges::copy(ethernet, frame.to.sll_addr);
-
-  // The MAC covers every byte, so UDP needs no checksum.
-  frame.ip_and_udp = {0, backplane::service_of(datagram.kind())};
-  uint8_t* udp = &frame.ip_and_udp[frame::kIpv4Size];
-  const size_t size = frame.ip_and_udp.size() + datagram.size;
-  write_ipv4(frame.ip_and_udp.data(), frame::kUdp, size, in_network_order(local_),
+// The MAC covers every byte, so UDP needs no checksum.
+void write_frame(const Endpoint& from, const backplane::Datagram& datagram, const NextHop& hop,
+                 uint8_t* out) {
+  std::fill_n(out, kOuterSize, 0);
+  std::ranges::copy(hop.ethernet.value_or(ByteArray<6>{}), out);
+  std::ranges::copy(hop.own_ethernet, out + 6);
+  raw::store_be16(out + 12, frame::kIpv4Type);
+  uint8_t* ip = out + frame::kEthernetSize;
+  ip[1] = backplane::service_of(datagram.kind());
+  write_ipv4(ip, frame::kUdp, frame::kIpv4Size + kUdpSize + datagram.size, in_network_order(from),
              in_network_order(datagram.to));
-  raw::store_be16(udp, local_.port);
+  uint8_t* udp = ip + frame::kIpv4Size;
+  raw::store_be16(udp, from.port);
   raw::store_be16(udp + 2, datagram.to.port);
-  raw::store_be16(udp + 4, size - frame::kIpv4Size);
-
-  frame.pieces[0] = piece_of(frame.ip_and_udp);
-  std::ranges::transform(datagram.messages(), &frame.pieces[1], piece_of);
-  messages_[count_].msg_hdr = {.msg_name = &frame.to,
-                               .msg_namelen = sizeof frame.to,
-                               .msg_iov = frame.pieces.data(),
-                               .msg_iovlen = 1U + datagram.count};
-  if (++count_ == kBatch) {
-    flush();
+  raw::store_be16(udp + 4, kUdpSize + datagram.size);
+  out += kOuterSize;
+  for (const ByteView message : datagram.messages()) {
+    out = std::ranges::copy(message, out).out;
   }
 }
 
-// A frame that the kernel refuses is skipped.
-void FrameSender::flush() {
-  for (size_t next = 0; next < count_;) {
-    next += std::max(sendmmsg(fd(), &messages_[next], count_ - next, 0), 1);
+}  // namespace
+
+void FrameSender::add(const Endpoint& from, const backplane::Datagram& datagram,
+                      const NextHop& hop) {
+  const size_t size = kOuterSize + datagram.size;
+  // Nothing else on this way keeps an overlong Measure from the driver.
+  if (size > frame::kEthernetSize + hop.mtu) {
+    return;
   }
-  count_ = 0;
+  MutableBytes room = waiting_.empty() ? socket_.add(size) : MutableBytes();
+  if (room.empty() && waiting_.size() < kMostWaiting) {
+    room = waiting_.emplace_back(size);
+  }
+  if (!room.empty()) {
+    write_frame(from, datagram, hop, room.data());
+  }
+}
+
+bool FrameSender::flush() {
+  for (MutableBytes room;
+       !waiting_.empty() && !(room = socket_.add(waiting_.front().size())).empty();
+       waiting_.pop_front()) {
+    std::ranges::copy(waiting_.front(), room.begin());
+  }
+  const XdpSocket::Port port = socket_.flush();
+  if (port == XdpSocket::Port::kDown) {
+    waiting_.clear();
+  }
+  return port != XdpSocket::Port::kFull && waiting_.empty();
+}
+
+PortQueues::PortQueues(std::span<const IpAddress> taps) {
+  for (const IpAddress& tap : taps) {
+    const NextHop hop = NextHop::to(tap, std::nullopt).value_or(NextHop{});
+    std::array<char, IF_NAMESIZE> name{};
+    if (hop.own_ethernet != ByteArray<6>{} && !ports_.contains(hop.interface) &&
+        if_indextoname(hop.interface, name.data()) != nullptr) {
+      ports_[hop.interface].resize(std::max<size_t>(Card::of(name.data()).queues, 1));
+    }
+  }
+}
+
+FrameSenders PortQueues::open_for_next_shard() {
+  FrameSenders senders;
+  for (auto& [interface, queues] : ports_) {
+    const size_t index = shards_ % queues.size();
+    if (!queues[index]) {
+      queues[index] = std::make_shared<XdpQueue>(interface, index);
+    }
+    senders.emplace(interface, queues[index]);
+  }
+  ++shards_;
+  return senders;
 }
 
 }  // namespace refract::io

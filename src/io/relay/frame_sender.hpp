@@ -1,41 +1,51 @@
 #pragma once
 
-#include <linux/if_packet.h>
-#include <sys/socket.h>
+#include <deque>
+#include <map>
 
-#include "io/station/descriptor.hpp"
+#include "io/relay/next_hop.hpp"
+#include "io/relay/xdp_socket.hpp"
 #include "wire/backplane/packer.hpp"
 
 namespace refract::io {
 
-// Sends UDP datagrams through a packet socket, which spares each the kernel's route look-up,
-// firewall and checksum. They still pass the interface's queue, and captures see them.
+// Hands UDP datagrams to one port's driver as whole frames. That spares each the kernel's route
+// look-up, firewall, checksum and queueing discipline, and no capture on this host sees it.
 class FrameSender {
  public:
-  // Needs CAP_NET_RAW.
-  explicit FrameSender(const Endpoint& local);
-  FrameSender(FrameSender&&) = delete;
+  // So many wait here while the port is full, and any more are lost.
+  static constexpr size_t kMostWaiting = 2048;
 
-  // The datagram's bytes must stay until flush().
-  void add(const backplane::Datagram& datagram, int interface, const ByteArray<6>& ethernet);
-  void flush();
+  explicit FrameSender(std::shared_ptr<XdpQueue> queue) : socket_(std::move(queue)) {}
 
-  [[nodiscard]] int fd() const { return socket_.get(); }
+  bool bind() { return socket_.bind(); }
+  [[nodiscard]] bool is_bound() const { return socket_.is_bound(); }
+
+  // The hop must be on Ethernet.
+  void add(const Endpoint& from, const backplane::Datagram& datagram, const NextHop& hop);
+  // False if frames still wait for the port.
+  bool flush();
 
  private:
-  static constexpr size_t kBatch = 64;
+  XdpSocket socket_;
+  std::deque<Bytes> waiting_;
+};
 
-  struct Frame {
-    sockaddr_ll to;
-    ByteArray<28> ip_and_udp;
-    std::array<iovec, 1 + backplane::kMostJoined> pieces;
-  };
+// By the index of their interface.
+using FrameSenders = std::map<int, FrameSender>;
 
-  Endpoint local_;
-  Descriptor socket_;
-  std::array<Frame, kBatch> frames_{};
-  std::array<mmsghdr, kBatch> messages_{};
-  size_t count_ = 0;
+// Deals the queues of the Ethernet ports that lead to the taps to a relay's shards.
+class PortQueues {
+ public:
+  explicit PortQueues(std::span<const IpAddress> taps);
+
+  // Needs CAP_NET_RAW and CAP_NET_ADMIN. Throws Error.
+  FrameSenders open_for_next_shard();
+
+ private:
+  // A queue is opened when a shard first needs it.
+  std::map<int, std::vector<std::shared_ptr<XdpQueue>>> ports_;
+  size_t shards_ = 0;
 };
 
 }  // namespace refract::io

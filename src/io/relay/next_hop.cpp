@@ -37,6 +37,15 @@ std::optional<NextHop> NextHop::to(const IpAddress& address, const std::optional
     }
     hop.prefix_length = last->prefix_length;
   }
+  const ifinfomsg port{.ifi_index = hop.interface};
+  auto link = ask_rtnetlink(RTM_GETLINK, backplane::bytes_of(port), sizeof port);
+  if (!link.contains(IFLA_MTU)) {
+    return last;
+  }
+  hop.mtu = raw::load<uint32_t>(link[IFLA_MTU].data());
+  if (link[IFLA_ADDRESS].size() == hop.own_ethernet.size()) {
+    std::ranges::copy(link[IFLA_ADDRESS], hop.own_ethernet.begin());
+  }
   auto neighbour =
       ask_about(RTM_GETNEIGH, ndmsg{.ndm_family = AF_INET, .ndm_ifindex = hop.interface},
                 route.contains(RTA_GATEWAY) ? route[RTA_GATEWAY] : address.raw());

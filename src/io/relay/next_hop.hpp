@@ -11,6 +11,9 @@ struct NextHop {
   int interface = 0;
   // Nothing if the way is not Ethernet, or the kernel has yet to find the neighbour.
   std::optional<ByteArray<6>> ethernet;
+  // The interface's, or zeros if it is not Ethernet.
+  ByteArray<6> own_ethernet{};
+  uint32_t mtu = 0;
   // Of the narrowest route that has led by this interface.
   uint8_t prefix_length = 0;
   // The kernel has forgotten it, as it does when the port loses its carrier. It asks only once a

@@ -33,15 +33,25 @@ Duration Poller::wait(Instant deadline) {
   std::array<epoll_event, 32> events;
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
   const Instant woke = boot_now();
-  for (int i = 0; i < count; ++i) {
-    const uint64_t mark = events[i].data.u64;
+  hand_out(std::span(events).first(std::max(count, 0)), woke);
+  return std::min(woke - start, patience);
+}
+
+void Poller::drain() {
+  std::array<epoll_event, 512> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  hand_out(std::span(events).first(std::max(count, 0)), boot_now());
+}
+
+void Poller::hand_out(std::span<const epoll_event> events, Instant now) {
+  for (const epoll_event& event : events) {
+    const uint64_t mark = event.data.u64;
     const int fd = static_cast<int32_t>(mark);
     const Slot slot = slots_[fd];
     if (slot.watcher != nullptr && slot.generation == mark >> 32) {
-      slot.watcher->handle_events(fd, events[i].events, woke);
+      slot.watcher->handle_events(fd, event.events, now);
     }
   }
-  return std::min(woke - start, patience);
 }
 
 }  // namespace refract::io

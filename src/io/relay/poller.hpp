@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <span>
 #include <vector>
 
 #include "io/station/descriptor.hpp"
@@ -28,6 +29,8 @@ class Poller {
   // Hands out one small batch of events, waiting for it until `deadline` at most. Returns how long
   // it slept.
   Duration wait(Instant deadline);
+  // Hands out all events that are there, or a great many.
+  void drain();
 
  private:
   struct Slot {
@@ -35,6 +38,8 @@ class Poller {
     // Tells an event of a closed descriptor from one of the next with its number.
     uint32_t generation = 0;
   };
+
+  void hand_out(std::span<const epoll_event> events, Instant now);
 
   Descriptor epoll_;
   std::vector<Slot> slots_;

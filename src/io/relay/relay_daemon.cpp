@@ -266,9 +266,13 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   crypto::Random random = system_random();
   SourcePorts ports(random);
   reserve_huge_pages(settings->self().shards, settings->self().max_megabytes);
+  std::vector<IpAddress> taps;
+  std::ranges::transform(settings->fleet().taps, std::back_inserter(taps), &config::Tap::address);
+  PortQueues queues(taps);
   Shards shards;
   for (unsigned index = 0; index < settings->self().shards; ++index) {
-    shards.push_back(std::make_unique<ShardThread>(settings, index, ports));
+    shards.push_back(std::make_unique<ShardThread>(settings, index, ports,
+                                                   queues.open_for_next_shard(), options.rounds));
   }
   NatWatch nat;
   nat.look(settings->self(), shards);

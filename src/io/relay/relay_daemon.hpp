@@ -10,6 +10,10 @@ struct RelayOptions {
   std::string name;
   // In addition to those that the fleet file gives it.
   std::vector<Prefix> public_addresses;
+  // Whether shards work in rounds, whatever their load. Rounds save processor time but make packets
+  // up to 0.2 ms late, so by default only busy shards do. Set it to let the classifier compare the
+  // two (journal/shard-io.md).
+  std::optional<bool> rounds;
 };
 
 // Runs the relay until SIGTERM or SIGINT. Throws Error if it cannot start.
