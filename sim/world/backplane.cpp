@@ -111,7 +111,7 @@ Instant Node::to_global(Instant local) const {
 
 void Node::Outlet::send(std::span<const backplane::Datagram> datagrams) {
   for (const backplane::Datagram& datagram : datagrams) {
-    node_.world_.backplane->send(node_, datagram.to, datagram.bytes());
+    node_.world_.backplane->send(node_, datagram.to, to_bytes(datagram.bytes));
   }
 }
 

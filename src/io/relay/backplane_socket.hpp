@@ -49,6 +49,8 @@ class BackplaneSocket final : public backplane::Packer {
     unsigned slow_for = 0;
   };
 
+  uint8_t* borrow(const Endpoint& to) override;
+  void give_back(uint8_t* room) override;
   void send(std::span<const backplane::Datagram> datagrams) override;
   void review(Way& way, const IpAddress& tap);
   void flush_frames();

@@ -21,12 +21,19 @@ class FrameSender {
   bool bind() { return socket_.bind(); }
   [[nodiscard]] bool is_bound() const { return socket_.is_bound(); }
 
-  // The hop must be on Ethernet.
-  void add(const Endpoint& from, const backplane::Datagram& datagram, const NextHop& hop);
+  // Room for a datagram, from where add() need not copy it, or null.
+  uint8_t* lend();
+  // It ignores room that is not its own.
+  void take_back(const uint8_t* room);
+
+  // The hop must be on Ethernet. Says whether lent room has gone with the datagram.
+  bool add(const Endpoint& from, const backplane::Datagram& datagram, const NextHop& hop);
   // False if frames still wait for the port.
   bool flush();
 
  private:
+  bool add_copy(ByteView frame);
+
   XdpSocket socket_;
   std::deque<Bytes> waiting_;
 };

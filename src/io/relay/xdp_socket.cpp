@@ -12,11 +12,19 @@ namespace {
 
 // A port holds so many of our frames at most, which is 1.4 ms at 10 Gbit/s.
 constexpr uint32_t kChunks = 512;
-constexpr size_t kMemory = kChunks * XdpQueue::kChunkSize;
+constexpr size_t kPageSize = 4096;
+constexpr size_t kMemory = kChunks * kPageSize;
 // What the kernel takes in one call.
 constexpr uint32_t kBatch = 32;
 // Few enough that the idle shards of a queue leave chunks for the others.
 constexpr size_t kHand = 4;
+
+// Chunks start at different places in their pages, and so in different sets of the cache.
+uint64_t chunk_at(uint64_t offset) {
+  constexpr uint64_t kLine = 64;
+  const uint64_t page = offset / kPageSize;
+  return page * kPageSize + page % ((kPageSize - XdpQueue::kChunkSize) / kLine) * kLine;
+}
 
 Descriptor open_socket() {
   return Descriptor(checked(socket(AF_XDP, SOCK_RAW | SOCK_CLOEXEC, 0), "open an AF_XDP socket"));
@@ -67,7 +75,7 @@ XdpQueue::XdpQueue(int interface, uint32_t index)
   std::memset(&memory, 0, sizeof memory);
   memory.addr = reinterpret_cast<uintptr_t>(memory_.get());
   memory.len = kMemory;
-  memory.chunk_size = kChunkSize;
+  memory.chunk_size = kPageSize;
   checked(setsockopt(socket_.get(), SOL_XDP, XDP_UMEM_REG, &memory, sizeof memory),
           "lock 2 MB for each shard's frames (LimitMEMLOCK)");
   completed_ = make_ring<uint64_t>(socket_.get(), XDP_UMEM_COMPLETION_RING, 2 * kChunks,
@@ -75,8 +83,8 @@ XdpQueue::XdpQueue(int interface, uint32_t index)
   // The kernel insists on these two.
   set_option(socket_.get(), SOL_XDP, XDP_UMEM_FILL_RING, 1);
   set_option(socket_.get(), SOL_XDP, XDP_TX_RING, 1);
-  for (uint64_t chunk = 0; chunk < kMemory; chunk += kChunkSize) {
-    free_.push_back(chunk);
+  for (uint64_t page = 0; page < kMemory; page += kPageSize) {
+    free_.push_back(chunk_at(page));
   }
 }
 
@@ -90,14 +98,17 @@ bool XdpQueue::bind() {
 }
 
 // The last to come back go first, while they are still in the cache.
-void XdpQueue::deal(std::vector<uint64_t>& hand, size_t count) {
+void XdpQueue::deal(std::vector<uint64_t>& hand, size_t spared) {
   const std::scoped_lock lock(mutex_);
   const uint32_t end = read(*completed_.producer);
   for (uint32_t next = *completed_.consumer; next != end; ++next) {
-    free_.push_back(completed_[next]);
+    free_.push_back(chunk_at(completed_[next]));
   }
   publish(*completed_.consumer, end);
-  for (; hand.size() < count && !free_.empty(); free_.pop_back()) {
+  for (; hand.size() > kHand; hand.pop_back()) {
+    free_.push_back(hand.back());
+  }
+  for (; hand.size() < kHand && free_.size() > spared; free_.pop_back()) {
     hand.push_back(free_.back());
   }
 }
@@ -119,19 +130,37 @@ bool XdpSocket::bind() {
   return is_bound_;
 }
 
-MutableBytes XdpSocket::add(size_t size) {
-  if (added_ - taken_ == kBatch && flush() != Port::kFree) {
-    return {};
-  }
+uint8_t* XdpSocket::take_chunk(size_t spared) {
   if (chunks_.empty()) {
-    queue_->deal(chunks_, kHand);
+    queue_->deal(chunks_, spared);
     if (chunks_.empty()) {
-      return {};
+      return nullptr;
     }
   }
-  const xdp_desc& slot = ring_[added_++] = {chunks_.back(), static_cast<uint32_t>(size)};
+  const uint64_t chunk = chunks_.back();
   chunks_.pop_back();
-  return frame_of(slot);
+  return memory() + chunk;
+}
+
+uint64_t XdpSocket::offset_of(const uint8_t* place) const {
+  return reinterpret_cast<uintptr_t>(place) - reinterpret_cast<uintptr_t>(memory());
+}
+
+bool XdpSocket::owns(const uint8_t* place) const { return offset_of(place) < kMemory; }
+
+void XdpSocket::give_back(const uint8_t* place) {
+  chunks_.push_back(chunk_at(offset_of(place)));
+  if (chunks_.size() > 2 * kHand) {
+    queue_->deal(chunks_, 0);
+  }
+}
+
+bool XdpSocket::add(ByteView frame) {
+  if (added_ - taken_ == kBatch && flush() != Port::kFree) {
+    return false;
+  }
+  ring_[added_++] = {offset_of(frame.data()), static_cast<uint32_t>(frame.size())};
+  return true;
 }
 
 XdpSocket::Port XdpSocket::flush() {
@@ -152,16 +181,12 @@ XdpSocket::Port XdpSocket::flush() {
   return Port::kFree;
 }
 
-MutableBytes XdpSocket::frame_of(const xdp_desc& slot) const {
-  return {static_cast<uint8_t*>(queue_->memory_.get()) + slot.addr, slot.len};
-}
-
 // What is in the ring cannot be taken back, and leaves when the port is up again. A flow's packet
 // must not appear minutes late.
 void XdpSocket::blank_frames() {
   constexpr size_t kAddresses = 12;
   for (uint32_t count = taken_; count != added_; ++count) {
-    std::ranges::fill(frame_of(ring_[count]).subspan(kAddresses), 0);
+    std::fill_n(memory() + ring_[count].addr + kAddresses, ring_[count].len - kAddresses, 0);
   }
 }
 

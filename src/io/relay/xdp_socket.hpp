@@ -29,7 +29,7 @@ struct XdpRing {
 // such memory, so where a port has fewer queues than the relay has shards, they share it.
 class XdpQueue {
  public:
-  static constexpr size_t kChunkSize = 4096;
+  static constexpr size_t kChunkSize = 3584;
 
   // Needs CAP_NET_RAW. Throws Error.
   XdpQueue(int interface, uint32_t index);
@@ -38,8 +38,8 @@ class XdpQueue {
   friend class XdpSocket;
 
   bool bind();
-  // Moves free chunks to `hand` until that has `count`, if there are so many.
-  void deal(std::vector<uint64_t>& hand, size_t count);
+  // Gives `hand` a few chunks while more than `spared` are free, or takes what it has too many.
+  void deal(std::vector<uint64_t>& hand, size_t spared);
 
   int interface_;
   uint32_t index_;
@@ -64,14 +64,21 @@ class XdpSocket {
   // Until the port is removed.
   [[nodiscard]] bool is_bound() const { return is_bound_; }
 
-  // Room for one more frame, or none if the queue is full.
-  MutableBytes add(size_t size);
+  // A chunk to write a frame in, or null unless more than `spared` are free.
+  uint8_t* take_chunk(size_t spared);
+  // These take any address in a chunk.
+  [[nodiscard]] bool owns(const uint8_t* place) const;
+  void give_back(const uint8_t* place);
+
+  // The frame lies in a chunk, which goes with it. False if the port takes no more now.
+  bool add(ByteView frame);
   // Hands the frames to the port. While that is full they wait for the next call, and while it is
   // down they are lost.
   Port flush();
 
  private:
-  [[nodiscard]] MutableBytes frame_of(const xdp_desc& slot) const;
+  [[nodiscard]] uint8_t* memory() const { return static_cast<uint8_t*>(queue_->memory_.get()); }
+  [[nodiscard]] uint64_t offset_of(const uint8_t* place) const;
   void blank_frames();
 
   std::shared_ptr<XdpQueue> queue_;

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kMeasureInterval = 2s;
 constexpr size_t kShortMeasure = kHeaderSize + sizeof(Measure);
 
+// Only an urgent message may leave ahead of the packets that wait for a busy shard's next round.
+Instant due_of(Kind kind, Instant now) { return is_urgent(kind) ? kAtOnce : now; }
+
 // A tap moves only when it restarts, so a silent one is sought at its old port and its new in
 // turn.
 void seek(Tap& tap, Instant now) {
@@ -214,13 +217,13 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
 }
 
 void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now) {
-  const MutableBytes room = prepare(tap, body.size());
+  const MutableBytes room = prepare(tap, body.size(), due_of(kind, now));
   std::ranges::copy(body, room.begin());
   seal(tap, kind, number, room, now);
 }
 
 void Port::send_padded(Tap& tap, Kind kind, ByteView body, size_t size, Instant now) {
-  const MutableBytes room = prepare(tap, size - kHeaderSize);
+  const MutableBytes room = prepare(tap, size - kHeaderSize, due_of(kind, now));
   std::fill(std::ranges::copy(body, room.begin()).out, room.end(), 0);
   seal_datagram(self_, tap.key, tap.channel, {.kind = kind, .to = {tap.id}, .time = now},
                 {room.data() - kHeaderSize, kHeaderSize + body.size()});

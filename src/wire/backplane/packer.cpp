@@ -1,6 +1,9 @@
 #include "wire/backplane/packer.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "wire/error.hpp"
 #include "wire/frame.hpp"
@@ -20,31 +23,100 @@ bool is_reset(ByteView emit) {
   return (packet[tcp + kFlagsAt] & Layout::kRst) != 0;
 }
 
+bool fits(const Datagram& datagram, size_t size, size_t count, size_t room) {
+  return datagram.bytes.size() + size <= room && datagram.count + count <= kMostJoined;
+}
+
+MutableBytes extend(Datagram& datagram, size_t size, size_t count) {
+  datagram.bytes = {datagram.bytes.data(), datagram.bytes.size() + size};
+  datagram.count += count;
+  return datagram.bytes.last(size);
+}
+
 }  // namespace
 
-Bytes Datagram::bytes() const {
-  Bytes whole;
-  for (const ByteView message : messages()) {
-    append(whole, message);
+void Packer::set_round(Duration round) {
+  if (round > 0ns) {
+    round_ = round;
+    rounds_until_ = kNever;
+  } else if (rounds_until_ == kNever) {
+    rounds_until_ = held_.empty() ? Instant::min()
+                                  : std::ranges::max_element(held_, {}, &Held::due)->due + kSlack;
   }
-  return whole;
+}
+
+void Packer::hold_until(Instant due) {
+  due_ = due == kAtOnce || due > rounds_until_ ? due
+                                               : std::max(round_after(due - kSlack), next_round_);
 }
 
 MutableBytes Packer::datagram(const Endpoint& to, size_t size) {
   if (size > kMaxJoined) {
     throw Error("a message of {} bytes does not fit in a datagram", size);
   }
-  if (held_.size() == kMostHeld) {
+  settle();
+  if (held_.size() >= kMostHeld) {
     send_until(kNever);
   }
-  if (free_.empty()) {
-    free_.push_back(std::make_unique_for_overwrite<Slot>());
+  holder_ = find_company(to, size);
+  if (holder_ != nullptr) {
+    return newest_ = extend(holder_->datagram, size, 1);
   }
-  held_.push_back({due_, std::move(free_.back()), to, static_cast<uint16_t>(size), room_});
-  free_.pop_back();
-  unused_ = std::min(unused_, free_.size());
-  next_due_ = std::min(next_due_, due_);
-  return MutableBytes(*held_.back().slot).first(size);
+  holder_ = &hold(to, size, due_);
+  holder_->room = room_;
+  return newest_ = holder_->datagram.bytes;
+}
+
+// It takes the message for an Emit, as nearly all are that have a time.
+Packer::Held* Packer::find_company(const Endpoint& to, size_t size) {
+  // Any that is missed here is found by pack(), at the price of a copy.
+  constexpr ptrdiff_t kMostTried = 32;
+  if (due_ == kAtOnce || due_ > rounds_until_) {
+    return nullptr;
+  }
+  const auto end = held_.rbegin() + std::min(std::ssize(held_), kMostTried);
+  const auto last = std::find_if(held_.rbegin(), end, [&](const Held& each) {
+    return each.due <= due_ && each.datagram.to == to;
+  });
+  const bool joins =
+      last != end && last->due == due_ && last->is_emit && fits(last->datagram, size, 1, room_);
+  return joins ? &*last : nullptr;
+}
+
+Packer::Held& Packer::hold(Endpoint to, size_t size, Instant due) {
+  uint8_t* const borrowed = borrow(to);
+  std::unique_ptr<Slot> slot;
+  if (borrowed == nullptr) {
+    if (free_.empty()) {
+      free_.push_back(std::make_unique_for_overwrite<Slot>());
+    }
+    slot = std::move(free_.back());
+    free_.pop_back();
+    unused_ = std::min(unused_, free_.size());
+  }
+  next_due_ = std::min(next_due_, due);
+  const Datagram datagram{
+      .to = to, .bytes = {slot ? slot->data() : borrowed, size}, .is_borrowed = !slot};
+  return held_.emplace_back(Held{due, datagram, std::move(slot)});
+}
+
+void Packer::settle() {
+  Held* const holder = std::exchange(holder_, nullptr);
+  if (holder == nullptr) {
+    return;
+  }
+  const bool may_follow = is_emit(newest_) && !is_reset(newest_);
+  Datagram& datagram = holder->datagram;
+  if (datagram.count == 1) {
+    holder->is_emit = is_emit(newest_);
+    holder->room = may_follow ? holder->room : 0;
+  } else if (!may_follow) {
+    --datagram.count;
+    datagram.bytes = datagram.bytes.first(datagram.bytes.size() - newest_.size());
+    Held& own = hold(datagram.to, newest_.size(), holder->due);
+    std::memcpy(own.datagram.bytes.data(), newest_.data(), newest_.size());
+    own.is_emit = is_emit(newest_);
+  }
 }
 
 // Frees what a burst has left, and nothing that steady load needs.
@@ -61,32 +133,40 @@ void Packer::trim(Instant now) {
 }
 
 void Packer::send_until(Instant until) {
+  settle();
   next_due_ = kNever;
   auto kept = held_.begin();
-  for (Held& message : held_) {
-    if (message.due <= until) {
-      pack(message);
-      free_.push_back(std::move(message.slot));
+  for (Held& held : held_) {
+    if (held.due <= until) {
+      pack(held);
+      if (held.slot) {
+        free_.push_back(std::move(held.slot));
+      }
     } else {
-      next_due_ = std::min(next_due_, message.due);
-      std::swap(*kept++, message);
+      next_due_ = std::min(next_due_, held.due);
+      *kept++ = std::move(held);
     }
   }
   held_.erase(kept, held_.end());
+  // Even if the call throws, or borrowed room would go back twice.
+  const absl::Cleanup forget = [&] { leaving_.clear(); };
   send(leaving_);
-  leaving_.clear();
 }
 
-void Packer::pack(const Held& message) {
-  const ByteView bytes(message.slot->data(), message.size);
-  auto last = std::find_if(leaving_.rbegin(), leaving_.rend(),
-                           [&](const Datagram& each) { return each.to == message.to; });
-  const bool joins = last != leaving_.rend() && last->size + message.size <= message.room &&
-                     last->count < kMostJoined && is_emit(last->parts[0]) && is_emit(bytes) &&
-                     !is_reset(bytes);
-  Datagram& datagram = joins ? *last : leaving_.emplace_back(Datagram{.to = message.to});
-  datagram.parts[datagram.count++] = bytes;
-  datagram.size += message.size;
+void Packer::pack(const Held& held) {
+  const Datagram& next = held.datagram;
+  const auto last = std::find_if(leaving_.rbegin(), leaving_.rend(),
+                                 [&](const Datagram& each) { return each.to == next.to; });
+  const size_t size = next.bytes.size();
+  if (last == leaving_.rend() || !fits(*last, size, next.count, held.room) ||
+      !is_emit(last->bytes)) {
+    leaving_.push_back(next);
+    return;
+  }
+  std::memcpy(extend(*last, size, next.count).data(), next.bytes.data(), size);
+  if (next.is_borrowed) {
+    give_back(next.bytes.data());
+  }
 }
 
 }  // namespace refract::backplane
