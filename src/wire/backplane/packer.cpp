@@ -19,8 +19,8 @@ bool is_emit(ByteView message) {
 bool is_reset(ByteView emit) {
   constexpr size_t kFlagsAt = 13;
   const ByteView packet = emit.subspan(kHeaderSize);
-  const size_t tcp = packet[0] >> 4 == 4 ? frame::kIpv4Size : frame::kIpv6Size;
-  return (packet[tcp + kFlagsAt] & Layout::kRst) != 0;
+  const size_t tcp = !packet.empty() && packet[0] >> 4 == 4 ? frame::kIpv4Size : frame::kIpv6Size;
+  return tcp + kFlagsAt < packet.size() && (packet[tcp + kFlagsAt] & Layout::kRst) != 0;
 }
 
 bool fits(const Datagram& datagram, size_t size, size_t count, size_t room) {
