@@ -540,6 +540,18 @@ TEST(Learner, TakesTheEventsOfAnOpenResponseAsPushes) {
   EXPECT_EQ(close.gap, 3540300us);
 }
 
+// A late ACK in the handshake makes the client seem farther, and so its close earlier.
+TEST(Learner, TakesNoAnswerForAbandonedThatTheCloseAcknowledges) {
+  StagedCapture capture;
+  capture.late_first_ack = 3ms;
+  capture.connect();
+  exchange(capture, "/", answer(1000));
+  capture.close();
+  for (const Side end : kSides) {
+    EXPECT_FALSE(Profile::parse(capture.learn({end}).profile).recordings[0].abandoned);
+  }
+}
+
 TEST(Learner, WarnsOfRequestsTooShortForAnOffer) {
   StagedCapture capture;
   capture.connect();

@@ -25,7 +25,7 @@ class StagedCapture {
     const crypto::Key random = random_.key();
     segment(Side::kClient, tcp::kSyn, {});
     wait(kOneWay).segment(Side::kServer, tcp::kSyn, {});
-    wait(kOneWay).segment(Side::kClient, 0, {});
+    wait(kOneWay + late_first_ack).segment(Side::kClient, 0, {});
     wait(1ms + stall)
         .message(Side::kClient, tls::HandshakeType::kClientHello, client_hello(random, host));
     wait(kOneWay).message(Side::kServer, tls::HandshakeType::kServerHello, server_hello());
@@ -91,6 +91,7 @@ class StagedCapture {
   }
 
   std::string key_log;
+  Duration late_first_ack{};
 
  private:
   static Bytes client_hello(const crypto::Key& random, std::string_view host) {

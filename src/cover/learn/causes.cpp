@@ -84,7 +84,8 @@ class Detective {
     uint32_t call = 0;
     std::optional<uint64_t> awaited;
     bool granted = false;
-    Instant answered = kNever;
+    // The server's event that completed the answer.
+    Index answered;
     bool open_ended = false;
     Instant last_sent;
     // The scene of its latest pushed event, and the server's event that was the first.
@@ -103,17 +104,17 @@ class Detective {
         }
       }
     }
-    for (const Event& event : events_.server) {
-      for (const Piece& piece : event.pieces) {
+    for (uint32_t i = 0; i < events_.server.size(); ++i) {
+      for (const Piece& piece : events_.server[i].pieces) {
         if (Stream* stream = stream_of(piece)) {
-          note_answer(*stream, piece, event.arrived);
+          note_answer(*stream, piece, i);
         }
       }
     }
   }
 
   // A client that has a whole body may cancel the stream before its formal end.
-  static void note_answer(Stream& stream, const Piece& piece, Instant arrived) {
+  static void note_answer(Stream& stream, const Piece& piece, uint32_t index) {
     if (piece.head) {
       stream.awaited = piece.head->content_length();
       stream.open_ended = is_dynamic(*piece.head) && !stream.awaited;
@@ -121,7 +122,7 @@ class Detective {
       *stream.awaited -= std::min<uint64_t>(*stream.awaited, piece.payload);
     }
     if (piece.last || stream.awaited == 0) {
-      stream.answered = std::min(stream.answered, arrived);
+      stream.answered = stream.answered.value_or(index);
     }
   }
 
@@ -349,6 +350,17 @@ class Detective {
     }
   }
 
+  // Whether a request from before the client's event `index` was still open at `sent`. Times rest
+  // on an estimate of the capture's distance, so an acknowledgement overrules them.
+  [[nodiscard]] bool awaits_answer(uint32_t index, const Event::Sending& sent) const {
+    return std::ranges::any_of(streams_, [&](const auto& entry) {
+      const Index answer = entry.second.answered;
+      return entry.second.request.front() < index &&
+             (!answer ||
+              (*answer >= sent.known && events_.server[*answer].arrived > sent.at + kLongGap / 4));
+    });
+  }
+
   void explain_pause(Side side, uint32_t index, uint32_t known) {
     const Side peer = other(side);
     const Instant at = events_[side][index].sent.at;
@@ -364,11 +376,11 @@ class Detective {
     });
     const Instant own_time = index > 0 ? events_[side][index - 1].sent.at : start_[side];
     cause.gap = at - (heard ? std::max(own_time, events_[peer][*heard].arrived) : own_time);
-    const Instant until = cause.place.lane == Lane::kEnding ? events_[side].back().sent.at : at;
-    cause.overlaps = side == Side::kClient && std::ranges::any_of(streams_, [&](const auto& entry) {
-                       return entry.second.request.front() < index &&
-                              entry.second.answered > until + kLongGap / 4;
-                     });
+    const size_t count = cause.place.lane == Lane::kEnding ? std::dynamic_extent : 1;
+    cause.overlaps =
+        side == Side::kClient &&
+        std::ranges::all_of(std::span(events_.client).subspan(index, count),
+                            [&](const Event& event) { return awaits_answer(index, event.sent); });
     if (cause.place.lane == Lane::kEnding) {
       cause.since_last_scene = at - start_[side];
     } else if (side == Side::kClient) {
