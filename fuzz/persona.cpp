@@ -1,6 +1,6 @@
 // Any persona that loads must make a hello.
 
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "tls/client.hpp"
 #include "wire/error.hpp"
 

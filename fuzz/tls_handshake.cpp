@@ -1,8 +1,8 @@
 // The input rewrites one of a server's handshake messages before it is signed and sealed, and then
 // follows the handshake as further messages, so it reaches the code behind the encryption.
 
-#include "sim/tls_server/persona.hpp"
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/persona.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "tls/client.hpp"
 
 using namespace refract;

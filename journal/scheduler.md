@@ -6,7 +6,7 @@ a third or more of their bytes come after a pause of up to five seconds. The onl
 lasts 3.7 s. The targets were a median load within 2x direct and at most 2 wire bytes per useful byte.
 
 **Method.** The lab is too slow and too noisy to tune on. So the real client runs in virtual time against the stand-in of
-`tests/client/world.cpp`, with learned profiles and the lab's laws for links and pages (`bench/pages_model`, `bench/model.py`). Figures
+`src/rehearsal/world.cpp`, with learned profiles and the lab's laws for links and pages (`bench/pages_model`, `bench/model.py`). Figures
 marked *model* come from there; docs/client.md has the lab's. On the same 96 pages the model gave 2.35 s at 2.08 wire bytes and the lab
 2.61 s at 2.08; direct loads took 1.24 s and 1.65 s. So the model is trusted for bytes and for differences, not for the ratio to direct.
 

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "connection.hpp"
+#include "rehearsal/connection.hpp"
 #include "web/pages.hpp"
 
 namespace refract::model {

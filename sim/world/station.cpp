@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cover/samples.hpp"
-#include "sim/tls_server/persona.hpp"
+#include "rehearsal/tls_server/persona.hpp"
 
 namespace refract::sim {
 namespace {

@@ -4,7 +4,7 @@
 #include "config/fleet.hpp"
 #include "config/keys.hpp"
 #include "cover/profile.hpp"
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "sim/world/scenario.hpp"
 
 namespace refract::sim {

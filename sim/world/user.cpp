@@ -1,6 +1,6 @@
 #include "sim/world/user.hpp"
 
-#include "sim/tls_server/persona.hpp"
+#include "rehearsal/tls_server/persona.hpp"
 #include "sim/world/decoy.hpp"
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"

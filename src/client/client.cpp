@@ -220,6 +220,11 @@ void Client::plan(Instant now) {
   if (session && session->saves_data && std::exchange(last_saved_, now) == Instant::min()) {
     host_.saves_data();
   }
+  for (const auto& each : sessions_.all()) {
+    if (const auto price = each->upload_meter.review(*each->tunnel, spent_, now)) {
+      host_.upload_is_costly(price->megabytes, price->seconds);
+    }
+  }
 }
 
 void Client::review_shortage(Instant now) {

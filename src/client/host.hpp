@@ -80,6 +80,8 @@ class Host {
   virtual void status_changed(Status /*status*/) {}
   // Said once, when small talk or pushes first wait for the idle budget.
   virtual void saves_data() {}
+  // What each megabyte of the upload under way takes, if that is a lot.
+  virtual void upload_is_costly(double /*megabytes*/, double /*seconds*/) {}
   // With kPagesWait, and whenever the relay changes its estimate.
   virtual void turn_expected(Duration /*wait*/) {}
   virtual void bundle_refused(std::string_view /*cause*/) {}

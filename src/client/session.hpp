@@ -8,6 +8,7 @@
 #include "client/decoy.hpp"
 #include "client/demand.hpp"
 #include "client/seat.hpp"
+#include "client/upload_meter.hpp"
 #include "crypto/tag.hpp"
 #include "tunnel/keys.hpp"
 #include "tunnel/tunnel.hpp"
@@ -78,6 +79,7 @@ struct Session {
   bool listens_dearly = false;
   // Its small talk, or its listening, waits for the idle budget.
   bool saves_data = false;
+  UploadMeter upload_meter;
   // Since then it has had frames without data to send, or a probe to answer.
   Instant owing = kNever;
   // Since then it has had bytes to send, and has sent no more than `sent_before`.

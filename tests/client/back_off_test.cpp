@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "client/world.hpp"
 #include "cover/samples.hpp"
 #include "known_bug.hpp"
+#include "rehearsal/world.hpp"
 
 namespace refract::client {
 namespace {

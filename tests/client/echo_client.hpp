@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "client/world.hpp"
 #include "cover/samples.hpp"
+#include "rehearsal/world.hpp"
 
 namespace refract::client {
 

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "client/world.hpp"
 #include "cover/samples.hpp"
 #include "known_bug.hpp"
+#include "rehearsal/world.hpp"
 
 namespace refract::client {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <brotli/encode.h>
 
-#include "sim/tls_server/persona.hpp"
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/persona.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "tls/support.hpp"
 
 namespace refract::tls {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "io/survey/persona_capture.hpp"
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "tls/support.hpp"
 #include "wire/error.hpp"
 

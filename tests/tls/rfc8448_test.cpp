@@ -1,6 +1,6 @@
 // The simple 1-RTT handshake of RFC 8448 section 3, byte for byte.
 
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 #include "tls/support.hpp"
 
 namespace refract::tls {

@@ -19,6 +19,7 @@ void add_decoy_candidates(CLI::App& app);
 void add_decoy_check(CLI::App& app);
 void add_decoy_survey(CLI::App& app);
 void add_decoy_record(CLI::App& app);
+void add_decoy_cost(CLI::App& app);
 void add_persona(CLI::App& app);
 void add_profile(CLI::App& app);
 void add_profile_probe(CLI::App& app);

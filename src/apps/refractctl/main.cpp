@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
   ctl::add_decoy_check(app);
   ctl::add_decoy_survey(app);
   ctl::add_decoy_record(app);
+  ctl::add_decoy_cost(app);
   ctl::add_persona(app);
   ctl::add_profile(app);
   ctl::add_profile_probe(app);

@@ -1,11 +1,11 @@
-#include "client/world.hpp"
+#include "rehearsal/world.hpp"
 
 #include <fmt/format.h>
 
 #include "cover/summary.hpp"
 #include "crypto/elligator.hpp"
 #include "crypto/offer.hpp"
-#include "sim/tls_server/persona.hpp"
+#include "rehearsal/tls_server/persona.hpp"
 #include "tunnel/cookie_frames.hpp"
 #include "tunnel/filler.hpp"
 #include "wire/absence.hpp"

@@ -2,7 +2,7 @@
 
 // Connections to the origin in virtual time, of which only sizes are modelled.
 
-#include "client/world.hpp"
+#include "rehearsal/world.hpp"
 
 namespace refract::model {
 

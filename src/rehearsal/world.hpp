@@ -5,9 +5,9 @@
 #include <set>
 
 #include "client/client.hpp"
-#include "client/network.hpp"
 #include "cover/dealer.hpp"
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/network.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 
 namespace refract::client {
 
@@ -123,6 +123,7 @@ class World : private Host {
   std::vector<Instant> dial_times;
   size_t profiles_received = 0;
   size_t notices_of_saving = 0;
+  std::vector<double> upload_prices;
   // Of profiles, starters and listings.
   size_t fetched_bytes = 0;
   size_t tokens_seen = 0;
@@ -147,6 +148,9 @@ class World : private Host {
   WallTime wall_time() override;
   void status_changed(Status status) override { statuses.push_back(status); }
   void saves_data() override { ++notices_of_saving; }
+  void upload_is_costly(double megabytes, double /*seconds*/) override {
+    upload_prices.push_back(megabytes);
+  }
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
   void bundle_refused(std::string_view cause) override { bundle_refusals.emplace_back(cause); }
   std::string system_roots() override { return machine_roots; }

@@ -1,4 +1,4 @@
-#include "sim/tls_server/tls_server.hpp"
+#include "rehearsal/tls_server/tls_server.hpp"
 
 #include "io/survey/authority.hpp"
 #include "tls/signature.hpp"

@@ -1,4 +1,4 @@
-#include "connection.hpp"
+#include "rehearsal/connection.hpp"
 
 namespace refract::model {
 namespace {

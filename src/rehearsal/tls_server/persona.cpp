@@ -1,4 +1,4 @@
-#include "sim/tls_server/persona.hpp"
+#include "rehearsal/tls_server/persona.hpp"
 
 #include "tls/messages.hpp"
 

@@ -1,2 +1,0 @@
-refract_library(sim_tls_server refract_io_survey)
-target_include_directories(refract_sim_tls_server PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,46 @@
+#include "client/upload_meter.hpp"
+
+namespace refract::client {
+namespace {
+
+constexpr uint64_t kLeastBacklog = 8'000;
+// An upload that waits for its destination's window has no backlog for a moment.
+constexpr Duration kLongestPause = 3s;
+// Each stretch of so many bytes on the wire is judged by itself.
+constexpr uint64_t kStretch = 5'000'000;
+constexpr double kCostly = 8;
+constexpr Duration kRepeatAfter = 10min;
+
+}  // namespace
+
+std::optional<UploadPrice> UploadMeter::review(const tunnel::Tunnel& tunnel, uint64_t spent,
+                                               Instant now) {
+  const Reading end{tunnel.counters(), spent, now};
+  if (now - last_backlog_ > kLongestPause) {
+    start_.reset();
+  }
+  if (tunnel.unsent() < kLeastBacklog) {
+    return std::nullopt;
+  }
+  last_backlog_ = now;
+  const Reading start = *(start_ = start_.value_or(end));
+  if (spent - start.spent < kStretch) {
+    return std::nullopt;
+  }
+  start_ = end;
+  const uint64_t sent = end.carried.sent - start.carried.sent;
+  // Otherwise the bytes were spent on pages.
+  if (sent <= end.carried.user_bytes - start.carried.user_bytes || now < silent_until_) {
+    return std::nullopt;
+  }
+  const UploadPrice price{
+      static_cast<double>(spent - start.spent) / static_cast<double>(sent),
+      std::chrono::duration<double>(now - start.at).count() * 1e6 / static_cast<double>(sent)};
+  if (price.megabytes < kCostly) {
+    return std::nullopt;
+  }
+  silent_until_ = now + kRepeatAfter;
+  return price;
+}
+
+}  // namespace refract::client

@@ -1,0 +1,1 @@
+refract_library(sim_tls_server refract_io_survey)

@@ -1,0 +1,48 @@
+// What the client and the operator are told of prices.
+
+#include "client/echo_client.hpp"
+#include "rehearsal/connection.hpp"
+#include "rehearsal/costs.hpp"
+
+namespace refract::client {
+namespace {
+
+Site without_uploads() { return site({.upload = 1500, .download = 40'000, .calls = 8}); }
+
+// Returns the megabytes on the wire.
+double exchange(World& world, size_t up, size_t down, size_t times = 1) {
+  const auto connection = model::proxied(world)("blocked.example");
+  for (size_t i = 0; i < times; ++i) {
+    connection->ask(up, down, [&] { --times; });
+  }
+  double when_told = 0;
+  const auto megabytes = [&] {
+    return static_cast<double>(world.up.bytes + world.down.bytes) / 1e6;
+  };
+  EXPECT_TRUE(world.run(10min, [&] {
+    when_told = world.upload_prices.empty() ? megabytes() : when_told;
+    return times == 0;
+  }));
+  EXPECT_TRUE(world.upload_prices.empty() || when_told < 7) << when_told;
+  return megabytes();
+}
+
+TEST(Price, OfACostlyUploadIsToldOnceAndEarly) {
+  World world({without_uploads()});
+  const double megabytes = exchange(world, 1'000'000, 100);
+  EXPECT_GT(megabytes, 15);
+  EXPECT_THAT(world.upload_prices,
+              testing::ElementsAre(testing::DoubleNear(megabytes, megabytes / 4)));
+}
+
+TEST(Price, IsNotToldOfACheapUploadNorOfManyRequests) {
+  World cheap(sites());
+  EXPECT_GT(exchange(cheap, 8'000'000, 100), 10);
+  EXPECT_THAT(cheap.upload_prices, testing::IsEmpty());
+  World browsing({without_uploads()});
+  EXPECT_GT(exchange(browsing, 500, 10'000, 1000), 10);
+  EXPECT_THAT(browsing.upload_prices, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace refract::client
