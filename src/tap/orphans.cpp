@@ -51,6 +51,8 @@ void Orphans::take_back_unused(Instant now) {
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
   constexpr Duration kLongestWait = 250ms;
+  // For a successor that has the visit. After that a reset is better than more silence.
+  constexpr Duration kLongestSearch = 1s;
   take_back_unused(now);
   std::erase_if(orphans_, [&](const auto& each) { return !is_orphan(*each.first, now); });
   if (is_isolated(shards_up, now)) {
@@ -77,6 +79,9 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     // Another tap may have had the client reset by now, and be gone when the successor asks.
     orphan.closed =
         static_cast<uint8_t>(review_owner(shared_, *entry, now) > backplane::kLastSuccession);
+    if (now - offers.first < kLongestSearch && orphan.closed == 0) {
+      orphan.will = entry->will;
+    }
     entry->offered = Entry::offer_mark(epoch);
     courier_.send(*successor, orphan, now);
     ++sent;

@@ -252,6 +252,17 @@ TEST_F(Fleet, TheGateOffersADeadRelaysFlowUntilItIsClaimed) {
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());
 }
 
+TEST_F(Fleet, OffersShowTheWillUntilAnySuccessorWillDo) {
+  pass(2, Side::kDecoy, flow.syn_ack());
+  tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
+  tell(kFirstRelay, {2}, Claim{.flow = flow.id, .will = {{'w'}, 1}});
+  silent = {kFirstRelay};
+  run(2s);
+  const Received offers = received(Kind::kOrphan);
+  EXPECT_EQ(offers.at(0).as<Orphan>().will.size, 1);
+  EXPECT_EQ(offers.back().as<Orphan>().will.size, 0);
+}
+
 TEST_F(Fleet, OffersThatNobodyTakesThinOut) {
   hand_off();
   silent = {kFirstRelay};

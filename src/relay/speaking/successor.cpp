@@ -59,6 +59,11 @@ cover::PerSide<uint64_t> position(const Will& will, const cover::Visit& visit, u
 
 }  // namespace
 
+bool lacks_visit(Context& context, const backplane::Orphan& orphan) {
+  const auto will = Will::open(orphan.will, context.wills(), orphan.flow);
+  return will && !context.settings->catalogue().profile(will->profile);
+}
+
 std::unique_ptr<Voice> succeed(Context& context, const Notices& notices,
                                const backplane::ClaimReply& won, Tap& gate, Instant now) {
   auto header = header_of(won.last);

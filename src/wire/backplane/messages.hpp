@@ -442,6 +442,9 @@ struct Tagged {
 // With `closed` the flow has had no owner for too long, and the winner only releases it.
 struct Orphan : Restore {
   static constexpr Kind kKind = Kind::kOrphan;
+
+  // A relay that lacks its visit leaves the flow to another. Empty once none has taken it for long.
+  Will will;
 };
 
 // Asks for a ping to a tap before its turn: the sender has started empty, or misses a neighbour.
