@@ -3,7 +3,7 @@
 // A site's pool is a rolling set of batches: profiles that were recorded after the listed one.
 // They lie in a fixed number of files, or slots, so no disk fills. The index says which to use.
 //
-// A batch first waits, until every relay has it. Then it is open, and relays hand out its shares.
+// A batch first waits, until the relays have it. Then it is open, and they hand out its shares.
 // When newer ones have displaced it, it is closed, and relays only play it. Once no client can be
 // playing it, its slot goes to a new batch. So a successor has the batch of every visit under way.
 

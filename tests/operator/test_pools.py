@@ -31,11 +31,17 @@ def test_a_batch_is_opened_with_no_new_bundle_and_is_recovered(ctl):
         relay / POOL / "0.profile").read_bytes()
 
 
-def test_a_batch_waits_while_a_relay_lacks_it(ctl):
+def test_a_batch_waits_while_most_relays_lack_it(ctl):
     with ctl.not_reaching("relay0"):
         add_batch(ctl, another_profile(0), ok=False)
     assert states(ctl.folder) == ["waiting"]
     add_batch(ctl, another_profile(0))
+    assert states(ctl.root / "relay0") == ["open"]
+
+
+def test_a_tap_that_is_down_holds_no_batch_up(ctl):
+    with ctl.not_reaching("tap0"):
+        assert "not every node has it" in add_batch(ctl, another_profile(0), ok=False)
     assert states(ctl.root / "relay0") == ["open"]
 
 

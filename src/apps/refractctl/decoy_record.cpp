@@ -90,10 +90,10 @@ std::vector<std::optional<cover::Profile>> visit_sites(const Examiner& examiner,
 
 void record_round(const io::FleetFiles& files, const Options& options) {
   // No site is visited for a batch that could only wait.
-  require_delivered(roll_pools(files, [](Change&) {}));
+  std::ignore = roll_pools(files, [](Change&) {});
   const auto batches = visit_sites(Examiner(files), options);
   size_t added = 0;
-  require_delivered(roll_pools(files, [&](Change& change) {
+  const bool delivered = roll_pools(files, [&](Change& change) {
     for (const std::optional<cover::Profile>& batch : batches) {
       if (!batch) {
         continue;
@@ -106,10 +106,11 @@ void record_round(const io::FleetFiles& files, const Options& options) {
         report("failed", batch->host, error.what());
       }
     }
-  }));
+  });
   if (added < batches.size()) {
     throw Error("{} of {} sites got no new batch", batches.size() - added, batches.size());
   }
+  require_delivered(delivered);
 }
 
 void record(const io::FleetFiles& files, Options options) {
@@ -133,15 +134,21 @@ void record(const io::FleetFiles& files, Options options) {
   record_round(files, options);
 }
 
-void add_by_hand(const io::FleetFiles& files, const io::Path& path) {
-  const cover::Profile batch = io::parse_file(
+cover::Profile read_batch(const io::Path& path) {
+  cover::Profile batch = io::parse_file(
       path, [](const std::string& stored) { return cover::Profile::parse(as_bytes(stored)); });
   if (const auto lack = batch.vetting.lack(path.string())) {
     throw Error("nothing was changed: {}", *lack);
   }
-  if (!roll_pools(files, [&](Change& change) { add_batch(files, change, batch); })) {
-    throw Error("the batch waits until every node has it; add it again when they are back");
-  }
+  return batch;
+}
+
+void add_by_hand(const io::FleetFiles& files, const std::vector<std::string>& paths) {
+  require_delivered(roll_pools(files, [&](Change& change) {
+    for (const std::string& path : paths) {
+      add_batch(files, change, read_batch(path));
+    }
+  }));
 }
 
 }  // namespace
@@ -165,10 +172,10 @@ void add_decoy_record(CLI::App& app) {
   command->callback([=] { record(fleet_files(*command), *options); });
 
   CLI::App* add = decoy->add_subcommand(
-      "add-batch", "Add a newer profile of a listed site to its pool, with no new bundle");
-  const CLI::Option* file =
-      add->add_option("PROFILE", "From `refractctl profile learn` and `probe`")->required();
-  add->callback([=] { add_by_hand(fleet_files(*add), file->as<std::string>()); });
+      "add-batch", "Add newer profiles of listed sites to their pools, with no new bundle");
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  add->add_option("PROFILE", *paths, "From `refractctl profile learn` and `probe`")->required();
+  add->callback([=] { add_by_hand(fleet_files(*add), *paths); });
 }
 
 }  // namespace refract::ctl

@@ -10,10 +10,15 @@ namespace {
 
 using cover::PoolIndex;
 
+std::optional<std::string> content_of(const io::FleetFiles& files, const Contents& changed,
+                                      const std::string& name) {
+  return changed.contains(name) ? changed.at(name) : files.read(name);
+}
+
 // A damaged one must hold up no other change. Its batches can be recorded again.
 PoolIndex index_of(const io::FleetFiles& files, const Contents& changed, std::string_view host) {
   const std::string name = PoolIndex::file_of(host);
-  const auto text = changed.contains(name) ? changed.at(name) : files.read(name);
+  const auto text = content_of(files, changed, name);
   try {
     return PoolIndex::parse(text.value_or(""));
   } catch (const Error& error) {
@@ -32,6 +37,20 @@ std::map<std::string, std::string> waiting_pools(const io::FleetFiles& files,
     }
   }
   return pools;
+}
+
+// The others leave the new batches' flows plain, and their orphans to these.
+void require_half_of_relays(const io::FleetFiles& files) {
+  const FolderLock lock(files);
+  const config::Fleet fleet = files.fleet();
+  std::vector<config::Node> serving(fleet.relays.begin(), fleet.relays.end());
+  std::erase_if(serving, [](const config::Node& relay) { return relay.draining; });
+  const size_t current =
+      std::ranges::count(visit(files, serving), read_state(files).id, &Holding::state);
+  if (2 * current < serving.size()) {
+    throw Error("only {} of {} relays are up to date, and a new batch waits until half have it",
+                current, serving.size());
+  }
 }
 
 }  // namespace
@@ -68,7 +87,8 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   const Bytes stored = io::store_surveyed(batch);
   PoolIndex index = index_of(files, change.files, decoy.name);
   for (const PoolIndex::Batch& held : index.batches()) {
-    if (files.read(PoolIndex::file_of(decoy.name, held.slot)) == as_text(stored)) {
+    if (content_of(files, change.files, PoolIndex::file_of(decoy.name, held.slot)) ==
+        as_text(stored)) {
       if (held.state == PoolIndex::State::kWaiting) {
         return;
       }
@@ -90,7 +110,10 @@ bool roll_pools(const io::FleetFiles& files, const Edit& edit) {
         edit(change);
         sent = waiting_pools(files, change);
       })) {
-    return false;
+    require_half_of_relays(files);
+    if (sent.empty()) {
+      return false;
+    }
   }
   return sent.empty() || try_change(files, [&](Change& change) {
            for (const auto& [host, text] : waiting_pools(files, change)) {

@@ -18,8 +18,8 @@ const config::Decoy& listed_decoy(const config::Fleet& fleet, std::string_view h
 // probed. Throws Error, and leaves the change as it was, if it does not suit or the pool is full.
 void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch);
 
-// Makes the change, and once every node has it, opens the batches that wait. Returns false if a
-// node did not answer.
+// Makes the change, and opens the batches that wait. Returns false if a node did not answer. Throws
+// Error, and leaves them waiting, if most relays did not.
 [[nodiscard]] bool roll_pools(const io::FleetFiles& files, const Edit& edit);
 
 }  // namespace refract::ctl
