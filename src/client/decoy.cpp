@@ -23,6 +23,17 @@ void Decoy::set_profile(std::shared_ptr<const cover::Profile> profile) {
   deck_.emplace(cover::Hand(std::move(profile)), path(), random_.fork());
 }
 
+// Every client has the listed profile's recordings, so none of those waits for its turn once there
+// are others.
+void Decoy::take_share(std::shared_ptr<const cover::Profile> share, cover::ShareKind kind,
+                       Instant now) {
+  const bool played_lasting = hand().plays_lasting();
+  hand().take(std::move(share), kind, now);
+  if (played_lasting && !hand().plays_lasting()) {
+    deck_ = Deck(std::move(hand()), path(), random_.fork());
+  }
+}
+
 void Decoy::expire_shares(Instant at) {
   if (hand().expire(at)) {
     deck_ = Deck(std::move(hand()), path(), random_.fork());

@@ -31,6 +31,7 @@ class Decoy {
   // In place of all that it holds.
   void set_profile(std::shared_ptr<const cover::Profile> profile);
   cover::Hand& hand() { return deck_->hand(); }
+  void take_share(std::shared_ptr<const cover::Profile> share, cover::ShareKind kind, Instant now);
   // Gives up the visits that relays may no longer play by then.
   void expire_shares(Instant at);
 

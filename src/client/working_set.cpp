@@ -152,7 +152,7 @@ const Decoy* WorkingSet::use_share(ByteView stored, cover::ShareKind kind, Insta
   if (member == offered_.end()) {
     return nullptr;
   }
-  (*member)->hand().take(std::move(share), kind, now);
+  (*member)->take_share(std::move(share), kind, now);
   return member->get();
 } catch (const Error&) {
   return nullptr;

@@ -1,6 +1,15 @@
 #include "cover/dealer.hpp"
 
 namespace refract::cover {
+namespace {
+
+// A client asks before it has played its share through.
+constexpr size_t kFlowsPerShare = kShareRecordings / 2;
+// Of what nobody had taken when the next batch came, a tunnel may have so many unearned: about one
+// for each decoy that a client uses.
+constexpr size_t kAdvance = 8;
+
+}  // namespace
 
 // By the id, so that with more relays than shares each has some now and then.
 Dealer::Batch::Batch(const Profile& profile, std::optional<Place> place)
@@ -20,22 +29,24 @@ void Dealer::add(Deal deal) {
 
 std::optional<Dealer::Deal> Dealer::lasting() { return in_turn(lasting_); }
 
-std::optional<Dealer::Deal> Dealer::next() {
+std::optional<Dealer::Deal> Dealer::next(Account& account) {
   for (const auto& batch : batches_) {
-    if (const Share* unplayed = batch->take_unplayed()) {
+    const size_t due = account.flows / kFlowsPerShare + (batch == batches_.front() ? 0 : kAdvance);
+    if (const Share* unplayed = account.unplayed < due ? batch->take_unplayed() : nullptr) {
       const auto added =
           std::ranges::find(pooled_, unplayed, [](const Deal& deal) { return deal.share.get(); });
       if (added != pooled_.end()) {
+        ++account.unplayed;
         return Deal{ShareKind::kUnplayed, added->share};
       }
     }
   }
-  // The pool is the fresher, and so takes over once it is as large.
-  return in_turn(pooled_.size() >= lasting_.size() ? pooled_ : lasting_);
+  return in_turn(prefers_pool() ? pooled_ : lasting_);
 }
 
 std::optional<Dealer::Deal> Dealer::in_turn(const std::vector<Deal>& deals) {
-  return deals.empty() ? std::nullopt : std::optional(deals[turn_++ % deals.size()]);
+  const size_t first = place_.index * deals.size() / place_.count;
+  return deals.empty() ? std::nullopt : std::optional(deals[(first + turn_++) % deals.size()]);
 }
 
 }  // namespace refract::cover

@@ -38,8 +38,14 @@ class Dealer {
     std::shared_ptr<const Share> share;
   };
 
-  // The turns start at `turn`, so that relays need not be in step.
-  explicit Dealer(size_t turn) : turn_(turn) {}
+  // A tunnel earns unplayed shares by its flows, so that no client can take all by asking.
+  struct Account {
+    size_t flows = 0;
+    size_t unplayed = 0;
+  };
+
+  // The turns go on from `turn`. Each relay begins them at another share.
+  Dealer(Place place, size_t turn) : place_(place), turn_(turn) {}
 
   // Only the shares that are added are dealt.
   void add(Deal deal);
@@ -48,13 +54,18 @@ class Dealer {
 
   // Nothing if there is no such share.
   std::optional<Deal> lasting();
-  std::optional<Deal> next();
+  std::optional<Deal> next(Account& account);
 
+  // The pool is the fresher, and so takes over from the listed profile once it is as large.
+  [[nodiscard]] bool prefers_pool() const {
+    return !pooled_.empty() && pooled_.size() >= lasting_.size();
+  }
   [[nodiscard]] size_t turn() const { return turn_; }
 
  private:
   std::optional<Deal> in_turn(const std::vector<Deal>& deals);
 
+  Place place_;
   std::vector<Deal> lasting_;
   std::vector<Deal> pooled_;
   std::vector<std::shared_ptr<Batch>> batches_;

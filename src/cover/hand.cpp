@@ -63,7 +63,7 @@ bool Hand::expire(Instant now) {
       std::erase_if(unplayed_, [&](const Unplayed& each) { return each.share == share; });
       if (newest_ == share) {
         newest_ = lasting_;
-        visits_left_ = std::min(visits_left_, kAhead);
+        visits_left_ = 1;
       }
     }
   }

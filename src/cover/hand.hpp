@@ -29,10 +29,13 @@ class Hand {
   [[nodiscard]] Pick remix(crypto::Random& random) const;
 
   void count_visit() { visits_left_ -= visits_left_ > 0 ? 1 : 0; }
+  // A new deck has drawn nearly a share's worth.
+  void count_deck() { visits_left_ = std::min(visits_left_, kAhead); }
   // Whether to ask for another share. If none comes, it holds again a share's worth of visits on.
   bool poll_worn();
 
   [[nodiscard]] const Profile& lasting() const { return *lasting_; }
+  [[nodiscard]] bool plays_lasting() const { return newest_ == lasting_; }
   // Of that, and of the batches' shares that this or any Pick still holds.
   [[nodiscard]] std::vector<uint32_t> ids() const;
 
@@ -40,8 +43,7 @@ class Hand {
   bool expire(Instant now);
 
  private:
-  // The next share is asked for so many visits before it is needed. A deck draws nearly a share's
-  // worth at its start, so that is all that is left of the first.
+  // The next share is asked for so many visits before it is needed.
   static constexpr size_t kAhead = 8;
 
   struct Loan {

@@ -245,6 +245,7 @@ class World::FarEnd : public std::enable_shared_from_this<FarEnd> {
     site_.resumed += tls_.resumed() ? 1 : 0;
     const auto profile = full ? current.at(offer.profile) : hosted_.starter;
     site_.played.push_back({profile, {offer.seed}});
+    ++world_.shares_.flows;
     player_.emplace(draw(*profile, {offer.seed}), cover::Side::kServer, finished_at_);
     for (const Instant arrival : arrivals_) {
       player_->handle_record(arrival);
@@ -549,8 +550,9 @@ void World::answer(tunnel::Tunnel& tunnel, const tunnel::Message& message) {
     const auto is_current = [&](uint32_t id) { return pool.current.contains(id); };
     if (message.type == MessageType::kWantStarter) {
       send(MessageType::kProfile, hosted.stored_starter);
-    } else if (message.type == MessageType::kWantShare) {
-      if (const auto deal = pool.dealer.next()) {
+    } else if (message.type == MessageType::kWantShare ||
+               (held == std::vector{hosted.starter->id} && pool.dealer.prefers_pool())) {
+      if (const auto deal = pool.dealer.next(shares_)) {
         send(MessageType::kShare,
              Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).view());
       }

@@ -135,7 +135,7 @@ class World : private Host {
   struct Hosted;
   // What relays deal and play of a site.
   struct Pool {
-    explicit Pool(size_t turn) : dealer(turn) {}
+    explicit Pool(size_t turn) : dealer({}, turn) {}
     void add(const cover::Dealer::Deal& deal);
 
     cover::Dealer dealer;
@@ -162,6 +162,7 @@ class World : private Host {
 
   // Other users have been dealt so many shares.
   size_t first_turn_;
+  cover::Dealer::Account shares_;
   Options options_;
   std::map<std::string, Bytes> stored_profiles_;
   // The sites that the bundle has no room for.

@@ -69,8 +69,7 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
   decoys_.push_back({decoy, add_profile(std::move(stored_profile), earlier),
                      old != nullptr ? old->use : std::make_shared<Use>()});
   Decoy& added = decoys_.back();
-  added.dealer =
-      std::make_shared<cover::Dealer>(old != nullptr ? old->dealer->turn() : place_.index);
+  added.dealer = std::make_shared<cover::Dealer>(place_, old != nullptr ? old->dealer->turn() : 0);
   added.current = {added.script->whole.id};
   for (const cover::Share& each : added.script->shares) {
     if (const std::shared_ptr<const cover::Share> share(added.script, &each); plays(share)) {

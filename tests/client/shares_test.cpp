@@ -49,6 +49,16 @@ TEST_F(SharesTest, ItTakesAnotherShareAsOftenAsItHasPlayedOneThrough) {
   EXPECT_THAT(world_.outcomes, Each(Outcome::kRefracted));
 }
 
+TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
+  world_.add_batch(0, recordings(48 * kShareRecordings, 2));
+  std::vector<int> versions;
+  for (const auto& visit : browse(kShareRecordings)) {
+    versions.push_back(visit.profile->version);
+  }
+  EXPECT_THAT(std::vector(versions.begin() + 12, versions.end()),
+              Each(cover::Profile::kDealingVersion));
+}
+
 TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {
   world_.add_batch(0, recordings(4 * kShareRecordings, 2));
   browse(kShareRecordings);

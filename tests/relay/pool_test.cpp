@@ -34,14 +34,46 @@ Catalogue catalogue_of(const Pool& pool, const Catalogue* earlier = nullptr,
   return catalogue;
 }
 
-std::multiset<uint32_t> deal(const Catalogue& catalogue, size_t count, ShareKind kind) {
+std::multiset<uint32_t> deal(const Catalogue& catalogue, size_t count, ShareKind kind,
+                             size_t flows = 10'000) {
   std::multiset<uint32_t> ids;
+  cover::Dealer::Account account{flows};
   for (; count > 0; --count) {
-    if (const auto deal = catalogue.named(kHost)->dealer->next(); deal && deal->kind == kind) {
+    if (const auto deal = catalogue.named(kHost)->dealer->next(account);
+        deal && deal->kind == kind) {
       ids.insert(deal->share->profile.id);
     }
   }
   return ids;
+}
+
+bool deals_any(const Catalogue& catalogue) {
+  cover::Dealer::Account account{10'000};
+  return catalogue.named(kHost)->dealer->next(account).has_value();
+}
+
+TEST(Pool, ATunnelEarnsTheNewestUnplayedSharesByItsFlows) {
+  const Catalogue waits = catalogue_of({batch(0, State::kWaiting)});
+  const Catalogue open = catalogue_of({batch(0, State::kOpen)}, &waits);
+  EXPECT_EQ(deal(open, 100, ShareKind::kPlayed, 1).size(), 100);
+  EXPECT_EQ(deal(open, 100, ShareKind::kUnplayed, cover::kShareRecordings).size(), 2);
+}
+
+TEST(Pool, ANewTunnelGetsAFewOfThoseThatWereLeftOver) {
+  const auto four = [](State state) {
+    return Pool{batch(3, state), batch(2, state), batch(1, state), batch(0, state)};
+  };
+  const Catalogue waits = catalogue_of(four(State::kWaiting));
+  const Catalogue open = catalogue_of(four(State::kOpen), &waits);
+  EXPECT_EQ(deal(open, 100, ShareKind::kUnplayed, 1).size(), 8);
+  EXPECT_EQ(deal(open, 100, ShareKind::kUnplayed).size(), 4 * kShares - 8);
+}
+
+TEST(Pool, RelaysBeginTheirTurnsFarApart) {
+  const Pool pool{batch(1, State::kOpen), batch(0, State::kOpen)};
+  auto ids = deal(catalogue_of(pool, nullptr, {0, 2}), kShares, ShareKind::kPlayed);
+  ids.merge(deal(catalogue_of(pool, nullptr, {1, 2}), kShares, ShareKind::kPlayed));
+  EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), 2 * kShares);
 }
 
 TEST(Pool, AFleetDealsEachShareAsUnplayedOnceAndAnyRelayPlaysIt) {
@@ -50,7 +82,7 @@ TEST(Pool, AFleetDealsEachShareAsUnplayedOnceAndAnyRelayPlaysIt) {
     std::multiset<uint32_t> unplayed;
     for (size_t index = 0; index < relays; ++index) {
       const Catalogue waits = catalogue_of({batch(0, State::kWaiting)}, nullptr, {index, relays});
-      EXPECT_FALSE(waits.named(kHost)->dealer->next());
+      EXPECT_FALSE(deals_any(waits));
       const Catalogue open = catalogue_of({batch(0, State::kOpen)}, &waits, {index, relays});
       unplayed.merge(deal(open, 1, ShareKind::kUnplayed));
       // The others have left the fleet.
@@ -78,7 +110,7 @@ TEST(Pool, ABatchThatIsClosedOrOlderThanTheProfileIsOnlyPlayed) {
   const uint32_t id = *deal(open, 1, ShareKind::kPlayed).begin();
   for (const Catalogue& later : {catalogue_of({batch(0, State::kClosed)}, &open),
                                  catalogue_of({batch(0, State::kOpen)}, &open, {}, 101)}) {
-    EXPECT_FALSE(later.named(kHost)->dealer->next());
+    EXPECT_FALSE(deals_any(later));
     EXPECT_EQ(later.profile(id), open.profile(id));
   }
   EXPECT_FALSE(catalogue_of({}, &open).profile(id));
@@ -132,6 +164,16 @@ TEST_F(DealtVisit, ASuccessorFinishesItThoughItsBatchStillWaits) {
   die_after(1, heir);
   talk.hear(heir);
   expect_the_visits_records(draw(share(), seed()));
+}
+
+TEST_F(DealtVisit, ARelayThatLacksItsBatchLeavesItToAnother) {
+  Rig heir(small_fleet(), 2);
+  const backplane::Orphan orphan{{.flow = talk.flow, .epoch = 1}, claim.will};
+  heir.send(Conversation::kGate, orphan);
+  EXPECT_THAT(heir.take<backplane::Claim>(), testing::IsEmpty());
+  give(heir, State::kOpen);
+  heir.send(Conversation::kGate, orphan);
+  EXPECT_EQ(heir.take<backplane::Claim>().size(), 1);
 }
 
 }  // namespace

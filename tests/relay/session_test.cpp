@@ -637,6 +637,19 @@ TEST_F(SessionTest, ItSendsAShareToAClientThatHasAnUnknownOneOrAsksForMore) {
   EXPECT_TRUE(settings->catalogue().profile(id_of_next));
 }
 
+TEST_F(SessionTest, AClientWithOnlyTheStarterIsSentAShareOfThePool) {
+  const auto settings = settings_of(small_fleet());
+  const Catalogue::Decoy& decoy = settings->catalogue().decoys().front();
+  const Bytes batch = cover::SampleBuilder({.host = decoy.script->whole.host, .seed = 7}).store();
+  settings->catalogue().add_pool(decoy.listed.name, {{{0, cover::PoolIndex::State::kOpen}, batch}});
+  context.settings = settings;
+  client->send_message(
+      tunnel::MessageType::kCheckShares,
+      Writer().u8(1).u32(decoy.script->starter.id).bytes(as_bytes(decoy.listed.name)).view());
+  exchange(20);
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kShare);
+}
+
 TEST_F(SessionTest, AFloodOfRequestsIsAnsweredAFewAtATime) {
   constexpr int kRequests = 200;
   for (int sent = 0; sent < kRequests; ++sent) {

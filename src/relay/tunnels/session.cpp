@@ -63,6 +63,7 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
 }
 
 std::optional<Outcome> Session::admit_flow(Instant now) {
+  ++shares_.flows;
   tell_seat();
   if (is_surplus()) {
     return context_.admission.check_shortage(*context_.settings);
@@ -250,7 +251,7 @@ void Session::handle_message(const tunnel::Message& message, Instant now) {
   } else if (message.type == MessageType::kCheckShares) {
     check_shares(request);
   } else if (message.type == MessageType::kWantShare) {
-    deal_share(as_text(message.body));
+    deal_share(settings->catalogue().named(as_text(message.body)));
   } else if (message.type == MessageType::kWantStarter) {
     if (const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
       owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
@@ -280,19 +281,21 @@ void Session::check_shares(Reader& request) {
       })) {
     return;
   }
-  if (const auto deal = decoy->dealer->lasting()) {
+  // New clients come in crowds, and would all repeat the few recordings of a listed profile.
+  if (held == std::vector{decoy->script->starter.id} && decoy->dealer->prefers_pool()) {
+    deal_share(decoy);
+  } else if (const auto deal = decoy->dealer->lasting()) {
     owe({tunnel::MessageType::kProfile, deal->share->stored, deal->share});
   } else {
     owe({tunnel::MessageType::kProfile, decoy->script->stored, decoy->script});
   }
 }
 
-void Session::deal_share(std::string_view name) {
-  const Catalogue::Decoy* decoy = context_.settings->catalogue().named(name);
+void Session::deal_share(const Catalogue::Decoy* decoy) {
   if (decoy == nullptr || owed_.size() >= kMaxOwed) {
     return;
   }
-  if (const auto deal = decoy->dealer->next()) {
+  if (const auto deal = decoy->dealer->next(shares_)) {
     const auto body = std::make_shared<Bytes>(
         Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).take());
     owed_.push_back({tunnel::MessageType::kShare, *body, body});
@@ -328,8 +331,9 @@ void Session::owe(Owed message) {
 // seat a whole profile would hold up all other messages, so it waits for a turn.
 void Session::send_owed() {
   for (auto next = owed_.begin(); next != owed_.end();) {
-    if (has_small_seat() && next->type == tunnel::MessageType::kProfile &&
-        next->body.size() >= tunnel::Seat::kBulk) {
+    const bool is_profile =
+        next->type == tunnel::MessageType::kProfile || next->type == tunnel::MessageType::kShare;
+    if (has_small_seat() && is_profile && next->body.size() >= tunnel::Seat::kBulk) {
       ++next;
     } else if (tunnel_->send_message(next->type, next->body)) {
       next = owed_.erase(next);

@@ -72,7 +72,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   void handle_messages(Instant now);
   void handle_message(const tunnel::Message& message, Instant now);
   void check_shares(Reader& request);
-  void deal_share(std::string_view name);
+  void deal_share(const Catalogue::Decoy* decoy);
   void offer_bundle();
   void owe(Owed message);
   void send_owed();
@@ -95,6 +95,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::vector<tunnel::StreamId> ready_;
   // At most one of each kind, and a few profiles.
   std::vector<Owed> owed_;
+  cover::Dealer::Account shares_;
   // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
   // Empty if the client has asked since.
