@@ -7,22 +7,27 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from statistics import NormalDist, median
 from typing import Any
 
 from bench.report import Figure, parser, report
-from lab import session
-from lab.classifier import budget, in_service, scenarios, trial, turns
-from lab.classifier.capture import publish, tabulate
+from lab import profiles, session
+from lab.classifier import budget, in_service, newcomers, pools, scenarios, trial, turns
+from lab.classifier.capture import publish
 from lab.plan import ROUTE_MODES, STANDARD_DECOYS, Options
-from lab.runtime import RELAY_CORES, ROOT, Lab
+from lab.runtime import RELAY_CORES, ROOT, Lab, lab_name
 
 PROMISE = 52
 CAUGHT = 75
 TRAINING_FLOWS, TEST_FLOWS, TEST_FLOWS_PER_DECOY = 20_000, 10_000, 1000
 # Pairs that give those counts, with room for flows that the capture's ends cut off.
 PAIRS, PAIRS_PER_DECOY = 18_500, 2000
+# The proxies make about so many flows for those, since half find no partner.
+FLOWS, FLOWS_PER_CLIENT_SECOND = 47_040, 1.5
+MOST_SECONDS = 900
 
 # Of the frames, in percent, that the link simulators may deliver over 0.5 ms late.
 MOST_OVERDUE = 1
@@ -38,6 +43,10 @@ def arguments() -> argparse.Namespace:
                          help="24 clients for a minute and no controls: finds any strong tell")
     options.add_argument("--flows", choices=("refracted", "fallback", "orphaned"),
                          default="refracted", help="the class to judge; orphans lost their relay")
+    options.add_argument("--flows-per-recording", type=float, default=3, metavar="N",
+                         help="gives the station so few recordings; 3 is a full pool at full size")
+    options.add_argument("--first-minute", action="store_true",
+                         help="judge only the flows that a new client starts in its first minute")
     options.add_argument("--budget", action="store_true",
                          help="score schedule, client, relay and script, each alone")
     options.add_argument("--arms", type=int, default=1,
@@ -59,11 +68,14 @@ def arguments() -> argparse.Namespace:
     options.add_argument("--out", type=Path, default=ROOT / "build" / "classifier",
                          help="where the tables, scores and plots go")
     options.add_argument("--profiles", type=Path,
-                         help="a folder of DECOY.profile, as an earlier run left in OUT/profiles")
+                         help="the profiles and batches that an earlier run left in OUT/profiles")
     options.add_argument("--only", choices=("record", "score"),
                          help="one half of the work; scoring needs no quiet machine")
     options.add_argument("--keep-capture", action="store_true", help="it takes about 25 GB")
-    return options.parse_args()
+    args = options.parse_args()
+    if not args.flows_per_recording >= 1:
+        options.error("--flows-per-recording must be 1 or more")
+    return args
 
 
 def enough(pairs: Counter[str]) -> bool:
@@ -90,41 +102,66 @@ def record_sources(lab: Lab, args: argparse.Namespace, seconds: float) -> None:
 
     for _ in range(scenarios.ECHO_SECONDS // 5):
         wait(5)
-    trial.record(lab, args.out, seconds, lambda _: False, wait=wait)
+    trial.record(lab, args.out, seconds, lambda _: False, wait=wait, keep_capture=args.keep_capture)
     echoes.relabel(args.out)
 
 
 def record(args: argparse.Namespace) -> None:
-    seconds = args.seconds or (60 if args.quick else 300 if args.budget else 1200)
+    seconds = args.seconds or (60 if args.quick else 300 if args.budget else MOST_SECONDS)
     options = lab_options(args)
     if not args.profiles and not args.quick:
         args.profiles = args.out / "profiles"
-        in_service.learn(args.profiles, options, args.keep_capture)
-    given = in_service.paths(args.profiles, options) if args.profiles else None
-    publish(list((given or {}).values()), args.out)
-    with session.running("classifier", options, given) as lab:
+        flows = min(FLOWS, FLOWS_PER_CLIENT_SECOND * options.clients * seconds)
+        recordings = int(flows / args.flows_per_recording / len(options.decoys))
+        in_service.learn(args.profiles, options, recordings, args.keep_capture)
+    listed = (in_service.paths(args.profiles, options) if args.profiles
+              else profiles.learned(lab_name(), options))
+    batches = {decoy: pools.batches(args.profiles, decoy) if args.profiles else []
+               for decoy in listed}
+    pooled = list(chain(*batches.values()))
+    publish([*listed.values(), *pooled] if args.profiles else [], args.out)
+    with session.running("classifier", options, listed) as lab:
+        if pooled:
+            pools.fill(lab, pooled)
+            newcomers.reinstall(lab)
+        capture = partial(trial.record, lab, args.out, seconds, keep_capture=args.keep_capture)
         trial.start_load(lab, seconds + 2 * trial.WARM_UP_SECONDS + scenarios.ECHO_SECONDS)
         time.sleep(trial.WARM_UP_SECONDS)
         if args.budget:
             record_sources(lab, args, seconds)
         elif args.turn:
             arms = turns.Turns(lab, args.turn, seconds)
-            trial.record(lab, args.out, seconds, lambda _: False, wait=arms.wait)
+            capture(lambda _: False, wait=arms.wait)
             arms.relabel(args.out)
         elif args.flows == "orphaned":
             dying = scenarios.DyingRelays(lab)
-            trial.record(lab, args.out, seconds, lambda _: False, wait=dying.wait)
+            capture(lambda _: False, wait=dying.wait)
             dying.relabel(args.out)
+        elif args.first_minute:
+            new = newcomers.Newcomers(lab)
+            capture(lambda _: False, wait=new.wait)
+            new.relabel(args.out)
         else:
             wait = scenarios.DeafTaps(lab).wait if args.flows == "fallback" else time.sleep
-            trial.record(lab, args.out, seconds, enough, args.flows, wait)
+            # As many again as the warm-up has ended are cut by the capture's start.
+            wanted = FLOWS + 2 * len(scenarios.proxied(lab))
+            capture(lambda pairs: enough(pairs) and len(scenarios.proxied(lab)) >= wanted,
+                    args.flows, wait)
         if args.arms > 1:
             scenarios.relabel(args.out, args.flows, (
                 (row, f"{args.flows}/{(row['visit'] >> ARM_SHIFT) % args.arms}")
                 for row in scenarios.proxied(lab)))
-    tabulate(args.out)
-    if not args.keep_capture:
-        (args.out / "wire.pcap").unlink()
+    pools.note_use(args.out, {decoy: [listed[decoy], *batches[decoy]] for decoy in listed})
+
+
+def use_figures(folders: list[Path], least: float | None) -> list[Figure]:
+    uses = [json.loads((folder / pools.USE_FILE).read_text()) for folder in folders]
+    flows, recordings = (sum((Counter({decoy: use[decoy][what] for decoy in use}) for use in uses),
+                             Counter[str]()) for what in ("flows", "recordings"))
+    return [Figure("recordings", recordings.total()),
+            Figure("flows for each recording", flows.total() / recordings.total(), at_least=least),
+            *(Figure(f"flows for each recording: {decoy}", flows[decoy] / count)
+              for decoy, count in recordings.items())]
 
 
 def lab_figures(folders: list[Path]) -> list[Figure]:
@@ -199,6 +236,7 @@ def main() -> bool:
         record(args)
     folders = [args.out, *args.shares]
     figures = lab_figures(folders) + turn_figures(folders, args.turn)
+    figures += use_figures(folders, None if args.quick else args.flows_per_recording)
     if args.only == "record":
         return report("classifier", args.seed, figures)
     if args.budget or args.arms > 1 or args.turn:

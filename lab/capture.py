@@ -1,7 +1,9 @@
 """Packet captures on any host, and the censor's capture with its labels."""
 
+import os
 import re
 import secrets
+import subprocess
 import sys
 import time
 from contextlib import contextmanager
@@ -9,9 +11,10 @@ from pathlib import Path
 from typing import Iterator
 
 from lab import labels
+from lab.errors import LabError
 from lab.network import UPLINK
 from lab.plan import Host
-from lab.runtime import Lab
+from lab.runtime import BIN, Lab
 
 WHOLE_FRAME = 1514
 # The kernel hands tcpdump a block of packets that is not full after a second, or at most two.
@@ -65,6 +68,32 @@ def capturing(lab: Lab, folder: Path, snaplen: int = WHOLE_FRAME,
     if missed:
         print(f"warning: the capture missed {missed} packets", file=sys.stderr)
     labels.write(lab, recorder.path, folder / "labels.csv")
+
+
+@contextmanager
+def tabulating(lab: Lab, folder: Path) -> Iterator[None]:
+    """The same, but it writes the classifier's tables instead of wire.pcap, a fifteenth as much."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for stale in (folder / "wire.pcap", folder / "tables" / "done"):
+        stale.unlink(missing_ok=True)
+    censor, pipe = lab.plan.censor, lab.dir / f"wire-{secrets.token_hex(4)}"
+    os.mkfifo(pipe)
+    command = lab.command(censor, [BIN / "lab-flows", pipe, folder / "tables"])
+    with subprocess.Popen(command) as tabulator:
+        try:
+            whole = Recorder(lab, censor, pipe, buffer_mb=256, gentle=True)
+            edges = Recorder(lab, censor, folder / "edges.pcap", only=labels.OPENS_AND_CLOSES,
+                             gentle=True)
+            yield
+            if missed := edges.stop() + whole.stop():
+                print(f"warning: the capture missed {missed} packets", file=sys.stderr)
+            if tabulator.wait() != 0:
+                raise LabError("lab-flows failed")
+        finally:
+            tabulator.kill()
+    (folder / "tables" / "done").touch()
+    labels.write(lab, edges.path, folder / "labels.csv")
+    edges.path.unlink()
 
 
 def capture(lab: Lab, folder: Path, seconds: float, snaplen: int = WHOLE_FRAME) -> None:

@@ -16,7 +16,7 @@ from lab.runtime import Lab
 
 HEADER = ("client_ip", "client_port", "decoy_ip", "decoy_port", "start_ns", "label", "route")
 # tcpdump's tcp[] does not reach into IPv6.
-_OPENS_AND_CLOSES = "tcp[13] & 7 != 0 or (ip6[6] = 6 and ip6[53] & 7 != 0)"
+OPENS_AND_CLOSES = "tcp[13] & 7 != 0 or (ip6[6] = 6 and ip6[53] & 7 != 0)"
 # A closed socket's ports are not used again this soon.
 _SAME_FLOW_NS = 10 * 10**9
 # Time for the last close in a capture to reach its client, and for the client to log the flow.
@@ -26,7 +26,7 @@ _SETTLE_SECONDS = 2
 def whole_flows(wire: Path) -> Iterator[tuple[FlowKey, int]]:
     """The flows that the capture shows opening, and the client closing or either side resetting."""
     opened: dict[FlowKey, tuple[int, int]] = {}
-    command = ["tcpdump", "-Z", "root", "--nano", "-r", str(wire), "-w", "-", _OPENS_AND_CLOSES]
+    command = ["tcpdump", "-Z", "root", "--nano", "-r", str(wire), "-w", "-", OPENS_AND_CLOSES]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as reader:
         assert reader.stdout
         for segment in segments(reader.stdout):

@@ -82,7 +82,7 @@ class Capture:
         # By decoy. They are public, so the censor has them.
         self.profiles: dict[str, list[Path]] = defaultdict(list)
         for path in sorted(path for each in folders for path in (each / _PUBLIC).glob("*.profile")):
-            self.profiles[path.stem].append(path)
+            self.profiles[path.name.partition(".")[0]].append(path)
         for machine, folder in enumerate(map(_Folder, folders)):
             earlier = {label.client for label in self.labels}
             if shared := earlier & {label.client for label in folder.labels}:
@@ -98,7 +98,7 @@ class Capture:
 
 
 def publish(profiles: list[Path], folder: Path) -> None:
-    """Lets the censor search these DECOY.profile files, and no others, when it scores `folder`."""
+    """Lets the censor search these DECOY.*profile files, and no others, when it scores `folder`."""
     shutil.rmtree(folder / _PUBLIC, ignore_errors=True)
     (folder / _PUBLIC).mkdir(parents=True)
     for profile in profiles:

@@ -12,17 +12,17 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from lab import profiles, session, station, traffic
+from lab import session, station, traffic
 from lab.capture import Recorder
-from lab.classifier import trial
+from lab.classifier import pools, scripts, trial
+from lab.network import server_name
 from lab.plan import Options
 from lab.runtime import Lab, in_parallel
-
-SECONDS = 250
 
 _OTHER_SEED = 1_000_003
 # The earlier lab's own profiles need only keep its users going.
 _FIRST_VISITS = 120
+_TO_START_CAPTURES = 5  # seconds
 _LONGEST_VISIT_AND_LEARNING_SECONDS = 120
 
 
@@ -34,10 +34,10 @@ def _cores_of_relays(lab: Lab) -> set[int]:
     return os.sched_getaffinity(lab.pid(lab.plan.relays[0], station.JOB) or 0)
 
 
-def _record(lab: Lab, folder: Path) -> None:
+def _record(lab: Lab, folder: Path, seconds: float) -> None:
     """Captures at both ends, so that each side's own gaps are free of the links' jitter."""
     plan = lab.plan
-    visits = round((trial.WARM_UP_SECONDS + SECONDS) * trial.VISITS_PER_CLIENT)
+    visits = round((trial.WARM_UP_SECONDS + seconds) * trial.VISITS_PER_CLIENT)
     with ThreadPoolExecutor(len(plan.clients)) as threads:
         visitors = threads.map(lambda host: traffic.record_visits(
             lab, host.name, list(plan.options.decoys), visits, plan.seed,
@@ -54,20 +54,30 @@ def _record(lab: Lab, folder: Path) -> None:
     in_parallel(Recorder.stop, recorders, threads=len(recorders))
 
 
-def learn(folder: Path, options: Options, keep_captures: bool) -> None:
-    print(f"Recording {SECONDS} s of ordinary visits in an earlier lab.", file=sys.stderr)
+def learn(folder: Path, options: Options, recordings: int, keep_captures: bool) -> None:
+    """Leaves each decoy's listed profile and batches, with at most so many `recordings` in all."""
+    sizes = pools.sizes(recordings)
+    rate = options.clients * trial.VISITS_PER_CLIENT / len(options.decoys)
+    # Visits come by chance.
+    seconds = (sum(sizes) + 3 * sum(sizes) ** 0.5) / rate + _TO_START_CAPTURES
+    print(f"Recording {seconds:.0f} s of ordinary visits in an earlier lab.", file=sys.stderr)
     folder = folder.absolute()
     captures = folder / "captures"
-    shutil.rmtree(captures, ignore_errors=True)
+    shutil.rmtree(folder, ignore_errors=True)
     captures.mkdir(parents=True)
     earlier = replace(options, seed=options.seed + _OTHER_SEED, visits=_FIRST_VISITS)
     with session.running("earlier", earlier) as lab:
         trial.start_users(
-            lab, trial.WARM_UP_SECONDS + SECONDS + _LONGEST_VISIT_AND_LEARNING_SECONDS)
-        _record(lab, captures)
+            lab, trial.WARM_UP_SECONDS + seconds + _LONGEST_VISIT_AND_LEARNING_SECONDS)
+        _record(lab, captures, seconds)
+        keys = captures / "keys"
+        keys.write_text("".join(path.read_text() for path in captures.glob("*.keys")))
         # On a client's cores and while the users go on: the learner notes how fast those are.
-        in_parallel(lambda decoy: lab.output(lab.plan.clients[0], profiles.learning(
-            decoy, [captures / f"{host.name}.pcap" for host in (decoy, *lab.plan.clients)],
-            captures.glob("*.keys"), paths(folder, options)[decoy.name])), lab.plan.decoys)
+        in_parallel(lambda decoy: lab.output(lab.plan.clients[0], [
+            scripts.PROGRAM, "learn", folder / decoy.name, keys, server_name(decoy),
+            "--captures", *(captures / f"{host.name}.pcap" for host in (decoy, *lab.plan.clients)),
+            "--sizes", *sizes]), lab.plan.decoys)
+    for decoy, listed in paths(folder, options).items():
+        (folder / f"{decoy}.0.profile").rename(listed)
     if not keep_captures:
         shutil.rmtree(captures)

@@ -29,11 +29,11 @@ def start_load(lab: Lab, seconds: float) -> None:
     start_users(lab, seconds)
 
 
-def start_users(lab: Lab, seconds: float) -> None:
+def start_users(lab: Lab, seconds: float, generation: int = 0) -> None:
     """Every client browses, chats and uploads, and every fourth also watches a video."""
     for index, client in enumerate(lab.plan.clients, lab.plan.options.first_client):
-        common = ["--proxy", station.PROXY, "--seed", lab.plan.seed, "--seconds", seconds,
-                  "--user", index * _USERS_PER_CLIENT]
+        common = ["--proxy", station.PROXY, "--seed", lab.plan.seed + generation,
+                  "--seconds", seconds, "--user", index * _USERS_PER_CLIENT]
         acts: dict[str, list[object]] = {"browse": ["--users", _USERS_PER_CLIENT], "chat": []}
         if index % 4 == index // 4 % 4:
             acts["video"] = []
@@ -65,9 +65,11 @@ def pairs_so_far(lab: Lab, outcome: str, since_ns: int) -> Counter[str]:
 
 
 def record(lab: Lab, folder: Path, seconds: float, enough: Callable[[Counter[str]], bool],
-           outcome: str = "refracted", wait: Callable[[float], None] = time.sleep) -> None:
+           outcome: str = "refracted", wait: Callable[[float], None] = time.sleep,
+           keep_capture: bool = False) -> None:
     """Captures until there are enough pairs or the time is up. `wait` passes the time."""
-    with capture.capturing(lab, folder, gentle=True):
+    with (capture.capturing(lab, folder, gentle=True) if keep_capture
+          else capture.tabulating(lab, folder)):
         before = {fabric: links.ask(lab, fabric) for fabric in (INTERNET, BACKPLANE)}
         since, end = time.time_ns(), time.monotonic() + seconds
         while time.monotonic() < end:

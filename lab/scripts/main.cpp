@@ -2,15 +2,17 @@
 
 #include <chrono>
 #include <iostream>
+#include <set>
 
 #include "cover/dealer.hpp"
 #include "cover/hand.hpp"
-#include "cover/learn/dissector.hpp"
+#include "cover/learn/learner.hpp"
 #include "cover/model/model_learner.hpp"
 #include "cover/reception.hpp"
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
+#include "io/system/yardstick.hpp"
 #include "lines.hpp"
 #include "web/browser.hpp"
 #include "wire/error.hpp"
@@ -26,6 +28,8 @@ struct Options {
   std::string requests;
   std::string census;
   std::vector<std::string> batches;
+  std::vector<std::string> captures;
+  std::vector<size_t> sizes;
   bool played = false;
   bool starter = false;
   size_t counted = 0;
@@ -33,13 +37,52 @@ struct Options {
   uint64_t seed = 1;
 };
 
-void transcribe(const Options& options) {
+KeyLog read_keys(const Options& options) {
   constexpr size_t kLongestKeyLog = size_t{1} << 30;
   KeyLog keys;
   keys.add(io::read_text(options.key_log, kLongestKeyLog));
-  Dissector dissector(options.host, keys);
-  io::read_capture(options.file, [&](ByteView packet, Instant at) { dissector.add(packet, at); });
-  const Dissector::Result result = dissector.finish();
+  return keys;
+}
+
+Dissector::Result dissect(const std::string& capture, const std::string& host, const KeyLog& keys) {
+  Dissector dissector(host, keys);
+  io::read_capture(capture, [&](ByteView packet, Instant at) { dissector.add(packet, at); });
+  return dissector.finish();
+}
+
+// Each profile is learned from its own visits alone, as a recorder's round is.
+void learn_apart(const Options& options) {
+  const Duration yardstick = io::Yardstick(io::Yardstick::kThorough).read();
+  const KeyLog keys = read_keys(options);
+  std::vector<Dissector::Result> captures;
+  std::set<ByteArray<32>> left;
+  for (const std::string& file : options.captures) {
+    for (const auto& visit : captures.emplace_back(dissect(file, options.host, keys)).transcripts) {
+      left.insert(visit.client_random);
+    }
+  }
+  for (size_t number = 0; number < options.sizes.size() && !left.empty(); ++number) {
+    std::set<ByteArray<32>> own;
+    while (own.size() < options.sizes[number] && !left.empty()) {
+      own.insert(left.extract(left.begin()));
+    }
+    Learner learner(options.host);
+    for (const Dissector::Result& capture : captures) {
+      Dissector::Result part{.habits = capture.habits};
+      std::ranges::copy_if(capture.transcripts, std::back_inserter(part.transcripts),
+                           [&](const auto& visit) { return own.contains(visit.client_random); });
+      learner.add(std::move(part));
+    }
+    Profile profile = Profile::parse(std::move(learner).finish().profile);
+    profile.yardstick_ns = yardstick / 1ns;
+    // The lab's sites have no secret paths.
+    profile.vetting.probed = true;
+    io::write_file(fmt::format("{}.{}.profile", options.file, number), as_text(profile.store()));
+  }
+}
+
+void transcribe(const Options& options) {
+  const Dissector::Result result = dissect(options.file, options.host, read_keys(options));
   for (const Transcript& transcript : result.transcripts) {
     print_line(transcript);
   }
@@ -103,7 +146,8 @@ void remix(const Options& options) {
 
 // One relay deals, and each share is played for as many visits as it has recordings.
 void shares(const Options& options) {
-  Dealer dealer(0);
+  Dealer dealer({}, 0);
+  Dealer::Account account{.flows = SIZE_MAX};
   for (const std::string& file : options.batches) {
     const auto batch = std::make_shared<Dealer::Batch>(
         Profile::parse(as_bytes(io::read_file(file))),
@@ -118,7 +162,7 @@ void shares(const Options& options) {
   size_t fetched = 0;
   print_draws(options, [&](crypto::Random& random) {
     if (left == 0) {
-      const auto [kind, share] = dealer.next().value();
+      const auto [kind, share] = dealer.next(account).value();
       const std::shared_ptr<const Profile> profile(share, &share->profile);
       hand.emplace(profile).take(profile, kind, {});
       left = profile->recordings.size();
@@ -159,6 +203,14 @@ int main(int argc, char** argv) {
   command->add_option("capture", options.file)->required();
   command->add_option("keylog", options.key_log)->required();
   command->add_option("host", options.host)->required();
+
+  command =
+      add("learn", "Profiles STEM.0.profile and so on, of other visits each", cover::learn_apart);
+  command->add_option("stem", options.file)->required();
+  command->add_option("keylog", options.key_log)->required();
+  command->add_option("host", options.host)->required();
+  command->add_option("--captures", options.captures)->required();
+  command->add_option("--sizes", options.sizes)->required()->check(CLI::PositiveNumber);
 
   command = add("census", "Fetch each path of the input, one at a time", cover::take_census);
   command->add_option("host", options.host)->required();
