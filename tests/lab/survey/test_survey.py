@@ -140,17 +140,22 @@ def test_a_browser_that_distrusts_the_site_is_named_as_the_cause(operator, tmp_p
 
 
 def test_the_recorder_fills_a_pool_and_stops_at_an_opt_out(operator, tmp_path):
-    name, log = operator.names[1], tmp_path / "log"
-    record = ["decoy", "record", name, "--pause", 0.5, "--rounds", 1, "--visits"]
+    def record(folder, site, visits, ok):
+        return folder.ctl("decoy", "record", site, "--pause", 0.5, "--rounds", 1,
+                          "--visits", visits, ok=ok)
+
+    name, leaving = operator.names[1:3]
+    other, log = operator.copy(tmp_path), tmp_path / "log"
     bundle = (operator.folder / "bundle.txt").read_text()
-    assert f"recorded   {name}" in operator.ctl(*record, 20)
+    # In two folders at once, since a recorder mostly waits.
+    with operator.serving("", log), ThreadPoolExecutor() as beside:
+        stopped = beside.submit(record, other, leaving, 200, ok=False)
+        wait_until(log.read_text, "the recorder's first request")
+        finished = beside.submit(record, operator, name, 20, ok=True)
+        assert "another" in record(other, leaving, 20, ok=False)
+        assert "has opted out, but not" in other.ctl("decoy", "opt-out", leaving, ok=False)
+        assert f"{leaving} has opted out" in stopped.result()
+        assert f"recorded   {name}" in finished.result()
     assert (operator.folder / f"pools/{name}/index.txt").read_text().startswith("0 open ")
     assert name in operator.ctl("profile", "show", f"pools/{name}/0.profile")
     assert (operator.folder / "bundle.txt").read_text() == bundle
-
-    with operator.serving("", log), ThreadPoolExecutor() as beside:
-        recorder = beside.submit(operator.ctl, *record, 200, ok=False)
-        wait_until(log.read_text, "the recorder's first request")
-        assert "another" in operator.ctl(*record, 20, ok=False)
-        assert "has opted out, but not" in operator.ctl("decoy", "opt-out", name, ok=False)
-        assert f"{name} has opted out" in recorder.result()
