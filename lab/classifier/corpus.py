@@ -1,7 +1,6 @@
 """Real visits to the decoys, recorded once and decrypted, to judge scripts against with no lab.
 
-A folder has DECOY.jsonl, and the captures and keys that it came from. A census adds DECOY.requests
-and DECOY-census.jsonl.
+A folder has DECOY.jsonl, and the captures and keys that it came from.
 """
 
 import json
@@ -19,9 +18,6 @@ from lab.plan import Options
 from lab.runtime import BIN, Lab, in_parallel, lab_name, run
 
 _CLIENTS = 16
-_FETCHES_PER_CONNECTION = 25
-# No visitor of a lab has it.
-_COUNTED_SEED = 2**40
 
 
 @contextmanager
@@ -56,25 +52,6 @@ def record(folder: Path, decoys: list[str], visits: int, rate: float, seed: int)
             lab, host.name, decoys, math.ceil(visits * len(decoys) / _CLIENTS), seed,
             lab.dir / f"{host.name}.keys", rate * len(decoys) / _CLIENTS), lab.plan.clients)
         in_parallel(Recorder.stop, recorders)
-
-
-def take_census(folder: Path, decoys: list[str], visits: int, seed: int) -> None:
-    """Notes what `visits` further visitors would ask for, and fetches each such object once."""
-    fetches = []
-    for decoy in decoys:
-        plans = run([traffic.LAB_WEB, "plan", "--get-only", "--decoy", decoy, "--visits", visits,
-                     "--rate", visits, "--seed", _COUNTED_SEED + seed])
-        asked = [[each["path"] for stage in json.loads(plan)["stages"]
-                  for each in stage["requests"]] for plan in plans.splitlines()]
-        (folder / f"{decoy}.requests").write_text(
-            "".join(json.dumps([f"GET {path}" for path in paths]) + "\n" for paths in asked))
-        every = sorted({path for paths in asked for path in paths})
-        fetches += [(decoy, every[at:at + _FETCHES_PER_CONNECTION])
-                    for at in range(0, len(every), _FETCHES_PER_CONNECTION)]
-    with _capturing({decoy: folder / f"{decoy}-census" for decoy in decoys}, seed) as lab:
-        in_parallel(lambda job: lab.output(lab.plan.clients[job % _CLIENTS], [
-            "env", f"SSLKEYLOGFILE={lab.dir}/{job}.keys", scripts.PROGRAM, "census",
-            f"{fetches[job][0]}.example"], "\n".join(fetches[job][1])), range(len(fetches)))
 
 
 def visits_to(folder: Path, decoy: str) -> list[str]:

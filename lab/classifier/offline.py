@@ -34,23 +34,18 @@ def tell(real: list[dataset.Measured], drawn: list[Script], searched: list[Scrip
 def _drawn(name: str, folder: Path, decoy: str, recorded: list[str], count: int,
            seed: int) -> tuple[list[Script], str]:
     """At most `count` of a design's visits, and what it says of itself."""
-    kind, _, *counted = name.split(":")
+    kind, _, *batch = name.split(":")
     if kind == "real":
         return list(map(parse, recorded[:count])), ""
     if kind in ("remix", "starter"):
         words: list[object] = ["remix", corpus.profile_of(folder, decoy, recorded), count, seed,
                                *["--starter"] * (kind == "starter")]
-    elif kind in ("shares", "dealt"):
-        size = int(counted[0]) if counted else len(recorded)
+    else:
+        size = int(batch[0]) if batch else len(recorded)
         batches = [corpus.profile_of(folder, decoy, recorded[at:at + size], at)
                    for at in range(0, len(recorded), size)]
         words = ["shares", count, seed, *["--played"] * (kind == "shares"), "--batches", *batches]
-    else:
-        words = [kind, "/dev/stdin", count, seed, "--counted", *(counted or ["0"]),
-                 "--requests", folder / f"{decoy}.requests",
-                 "--census", folder / f"{decoy}-census.jsonl"]
-    done = subprocess.run([scripts.PROGRAM, *map(str, words)], capture_output=True,
-                          input="\n".join(recorded), text=True)
+    done = subprocess.run([scripts.PROGRAM, *map(str, words)], capture_output=True, text=True)
     if done.returncode != 0:
         raise LabError(f"{name} of {decoy}: {done.stderr.strip()}")
     return list(map(parse, done.stdout.splitlines())), "; ".join(done.stderr.splitlines())
@@ -76,10 +71,9 @@ def _score(args: argparse.Namespace) -> None:
 
 
 def _design(name: str) -> str:
-    if not re.fullmatch(r"(real|remix|starter):[1-9]\d*|model:[1-9]\d*(:\d+)?"
-                        r"|(shares|dealt)(:[1-9]\d*){1,2}", name):
+    if not re.fullmatch(r"(real|remix|starter):[1-9]\d*|(shares|dealt)(:[1-9]\d*){1,2}", name):
         raise argparse.ArgumentTypeError(
-            f"'{name}' is no design: try real:1000, remix:100, dealt:1000:125 or model:100:30000")
+            f"'{name}' is no design: try real:1000, remix:100 or dealt:1000:125")
     return name
 
 
@@ -87,9 +81,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="lab.classifier.offline", description=__doc__)
     commands = parser.add_subparsers(required=True)
     record = commands.add_parser("record", help="make real visits in a lab, and keep them")
-    census = commands.add_parser("census", help="count further visits, and fetch their objects")
     score = commands.add_parser("score", help="tell each design's visits from real ones")
-    for command in (record, census, score):
+    for command in (record, score):
         command.add_argument("folder", type=Path)
         command.add_argument("decoys", type=lambda text: text.split(","), help="joined by commas")
         command.add_argument("--seed", type=int, default=1)
@@ -97,10 +90,7 @@ def main() -> None:
     record.add_argument("--rate", type=float, default=9, help="visits a second to each")
     record.set_defaults(act=lambda args: corpus.record(
         args.folder, args.decoys, args.visits, args.rate, args.seed))
-    census.add_argument("--visits", type=int, default=100_000, help="to each decoy")
-    census.set_defaults(act=lambda args: corpus.take_census(
-        args.folder, args.decoys, args.visits, args.seed))
-    score.add_argument("designs", nargs="+", type=_design, metavar="DESIGN:RECORDINGS[:COUNTED]")
+    score.add_argument("designs", nargs="+", type=_design, metavar="DESIGN:RECORDINGS[:BATCH]")
     score.add_argument("--flows", type=int, default=3000, help="of each class")
     score.add_argument("--search", action="store_true",
                        help="the censor also looks each flow up in the public profile")

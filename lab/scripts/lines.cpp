@@ -2,11 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
-
-#include "wire/error.hpp"
 
 namespace refract::cover {
 namespace {
@@ -27,30 +24,6 @@ json describe(const Piece& piece) {
     made["cookie"] = piece.head->cookie_size;
   }
   return made;
-}
-
-Piece piece_from(const json& described) {
-  const auto* kind = std::ranges::find(kKinds, described.at("kind").get<std::string>());
-  Piece piece{.kind = static_cast<Piece::Kind>(kind - kKinds.begin()),
-              .stream = described.at("stream"),
-              .size = described.at("size"),
-              .last = described.at("last")};
-  if (described.contains("request")) {
-    const std::string request = described.at("request");
-    const size_t space = request.find(' ');
-    piece.head = Head{.method = request.substr(0, space),
-                      .target = request.substr(space + 1),
-                      .cookie_size = described.at("cookie")};
-  }
-  return piece;
-}
-
-std::ifstream open(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) {
-    throw Error("cannot read {}", path);
-  }
-  return file;
 }
 
 }  // namespace
@@ -80,35 +53,6 @@ void print_line(const Transcript& transcript) {
     }
   }
   std::cout << visit << '\n';
-}
-
-std::vector<Transcript> read_transcripts(const std::string& path) {
-  std::vector<Transcript> transcripts;
-  std::ifstream file = open(path);
-  for (std::string line; std::getline(file, line);) {
-    const json visit = json::parse(line);
-    Transcript& transcript = transcripts.emplace_back();
-    transcript.protocol = visit.at("http2") ? Protocol::kHttp2 : Protocol::kHttp1;
-    for (const Side side : kSides) {
-      for (const json& record : visit.at(name_of(side))) {
-        Event& event = transcript.events[side].emplace_back(Event{.size = record.at("size")});
-        std::ranges::transform(record.at("pieces"), std::back_inserter(event.pieces), piece_from);
-      }
-    }
-  }
-  return transcripts;
-}
-
-std::vector<std::vector<std::string>> read_requests(const std::string& path, size_t count) {
-  std::vector<std::vector<std::string>> visits;
-  std::ifstream file = open(path);
-  for (std::string line; visits.size() < count && std::getline(file, line);) {
-    visits.push_back(json::parse(line));
-  }
-  if (visits.size() < count) {
-    throw Error("{} has {} visits, not {}", path, visits.size(), count);
-  }
-  return visits;
 }
 
 }  // namespace refract::cover

@@ -1,21 +1,17 @@
 // Prints real visits and drawn ones as lines of JSON, for lab/classifier/offline.py to compare.
 
 #include <chrono>
-#include <iostream>
 #include <set>
 
 #include "cover/dealer.hpp"
 #include "cover/hand.hpp"
 #include "cover/learn/learner.hpp"
-#include "cover/model/model_learner.hpp"
 #include "cover/reception.hpp"
 #include "io/capture/capture_file.hpp"
 #include "io/system/files.hpp"
 #include "io/system/program.hpp"
 #include "io/system/yardstick.hpp"
 #include "lines.hpp"
-#include "web/browser.hpp"
-#include "wire/error.hpp"
 
 namespace refract::cover {
 namespace {
@@ -24,15 +20,11 @@ struct Options {
   std::string file;
   std::string key_log;
   std::string host;
-  std::string ca_file;
-  std::string requests;
-  std::string census;
   std::vector<std::string> batches;
   std::vector<std::string> captures;
   std::vector<size_t> sizes;
   bool played = false;
   bool starter = false;
-  size_t counted = 0;
   size_t count = 0;
   uint64_t seed = 1;
 };
@@ -88,17 +80,6 @@ void transcribe(const Options& options) {
   }
   for (const auto& [reason, count] : result.skipped) {
     fmt::print(stderr, "{}: {} connections {}\n", options.host, count, reason);
-  }
-}
-
-void take_census(const Options& options) {
-  web::Plan plan;
-  for (std::string path; std::cin >> path;) {
-    plan.push_back({.requests = {{.host = options.host, .path = path, .generated = false}}});
-  }
-  web::Browser browser({.ca_file = options.ca_file, .cookie = "session=census"});
-  if (const std::string error = browser.play(plan).error; !error.empty()) {
-    throw Error("{}", error);
   }
 }
 
@@ -175,18 +156,6 @@ void shares(const Options& options) {
   fmt::print(stderr, "{} bytes fetched a visit\n", fetched / options.count);
 }
 
-void model(const Options& options) {
-  ModelSources sources{.recordings = read_transcripts(options.file)};
-  if (options.counted > 0) {
-    sources.counted = read_requests(options.requests, options.counted);
-    sources.census = read_transcripts(options.census);
-  }
-  const LearnedModel learned = learn_model(sources);
-  fmt::print(stderr, "{} objects; the model's server writes {} of {} turns as recorded\n",
-             learned.model.objects.size(), learned.reproduced, learned.turns);
-  print_draws(options, [&](crypto::Random& random) { return draw(learned.model, random.u64()); });
-}
-
 }  // namespace
 }  // namespace refract::cover
 
@@ -212,24 +181,15 @@ int main(int argc, char** argv) {
   command->add_option("--captures", options.captures)->required();
   command->add_option("--sizes", options.sizes)->required()->check(CLI::PositiveNumber);
 
-  command = add("census", "Fetch each path of the input, one at a time", cover::take_census);
-  command->add_option("host", options.host)->required();
-  command->add_option("--ca", options.ca_file)->envname("SSL_CERT_FILE")->required();
-
   CLI::App* remix = add("remix", "Visits drawn from a profile", cover::remix);
-  CLI::App* model = add("model", "Visits drawn from a model of those `real` printed", cover::model);
   CLI::App* shares = add("shares", "Visits from the shares of a pool's batches", cover::shares);
   remix->add_option("file", options.file)->required();
   remix->add_flag("--starter", options.starter, "Only from its starter");
-  model->add_option("file", options.file)->required();
   shares->add_option("--batches", options.batches)->required();
   shares->add_flag("--played", options.played, "All have been played, and are only remixed");
-  for (CLI::App* drawing : {remix, model, shares}) {
+  for (CLI::App* drawing : {remix, shares}) {
     drawing->add_option("count", options.count)->required()->check(CLI::PositiveNumber);
     drawing->add_option("seed", options.seed);
   }
-  model->add_option("--counted", options.counted, "Also count so many visits of --requests");
-  model->add_option("--requests", options.requests, "A line for each visit: its requests");
-  model->add_option("--census", options.census, "Their objects, as `real` printed a census");
   return io::run_program(app, argc, argv);
 }

@@ -1,3 +1,2 @@
 refract_library(cover refract_tcp refract_tls refract_crypto PkgConfig::nghttp2 ZLIB::ZLIB absl::strings)
 add_subdirectory(learn)
-add_subdirectory(model)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cover/reception.hpp"
+#include "cover/redraw.hpp"
 #include "cover/remix.hpp"
 
 namespace refract::cover {
@@ -116,6 +117,9 @@ class Composer {
   }
 
   int spread(int reach) { return static_cast<int>(random_.below(2 * reach + 1)) - reach; }
+  [[nodiscard]] bool redraws() const {
+    return dealt_ == nullptr && profile_.version >= Profile::kDealingVersion;
+  }
   [[nodiscard]] bool deals(Side side, size_t scene) const {
     return dealt_ != nullptr && scene < dealt_->scenes[side].size();
   }
@@ -160,12 +164,29 @@ class Composer {
   }
 
   // A call that finishes the one before it follows that one, and no other.
+  [[nodiscard]] bool is_bound(Profile::SceneRef call) const {
+    const std::vector<Scene>& calls = profile_.recordings[call.recording].scenes.client;
+    return profile_.version >= 5 && call.scene < calls.size() &&
+           finishes_last_call(calls[call.scene]);
+  }
+
+  // A recording's last call, which decides how a visit closes, and then the earlier ones to which
+  // that is bound.
+  std::vector<Profile::SceneRef> last_calls(const Recording& outline) {
+    const size_t count = outline.pauses.client.size();
+    for (int tries = 0; redraws() && count > 0 && tries < kTries; ++tries) {
+      std::vector calls{pick(pool_of(outline, Side::kClient, count))};
+      while (is_bound(calls.back()) && calls.back().scene > 1 && calls.size() < count) {
+        calls.push_back({calls.back().recording, calls.back().scene - 1});
+      }
+      if (!is_bound(calls.back())) {
+        return calls;
+      }
+    }
+    return {};
+  }
+
   Profile::SceneRef call_after(Profile::SceneRef last, size_t pool) {
-    const auto is_bound = [&](Profile::SceneRef call) {
-      const std::vector<Scene>& calls = profile_.recordings[call.recording].scenes.client;
-      return profile_.version >= 5 && call.scene < calls.size() &&
-             finishes_last_call(calls[call.scene]);
-    };
     Profile::SceneRef call{last.recording, last.scene + 1};
     if (is_bound(call)) {
       return call;
@@ -181,13 +202,15 @@ class Composer {
   const Recording* add_calls(const Recording& outline, const Recording& opening) {
     const Recording* ended = nullptr;
     const std::vector<Pause> list = shuffled(outline.pauses.client);
+    const std::vector<Profile::SceneRef> last = last_calls(outline);
     uint32_t last_start = visit_.parts.empty() ? 0 : visit_.first_request() + 1;
     Profile::SceneRef found{static_cast<uint32_t>(&opening - profile_.recordings.data()), 0};
     for (size_t i = 0; i < list.size() && !full(); ++i) {
       const Anchor anchor = profile_.overlaps(i + 1) ? Anchor{last_start, 0} : end();
       last_start = end().client + 1;
-      found = deals(Side::kClient, i + 1)
-                  ? Profile::SceneRef{found.recording, found.scene + 1}
+      found = deals(Side::kClient, i + 1) ? Profile::SceneRef{found.recording, found.scene + 1}
+              : list.size() - i <= last.size()
+                  ? last[list.size() - i - 1]
                   : call_after(found, pool_of(outline, Side::kClient, i + 1));
       add(scene_at(Side::kClient, found), anchor, list[i]);
       const Recording& donor = profile_.recordings[found.recording];
@@ -249,6 +272,10 @@ class Composer {
 
   // Beats with no cause in the scene wait for `anchor`. None comes before the steps in `behind`.
   void add(const Scene& scene, Anchor anchor, std::optional<Pause> pause, Anchor behind = {}) {
+    if (!scene.burst.fetches.empty() && redraws()) {
+      add(redraw_burst(profile_, scene, random_), anchor, pause, behind);
+      return;
+    }
     if (!scene.exchanges.empty() && dealt_ == nullptr) {
       add(remix(profile_, scene, random_), anchor, pause, behind);
       return;
@@ -262,6 +289,9 @@ class Composer {
                 .milestones = beat.milestones,
                 .size = beat.size};
       step.size += beat.slack == 0 ? 0 : spread(beat.slack);
+      if (beat.slack > 0 && side == Side::kClient && redraws()) {
+        step.size = redraw_upload(scene, end().client - base.client, random_).value_or(step.size);
+      }
       if (beat.joined) {
         step.after_own = end()[side];
       } else if (beat.after_peer == 0 && beat.after_own == 0) {

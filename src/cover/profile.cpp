@@ -1,5 +1,7 @@
 #include "cover/profile.hpp"
 
+#include <numeric>
+
 #include "cover/excerpt.hpp"
 
 namespace refract::cover {
@@ -40,6 +42,44 @@ uint16_t Quantiles::rank_of(uint32_t value) const {
   const uint64_t below = above - points.begin() - 1;
   const uint64_t within = (value - points[below]) * kTopRank / (*above - points[below]);
   return (below * kTopRank + within) / (points.size() - 1);
+}
+
+void Quantiles::smooth() {
+  const std::vector<uint32_t> seen = points;
+  for (size_t i = 0; i < seen.size(); ++i) {
+    // Tails are steep, so it narrows towards the ends.
+    const size_t reach = std::min({seen.size() / 10, i / 2, (seen.size() - 1 - i) / 2});
+    const auto near = std::span(seen).subspan(i - reach, 2 * reach + 1);
+    const auto is_hole = [&](uint32_t low, uint32_t high) {
+      return high - low > (near.back() - near.front()) / 2;
+    };
+    if (std::ranges::adjacent_find(near, is_hole) == near.end()) {
+      const uint64_t sum = std::accumulate(near.begin(), near.end(), uint64_t{reach});
+      points[i] = std::clamp<uint64_t>(sum / near.size(), seen[i - reach / 3], seen[i + reach / 3]);
+    }
+  }
+  std::ranges::sort(points);
+}
+
+bool Scene::can_have(const Burst& wanted) const {
+  const size_t said = count_beats(beats, Side::kServer);
+  if (wanted.fetches.empty() || wanted.fetches.size() > Burst::kMostFetches ||
+      wanted.bytes() > Burst::kMostBytes || wanted.records == 0 || wanted.records > said) {
+    return false;
+  }
+  for (size_t next = 0; const Burst::Fetch& fetch : wanted.fetches) {
+    if (fetch.part < next || fetch.part >= parts.size() ||
+        parts[fetch.part].kind != Part::Kind::kHead || fetch.answer.head == 0) {
+      return false;
+    }
+    next = fetch.part + 1;
+  }
+  // Neither its requests nor what the server said before them may wait for anything later.
+  const PerSide<size_t> kept{parts[wanted.fetches.back().part].step + 1, said - wanted.records};
+  PerSide<size_t> counts;
+  return std::ranges::all_of(beats, [&](const Beat& beat) {
+    return counts[beat.side]++ >= kept[beat.side] || beat.after_peer <= kept[other(beat.side)];
+  });
 }
 
 size_t pool_of(const Recording& recording, Side side, size_t scene) {

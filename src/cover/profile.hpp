@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "cover/burst.hpp"
 #include "cover/limits.hpp"
 #include "cover/vetting.hpp"
 #include "cover/visit.hpp"
@@ -25,6 +26,9 @@ struct Quantiles {
   // Interpolates. Ranks run from 0 to 65535.
   [[nodiscard]] uint32_t at(uint16_t rank) const;
   [[nodiscard]] uint16_t rank_of(uint32_t value) const;
+  // Evens out the lumps that a small sample has by luck. A value that recurs stays, and so does a
+  // wide hole.
+  void smooth();
 
   bool operator==(const Quantiles&) const = default;
 };
@@ -94,6 +98,10 @@ struct Scene {
   std::vector<Part> parts;
   // Those that a draw may move or replace.
   std::vector<Exchange> exchanges;
+  Burst burst;
+
+  // Whether a draw could give it other objects. The scene itself must be sound.
+  [[nodiscard]] bool can_have(const Burst& wanted) const;
 
   bool operator==(const Scene&) const = default;
 };
@@ -166,7 +174,8 @@ struct Reception {
 struct Profile {
   static constexpr uint8_t kOldestVersion = 4;
   static constexpr uint8_t kNewestVersion = 5;
-  // The layout of version 5, but a seed may name one recording. Only a batch's shares have it.
+  // The layout of version 5, but a seed may name one recording, and a remix redraws bursts and
+  // uploads. Only a batch's shares have it.
   static constexpr uint8_t kDealingVersion = 6;
   static constexpr size_t kMaxReceptions = 1023;
 
@@ -199,6 +208,8 @@ struct Profile {
   std::vector<Reception> receptions;
   std::vector<std::string> texts;
   std::vector<Recording> recordings;
+  // Without it, no burst is stored.
+  Framing framing;
 
   // Set by parse(): names the stored bytes.
   uint32_t id = 0;
@@ -219,6 +230,8 @@ struct Profile {
     bool operator==(const ExchangeRef&) const = default;
   };
   std::vector<ExchangeRef> rare_exchanges;
+  // The same for the fetches of bursts.
+  std::vector<ExchangeRef> rare_fetches;
 
   // `scene` counts from 0, which has no pause.
   [[nodiscard]] bool overlaps(size_t scene) const {

@@ -55,6 +55,8 @@ void walk(Codec& codec, T& value) {
     }
   } else if constexpr (std::is_same_v<Type, Exchange>) {
     codec(value.part, value.first_beat, value.records, value.rare);
+  } else if constexpr (std::is_same_v<Type, Burst::Fetch>) {
+    codec(value.part, value.answer.head, value.answer.body, value.kind);
   } else if constexpr (std::is_same_v<Type, Scene>) {
     codec(value.beats, value.parts, value.exchanges);
   } else if constexpr (std::is_same_v<Type, Pause>) {
@@ -96,6 +98,17 @@ void walk(Codec& codec, T& value) {
     codec(value.paces, value.dates, value.receptions);
     if (codec.version >= 5) {
       codec(value.limits, value.yardstick_ns);
+    }
+  }
+}
+
+template <typename Codec, typename P>
+void walk_bursts(Codec& codec, P& profile) {
+  codec(profile.framing.portion, profile.framing.frame);
+  for (auto& recording : profile.recordings) {
+    for (auto& scene : recording.scenes.client) {
+      auto& [fetches, records, congestion] = scene.burst;
+      codec(fetches, records, congestion.room, congestion.refill, congestion.refills_per_batch);
     }
   }
 }
@@ -244,6 +257,7 @@ PerSide<size_t> check(const Scene& scene, const Profile& profile, bool ending) {
     exchanged += exchange.records;
   }
   require(exchanged <= actions.server.size(), "exchanges overlap");
+  require(scene.burst.fetches.empty() || scene.can_have(scene.burst), "a burst points nowhere");
   return {actions.client.size(), actions.server.size()};
 }
 
@@ -337,6 +351,12 @@ void fill_pools(Profile& profile) {
             profile.rare_exchanges.push_back({r, s, e});
           }
         }
+        const std::vector<Burst::Fetch>& fetches = recording.scenes[side][s].burst.fetches;
+        for (uint32_t f = 0; f < fetches.size(); ++f) {
+          if (fetches[f].kind == Burst::Fetch::Kind::kRare) {
+            profile.rare_fetches.push_back({r, s, f});
+          }
+        }
       }
     }
   }
@@ -358,14 +378,20 @@ void note_hung_visitors(Profile& profile) {
   }
 }
 
-// What only a station reads is stored as notes: last texts, which no request refers to. So a client
+// What version 5 has gained is stored as notes: last texts, which no request refers to. So a client
 // of any version passes over them. No request line, field or frame starts as they do.
+constexpr std::string_view kBursts = "# bursts: ";
 constexpr std::string_view kHabits = "# habits: ";
 constexpr std::string_view kLearned = "# learned: ";
 constexpr std::string_view kProbed = "# probed";
 
 std::vector<std::string> notes_of(const Profile& profile) {
   std::vector<std::string> notes;
+  if (profile.framing != Framing()) {
+    Storer storer{profile.version};
+    walk_bursts(storer, profile);
+    notes.push_back(std::string(kBursts).append(as_text(storer.out.view())));
+  }
   if (const Bytes more = profile.habits.supplement(); !more.empty()) {
     notes.push_back(std::string(kHabits).append(as_text(more)));
   }
@@ -378,7 +404,7 @@ std::vector<std::string> notes_of(const Profile& profile) {
   return notes;
 }
 
-void take_notes(Profile& profile) {
+void take_notes(Profile& profile, size_t room) {
   const auto take = [&](std::string_view label) {
     std::optional<std::string> rest;
     if (!profile.texts.empty() && profile.texts.back().starts_with(label)) {
@@ -392,6 +418,14 @@ void take_notes(Profile& profile) {
   const auto habits = take(kHabits);
   require(!habits || profile.habits.read_supplement(as_bytes(*habits)),
           "this program cannot play its TCP habits");
+  if (const auto bursts = take(kBursts)) {
+    constexpr uint32_t kSmallestFrame = 4096;
+    Loader loader{profile.version, Reader(as_bytes(*bursts)), room};
+    walk_bursts(loader, profile);
+    require(loader.in.done() &&
+                std::min(profile.framing.frame, profile.framing.portion) >= kSmallestFrame,
+            "its bursts do not add up");
+  }
 }
 
 Bytes inflate_body(ByteView stored) {
@@ -441,7 +475,7 @@ Profile Profile::parse(ByteView stored) {
   Profile profile{.version = loader.version, .habits = *habits};
   loader(profile);
   require(loader.in.done(), "its fields do not add up");
-  take_notes(profile);
+  take_notes(profile, loader.room);
   fill_pools(profile);
   check(profile);
   note_hung_visitors(profile);

@@ -54,6 +54,11 @@ std::vector<Share> cut(const Profile& whole, const std::vector<Pile>& piles, uin
   for (const Pile& pile : piles) {
     Profile part = excerpt(whole, pile, Detail::kFull);
     part.version = version;
+    if (version >= Profile::kDealingVersion) {
+      part.framing = whole.framing;
+      part.cookies.smooth();
+      std::ranges::for_each(part.gaps, &Quantiles::smooth);
+    }
     Share& share = shares.emplace_back(Share{part.store()});
     share.profile = Profile::parse(share.stored);
     share.profile.receptions.resize(std::min(kReceptions, whole.receptions.size()));

@@ -1,1 +1,1 @@
-refract_test(cover refract_cover_learn refract_cover_model refract_io_capture refract_io_system)
+refract_test(cover refract_cover_learn refract_io_capture refract_io_system)

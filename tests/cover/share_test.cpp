@@ -74,7 +74,7 @@ TEST(Shares, KeepTheirIds) {
   EXPECT_EQ(shares_of_listed(large(200)).at(2).profile.id, 1714250083U);
   const Profile old =
       Profile::parse(as_bytes(io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version4.profile")));
-  EXPECT_EQ(shares_of_batch(old).at(0).profile.id, 2703094550U);
+  EXPECT_EQ(shares_of_batch(old).at(0).profile.id, 19688572U);
 }
 
 TEST(Shares, GiveClientAndRelayTheSameVisitForAnySeed) {

@@ -29,11 +29,8 @@ def visit(pages):
 @pytest.fixture
 def folder(tmp_path):
     """A site of 60 pages, whose visitors each read two."""
-    pages = (1000 + 100 * np.random.default_rng(1).integers(60, size=(12_000, 2))).tolist()
-    (tmp_path / "shop.jsonl").write_text("\n".join(map(visit, pages[:1200])))
-    (tmp_path / "shop.requests").write_text("\n".join(
-        json.dumps([f"GET /{page}" for page in read]) for read in pages[1200:]))
-    (tmp_path / "shop-census.jsonl").write_text(visit(range(1000, 7000, 100)))
+    pages = (1000 + 100 * np.random.default_rng(1).integers(60, size=(1200, 2))).tolist()
+    (tmp_path / "shop.jsonl").write_text("\n".join(map(visit, pages)))
     return tmp_path
 
 
@@ -42,12 +39,12 @@ def score(folder, *words):
                            "--flows", "600", *words], cwd=ROOT, capture_output=True, text=True)
 
 
-def test_few_recordings_show_unless_many_more_visits_were_counted(folder):
-    rows = [line.split() for line in
-            score(folder, "real:600", "model:20", "model:20:10000").stdout.splitlines()]
-    assert [row[2] for row in rows] == ["1.0", "30.0", "30.0"]
-    real, few, counted = (float(row[6].rstrip("%")) for row in rows)
-    assert abs(real - 50) < 8 and few > 85 and abs(counted - 50) < 8
+def test_few_recordings_show_and_a_visit_for_each_flow_does_not(folder):
+    row = score(folder, "real:600").stdout.split()
+    assert row[2] == "1.0" and abs(float(row[6].rstrip("%")) - 50) < 8
+    visits = list(map(offline.parse, (folder / "shop.jsonl").read_text().splitlines()))
+    few, _ = offline.tell(offline.measure(visits[:600]), visits[-20:] * 30, [], "shop")
+    assert few.overall.accuracy > 85
 
 
 def test_no_scored_visit_is_ever_a_recording(folder):

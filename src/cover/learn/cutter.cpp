@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cover/http2.hpp"
+#include "cover/learn/bursts.hpp"
 #include "cover/learn/exchanges.hpp"
 #include "cover/learn/redaction.hpp"
 #include "cover/request_writer.hpp"
@@ -174,6 +175,7 @@ class Cutter::Job {
     for (uint32_t i = 0; i < recording_.scenes.client.size(); ++i) {
       Scene& call = recording_.scenes.client[i];
       call.exchanges = find_exchanges(call, events_[{Lane::kCalls, i}]);
+      call.burst = find_burst(call, events_[{Lane::kCalls, i}]);
     }
   }
 
@@ -548,6 +550,7 @@ Profile Cutter::finish() && {
   settle_slices();
   undo_spills(profile_, spills_);
   drop_spare_scenes();
+  fit_bursts(profile_);
   profile_.cookies = cookies_.empty() ? Quantiles{{kOfferRoom, 2 * kOfferRoom}}
                                       : Quantiles::of(std::move(cookies_), kCookieQuantiles);
   profile_.dates = Quantiles::of(std::move(dates_), kCookieQuantiles);

@@ -1,8 +1,7 @@
-#include "cover/model/server_writer.hpp"
+#include "cover/server_writer.hpp"
 
 #include <algorithm>
 #include <deque>
-#include <numeric>
 #include <utility>
 
 #include "tls/protocol.hpp"
@@ -13,26 +12,25 @@ namespace {
 // TCP's initial window, which an idle client falls back to. Each request takes a segment.
 constexpr size_t kBatch = 10;
 constexpr size_t kBuffers = 2;
-// A kernel refuses a write when it needs a new buffer, so a short one is refused far more often
-// than its size suggests. So each costs this many bytes more.
-constexpr uint32_t kWriteCost = 4096;
 
 class Server {
  public:
-  Server(std::span<const Answer> answers, uint32_t frame, const Congestion& congestion)
-      : answers_(answers),
-        frame_(frame),
+  Server(std::span<const Burst::Fetch> fetches, Framing framing, const Congestion& congestion)
+      : fetches_(fetches),
+        framing_(framing),
         congestion_(congestion),
-        streams_(answers.size()),
+        streams_(fetches.size()),
         room_(congestion.room) {}
 
-  std::vector<uint16_t> run() && {
-    for (uint32_t stream = 0; stream < answers_.size(); ++stream) {
+  std::vector<Written> run() && {
+    for (uint32_t stream = 0; stream < fetches_.size(); ++stream) {
       if (stream > 0 && stream % kBatch == 0) {
         wait_for_room(congestion_.refills_per_batch);
       }
+      const Answer& answer = fetches_[stream].answer;
+      streams_[stream].unread = streams_[stream].unsent = answer.body;
       queue_.insert(std::ranges::find(queue_, false, &Frame::leads),
-                    {.stream = stream, .left = answers_[stream].head, .leads = true});
+                    {.stream = stream, .left = answer.head, .is_head = true, .leads = true});
       serve(stream);
     }
     while (is_full()) {
@@ -45,13 +43,16 @@ class Server {
   struct Frame {
     uint32_t stream = 0;
     uint32_t left = 0;
+    bool is_head = false;
     // No later head overtakes it: it is a head itself, or has begun to leave.
     bool leads = false;
     bool ends_portion = false;
   };
 
   struct Stream {
-    size_t next_portion = 0;
+    // Of its body.
+    uint32_t unread = 0;
+    uint32_t unsent = 0;
     size_t queued = 0;
     // It takes a second buffer only once the first has had to wait, and then keeps it.
     size_t buffers = 1;
@@ -61,48 +62,49 @@ class Server {
 
   void serve(uint32_t number) {
     Stream& stream = streams_[number];
-    const std::vector<uint32_t>& portions = answers_[number].portions;
     do {
       stream.buffers = std::clamp(stream.queued + 1, stream.buffers, kBuffers);
-      for (; stream.queued < stream.buffers && stream.next_portion < portions.size();
-           ++stream.queued) {
-        for (uint32_t left = portions[stream.next_portion++]; left > 0;) {
-          const uint32_t size = std::min(left, frame_);
+      for (; stream.queued < stream.buffers && stream.unread > 0; ++stream.queued) {
+        uint32_t left = std::min(stream.unread, framing_.portion);
+        for (stream.unread -= left; left > 0;) {
+          const uint32_t size = std::min(left, framing_.frame);
           left -= size;
           queue_.push_back({.stream = number, .left = size, .ends_portion = left == 0});
         }
       }
       flush();
-    } while (stream.queued < kBuffers && stream.next_portion < portions.size());
+    } while (stream.queued < kBuffers && stream.unread > 0);
   }
 
   void flush() {
     while (!is_full() && !queue_.empty()) {
       // A short record that had to wait still lies in the TLS buffer.
       const uint32_t most = tls::kMaxPlaintext - std::exchange(waiting_, 0);
-      uint32_t size = 0;
-      while (size < most && !queue_.empty()) {
-        size += take(most - size);
+      Written& record = records_.emplace_back();
+      while (record.content < most && !queue_.empty()) {
+        take(record, most - record.content);
       }
-      records_.push_back(size);
-      room_ -= size + kWriteCost;
-      waiting_ = is_full() && size < most ? size : 0;
+      room_ -= record.content + kWriteCost;
+      waiting_ = is_full() && record.content < most ? record.content : 0;
     }
   }
 
-  uint32_t take(uint32_t most) {
+  void take(Written& record, uint32_t most) {
     Frame& frame = queue_.front();
     const uint32_t size = std::min(frame.left, most);
     frame.left -= size;
     frame.leads = true;
+    record.content += size;
+    record.fetch = std::max<uint32_t>(record.fetch, frame.stream);
+    streams_[frame.stream].unsent -= frame.is_head ? 0 : size;
     if (frame.left == 0) {
+      record.milestones += (frame.is_head ? 1 : 0) + (streams_[frame.stream].unsent == 0 ? 1 : 0);
       streams_[frame.stream].queued -= frame.ends_portion ? 1 : 0;
       if (frame.ends_portion && std::ranges::count(woken_, frame.stream) == 0) {
         woken_.push_back(frame.stream);
       }
       queue_.pop_front();
     }
-    return size;
   }
 
   void wait_for_room(uint32_t times) {
@@ -118,8 +120,8 @@ class Server {
     }
   }
 
-  std::span<const Answer> answers_;
-  uint32_t frame_;
+  std::span<const Burst::Fetch> fetches_;
+  Framing framing_;
   Congestion congestion_;
   std::vector<Stream> streams_;
   std::deque<Frame> queue_;
@@ -127,18 +129,14 @@ class Server {
   std::deque<uint32_t> woken_;
   int64_t room_;
   uint32_t waiting_ = 0;
-  std::vector<uint16_t> records_;
+  std::vector<Written> records_;
 };
 
 }  // namespace
 
-uint64_t Answer::size() const {
-  return std::accumulate(portions.begin(), portions.end(), uint64_t{head});
-}
-
-std::vector<uint16_t> write_answers(std::span<const Answer> answers, uint32_t frame,
-                                    const Congestion& congestion) {
-  return Server(answers, frame, congestion).run();
+std::vector<Written> write_answers(std::span<const Burst::Fetch> fetches, Framing framing,
+                                   const Congestion& congestion) {
+  return Server(fetches, framing, congestion).run();
 }
 
 }  // namespace refract::cover

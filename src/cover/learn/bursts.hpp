@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cover/learn/transcript.hpp"
+
+namespace refract::cover {
+
+// `events` has one for each of the scene's beats. The burst has no congestion yet.
+Burst find_burst(const Scene& scene, std::span<const Event* const> events);
+
+// Finds how the server frames its answers, and how full its socket was in each burst. Drops all
+// bursts if pages have objects of their own, or if the server writes in another way than the model.
+void fit_bursts(Profile& profile);
+
+}  // namespace refract::cover

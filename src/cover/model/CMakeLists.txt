@@ -1,1 +1,0 @@
-refract_library(cover_model refract_cover)
