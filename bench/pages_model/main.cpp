@@ -60,6 +60,9 @@ json run(const json& task) {
   using Kind = client::Scheduler::Kind;
   client::Scheduler scheduler{task["scheduler"] == "level" ? Kind::kLevel : Kind::kForecast};
   scheduler.thrift = task.value("thrift", scheduler.thrift);
+  if (task.contains("most_busy")) {
+    scheduler.most_busy = task["most_busy"].get<float>();
+  }
   const uint64_t seed = web::hash_name(task["user"].get<std::string>());
   World world(sites_of(task), seed, scheduler);
   world.up = {task["up_mbit_s"].get<double>() * 1e6, task["loss"]};

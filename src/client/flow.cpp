@@ -191,6 +191,19 @@ uint64_t Flow::unspent() const {
   return whole - std::min(whole, sent_ + received_);
 }
 
+uint64_t Flow::unanswered() const {
+  if (!visitor_) {
+    return sent_;
+  }
+  const cover::Visit& visit = visitor_->player().visit();
+  size_t answered = 0;
+  for (const cover::Step& step : std::span(visit.steps.server).first(position().server)) {
+    answered = std::max<size_t>(answered, step.after_peer);
+  }
+  return visit.offset(Side::kClient, position().client) -
+         visit.offset(Side::kClient, std::min(answered, position().client));
+}
+
 // A server may ask for a second hello, and a greeting may span records. So the wait lasts while the
 // flow gets on, up to a bound for one that trickles.
 bool Flow::expects_greeting(Instant now) const {

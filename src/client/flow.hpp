@@ -102,6 +102,9 @@ class Flow {
   [[nodiscard]] uint64_t sent() const { return sent_; }
   // About what the rest of its visit will put on the wire.
   [[nodiscard]] uint64_t unspent() const;
+  // What it has written since the last record that the server has answered. Those bytes may still
+  // wait in the kernel or on the link. Not every system tells how many do.
+  [[nodiscard]] uint64_t unanswered() const;
   [[nodiscard]] Instant started() const { return started_; }
   // For an answer in its handshake, which then came.
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }

@@ -172,6 +172,21 @@ Supply Flows::supply_of(const Session& session, Instant now) const {
   return supply;
 }
 
+float Flows::load(Instant now) const {
+  constexpr Duration kSpan = 560ms;
+  Forecast coming;
+  uint64_t queued = 0;
+  for (const auto& [socket, flow] : flows_) {
+    if (flow->useful(now)) {
+      flow->project(now, coming);
+    }
+    queued += flow->unanswered();
+  }
+  return std::max((static_cast<float>(queued) + total(coming.up, kSpan)) / link.up.rate(),
+                  total(coming.down, kSpan) / link.down.rate()) /
+         ratio(kSpan, 1s);
+}
+
 std::vector<Duration> Flows::room_times(const Session& session, float bytes, Instant now) const {
   std::vector<Duration> times;
   for (const auto& [socket, flow] : flows_) {

@@ -48,6 +48,8 @@ class Flows {
   // A flow that asks for a new tunnel has connected, and its answer is not yet due.
   [[nodiscard]] bool expects_greeting(Instant now) const;
   [[nodiscard]] Supply supply_of(const Session& session, Instant now) const;
+  // The share of the link's next half second that they will fill, in its fuller direction.
+  [[nodiscard]] float load(Instant now) const;
   // As in Timeline, of all its flows and in order.
   [[nodiscard]] std::vector<Duration> room_times(const Session& session, float bytes,
                                                  Instant now) const;

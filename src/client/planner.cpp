@@ -281,6 +281,11 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
       !may_start(now)) {
     return;
   }
+  if (scheduler_.most_busy && session->doubted == kNever &&
+      now - session->last_started < kLongestSilence &&
+      parts_.flows.load(now) > *scheduler_.most_busy) {
+    return;
+  }
   if (const auto pick = choose(*session, needs, now); pick && !parts_.flows.is_busy(*pick->decoy)) {
     Card card = pick->decoy->play(pick->stratum);
     session->stagger = std::max(pick->decoy->horizon() == UINT64_MAX ? 0s : kBrokenStagger,

@@ -184,6 +184,24 @@ TEST(Client, LeavesAPlainVisitWhoseAnswerHasGrown) {
   EXPECT_LT(on_the_wire(world), 4'000'000);
 }
 
+TEST(Client, StartsNoFlowBehindAnUploadIfItsLinkMustNotBeBusy) {
+  const auto most_flows = [](std::optional<float> most_busy) {
+    World world({site({.upload = 400'000, .download = 1000, .calls = 1})}, 1,
+                {.most_busy = most_busy});
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(10s);
+    world.client().write(id, Bytes(2'000'000), world.now());
+    size_t most = 0;
+    world.run(10s, [&] {
+      most = std::max(most, world.client().flow_count());
+      return false;
+    });
+    return most;
+  };
+  EXPECT_THAT(most_flows(0.05F), testing::AllOf(testing::Gt(0), testing::Le(most_flows({}) / 2)));
+}
+
 TEST(Client, KeepsItsSpacingWhileItSeeksOrReplacesATunnel) {
   World world(sites(), 1, {.spacing = 2s});
   std::ranges::for_each(world.sites, [](Site& each) { each.route = Route::kUntapped; });

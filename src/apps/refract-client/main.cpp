@@ -186,6 +186,11 @@ int main(int argc, char** argv) {
          "The least time between two visits' starts. Higher hides bursts, and slows pages [3]")
       ->check(CLI::Range(3, 2000))
       ->type_name("MILLISECONDS");
+  app.add_option("--most-busy", scheduler.most_busy,
+                 "Visits wait while others fill this much of the link. Lower hides better, and "
+                 "slows pages; at high risk, try 0.1")
+      ->check(CLI::Range(0.01, 10.0))
+      ->type_name("SHARE");
   app.add_option("--scheduler", kind, "How visits are chosen")
       ->transform(CLI::IsMember({"forecast", "level"}, CLI::ignore_case))
       ->capture_default_str();
