@@ -26,7 +26,7 @@ TRAINING_FLOWS, TEST_FLOWS, TEST_FLOWS_PER_DECOY = 20_000, 10_000, 1000
 # Pairs that give those counts, with room for flows that the capture's ends cut off.
 PAIRS, PAIRS_PER_DECOY = 18_500, 2000
 # The proxies make about so many flows for those, since half find no partner.
-FLOWS, FLOWS_PER_CLIENT_SECOND = 47_040, 1.5
+FLOWS, FLOWS_PER_CLIENT_SECOND = 47_040, 1.3
 MOST_SECONDS = 900
 
 # Of the frames, in percent, that the link simulators may deliver over 0.5 ms late.

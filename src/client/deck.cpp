@@ -43,7 +43,7 @@ Deck::Deck(cover::Hand hand, Card::Path path, crypto::Random random)
     add(draw());
   }
   ++add(draw()).owed;
-  hand_.count_deck();
+  hand_.count_deck(samples.size());
 }
 
 void Deck::replan(Card::Path path) {

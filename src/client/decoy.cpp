@@ -41,6 +41,8 @@ void Decoy::expire_shares(Instant at) {
 }
 
 Card Decoy::starter_card() {
+  // If relays lack the batch, this one visit is too short to fetch another share.
+  expire_shares(kNever);
   return {starter_, cover::Seed::fresh(*starter_, true, random_), path()};
 }
 

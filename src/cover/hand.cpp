@@ -37,6 +37,10 @@ Hand::Pick Hand::remix(crypto::Random& random) const {
   return {newest_, Seed::fresh(*newest_, true, random)};
 }
 
+void Hand::count_deck(size_t drawn) {
+  visits_left_ -= std::min(drawn, visits_left_ - std::min(visits_left_, kAhead));
+}
+
 bool Hand::poll_worn() {
   if (visits_left_ > 0) {
     return false;

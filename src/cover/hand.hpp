@@ -29,8 +29,8 @@ class Hand {
   [[nodiscard]] Pick remix(crypto::Random& random) const;
 
   void count_visit() { visits_left_ -= visits_left_ > 0 ? 1 : 0; }
-  // A new deck has drawn nearly a share's worth.
-  void count_deck() { visits_left_ = std::min(visits_left_, kAhead); }
+  // What a new deck draws wears the share too, but is no reason to ask for another at once.
+  void count_deck(size_t drawn);
   // Whether to ask for another share. If none comes, it holds again a share's worth of visits on.
   bool poll_worn();
 

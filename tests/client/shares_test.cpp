@@ -50,12 +50,12 @@ TEST_F(SharesTest, ItTakesAnotherShareAsOftenAsItHasPlayedOneThrough) {
 }
 
 TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
-  world_.add_batch(0, recordings(48 * kShareRecordings, 2));
+  world_.add_batch(0, recordings(47 * kShareRecordings, 2));
   std::vector<int> versions;
   for (const auto& visit : browse(kShareRecordings)) {
     versions.push_back(visit.profile->version);
   }
-  EXPECT_THAT(std::vector(versions.begin() + 12, versions.end()),
+  EXPECT_THAT(std::vector(versions.begin() + 20, versions.end()),
               Each(cover::Profile::kDealingVersion));
 }
 

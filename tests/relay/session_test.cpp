@@ -639,6 +639,7 @@ TEST_F(SessionTest, ItSendsAShareToAClientThatHasAnUnknownOneOrAsksForMore) {
 
 TEST_F(SessionTest, AClientWithOnlyTheStarterIsSentAShareOfThePool) {
   const auto settings = settings_of(small_fleet());
+  settings->catalogue().add_decoy({.name = "a.example"}, Rig::stored_profile());
   const Catalogue::Decoy& decoy = settings->catalogue().decoys().front();
   const Bytes batch = cover::SampleBuilder({.host = decoy.script->whole.host, .seed = 7}).store();
   settings->catalogue().add_pool(decoy.listed.name, {{{0, cover::PoolIndex::State::kOpen}, batch}});
