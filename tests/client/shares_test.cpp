@@ -61,7 +61,8 @@ TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
 
 TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {
   world_.add_batch(0, recordings(4 * kShareRecordings, 2));
-  browse(kShareRecordings);
+  // Until it has earned an unplayed share, and begun on it.
+  ASSERT_TRUE(std::ranges::any_of(browse(2 * kShareRecordings), &cover::Hand::Pick::is_dealt));
   world_.run(5min);
   auto visits = played();
   world_.restart_client();

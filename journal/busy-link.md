@@ -1,0 +1,28 @@
+# Starting flows on a busy link
+
+## The problem
+
+A page starts several flows at once, and they queue behind each other on the user's link. Ordinary visits start at any time, and mostly find it idle. Real libcurl, started at our client's times, scores 56%,
+and 62% on `photos`, so no better script or relay can reach 52% alone.
+
+## The rule
+
+With `--most-busy SHARE`, no flow starts while those under way will fill more than that share of the link's next 560 ms, in either direction. No start waits over 2 s, and a tunnel in doubt does not wait.
+
+An earlier prototype looked only at the forecast, which forgets what has been written. Its `photos` flows still met a queue. So the rule also counts each flow's bytes that the server has not yet answered.
+`SIOCOUTQ` would be more exact, but Windows tells that only by changing the socket's buffer, which would show on the wire.
+
+## Cost
+
+The pages model, 360 pages of 60 users, one seed, on the lab's profiles of 120 visits.
+
+| `--most-busy` | Median page | 90th percentile | Wire bytes for each useful one |
+|---|---|---|---|
+| Off | 3.14 s | 6.56 s | 2.32 |
+| 1 | 3.13 | 7.27 | 2.29 |
+| 0.6 | 3.27 | 7.41 | 2.24 |
+| 0.3 | 3.37 | 8.88 | 2.21 |
+| 0.1 | 4.28 | 11.52 | 2.10 |
+| 0.05 | 5.07 | 13.17 | 2.02 |
+
+**It is off by default.** Even at 1 the slow pages take 11% longer, and the default may cost 5% at most.
