@@ -11,9 +11,12 @@ namespace refract::io {
 void use_huge_pages();
 
 // The first touch of a huge page can take milliseconds in a virtual machine, and would make packets
-// late. This touches 96 MB for each shard now, and keeps them, but no more than an eighth of the
+// late. This touches 128 MB for each shard now, and keeps them, but no more than an eighth of the
 // relay's limit. Call it once, before any shard starts.
 void reserve_huge_pages(unsigned shards, size_t max_megabytes);
+
+// A shard's thread calls this before it allocates, so that its first flows too lie in the reserve.
+void start_in_huge_pages();
 
 // Returns the calling thread's free memory to the system. It takes milliseconds.
 void trim_heap();
