@@ -5,6 +5,7 @@
 #include "relay/handoff/handoff.hpp"
 #include "relay/speaking/ack_inbox.hpp"
 #include "relay/speaking/voice.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract::relay {
 
@@ -22,8 +23,13 @@ enum class GateNews : uint8_t {
   kGone,  // It has started empty or left the fleet, and will never answer an open claim.
 };
 
+// Nearly every message is a client's packet on an owned flow, of which its tap has no doubt.
+inline bool is_usual(const backplane::Header& header) {
+  return header.kind == backplane::Kind::kDiverted && header.number == backplane::kNoDoubt;
+}
+
 // One entry of a shard's table. docs/handoff.md has the diagram of its states.
-class Flow final : private Timed {
+class alignas(kCacheLine) Flow final : private Timed {
  public:
   class Table {
    public:
@@ -31,6 +37,9 @@ class Flow final : private Timed {
     // Destroys the flow.
     virtual void erase(const FlowKey& key, Instant now) = 0;
   };
+
+  // What a usual message or a turn of the voice touches.
+  static constexpr size_t kHotSize = 3 * kCacheLine;
 
   Flow(Context& context, Table& table, const FlowId& id);
 
@@ -40,8 +49,6 @@ class Flow final : private Timed {
               bool is_spare, Instant now);
   void adopt(const backplane::Orphan& orphan, const Tap& gate, Instant at, Instant now);
 
-  // Takes a packet that can wait for the flow's next turn.
-  bool put_off(const backplane::Message& message, const Tap& tap, Instant now);
   // Any carried packet or reply about this flow.
   void handle_message(const backplane::Message& message, Tap& tap, Instant now);
   // A tap has a closed entry on these ports. Returns whether a TCP of ours may still answer.
@@ -59,6 +66,7 @@ class Flow final : private Timed {
 
   void prefetch() const override;
 
+  [[nodiscard]] const FlowKey& key() const { return key_; }
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own or have owned.
   [[nodiscard]] uint16_t epoch() const {
@@ -129,6 +137,7 @@ class Flow final : private Timed {
   [[nodiscard]] bool must_keep_asking() const;
 
   void handle_timer(Instant now) override;
+  void handle_usual(ByteView packet, Instant at, Instant now);
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
   void handle_stray(ByteView packet, const Tap& tap, Instant now);
@@ -164,6 +173,7 @@ class Flow final : private Timed {
   // All that a bare acknowledgement touches comes first. The leeway is zero unless we speak.
   AckInbox acks_;
   Duration ack_leeway_{};
+  FlowKey key_;
   // Then what a turn of the voice does.
   Instant notices_at_ = kNever;
   std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>

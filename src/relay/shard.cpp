@@ -76,6 +76,8 @@ bool Shard::can_wait(ByteView datagram) {
 
 void Shard::handle_datagram(ByteView datagram, Instant now) {
   notice_stall(now);
+  // The flows arrive while the MAC is checked.
+  backplane::for_each_message(datagram, [&](const auto& unchecked) { flows_.prefetch(unchecked); });
   const auto message = context_.port.open(datagram, now);
   if (!message) {
     ++context_.stats.bad_datagrams;
@@ -98,9 +100,6 @@ void Shard::handle_datagram(ByteView datagram, Instant now) {
   // A tap's daemon stamps its datagrams with the time of the hello, and may itself be late.
   if (message->header.kind < backplane::Kind::kTagged && !was_queued) {
     backlog_.note(tap.id, now - tap.to_local(message->header.time) - tap.round_trip / 2, now);
-  }
-  if (message->header.kind == backplane::Kind::kCollected) {
-    flows_.prefetch(*message);
   }
   if (message->header.kind != backplane::Kind::kPong) {
     collector_.unpack(*message, tap, now, [&](const backplane::Message& each) {
