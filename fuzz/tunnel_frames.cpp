@@ -42,15 +42,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     tunnel.open({"a", 1});
     tunnel.open(Destination::association());
   }
-  tunnel.add_flow(0);
-  tunnel.add_flow(1);
+  const std::array flows{tunnel.add_flow(0), tunnel.add_flow(1)};
   for (uint64_t record = 1; !in.empty() && !tunnel.broken(); ++record) {
     const Instant now(record * 1s);
     const ByteView frames = in.prefixed(1);
-    tunnel.unpack(record % 2, record, frames, now);
+    tunnel.unpack(*flows[record % 2], record, frames, now);
     serve(tunnel, now);
     Bytes room(frames.size());
-    tunnel.pack(record % 2, record, room, now);
+    tunnel.pack(*flows[record % 2], record, room, now);
   }
   return 0;
 }

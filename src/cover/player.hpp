@@ -4,7 +4,7 @@
 #include <span>
 
 #include "cover/visit.hpp"
-#include "wire/footprint.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract::cover {
 
@@ -65,11 +65,11 @@ class Player {
   // The client's next record holds more of a request's body.
   [[nodiscard]] bool awaits_body() const;
 
-  void note(Footprint& footprint) const {
-    footprint.add(this);
+  // Each side's next steps.
+  void prefetch() const {
     for (const Side side : kSides) {
-      footprint.add(&times_[side].back() - 1, 3 * sizeof(Instant));
-      footprint.add(visit_.steps[side].data() + position(side), 3 * sizeof(Step));
+      refract::prefetch<2 * kCacheLine>(&times_[side].back(), -ptrdiff_t{kCacheLine} / 2);
+      refract::prefetch<4 * sizeof(Step)>(visit_.steps[side].data() + position(side));
     }
   }
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "crypto/key.hpp"
-#include "wire/footprint.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract::crypto {
 
@@ -26,7 +26,8 @@ class Aead {
   // a failure.
   [[nodiscard]] bool open(uint64_t nonce, ByteView header, ByteView sealed, MutableBytes out) const;
 
-  void note(Footprint& footprint) const;
+  // libipsec-mb's round keys, and its powers of the hash key.
+  void prefetch() const { refract::prefetch<1024>(engine_.get()); }
 
  private:
   struct Engine;

@@ -64,8 +64,6 @@ class alignas(kCacheLine) Flow final : private Timed {
   // Its work has thrown.
   void handle_failure(Instant now) override;
 
-  void prefetch() const override;
-
   [[nodiscard]] const FlowKey& key() const { return key_; }
   [[nodiscard]] const Notices& notices() const { return notices_; }
   // The epoch that we claim, own or have owned.
@@ -137,6 +135,8 @@ class alignas(kCacheLine) Flow final : private Timed {
   [[nodiscard]] bool must_keep_asking() const;
 
   void handle_timer(Instant now) override;
+  bool prefetch(unsigned part, Instant at) const override;
+  void prefetch_voice(bool for_record, Instant now) const;
   void handle_usual(ByteView packet, Instant at, Instant now);
   void handle_packet(const backplane::Message& message, const Tap& tap, Instant now);
   void handle_copy(const backplane::Message& message, const Tap& tap, Instant at, Instant now);
@@ -168,7 +168,6 @@ class alignas(kCacheLine) Flow final : private Timed {
 
   [[nodiscard]] Instant deadline(Instant now) const;
   void schedule(Instant now);
-  void sleep(Voice& voice, Instant until);
 
   // All that a bare acknowledgement touches comes first. The leeway is zero unless we speak.
   AckInbox acks_;
@@ -178,8 +177,6 @@ class alignas(kCacheLine) Flow final : private Timed {
   Instant notices_at_ = kNever;
   std::variant<Forgotten, Following, Claiming, Adopting, Asking, Speaking, TimeWait, Released>
       state_;
-  Footprint for_packets_;
-  Footprint for_records_;
 
   Context& context_;
   Table& table_;

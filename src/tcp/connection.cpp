@@ -99,12 +99,12 @@ std::optional<Seq> Connection::client_end() const {
   return socket().has_client_fin() ? std::optional(socket().next_from_client()) : std::nullopt;
 }
 
-void Connection::note(Footprint& footprint) const {
-  socket().sender().note(footprint);
-  waiting_.note(footprint);
-  writes_.note(footprint);
-  unfilled_.note(footprint);
-  calls_.note(footprint);
+void Connection::prefetch() const {
+  socket().sender().prefetch();
+  waiting_.prefetch();
+  writes_.prefetch();
+  unfilled_.prefetch(0);
+  calls_.prefetch(0);
 }
 
 Instant Connection::next_backlog() const { return backlog_.empty() ? kNever : backlog_.front().at; }

@@ -103,7 +103,13 @@ class Connection final : private Socket::Output {
     return uncalled_ + std::max<int64_t>(announced_ - socket().sender().acked(), 0);
   }
   // What it keeps outside itself.
-  void note(Footprint& footprint) const;
+  void prefetch() const;
+  // The next bytes to leave.
+  void prefetch_bytes() const;
+  // A guess: whether its next few packets will ask the host for bytes.
+  [[nodiscard]] bool fills_soon() const {
+    return unfilled() > 0 && filled_ - emitted_ < int64_t{3} * socket().sender().mss();
+  }
   [[nodiscard]] Duration round_trip() const {
     return socket().sender().round_trip().smoothed() * 1us;
   }

@@ -153,6 +153,12 @@ void Connection::copy(Range range, MutableBytes to) const {
   }
 }
 
+void Connection::prefetch_bytes() const {
+  if (emitted_ < filled_ && !writes_.empty()) {
+    refract::prefetch<8 * kCacheLine>(writes_.back().bytes.get(), emitted_ - writes_.back().start);
+  }
+}
+
 void Connection::release() {
   const int64_t needed = waiting_.empty() ? socket().sender().acked() : waiting_.front().acked;
   while (!writes_.empty() && writes_.front().end <= needed) {

@@ -52,7 +52,7 @@ class Scoreboard {
 
   [[nodiscard]] bool has_sack() const { return sack_; }
 
-  void note(Footprint& footprint) const { bursts_.note(footprint); }
+  void prefetch() const { bursts_.prefetch(); }
 
   [[nodiscard]] bool empty() const { return bursts_.empty(); }
   [[nodiscard]] size_t size() const { return bursts_.size(); }

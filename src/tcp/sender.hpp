@@ -82,9 +82,9 @@ class Sender {
   void resend_by(Instant at);
   void stop();
 
-  void note(Footprint& footprint) const {
-    board_.note(footprint);
-    unsent_.note(footprint);
+  void prefetch() const {
+    board_.prefetch();
+    unsent_.prefetch(0);
   }
 
   [[nodiscard]] int64_t acked() const { return acked_; }

@@ -25,7 +25,8 @@ Lane::Lane(Role role, const Secret& tag_secret)
 
 bool Lane::attach(std::shared_ptr<Tunnel> tunnel) {
   detach();
-  if (!tunnel->add_flow(id_)) {
+  flow_ = tunnel->add_flow(id_);
+  if (flow_ == nullptr) {
     return false;
   }
   tunnel_cipher_.emplace(crypto::derive(tunnel->secret(), "flow key", {tag_secret_}));
@@ -35,7 +36,7 @@ bool Lane::attach(std::shared_ptr<Tunnel> tunnel) {
 
 void Lane::detach() {
   if (tunnel_) {
-    std::exchange(tunnel_, nullptr)->remove_flow(id_);
+    std::exchange(tunnel_, nullptr)->remove_flow(*std::exchange(flow_, nullptr));
   }
 }
 
@@ -46,7 +47,7 @@ void Lane::greet(const Greeting& greeting) {
 
 void Lane::delivered(uint64_t offset, Instant at) {
   if (tunnel_) {
-    tunnel_->reached(id_, offset, at);
+    tunnel_->reached(*flow_, offset, at);
   }
 }
 
@@ -61,7 +62,7 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
     return;
   }
   if (tunnel_) {
-    tunnel_->pack(id_, offset + record.size(), content, now);
+    tunnel_->pack(*flow_, offset + record.size(), content, now);
   } else {
     std::ranges::fill(content, 0);
     say_detached(content);
@@ -140,7 +141,7 @@ std::optional<Lane::Opened> Lane::open(uint64_t offset, ByteView record, Instant
     opened.kind = hear_greeting(plain.subspan(1));
   } else if (content == Content::kFrames && fresh && trusted) {
     if (tunnel_) {
-      tunnel_->unpack(id_, end, plain.subspan(1), now);
+      tunnel_->unpack(*flow_, end, plain.subspan(1), now);
     }
     if (!tunnel_ || says_detached(plain.subspan(1))) {
       detach();
@@ -161,7 +162,7 @@ void Lane::seal_early(uint64_t end, MutableBytes body, Instant now) {
     return;
   }
   const MutableBytes frames = body.first(body.size() - kEarlyOverhead);
-  tunnel_->pack(id_, end, frames, now);
+  tunnel_->pack(*flow_, end, frames, now);
   tunnel_cipher_->seal(nonce(role_, end - 1), {}, frames, body.first(body.size() - 2));
   SpanWriter(body.last(2)).u16(frames.size() ^ length_mask(end));
 }
@@ -178,7 +179,7 @@ void Lane::open_early(uint64_t end, ByteView http, Instant now) {
   const ByteView sealed = http.last(size + kEarlyOverhead).first(size + crypto::Aead::kTagSize);
   if (tunnel_cipher_->open(nonce(peer_of(role_), end - 1), {}, sealed, frames)) {
     opened_until_ = end;
-    tunnel_->unpack(id_, end, frames, now);
+    tunnel_->unpack(*flow_, end, frames, now);
   }
 }
 

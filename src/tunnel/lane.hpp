@@ -68,12 +68,11 @@ class Lane {
   // resending.
   void delivered(uint64_t offset, Instant at);
 
-  void note(Footprint& footprint) const {
-    if (tunnel_) {
-      tunnel_cipher_->note(footprint);
-      tunnel_->note(id_, footprint);
-    }
-  }
+  // Null while it is detached. For prefetching.
+  [[nodiscard]] const Tunnel* tunnel() const { return tunnel_.get(); }
+  // Both only while it is attached.
+  [[nodiscard]] const Tunnel::Flow& flow() const { return *flow_; }
+  void prefetch_key() const { tunnel_cipher_->prefetch(); }
 
   [[nodiscard]] FlowId id() const { return id_; }
   [[nodiscard]] const std::optional<Greeting>& greeting() const { return greeting_; }
@@ -93,6 +92,7 @@ class Lane {
   Secret tag_secret_;
   FlowId id_;
   std::shared_ptr<Tunnel> tunnel_;
+  Tunnel::Flow* flow_ = nullptr;
   // The tunnel's key outlives the attachment, so that the rest of the visit can be played.
   std::optional<crypto::Aead> tunnel_cipher_;
   std::optional<Greeting> greeting_;

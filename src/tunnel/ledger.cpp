@@ -49,23 +49,15 @@ void Ledger::Flow::expire(Instant now, Sink lost) {
   }
 }
 
-Ledger::Flow* Ledger::find(FlowId id) {
-  if (last_found_ == nullptr || last_found_id_ != id) {
-    const auto found = by_id_.find(id);
-    last_found_ = found == by_id_.end() ? nullptr : found->second.flow;
-    last_found_id_ = id;
-  }
-  return last_found_;
-}
 
-bool Ledger::add_flow(FlowId id, Sink lost) {
-  if (find(id) != nullptr) {
-    return false;
+Ledger::Flow* Ledger::add_flow(FlowId id, Sink lost) {
+  if (by_id_.contains(id)) {
+    return nullptr;
   }
   if (flows_.size() == kMaxFlows) {
     const auto ended = std::ranges::find(flows_, false, &Flow::live);
     if (ended == flows_.end()) {
-      return false;
+      return nullptr;
     }
     for (size_t index = (*ended)->expired; index < (*ended)->sent.size(); ++index) {
       lost((*ended)->sent[index].frame);
@@ -75,18 +67,16 @@ bool Ledger::add_flow(FlowId id, Sink lost) {
   }
   by_id_[id].flow = flows_.emplace_back(std::make_unique<Flow>(id)).get();
   ++live_flows_;
-  return true;
+  return flows_.back().get();
 }
 
 void Ledger::forget(const Flow& flow) {
-  last_found_ = nullptr;
   by_id_.erase(flow.id);
   std::erase_if(owed_acks_, [&](const OwedAck& ack) { return ack.flow == flow.id; });
   std::erase_if(uncopied_, [&](const Uncopied& each) { return each.flow == &flow; });
 }
 
-void Ledger::end_flow(FlowId id, Sink lost) {
-  Flow& flow = *find(id);
+void Ledger::end_flow(Flow& flow, Sink lost) {
   flow.live = false;
   --live_flows_;
   owe_ack(flow, false);
@@ -107,8 +97,7 @@ void Ledger::stall(Flow& flow, Sink lost) {
   flow.copied_bytes = 0;
 }
 
-void Ledger::sent(FlowId id, uint64_t end, const Frame& frame, Instant now) {
-  Flow& flow = *find(id);
+void Ledger::sent(Flow& flow, uint64_t end, const Frame& frame, Instant now) {
   flow.sent.push_back({frame, end, now});
   if (!std::exchange(flow.listed, true)) {
     uncopied_.push_back({now, &flow});
@@ -118,13 +107,12 @@ void Ledger::sent(FlowId id, uint64_t end, const Frame& frame, Instant now) {
   }
 }
 
-void Ledger::delivered(FlowId id, uint64_t end) {
-  Flow& flow = *find(id);
-  size_t count = flow.delivered;
-  while (count < flow.sent.size() && flow.sent[count].end <= end) {
+void Ledger::Flow::reach(uint64_t end) {
+  size_t count = delivered;
+  while (count < sent.size() && sent[count].end <= end) {
     ++count;
   }
-  flow.pass(count);
+  pass(count);
 }
 
 void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
@@ -144,10 +132,11 @@ void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
 }
 
 void Ledger::write_off(FlowId id, Sink lost) {
-  Flow* flow = find(id);
-  if (flow == nullptr) {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end()) {
     return;
   }
+  Flow* flow = found->second.flow;
   flow->written_off = true;
   for (; !flow->sent.empty(); flow->pop()) {
     if (!flow->sent.front().replaced) {
@@ -178,8 +167,8 @@ void Ledger::expire(Instant now, Sink lost) {
   });
 }
 
-Ledger::Flow* Ledger::oldest_uncopied(FlowId except) {
-  const Flow* const own = find(except);
+Ledger::Flow* Ledger::oldest_uncopied(const Flow& except) {
+  const Flow* const own = &except;
   const auto age = [&](const Uncopied& each) { return each.flow == own ? kNever : each.since; };
   while (true) {
     const auto oldest = std::ranges::min_element(uncopied_, {}, age);
@@ -197,7 +186,7 @@ Ledger::Flow* Ledger::oldest_uncopied(FlowId except) {
   }
 }
 
-void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
+void Ledger::offer_copies(const Flow& except, absl::FunctionRef<bool(Frame&)> copy) {
   while (Flow* oldest = oldest_uncopied(except)) {
     Sent& sent = oldest->sent[oldest->copied];
     Frame rest = sent.frame;
@@ -213,16 +202,8 @@ void Ledger::offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy) {
   }
 }
 
-void Ledger::note(FlowId id, Footprint& footprint) {
-  const Flow& flow = *find(id);
-  footprint.add(&flow);
-  flow.sent.note(footprint);
-  footprint.add(owed_acks_.data());
-  footprint.add(uncopied_.data(), (uncopied_.size() + 1) * sizeof(Uncopied));
-}
 
-void Ledger::received(FlowId id, uint64_t end, bool is_probe) {
-  Flow& flow = *find(id);
+void Ledger::received(Flow& flow, uint64_t end, bool is_probe) {
   flow.read = end;
   owe_ack(flow, is_probe);
 }

@@ -38,39 +38,6 @@ class Ledger {
     kUncounted,
   };
 
-  bool add_flow(FlowId id, Sink lost);
-  void end_flow(FlowId id, Sink lost);
-  [[nodiscard]] size_t live_flows() const { return live_flows_; }
-
-  void sent(FlowId id, uint64_t end, const Frame& frame, Instant now);
-  void delivered(FlowId id, uint64_t end);
-  void acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived);
-  // The peer reads no more of the flow, whatever its TCP has taken.
-  void write_off(FlowId id, Sink lost);
-  [[nodiscard]] bool written_off(FlowId id) { return find(id)->written_off; }
-  // The flow's record that ends at `end` is unlikely to arrive.
-  [[nodiscard]] bool doubtful(FlowId id, uint64_t end) {
-    return find(id)->stalled || end >= horizon_.limit();
-  }
-  void expire(Instant now, Sink lost);
-
-  // Offers the frames that are under way on other flows, oldest first and each once, until `copy`
-  // returns false. It may shorten a frame to the part that it had no room for.
-  void offer_copies(FlowId except, absl::FunctionRef<bool(Frame&)> copy);
-
-  // A record that needs an acknowledgement has been read.
-  void received(FlowId id, uint64_t end, bool is_probe);
-  // The last such record of a live flow was a probe, and no record has carried the answer.
-  [[nodiscard]] bool owes_answer() const {
-    return std::ranges::any_of(owed_acks_, &OwedAck::awaited);
-  }
-  // Writes at most `most` bytes of acknowledgements, the longest owed first. An acknowledgement is
-  // not itself acknowledged; instead it is repeated where there is room to spare.
-  void write_acks(SpanWriter& out, size_t most, Acks which);
-
-  void note(FlowId id, Footprint& footprint);
-
- private:
   struct Sent {
     Frame frame;
     uint64_t end;
@@ -99,11 +66,49 @@ class Ledger {
     uint32_t copied_bytes = 0;
     uint64_t read = 0;
 
+    // The peer's TCP has all before `end`.
+    void reach(uint64_t end);
     void pop();
     void pass(size_t count);
     void expire(Instant now, Sink lost);
   };
 
+  // Null if it is known, or there are too many. It stays valid until end_flow().
+  Flow* add_flow(FlowId id, Sink lost);
+  void end_flow(Flow& flow, Sink lost);
+  [[nodiscard]] size_t live_flows() const { return live_flows_; }
+
+  void sent(Flow& flow, uint64_t end, const Frame& frame, Instant now);
+  void acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived);
+  // The peer reads no more of the flow, whatever its TCP has taken.
+  void write_off(FlowId id, Sink lost);
+  // The flow's record that ends at `end` is unlikely to arrive.
+  [[nodiscard]] bool doubtful(const Flow& flow, uint64_t end) const {
+    return flow.stalled || end >= horizon_.limit();
+  }
+  void expire(Instant now, Sink lost);
+
+  // Offers the frames that are under way on other flows, oldest first and each once, until `copy`
+  // returns false. It may shorten a frame to the part that it had no room for.
+  void offer_copies(const Flow& except, absl::FunctionRef<bool(Frame&)> copy);
+
+  // A record that needs an acknowledgement has been read.
+  void received(Flow& flow, uint64_t end, bool is_probe);
+  // The last such record of a live flow was a probe, and no record has carried the answer.
+  [[nodiscard]] bool owes_answer() const {
+    return std::ranges::any_of(owed_acks_, &OwedAck::awaited);
+  }
+  // Writes at most `most` bytes of acknowledgements, the longest owed first. An acknowledgement is
+  // not itself acknowledged; instead it is repeated where there is room to spare.
+  void write_acks(SpanWriter& out, size_t most, Acks which);
+
+  void prefetch(const Flow& flow) const {
+    flow.sent.prefetch();
+    refract::prefetch<2 * kCacheLine>(owed_acks_.data());
+    refract::prefetch<2 * kCacheLine>(uncopied_.data());
+  }
+
+ private:
   struct OwedAck {
     FlowId flow = 0;
     uint8_t repeats = 0;
@@ -124,17 +129,14 @@ class Ledger {
     Flow* flow = nullptr;
   };
 
-  Flow* find(FlowId id);
   void stall(Flow& flow, Sink lost);
   void owe_ack(const Flow& flow, bool awaited);
   void forget(const Flow& flow);
-  Flow* oldest_uncopied(FlowId except);
+  Flow* oldest_uncopied(const Flow& except);
 
   // Oldest first. Filling a record touches no flow but its own and those that it copies from.
   std::vector<std::unique_ptr<Flow>> flows_;
   absl::flat_hash_map<FlowId, Known> by_id_;
-  Flow* last_found_ = nullptr;
-  FlowId last_found_id_ = 0;
   size_t live_flows_ = 0;
   // In the order in which they are written.
   std::vector<OwedAck> owed_acks_;

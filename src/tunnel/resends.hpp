@@ -17,13 +17,14 @@ class Resends {
  public:
   void add(const Frame& frame, bool is_short) {
     queues_.at((frame.was_taken ? 2 : 0) + (is_short ? 0 : 1)).push_back(frame);
+    ++count_;
   }
-  [[nodiscard]] bool empty() const { return std::ranges::all_of(queues_, &Queue<Frame>::empty); }
+  [[nodiscard]] bool empty() const { return count_ == 0; }
 
   // Drops frames until `send` returns false. It may shorten one to the part that it has left.
   void drain(const auto& send) {
     for (Queue<Frame>& queue : queues_) {
-      for (; !queue.empty(); queue.pop_front()) {
+      for (; !empty() && !queue.empty(); queue.pop_front(), --count_) {
         if (!send(queue.front())) {
           return;
         }
@@ -38,6 +39,7 @@ class Resends {
   }
 
  private:
+  size_t count_ = 0;
   std::array<Queue<Frame>, 4> queues_;
 };
 

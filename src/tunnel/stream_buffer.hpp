@@ -6,6 +6,7 @@
 
 #include "wire/block.hpp"
 #include "wire/bytes.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract::tunnel {
 
@@ -24,6 +25,10 @@ class StreamBuffer {
   // Stored bytes from `begin`, up to `end` or the end of their block.
   [[nodiscard]] ByteView view(uint64_t begin, uint64_t end) const;
   void copy(uint64_t offset, MutableBytes out) const;
+  // Where that offset's block is noted.
+  void prefetch(uint64_t offset) const {
+    refract::prefetch(blocks_.data(), (offset / kBlockSize - first_block_) * sizeof(Block));
+  }
 
   // Frees what lies before `offset`. Nothing is stored from `end` on.
   void discard(uint64_t offset, uint64_t end);

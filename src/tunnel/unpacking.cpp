@@ -12,7 +12,7 @@ constexpr Duration kHeldUp = 30s;
 
 }  // namespace
 
-void Tunnel::unpack(FlowId flow, uint64_t end, ByteView frames, Instant now) {
+void Tunnel::unpack(Flow& flow, uint64_t end, ByteView frames, Instant now) {
   last_heard_ = now;
   // A client that is still there keeps the tunnel only if it gets a record, which its TCP tells.
   if (!expects_contact() || now < last_contact_ + kHeldUp) {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "wire/footprint.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract {
 
@@ -26,9 +26,8 @@ class Queue {
   [[nodiscard]] auto end() const { return items_.end(); }
 
   void push_back(T item) {
-    if (items_.size() == items_.capacity() && first_ >= size()) {
-      items_.erase(items_.begin(), begin());
-      first_ = 0;
+    if (items_.size() == items_.capacity()) {
+      make_room();
     }
     items_.push_back(std::move(item));
   }
@@ -45,19 +44,28 @@ class Queue {
   }
 
   // The next to be popped, and the place of the next to be pushed.
-  void note(Footprint& footprint) const {
-    if (size() * sizeof(T) <= 192) {
-      footprint.add(items_.data() + first_, (size() + 1) * sizeof(T));
-    } else {
-      footprint.add(&front(), 2 * sizeof(T));
-      footprint.add(&back(), 2 * sizeof(T));
-    }
+  void prefetch() const {
+    refract::prefetch<std::min(3 * sizeof(T), 3 * kCacheLine)>(items_.data() + first_);
+    refract::prefetch<std::min(3 * sizeof(T), 4 * kCacheLine)>(items_.data() + items_.size());
   }
+  void prefetch(size_t index) const { prefetch_object(items_.data() + first_ + index); }
 
   // Also gives the memory back.
   void clear() { *this = {}; }
 
  private:
+  // New memory is cold, so it grows in few steps.
+  [[gnu::noinline]] void make_room() {
+    constexpr size_t kFirst = std::max<size_t>(2 * kCacheLine / sizeof(T), 4);
+    constexpr size_t kSmall = 1024 / sizeof(T);
+    if (first_ > 0 && first_ >= size()) {
+      items_.erase(items_.begin(), begin());
+      first_ = 0;
+    } else {
+      items_.reserve(std::max(kFirst, items_.size() * (items_.size() <= kSmall ? 4 : 2)));
+    }
+  }
+
   std::vector<T> items_;
   size_t first_ = 0;
 };

@@ -8,7 +8,7 @@ namespace {
 // A program that speaks to one host, and a relay that announces the answers.
 class DemandTest : public testing::Test {
  protected:
-  DemandTest() { tunnel_.add_flow(kFlow); }
+  DemandTest() { flow_ = tunnel_.add_flow(1); }
 
   void open() {
     stream_ = *tunnel_.open({kHost, 443});
@@ -26,7 +26,7 @@ class DemandTest : public testing::Test {
     Bytes record(32 + frame.length);
     SpanWriter out(record);
     frame.write(out);
-    tunnel_.unpack(kFlow, heard_ += record.size(), record, now_);
+    tunnel_.unpack(*flow_, heard_ += record.size(), record, now_);
   }
   void announce(tunnel::StreamId id, uint64_t extent) {
     hear({.type = tunnel::Frame::Type::kExtent, .id = id, .offset = extent});
@@ -42,7 +42,7 @@ class DemandTest : public testing::Test {
   float patience() { return predict().patience; }
 
   static constexpr const char* kHost = "blocked.example";
-  static constexpr tunnel::FlowId kFlow = 1;
+  tunnel::Tunnel::Flow* flow_ = nullptr;
 
   tunnel::Tunnel tunnel_{tunnel::Role::kClient, {}, {}};
   DemandModel model_{std::make_shared<History>()};

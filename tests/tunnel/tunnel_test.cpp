@@ -555,14 +555,13 @@ TEST(TunnelViolation, BreaksTheTunnel) {
   };
   for (const auto& [name, frames] : cases) {
     Tunnel relay(Role::kRelay, {}, {});
-    relay.add_flow(1);
     Bytes record(100);
     SpanWriter out(record);
     for (const Frame& frame : frames) {
       frame.write(out);
       out.reserve(frame.length);
     }
-    relay.unpack(1, 100, record, {});
+    relay.unpack(*relay.add_flow(1), 100, record, {});
     EXPECT_TRUE(relay.broken()) << name;
   }
 }

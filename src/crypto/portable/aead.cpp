@@ -29,8 +29,6 @@ Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;
 
-void Aead::note(Footprint& footprint) const { footprint.add(engine_.get()); }
-
 void Aead::seal(uint64_t nonce, ByteView header, ByteView plain, MutableBytes out) const {
   engine_->run(true, iv(nonce), header, plain, out);
   if (!engine_->finish()) {

@@ -29,8 +29,6 @@ Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;
 
-void Aead::note(Footprint& footprint) const { footprint.add(engine_.get()); }
-
 void Aead::seal(uint64_t nonce, ByteView header, ByteView plain, MutableBytes out) const {
   gcm_context_data context;
   IMB_AES128_GCM_ENC(library(), &engine_->key, &context, out.data(), plain.data(), plain.size(),

@@ -5,7 +5,7 @@
 
 #include "wire/block.hpp"
 #include "wire/bytes.hpp"
-#include "wire/footprint.hpp"
+#include "wire/prefetch.hpp"
 #include "wire/time.hpp"
 
 namespace refract::relay {
@@ -22,6 +22,7 @@ class AckInbox {
   void drain(Take take) {
     const Block held = std::move(held_);
     for (ByteView rest(held.get(), std::exchange(used_, 0)); !rest.empty();) {
+      refract::prefetch<2 * kCacheLine>(rest.data(), kAhead);
       Entry entry;
       std::memcpy(&entry, rest.data(), sizeof entry);
       take(rest.subspan(sizeof entry, entry.size), entry.at);
@@ -29,9 +30,12 @@ class AckInbox {
     }
   }
 
-  void prefetch() const { Footprint::fetch(held_.get(), used_); }
+  [[nodiscard]] bool empty() const { return used_ == 0; }
+  void prefetch() const { refract::prefetch<kAhead>(held_.get()); }
 
  private:
+  static constexpr size_t kAhead = 3 * kCacheLine;
+
   struct Entry {
     Instant at;
     size_t size = 0;

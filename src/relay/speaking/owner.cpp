@@ -113,10 +113,30 @@ class TunnelRecords final : public Records {
   void handle_delivered(uint64_t offset, Instant at) override { lane_.delivered(offset, at); }
   void handle_stall() override { leave(); }
 
-  void note(Footprint& footprint) const override {
-    footprint.add(this);
-    footprint.add(session_.get());
-    lane_.note(footprint);
+  bool prefetch(unsigned part, Expected expected) const override {
+    const tunnel::Tunnel* tunnel = lane_.tunnel();
+    if (tunnel == nullptr) {
+      return false;
+    }
+    if (part == 0) {
+      prefetch_object(&lane_.flow());
+      expected.record ? tunnel->prefetch() : refract::prefetch(tunnel);
+      return true;
+    }
+    if (part == 1 && expected.acks) {
+      lane_.flow().sent.prefetch(lane_.flow().delivered);
+    }
+    if (!expected.record) {
+      return false;
+    }
+    if (part == 1) {
+      prefetch_object(session_.get());
+      tunnel->prefetch_queues(lane_.flow());
+      return true;
+    }
+    lane_.prefetch_key();
+    tunnel->prefetch_stream();
+    return false;
   }
 
  private:

@@ -97,6 +97,7 @@ void Voice::release_held(Instant until) {
 }
 
 void Voice::take_packet(ByteView packet, Instant at) {
+  context_.timers.look_ahead();
   now_ = at;
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
   play(at + connection_.distance().jitter);
@@ -197,6 +198,7 @@ Instant Voice::handle_timer(Instant now) {
   do {
     const Instant until = std::clamp(due_, now, horizon);
     play(until);
+    context_.timers.look_ahead();
     connection_.handle_timer(until);
     seal_packet();
   } while ((due_ = next_departure()) <= horizon);
@@ -222,16 +224,36 @@ Instant Voice::wake_for(Instant departure) {
   return std::ranges::min(timers_);
 }
 
-void Voice::note(Footprint& for_packets, Footprint& for_records) {
-  for_packets.clear();
-  for_packets.add(&cold_ + 1, sizeof *this - sizeof cold_);
-  connection_.note(for_packets);
-  if (std::exchange(moved_records_, false) && records_) {
-    for_records.clear();
-    for_records.add(slots_.data() + next_slot_);
-    player_->note(for_records);
-    records_->note(for_records);
+bool Voice::prefetch(unsigned part, Expected expected, Instant at) const {
+  constexpr size_t kHalf = (sizeof *this - sizeof cold_) / 2 / kCacheLine * kCacheLine;
+  constexpr size_t kSizeOfRecords = 6 * kCacheLine;
+  if (part < 2) {
+    refract::prefetch<kHalf>(&cold_ + 1, part * kHalf);
+    return true;
   }
+  if (stage_ == Stage::kBare) {
+    return false;
+  }
+  expected.step |= write_at_ <= at + Departures::kLongestLead;
+  expected.record |= expected.step || connection_.fills_soon();
+  if (part == 2) {
+    if (expected.acks || expected.record) {
+      refract::prefetch<kSizeOfRecords>(records_.get());
+      refract::prefetch(slots_.data() + next_slot_);
+    }
+    if (expected.step) {
+      prefetch_object(player_.get());
+    }
+    connection_.prefetch();
+    return true;
+  }
+  if (part == 3) {
+    connection_.prefetch_bytes();
+    if (expected.step) {
+      player_->prefetch();
+    }
+  }
+  return (expected.acks || expected.record) && records_->prefetch(part - 3, expected);
 }
 
 const cover::Timeout& Voice::timeout() const {
@@ -269,7 +291,6 @@ backplane::Release::Remains Voice::remains_of_client() const {
 
 void Voice::count(size_t bytes, Instant at) {
   context_.stats.cover_bytes += bytes;
-  moved_records_ = true;
   active_at_ = at;
   timers_[kIdle] = has_ended() ? kNever : at + (is_playing() ? least_patience_ : kLongestClose);
 }
@@ -403,6 +424,7 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 }
 
 MutableBytes Voice::reserve_packet(size_t size) {
+  context_.timers.look_ahead();
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
   const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
@@ -456,6 +478,7 @@ void Voice::seal_packet() {
     if (own_timer_ && !packet_is_lost_) {
       own_timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
     }
+    context_.timers.look_ahead();
     const uint32_t number = emit_number_ + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
     context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
   }

@@ -2,6 +2,7 @@
 
 #include "cover/player.hpp"
 #include "cover/profile.hpp"
+#include "relay/speaking/expected.hpp"
 #include "relay/speaking/inheritance.hpp"
 #include "relay/speaking/played_path.hpp"
 #include "relay/speaking/recall.hpp"
@@ -36,7 +37,8 @@ class Records {
   virtual void handle_delivered(uint64_t /*offset*/, Instant /*at*/) {}
   // The flow has made no progress for several timeouts.
   virtual void handle_stall() {}
-  virtual void note(Footprint& /*footprint*/) const {}
+  // As Timed's.
+  virtual bool prefetch(unsigned /*part*/, Expected /*expected*/) const { return false; }
 };
 
 // Speaks as the decoy on an owned flow: plays the server's side of a visit into a TCP connection.
@@ -84,8 +86,8 @@ class Voice final : private tcp::Host {
   [[nodiscard]] Duration ack_leeway() const {
     return connection_.distance().delay - Departures::kLongestLead;
   }
-  // What any packet will need, and what a record will. The second stays if none has passed since.
-  void note(Footprint& for_packets, Footprint& for_records);
+  // As Timed's, for a turn at `at`. It adds its own guess to `expected`.
+  bool prefetch(unsigned part, Expected expected, Instant at) const;
 
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   [[nodiscard]] std::optional<tcp::Seq> client_end() const { return connection_.client_end(); }
@@ -180,7 +182,6 @@ class Voice final : private tcp::Host {
   uint16_t gate_id_;
   Stage stage_ = Stage::kPlaying;
   std::optional<tcp::Ending> ending_;
-  bool moved_records_ = true;
   bool continued_ = false;
   bool packet_is_lost_ = false;
   std::array<Instant, kTimers> timers_{kNever, kNever, kNever, kNever};

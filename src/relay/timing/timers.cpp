@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <span>
 
-#include "wire/footprint.hpp"
 #include "wire/invariant.hpp"
+#include "wire/prefetch.hpp"
 
 namespace refract::relay {
 namespace {
 
 constexpr size_t kWays = 4;
-// About a flow.
-constexpr size_t kOwnerSize = 768;
+// What a flow's prefetch() reads.
+constexpr size_t kOwnerSize = 3 * kCacheLine;
 
 }  // namespace
 
@@ -19,9 +19,8 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
   for (; most > 0 && !heap_.empty() && heap_.front().deadline <= now; --most) {
     Timed& owner = *heap_.front().owner;
-    if (&owner != prefetched_) {
-      Footprint::fetch(&owner, kOwnerSize);
-      owner.prefetch();
+    while (!owner.is_fetched_) {
+      owner.fetch_part();
     }
     owner.wake_at(kNever);
     look_ahead();
@@ -32,13 +31,17 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
 }
 
-// While one timer runs, the memory of the next is on its way, and the owner of the one after.
 void Timers::look_ahead() {
-  if (heap_.size() > kWays) {
-    const auto children = std::span(heap_).subspan(1, kWays);
-    Footprint::fetch(std::ranges::min_element(children, {}, &Entry::deadline)->owner, kOwnerSize);
-    prefetched_ = heap_.front().owner;
-    prefetched_->prefetch();
+  if (heap_.empty()) {
+    return;
+  }
+  Timed* owner = heap_.front().owner;
+  if (owner->is_fetched_ && heap_.size() > kWays) {
+    const auto children = std::span(heap_).subspan<1, kWays>();
+    owner = std::ranges::min_element(children, {}, &Entry::deadline)->owner;
+  }
+  if (!owner->is_fetched_) {
+    owner->fetch_part();
   }
 }
 
@@ -65,6 +68,7 @@ void Timers::open_slot() {
   size_t kept = 0;
   for (const Entry& entry : slot) {
     if (entry.owner != nullptr && entry.deadline < horizon()) {
+      prefetch<kOwnerSize>(entry.owner);
       --in_wheel_;
       add_to_heap(entry);
     } else if (entry.owner != nullptr) {
@@ -83,6 +87,8 @@ void Timers::set(Timed& owner, Instant deadline) {
     remove(owner);
   }
   owner.deadline_ = deadline;
+  owner.parts_fetched_ = 0;
+  owner.is_fetched_ = false;
   if (deadline == kNever) {
     return;
   }

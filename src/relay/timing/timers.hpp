@@ -30,6 +30,9 @@ class Timers {
   // every kReach at least, or next() may lie in the past.
   static constexpr Duration kReach = 20ms;
   void run(Instant now, size_t most = SIZE_MAX);
+  // Starts to fetch one more part of what the next timers will need. A core has only so many lines
+  // in flight, so a turn calls this now and then, and works while they come.
+  void look_ahead();
 
  private:
   friend Timed;
@@ -50,7 +53,6 @@ class Timers {
   void add_to_heap(Entry entry);
   void turn_wheel(Instant now);
   void open_slot();
-  void look_ahead();
   void settle(size_t hole, Entry entry);
   void place(size_t index, Entry entry);
 
@@ -59,7 +61,6 @@ class Timers {
   std::vector<std::vector<Entry>> wheel_;
   int64_t next_slot_ = 0;
   size_t in_wheel_ = 0;
-  const Timed* prefetched_ = nullptr;
 };
 
 // Something with one deadline. It must not outlive its Timers.
@@ -85,13 +86,17 @@ class Timed {
   virtual void handle_timer(Instant now) = 0;
   // handle_timer() has thrown.
   virtual void handle_failure(Instant /*now*/) {}
-  // It is the next to be called.
-  virtual void prefetch() const {}
+  // Starts to fetch one part, of about twenty lines, of what a call at `at` will need. Parts come in
+  // order, and each may read what the earlier have fetched. False after the last.
+  virtual bool prefetch(unsigned /*part*/, Instant /*at*/) const { return false; }
+  void fetch_part() { is_fetched_ = !prefetch(parts_fetched_++, deadline_); }
 
   Timers& timers_;
   // In the heap, or in its slot of the wheel.
   uint32_t index_ = 0;
   bool is_in_wheel_ = false;
+  uint8_t parts_fetched_ = 0;
+  bool is_fetched_ = false;
   Instant deadline_ = kNever;
 };
 
