@@ -51,16 +51,18 @@ class RecentFlows {
     return &packet[address_size == 4 ? frame::kIpv4Size : frame::kIpv6Size];
   }
 
-  static size_t place_of(const uint8_t* address_end, uint16_t port) {
+  static size_t hash(ByteView address, uint16_t port) {
     constexpr uint64_t kMixer = 0x9e3779b97f4a7c15;
-    return (uint64_t{raw::load<uint32_t>(address_end - 4)} << 16 | port) * kMixer >> (64 - kBits);
+    const uint64_t folded =
+        address.size() == 4
+            ? raw::load<uint32_t>(address.data())
+            : raw::load<uint64_t>(address.data()) + kMixer * raw::load<uint64_t>(&address[8]);
+    return ((folded ^ folded >> 32) << 16 | port) * kMixer >> (64 - kBits);
   }
-  static size_t place_of(const Endpoint& client) {
-    return place_of(client.address.bytes.data() + client.address.bytes.size(), client.port);
-  }
+  static size_t place_of(const Endpoint& client) { return hash(client.address.raw(), client.port); }
   static size_t place_of(ByteView packet, size_t address_size) {
     const uint8_t* ports = ports_of(packet, address_size);
-    return place_of(ports - address_size, raw::load_be16(ports));
+    return hash({ports - 2 * address_size, address_size}, raw::load_be16(ports));
   }
 
   template <size_t Size>
