@@ -10,6 +10,8 @@ namespace refract::tcp {
 
 // Of up to 64 KB. Nothing is folded.
 uint64_t sum_words(ByteView bytes);
+// The same, and it copies them to `to` on the way.
+uint64_t copy_and_sum(ByteView bytes, uint8_t* to);
 
 template <size_t Size>
 uint64_t sum_words(const uint8_t* bytes) {

@@ -172,7 +172,9 @@ class Connection final : private Socket::Output {
   bool emit_segment(Outgoing& outgoing);
   void emit_reset(Outgoing first);
   void fill_up_to(int64_t offset);
-  void copy(Range range, MutableBytes to) const;
+  void write_packet(const Header& header, Range range);
+  // Returns the sum of their words.
+  uint64_t copy(Range range, MutableBytes to) const;
   void release();
   // Frees all memory, once nothing waits and nothing will be sent again.
   void trim();
@@ -182,6 +184,7 @@ class Connection final : private Socket::Output {
   crypto::Random& random_;
   Endpoint client_;
   Endpoint decoy_;
+  bool ipv4_ = decoy_.address.is_v4();
   bool reported_fin_ = false;
   bool reported_ending_ = false;
 

@@ -1,6 +1,8 @@
 // Headers that wait out the decoy's distance, and the bytes that they get as they leave.
 
+#include "tcp/checksum.hpp"
 #include "tcp/connection.hpp"
+#include "tcp/usual_segment.hpp"
 
 namespace refract::tcp {
 namespace {
@@ -52,6 +54,9 @@ void Connection::keep_labels_apart(Instant now, Duration late) {
 }
 
 Recalled Connection::recall() {
+  if (inherited_ == 0) {
+    return Recalled::kHeld;
+  }
   const Outgoing& first = waiting_.front().outgoing;
   const int64_t start = first.bytes.start;
   const int64_t end = std::min({first.bytes.end, start + first.mss, inherited_});
@@ -93,8 +98,10 @@ bool Connection::flush(Instant now) {
 void Connection::restamp(Waiting& waiting, Duration late) {
   if (auto& stamps = waiting.outgoing.header.timestamps) {
     const KernelClock& clock = replica_.clock;
-    const Seq stamp = Seq{stamps->value} + (Seq{clock.stamp_at(waiting.sent + late)} -
-                                            Seq{clock.stamp_at(waiting.sent)});
+    Seq stamp{stamps->value};
+    if (late > 0ns) {
+      stamp += Seq{clock.stamp_at(waiting.sent + late)} - Seq{clock.stamp_at(waiting.sent)};
+    }
     last_stamp_ = std::max(stamp, last_stamp_.value_or(stamp));
     stamps->value = last_stamp_->value;
   }
@@ -104,25 +111,35 @@ bool Connection::emit_segment(Outgoing& outgoing) {
   const Range range{outgoing.bytes.start,
                     std::min(outgoing.bytes.end, outgoing.bytes.start + outgoing.mss)};
   const bool last = range.end == outgoing.bytes.end;
-  Segment segment{outgoing.header, decoy_, client_};
-  last_label_ = segment.flow_label;
-  segment.flags &= last ? UINT8_MAX : ~(kPsh | kFin);
-  outgoing.bytes.start = range.end;
-  outgoing.header.seq += range.size();
-  ++outgoing.header.ip_id;
-  outgoing.header.flags &= ~kCwr;
-  emitted_ = std::max(emitted_, range.end + (segment.has(kFin) ? 1 : 0));
-
+  Header& header = outgoing.header;
+  const uint8_t flags = header.flags;
+  header.flags &= last ? UINT8_MAX : ~(kPsh | kFin);
+  last_label_ = header.flow_label;
+  emitted_ = std::max(emitted_, range.end + (header.has(kFin) ? 1 : 0));
   if (range.size() > 0) {
     fill_up_to(range.end);
   }
+  write_packet(header, range);
+
+  outgoing.bytes.start = range.end;
+  header.seq += range.size();
+  ++header.ip_id;
+  header.flags = flags & ~kCwr;
+  return last;
+}
+
+void Connection::write_packet(const Header& header, Range range) {
+  if (is_usual(header) && recalled_.empty()) {
+    const MutableBytes packet = host_.reserve_packet(usual_header_size(ipv4_) + range.size());
+    return write_usual(header, decoy_, client_, copy(range, packet.last(range.size())), packet);
+  }
+  Segment segment{header, decoy_, client_};
   const MutableBytes packet = host_.reserve_packet(packet_size(segment) + range.size());
   std::ranges::copy(recalled_, packet.last(range.size()).begin());
   const Range own{range.start + std::ssize(recalled_), range.end};
   copy(own, packet.last(own.size()));
   segment.payload = packet.last(range.size());
   write_headers(segment, packet);
-  return last;
 }
 
 // It takes the IP ID of the first segment that will never leave, and follows the last byte that
@@ -144,13 +161,29 @@ void Connection::fill_up_to(int64_t offset) {
   }
 }
 
-void Connection::copy(Range range, MutableBytes to) const {
-  auto write = std::ranges::upper_bound(writes_, range.start, {}, &Write::end);
-  for (auto out = to.begin(); range.size() > 0; ++write) {
-    const int64_t count = std::min(range.end, write->end) - range.start;
-    out = std::copy_n(write->bytes.get() + (range.start - write->start), count, out);
-    range.start += count;
+uint64_t Connection::copy(Range range, MutableBytes to) const {
+  if (range.size() == 0) {
+    return 0;
   }
+  // New bytes lie in the last few writes, and a search would touch the cold ones before them.
+  auto write = writes_.end() - 1;
+  if (range.end <= write->start) {
+    write = std::ranges::upper_bound(writes_, range.start, {}, &Write::end);
+  }
+  while (write->start > range.start) {
+    --write;
+  }
+  uint64_t sum = 0;
+  for (size_t done = 0; range.size() > 0; ++write) {
+    const size_t count = std::min(range.end, write->end) - range.start;
+    const uint64_t part = copy_and_sum({write->bytes.get() + (range.start - write->start), count},
+                                       to.subspan(done, count).data());
+    // RFC 1071 section 2: at an odd place the halves of each word are swapped.
+    sum += done % 2 == 0 ? part : part << 8;
+    done += count;
+    range.start += static_cast<int64_t>(count);
+  }
+  return sum;
 }
 
 void Connection::prefetch_bytes() const {

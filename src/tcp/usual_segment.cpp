@@ -75,34 +75,34 @@ bool parse_usual(ByteView packet, Segment& into) {
   return true;
 }
 
-void write_usual(const Segment& segment, MutableBytes packet) {
+void write_usual(const Header& header, const Endpoint& from, const Endpoint& to, uint64_t payload_sum, MutableBytes packet) {
   SummingCursor out{packet.data()};
-  if (segment.source.address.is_v4()) {
-    out.put_number(0x45U << 24 | segment.traffic_class << 16 | packet.size());
-    out.put_number(uint32_t{segment.ip_id} << 16 | (segment.dont_fragment ? kDontFragment : 0));
-    out.put_number(uint32_t{segment.ttl} << 24 | kTcp << 16);
+  if (from.address.is_v4()) {
+    out.put_number(0x45U << 24 | header.traffic_class << 16 | packet.size());
+    out.put_number(uint32_t{header.ip_id} << 16 | (header.dont_fragment ? kDontFragment : 0));
+    out.put_number(uint32_t{header.ttl} << 24 | kTcp << 16);
     const uint64_t only_in_ip = std::exchange(out.sum, 0);
-    out.put_address<4>(segment.source.address);
-    out.put_address<4>(segment.destination.address);
+    out.put_address<4>(from.address);
+    out.put_address<4>(to.address);
     raw::store<uint16_t>(&packet[10], ~fold(only_in_ip + out.sum));
   } else {
-    out.put_number(6U << 28 | uint32_t{segment.traffic_class} << 20 | segment.flow_label);
-    out.put_number((packet.size() - kIpv6Size) << 16 | kTcp << 8 | segment.ttl);
+    out.put_number(6U << 28 | uint32_t{header.traffic_class} << 20 | header.flow_label);
+    out.put_number((packet.size() - kIpv6Size) << 16 | kTcp << 8 | header.ttl);
     out.sum = 0;
-    out.put_address<16>(segment.source.address);
-    out.put_address<16>(segment.destination.address);
+    out.put_address<16>(from.address);
+    out.put_address<16>(to.address);
   }
   uint8_t* const checksum = out.at + 16;
-  out.put_number(uint32_t{segment.source.port} << 16 | segment.destination.port);
-  out.put_number(segment.seq.value);
-  out.put_number(segment.ack.value);
-  out.put_number(kHeader / 4 << 28 | segment.flags << 16 | segment.window);
-  out.put_number(segment.urgent);
+  out.put_number(uint32_t{from.port} << 16 | to.port);
+  out.put_number(header.seq.value);
+  out.put_number(header.ack.value);
+  out.put_number(kHeader / 4 << 28 | header.flags << 16 | header.window);
+  out.put_number(header.urgent);
   out.put_number(kTimestampsFirst);
-  out.put_number(segment.timestamps->value);
-  out.put_number(segment.timestamps->echo);
-  raw::store<uint16_t>(checksum,
-                       ~fold(out.sum + sum_beyond_header(packet.subspan(out.at - packet.data()))));
+  out.put_number(header.timestamps->value);
+  out.put_number(header.timestamps->echo);
+  const size_t tcp_size = kHeader + packet.size() - (out.at - packet.data());
+  raw::store<uint16_t>(checksum, ~fold(out.sum + sum_of_extent(kTcp, tcp_size) + payload_sum));
 }
 
 }  // namespace refract::tcp

@@ -18,7 +18,10 @@ inline bool is_usual(const Header& header) {
          !header.sack_permitted;
 }
 
-// As write_headers().
-void write_usual(const Segment& segment, MutableBytes packet);
+constexpr size_t usual_header_size(bool ipv4) { return bare_header_size(ipv4) + 12; }
+
+// As write_headers(), given the sum of the payload's words.
+void write_usual(const Header& header, const Endpoint& from, const Endpoint& to,
+                 uint64_t payload_sum, MutableBytes packet);
 
 }  // namespace refract::tcp

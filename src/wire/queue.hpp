@@ -30,6 +30,9 @@ class Queue {
       make_room();
     }
     items_.push_back(std::move(item));
+    if constexpr (sizeof(T) >= kCacheLine / 2) {
+      refract::prefetch<sizeof(T)>(items_.data() + items_.size(), 2 * sizeof(T));
+    }
   }
   void insert(size_t index, T item) { items_.insert(begin() + index, std::move(item)); }
   void erase(size_t index) { items_.erase(begin() + index); }
@@ -45,8 +48,12 @@ class Queue {
 
   // The next to be popped, and the place of the next to be pushed.
   void prefetch() const {
-    refract::prefetch<std::min(3 * sizeof(T), 3 * kCacheLine)>(items_.data() + first_);
-    refract::prefetch<std::min(3 * sizeof(T), 4 * kCacheLine)>(items_.data() + items_.size());
+    constexpr size_t kEach = std::min(3 * sizeof(T), 3 * kCacheLine);
+    // The processor would walk the page tables for a null each time.
+    if (items_.data() != nullptr) {
+      refract::prefetch<kEach>(items_.data() + first_);
+      refract::prefetch<kEach + kCacheLine / 2>(items_.data() + items_.size(), -ptrdiff_t{kCacheLine} / 2);
+    }
   }
   void prefetch(size_t index) const { prefetch_object(items_.data() + first_ + index); }
 
