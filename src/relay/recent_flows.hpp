@@ -20,8 +20,9 @@ class RecentFlows {
 
   // Starts to fetch the first lines of what is probably the packet's flow.
   void prefetch(ByteView packet) const {
-    if (const size_t size = address_size(packet); size > 0) {
-      refract::prefetch<Flow::kHotSize>(places_[place_of(packet, size)]);
+    const size_t size = address_size(packet);
+    if (const Flow* flow = size > 0 ? places_[place_of(packet, size)] : nullptr) {
+      refract::prefetch<Flow::kHotSize>(flow);
     }
   }
 

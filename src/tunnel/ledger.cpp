@@ -50,28 +50,33 @@ void Ledger::Flow::expire(Instant now, Sink lost) {
 }
 
 
+// A tunnel has a dozen, and the newest are asked for most.
+Ledger::Known* Ledger::find(FlowId id) {
+  const auto found = std::ranges::find(flows_.rbegin(), flows_.rend(), id, &Known::id);
+  return found == flows_.rend() ? nullptr : &*found;
+}
+
 Ledger::Flow* Ledger::add_flow(FlowId id, Sink lost) {
-  if (by_id_.contains(id)) {
+  if (find(id) != nullptr) {
     return nullptr;
   }
   if (flows_.size() == kMaxFlows) {
-    const auto ended = std::ranges::find(flows_, false, &Flow::live);
+    const auto ended = std::ranges::find_if(flows_, [](const Known& each) { return !each.flow->live; });
     if (ended == flows_.end()) {
       return nullptr;
     }
-    for (size_t index = (*ended)->expired; index < (*ended)->sent.size(); ++index) {
-      lost((*ended)->sent[index].frame);
+    for (size_t index = ended->flow->expired; index < ended->flow->sent.size(); ++index) {
+      lost(ended->flow->sent[index].frame);
     }
-    forget(**ended);
+    forget(*ended->flow);
     flows_.erase(ended);
   }
-  by_id_[id].flow = flows_.emplace_back(std::make_unique<Flow>(id)).get();
+  flows_.push_back({id, std::make_unique<Flow>(id)});
   ++live_flows_;
-  return flows_.back().get();
+  return flows_.back().flow.get();
 }
 
 void Ledger::forget(const Flow& flow) {
-  by_id_.erase(flow.id);
   std::erase_if(owed_acks_, [&](const OwedAck& ack) { return ack.flow == flow.id; });
   std::erase_if(uncopied_, [&](const Uncopied& each) { return each.flow == &flow; });
 }
@@ -117,11 +122,11 @@ void Ledger::Flow::reach(uint64_t end) {
 
 void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
   horizon_.reached(end);
-  const auto found = by_id_.find(id);
-  if (found == by_id_.end() || std::exchange(found->second.acknowledged, end) == end) {
+  Known* const found = find(id);
+  if (found == nullptr || std::exchange(found->acknowledged, end) == end) {
     return;
   }
-  Flow* flow = found->second.flow;
+  Flow* flow = found->flow.get();
   while (!flow->sent.empty() && flow->sent.front().end <= end) {
     latest_arrived_ = std::max(latest_arrived_, flow->sent.front().at);
     flow->progressed = now;
@@ -132,11 +137,11 @@ void Ledger::acknowledge(FlowId id, uint64_t end, Instant now, Sink arrived) {
 }
 
 void Ledger::write_off(FlowId id, Sink lost) {
-  const auto found = by_id_.find(id);
-  if (found == by_id_.end()) {
+  Known* const found = find(id);
+  if (found == nullptr) {
     return;
   }
-  Flow* flow = found->second.flow;
+  Flow* flow = found->flow.get();
   flow->written_off = true;
   for (; !flow->sent.empty(); flow->pop()) {
     if (!flow->sent.front().replaced) {
@@ -150,14 +155,24 @@ void Ledger::expire(Instant now, Sink lost) {
     return;
   }
   next_expiry_ = now + kExpiryInterval;
-  for (const auto& flow : flows_) {
+  for (const Known& each : flows_) {
+    prefetch_object(each.flow.get());
+  }
+  for (const Known& each : flows_) {
+    if (!each.flow->sent.empty()) {
+      each.flow->sent.prefetch(0);
+      each.flow->sent.prefetch(each.flow->delivered);
+    }
+  }
+  for (const auto& [id, flow, acknowledged] : flows_) {
     if (flow->delivered < flow->sent.size() &&
         latest_arrived_ - kOvertaken > std::max(flow->progressed, flow->sent[flow->delivered].at)) {
       stall(*flow, lost);
     }
     flow->expire(now, lost);
   }
-  std::erase_if(flows_, [&](const auto& flow) {
+  std::erase_if(flows_, [&](const Known& each) {
+    const Flow* flow = each.flow.get();
     const bool is_over = !flow->live && flow->sent.empty() &&
                          std::ranges::count(owed_acks_, flow->id, &OwedAck::flow) == 0;
     if (is_over) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -107,6 +106,10 @@ class Ledger {
     refract::prefetch<2 * kCacheLine>(owed_acks_.data());
     refract::prefetch<2 * kCacheLine>(uncopied_.data());
   }
+  void prefetch_for_acks() const {
+    constexpr ptrdiff_t kNewest = 4 * kCacheLine;
+    refract::prefetch<kNewest + 1>(flows_.data() + flows_.size(), -kNewest);
+  }
 
  private:
   struct OwedAck {
@@ -118,7 +121,8 @@ class Ledger {
   };
 
   struct Known {
-    Flow* flow = nullptr;
+    FlowId id = 0;
+    std::unique_ptr<Flow> flow;
     // Most acknowledgements are repeats, and stop here.
     uint64_t acknowledged = 0;
   };
@@ -129,14 +133,14 @@ class Ledger {
     Flow* flow = nullptr;
   };
 
+  Known* find(FlowId id);
   void stall(Flow& flow, Sink lost);
   void owe_ack(const Flow& flow, bool awaited);
   void forget(const Flow& flow);
   Flow* oldest_uncopied(const Flow& except);
 
   // Oldest first. Filling a record touches no flow but its own and those that it copies from.
-  std::vector<std::unique_ptr<Flow>> flows_;
-  absl::flat_hash_map<FlowId, Known> by_id_;
+  std::vector<Known> flows_;
   size_t live_flows_ = 0;
   // In the order in which they are written.
   std::vector<OwedAck> owed_acks_;

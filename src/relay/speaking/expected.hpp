@@ -8,8 +8,9 @@ struct Expected {
   bool acks = false;
   // A step of the visit.
   bool step = false;
-  // To seal one or to open one.
+  // To seal one or to open one, and the second of these.
   bool record = false;
+  bool clients_record = false;
 };
 
 }  // namespace refract::relay

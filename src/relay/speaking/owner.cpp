@@ -131,11 +131,13 @@ class TunnelRecords final : public Records {
     }
     if (part == 1) {
       prefetch_object(session_.get());
-      tunnel->prefetch_queues(lane_.flow());
+      expected.clients_record ? tunnel->prefetch_for_acks() : tunnel->prefetch_queues(lane_.flow());
       return true;
     }
     lane_.prefetch_key();
-    tunnel->prefetch_stream();
+    if (!expected.clients_record) {
+      tunnel->prefetch_stream();
+    }
     return false;
   }
 
