@@ -52,18 +52,13 @@ void Lane::delivered(uint64_t offset, Instant at) {
 }
 
 void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
-  // The record's own memory is cold. The cipher can wait for that while it works, and a copy cannot.
-  alignas(kCacheLine) ByteArray<kCacheLine + tls::kMaxRecordBody> warm;
-  const MutableBytes plain =
-      MutableBytes(warm).subspan(kCacheLine - tls::kHeaderSize, record.size());
-  const MutableBytes content = content_of(plain);
-  prefetch<4 * kCacheLine>(record.data());
+  const MutableBytes content = content_of(record);
   if (role_ == Role::kRelay && !greeting_bytes_.empty()) {
     const auto said = greeting_bytes_.begin() +
                       static_cast<ptrdiff_t>(std::min(content.size(), greeting_bytes_.size()));
     std::fill(std::copy(greeting_bytes_.begin(), said, content.begin()), content.end(), 0);
     greeting_bytes_.erase(greeting_bytes_.begin(), said);
-    protect(Content::kGreeting, offset, plain, record);
+    protect(Content::kGreeting, offset, record);
     return;
   }
   if (tunnel_) {
@@ -72,7 +67,7 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
     std::ranges::fill(content, 0);
     say_detached(content);
   }
-  protect(Content::kFrames, offset, plain, record);
+  protect(Content::kFrames, offset, record);
 }
 
 // A flow's own last ack. It claims no byte: records that were opened since have not been read.
@@ -93,17 +88,16 @@ bool Lane::says_detached(ByteView frames) const {
 
 void Lane::seal_alert(uint64_t offset, MutableBytes record, tls::Alert alert) {
   std::ranges::fill(content_of(record), static_cast<uint8_t>(alert));
-  protect(Content::kAlert, offset, record, record);
+  protect(Content::kAlert, offset, record);
 }
 
-void Lane::protect(Content content, uint64_t offset, MutableBytes plain, MutableBytes record) {
-  const MutableBytes body = plain.subspan(tls::kHeaderSize);
-  tls::RecordHeader{.length = static_cast<uint16_t>(body.size())}.write(plain);
+void Lane::protect(Content content, uint64_t offset, MutableBytes record) {
+  const MutableBytes body = record.subspan(tls::kHeaderSize);
+  tls::RecordHeader{.length = static_cast<uint16_t>(body.size())}.write(record);
   body[0] = static_cast<uint8_t>(content) | (std::exchange(sealed_any_, true) ? 0 : kFirst);
   const auto seal_with = [&](const auto& cipher) {
-    cipher.seal(nonce(role_, offset), plain.first(tls::kHeaderSize),
-                body.first(body.size() - crypto::Aead::kTagSize), record.subspan(tls::kHeaderSize));
-    std::memmove(record.data(), plain.data(), tls::kHeaderSize);
+    cipher.seal(nonce(role_, offset), record.first(tls::kHeaderSize),
+                body.first(body.size() - crypto::Aead::kTagSize), body);
   };
   // An alert must open even at a peer that has not heard the whole greeting.
   if (content == Content::kFrames && tunnel_cipher_) {
