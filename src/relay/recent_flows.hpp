@@ -1,6 +1,8 @@
 #pragma once
 
-#include "relay/flow.hpp"
+#include <cstring>
+#include <vector>
+
 #include "wire/frame.hpp"
 #include "wire/prefetch.hpp"
 
@@ -9,6 +11,7 @@ namespace refract::relay {
 // A shortcut from a client's packet to its flow. Each flow has one place, given by the client's
 // address and port, and the last to use a place keeps it. Flows that share one are still found in
 // the table, so the hash need not be secret.
+template <typename Flow>
 class RecentFlows {
  public:
   void add(Flow& flow) { places_[place_of(flow.key().client)] = &flow; }
@@ -54,10 +57,9 @@ class RecentFlows {
 
   static size_t hash(ByteView address, uint16_t port) {
     constexpr uint64_t kMixer = 0x9e3779b97f4a7c15;
-    const uint64_t folded =
-        address.size() == 4
-            ? raw::load<uint32_t>(address.data())
-            : raw::load<uint64_t>(address.data()) + kMixer * raw::load<uint64_t>(&address[8]);
+    const uint64_t folded = address.size() == 4 ? raw::load<uint32_t>(address.data())
+                                                : raw::load<uint64_t>(address.data()) +
+                                                      kMixer * raw::load<uint64_t>(&address[8]);
     return ((folded ^ folded >> 32) << 16 | port) * kMixer >> (64 - kBits);
   }
   static size_t place_of(const Endpoint& client) { return hash(client.address.raw(), client.port); }

@@ -75,7 +75,8 @@ bool parse_usual(ByteView packet, Segment& into) {
   return true;
 }
 
-void write_usual(const Header& header, const Endpoint& from, const Endpoint& to, uint64_t payload_sum, MutableBytes packet) {
+void write_usual(const Header& header, const Endpoint& from, const Endpoint& to,
+                 uint64_t payload_sum, MutableBytes packet) {
   SummingCursor out{packet.data()};
   if (from.address.is_v4()) {
     out.put_number(0x45U << 24 | header.traffic_class << 16 | packet.size());

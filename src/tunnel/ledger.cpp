@@ -49,7 +49,6 @@ void Ledger::Flow::expire(Instant now, Sink lost) {
   }
 }
 
-
 // A tunnel has a dozen, and the newest are asked for most.
 Ledger::Known* Ledger::find(FlowId id) {
   const auto found = std::ranges::find(flows_.rbegin(), flows_.rend(), id, &Known::id);
@@ -61,7 +60,8 @@ Ledger::Flow* Ledger::add_flow(FlowId id, Sink lost) {
     return nullptr;
   }
   if (flows_.size() == kMaxFlows) {
-    const auto ended = std::ranges::find_if(flows_, [](const Known& each) { return !each.flow->live; });
+    const auto ended =
+        std::ranges::find_if(flows_, [](const Known& each) { return !each.flow->live; });
     if (ended == flows_.end()) {
       return nullptr;
     }
@@ -216,7 +216,6 @@ void Ledger::offer_copies(const Flow& except, absl::FunctionRef<bool(Frame&)> co
     oldest->copied_bytes = 0;
   }
 }
-
 
 void Ledger::received(Flow& flow, uint64_t end, bool is_probe) {
   flow.read = end;

@@ -52,7 +52,8 @@ class Queue {
     // The processor would walk the page tables for a null each time.
     if (items_.data() != nullptr) {
       refract::prefetch<kEach>(items_.data() + first_);
-      refract::prefetch<kEach + kCacheLine / 2>(items_.data() + items_.size(), -ptrdiff_t{kCacheLine} / 2);
+      refract::prefetch<kEach + kCacheLine / 2>(items_.data() + items_.size(),
+                                                -ptrdiff_t{kCacheLine} / 2);
     }
   }
   void prefetch(size_t index) const { prefetch_object(items_.data() + first_ + index); }

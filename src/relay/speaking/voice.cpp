@@ -30,35 +30,32 @@ PlayedPath path_of(Context& context, const Notices& notices) {
 
 }  // namespace
 
-Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&& follower,
-             const tcp::Distance& distance)
-    : cold_{notices, std::move(part.profile), follower.trace().from_decoy.front().end(),
-            part.offset, SegmentSizes::offer_of(follower.trace())},
+template <typename... Origin>
+Voice::Voice(Context& context, Cold cold, Part& part, const tcp::Distance& distance,
+             Origin&&... origin)
+    : cold_(std::move(cold)),
       context_(context),
       player_(std::make_unique<cover::Player>(std::move(part.player))),
       records_(std::move(part.records)),
       own_timer_(std::move(part.timer)),
-      emit_number_(notices.emit_number()),
-      gate_id_(notices.gate()),
+      emit_number_(cold_.notices.emit_number()),
+      gate_id_(cold_.notices.gate()),
       least_patience_(least_patience(cold_.profile->limits)),
       written_(part.offset),
-      path_(path_of(context, notices)),
-      connection_(std::move(follower), part.habits, distance, *this, context.random) {}
+      path_(path_of(context, cold_.notices)),
+      connection_(std::forward<Origin>(origin)..., part.habits, distance, *this, context.random) {}
+
+Voice::Voice(Context& context, const Notices& notices, Part part, tcp::Follower&& follower,
+             const tcp::Distance& distance)
+    : Voice(context,
+            Cold{notices, part.profile, follower.trace().from_decoy.front().end(), part.offset,
+                 SegmentSizes::offer_of(follower.trace())},
+            part, distance, std::move(follower)) {}
 
 Voice::Voice(Context& context, const Notices& notices, Part part, const tcp::Legacy& legacy,
              const tcp::LastHeaders& last, const tcp::Distance& distance, Instant now)
-    : cold_{notices, std::move(part.profile), legacy.first_byte, part.handoff_at},
-      context_(context),
-      player_(std::make_unique<cover::Player>(std::move(part.player))),
-      records_(std::move(part.records)),
-      own_timer_(std::move(part.timer)),
-      emit_number_(notices.emit_number()),
-      gate_id_(notices.gate()),
-      least_patience_(least_patience(cold_.profile->limits)),
-      written_(part.offset),
-      path_(path_of(context, notices)),
-      connection_(notices.flow().key.client, notices.flow().key.decoy, legacy, last, part.habits,
-                  distance, *this, context.random) {
+    : Voice(context, Cold{notices, part.profile, legacy.first_byte, part.handoff_at}, part,
+            distance, notices.flow().key.client, notices.flow().key.decoy, legacy, last) {
   timers_[kInquiry] =
       trouble().inheritance.emplace(connection_, notices.flow().key, last, now).next_timer();
   count(0, part.silent_since);

@@ -140,6 +140,10 @@ class Voice final : private tcp::Host {
     std::optional<tls::Alert> alert;
   };
 
+  // `origin` is the connection's arguments before the habits.
+  template <typename... Origin>
+  Voice(Context& context, Cold cold, Part& part, const tcp::Distance& distance, Origin&&... origin);
+
   void receive_end(Instant at) override;
   void fill(MutableBytes write) override;
   tcp::Recalled recall(int64_t offset, MutableBytes bytes) override;

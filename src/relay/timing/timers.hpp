@@ -86,8 +86,8 @@ class Timed {
   virtual void handle_timer(Instant now) = 0;
   // handle_timer() has thrown.
   virtual void handle_failure(Instant /*now*/) {}
-  // Starts to fetch one part, of about twenty lines, of what a call at `at` will need. Parts come in
-  // order, and each may read what the earlier have fetched. False after the last.
+  // Starts to fetch one part, of about twenty lines, of what a call at `at` will need. Parts come
+  // in order, and each may read what the earlier have fetched. False after the last.
   virtual bool prefetch(unsigned /*part*/, Instant /*at*/) const { return false; }
   void fetch_part() { is_fetched_ = !prefetch(parts_fetched_++, deadline_); }
 
