@@ -26,7 +26,7 @@ Vectors widest_vectors() {
   if (__builtin_cpu_supports("avx512ifma") && __builtin_cpu_supports("avx512dq")) {
     return Vectors::kIfma;
   }
-  if (__builtin_cpu_supports("avx2")) {
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
     return Vectors::kAvx2;
   }
 #endif

@@ -1,4 +1,6 @@
-// The field's arithmetic by AVX2.
+// The field's arithmetic by AVX2. Its integer products have only 32 bits a factor, so limbs are
+// kept as doubles: two fused multiply-adds give both halves of a product of 51 bits, exactly. Every
+// value is a whole number, so none is subnormal, and no time depends on one.
 
 #include <immintrin.h>
 
@@ -8,27 +10,27 @@ namespace refract::crypto::x86 {
 namespace {
 
 using Words = uint64_t __attribute__((vector_size(32)));
+using Doubles = double __attribute__((vector_size(32)));
 
-// With the intrinsic the optimiser regroups factors, and then needs products of 64 bits.
-inline Words times_19(Words limb) {
-  Words product;
-  asm("vpmuludq %2, %1, %0" : "=x"(product) : "x"(limb), "x"(Words{} + 19));
-  return product;
+constexpr int kLimbs = 5;
+constexpr int kWidth = 51;
+constexpr uint64_t kOnes = (uint64_t{1} << kWidth) - 1;
+
+constexpr uint64_t bits_of(double value) { return __builtin_bit_cast(uint64_t, value); }
+
+// Within a third of these two, a double's bits count up in steps of 1 and of 2^51.
+constexpr double kLowBase = 0x1.8p52;
+constexpr double kHighBase = 0x1.8p103;
+
+inline Words times_19(Words value) {
+  Words eighteen = (value << 4) + (value << 1);
+  // Otherwise the optimiser makes it a product of 64 bits, which AVX2 lacks.
+  asm("" : "+x"(eighteen));
+  return eighteen + value;
 }
 
-// Keeps the optimiser from putting off the sums, which would leave a hundred products on the stack.
-inline void add_product(Words& sum, Words a, Words b) {
-  sum += (Words)_mm256_mul_epu32((__m256i)a, (__m256i)b);
-  asm("" : "+x"(sum));
-}
-
-constexpr int kLimbs = 10;
-constexpr int width(int limb) { return 26 - limb % 2; }
-constexpr int place(int limb) { return (51 * limb + 1) / 2; }
-constexpr uint64_t ones(int limb) { return (uint64_t{1} << width(limb)) - 1; }
-
-// Four numbers modulo p = 2^255 - 19, each in ten limbs of 26 and 25 bits in turn, as a product
-// leaves them: below 2^59.
+// Four numbers modulo p = 2^255 - 19, each in five signed limbs that stand 51 bits apart. A product
+// leaves them within 2^58 of zero.
 struct Loose {
   Words limb[kLimbs];
 };
@@ -44,52 +46,55 @@ inline Loose operator+(const Loose& a, const Loose& b) {
 inline Loose operator-(const Loose& a, const Loose& b) {
   Loose difference;
   for (int i = 0; i < kLimbs; ++i) {
-    // Adding 2^35 p keeps each limb positive.
-    difference.limb[i] = a.limb[i] + ((ones(i) - (i == 0 ? 18 : 0)) << 35) - b.limb[i];
+    difference.limb[i] = a.limb[i] - b.limb[i];
   }
   return difference;
 }
 
-// The same, carried. Only the last limb may pass its width, by less than 2^13.
+// The same, carried: each limb is within 2^50 + 2^16 of zero.
 struct Lanes {
   static constexpr size_t kCount = 4;
 
-  Words limb[kLimbs];
+  Doubles limb[kLimbs];
 
   Lanes() = default;
-  explicit Lanes(uint64_t small)
-      : limb{Words{} + (small & ones(0)), Words{} + (small >> width(0))} {}
+  explicit Lanes(uint64_t small) : limb{Doubles{} + static_cast<double>(small)} {}
 
   [[gnu::always_inline]] Lanes(const Loose& loose) {
-    const Words top = loose.limb[9] + (loose.limb[8] >> width(8));
-    const Words beyond = top >> width(9);
-    Words eighteen = (beyond << 4) + (beyond << 1);
-    asm("" : "+x"(eighteen));
-    Words carry = eighteen + beyond;
-    for (int i = 0; i < 9; ++i) {
-      const Words sum = (i < 8 ? loose.limb[i] : loose.limb[i] & ones(i)) + carry;
-      limb[i] = sum & ones(i);
-      carry = sum >> width(i);
+    // AVX2 shifts only unsigned words, so each carry is too high by kLift. Half a limb rounds it.
+    constexpr uint64_t kLift = 1 << 11;
+    constexpr uint64_t kHalf = uint64_t{1} << (kWidth - 1);
+    const auto lifted = [&](int i) { return loose.limb[i] + ((kLift << kWidth) + kHalf); };
+    for (int i = 0; i < kLimbs; ++i) {
+      const uint64_t weight = i == 0 ? 19 : 1;
+      const Words sum = (lifted(i) & kOnes) + (lifted((i + 4) % kLimbs) >> kWidth) * weight;
+      limb[i] =
+          (Doubles)(sum | bits_of(0x1p52)) - (0x1p52 + static_cast<double>(kHalf + kLift * weight));
     }
-    limb[9] = (top & ones(9)) + carry;
   }
 
-  operator Loose() const { return __builtin_bit_cast(Loose, *this); }
+  operator Loose() const {
+    Loose loose;
+    for (int i = 0; i < kLimbs; ++i) {
+      loose.limb[i] = (Words)(limb[i] + kLowBase) - bits_of(kLowBase);
+    }
+    return loose;
+  }
 
   [[nodiscard]] Lanes squared() const;
 
   // Little-endian, without the top bit.
   static Lanes load(const Number* numbers) {
-    Lanes lanes;
+    Loose loose;
     for (size_t lane = 0; lane < kCount; ++lane) {
       for (int i = 0; i < kLimbs; ++i) {
-        const uint64_t* word = numbers[lane].words + place(i) / 64;
-        const int shift = place(i) % 64;
-        const uint64_t rest = shift + width(i) > 64 ? word[1] << (64 - shift) : 0;
-        lanes.limb[i][lane] = (word[0] >> shift | rest) & ones(i);
+        const uint64_t* word = numbers[lane].words + i * kWidth / 64;
+        const int shift = i * kWidth % 64;
+        const uint64_t rest = shift + kWidth > 64 ? word[1] << (64 - shift) : 0;
+        loose.limb[i][lane] = (word[0] >> shift | rest) & kOnes;
       }
     }
-    return lanes;
+    return loose;
   }
 
   static Words mask_of(uint64_t bit) {
@@ -99,65 +104,95 @@ struct Lanes {
   }
 };
 
-// Two odd limbs each stand half a bit high, and a column past the last is worth 19 in the first.
-[[gnu::always_inline]] inline Loose operator*(const Lanes& a, const Lanes& b) {
-  Words wrapped[kLimbs];
-  for (int i = 1; i < kLimbs; ++i) {
-    wrapped[i] = times_19(b.limb[i]);
+// A product in the making.
+class Columns {
+ public:
+  // `a` times `b` is within 2^102 of zero.
+  [[gnu::always_inline]] void add(int column, Doubles a, Doubles b) {
+    const Doubles high = _mm256_fmadd_pd(a, b, Doubles{} + kHighBase);
+    add_half(column, _mm256_fmadd_pd(a, b, (kHighBase + kLowBase) - high), kLowBase);
+    add_half(column + 1, high, kHighBase);
   }
-  Loose product{};
-#pragma GCC unroll 10
+
+  // A column past the fifth is worth 19 in the one five before it.
+  [[nodiscard, gnu::always_inline]] Loose folded() const {
+    Loose loose;
+    for (int i = 0; i < kLimbs; ++i) {
+      loose.limb[i] =
+          sums_[i] + times_19(sums_[i + kLimbs]) - (bases_[i] + 19 * bases_[i + kLimbs]);
+    }
+    return loose;
+  }
+
+ private:
+  [[gnu::always_inline]] void add_half(int column, Doubles half, double base) {
+    sums_[column] += (Words)half;
+    bases_[column] += bits_of(base);
+  }
+
+  Words sums_[2 * kLimbs]{};
+  // By how much each sum is too high. The compiler knows these.
+  uint64_t bases_[2 * kLimbs]{};
+};
+
+[[gnu::always_inline]] inline Loose operator*(const Lanes& a, const Lanes& b) {
+  Columns product;
+#pragma GCC unroll 5
   for (int i = 0; i < kLimbs; ++i) {
-#pragma GCC unroll 10
+#pragma GCC unroll 5
     for (int j = 0; j < kLimbs; ++j) {
-      add_product(product.limb[(i + j) % kLimbs], a.limb[i] << (i & j & 1),
-                  i + j < kLimbs ? b.limb[j] : wrapped[j]);
+      product.add(i + j, a.limb[i], b.limb[j]);
     }
   }
-  return product;
+  return product.folded();
 }
 
 [[gnu::always_inline]] inline Loose square(const Lanes& a) {
-  Loose product{};
-#pragma GCC unroll 10
+  Columns product;
+#pragma GCC unroll 5
   for (int i = 0; i < kLimbs; ++i) {
-#pragma GCC unroll 10
+#pragma GCC unroll 5
     for (int j = 0; j < kLimbs; ++j) {
       if (j >= i) {
-        add_product(product.limb[(i + j) % kLimbs], a.limb[i] << ((i & j & 1) + (j > i ? 1 : 0)),
-                    i + j < kLimbs ? a.limb[j] : times_19(a.limb[j]));
+        product.add(i + j, j > i ? a.limb[i] + a.limb[i] : a.limb[i], a.limb[j]);
       }
     }
   }
-  return product;
+  return product.folded();
 }
 
 inline Lanes Lanes::squared() const { return square(*this); }
 
-// A carried number is below 2p, and adding 19 reaches 2^255 just when it is p or more.
-Lanes least_residue(Lanes number) {
-  Words carry = Words{} + 19;
-  for (int i = 0; i < kLimbs; ++i) {
-    carry = (number.limb[i] + carry) >> width(i);
+// Adds `carry`, and leaves each limb its 51 bits. Returns what passes 2^255.
+Words carry_through(Loose& number, Words carry) {
+  for (Words& limb : number.limb) {
+    const Words sum = limb + carry;
+    limb = sum & kOnes;
+    carry = sum >> kWidth;
   }
-  carry *= 19;
+  return carry;
+}
+
+// With p added, every limb is positive and the number is below 2p. Adding 19 to such a number
+// reaches 2^255 just when it is p or more.
+Loose least_residue(Loose number) {
   for (int i = 0; i < kLimbs; ++i) {
-    const Words sum = number.limb[i] + carry;
-    number.limb[i] = sum & ones(i);
-    carry = sum >> width(i);
+    number.limb[i] += kOnes - (i == 0 ? 18 : 0);
   }
+  Loose trial = number;
+  carry_through(number, times_19(carry_through(trial, Words{} + 19)));
   return number;
 }
 
 void store(const Lanes& number, Number* numbers) {
-  const Lanes value = least_residue(number);
+  const Loose value = least_residue(number);
   for (size_t lane = 0; lane < Lanes::kCount; ++lane) {
     numbers[lane] = {};
     for (int i = 0; i < kLimbs; ++i) {
-      uint64_t* word = numbers[lane].words + place(i) / 64;
-      const int shift = place(i) % 64;
+      uint64_t* word = numbers[lane].words + i * kWidth / 64;
+      const int shift = i * kWidth % 64;
       word[0] |= value.limb[i][lane] << shift;
-      if (shift + width(i) > 64) {
+      if (shift + kWidth > 64) {
         word[1] = value.limb[i][lane] >> (64 - shift);
       }
     }
@@ -175,18 +210,19 @@ Words zero_lanes(const Lanes& number) {
 Lanes select(Words second, const Lanes& a, const Lanes& b) {
   Lanes chosen;
   for (int i = 0; i < kLimbs; ++i) {
-    chosen.limb[i] =
-        (Words)_mm256_blendv_epi8((__m256i)a.limb[i], (__m256i)b.limb[i], (__m256i)second);
+    chosen.limb[i] = _mm256_blendv_pd(a.limb[i], b.limb[i], (Doubles)second);
   }
   return chosen;
 }
 
 // (A - 2) / 4 times a, plus b.
-Loose scale_and_add(const Lanes& a, Loose b) {
+[[gnu::always_inline]] inline Loose scale_and_add(const Lanes& a, const Loose& b) {
+  constexpr uint64_t kScale = (kCurveA - 2) / 4;
+  Columns product;
   for (int i = 0; i < kLimbs; ++i) {
-    add_product(b.limb[i], a.limb[i], Words{} + (kCurveA - 2) / 4);
+    product.add(i, a.limb[i], Doubles{} + double{kScale});
   }
-  return b;
+  return product.folded() + b;
 }
 
 }  // namespace
