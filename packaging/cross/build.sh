@@ -1,20 +1,20 @@
 #!/bin/bash
+# usage: packaging/cross/build.sh [TARGET]
 # Builds the client for Windows and for arm64 Linux, and packs each with its documents into dist/.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-if ! command -v micromamba >/dev/null; then
-  echo "micromamba is needed, to get the compiler zig from conda-forge" >&2 && exit 1
-fi
-mkdir -p dist
 
-for target in x86_64-windows-gnu aarch64-linux-musl; do
-  packaging/cross/libraries.sh $target
-  folder=build/cross/$target/client
-  cmake -S . -B $folder -G Ninja --toolchain "$PWD/packaging/cross/$target.cmake" \
-    -DREFRACT_STATION=OFF -DCMAKE_{C,CXX}_FLAGS_RELEASE=-O2 >/dev/null
-  ninja -C $folder -j"$(nproc)" refract-client >$folder/build.log ||
-    { cat $folder/build.log && false; }
-  cpack --config $folder/CPackConfig.cmake -B $folder >$folder/cpack.log
-done
-cp build/cross/*/client/refract-client_*.{zip,tar.gz} dist/
-ls dist/*.{zip,tar.gz}
+if (($# == 0)); then
+  packaging/cross/libraries.sh
+  # Side by side, since much of each is a configure script on one core.
+  exec xargs -n 1 -P 2 packaging/cross/build.sh <<<'x86_64-windows-gnu aarch64-linux-musl'
+fi
+
+packaging/cross/libraries.sh "$1"
+folder=build/cross/$1/client
+cmake -S . -B "$folder" -G Ninja --toolchain "$PWD/packaging/cross/$1.cmake" \
+  -DREFRACT_STATION=OFF -DCMAKE_{C,CXX}_FLAGS_RELEASE=-O2 >/dev/null
+ninja -C "$folder" -j"$(nproc)" refract-client >"$folder/build.log" ||
+  { grep -v '^\[' "$folder/build.log" && false; }
+cpack --config "$folder/CPackConfig.cmake" -B "$folder" >"$folder/cpack.log"
+install -v -m 644 -D -t dist "$folder"/refract-client_*.*

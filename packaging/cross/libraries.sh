@@ -1,17 +1,12 @@
 #!/bin/bash
-# usage: packaging/cross/libraries.sh TARGET
+# usage: packaging/cross/libraries.sh [TARGET]
 # Makes build/cross/TARGET/root: compilers for that system, and the client's libraries, static, from
 # Debian's source packages. zig is clang with other systems' C and C++ libraries.
+# With no target it only fetches what all of them need.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-target=$1 top=$PWD/build/cross
-root=$top/$target/root
-case $target in
-  x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 x86=yes ;;
-  aarch64-linux-musl) host=$target openssl=linux-aarch64 x86=no ;;
-  *) echo "there is no build for $target" >&2 && exit 2 ;;
-esac
-mkdir -p "$root"/{bin,include,lib/pkgconfig}
+top=$PWD/build/cross
+mkdir -p "$top"
 
 # once FOLDER COMMAND...: runs the command in a new folder, unless it has succeeded there before.
 once() {
@@ -23,7 +18,10 @@ once() {
   touch "$1.done"
 }
 
-install_zig() { micromamba create -y -p "$PWD/env" --override-channels -c conda-forge zig=0.15.2; }
+install_zig() {
+  command -v micromamba || { echo "micromamba is needed, to get zig from conda-forge" && false; }
+  micromamba create -y -p "$PWD/env" --override-channels -c conda-forge zig=0.15.2
+}
 
 # From this machine's mirror, with lists of our own, so that apt's settings stay as they are.
 fetch_sources() {
@@ -62,6 +60,16 @@ build_sodium() {
 
 once "$top/zig" install_zig
 once "$top/sources" fetch_sources
+(($#)) || exit 0
+
+target=$1
+root=$top/$target/root
+case $target in
+  x86_64-windows-gnu) host=x86_64-w64-mingw32 openssl=mingw64 x86=yes ;;
+  aarch64-linux-musl) host=$target openssl=linux-aarch64 x86=no ;;
+  *) echo "there is no build for $target" >&2 && exit 2 ;;
+esac
+mkdir -p "$root"/{bin,include,lib/pkgconfig}
 for tool in cc c++; do
   printf '#!/bin/sh\nZIG_GLOBAL_CACHE_DIR="%s" exec "%s" %s -target %s -g0 "$@"\n' \
     "$top/zig/cache" "$top/zig/env/bin/zig" $tool "$target" >"$root/bin/$tool"

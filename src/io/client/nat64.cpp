@@ -50,9 +50,9 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
   }
   lacks_route_ = !source_for(io_, decoy);
   if (lacks_route_) {
-    const Endpoint far{embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address),
-                       decoy.port};
-    if (const auto source = source_for(io_, far); std::exchange(source_, source) != source) {
+    const Endpoint translated{
+        embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address), decoy.port};
+    if (const auto source = source_for(io_, translated); std::exchange(source_, source) != source) {
       pause_ = 0s;
     }
   }
