@@ -7,24 +7,22 @@ import shutil
 import signal
 import socket
 import struct
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 from test_datagrams import carry
 from test_proxy import LEAKY_PAGE
 from test_stream_ends import Story, read
 
-from lab import faults, fleet, network, session
+from lab import device, fleet, network, session
 from lab.capture import Recorder
 from lab.datagrams import Plain, Proxied
+from lab.device import SCRIPT, remove_proxy, start
 from lab.plan import Options
-from lab.runtime import ROOT, run, wait_until
+from lab.runtime import run, wait_until
 
 PAGE = "https://www.blocked.example/"
-SCRIPT = ROOT / "packaging/refract-device"
 PATIENCE = 60
 # The other readers take over half a minute.
 QUICK = ("at once", "slowly")
@@ -33,30 +31,14 @@ COULD_NOT_CONNECT = 7
 
 @pytest.fixture(scope="module")
 def lab():
-    with session.running("whole", Options(taps=1, relays=1, clients=4)) as running:
+    with session.running("whole", Options(taps=1, relays=1, clients=5)) as running:
         yield running
 
 
 @pytest.fixture
 def folder():
-    """One that the client's account can enter."""
-    with tempfile.TemporaryDirectory() as name:
-        os.chmod(name, 0o755)
-        yield Path(name)
-
-
-def start(lab, host, folder, job, *options):
-    program, *words = fleet.client(lab)
-    pid = lab.spawn(host, job, [SCRIPT, "up", *words, *options], {
-        "REFRACT_ACCOUNT": "nobody", "REFRACT_STATE": str(folder / "state"),
-        "REFRACT_CLIENT": shutil.copy(program, folder)})
-    lab.wait_for(host, job, lambda: "serving the whole" in lab.log(host, job).read_text())
-    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
-
-
-def remove_proxy(lab, host):
-    faults.kill(lab, host)
-    lab.output(host, ["ss", "--kill", "--tcp", "--numeric", "state", "connected"])
+    with device.folder() as path:
+        yield path
 
 
 def await_end(lab, host, job):
@@ -202,6 +184,18 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
     for story, ways in zip(stories, plays):
         plain, tunnelled, direct = ([part.result() for part in way] for way in ways)
         assert (tunnelled == plain, direct == plain) == (True, True), story
+
+
+def test_a_program_that_only_reads_gets_an_error_when_the_script_is_killed_too(lab, folder):
+    host = lab.plan.clients[4]
+    remove_proxy(lab, host)
+    start(lab, host, folder, "doomed")
+    program, destination = connect(lab, host, lab.plan.origin.ipv4)
+    with program, destination:
+        os.killpg(lab.pid(host, "doomed"), signal.SIGKILL)
+        with pytest.raises(ConnectionError):
+            program.recv(1)
+    await_end(lab, host, "doomed")
 
 
 def test_an_unprivileged_client_is_sent_its_device(lab, folder):

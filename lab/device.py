@@ -1,0 +1,38 @@
+"""Runs a client's host in whole-device mode, in place of its proxy."""
+
+import os
+import shutil
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Iterator
+
+from lab import faults, fleet
+from lab.plan import Host
+from lab.runtime import ROOT, Lab
+
+SCRIPT = ROOT / "packaging/refract-device"
+INTERFACE = "refract0"
+
+
+@contextmanager
+def folder() -> Iterator[Path]:
+    """One that the client's account can enter."""
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o755)
+        yield Path(name)
+
+
+def remove_proxy(lab: Lab, host: Host) -> None:
+    faults.kill(lab, host)
+    lab.output(host, ["ss", "--kill", "--tcp", "--numeric", "state", "connected"])
+
+
+def start(lab: Lab, host: Host, home: Path, job: str, *options: object) -> int:
+    """`home` is a folder(). Returns the id of the client's process."""
+    program, *words = fleet.client(lab)
+    pid = lab.spawn(host, job, [SCRIPT, "up", *words, *options], {
+        "REFRACT_ACCOUNT": "nobody", "REFRACT_STATE": str(home / "state"),
+        "REFRACT_CLIENT": str(shutil.copy(str(program), home))})
+    lab.wait_for(host, job, lambda: "serving the whole" in lab.log(host, job).read_text())
+    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text().split()[0])
