@@ -11,12 +11,13 @@ from contextlib import closing
 from dataclasses import dataclass, field
 from itertools import chain
 
-from bench import users
+from bench import browser_call, users
 from bench.report import Figure, parser, report
 from bench.users import quantile
-from lab import censor, session
+from lab import censor, device, session
 from lab.datagrams import Peer, Plain, Proxied
 from lab.errors import LabError
+from lab.network import BLOCKED_NAME, UPLINK
 from lab.plan import Host, Options
 from lab.runtime import Lab, in_parallel
 
@@ -91,19 +92,29 @@ def _call(lab: Lab, client: Host, kind: type[Plain], size: int, seconds: int) ->
     return Call((up, down), users.wire_bytes(lab, client) - wire, users.flows(lab, client) - flows)
 
 
+def _lateness(name: str, ours: list[list[float]], direct: list[list[float]]) -> list[Figure]:
+    """Both have each user's delays, which count from that user's direct median."""
+    def later(by_user: list[list[float]]) -> list[list[float]]:
+        usual = [quantile(delays, 0.5) for delays in direct]
+        return [[each - base for each in delays] for delays, base in zip(by_user, usual)]
+
+    def in_time(delays: list[float]) -> float:
+        return 100 * statistics.mean(each < TARGET_MS for each in delays)
+
+    mine, theirs = list(chain(*later(ours))), list(chain(*later(direct)))
+    return [Figure(f"{name}, under {TARGET_MS} ms later", in_time(mine), "%", in_time(theirs),
+                   at_least=95),
+            Figure(f"{name}, the same for the worst user", min(map(in_time, later(ours))), "%"),
+            *(Figure(f"{name}, later by, {rank}", quantile(mine, share), "ms")
+              for rank, share in (("median", 0.5), ("p95", 0.95))),
+            Figure(f"{name}, lost", 100 * statistics.mean(map(math.isinf, mine)), "%",
+                   100 * statistics.mean(map(math.isinf, theirs)))]
+
+
 def _calls(lab: Lab, size: int, seconds: int) -> list[Figure]:
     def everyone(kind: type[Plain], span: int) -> list[Call]:
         return in_parallel(lambda client: _call(lab, client, kind, size, span), lab.plan.clients,
                            threads=len(lab.plan.clients))
-
-    def later(calls: list[Call], way: int) -> list[list[float]]:
-        """For each user, by how much each datagram was later than that user's direct median."""
-        usual = [quantile(call.ways[way].delays_ms(), 0.5) for call in direct]
-        return [[each - base for each in call.ways[way].delays_ms()]
-                for call, base in zip(calls, usual)]
-
-    def in_time(delays: list[float]) -> float:
-        return 100 * statistics.mean(each < TARGET_MS for each in delays)
 
     def hourly(calls: list[Call], span: int) -> float:
         return statistics.median(call.wire_bytes for call in calls) / span * 3600 / 1e9
@@ -114,16 +125,8 @@ def _calls(lab: Lab, size: int, seconds: int) -> list[Figure]:
     ours = everyone(Proxied, seconds)
     figures = []
     for way, label in enumerate(("up", "down")):
-        name, by_user = f"{size} bytes {label}", later(ours, way)
-        mine, theirs = list(chain(*by_user)), list(chain(*later(direct, way)))
-        figures += [
-            Figure(f"{name}, under {TARGET_MS} ms later", in_time(mine), "%", in_time(theirs),
-                   at_least=95),
-            Figure(f"{name}, the same for the worst user", min(map(in_time, by_user)), "%"),
-            *(Figure(f"{name}, later by, {rank}", quantile(mine, share), "ms")
-              for rank, share in (("median", 0.5), ("p95", 0.95))),
-            Figure(f"{name}, lost", 100 * statistics.mean(map(math.isinf, mine)), "%",
-                   100 * statistics.mean(map(math.isinf, theirs)))]
+        figures += _lateness(f"{size} bytes {label}", *(
+            [call.ways[way].delays_ms() for call in calls] for calls in (ours, direct)))
     return [*figures,
             Figure(f"{size} bytes, changed or repeated",
                    sum(way.wrong for call in ours for way in call.ways), at_most=0),
@@ -149,10 +152,29 @@ def _lone(lab: Lab) -> list[Figure]:
             Figure("a lone exchange, cost", statistics.median(costs) / 1e6, "MB")]
 
 
+def _browsers(lab: Lab, seconds: int, video: bool) -> list[Figure]:
+    """One user at a time, since browsers that wait for a core would spoil the times."""
+    direct, ours = [], []
+    for client in lab.plan.clients:
+        with censor.lifted(lab):
+            direct.append(browser_call.delays_ms(lab, client, UPLINK, min(seconds, 5), video))
+        device.remove_proxy(lab, client)
+        with device.folder() as folder:
+            device.start(lab, client, folder, "device")
+            lab.output(client, ["curl", "-fsS", "-m", 60, f"https://www.{BLOCKED_NAME}/"])
+            ours.append(browser_call.delays_ms(lab, client, device.INTERFACE, seconds, video))
+            lab.stop(client, "device")
+    return [figure for way, label in enumerate(("up", "down")) for figure in _lateness(
+        f"WebRTC {label}", *([call[way] for call in calls] for calls in (ours, direct)))]
+
+
 def _measure(args: Namespace) -> list[Figure]:
     options = Options(clients=args.clients, routes=args.routes, get_only=args.get_only,
                       seed=args.seed)
     with session.running("calls", options) as lab:
+        if args.browsers:
+            return _browsers(lab, args.seconds, args.browsers == "video")
+
         def settle(client: Host) -> None:
             """A new client first fetches its decoys' profiles, once for good."""
             users.through_proxy(lab, [client], ["download", "--bytes", 30_000])
@@ -169,6 +191,8 @@ def main() -> int:
     arguments.add_argument("--sizes", type=int, nargs="+", default=[100, 1200], metavar="BYTES")
     arguments.add_argument("--routes", default="symmetric")
     arguments.add_argument("--get-only", action="store_true", help="no decoy takes uploads")
+    arguments.add_argument("--browsers", choices=("voice", "video"),
+                           help="a WebRTC call between two Chromiums, through the whole device")
     args = arguments.parse_args()
     return 0 if report("calls", args.seed, _measure(args)) else 1
 
