@@ -13,7 +13,7 @@ The client ran only on Debian for x86-64, and its users have Windows laptops and
 
 A manifest sets the code page to UTF-8, so no code converts names. That needs Windows 10, version 1903.
 
-A cold build of both takes about half an hour on two cores, and the tests on each about three minutes. CI had two minutes to spare, so `./run devices` is a command of its own. The price is that a change can break these builds unnoticed.
+A cold build of both takes about half an hour on two cores, and the tests on each about three minutes. At first that was kept out of CI, and within a day a variable named `far` had broken the Windows build unnoticed. Now both are built beside the unit tests, and tested side by side at the end.
 
 ## Bytes before a reset
 

@@ -13,7 +13,7 @@ from lab.plan import Host, Plan
 from lab.runtime import BIN, SEALED, Lab, run
 
 METRICS_PORT = 9400
-# `./run devices` names the client of another system here.
+# tests/devices/run.sh names the client of another system here.
 CLIENT = Path(os.environ.get("REFRACT_CLIENT") or BIN / "refract-client")
 
 

@@ -1,5 +1,6 @@
 #!/bin/bash
-# The stages of `./run test`, all by default: ./run test [style] [tidy] [model] [kernels] [units] [programs]
+# The stages of `./run test`, all by default: ./run test [style] [tidy] [model] [kernels] [units]
+# [cross] [programs] [devices]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 python=/usr/bin/python3
@@ -46,6 +47,19 @@ profiles.learned(runtime.lab_name(), plan.Options())'
   "${pytest[@]}" -m 'not alone' -n $((cores < 8 ? 1 : cores / 4)) --dist loadfile
 }
 
+cross() { packaging/cross/build.sh; }
+
+# What `cross` has built. Each system gets half of the cores.
+devices() {
+  finish_background
+  local half=0 system
+  for system in windows arm64; do
+    $python -c "import os
+print(*sorted(os.sched_getaffinity(0))[$((half++))::2], sep=',', end=' ')"
+    echo env "LAB=${LAB:-lab}$half" tests/devices/run.sh $system -n $(((cores + 7) / 8)) --dist loadfile
+  done | xargs -L 1 -P 2 taskset -c
+}
+
 # These wait for no clock, so they take the cores that the unit tests leave idle.
 declare -A background
 start_background() {
@@ -65,11 +79,11 @@ finish_background() {
 }
 trap 'finish_background' EXIT
 
-(($#)) || set -- style tidy model kernels units programs
+(($#)) || set -- cross style tidy model kernels units programs devices
 for stage; do
   case $stage in
-    tidy | model | kernels) start_background "$stage" ;;
-    style | units | programs)
+    cross | tidy | model | kernels) start_background "$stage" ;;
+    style | units | programs | devices)
       echo "== $stage (at $SECONDS s)"
       "$stage"
       ;;
