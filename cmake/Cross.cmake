@@ -13,7 +13,7 @@ add_compile_options(-U_LIBCPP_HARDENING_MODE -D_LIBCPP_HARDENING_MODE=_LIBCPP_HA
 if(WIN32)
   add_compile_definitions(WIN32_LEAN_AND_MEAN NOMINMAX NOGDI ASIO_SEPARATE_COMPILATION)
   include_directories(SYSTEM ${PROJECT_SOURCE_DIR}/src/wire/windows)
-  set(CMAKE_CXX_STANDARD_LIBRARIES "-lws2_32 -lmswsock -lcrypt32 -lbcrypt")
+  set(CMAKE_CXX_STANDARD_LIBRARIES "-lws2_32 -lmswsock -lcrypt32 -lbcrypt -lntdll")
 else()
   # Asio looks for timerfd only in glibc. Without it, every timer is rounded to a millisecond.
   add_compile_definitions(ASIO_HAS_TIMERFD _LARGEFILE64_SOURCE)

@@ -69,6 +69,8 @@ def _add_options(up: argparse.ArgumentParser) -> None:
     up.add_argument("--surveyed", action="store_true", help="real sites, listed by a survey")
     up.add_argument("--visits", type=int, metavar="N", help="to learn each decoy's profile from")
     up.add_argument("--persona", help=f"default {usual.persona}")
+    up.add_argument("--systems", type=lambda text: tuple(text.split(",")), metavar="A,B",
+                    help="the clients' TCP headers, in turn: linux, windows or android")
     up.add_argument("--no-jitter", dest="jitter", action="store_false")
     up.add_argument("--no-product", dest="product", action="store_false",
                     help="leave out the taps, relays and proxies")

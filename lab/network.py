@@ -78,7 +78,7 @@ def _plug(lab: Lab, fabric: str) -> None:
     _set_up(lab, fabric, {"ipv6.conf.default.disable_ipv6": 1}, commands, offloads)
 
 
-def _set_up(lab: Lab, namespace: str, sysctls: dict[str, int], commands: list[str],
+def _set_up(lab: Lab, namespace: str, sysctls: dict[str, object], commands: list[str],
             shell: list[str]) -> None:
     with lab.inside(namespace):
         for key, value in sysctls.items():
@@ -92,7 +92,8 @@ def _address_commands(plan: Plan, host: Host) -> list[str]:
     for address, everything in ((host.ipv4, "0.0.0.0/0"), (host.ipv6, "::/0")):
         if address:
             commands.append(f"address add {address} dev {UPLINK}")
-            commands.append(f"route add {everything} dev {UPLINK} congctl {control}")
+            commands.append(f"route add {everything} dev {UPLINK} congctl {control}"
+                            f" {plan.system(host).route_metrics}")
     commands += [f"address add {address} dev {UPLINK}"
                  for site in plan.sites_on(host) for address in site.addresses]
     if host == plan.censor:
@@ -134,8 +135,10 @@ def _configure(lab: Lab, host: Host) -> None:
     # Frames must reach the simulator as they would a wire: whole, and with their checksums.
     offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in cables]
     forwards = int(host == lab.plan.censor)
-    sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards}
-    _set_up(lab, host.name, sysctls, commands + _address_commands(lab.plan, host), offloads)
+    system = lab.plan.system(host)
+    sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards, **system.sysctls}
+    _set_up(lab, host.name, sysctls, commands + _address_commands(lab.plan, host),
+            [*offloads, *system.shell])
     _write_names(lab, host)
 
 

@@ -7,6 +7,7 @@ from functools import cached_property
 from ipaddress import ip_network
 
 from lab.errors import LabError
+from lab.systems import SYSTEMS, System
 
 STANDARD_DECOYS = ("news", "files", "app", "photos", "feed")
 GET_ONLY_DECOYS = ("news", "files", "feed", "docs", "tiles")
@@ -51,6 +52,7 @@ class Options:
     # lab has CUBIC. Turn it on after a change to the sender. See journal/bbr.md.
     bbr: bool = os.environ.get("LAB_BBR") == "1"
     persona: str = "libcurl"
+    systems: tuple[str, ...] = ("linux",)  # whose TCP headers the clients have, in turn
     client_flags: tuple[str, ...] = ()
     relay_settings: tuple[str, ...] = ()  # extra lines for each relay in the fleet file
     # Such a relay has under a third of the capacity, so one machine can overload it. Off, since it
@@ -82,6 +84,8 @@ class Options:
             raise LabError(f"{', '.join(SURVEYED_DECOYS)} go with --surveyed, and no others do")
         if self.surveyed and self.catalogue:
             raise LabError("--surveyed has no --catalogue")
+        if not set(self.systems) <= set(SYSTEMS):
+            raise LabError(f"--systems has only {', '.join(SYSTEMS)}")
         for kind in ("taps", "relays", "clients", "shards"):
             if not 1 <= getattr(self, kind) <= MAX_HOSTS:
                 raise LabError(f"--{kind} must be between 1 and {MAX_HOSTS}")
@@ -217,6 +221,10 @@ class Plan:
         link = Link(draw.uniform(10, 40), 1, draw.uniform(0.001, 0.01) * lossy)
         up, down = draw.uniform(5, 20), draw.uniform(20, 100)
         return replace(link, mbit_s=up), replace(link, mbit_s=down)
+
+    def system(self, host: Host) -> System:
+        names = self.options.systems
+        return SYSTEMS[names[_index(host) % len(names)] if host in self.clients else "linux"]
 
     def route_group(self, client: Host) -> list[Host]:
         """Clients are dealt out four at a time, so that each group has both address families."""

@@ -154,6 +154,8 @@ def _of_catalogue(lab_name: str, plan: Plan, cache: Path, version: str) -> dict[
 
 def learned(lab_name: str, options: Options) -> dict[str, Path]:
     """Each site's profile file."""
+    # An operator records on Linux, whatever its users have.
+    options = replace(options, systems=Options.systems)
     if options.surveyed:
         return surveyed.profiles(lab_name, options)
     sources = [*ROOT.glob("lab/web/*pp"), *ROOT.glob("lab/traffic/templates/*")]

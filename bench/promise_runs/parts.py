@@ -14,6 +14,7 @@ from lab.promises.record import Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import OTHERS, Verdict
 from lab.runtime import Lab, wait_until
+from lab.systems import SYSTEMS
 from lab.wiring import BACKPLANE, INTERNET
 
 Play = Callable[[Lab, float], Verdict]
@@ -141,6 +142,7 @@ PARTS = {
     "dip": Part(_dip, 60, replace(_LAB, relays=2)),
     "ends": Part(_scheduled(schedule.crashes_at_both_ends, varied=True), 150, _LAB),
     "skew": Part(_overlapping, 100, replace(_LAB, relays=4, skewed=True)),
+    "systems": Part(_overlapping, 100, replace(_LAB, relays=4, systems=tuple(SYSTEMS))),
 }
 _SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
             "failures_after_dip")

@@ -25,6 +25,7 @@ class Client : private Flow::Listener {
 
   // The decoys in use, of which profiles from an earlier run are welcome.
   [[nodiscard]] const Decoys& decoys() const { return decoys_.decoys(); }
+  [[nodiscard]] const tls::Persona& persona() const { return flows_.station().persona; }
   // Which decoys work from this network, if that has changed. It is worth storing.
   std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
   // Null if it is bad or for none of the decoys in use.

@@ -135,7 +135,7 @@ std::optional<Instant> Flow::busy_until() const {
 Duration Flow::draw_wake_up() {
   constexpr size_t kOverTwoSegments = 3000;
   // A browser's one thread serves all its sockets. libcurl's waits for this one, and wakes at once.
-  const bool is_browser = station_->persona.read_buffer > 0;
+  const bool is_browser = station_->persona.is_browser();
   if (!visitor_ || !is_browser) {
     return 0ns;
   }
@@ -330,7 +330,8 @@ void Flow::begin_visit(Instant now) {
   card_.timeline = Timeline(visit, decoy_->round_trip(), decoy_->horizon());
   origin_ = now - 2 * decoy_->round_trip();
   pace_of(card_, context_).apply(visit);
-  visitor_.emplace(*card_.profile, std::move(visit), context_.random, held_until_);
+  visitor_.emplace(*card_.profile, std::move(visit), context_.random, held_until_,
+                   context_.host.system());
 }
 
 void Flow::handle_own_record(const tunnel::Lane::Opened& opened, size_t size, Instant now) {

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "config/bundle.hpp"
+#include "cover/system.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -70,6 +71,7 @@ class Host {
   virtual void close(SocketId socket, bool reset, const FlowReport& report) = 0;
 
   virtual WallTime wall_time() = 0;
+  virtual cover::System system() { return cover::System::kLinux; }
   // PEM, for a bundle that brings no roots of its own. May throw Error.
   virtual std::string system_roots() { return {}; }
   // How late the machine's timers typically fire.

@@ -75,14 +75,29 @@ std::span<const Part> RequestWriter::parts_of(size_t step) const {
   return std::ranges::equal_range(parts_, step, {}, &Part::step);
 }
 
-RequestWriter::Request RequestWriter::request_of(const Part& head) const {
+std::string_view RequestWriter::on_our_system(std::string_view value) {
+  constexpr std::string_view kLinux = "X11; Linux x86_64";
+  if (system_ == System::kLinux) {
+    return value;
+  }
+  if (const size_t at = value.find(kLinux); at != std::string_view::npos) {
+    // Made once, since requests hold views of it. A connection has one browser.
+    if (user_agent_.empty()) {
+      user_agent_ = std::string(value).replace(at, kLinux.size(), "Windows NT 10.0; Win64; x64");
+    }
+    return user_agent_;
+  }
+  return value == R"("Linux")" ? R"("Windows")" : value;
+}
+
+RequestWriter::Request RequestWriter::request_of(const Part& head) {
   std::string_view line = profile_.texts[head.text];
   const std::string_view method = cut(line, " ");
   Request request{.method = method, .target = line, .carries_offer = !offered_};
   for (std::string_view rest = profile_.texts[head.fields]; !rest.empty();) {
     std::string_view value = cut(rest, "\n");
     const std::string_view name = cut(value, ": ");
-    request.fields.emplace_back(name, value);
+    request.fields.emplace_back(name, on_our_system(value));
   }
   if (head.last) {
     return request;

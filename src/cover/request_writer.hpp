@@ -48,6 +48,7 @@ class RequestWriter {
                                              crypto::Random& random);
   virtual ~RequestWriter() = default;
 
+  void set_system(System system) { system_ = system; }
   // Each of the client's records once, in order.
   Visitor::Content write(size_t step);
 
@@ -93,9 +94,13 @@ class RequestWriter {
   static std::unique_ptr<RequestWriter> http1(const Profile&, const Visit&, crypto::Random&);
   static std::unique_ptr<RequestWriter> http2(const Profile&, const Visit&, crypto::Random&);
 
-  [[nodiscard]] Request request_of(const Part& head) const;
+  [[nodiscard]] Request request_of(const Part& head);
+  // What a browser on our system says, where one on Linux said `value`.
+  [[nodiscard]] std::string_view on_our_system(std::string_view value);
 
   crypto::Random& random_;
+  System system_ = System::kLinux;
+  std::string user_agent_;
   bool offered_ = false;
   std::optional<size_t> offer_at_;
   size_t cookie_size_ = 0;

@@ -84,11 +84,13 @@ struct Visitor::State {
   }
 };
 
-Visitor::Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start)
+Visitor::Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start,
+                 System system)
     : state_(new State{.player = Player(std::move(visit), Side::kClient, start),
                        .reader = HttpReader::make(profile.protocol, Side::kServer),
                        .http2 = profile.protocol == Protocol::kHttp2}) {
   state_->writer = RequestWriter::make(profile, state_->player.visit(), random);
+  state_->writer->set_system(system);
 }
 
 Visitor::Visitor(Visitor&&) noexcept = default;

@@ -4,6 +4,7 @@
 
 #include "cover/player.hpp"
 #include "cover/profile.hpp"
+#include "cover/system.hpp"
 #include "crypto/random.hpp"
 
 namespace refract::cover {
@@ -32,7 +33,8 @@ class Visitor {
   };
 
   // `profile` and `random` must outlive it. `start` is when the client sent its Finished.
-  Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start);
+  Visitor(const Profile& profile, Visit visit, crypto::Random& random, Instant start,
+          System system = System::kLinux);
   Visitor(Visitor&&) noexcept;
   Visitor& operator=(Visitor&&) noexcept;
   ~Visitor();

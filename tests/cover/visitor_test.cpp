@@ -154,6 +154,30 @@ std::string server_frame(uint8_t type, uint8_t flags, uint32_t stream, std::stri
   return std::string(as_text(out.bytes(as_bytes(payload)).view()));
 }
 
+TEST(Visitor, NamesTheSystemThatItRunsOnInAHeadOfTheSameLength) {
+  Profile profile = sample_profile({});
+  for (std::string& text : profile.texts) {
+    if (text.starts_with("accept: ")) {
+      text = "user-agent: A (X11; Linux x86_64) B\nsec-ch-ua-platform: \"Linux\"\n";
+    }
+  }
+  const auto head_on = [&](System system) {
+    crypto::Random random(1);
+    Visitor visitor(profile, draw(profile, {0}), random, {}, system);
+    return std::string(as_text(visitor.content(visitor.poll(kNever)->steps.front()).bytes));
+  };
+  const std::string usual = head_on(System::kLinux);
+  const std::string windows = head_on(System::kWindows);
+  EXPECT_NE(usual.find("A (X11; Linux x86_64) B\r\nsec-ch-ua-platform: \"Linux\"\r\n"),
+            std::string::npos)
+      << usual;
+  EXPECT_NE(
+      windows.find("A (Windows NT 10.0; Win64; x64) B\r\nsec-ch-ua-platform: \"Windows\"\r\n"),
+      std::string::npos)
+      << windows;
+  EXPECT_EQ(windows.size(), usual.size());
+}
+
 TEST(Visitor, GoesOnAtSettingsAndAtAWholeBodyAsRealClientsDo) {
   const Profile profile = sample_profile({.protocol = Protocol::kHttp2, .calls = 1, .tickets = 0});
   Visit visit = draw(profile, {0});

@@ -37,11 +37,9 @@ bool has_failed(Socket& socket) {
 
 // The port is left to connect(), since bind() draws others and a censor could see that.
 bool bind_address(Socket& socket, const IpAddress& address) {
-  const auto local = to_asio({address, 0});
   std::error_code error;
-  socket.open(local.protocol(), error);
   os::leave_port_to_connect(handle_of(socket));
-  socket.bind(local, error);
+  socket.bind(to_asio({address, 0}), error);
   return !error;
 }
 
@@ -54,7 +52,12 @@ DecoySocket::DecoySocket(asio::io_context& io, Loop& loop, client::SocketId id,
 void DecoySocket::connect(std::span<const IpAddress> sources,
                           std::function<void(const IpAddress&)> connected) {
   const auto source = std::ranges::find(sources, decoy_.address.is_v4(), &IpAddress::is_v4);
-  if (source != sources.end() && !bind_address(socket_, *source)) {
+  std::error_code cannot_open;
+  socket_.open(to_asio(decoy_).protocol(), cannot_open);
+  if (!cannot_open && loop_.core().persona().is_browser()) {
+    os::prepare_as_browser(handle_of(socket_));
+  }
+  if (cannot_open || (source != sources.end() && !bind_address(socket_, *source))) {
     asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
       loop_.core().handle_closed(id_, now());
       loop_.settle();

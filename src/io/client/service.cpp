@@ -250,6 +250,7 @@ class Service : private client::Host {
     }
   }
 
+  cover::System system() override { return os::kSystem; }
   WallTime wall_time() override { return wall_now(); }
   std::string system_roots() override { return io::system_roots(); }
   Duration yardstick() override { return yardstick_.read(); }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cover/system.hpp"
 #include "tunnel/connection.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
@@ -81,6 +82,10 @@ tunnel::Connection::Insight insight(const Endpoint& local, const Endpoint& remot
 
 // Connections to decoys, where times matter. What a system cannot measure is nothing, or zero.
 
+extern const cover::System kSystem;
+constexpr std::chrono::seconds kBrowserKeepAlive = 45s;
+// Before bind(). Sets those of Chromium's options on this system that show on the wire.
+void prepare_as_browser(int socket);
 // Before bind(), which would draw other ports than connect() does.
 void leave_port_to_connect(int socket);
 std::optional<Duration> handshake_round_trip(int socket);

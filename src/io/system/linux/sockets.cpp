@@ -93,6 +93,13 @@ size_t waiting_bytes(int socket) { return count(socket, FIONREAD); }
 // The kernel's count outlasts a reset.
 size_t unacknowledged(int socket, size_t /*at_most*/) { return count(socket, SIOCOUTQ); }
 
+const cover::System kSystem = cover::System::kLinux;
+
+void prepare_as_browser(int socket) {
+  keep_alive(socket, kBrowserKeepAlive);
+  set_option(socket, SOL_TCP, TCP_KEEPINTVL, static_cast<int>(kBrowserKeepAlive.count()));
+}
+
 void leave_port_to_connect(int socket) {
   set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
 }

@@ -6,6 +6,9 @@
 
 #include "io/system/os.hpp"
 
+// GetVersionEx() says what the manifest allows, and this what is true.
+extern "C" LONG NTAPI RtlGetVersion(OSVERSIONINFOW* version);
+
 namespace refract::io::os {
 namespace {
 
@@ -15,6 +18,15 @@ constexpr int kSendBuffer = 64 << 10;
 template <typename Value>
 void set_option(int socket, int level, int name, const Value& value) {
   setsockopt(socket, level, name, reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+void set_keep_alive(int socket, std::chrono::seconds silence, std::chrono::seconds interval) {
+  tcp_keepalive times{.onoff = 1,
+                      .keepalivetime = static_cast<u_long>(silence / 1ms),
+                      .keepaliveinterval = static_cast<u_long>(interval / 1ms)};
+  DWORD returned = 0;
+  WSAIoctl(socket, SIO_KEEPALIVE_VALS, &times, sizeof times, nullptr, 0, &returned, nullptr,
+           nullptr);
 }
 
 ptrdiff_t with_errno(int result) {
@@ -65,14 +77,7 @@ void prepare_stream(int socket) {
 }
 
 // Windows sends ten probes.
-void keep_alive(int socket, std::chrono::seconds silence) {
-  tcp_keepalive times{.onoff = 1,
-                      .keepalivetime = static_cast<u_long>(silence / 1ms),
-                      .keepaliveinterval = 12s / 1ms};
-  DWORD returned = 0;
-  WSAIoctl(socket, SIO_KEEPALIVE_VALS, &times, sizeof times, nullptr, 0, &returned, nullptr,
-           nullptr);
-}
+void keep_alive(int socket, std::chrono::seconds silence) { set_keep_alive(socket, silence, 12s); }
 
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {
   std::vector<WSABUF> pieces;
@@ -109,6 +114,20 @@ size_t unacknowledged(int socket, size_t at_most) {
 
 tunnel::Connection::Insight insight(int /*socket*/) { return {}; }
 tunnel::Connection::Insight insight(const Endpoint&, const Endpoint&) { return {}; }
+
+const cover::System kSystem = cover::System::kWindows;
+
+// Windows gives out ports in a row. From Windows 11 22H2 on, Chromium asks for random ones.
+void prepare_as_browser(int socket) {
+  constexpr DWORD kFirstRandomBuild = 22621;
+  constexpr int kRandomizePort = 0x3005;
+  OSVERSIONINFOW version{.dwOSVersionInfoSize = sizeof version};
+  RtlGetVersion(&version);
+  if (version.dwBuildNumber >= kFirstRandomBuild) {
+    set_option(socket, SOL_SOCKET, kRandomizePort, TRUE);
+  }
+  set_keep_alive(socket, kBrowserKeepAlive, kBrowserKeepAlive);
+}
 
 void leave_port_to_connect(int /*socket*/) {}
 
