@@ -228,7 +228,8 @@ void Shard::review_seats(Instant now) {
   Seats& seats = context_.seats;
   context_.admission.set_queue(context_.port.queue(now));
   stats.pressure = context_.admission.pressure(*context_.settings);
-  if (seats.review(stats.pressure, now)) {
+  const bool lacks_room = context_.admission.lacks_room(*context_.settings);
+  if (seats.review(stats.pressure, now, lacks_room ? Seats::Scarce::kRoom : Seats::Scarce::kTime)) {
     context_.sessions.reseat(seats, now);
   }
   context_.admission.set_full_of_chats(seats.are_exhausted());

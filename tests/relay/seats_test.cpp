@@ -34,7 +34,7 @@ struct SeatsTest : testing::Test {
 
   void run(Duration span, const std::function<double()>& pressure) {
     for (const Instant end = now + span; now < end; now += 15ms) {
-      const bool has_changed = seats.review(pressure(), now);
+      const bool has_changed = seats.review(pressure(), now, scarce);
       for (User& user : users) {
         user.used.sent += user.downloads ? 10'000 : 1;
         if (has_changed) {
@@ -56,6 +56,7 @@ struct SeatsTest : testing::Test {
   }
 
   Seats seats;
+  Seats::Scarce scarce = Seats::Scarce::kRoom;
   std::deque<User> users;
   Instant now{100s};
 };
@@ -66,6 +67,26 @@ TEST_F(SeatsTest, NeitherABusyShardNorABurstRations) {
   run(500ms, [] { return 2.5; });
   EXPECT_FALSE(seats.rations());
   EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+}
+
+TEST_F(SeatsTest, AShardThatIsALittleShortOfTimeGivesEveryoneATurn) {
+  scarce = Seats::Scarce::kTime;
+  add_users(100);
+  run(2s, [] { return 1.5; });
+  run(5s, [] { return 0.8; });
+  EXPECT_EQ(std::ranges::count(users, Size::kTurn, &User::seat_size), 100);
+  run(6s, [] { return 0.8; });
+  EXPECT_EQ(std::ranges::count(users, Size::kLarge, &User::seat_size), 100);
+}
+
+TEST_F(SeatsTest, ALineFormsIfTurnsForEveryoneLeaveItLateMostOfTheTime) {
+  scarce = Seats::Scarce::kTime;
+  add_users(100);
+  for (int i = 0; i < 5; ++i) {
+    run(1s, [] { return 1.5; });
+    run(100ms, [] { return 0.9; });
+  }
+  EXPECT_GT(seats.in_line(), 90);
 }
 
 TEST_F(SeatsTest, TenTimesTooManyUsersFillTheShardAndTakeEqualTurns) {

@@ -97,6 +97,10 @@ double Admission::pressure(const Settings& settings) const {
   return std::max(worst(settings).first, queue_ / (1.0 * kTolerableQueue));
 }
 
+bool Admission::lacks_room(const Settings& settings) const {
+  return std::max(flows(settings), memory(settings)) > kShort || queue_ > kTolerableQueue;
+}
+
 uint32_t Admission::rank(const Settings& settings) const {
   using backplane::Load;
   const size_t most = settings.share(settings.self().max_tunnels);

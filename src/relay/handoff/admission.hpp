@@ -47,6 +47,8 @@ class Admission {
   // The worst of lag, flows, memory and the backplane's queue. It is 0 while there is ample room,
   // and 1 where users begin to suffer.
   [[nodiscard]] double pressure(const Settings& settings) const;
+  // Whether the pressure would be over 1 with no lag.
+  [[nodiscard]] bool lacks_room(const Settings& settings) const;
   // Taps give a new tunnel to a shard of low rank.
   [[nodiscard]] uint32_t rank(const Settings& settings) const;
 

@@ -13,6 +13,8 @@ constexpr Duration kFlowBurst = 12 * tunnel::Seat::kFlowGap;
 
 // Longer than the lag that a stall leaves behind.
 constexpr Duration kOnset = 600ms;
+// Pages that began on large seats take about this long to end.
+constexpr Duration kMostStrain = 3s;
 // A longer time between two reviews was a stall.
 constexpr Duration kLongestStep = 50ms;
 // Rationing ends after this long with no pressure, and with seats for all who ask.
@@ -74,15 +76,33 @@ void Seats::Holder::give_up_seat() {
   }
 }
 
-bool Seats::review(double pressure, Instant now) {
+bool Seats::review(double pressure, Instant now, Scarce scarce) {
   const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kLongestStep);
   overloaded_for_ = pressure > 1 ? overloaded_for_ + elapsed : 0s;
   overloaded_ = pressure > 1 ? now : overloaded_;
-  if (!rations_) {
+  strain_ = for_everyone_ == Size::kTurn
+                ? std::max<Duration>(strain_ + (pressure > 1 ? elapsed : -elapsed), 0s)
+                : 0s;
+  const auto before = for_everyone_;
+  if (!rations()) {
     count_ = 1;
     too_many_ = now;
-    return rations_ = overloaded_for_ >= kOnset;
+    for_everyone_ = seat_for_everyone(scarce, now);
+  } else if (!ration(pressure, elapsed, now)) {
+    for_everyone_ = Size::kLarge;
   }
+  return for_everyone_ != before;
+}
+
+std::optional<Size> Seats::seat_for_everyone(Scarce scarce, Instant now) const {
+  const bool is_short = overloaded_for_ >= kOnset;
+  if ((is_short && scarce == Scarce::kRoom) || strain_ >= kMostStrain) {
+    return std::nullopt;
+  }
+  return is_short ? Size::kTurn : now - kBurstMemory < overloaded_ ? for_everyone_ : Size::kLarge;
+}
+
+bool Seats::ration(double pressure, Duration elapsed, Instant now) {
   adapt(pressure, elapsed, now);
   if (now >= next_poll_) {
     next_poll_ = now + kPollInterval;
@@ -94,8 +114,7 @@ bool Seats::review(double pressure, Instant now) {
   if (static_cast<double>(large_.size() + line_.size()) > count_) {
     too_few_ = now;
   }
-  rations_ = now - std::max(too_many_, too_few_) < kCalm;
-  return !rations_;
+  return now - std::max(too_many_, too_few_) < kCalm;
 }
 
 void Seats::adapt(double pressure, Duration elapsed, Instant now) {
@@ -178,7 +197,7 @@ void Seats::move(Holder& holder, Size size, Instant now) {
 }
 
 void Seats::reseat(Holder& holder, Instant now) {
-  const bool has_turn = rations_ && (holder.starts_many(now) || holder.use().has_backlog);
+  const bool has_turn = rations() && (holder.starts_many(now) || holder.use().has_backlog);
   move(holder, has_turn ? Size::kTurn : Size::kSmall, now);
   count_ = std::max(count_, static_cast<double>(large_.size()));
   holder.handle_seat(now);

@@ -13,8 +13,13 @@ namespace refract::relay {
 // its clients to keep to a small seat, which carries a chat, and hands a few large seats round. It
 // finds their number as TCP finds its window: fewer while the pressure lasts, and more once it is
 // over. With no pressure it does not ration, and every seat is large.
+//
+// A line costs time too: each page first spends a few flows on its small seat. So a shard that is
+// short only of time first gives everyone a turn, in which pages take fewer flows.
 class Seats {
  public:
+  enum class Scarce : uint8_t { kRoom, kTime };
+
   // A tunnel.
   class Holder {
    public:
@@ -32,7 +37,7 @@ class Seats {
     virtual ~Holder() { give_up_seat(); }
 
     [[nodiscard]] tunnel::Seat::Size seat_size() const {
-      return seats_.rations_ ? size_ : tunnel::Seat::Size::kLarge;
+      return seats_.for_everyone_.value_or(size_);
     }
     // Counts a new flow. False if a small seat has no room for it.
     bool fits_small_seat(Instant now);
@@ -60,16 +65,16 @@ class Seats {
     RateLimit flows_;
   };
 
-  // Call it every few milliseconds, with Admission::pressure(). True if rationing has begun or
-  // ended: then call reseat() for every tunnel.
-  [[nodiscard]] bool review(double pressure, Instant now);
+  // Call it every few milliseconds, with Admission::pressure(). True if all seats have
+  // changed: then call reseat() for every tunnel.
+  [[nodiscard]] bool review(double pressure, Instant now, Scarce scarce = Scarce::kRoom);
   // One that is in the middle of a page when rationing begins has the first turn.
   void reseat(Holder& holder, Instant now);
   // Puts a small seat in line.
   void ask(Holder& holder, Instant now);
   [[nodiscard]] tunnel::Seat seat_of(const Holder& holder) const;
 
-  [[nodiscard]] bool rations() const { return rations_; }
+  [[nodiscard]] bool rations() const { return !for_everyone_; }
   // Large seats can give way no further, and the pressure has outlasted their turns.
   [[nodiscard]] bool are_exhausted() const { return exhausted_for_ > mean_turn_; }
   // Both are 0 unless it rations.
@@ -77,13 +82,18 @@ class Seats {
   [[nodiscard]] size_t in_line() const { return line_.size(); }
 
  private:
+  [[nodiscard]] std::optional<tunnel::Seat::Size> seat_for_everyone(Scarce scarce,
+                                                                    Instant now) const;
+  // False once there is no more need.
+  bool ration(double pressure, Duration elapsed, Instant now);
   void adapt(double pressure, Duration elapsed, Instant now);
   void end_turns(Instant now);
   [[nodiscard]] bool is_over(Holder& holder, Instant now) const;
   void begin_turns(Instant now);
   void move(Holder& holder, tunnel::Seat::Size size, Instant now);
 
-  bool rations_ = false;
+  // Nothing while it rations.
+  std::optional<tunnel::Seat::Size> for_everyone_ = tunnel::Seat::Size::kLarge;
   // How many large seats there are.
   double count_ = 0;
   // The highest recent pressure, which fades.
@@ -99,6 +109,8 @@ class Seats {
   // When the pressure was last over 1, and for how long it has been without a break.
   Instant overloaded_;
   Duration overloaded_for_{};
+  // By how much the time over 1 exceeds the time under it, while everyone has a turn.
+  Duration strain_{};
   Duration exhausted_for_{};
   // When there last were too many large seats, and too few.
   Instant too_many_;
