@@ -36,3 +36,8 @@ Most of row 3's gain is the longer call. Its changes were not timed alone; toget
 - With only GET, 1,200 bytes upward miss the target. The start takes three seconds, and there are lapses of one to five. Those were not traced.
 - Datagrams are not acknowledged, so they teach the tunnel no horizon. A call under a censor who freezes flows was not measured, nor one beside a download.
 - No classifier has been run on a call's flows, and no real WebRTC program has made a call.
+
+## Two real browsers
+
+`./run bench calls --browsers voice --clients 4 --seconds 20` has a Chromium in whole-device mode call one at the origin, and matches each SRTP packet in captures at both ends.
+In one run 99.4% of the packets each way were under 150 ms later than the direct median, and 98.1% for the worst user. The median was 14 ms later, and 0.2 to 0.3% were lost, as on the direct path.

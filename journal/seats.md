@@ -73,3 +73,21 @@ The last was taken, with 1 for 0.9 and 0.55 for 0.6. Seed 3, which had no part i
 But three unit tests showed it too slow under a lasting pressure. So that, and 30 s without an overload, restore the whole gain, and severe is 3 s.
 
 At ten times the load the p99 of a turn rose from about 8 s to 11 s. That figure includes a refused newcomer's search for its first tunnel. Without the search it was 3.9 s, against a light load's 1.9 s. The benchmark prints both.
+
+## A real shard: turns for everyone first
+
+Past its capacity a real shard carried less than 0.4.0 did. The guess was the target of 0.55, or the pace of turns. A trace of each two seconds showed otherwise: handoffs fell from 346 to 158 a second when pages stopped arriving, though the line was as long.
+Each page spends about five flows on its small seat, on a handshake and a first request that look like a chat's, before it stands in line. A flow costs the shard about 1.3 ms whatever it carries, which the simulator's relays understate.
+So once a burst had started the rationing, capacity fell below the load and the line never emptied. It happened at 30 pages a second on a shard that carries 30.
+
+`./run bench relay --only pages --taps 2 --seed 759957` on an EPYC with a noisy host, plain builds, one run for each figure:
+
+| Design | Offered | Carried | Flows left plain |
+|---|---|---|---|
+| A line after 0.6 s | 38 | 23.6 | 2% |
+| The same, with a target of 1; and with no pace | 38 | 24.8; 26.5 | 12%; 6% |
+| No seats | 38 | 28.0 | 38% |
+| A line after 0.6 s, on another machine | 42; 55 | 20.9, 21.7; 14.9 | 11%; 26% |
+| **Turns for everyone, and a line after 3 s more of lag** | 42; 55 | 28.2, 27.9; 18.8 | 13 to 17%; 29% |
+
+That mends the load near capacity. Far beyond it, while new pages keep arriving, their small seats still take most of the shard: [bug 700](bug-700-small-seats-crowd-out-turns.md).

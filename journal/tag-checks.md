@@ -47,7 +47,16 @@ Each row is the best of 300 batches on a busy Xeon, where libsodium took 55 µs.
 | That, with products not inlined | 28.5 | 3.1 |
 
 That is 1.85 times libsodium. On an EPYC without IFMA, three runs in turn gave only 1.21, 1.38 and 1.39 times for the whole check: ours takes as long there, and libsodium just 37 µs.
-By count a step has about 1,950 vector instructions, so at three a cycle and 3 GHz a check cannot take under 16 µs. Why the EPYC is so far from that was not profiled.
+By count a step has about 1,950 vector instructions, so at three a cycle and 3 GHz a check cannot take under 16 µs. The step really had 17 KB of code, since ten limbs of two factors do not fit into 16 registers.
+
+So limbs became doubles. Two fused multiply-adds give the high and the low half of a product of 51 bits exactly, which makes five limbs enough, and signed limbs need no chain of carries. The ten limbs were last in cc835ad.
+
+| | Xeon: ladder; Elligator, µs (libsodium 46) | EPYC: the whole check against libsodium, three runs |
+|---|---|---|
+| Ten limbs of integers | 20.9; 2.2 | 1.21, 1.38, 1.39 |
+| Five limbs of doubles (kept) | 15.0; 1.8 | 2.25, 2.25, 2.14 |
+
+Pinning the sums to registers no longer gains anything. Chaining the high halves in floating point would save one instruction in five of each product; it was not built.
 
 ## The design that avoids it
 
