@@ -47,7 +47,7 @@ The measure is the time of a flow's first eight full segments at the censor, in 
 | The round trip of the decoy's first data | 33 | 14.0 | 14.0 | 59%, where chance allows 68% |
 
 The first guess was that the busy machine made the relay late. But every gap was too long by the same share: the relay had counted the client's wait before its hello as round trip.
-The recordings could not show that, since they hold the ACK that taps leave out. What remains is [bug 601](bug-601-bbr-lacks-the-first-round-trip.md). The whole classifier has not been run on BBR.
+The recordings could not show that, since they hold the ACK that taps leave out. The rest was [bug 601](bug-601-bbr-lacks-the-first-round-trip.md). The whole classifier has not been run on BBR.
 
 `LAB_BBR=1 ./run bench promises --part crashes --seconds 60 --clients 4` had no violation in 1,342 handoffs. It missed the 2 s for new streams at p99, with 12 s, while surveys shared its cores; no control was run.
 `./run bench stock --control bbr --queue fq --cards virtio-net-pci` listed Debian's 6.1, 6.12 and 6.18, each as BBR behind `fq`.

@@ -1,4 +1,4 @@
-# Bug 601: under BBR, a relay has to guess the round trip that sets its first pace (open)
+# Bug 601: under BBR, a relay had to guess the round trip that sets its first pace
 
 **Found** by the model that built [BBR](bbr.md), in the lab.
 
@@ -7,11 +7,11 @@ behind the user's own download, and two took 9% of their round trip for what tak
 
 **Cause.** A tap passes a flow on from its hello, so the relay never sees the ACK that ended the handshake. It cannot tell a late hello from a queue that has since drained.
 
-**Tried.** With the hello's time, every flow was about 7% too slow. With the round trip of the decoy's first data, if that is shorter, flows without a queue are right. That is kept, and now corrects by 20 ms at most.
+**Tried.** With the hello's time, every flow was about 7% too slow. With the round trip of the decoy's first data, if that is shorter, flows without a queue are right. Limited to a correction of 20 ms, it still made the others too fast.
 
-**Leads.** Neither has been built.
+**Fix.** The tap notes beside the SYN when the client's first bare ACK passed, and `Tagged` says how long the hello came after it. The relay takes that off, under CUBIC too, and guesses nothing.
+If no such ACK passed, the hello ended the decoy's handshake as well. The price is one look at the handshake cache for each bare ACK to a listed decoy. The lab's 33 flows were not run again.
 
-- The tap notes when that ACK passed, beside the SYN, and says so in `Tagged`, which has six unused bytes.
-- The client draws its wait before the hello from the visit's seed, so that the relay can take it off.
+**An option that lost, on paper.** The client could draw its wait from the visit's seed. But a queue on its uplink parts the ACK and the hello by more than it knows.
 
-**Test.** `Bbr.AQueueDuringTheHandshakeSlowsThePace` is expected to fail.
+**Tests.** `Bbr.AQueueDuringTheHandshakeSlowsThePace`, `Bbr.ALateHelloDoesNotSlowThePace` and `Fleet.ATaggedTellsHowLongTheHelloCameAfterTheHandshakesAck`.

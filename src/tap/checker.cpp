@@ -142,7 +142,8 @@ void Checker::hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, 
                            .from_token = static_cast<uint8_t>(from_token),
                            .home = verdict.home.relay == 0 ? kNone
                                    : is_home               ? kHere
-                                                           : kGone};
+                                                           : kGone,
+                           .hello_wait_us = hello.hello_wait_us};
   crypto::Envelope(courier_.key_of(*relay).envelopes)
       .seal(verdict.secret, backplane::bytes_of(tagged.flow), random_, tagged.secret);
   tell(*relay, backplane::Kind::kTagged, hello, backplane::bytes_of(tagged));

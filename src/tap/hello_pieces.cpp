@@ -58,7 +58,8 @@ std::optional<HelloCopy> join_hello(const HelloQueue& pieces) {
                    .time = newest.time,
                    .syn = newest.syn,
                    .size = kHelloTagEnd,
-                   .part = HelloCopy::Part::kEarly};
+                   .part = HelloCopy::Part::kEarly,
+                   .hello_wait_us = newest.hello_wait_us};
   std::ranges::copy(hello, joined.packet.begin());
   return joined;
 }

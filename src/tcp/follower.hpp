@@ -50,6 +50,8 @@ struct Trace {
   uint16_t most_mss = UINT16_MAX;
   // Other flows have shown that the decoy does as MtuSearch.
   bool probes_mtu = false;
+  // From the bare ACK that ended the handshake, which is not among the sightings, to the hello.
+  Duration hello_wait{};
 
   void add(const Segment& segment, Instant at);
   // Whether its data may die on the way to the decoy, though the SYN did not.
@@ -92,6 +94,7 @@ class Follower {
   // Nothing unless the decoy has cut a write into segments.
   [[nodiscard]] std::optional<ShownMss> shown_mss() const;
   void limit_mss(uint16_t most) { trace_.most_mss = std::min(trace_.most_mss, most); }
+  void set_hello_wait(Duration wait) { trace_.hello_wait = wait; }
   void expect_mtu_probing() { trace_.probes_mtu = true; }
 
   // Before a takeover, so that the trace and the Connection agree on when the server got a segment.

@@ -60,7 +60,7 @@ KernelClock find_clock(std::span<const Sighting> from_decoy, const std::optional
 // If the SYN-ACK had to be sent again, only the echo tells which one was answered.
 Micros first_round_trip(const Trace& trace, const Distance& distance, const KernelClock& clock) {
   const Sighting& syn_ack = trace.from_decoy.front();
-  Micros round_trip = (clock.now() - sent_at(syn_ack.at, distance)) / 1us;
+  Micros round_trip = (clock.now() - trace.hello_wait - sent_at(syn_ack.at, distance)) / 1us;
   if (trace.from_client.size() > 1 && syn_ack.header.timestamps) {
     const auto& answer = trace.from_client[1].header.timestamps;
     if (answer && answer->echo != syn_ack.header.timestamps->value) {
@@ -68,25 +68,6 @@ Micros first_round_trip(const Trace& trace, const Distance& distance, const Kern
     }
   }
   return std::clamp<Micros>(round_trip, 1, 60s / 1us);
-}
-
-// Taps pass on no bare ACK before the hello, which may follow it by many milliseconds. BBR takes
-// its pace from that ACK's round trip, for which that of the decoy's first data then stands.
-Micros paced_round_trip(const Trace& trace, const Distance& distance, Micros first) {
-  const auto data = std::ranges::find_if(trace.from_decoy, &Sighting::length);
-  if (trace.from_client.size() < 2 || trace.from_client[1].length == 0 ||
-      data == trace.from_decoy.end()) {
-    return first;
-  }
-  const auto answer = std::ranges::find_if(trace.from_client, [&](const Sighting& seen) {
-    return seen.header.has(kAck) && seen.header.ack >= data->end();
-  });
-  // Beyond this, the difference comes from a queue that has drained.
-  constexpr Micros kLatestHello = 20'000;
-  return answer == trace.from_client.end()
-             ? first
-             : std::clamp<Micros>((answer->at - sent_at(data->at, distance)) / 1us,
-                                  std::max<Micros>(first - kLatestHello, 1), first);
 }
 
 // Linux does so after it has sent its SYN-ACK three times, which the taps do not record. It shows
@@ -119,9 +100,7 @@ Origin origin_of(const Trace& trace, const Habits& habits, const Distance& dista
                                ? syn.window
                                : int64_t{trace.from_client[1].header.window} << terms.client_scale,
           .client_stamp = syn.timestamps.value_or(Timestamps{}).value,
-          .round_trip = habits.control == Control::kCubic
-                            ? round_trip
-                            : paced_round_trip(trace, distance, round_trip),
+          .round_trip = round_trip,
           .after_loss = started_with_one_segment(trace)};
 }
 

@@ -9,6 +9,19 @@
 namespace refract::tap::test {
 namespace {
 
+TEST_F(Fleet, ATaggedTellsHowLongTheHelloCameAfterTheHandshakesAck) {
+  pass(1, Side::kClient, flow.syn());
+  for (const Duration wait : {40ms, 3ms}) {
+    run(wait);
+    pass(1, Side::kClient, flow.up(0, {}));
+  }
+  run(4ms);
+  pass(1, Side::kClient, flow.up(0, hello_with(tag())));
+  EXPECT_EQ(received(Kind::kTagged).at(0).as<Tagged>().hello_wait_us, 7000);
+  say_hello(tag());
+  EXPECT_EQ(received(Kind::kTagged).at(0).as<Tagged>().hello_wait_us, 0);
+}
+
 TEST_F(Fleet, ARelayGetsATagsSecretAndAllOfItsHello) {
   const crypto::Tag sent = tag();
   const Bytes hello = hello_with(sent, 3000);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
 #include "tcp/rig.hpp"
 #include "tcp/transcript.hpp"
 
@@ -96,9 +95,10 @@ TEST(Bbr, ASuccessorPacesFromItsFirstSegment) {
 }
 
 // In milliseconds, if the hello came after 40 and the decoy's answer is acknowledged after `later`.
-double first_gap(Duration later) {
+double first_gap(Duration hello_wait, Duration later) {
   Rig rig;
   Follower follower = rig.follower();
+  follower.set_hello_wait(hello_wait);
   const Instant at = rig.host.now += later;
   follower.handle_segment(rig.segment(true, Rig::kHello, 0, Rig::kAnswer, at), at);
   Connection connection(std::move(follower), {.control = Control::kBbr}, {}, rig.host, rig.random);
@@ -109,11 +109,10 @@ double first_gap(Duration later) {
 }
 
 // Linux leaves 7% of the handshake's round trip between two pairs.
-TEST(Bbr, ALateHelloDoesNotSlowThePace) { EXPECT_NEAR(first_gap(25ms), 0.07 * 25, 0.1); }
+TEST(Bbr, ALateHelloDoesNotSlowThePace) { EXPECT_NEAR(first_gap(15ms, 25ms), 0.07 * 25, 0.1); }
 
 TEST(Bbr, AQueueDuringTheHandshakeSlowsThePace) {
-  const double gap = first_gap(10ms);
-  KNOWN_BUG(601, { EXPECT_NEAR(gap, 0.07 * 40, 0.1); });
+  EXPECT_NEAR(first_gap(0ms, 10ms), 0.07 * 40, 0.1);
 }
 
 TEST(Bbr, IsStoredWithTheHabits) {

@@ -34,6 +34,7 @@ Handoff::Handoff(Context& context, const backplane::Tagged& tagged, const crypto
       from_token_(tagged.from_token != 0),
       is_spare_(is_spare),
       syn_(tagged.syn),
+      hello_wait_(tagged.hello_wait_us * 1us),
       route_{.decoy = tagged.flow.key.decoy.address, .up_tap = up_tap.id},
       finder_(tag_secret) {
   syn_.time = up_tap.to_local(syn_.time);
@@ -101,6 +102,7 @@ void Handoff::follow(const backplane::Passed& syn_ack, const Tap& gate) {
     return;
   }
   follower_.emplace(*first, syn_.time, *second, syn_ack_at);
+  follower_->set_hello_wait(hello_wait_);
 }
 
 // A flow answers by its route's distance, so that must agree with what the flow itself has shown.

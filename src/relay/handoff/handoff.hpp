@@ -79,6 +79,7 @@ class Handoff {
   bool from_token_;
   bool is_spare_;
   backplane::Passed syn_;
+  Duration hello_wait_;
   Route route_;
   std::optional<Outcome> failure_;
   // Under which the watch was sent.

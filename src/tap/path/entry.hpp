@@ -137,8 +137,12 @@ struct alignas(64) Entry {
 struct alignas(64) Handshake {
   FlowId flow;
   // With a SYN: where the hello ends in the client's bytes, or 0 before it has begun.
-  uint32_t hello_size = 0;
+  uint16_t hello_size = 0;
   Side side{};
+  // With a SYN: what the client has sent since. In microseconds, the time from the SYN to its bare
+  // ACK, and then from that to its first data.
+  enum class Sent : uint8_t { kSyn, kAck, kData } sent{};
+  uint32_t step_us = 0;
   backplane::Passed packet;
   LinkHeader link;
 };
@@ -260,6 +264,7 @@ struct HelloCopy {
   // client's.
   uint16_t watcher = 0;
   uint32_t number = 0;
+  uint32_t hello_wait_us = 0;  // as in a Tagged
   alignas(8) ByteArray<backplane::kMaxPacket> packet;
 
   [[nodiscard]] ByteView view() const { return {packet.data(), size}; }

@@ -209,15 +209,14 @@ inline Verdict forward_located(Host& host, Side side) {
   if (side == Side::kDecoy && holds_back(host)) {
     return Verdict::kDrop;
   }
-  const bool of_note =
-      layout.has(Layout::kSyn) || (side == Side::kClient && layout.payload_size() > 0);
+  const bool of_note = layout.has(Layout::kSyn) || side == Side::kClient;
   if (!of_note || !host.shared.decoys.contains(layout.flow.key.decoy)) {
     return onward_from(side);
   }
   if (layout.has(Layout::kSyn)) {
     note_syn(host, hash, side);
-  } else if (side == Side::kClient) {
-    copy_if_hello(host, hash);
+  } else {
+    follow_handshake(host, hash);
   }
   return onward_from(side);
 }

@@ -1,7 +1,8 @@
 #pragma once
 
-// What a tap does for a connection that may yet turn out to be tagged: it remembers the SYN and the
-// SYN-ACK, and copies the hello. None of it can change where the packet goes.
+// What a tap does for a connection that may yet turn out to be tagged: it remembers the SYN, the
+// SYN-ACK and the time of the ACK, and copies the hello. None of it can change where the packet
+// goes.
 
 #include "tap/path/decoy_links.hpp"
 #include "tap/path/hello_start.hpp"
@@ -38,11 +39,33 @@ inline void note_syn(Host& host, Hash hash, Side side) {
     raw::assign(handshake->flow, layout.flow);
     handshake->side = side;
     handshake->hello_size = 0;
+    handshake->sent = Handshake::Sent::kSyn;
     handshake->packet.copies = 0;
   }
   record_headers(host.scratch, host.now(), handshake->packet);
   handshake->packet.copies += handshake->packet.copies < UINT8_MAX ? 1 : 0;
   read_link_header(host.scratch, handshake->link);
+}
+
+inline uint32_t microseconds_since(const Handshake& syn, Instant now) {
+  return static_cast<uint64_t>((now - syn.packet.time).count()) / 1000;
+}
+
+// A decoy takes its first round trip from this ACK, and under BBR its pace.
+inline void note_bare_ack(Host& host, Handshake& syn) {
+  const Layout& layout = host.scratch.layout;
+  if (syn.sent == Handshake::Sent::kSyn && layout.seq == syn.flow.client_isn + 1) {
+    syn.sent = Handshake::Sent::kAck;
+    syn.step_us = microseconds_since(syn, host.now());
+  }
+}
+
+inline void note_data(Host& host, Handshake& syn) {
+  if (syn.sent != Handshake::Sent::kData) {
+    syn.step_us =
+        syn.sent == Handshake::Sent::kAck ? microseconds_since(syn, host.now()) - syn.step_us : 0;
+    syn.sent = Handshake::Sent::kData;
+  }
 }
 
 // The size of the hello that starts in this segment, if it could bear a tag, or else 1. It is 0 if
@@ -55,7 +78,7 @@ inline uint32_t candidate_size(const Head& head, const Layout& layout) {
   if (layout.payload_size() < kHelloTagEnd || 5U + raw::load_be16(record + 3) < kHelloTagEnd) {
     return 0;
   }
-  return could_bear_tag(record) ? 9 + raw::load_be16(record + 7) : 1;
+  return could_bear_tag(record) ? std::min(9 + raw::load_be16(record + 7), UINT16_MAX) : 1;
 }
 
 inline void copy_to_checker(Host& host, Hash hash, HelloCopy::Part part) {
@@ -71,7 +94,8 @@ inline void copy_to_checker(Host& host, Hash hash, HelloCopy::Part part) {
   }
 }
 
-inline void copy_if_hello(Host& host, Hash hash) {
+// For any segment of a client but its SYN.
+inline void follow_handshake(Host& host, Hash hash) {
   constexpr uint32_t kLongestHello = 4096;
   // No TCP cuts a hello this early, so a tool has. It may have sent a fake one before.
   constexpr uint32_t kLeastSegment = 500;
@@ -80,6 +104,11 @@ inline void copy_if_hello(Host& host, Hash hash) {
   if (syn == nullptr) {
     return;
   }
+  if (layout.payload_size() == 0) {
+    note_bare_ack(host, *syn);
+    return;
+  }
+  note_data(host, *syn);
   const uint32_t offset = layout.seq - (syn->flow.client_isn + 1);
   if (offset == 0) {
     syn->hello_size = candidate_size(host.scratch.head, layout);
@@ -92,6 +121,7 @@ inline void copy_if_hello(Host& host, Hash hash) {
   HelloCopy& copy = host.scratch.hello;
   raw::assign(copy.flow, syn->flow);
   raw::assign(copy.syn, syn->packet);
+  copy.hello_wait_us = syn->step_us;
   copy.payload = layout.payload - layout.ip;
   if (offset == 0) {
     host.scratch.counters.add(Count::kHellos);

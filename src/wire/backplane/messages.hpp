@@ -433,7 +433,9 @@ struct Tagged {
   // The shard that the tag named. If that is gone, the flow is a probe: only a greeting can tell
   // its client that the tunnel is lost.
   enum class Home : uint8_t { kNone, kHere, kGone } home{};
-  ByteArray<6> unused{};
+  ByteArray<2> unused{};
+  // From the bare ACK that ended the TCP handshake to the hello, or 0 if none passed this tap.
+  uint32_t hello_wait_us = 0;
   // Followed by the IP packet that starts the hello. It passed at Header::time.
 };
 
