@@ -45,3 +45,4 @@ The old nodes took their keys from the new `apply` and went on serving. From `st
 The checker found nothing else in 155 handoffs, 385 plain flows and 512 ordinary ones.
 
 **Tests.** `tests/tap/authentication_test.cpp`, natively and in the kernel, and `test_a_stolen_tap_has_no_key_that_two_other_nodes_speak_under`. That one wanted no key in common at all, which tokens rule out. It now names the two that are.
+`Path.AStolenRelayEndsNoFlowOfAnother` is expected to fail.

@@ -25,3 +25,4 @@ That alone would hide a firewall or NAT that admits no new connection, so the ex
 Under a ban a failed dial still goes to another relay and gets no SOCKS 4, since "the host is down" would be a guess.
 
 **Tests.** `SessionTest.SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen`, which replaces one that wanted such a relay closed for good, and `BannedSessionTest.*`.
+`SessionTest.AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut` is expected to fail.

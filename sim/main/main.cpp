@@ -54,7 +54,8 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--handshakes", scenario.handshakes, "Ordinary ones a second, over all links");
   app.add_option("--busy", options.busy, "Virtual seconds of streams and faults");
   app.add_option("--quiet", options.quiet, "Virtual seconds in which all must then end");
-  app.add_option("--faults", options.faults, "By default all, but slow-tap only with --leases")
+  app.add_option("--faults", options.faults,
+                 "By default all but stop-tap; slow-tap and stop-relay only with --leases")
       ->delimiter(',')
       ->check(CLI::IsMember(names));
   app.add_option("--outage", options.outage, "A fault of the first tap, from the fourth second on")
@@ -101,7 +102,7 @@ Scenario scenario_of(const Options& options) {
   scenario.fault_gap = std::chrono::milliseconds(options.fault_gap);
   for (size_t i = 0; i < kFaultNames.size(); ++i) {
     const auto fault = static_cast<Fault>(i);
-    if (options.faults.empty() ? fault != Fault::kSlowTap || options.leases
+    if (options.faults.empty() ? fault < (options.leases ? Fault::kStopTap : Fault::kSlowTap)
                                : std::ranges::count(options.faults, kFaultNames[i]) > 0) {
       scenario.faults.push_back(fault);
     }

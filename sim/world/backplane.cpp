@@ -93,7 +93,15 @@ Node::Node(World& world)
   }
 }
 
+void Node::stop_clock(Duration lasting) {
+  const Instant local = local_now();
+  stopped_at_ = world_.now();
+  stopped_for_ = lasting;
+  clock_ahead_ += local - local_now();
+}
+
 Instant Node::to_local(Instant global) const {
+  global -= std::clamp(global - stopped_at_, 0ns, stopped_for_);
   return global + clock_ahead_ + duration_cast<Duration>((global - Timeline::kStart) * drift_);
 }
 
@@ -102,7 +110,8 @@ Instant Node::to_global(Instant local) const {
   if (local == kNever || local <= local_now()) {
     return local == kNever ? kNever : world_.now();
   }
-  Instant global = world_.now() + duration_cast<Duration>((local - local_now()) / (1 + drift_));
+  Instant global = std::max(world_.now(), stopped_at_ + stopped_for_) +
+                   duration_cast<Duration>((local - local_now()) / (1 + drift_));
   while (to_local(global) < local) {
     global += 1ns;
   }

@@ -33,6 +33,7 @@ class Node {
   [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
   [[nodiscard]] Instant to_global(Instant local) const;
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
+  void stop_clock(Duration lasting);
   // A cut that lasts longer goes on.
   void cut_until(Instant until, Ways ways);
   // Sends what is due, and the rest in its time.
@@ -58,6 +59,9 @@ class Node {
   Alarm departure_{world_.timeline, [this] { flush(); }};
   Duration clock_ahead_{};
   double drift_ = 0;
+  // Its last stop.
+  Instant stopped_at_;
+  Duration stopped_for_{};
 };
 
 // Carries datagrams between nodes, and counts them.

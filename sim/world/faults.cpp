@@ -107,6 +107,7 @@ void Faults::strike(const Strike& what, Connection& connection) {
     case Fault::kLongCutTap:
     case Fault::kUnplugTap:
     case Fault::kSlowTap:
+    case Fault::kStopTap:
       if (world_.scenario.outage) {
         return;
       }
@@ -147,6 +148,8 @@ void Faults::strike_for_long(const Strike& what, TapNode& tap) {
   }
   if (what.fault == Fault::kTapPowerLoss) {
     tap.lose_power(lasting);
+  } else if (what.fault == Fault::kStopTap) {
+    tap.stop(lasting);
   } else if (what.fault == Fault::kSlowTap) {
     tap.slow_until = world_.now() + lasting;
   } else {
@@ -245,8 +248,8 @@ void Faults::strike_relay(const Strike& what, Duration lasting) {
   }
   if (what.fault == Fault::kKillRelay) {
     relay.kill(lasting);
-  } else if (what.fault == Fault::kPauseRelay) {
-    relay.pause(lasting);
+  } else if (what.fault != Fault::kCutRelay) {
+    what.fault == Fault::kStopRelay ? relay.stop(lasting) : relay.pause(lasting);
     for (Connection& connection : world_.judge.connections()) {
       // It cannot see its gate come back, so the cuts before and after add up.
       if (connection.keepers.contains(&relay) && connection.cuts.goes_on(world_.now())) {

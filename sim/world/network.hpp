@@ -24,6 +24,9 @@ class Network {
   // No route crosses this tap until it is opened, and its group must have another.
   void close(unsigned tap);
   void open();
+  [[nodiscard]] bool may_route(unsigned user, unsigned tap) const {
+    return tap % world_.scenario.groups == user % world_.scenario.groups && tap != closed_;
+  }
 
  private:
   struct Path {

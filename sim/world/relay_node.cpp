@@ -160,6 +160,12 @@ void RelayNode::pause(Duration lasting) {
   alarm_.set(paused_until_);
 }
 
+void RelayNode::stop(Duration lasting) {
+  stop_clock(lasting);
+  pause(lasting);
+  misled_until_ = paused_until_ + backplane::with_drift(backplane::kLapseWord);
+}
+
 void RelayNode::cut(Duration lasting, Ways ways) {
   const Instant until = world_.now() + lasting;
   cut_until(until, ways);
@@ -181,7 +187,8 @@ bool RelayNode::healthy() const {
 
 void RelayNode::judge_leases() {
   for (size_t i = 0; world_.scenario.leases != Leases::kNone && i < world_.taps.size(); ++i) {
-    if (core_->can_do_without(1 + i, local_now()) && world_.taps[i]->has_lease()) {
+    if (world_.now() > misled_until_ && core_->can_do_without(1 + i, local_now()) &&
+        world_.taps[i]->has_lease()) {
       world_.judge.violation("P1 a tap had its lease while a relay could leave it out",
                              fmt::format("node {}", 1 + i));
     }

@@ -17,6 +17,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void reload();
   void kill(Duration lasting);
   void pause(Duration lasting);
+  void stop(Duration lasting);
   void cut(Duration lasting, Ways ways);
 
   [[nodiscard]] bool is_up() const { return core_.has_value(); }
@@ -49,6 +50,8 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   std::optional<relay::Shard> core_;
   Alarm alarm_;
   Instant paused_until_;
+  // Until then it may have words that its clock has outlasted, though it acts on none.
+  Instant misled_until_;
   Instant away_from_;
   Instant away_until_;
   Instant failed_until_;

@@ -35,12 +35,15 @@ enum class Fault : uint8_t {
   kUnplugTap,
   // All that a tap sends on the backplane is 250 ms late, for up to 12 s.
   kSlowTap,
+  // The whole machine is paused, and its clock with it. A tap's link is dark meanwhile.
+  kStopRelay,
+  kStopTap,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"kill-relay", "pause-relay", "cut-relay", "kill-tap", "pause-tap", "cut-tap", "wipe-tap",
      "power-tap", "long-cut-tap", "reroute", "freeze", "reset", "alter", "cut-pair", "change-fleet",
-     "unplug-tap", "slow-tap"});
+     "unplug-tap", "slow-tap", "stop-relay", "stop-tap"});
 
 // What a cut loses: all that a node sends, all that is sent to it, or both. Of a pair, the tap's.
 enum class Ways : uint8_t { kInward, kOutward, kBoth };

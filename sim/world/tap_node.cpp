@@ -6,6 +6,7 @@
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
 #include "tap/path/lease.hpp"
+#include "tap/path/tables.hpp"
 
 namespace refract::sim {
 namespace {
@@ -17,6 +18,8 @@ constexpr size_t kEthernetSize = 14;
 constexpr Duration kLongestCatchUp = 60s;
 // A loss of carrier that is no cause for any flow's death.
 constexpr Duration kBriefLoss = 1s;
+// By then some shard's ping has reached a tap that has woken.
+constexpr Duration kUntilTold = 2 * backplane::kPingInterval;
 
 Bytes in_ethernet(ByteView packet) {
   Writer frame;
@@ -57,11 +60,25 @@ void TapNode::boot() {
 bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
 
 bool TapNode::has_lease() const {
-  return core_ && tap::has_lease(*core_->tables().shared, local_now());
+  return core_ && world_.now() > misled_until_ &&
+         tap::has_lease(*core_->tables().shared, local_now());
 }
 
 bool TapNode::is_fenced() const {
   return has_caught_up() && tap::is_fenced(*core_->tables().shared, local_now());
+}
+
+bool TapNode::would_pass(const Connection& connection) const {
+  if (!has_lease() || !is_ready() || is_fenced() ||
+      !world_.network->may_route(number_of(connection.id.key.client.address), number_)) {
+    return false;
+  }
+  const auto scratch = std::make_unique<tap::Scratch>();
+  const tap::HelloRing ring;
+  tap::Host host(core_->tables(), *scratch, ring, MutableBytes(scratch->reply).last(0),
+                 local_now());
+  return !holds(find_entry(host, connection.id, hash_of(host, connection.id)), connection.id,
+                local_now());
 }
 
 bool TapNode::has_link() const {
@@ -229,6 +246,10 @@ void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t
     connection.keepers.insert(winner);
   }
   world_.judge.claim_won(connection, epoch);
+  const auto would_pass = [&](const auto& tap) { return tap->would_pass(connection); };
+  if (epoch == 1 && std::ranges::any_of(world_.taps, would_pass)) {
+    world_.judge.violation("P1 a tap had neither an entry nor a fence at the handoff", connection);
+  }
 }
 
 void TapNode::note_grants_taken_back() const {
@@ -316,6 +337,16 @@ void TapNode::lose_power(Duration lasting) {
   settle();
   world_.timeline.after(1s, [this] { world_.network->avoid(number_); });
   world_.timeline.after(lasting, [this] { boot(); });
+}
+
+void TapNode::stop(Duration lasting) {
+  stop_clock(lasting);
+  cut(lasting, Ways::kBoth);
+  unplugged_since_ = world_.now();
+  unplugged_until_ = world_.now() + lasting;
+  misled_until_ = unplugged_until_ + kUntilTold;
+  pause(lasting);
+  world_.timeline.after(kBriefLoss, [this] { note_unreachable(); });
 }
 
 void TapNode::unplug(Duration lasting) {

@@ -29,6 +29,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void cut(Duration lasting, Ways ways);
   void wipe();
   void lose_power(Duration lasting);
+  void stop(Duration lasting);
   void unplug(Duration lasting);
   // Called often. A tap is settled once it is ready, or has been convicted for not being.
   void judge_readiness();
@@ -47,6 +48,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
   [[nodiscard]] bool has_link() const;
   [[nodiscard]] bool is_fenced() const;
+  // By its tables alone, whatever the routes.
+  [[nodiscard]] bool would_pass(const Connection& connection) const;
   void note_client(Connection& connection, const tcp::Segment& segment);
   void note_held(const Connection& connection);
   void note_arrival(const backplane::Message& message);
@@ -77,6 +80,8 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   // it caught up, or while it needed a lease.
   absl::flat_hash_set<const Connection*> seen_;
   Instant paused_until_;
+  // Until then it may have a lease that its clock has outlasted (bug 651).
+  Instant misled_until_;
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.
   std::vector<std::pair<Side, Bytes>> forwarded_;

@@ -84,8 +84,7 @@ bool started_with_one_segment(const Trace& trace) {
          });
 }
 
-Origin origin_of(const Trace& trace, const Habits& habits, const Distance& distance,
-                 const KernelClock& clock) {
+Origin origin_of(const Trace& trace, const Distance& distance, const KernelClock& clock) {
   const Header& syn = trace.from_client.front().header;
   const Sighting& syn_ack = trace.from_decoy.front();
   const Terms terms = Terms::of(trace);
@@ -133,7 +132,7 @@ Instant Follower::settle_clock(const Distance& distance, uint64_t seed, Instant 
 Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
                  crypto::Random& random, Observations* observations)
     : clock(find_clock(trace.from_decoy, trace.phase, habits, distance, birth(trace), random)),
-      socket(clock, habits, origin_of(trace, habits, distance, clock), random) {
+      socket(clock, habits, origin_of(trace, distance, clock), random) {
   for (const Sighting& decoy : std::span(trace.from_decoy).subspan(1)) {
     for (; client_sightings < trace.from_client.size(); ++client_sightings) {
       const Sighting& client = trace.from_client[client_sightings];

@@ -14,6 +14,7 @@ MODELS = {
     "lease_rules": ["-DLEASES", "-DLOSSES=1", "handoff.pml"],
     **{name: [f"{name}.pml"] for name in ("lease_times", "lease_votes", "held_finished")},
     "early_takeover": ["early_takeover.pml"],
+    "stopped_clock": ["stopped_clock.pml"],
 }
 
 

@@ -53,6 +53,21 @@ TEST_F(LeavingOut, TakesAWordFromBeforeTheFlowBegan) {
   EXPECT_FALSE(claims());
 }
 
+TEST_F(LeavingOut, TakesNoWordThatRanOutWhileTheRelaysClockStood) {
+  rig.words = {};
+  rig.ahead = 1s;
+  rig.wait(100ms);
+  EXPECT_FALSE(rig.shard().can_do_without(3, rig.now));
+}
+
+TEST_F(LeavingOut, NorIfNoPongHasComeSince) {
+  rig.silent = {1, 2, 3};
+  rig.ahead = 1s;
+  ASSERT_TRUE(rig.shard().can_do_without(3, rig.now));
+  watch_from({1});
+  EXPECT_FALSE(rig.shard().can_do_without(3, rig.now));
+}
+
 TEST_F(LeavingOut, IsNotForADecoyThatTheTapMayNotList) {
   talk.all_fence_decoy = false;
   EXPECT_FALSE(claims());

@@ -50,7 +50,8 @@ class Rig : private backplane::Sink {
     append(datagram, body);
     backplane::seal_datagram(
         {boot(tap), {tap}}, key_of(tap), channels_[tap],
-        {.kind = kind, .number = number, .to = {kRelayId}, .time = now - queued_for}, datagram);
+        {.kind = kind, .number = number, .to = {kRelayId}, .time = now + ahead - queued_for},
+        datagram);
     shard_.handle_datagram(datagram, now);
   }
 
@@ -85,6 +86,8 @@ class Rig : private backplane::Sink {
   Instant now{100s};
   // How long ago the taps sent what they are told to.
   Duration queued_for{};
+  // Of the taps' clocks.
+  Duration ahead{};
   FakeEgress egress;
   // From the next reload on.
   std::vector<Catalogue::Batch> pool;

@@ -4,6 +4,7 @@
 
 #include "as_daemon.hpp"
 #include "config/bundle.hpp"
+#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -121,6 +122,12 @@ TEST_F(SessionTest, SoDoesOneThatTheDecoysHaveBannedButOnlyNowAndThen) {
   }
   EXPECT_TRUE(open.starts_with(std::string(23, '-'))) << open;
   EXPECT_EQ(std::ranges::count(open, 'o'), 10) << open;
+}
+
+TEST_F(SessionTest, AnIdleRelayThatTheDecoysHaveBannedKeepsNoUserOut) {
+  dial_in_vain();
+  go_on(6s);
+  KNOWN_BUG(530, { EXPECT_TRUE(context.uplink.takes_new_users(now)); });
 }
 
 // A download goes on while no decoy answers.

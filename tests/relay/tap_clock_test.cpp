@@ -60,6 +60,7 @@ TEST_F(TapClockTest, FollowsAClockThatDriftsBehindAQueue) {
 TEST_F(TapClockTest, FollowsAClockThatJumps) {
   for (const Duration jump : {0h, 3h, -5h}) {
     ahead += jump;
+    EXPECT_EQ(error_after(100ms, 0ms, 0ms), 0ns);
     EXPECT_EQ(error_after(2s, 0ms, 0ms), 0ns);
   }
 }

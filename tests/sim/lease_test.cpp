@@ -60,6 +60,16 @@ TEST(Leases, HoldWhileClocksDriftByATenthButNotByHalf) {
   EXPECT_THAT(overlaps(0.3), Contains(HasSubstr("P1 a tap had its lease")));
 }
 
+TEST(Leases, ATapThatWakesWithAnOldLeaseLearnsOfIt) {
+  const Strike stop{.fault = kStopTap, .lasting = 3s};
+  Report report = simulate({.users = 1,
+                            .leases = Leases::kAll,
+                            .busy = 8s,
+                            .script = Script{.route = {{1}, {2}}, .acts = {{stop}}}});
+  EXPECT_EQ(report.counts["faults: stop-tap"], 1);
+  EXPECT_THAT(report.violations, IsEmpty());
+}
+
 TEST(Leases, NoTapIsLeftOutThatWasSeenInSeries) {
   Scenario scenario = beside(kLongCutTap);
   scenario.quiet = 0s;

@@ -1,5 +1,6 @@
 // Whose datagrams a tap obeys.
 
+#include "known_bug.hpp"
 #include "tap/path_fixture.hpp"
 
 namespace refract::tap::test {
@@ -98,6 +99,13 @@ TEST_P(Path, ARelayCannotVouchForAnothersFlow) {
   EXPECT_TRUE(passes(Side::kDecoy, flow.down(0, 100)));
   tell(neighbour(), Kind::kRestore, 0, bytes_of(copy));
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_P(Path, AStolenRelayEndsNoFlowOfAnother) {
+  own_at_gate();
+  ASSERT_EQ(emit(relay, 1, flow.down(1000, 10)).to_client.size(), 1);
+  ask(other, Release{flow.id, 1});
+  KNOWN_BUG(42, { EXPECT_EQ(emit(relay, 1, flow.down(1010, 10)).to_client.size(), 1); });
 }
 
 TEST_P(Path, AFlowGetsAnotherOwnerOnlyOnceForEachTimeThatItsGateAsks) {

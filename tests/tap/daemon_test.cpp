@@ -17,8 +17,10 @@ TEST_F(Fleet, ATaggedTellsHowLongTheHelloCameAfterTheHandshakesAck) {
   }
   run(4ms);
   pass(1, Side::kClient, flow.up(0, hello_with(tag())));
+  run(1ms);
   EXPECT_EQ(received(Kind::kTagged).at(0).as<Tagged>().hello_wait_us, 7000);
   say_hello(tag());
+  run(1ms);
   EXPECT_EQ(received(Kind::kTagged).at(0).as<Tagged>().hello_wait_us, 0);
 }
 

@@ -210,6 +210,39 @@ TEST_F(Leases, NoDecoyIsHeardAtATapWhoseClockStoodStill) {
   KNOWN_BUG(651, { EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))); });
 }
 
+TEST_F(Leases, ATapWhoseClockStoodStillIsFencedByTheFirstPing) {
+  silent = {3};
+  daemonless = 3;
+  run(3s);
+  ASSERT_TRUE(is_out(3));
+  hand_off_without_the_third();
+  ahead[3] = -3s;
+  silent = {};
+  daemonless = 0;
+  run(kPingInterval);
+  for (int step = 0; step < 2000; ++step) {
+    ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))) << step;
+    run(1ms);
+  }
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Leases, AfterAPauseANoteOpensTheFenceOnlyAtTheVeryByte) {
+  ASSERT_TRUE(pass(3, Side::kDecoy, flow.down(5000, 100)));
+  cut_off(3, 2s);
+  ahead[3] = kSequenceWrap;
+  for (const int64_t at : {-100'000, 0, 4999, 5001, 5098, 5101, 60'000}) {
+    EXPECT_FALSE(pass(3, Side::kDecoy, flow.packet(Side::kDecoy, tcp::kRst, at, 0))) << at;
+    EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(at, 100))) << at;
+  }
+  // A repeat, new bytes, a keep-alive, and the answer of a host that has lost the socket.
+  for (const Bytes& packet : {flow.down(5000, 100), flow.down(5100, 100), flow.down(5199, 0),
+                              flow.packet(Side::kDecoy, tcp::kRst, 5200, 0)}) {
+    EXPECT_TRUE(pass(3, Side::kDecoy, packet));
+    ahead[3] += 1h;
+  }
+}
+
 TEST_F(Leases, NoDecoyIsHeardOnAFlowWithAnEarlierConnectionsNumbers) {
   ASSERT_TRUE(pass(3, Side::kDecoy, flow.syn_ack()));
   cut_off(3, 2s);
@@ -220,7 +253,7 @@ TEST_F(Leases, NoDecoyIsHeardOnAFlowWithAnEarlierConnectionsNumbers) {
 
 TEST_F(Leases, AConnectionThatEndedOnTheLinkOpensNoFenceOnceItsNumbersHaveComeRound) {
   const Bytes fin = flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 100, 0);
-  ASSERT_TRUE(pass(3, Side::kDecoy, fin));
+  ASSERT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)) && pass(3, Side::kDecoy, fin));
   cut_off(3, 2s);
   for (int tries = 0; tries < 3; ++tries) {
     ahead[3] += kLongestBackoff;
@@ -259,13 +292,12 @@ TEST_F(Leases, NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt) {
 TEST(Notes, AFullLineForgetsTheConnectionThatWasSilentForLongest) {
   const auto scratch = std::make_unique<Scratch>();
   tap::Notes line;
-  const auto note = [](int connection, int time) {
-    return Note{static_cast<uint16_t>(2 * connection + 1), static_cast<uint8_t>(time)};
-  };
-  add_note(*scratch, line, note(0, 0));
-  for (int time = 1; time < 1000; ++time) {
-    add_note(*scratch, line, note(time, time));
-    ASSERT_TRUE(time % 6 != 0 || follow_note(line, note(0, time), Numbers::kBoth, true)) << time;
+  for (uint32_t time = 1; time < 1000; ++time) {
+    scratch->note.time = time;
+    add_note(*scratch, line, 2 * time - 1);
+    const size_t first = std::ranges::find(line.marks, 1) - line.marks.begin();
+    ASSERT_LT(first, line.marks.size()) << time;
+    ASSERT_TRUE(time % 6 != 0 || follow_note(*scratch, line.notes[first], Numbers::kBoth, true));
   }
 }
 

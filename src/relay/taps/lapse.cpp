@@ -18,4 +18,11 @@ void Lapse::note_word(uint16_t giver, Instant until, size_t taps, Instant now) {
   until_ = ends[taps / 2];
 }
 
+void Lapse::shorten(Duration by) {
+  for (auto& [giver, until] : words_) {
+    until -= by;
+  }
+  until_ = std::max(until_, Instant::min() + by) - by;
+}
+
 }  // namespace refract::relay

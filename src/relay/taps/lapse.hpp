@@ -11,6 +11,8 @@ class Lapse {
  public:
   // `taps` counts those of the region, the lapsed one too.
   void note_word(uint16_t giver, Instant until, size_t taps, Instant now);
+  // So much time has passed that our clock did not count.
+  void shorten(Duration by);
 
   // Whether it has had none from the one time to the other.
   [[nodiscard]] bool spans(Instant from, Instant to) const { return since_ <= from && to < until_; }

@@ -30,6 +30,8 @@ size_t size_of_region(const Taps& taps, size_t region) {
 }
 
 void report_on_taps(const Taps& taps, Tap& to, backplane::Ping& ping, Instant now) {
+  to.lapsed = to.lapse.spans(now, now) ? backplane::lapse_mark(to.mark()) : to.lapsed;
+  ping.lapsed = to.lapsed;
   ping.lacks = lacked(taps, to.region, now);
   ping.in_series = to.told_in_series = next_in_series(taps, to.region, to.told_in_series);
   // A flow that went without a tap may have ended here, and its decoy still be trying at the fence.
@@ -40,6 +42,15 @@ void report_on_taps(const Taps& taps, Tap& to, backplane::Ping& ping, Instant no
       static_cast<uint8_t>((ping.memory & backplane::Ping::kWhole) != 0 && !was_left_out(to));
   if (std::ranges::any_of(taps, was_left_out, &Taps::value_type::second)) {
     ping.memory &= ~backplane::Ping::kWhole;
+  }
+}
+
+void hear_stamp(Taps& taps, const Tap& from, Instant stamp, Instant now) {
+  if (const Duration missed = stamp - now - from.most_ahead; missed > 0s) {
+    for (auto& [id, tap] : taps) {
+      tap.most_ahead += missed;
+      tap.lapse.shorten(missed);
+    }
   }
 }
 

@@ -14,6 +14,10 @@ size_t size_of_region(const Taps& taps, size_t region);
 // Adds it to a ping for `to` that is otherwise complete.
 void report_on_taps(const Taps& taps, Tap& to, backplane::Ping& ping, Instant now);
 
+// A word runs out by the taps' clocks too, since ours may have stood still. No claim is made before
+// each tap whose word it needs has stamped a reply to the watch.
+void hear_stamp(Taps& taps, const Tap& from, Instant stamp, Instant now);
+
 void hear_words(Taps& taps, const Tap& from, const backplane::Pong& pong, Instant now);
 
 }  // namespace refract::relay

@@ -283,6 +283,8 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
     if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
       tap->room = std::max<size_t>(tap->room, header.number);
     }
+  } else if (header.kind == Kind::kWatchReply) {
+    hear_stamp(taps_, *tap, header.time, now);
   }
   return message;
 }
@@ -304,8 +306,11 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (restarted) {
     tap.clock = {};
     tap.room = tap.room_before = 0;
+  } else {
+    hear_stamp(taps_, tap, message.header.time, now);
   }
   const Instant answered = message.header.time;
+  tap.most_ahead = answered - pong->echo;
   const TapClock::Reading reading = tap.clock.add({answered - pong->echo, now - answered}, now);
   tap.round_trip = reading.round_trip;
   tap.clock_ahead = reading.ahead;

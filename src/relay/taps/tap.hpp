@@ -74,6 +74,9 @@ struct Tap {
   // Ping::in_series, as it was last sent.
   uint16_t told_in_series = 0;
   Lapse lapse;
+  uint32_t lapsed = 0;  // for Ping::lapsed
+  // By its last pong, its clock is no further ahead of ours, unless ours has stood still since.
+  Duration most_ahead{};
   // When a watch last went without it.
   Instant left_out_at = Instant::min();
 

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kLongestOverload = 5min;
 // Two clocks drift apart by microseconds in this time.
 constexpr Duration kMeasurementLife = 500ms;
+constexpr Duration kMostDrifted = 2ms;
 constexpr unsigned kLeastSamples = 4;
 // Only a silence makes a period last so long.
 constexpr Duration kLongestPeriod = 2500ms;
@@ -32,6 +33,12 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
     const Duration age = now - std::exchange(period_began_, now);
     loosen(quickest_, age);
     loosen(quickest_before_, age);
+  }
+  // No round trip is negative, so one of the clocks has stood still, and older pings mislead.
+  if (std::min({ping.there + std::min({ping.back, quickest_.back, quickest_before_.back}),
+                ping.back + std::min({ping.there, quickest_.there, quickest_before_.there})}) <
+      -kMostDrifted) {
+    quickest_ = quickest_before_ = {};
   }
   if (++samples_ > kLeastSamples && period_began_ + kMeasurementLife < now) {
     samples_ = 1;

@@ -230,13 +230,27 @@ struct Shelf {
   std::array<Remnant, Bucket::kWays> remnants{};
 };
 
-// Two cache lines of the connections that the tap has noted (fence.hpp).
+// The last that a tap has passed of a listed decoy's connection (fence.hpp).
+struct alignas(16) Note {
+  static constexpr int kTimeBits = 30;  // about a second
+
+  // Where the decoy's last data began, and how far it has sent and acknowledged.
+  uint32_t began = 0;
+  uint32_t sent = 0;
+  uint32_t acknowledged = 0;
+  uint32_t time : 31 = 0;
+  // The decoy has closed or aborted it.
+  uint32_t has_ended : 1 = 0;
+};
+
+// A packet reads two cache lines of these: the marks, and its own note.
 struct alignas(64) Notes {
   static constexpr uint32_t kWays = 16;
   // For each bucket of flows.
   static constexpr uint32_t kPerBucket = Bucket::kWays / 2;
 
-  std::array<uint64_t, kWays> words{};
+  std::array<uint32_t, kWays> marks{};  // 0 for a way that was never used
+  std::array<Note, kWays> notes{};
 };
 
 // On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched

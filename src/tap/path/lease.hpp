@@ -43,6 +43,16 @@ inline void review_lease(Shared& shared, Instant now) {
   }
 }
 
+// A shard has had a majority's word against this tap, at some time since the gap that `mark` names.
+// A lease that has had no gap since then has outlasted a clock that stood still.
+inline void hear_of_lapse(Shared& shared, uint32_t mark, Instant now) {
+  if (mark == backplane::lapse_mark(shared.self.boot + raw::peek(shared.generation)) &&
+      now < shared.lease.until && raw::peek(shared.lease.voter_count) != 0) {
+    shared.lease.until = shared.lease.void_before = now;
+    note_gap(shared);
+  }
+}
+
 template <typename Visit>
 void visit_voters(Shared& shared, Visit visit) {
 #pragma GCC unroll 1
@@ -56,7 +66,8 @@ inline void count_votes(Shared& shared, Scratch& scratch, Instant now) {
   raw::poke(scratch.tally, 1);
   scratch.oldest_vote = now;
   visit_voters(shared, [&](const Peer& voter) {
-    if (const Instant from = voter.lease.held_from; now - from < kFreshStamp) {
+    if (const Instant from = voter.lease.held_from;
+        now - from < kFreshStamp && shared.lease.void_before < from) {
       raw::poke(scratch.tally, raw::peek(scratch.tally) + 1);
       if (from < scratch.oldest_vote) {
         scratch.oldest_vote = from;

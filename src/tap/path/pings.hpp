@@ -69,6 +69,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
       shared.series_of(ping.in_series).was_seen = true;
     }
     take_lease(exchange, ping.lease_from);
+    hear_of_lapse(shared, ping.lapsed, exchange.now);
     // The daemon does this sum afresh at every tick, but may be away.
     if (from.is_newcomer) {
       from.is_newcomer = false;

@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 44;
+inline constexpr uint32_t kLayoutVersion = 45;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -53,6 +53,8 @@ struct OwnLease {
   // Shared::generation after its last gap.
   uint32_t gap_generation = 0;
   Instant until;
+  // No lease counts that runs from an earlier time stamp.
+  Instant void_before;
   // The other taps of its region, as places in Shared::peers, and the most that there have been.
   uint32_t voter_count = 0;
   uint32_t most_voters = 0;
@@ -468,6 +470,7 @@ struct Scratch {
   BodyRoom reply{};
   HelloCopy hello;
   Notice notice;
+  Note note;
   Emits emits;
   int64_t oldest_way = 0;
   // What a loop has found so far.

@@ -198,8 +198,13 @@ struct Ping {
   uint16_t in_series = 0;
   // As kWhole, but for flows that left out some other tap than the receiver.
   uint8_t is_intact = 0;
-  ByteArray<5> unused{};
+  ByteArray<1> unused{};
+  // From a shard: the receiver's lapse_mark(), when a majority's word against it last held. Or 0.
+  uint32_t lapsed = 0;
 };
+
+// Of a tap's boot plus its generation.
+constexpr uint32_t lapse_mark(uint64_t mark) { return static_cast<uint32_t>(2 * mark + 1); }
 
 struct Pong {
   static constexpr Kind kKind = Kind::kPong;
