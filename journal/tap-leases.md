@@ -105,7 +105,10 @@ A rough version ran in the simulator and the lab on 0.4.0, with no drift, no cha
 | Handoffs again, with 24 taps | Never | Within 2 s |
 | All faults | No leak in 94,474 handoffs | None in 77,900. 2 of 6,133 ordinary flows, and 14 refused ones, got no page behind a fence |
 
-It did not time the noting of connections against the 50 µs, and one of its four lab starts was not ready in 60 s, which left no logs and has not been reproduced. A suspect is that all its leases lapsed together on its one core, which the vouching above mends.
+It did not time the noting of connections against the 50 µs, and one of its four lab starts was not ready in 60 s, which left no logs.
+
+**A start that hangs** was found later by reading, and shown in `Leases.AFirstStartOutlastsAStallJustAsOneTapIsReady`. If all leases lapse just as the first tap is ready, a shard may not have heard that.
+The tap then spoke of earlier service, so the shard never learned that it had seen the first start, and nobody could vouch for anybody for 270 s. A pong now says that its tap began the service. That the trial's start hung so is likely on its one core, but unproved.
 
 ## A narrower fence
 

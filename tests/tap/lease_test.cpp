@@ -128,6 +128,24 @@ TEST_F(Leases, TapsThatLapseTogetherVouchForEachOther) {
   EXPECT_FALSE(fences(1) || fences(2));
 }
 
+TEST_F(Leases, AFirstStartOutlastsAStallJustAsOneTapIsReady) {
+  taps.clear();
+  for (uint16_t i = 0; i < 3; ++i) {
+    wipe(1 + i);
+    relays[kFirstRelay + i] = std::make_unique<MockRelay>(kFirstRelay + i, fleet.taps);
+  }
+  run(500ms);
+  arrives = [&](uint16_t from, const Endpoint& to, const Bytes&) {
+    return !taps[1]->ready() && (from < kFirstRelay || to.address.bytes[15] == 1);
+  };
+  run(1s);
+  ASSERT_TRUE(taps[1]->ready());
+  stall_backplane();
+  arrives = [](auto&&...) { return true; };
+  run(2s);
+  EXPECT_TRUE(taps[1]->ready() && taps[2]->ready() && taps[3]->ready());
+}
+
 TEST_F(Leases, RelaysVouchForATapThatTheyNeverLeftOut) {
   cut_off(3, 2s);
   hand_off_without_the_third();

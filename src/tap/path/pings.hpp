@@ -95,7 +95,8 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.link_is_down = is_link_down(shared, exchange.now);
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
-  pong.has_served = shared.has_served;
+  pong.has_served =
+      shared.began_service ? +backplane::Pong::kBeganService : uint8_t{shared.has_served};
   pong.roster = shared.roster;
   pong.needs_lease = shared.lease.is_listed;
   pong.decoys = raw::peek(shared.decoys_digest);

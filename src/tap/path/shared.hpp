@@ -233,6 +233,8 @@ struct Shared {
   bool ready = false;
   // It has run before, or knows of another node that has: flows may be older than its memory.
   bool has_served = false;
+  // It knew of none when it was first ready.
+  bool began_service = false;
   // False while it drains or only observes, and while the fleet has stopped handoffs.
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.

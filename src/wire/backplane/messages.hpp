@@ -208,12 +208,15 @@ constexpr uint32_t lapse_mark(uint64_t mark) { return static_cast<uint32_t>(2 * 
 
 struct Pong {
   static constexpr Kind kKind = Kind::kPong;
+  // In `has_served`. The sender became ready at its region's first start, though it may have lost
+  // its lease since.
+  static constexpr uint8_t kBeganService = 2;
 
   uint64_t boot = 0;
   uint64_t floor = 0;
   Instant echo;            // the ping's time
   uint8_t ready = 0;       // knows every live flow that could cross it
-  uint8_t has_served = 0;  // as Ping::kHasServed
+  uint8_t has_served = 0;  // 1 as Ping::kHasServed
   uint8_t link_is_down = 0;
   uint8_t grants_lease = 0;  // to a tap, from `echo`
   // Rises when its clients change or its lease has a gap, and asks to be told of all flows again.
