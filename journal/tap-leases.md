@@ -55,8 +55,7 @@ One more rule is beyond a model of one flow: an entry of an earlier connection o
 
 **Wrong guess.** A shard first called itself incomplete only to the tap that it had left out. Two wiped taps then caught up from the shards, and were witnesses to the third for a flow that the shard had forgotten. A unit test heard the decoy.
 
-**Not built.** The last tap of three is fenced, though nobody can leave it out; all shards' promise could stand in for its lease. And while a tap is left out every entry stays for 270 s, since its decoy may be trying at the fence.
-The default table then takes 4,600 to 9,000 flows a second, and a group's design load is 9,000.
+**Not built.** The last tap of three is fenced, though nobody can leave it out; all shards' promise could stand in for its lease.
 
 **Campaigns.** No decoy was heard in 225,555 handoffs. The aim was 2 million: a core makes about 200 a second, so that takes three core-hours, which were not spent.
 
@@ -77,8 +76,13 @@ Six others got none: three under an open claim, and three that were not traced (
 **No page behind a fence.** One run with 11 such flows was traced. While one tap was fenced, both others lost their memory and a relay was killed, so nobody could vouch for it, and the fence stood for 270 s.
 To open it sooner would be a guess against P1. The judge now counts a missing page against a fence only if the connection never went on after it.
 
-**Entries of 270 s.** An expired entry's place is given to a new flow, and its remnant cannot be copied to the tap that returns. Two leads, neither built: remnants that keep their addresses and ports,
-or a tap that has made such a remnant is no witness until that has run out, which keeps the fence up for longer. Until then `max_flows` must be 270 times the group's flows a second.
+**Entries of 270 s.** At first every entry stayed for 270 s while a tap was left out, since its decoy may be trying at the fence, and a remnant cannot be copied to the tap that returns.
+The default table then took 4,600 to 9,000 flows a second, and a group's design load is 9,000.
+
+| Option | |
+|---|---|
+| Remnants that keep their addresses and ports | On paper: 52 bytes for 16, so half as much memory again, always. |
+| **Entries expire as always, and a tap is no witness until the remnants that it had have run out** | Kept. Service has its full capacity. The returning tap stays fenced for 270 s less the age of the youngest remnant, and no longer than before if there is none. |
 
 ## Searches
 

@@ -56,11 +56,7 @@ struct Context {
   [[nodiscard]] bool counts_on(const config::Tap& tap, const IpAddress& client) {
     return tap.carries(client) && !port.find(tap.id)->is_new();
   }
-  // Whether such a tap is silent.
-  [[nodiscard]] bool lacks_a_tap_for(const IpAddress& client, Instant now) {
-    return any_tap_for(client, [&](const Tap& tap) { return is_silent(&tap, now); });
-  }
-  // And is not left out, so that no flow can be claimed.
+  // Whether such a tap is silent and not left out, so that no flow can be claimed.
   [[nodiscard]] bool awaits_a_tap_for(const IpAddress& client, Instant now) {
     return any_tap_for(
         client, [&](const Tap& tap) { return is_silent(&tap, now) && !tap.is_left_out(now); });

@@ -45,6 +45,7 @@ bool Copies::review_taps(Instant now) {
       const Instant away_since = in_touch ? kNever : tap.channel.last_echo;
       receiver = {.boot = tap.channel.boot,
                   .told = receiver.told,
+                  .untold_remnant = receiver.untold_remnant,
                   .in_touch = in_touch,
                   .list_at = receiver.boot == tap.channel.boot ? receiver.list_at
                                                                : now + backplane::kWatchSpread,
@@ -52,6 +53,14 @@ bool Copies::review_taps(Instant now) {
     }
   }
   return changed;
+}
+
+// A remnant is too little to copy, and its decoy may be trying at the other's fence.
+Copies::Told Copies::told(uint16_t place, Instant now) {
+  const Receiver& receiver = taps_[place];
+  return tables_.shared->peer(place).lease.was_dispensable && receiver.untold_remnant.is_needed(now)
+             ? Told{receiver.told.mark, receiver.told.roster}
+             : receiver.told;
 }
 
 // One tap at a time, because an entry has room for one acknowledgement. Every tap sends what it
@@ -77,7 +86,11 @@ void Copies::send(Instant now) {
     }
     const bool is_listed = list_entries(receiver, tap, lacks_all, now);
     if (advance(receiver, tap, now) && is_listed) {
-      receiver = {.boot = receiver.boot, .told = telling, .in_touch = true};
+      receiver = {.boot = receiver.boot,
+                  .told = telling,
+                  .untold_remnant = lacks_all ? Remnant{.until = raw::peek(shared.remnants_until)}
+                                              : receiver.untold_remnant,
+                  .in_touch = true};
     } else {
       next_step_ = now + kStep;
     }

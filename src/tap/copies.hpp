@@ -38,7 +38,7 @@ class Copies {
   void send(Instant now);
   [[nodiscard]] Instant next_timer() const { return next_step_; }
 
-  [[nodiscard]] Told told(uint16_t place) { return taps_[place].told; }
+  [[nodiscard]] Told told(uint16_t place, Instant now);
 
  private:
   struct Sent {
@@ -49,6 +49,8 @@ class Copies {
   struct Receiver {
     uint64_t boot = 0;
     Told told;
+    // The last to run out of the remnants that we had by then.
+    Remnant untold_remnant;
     // What the entries in `untold` will add up to, if they are all.
     Told telling;
     bool in_touch = false;

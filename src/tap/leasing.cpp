@@ -45,7 +45,9 @@ void list_leases(Shared& shared, const config::Fleet& fleet, const config::Tap& 
     }
     if (tap.id != self.id && voters.size() < OwnLease::kMostVoters) {
       voters.push_back(shared.place_of({tap.id}));
-      shared.peer(voters.back()).lease.may_be_left_out = tap.may_be_left_out();
+      PeerLease& lease = shared.peer(voters.back()).lease;
+      lease.may_be_left_out = tap.may_be_left_out();
+      lease.was_dispensable |= lease.may_be_left_out;
     }
   }
   set_voters(shared, voters);

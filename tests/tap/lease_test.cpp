@@ -164,6 +164,27 @@ TEST_F(Leases, NobodyVouchesForATapWhoseWitnessesHaveForgotten) {
   EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
+TEST_F(Leases, TheFenceOutlastsAFlowOfWhichOnlyRemnantsAreLeft) {
+  for (const uint16_t id : {1, 2}) {
+    fleet.taps[id - 1].max_flows = 100;
+    wipe(id);
+    run(2s);
+  }
+  cut_off(3, 2s);
+  hand_off_without_the_third();
+  ASSERT_FALSE(pass(2, Side::kDecoy, flow.down(0, 100)));
+  const Instant over = now + kLongLinger;
+  for (FlowId crowd = flow.id; crowd.key.client.port < flow.id.key.client.port + 1000;
+       ++crowd.key.client.port) {
+    tell(kFirstRelay, {1, 2}, Release{crowd, 1});
+    run(40ms);
+  }
+  cut_off(0, 3s);
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  run(over + 40s - now);
+  EXPECT_FALSE(fences(3));
+}
+
 TEST_F(Leases, TheFenceOutlastsTheEndOfLeases) {
   cut_off(3, 2s);
   hand_off_without_the_third();

@@ -40,10 +40,11 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   close_claim();
   at_gate_.reset();
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
-  // Nor may it, if its retries vanish at a tap that has lost power or is fenced.
-  const bool decoy_is_gone = decoy_retries_ && !leaves_out() &&
+  // Nor may it, if its retries vanish at a tap that has lost power. One that is left out may stay
+  // so for longer than the tables have room, and gets the expired entries when it is back.
+  const bool decoy_is_gone = decoy_retries_ &&
                              !context_.is_silent(context_.port.find(gate_), now) &&
-                             !context_.lacks_a_tap_for(flow_.key.client.address, now);
+                             !context_.awaits_a_tap_for(flow_.key.client.address, now);
   release_ = {.flow = flow_,
               .epoch = epoch_,
               .remains = decoy_is_gone ? of_client : backplane::Release::Remains::kSocket,

@@ -28,8 +28,9 @@ inline constexpr uint32_t kPairKeys = 4096;
 
 // Between this tap and another (lease.hpp). Times are on our clock.
 struct PeerLease {
-  // The daemon writes these two. Until the second, most shards find the tap silent or late.
+  // The daemon writes these three. Until the last, most shards find the tap silent or late.
   bool may_be_left_out = false;
+  bool was_dispensable = false;  // by any fleet file since we started empty
   Instant accused_until;
   // By its last pong it would put up no fence.
   bool is_unbound = false;
@@ -241,8 +242,8 @@ struct Shared {
   uint16_t longest_frame = 0;
   // The fleet file has another id for this tap, so no peer tells it of any flow.
   bool is_renumbered = false;
-  // Until an entry has left one, no packet looks for a remnant.
-  bool has_remnants = false;
+  // The latest Remnant::until. Until an entry has left one, no packet looks for a remnant.
+  int32_t remnants_until = 0;
   // Handshakes with any server are copied to kCensusRing.
   bool takes_census = false;
   // The client's port has no carrier (link_watch.hpp).
