@@ -1,4 +1,4 @@
-# Bug 541: a slow tap leaves a mark in TCP timestamps (partly open)
+# Bug 541: a slow tap left a mark in TCP timestamps
 
 **Found by** the simulator's fault `slow-tap`, with or without leases.
 
@@ -10,7 +10,7 @@ So the decoy's packets came 250 ms late, and those after them on time. The guess
 **Fix.** A relay drops a stray that is over 80 ms old, and ends the watch, so that the decoy's next try passes the slow tap.
 `refract-sim --faults reroute --outage slow-tap --fault-gap 40 --busy 7 --runs 16` had 27 flawed flows beside 3,080 handoffs at ce9b374, and has none beside 3,134.
 
-**Still open.** A tap that takes the flow's relay for dead sends strays straight to the gate, which cannot tell their age. Three flows of one run in about 200 had that under all faults.
-The gate could drop all strays of a tap whose pongs are late. That was not built: with no relay to end the watch, the flow could stall for 26 s.
+**Second fix.** A tap that knows the gate sends strays straight there. Three flows of one run in about 200 had that under all faults. The gate now bounds such a stray's age by that tap's last pong, and drops it beyond 80 ms.
+The fear that the flow would then stall for 26 s was wrong: a tap that has lost the relay inquires at once, and one that has had a stray 5 s after the SYN. Either ends the watch.
 
-**Tests.** `test_a_slow_tap_leaves_no_mark_in_the_timestamps` and `HandoffTest.Rule3AStrayFromASlowTapIsLostAndEndsTheWatch`. `Leases.NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt` is expected to fail.
+**Tests.** `test_a_slow_tap_leaves_no_mark_in_the_timestamps`, `HandoffTest.Rule3AStrayFromASlowTapIsLostAndEndsTheWatch` and `Leases.NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt`.

@@ -325,7 +325,7 @@ TEST_F(Leases, NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt) {
     return to_client > 0;
   };
   ASSERT_TRUE(is_heard_after(0ms));
-  KNOWN_BUG(541, { EXPECT_FALSE(is_heard_after(250ms)); });
+  EXPECT_FALSE(is_heard_after(250ms));
 }
 
 TEST(Notes, AFullLineForgetsTheConnectionThatWasSilentForLongest) {

@@ -32,6 +32,15 @@ inline bool takes_stray(const Scratch& scratch, Entry& entry, Instant now) {
              kMostWatched;
 }
 
+// Its timestamp would show that. A relay judges the strays that it passes on, and a tap that has
+// lost the relay inquires, which ends the watch.
+inline bool may_be_late(Exchange& exchange) {
+  const Peer& from = exchange.peer();
+  const Instant sent = exchange.scratch.header.time - from.clock_ahead - from.pong_round_trip;
+  return from.is_tap && from.answering_boot == from.channel.boot &&
+         exchange.now - sent > backplane::kSilence;
+}
+
 // Whether a gate can be expected to reach the flow's client. One that has restarted can only if a
 // SYN-ACK has shown it the way, which no other tap knows. So it gets every other RST.
 inline bool may_deliver(const Peer& gate, Entry& entry, Instant now) {
@@ -125,7 +134,8 @@ inline Verdict handle_carried(Exchange& exchange) {
   const bool is_live = entry != nullptr && entry->is_live(exchange.now);
   switch (kind) {
     case Kind::kStray:
-      return is_gate && takes_stray(host.scratch, *entry, exchange.now) && unwrap(host, *entry)
+      return is_gate && !may_be_late(exchange) && takes_stray(host.scratch, *entry, exchange.now) &&
+                     unwrap(host, *entry)
                  ? Verdict::kAsFromDecoy
                  : Verdict::kDrop;
     case Kind::kRecall:

@@ -120,6 +120,7 @@ inline void hear_pong(Exchange& exchange) {
     from.answering_boot = pong.boot;
     from.answered = exchange.now;
     from.clock_ahead = exchange.scratch.header.time - exchange.now;
+    from.pong_round_trip = exchange.now - pong.echo;
     from.lease.is_unbound = pong.needs_lease == 0;
     from.lease.decoys = pong.decoys;
     // The daemon reads the stamp first, and must never find it later than `answered`.

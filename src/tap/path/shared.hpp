@@ -116,6 +116,7 @@ struct alignas(64) Peer {
   Instant heard_elsewhere;
   // Of a tap, less the time that its last pong took.
   Duration clock_ahead{};
+  Duration pong_round_trip{};
   // The boot in that pong, and when one last came with another, or zero.
   uint64_t answering_boot = 0;
   Instant restarted;
