@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_bug.hpp"
-
 namespace refract::relay {
 namespace {
 
@@ -54,7 +52,7 @@ TEST_F(TapClockTest, IsRightAtTheFirstPongAfterASilence) {
 TEST_F(TapClockTest, FollowsAClockThatDriftsBehindAQueue) {
   drift = 40us;
   ASSERT_LT(error_after(1min, 0ms, 0ms), 500us);
-  KNOWN_BUG(653, { EXPECT_LT(error_after(7s, 0ms, 250ms), 1ms); });
+  EXPECT_LT(error_after(7s, 0ms, 250ms), 1ms);
 }
 
 TEST_F(TapClockTest, FollowsAClockThatJumps) {

@@ -28,6 +28,20 @@ void CalmRoundTrip::add(Duration round_trip, Instant now) {
   least_ = std::min(least_, round_trip);
 }
 
+void Drift::add(Duration ahead, Duration error, Instant now) {
+  constexpr Duration kCalm = 1ms;
+  if (error < older_.error - kCalm) {
+    older_ = newer_ = {ahead, error, now};
+  } else if (error < older_.error + kCalm && older_.at < now) {
+    const Duration moved = ahead - older_.ahead;
+    const Duration doubt = error + older_.error;
+    rate_ = 1.0 * (moved - std::clamp(moved, -doubt, doubt)) / (now - older_.at);
+    if (newer_.at + 1min < now) {
+      older_ = std::exchange(newer_, {ahead, error, now});
+    }
+  }
+}
+
 TapClock::Reading TapClock::add(Ways ping, Instant now) {
   if (period_began_ != Instant::min() && period_began_ + kLongestPeriod < now) {
     const Duration age = now - std::exchange(period_began_, now);
@@ -39,6 +53,7 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
                 ping.back + std::min({ping.there, quickest_.there, quickest_before_.there})}) <
       -kMostDrifted) {
     quickest_ = quickest_before_ = {};
+    drift_ = {};
   }
   if (++samples_ > kLeastSamples && period_began_ + kMeasurementLife < now) {
     samples_ = 1;
@@ -52,6 +67,8 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
   // Each way takes at least half the calm round trip. Nothing tells in which of them the rest was
   // spent, so the offset moves only as far as it must.
   const Duration way = calm_.value(there + back) / 2;
+  ahead_ += drift_.over(now - std::exchange(read_at_, now));
+  drift_.add((ping.there - ping.back) / 2, abs(ping.there + ping.back) / 2, now);
   ahead_ = std::min(std::max(ahead_, way - back), there - way);
   return {std::max(there + back, 0ns), ahead_};
 }

@@ -23,6 +23,26 @@ class CalmRoundTrip {
   Instant period_began_ = Instant::min();
 };
 
+// How fast an offset grows, by calm pings of the last minute or two. It is the least rate that
+// they prove, so noise gives none.
+class Drift {
+ public:
+  // The true offset is within `error` of `ahead`.
+  void add(Duration ahead, Duration error, Instant now);
+  [[nodiscard]] Duration over(Duration span) const { return duration_cast<Duration>(span * rate_); }
+
+ private:
+  struct Sample {
+    Duration ahead{};
+    Duration error = Duration::max();
+    Instant at;
+  };
+
+  Sample older_;
+  Sample newer_;
+  double rate_ = 0;
+};
+
 // Measures how far a tap's clock is ahead of ours. An error would show in the time of every packet,
 // so neither one slow ping nor a queue that stands in one direction may move it.
 class TapClock {
@@ -47,7 +67,9 @@ class TapClock {
   Instant period_began_ = Instant::min();
   unsigned samples_ = 0;
   CalmRoundTrip calm_;
+  Drift drift_;
   Duration ahead_{};
+  Instant read_at_;
 };
 
 }  // namespace refract::relay
