@@ -82,7 +82,7 @@ The default table then took 4,600 to 9,000 flows a second, and a group's design 
 | Option | |
 |---|---|
 | Remnants that keep their addresses and ports | On paper: 52 bytes for 16, so half as much memory again, always. |
-| **Entries expire as always, and a tap is no witness until the remnants that it had have run out** | Kept. Service has its full capacity. The returning tap stays fenced for 270 s less the age of the youngest remnant, and no longer than before if there is none. |
+| **Entries expire as always, and a tap is no witness until the remnants that it had have run out** | Kept. Service has its full capacity. The returning tap stays fenced for 270 s less the age of the youngest remnant, and no longer than before if none is from its absence. By arithmetic that is up to 170 s at the design load, after an absence of over 100 s. |
 
 ## Searches
 

@@ -55,10 +55,12 @@ bool Copies::review_taps(Instant now) {
   return changed;
 }
 
-// A remnant is too little to copy, and its decoy may be trying at the other's fence.
+// A remnant is too little to copy. If its flow left the other out, its decoy may be trying there.
 Copies::Told Copies::told(uint16_t place, Instant now) {
   const Receiver& receiver = taps_[place];
-  return tables_.shared->peer(place).lease.was_dispensable && receiver.untold_remnant.is_needed(now)
+  const Peer& tap = tables_.shared->peer(place);
+  const Instant known_until = tap.ready_at + backplane::kLongLinger - 1s;
+  return tap.lease.was_dispensable && receiver.untold_remnant.is_needed(std::max(now, known_until))
              ? Told{receiver.told.mark, receiver.told.roster}
              : receiver.told;
 }

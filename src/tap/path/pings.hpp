@@ -112,6 +112,7 @@ inline void hear_pong(Exchange& exchange) {
   const auto& pong = exchange.request<backplane::Pong>();
   if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
     from.ready = pong.ready != 0;
+    from.ready_at = from.ready ? pong.echo : from.ready_at;
     from.generation = pong.generation;
     from.has_link = pong.link_is_down == 0;
     if (from.answering_boot != 0 && from.answering_boot != pong.boot) {

@@ -117,6 +117,8 @@ struct alignas(64) Peer {
   // Of a tap, less the time that its last pong took.
   Duration clock_ahead{};
   Duration pong_round_trip{};
+  // When we sent the last ping that found it ready.
+  Instant ready_at;
   // The boot in that pong, and when one last came with another, or zero.
   uint64_t answering_boot = 0;
   Instant restarted;
