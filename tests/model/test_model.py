@@ -29,7 +29,7 @@ def search(folder: Path, model: str, without: str, *defines: str) -> str:
     for command in (["spin", f"-DWITHOUT={without}", *defines, "-a", *MODELS[model]],
                     ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
-    return subprocess.check_output(["./pan", "-E", "-w24", "-m100000"], cwd=folder, text=True)
+    return subprocess.check_output(["./pan", "-E", "-w24", "-m500000"], cwd=folder, text=True)
 
 
 @pytest.mark.parametrize("model", MODELS)
