@@ -18,12 +18,14 @@ is ready and cut off, and to leave that one out lets the decoy be heard. Letting
 that reason: a tap can become ready on the shards' word alone, so no other tap need know to refuse the watch. A cure needs a stored record of which
 taps have run. Taps also look for a moved tap at its new place at once, so until it restarts they are as if cut off from it.
 
-Two cures were worked through on paper once taps had a record (bug 175), and neither was built.
+Three cures were worked through on paper once taps had a record (bug 175), and none was built.
 
 - A node that starts could leave out a tap that the running taps all say they have never heard. But a new tap can be ready on the word of one witness. If that witness
   reboots and takes the word of a third tap, which was cut off, nobody counts on the new tap any more, and the decoy is heard.
 - Each node could keep on its disk which taps it counts on, and write that before it tells one so. This looks sound. But relays would need a record too, and a
   folder that is restored from a copy would leave a running tap out. Today a lost or old record at worst gives the rules that held without one.
+- Only a relay that starts could take the word of all running taps, while a tap that starts counts on everybody. That would end the relays' half. But a tap that has never been ready could then no longer wait out the flows on the shards' word alone,
+  and so would need a note of that in its record.
 
 [Leases](tap-leases.md) do not end it: a tap may be left out only once it is known to run a fleet file that makes it fence.
 

@@ -8,4 +8,7 @@
 
 **Leads, none built.** The owner could close such a flow once its up tap has been away for 2 s. That sends a packet unasked on every flow of the link at once, which [dead flows](dead-flows.md) must not. The tap cannot reset the client at the decoy's time by itself.
 
+It could pass the client's try on to the decoy, whose reset would reach the gate at just the right time and tell the owner. But that makes a silenced decoy speak during a fault, when a tap is likeliest to lack its entry,
+and it kills flows that would outlive the cut. Silence is what a server behind a failed link gives too, so P1 was not risked for it.
+
 **Test.** `test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off`, expected to fail.

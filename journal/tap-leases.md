@@ -71,7 +71,13 @@ A reviewer (a model) who had not written it found three ways to hear a decoy tha
 No campaign could have: the simulator changes no decoy list, stops no clock, and opens no flow late enough for numbers to wrap. The early ACKs and the drift of 5% are in [bug 653](bug-653-drift-behind-a-slow-tap.md).
 
 **More campaigns.** No decoy was heard in 359,235 more handoffs, on four builds as the fixes went in. That makes 584,790 of the 2 million. Of the new ones, 309,367 were under all faults, and 24 refused flows got no page behind a fence.
-Six others got none: three under an open claim, and three that were not traced (seeds 3403, 3461 and 3644). One refracted flow stalled when its successor gave it up just after the gate's link was back (seed 1047, at ce9b374).
+Six others got none: three under an open claim, and three whose SYNs met an earlier connection on their ports. One refracted flow stalled.
+
+| Seed, on those builds | Cause |
+|---|---|
+| 3403, 3461 | The earlier flow was still owned, and its gate had no link. So its answers to the SYNs were lost, and the client gave up after four. This is bug 31. |
+| 3644 | The earlier connection was plain, and a tap dropped its answers to the SYNs, after wipes and relays' deaths had left nobody to vouch. The judge puts such drops down to the earlier one. |
+| 1047 | A successor aborted the flow, and played its reset as lost, as it does with a share of all packets. The judge knows only of real losses. |
 
 **No page behind a fence.** One run with 11 such flows was traced. While one tap was fenced, both others lost their memory and a relay was killed, so nobody could vouch for it, and the fence stood for 270 s.
 To open it sooner would be a guess against P1. The judge now counts a missing page against a fence only if the connection never went on after it.
