@@ -73,6 +73,13 @@ void Decoy::measured(Duration round_trip) {
   *round_trip_ += (round_trip - *round_trip_) / (round_trip < *round_trip_ ? 2 : 32);
 }
 
+void Decoy::answered_within(Duration time) {
+  if (round_trip_ > 2 * time) {
+    round_trip_.reset();
+    measured(time);
+  }
+}
+
 void Decoy::awaited(uint64_t end, bool came) {
   const uint64_t before = horizon();
   if (came) {

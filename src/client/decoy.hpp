@@ -44,6 +44,9 @@ class Decoy {
   std::optional<tls::Ticket> take_ticket(Instant now);
 
   void measured(Duration round_trip);
+  // A hello was answered in this time. That shows up a first sample which held repeated SYNs: a
+  // decoy that seemed so far would not be chosen, and so never be measured again.
+  void answered_within(Duration time);
   [[nodiscard]] Duration round_trip() const { return round_trip_.value_or(kGuessedRoundTrip); }
 
   // Whether the record that brings the server's bytes of a visit to `end` has come when it should.

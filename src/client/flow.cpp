@@ -316,6 +316,7 @@ void Flow::handle_tls_record(ByteView record, Instant now) {
 }
 
 void Flow::begin_visit(Instant now) {
+  decoy_->answered_within(handshake_time_ - connect_time_);
   const auto flight =
       tls_->session().resumed ? cover::Flight::kResumedFinished : cover::Flight::kFinished;
   held_until_ = now + work_on(flight, card_, context_);

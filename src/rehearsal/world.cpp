@@ -610,7 +610,7 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
       }
     });
   };
-  agenda.at(now() + sites[site].round_trip + std::max(down.free_at - now(), 0ns),
+  agenda.at(std::max({now(), down.free_at, sites[site].loses_syns_until}) + sites[site].round_trip,
             [this, socket] { client_->handle_connected(socket, now()); });
 }
 

@@ -38,6 +38,8 @@ struct Site {
   bool has_changed_protocol = false;
   // Its answer to a hello is this late, as when a server asks for a second one.
   Duration handshake_delay{};
+  // Its SYNs are lost until then, and the kernel's next repeat gets through.
+  Instant loses_syns_until{};
 
   // If not 0, the censor lets each flow bring only so many bytes a second.
   double policed_rate = 0;

@@ -103,5 +103,13 @@ TEST_F(BackOffTest, AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused) {
   KNOWN_BUG(16, { EXPECT_EQ(timed_out, 0); });
 }
 
+TEST_F(BackOffTest, SynsThatWereLostAtTheStartMakeNoDecoySeemFar) {
+  for (Site& site : world_.sites) {
+    site.loses_syns_until = world_.now() + 3s;
+  }
+  world_.run(30s);
+  EXPECT_LT(load(), 3s);
+}
+
 }  // namespace
 }  // namespace refract::client
