@@ -142,6 +142,15 @@ TEST_F(SeatsTest, RationingEndsOnceTheCrowdHasGone) {
   EXPECT_EQ(seats.large() + seats.in_line(), 0);
 }
 
+TEST_F(SeatsTest, TheLullAfterAnOverloadIsNoRoomForNewUsersPages) {
+  run(1s, [] { return 1.5; });
+  run(1s, [] { return 0.0; });
+  add_users(1);
+  EXPECT_EQ(users[0].seat_size(), Size::kSmall);
+  run(9s, [] { return 0.0; });
+  EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+}
+
 TEST_F(SeatsTest, ANoisyHostsLagDoesNotKeepItRationing) {
   add_users(20);
   run(2s, [] { return 1.5; });
@@ -176,9 +185,13 @@ Duration longest_queue(const std::function<std::optional<Duration>()>& trip,
                        const std::function<Duration()>& ping) {
   QueueMeter meter;
   Duration longest{};
+  std::multimap<Instant, Instant> answers;
   for (Instant now{100s}; now < Instant{160s}; now += 15ms) {
-    if (const auto takes = meter.sounds(now) ? trip() : std::nullopt) {
-      meter.note_answer(now, ping(), now + *takes);
+    for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin())) {
+      meter.note_answer(answers.begin()->second, ping(), answers.begin()->first);
+    }
+    if (const auto takes = meter.sounds(ping(), now) ? trip() : std::nullopt) {
+      answers.emplace(now + *takes, now);
     }
     longest = std::max(longest, meter.queue());
   }
@@ -191,6 +204,13 @@ TEST(QueueMeter, TellsAFullLinkFromAFarOrJitteryOne) {
   EXPECT_LT(longest_queue(jittery, jittery), 10ms);
   EXPECT_GT(longest_queue([] { return 31ms; }, [] { return 1ms; }), 29ms);
   EXPECT_GT(longest_queue([] { return std::nullopt; }, [] { return 1ms; }), 29ms);
+}
+
+TEST(QueueMeter, ALinkThatIsSlowForPingsTooHasNoQueue) {
+  for (const Duration delay : {300ms, 700ms, 2000ms}) {
+    const auto slow = [&] { return delay; };
+    EXPECT_EQ(longest_queue(slow, slow), 0s);
+  }
 }
 
 }  // namespace

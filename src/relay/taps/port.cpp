@@ -153,7 +153,7 @@ void Port::try_link(Tap& tap, bool is_gate, Instant now) {
 }
 
 void Port::sound(Tap& tap, Instant now) {
-  if (tap.packets.sounds(now)) {
+  if (tap.packets.sounds(tap.pings.latency(), now)) {
     send_padded(tap, Measure{now}, kShortMeasure, now);
   }
 }
@@ -183,7 +183,7 @@ Duration Port::queue(Instant now) {
   Duration sum{};
   int64_t weights = 0;
   for (const auto& [id, tap] : taps_) {
-    if (tap.is_live(now)) {
+    if (tap.is_live(now) && !tap.is_left_out(now)) {
       const auto weight = static_cast<int64_t>(is_idle ? 1 : claims_[id]);
       sum += weight * (is_idle ? tap.packets.glimpse() : tap.packets.queue());
       weights += weight;

@@ -13,9 +13,9 @@ namespace refract::relay {
 // lasting difference between the two: distance, jitter and a busy shard delay both alike.
 class QueueMeter {
  public:
-  // Whether to send a Measure now.
-  bool sounds(Instant now) {
-    if (now < sent_ + (is_answered_ ? kInterval : kPatience)) {
+  // Whether to send a Measure now. `ping` is how long the latest ping took.
+  bool sounds(Duration ping, Instant now) {
+    if (now < sent_ + (is_answered_ ? kInterval : ping + kPatience)) {
       return false;
     }
     if (now > sent_ + kMemory) {
@@ -28,7 +28,6 @@ class QueueMeter {
     return true;
   }
 
-  // `ping` is how long the latest ping took.
   void note_answer(Instant sent, Duration ping, Instant now) {
     if (sent == sent_ && !std::exchange(is_answered_, true)) {
       add(std::clamp(now - sent - ping, -kLongest, kLongest));
@@ -44,7 +43,7 @@ class QueueMeter {
 
  private:
   static constexpr Duration kInterval = 55ms;
-  // After this it counts as dropped by a full buffer.
+  // So long after a ping would be back, it counts as dropped by a full buffer.
   static constexpr Duration kPatience = 150ms;
   static constexpr Duration kMemory = 1s;
   static constexpr Duration kLong = 25ms;
