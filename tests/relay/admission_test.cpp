@@ -22,18 +22,28 @@ struct AdmissionTest : testing::Test {
 
   // `fill` takes the shard to a share of its limit.
   void expect_refusals_in_order(Outcome why, const std::function<void(double)>& fill) {
-    fill(0.85);
+    fill(0.45);
+    EXPECT_EQ(refusals(), Refusals{});
+    EXPECT_EQ(admission.pressure(*settings), 0);
+    fill(0.79);
+    EXPECT_LT(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
+    fill(0.81);
+    EXPECT_EQ(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
+    fill(0.89);
     EXPECT_EQ(refusals(), Refusals{});
     EXPECT_LT(admission.pressure(*settings), 1);
-    EXPECT_EQ(backplane::Load::unpack(admission.rank(*settings)).step, backplane::Load::kCrowded);
-    fill(0.93);
+    fill(0.91);
     EXPECT_EQ(refusals(), (Refusals{why}));
     EXPECT_GT(admission.pressure(*settings), 1);
     stats.rationing = 1;
     EXPECT_EQ(refusals(), Refusals{}) << "a new user gets a small seat";
     stats.rationing = 0;
-    fill(0.97);
-    EXPECT_EQ(refusals(), (Refusals{why, why}));
+    fill(0.94);
+    EXPECT_EQ(refusals(), (Refusals{why}));
+    for (const double share : {0.96, 0.99}) {
+      fill(share);
+      EXPECT_EQ(refusals(), (Refusals{why, why}));
+    }
     fill(1);
     EXPECT_EQ(refusals(), (Refusals{why, why, why}));
   }
@@ -48,7 +58,11 @@ struct AdmissionTest : testing::Test {
 TEST_F(AdmissionTest, ShortOfTimeItRefusesNewUsersThenHeavyOnesThenAll) {
   expect_refusals_in_order(Outcome::kOverloaded, [&](double share) {
     admission.set_busy(share);
-    admission.add_lag(share < 0.9 ? 2ms : share < 0.95 ? 5ms : share < 1 ? 6500us : 8ms, 5s);
+    // Just under and over 4, 6 and 7 ms.
+    const std::map<double, Duration> lags{{0.81, 0us},    {0.89, 3900us}, {0.91, 4100us},
+                                          {0.94, 5900us}, {0.96, 6100us}, {0.99, 6900us},
+                                          {1, 7100us}};
+    admission.add_lag(lags.lower_bound(share)->second, 5s);
   });
 }
 
@@ -104,6 +118,14 @@ TEST_F(AdmissionTest, ShortOfMemoryLikewise) {
   expect_refusals_in_order(Outcome::kMemoryLimit, [&](double share) {
     stats.in_flight = static_cast<size_t>(share * settings->self().max_megabytes * (1 << 20));
   });
+}
+
+TEST_F(AdmissionTest, AShardThatRationsStillRefusesNewUsersOnceItIsFarBehind) {
+  stats.rationing = 1;
+  admission.add_lag(5900us, 5s);
+  EXPECT_EQ(admission.check_tunnel(*settings), std::nullopt);
+  admission.add_lag(6100us, 5s);
+  EXPECT_EQ(admission.check_tunnel(*settings), Outcome::kOverloaded);
 }
 
 TEST_F(AdmissionTest, AShardThatIsFullOfChatsRefusesOnlyNewUsers) {
