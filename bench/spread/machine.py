@@ -37,7 +37,8 @@ SETTLE_SECONDS = 40
 _LONGEST_WAIT_SECONDS = 300
 # Before the load begins, in which the crowds' users get their tunnels.
 JOIN_SECONDS = 40
-_HOLD_US = {INTERNET: 1500, BACKPLANE: 300}
+# The internet's shortest link takes 5 ms, which hides that wait.
+_HOLD_US = {INTERNET: 2500, BACKPLANE: 300}
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sched.h>
 
 #include <future>
@@ -11,13 +12,14 @@
 #include <thread>
 
 #include "io/station/socket_address.hpp"
-#include "linksim/loss_log.hpp"
 
 namespace refract::linksim {
 namespace {
 
 constexpr size_t kFullDatagram = 48'000;
 constexpr int kBufferBytes = 64 << 20;
+// A wake-up for each frame would cost more than all else that a carrier does.
+constexpr Duration kShortestSleep = 200us;
 
 // On a thread of its own, so that no other changes its namespace.
 io::Descriptor listen_outside(const Endpoint& listen, const std::string& outside) {
@@ -77,37 +79,54 @@ Carrier::Remote Carrier::remote(int port) {
 void Carrier::receive() {
   const io::Descriptor wire(io::checked(socket(AF_PACKET, SOCK_RAW, 0), "open a packet socket"));
   setsockopt(wire.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kBufferBytes, sizeof kBufferBytes);
-  std::map<std::string, int, std::less<>> ports;
-  Bytes datagram(1 << 16);
-  LossLog losses;
-  io::SocketAddress from{};
-  socklen_t from_size = sizeof from;
-  for (ssize_t size = 0; (size = recvfrom(socket_.get(), datagram.data(), datagram.size(), 0,
-                                          &from.any, &from_size)) >= 0;) {
-    Reader in(ByteView(datagram).first(size));
-    const LossLog::Stamp stamp{in.u64(), in.u64(), Duration(in.u64())};
-    if (const auto loss = losses.note(stamp, std::chrono::steady_clock::now());
-        loss.datagrams > 0) {
-      print(loss, from.endpoint());
-    }
-    while (!in.empty()) {
-      const std::string name(as_text(in.prefixed(1)));
-      const ByteView frame = in.prefixed(2);
-      if (!ports.contains(name)) {
-        const unsigned index = if_nametoindex(name.c_str());
-        if (index == 0) {
-          continue;
-        }
-        ports[name] = static_cast<int>(index);
-      }
-      const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = ports[name]};
-      received_ += sendto(wire.get(), frame.data(), frame.size(), MSG_DONTWAIT,
+  for (;;) {
+    const bool has_taken = take_datagram();
+    const Instant now = std::chrono::steady_clock::now();
+    while (const auto delivery = arrivals_.poll(now)) {
+      const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = delivery->port};
+      received_ += sendto(wire.get(), delivery->frame.data(), delivery->frame.size(), MSG_DONTWAIT,
                           reinterpret_cast<const sockaddr*>(&to), sizeof to) >= 0;
+      late_ += now - delivery->due > 1ms;
+    }
+    if (!has_taken) {
+      const Duration idle =
+          std::clamp<Duration>(arrivals_.next_timer() - now, kShortestSleep, 999ms);
+      pollfd readable{.fd = socket_.get(), .events = POLLIN};
+      const timespec timeout{0, idle.count()};
+      ppoll(&readable, 1, &timeout, nullptr);
     }
   }
 }
 
-void Carrier::Outbox::add(int port, ByteView frame, Instant now) {
+bool Carrier::take_datagram() {
+  io::SocketAddress from{};
+  socklen_t from_size = sizeof from;
+  const ssize_t size = recvfrom(socket_.get(), datagram_.data(), datagram_.size(), MSG_DONTWAIT,
+                                &from.any, &from_size);
+  if (size < 0) {
+    return false;
+  }
+  Reader in(ByteView(datagram_).first(size));
+  const LossLog::Stamp stamp{in.u64(), in.u64(), Duration(in.u64())};
+  const Instant now = std::chrono::steady_clock::now();
+  arrivals_.note(stamp, now);
+  if (const auto loss = losses_.note(stamp, now); loss.datagrams > 0) {
+    print(loss, from.endpoint());
+  }
+  while (!in.empty()) {
+    const std::string name(as_text(in.prefixed(1)));
+    const Duration due(in.u64());
+    const ByteView frame = in.prefixed(2);
+    int& port = local_ports_[name];
+    port = port != 0 ? port : static_cast<int>(if_nametoindex(name.c_str()));
+    if (port != 0) {
+      arrivals_.add(stamp.series, due, port, frame);
+    }
+  }
+  return true;
+}
+
+void Carrier::Outbox::add(int port, ByteView frame, Instant due, Instant now) {
   if (!ports_.contains(port)) {
     ports_[port] = carrier_.remote(port);
   }
@@ -116,7 +135,9 @@ void Carrier::Outbox::add(int port, ByteView frame, Instant now) {
   if (datagram.size() == 0) {
     datagram.u64(series_).u64(++numbers_[remote.machine]).u64(now.time_since_epoch().count());
   }
-  datagram.prefixed(1, as_bytes(remote.port)).prefixed(2, frame);
+  datagram.prefixed(1, as_bytes(remote.port))
+      .u64(due.time_since_epoch().count())
+      .prefixed(2, frame);
   ++carrier_.sent_;
   due_ = std::min(due_, now + carrier_.hold_);
   if (datagram.size() > kFullDatagram) {

@@ -87,7 +87,9 @@ void Fabric::handle_frame(int port, ByteView frame, Instant sent) {
     }
     due = *arrival;
   }
-  in_flight_.push_back({due, counters_.frames, route->to, to_bytes(frame)});
+  latest_ = std::max(latest_, sent);
+  const Instant leaves = route->to < 0 ? latest_ : due;
+  in_flight_.push_back({leaves, counters_.frames, route->to, to_bytes(frame), due - leaves});
   std::ranges::push_heap(in_flight_, later);
 }
 

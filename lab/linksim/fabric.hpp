@@ -16,6 +16,7 @@ struct Delivery {
   uint64_t order = 0;  // breaks ties, so that frames of one link stay in order
   int port = 0;
   Bytes frame;
+  Duration rest{};  // of its way, which it spends on another machine
 };
 
 struct FabricCounters {
@@ -28,6 +29,7 @@ struct FabricCounters {
 };
 
 // Routes Ethernet frames by their IP addresses, unchanged, and holds them while they are in flight.
+// One for another machine, whose ports are negative, is due at once.
 class Fabric {
  public:
   // Fabrics with different `share`s draw different jitter and loss.
@@ -40,7 +42,7 @@ class Fabric {
   std::optional<Delivery> poll_delivery(Instant now);
   [[nodiscard]] Instant next_timer() const;
 
-  // No frame is due sooner than this after it was sent.
+  // No frame arrives sooner than this after it was sent.
   [[nodiscard]] Duration least_delay() const { return least_delay_; }
   [[nodiscard]] FabricCounters counters() const;
 
@@ -57,6 +59,8 @@ class Fabric {
   absl::flat_hash_map<std::tuple<int, Ip, Ip>, Route> routes_;
   std::vector<Delivery> in_flight_;  // a heap, earliest first
   Duration least_delay_{};
+  // Of the times at which frames were sent, which several cores stamp.
+  Instant latest_{};
   FabricCounters counters_;
 };
 

@@ -53,6 +53,7 @@ nlohmann::json report(std::list<Worker>& workers, const Carrier* carrier) {
   if (carrier != nullptr) {
     sums["carried_out"] = carrier->sent();
     sums["carried_in"] = carrier->received();
+    sums["carried_late"] = carrier->late();
   }
   nlohmann::json json = sums;
   json["lateness"] = lateness;

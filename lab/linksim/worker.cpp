@@ -49,7 +49,7 @@ void Worker::deliver_due_frames() {
     ++counters_.lateness[std::min(bucket, counters_.lateness.size() - 1)];
     counters_.overdue += time - delivery->due > kAllowedLateness ? 1 : 0;
     if (delivery->port < 0) {
-      outbox_->add(delivery->port, delivery->frame, time);
+      outbox_->add(delivery->port, delivery->frame, delivery->due + delivery->rest, time);
     } else if (!socket_.send(delivery->port, delivery->frame)) {
       ++counters_.refused;
     }
