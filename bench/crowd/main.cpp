@@ -46,7 +46,7 @@ class Crowd {
       : settings_(settings), kernel_(kernel), orders_(settings.orders) {
     memory_.bundle = config::open_bundle(io::read_file(settings.bundle));
     for (const std::string& path : settings.profiles) {
-      memory_.profiles.push_back(io::read_file(path));
+      memory_.add_profile(as_bytes(io::read_file(path)));
     }
     read_orders();
   }

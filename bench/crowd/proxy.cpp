@@ -37,8 +37,8 @@ Proxy::Proxy(const Memory& memory, sim::Timeline& timeline, crypto::Random rando
         }
         settle();
       }) {
-  for (const std::string& profile : memory.profiles) {
-    core_.use_profile(as_bytes(profile));
+  for (const auto& [stored, parsed] : memory.profiles) {
+    core_.use_profile(stored, parsed);
   }
   alarm_.set(now());
 }

@@ -8,8 +8,13 @@ namespace refract::crowd {
 
 // What a user who has been here before has on disk.
 struct Memory {
+  void add_profile(ByteView stored) {
+    profiles.emplace_back(to_bytes(stored),
+                          std::make_shared<cover::Profile>(cover::Profile::parse(stored)));
+  }
+
   config::Bundle bundle;
-  std::vector<std::string> profiles;
+  std::vector<std::pair<Bytes, std::shared_ptr<const cover::Profile>>> profiles;
 };
 
 // A real client core that carries talks. A subclass gives it sockets, and calls settle() after

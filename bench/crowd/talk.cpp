@@ -6,7 +6,6 @@ namespace refract::crowd {
 namespace {
 
 constexpr size_t kHeadSize = 16;
-constexpr size_t kMostOutput = 64 << 10;
 
 }  // namespace
 
@@ -68,14 +67,22 @@ bool Talk::take(ByteView bytes) {
   return true;
 }
 
-ByteView Talk::output() {
+size_t Talk::unsent() const {
+  size_t size = output_.size() - sent_;
+  for (const Body& body : owed_) {
+    size += body.head.size() + body.left;
+  }
+  return size;
+}
+
+ByteView Talk::output(size_t wanted) {
   if (sent_ == output_.size()) {
     output_.clear();
     sent_ = 0;
-    while (!owed_.empty() && output_.size() < kMostOutput) {
+    while (!owed_.empty() && output_.size() < wanted) {
       Body& body = owed_.front();
       append(output_, as_bytes(std::exchange(body.head, {})));
-      const std::string_view part = body.content.take(std::min(body.left, kMostOutput));
+      const std::string_view part = body.content.take(std::min(body.left, wanted));
       append(output_, as_bytes(part));
       body.left -= part.size();
       if (body.left == 0) {

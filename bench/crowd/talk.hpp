@@ -24,7 +24,9 @@ class Talk {
 
   // False if a byte is wrong.
   [[nodiscard]] bool take(ByteView bytes);
-  ByteView output();
+  // Once the last has been sent, it makes up about `wanted` bytes.
+  ByteView output(size_t wanted = 64 << 10);
+  [[nodiscard]] size_t unsent() const;
   void sent(size_t count) { sent_ += count; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   [[nodiscard]] bool waiting() const { return !expected_.empty(); }

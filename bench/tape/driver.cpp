@@ -5,8 +5,8 @@
 namespace refract::tape {
 namespace {
 
-std::shared_ptr<const relay::Settings> settings_of(const sim::Station& station) {
-  auto settings = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[0].name,
+std::shared_ptr<const relay::Settings> settings_of(const sim::Station& station, size_t relay) {
+  auto settings = std::make_shared<relay::Settings>(station.fleet, station.fleet.relays[relay].name,
                                                     station.relay_keys);
   for (size_t i = 0; i < station.sites.size(); ++i) {
     settings->catalogue().add_decoy(station.fleet.decoys[i], station.sites[i].profile);
@@ -23,7 +23,10 @@ class Driver::Socket : public relay::Socket {
     driver.asked_.push_back({.socket = this});
     driver.outside_.connect(number_);
   }
-  ~Socket() override { driver_.asked_[number_] = {}; }
+  ~Socket() override {
+    driver_.asked_[number_] = {};
+    driver_.outside_.forget(number_);
+  }
 
   void handle(const Input& input, Instant now) {
     state_ = State::kOpen;
@@ -77,10 +80,11 @@ class Driver::Lookup : public relay::Lookup {
   uint32_t number_;
 };
 
-Driver::Driver(const sim::Station& station, Outside& outside)
+Driver::Driver(const sim::Station& station, Outside& outside, size_t relay, uint64_t seed,
+               Instant now)
     : outside_(outside),
-      shard_(settings_of(station), 0, outside, *this, random_, sim::kWallStart,
-             sim::Timeline::kStart) {}
+      random_(seed),
+      shard_(settings_of(station, relay), 0, outside, *this, random_, wall_time(now), now) {}
 
 void Driver::turn(Instant now, ByteView inputs) {
   shard_.set_wall_time(wall_time(now));

@@ -18,11 +18,14 @@ class Driver : private relay::Egress {
     virtual void read(uint32_t number, MutableBytes room) = 0;
     virtual void write(uint32_t /*number*/, ByteView /*data*/) {}
     virtual void finish(uint32_t /*number*/) {}
+    virtual void forget(uint32_t /*number*/) {}
   };
 
-  Driver(const sim::Station& station, Outside& outside);
+  Driver(const sim::Station& station, Outside& outside, size_t relay = 0, uint64_t seed = 1,
+         Instant now = sim::Timeline::kStart);
 
   void turn(Instant now, ByteView inputs);
+  void set_busy(double share) { shard_.set_busy(share); }
   [[nodiscard]] Instant next_timer() const { return shard_.next_timer(); }
   [[nodiscard]] const relay::Stats& stats() const { return shard_.stats(); }
   [[nodiscard]] Totals totals() const;
@@ -45,7 +48,7 @@ class Driver : private relay::Egress {
   Outside& outside_;
   std::vector<Asked> asked_;
   std::vector<ByteView> datagrams_;
-  crypto::Random random_{1};
+  crypto::Random random_;
   relay::Shard shard_;
 };
 

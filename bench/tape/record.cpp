@@ -8,6 +8,7 @@
 #include "tape/driver.hpp"
 #include "tape/servers.hpp"
 #include "tape/users.hpp"
+#include "web/dice.hpp"
 
 namespace refract::tape {
 namespace {
@@ -188,13 +189,8 @@ class Recorder : private Driver::Outside {
 
 }  // namespace
 
-sim::Station make_station(const Recipe& recipe) {
-  sim::Station station({.seed = recipe.seed, .taps = recipe.taps, .relays = 1, .decoys = 0});
-  station.fleet.relays[0].max_tunnels = config::Relay().max_tunnels;
-  for (config::Tap& tap : station.fleet.taps) {
-    tap.max_flows = 100'000;
-  }
-  for (const std::string& path : recipe.profiles) {
+void list_decoys(sim::Station& station, const std::vector<std::string>& profiles) {
+  for (const std::string& path : profiles) {
     const Bytes stored = to_bytes(as_bytes(io::read_file(path)));
     const cover::Profile profile = cover::Profile::parse(stored);
     const unsigned number = station.sites.size();
@@ -207,14 +203,20 @@ sim::Station make_station(const Recipe& recipe) {
         {.name = profile.host, .addresses = addresses, .profile = starter_profile(profile)});
     station.bundle.roots = station.sites.back().credentials.root;
   }
+}
+
+sim::Station make_station(const Recipe& recipe) {
+  sim::Station station({.seed = recipe.seed, .taps = recipe.taps, .relays = 1, .decoys = 0});
+  station.fleet.relays[0].max_tunnels = config::Relay().max_tunnels;
+  for (config::Tap& tap : station.fleet.taps) {
+    tap.max_flows = 100'000;
+  }
+  list_decoys(station, recipe.profiles);
   return station;
 }
 
 Bytes record(const Recipe& recipe, const sim::Station& station) {
-  crowd::Memory memory{station.bundle};
-  for (const sim::Station::Site& site : station.sites) {
-    memory.profiles.emplace_back(as_text(site.profile));
-  }
+  const crowd::Memory memory = memory_of(station);
   std::deque<Users> shares;
   while (shares.size() < kShares) {
     shares.emplace_back(memory, recipe.seed);
@@ -231,7 +233,7 @@ Bytes record(const Recipe& recipe, const sim::Station& station) {
   Recorder recorder(station);
   std::array<std::vector<Packet>, kShares> to_users;
   for (Instant until = Timeline::kStart; until < end;) {
-    until += Users::kLeastDelay;
+    until += User::kLeastDelay;
     std::array<std::future<std::vector<Packet>>, kShares> running;
     for (size_t i = 0; i < kShares; ++i) {
       running[i] = std::async(std::launch::async, &Users::run_until, &shares[i], until,

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kTicketSize = 265;
 constexpr Duration kRoundTrip = 20ms;
 constexpr size_t kWidestWindow = 512 << 10;
+constexpr size_t kPiece = 4 << 10;
 
 }  // namespace
 
@@ -64,9 +65,14 @@ void Origin::finish(uint32_t number) {
 
 void Origin::read(uint32_t number, MutableBytes room) {
   Connection& connection = connections_[number];
-  std::ranges::copy(ByteView(connection.arrived).subspan(connection.read, room.size()),
-                    room.begin());
-  connection.read += room.size();
+  connection.unread -= room.size();
+  while (!room.empty()) {
+    const ByteView output = connection.talk.output(kPiece);
+    const size_t size = std::min(output.size(), room.size());
+    std::ranges::copy(output.first(size), room.begin());
+    connection.talk.sent(size);
+    room = room.subspan(size);
+  }
   send_soon(number);
 }
 
@@ -78,25 +84,22 @@ void Origin::write(uint32_t number, ByteView data) {
 }
 
 void Origin::send_soon(uint32_t number) {
-  Connection& connection = connections_[number];
-  if (connection.talk.output().empty() || std::exchange(connection.sending, true)) {
+  Connection& asked = connections_[number];
+  if (asked.talk.unsent() == asked.unread || std::exchange(asked.sending, true)) {
     return;
   }
-  timeline_.after(kRoundTrip, [this, number, &connection] {
-    connection.sending = false;
-    Bytes& arrived = connection.arrived;
-    arrived = to_bytes(ByteView(arrived).subspan(std::exchange(connection.read, 0)));
-    const size_t before = arrived.size();
-    while (arrived.size() < connection.window && !connection.talk.output().empty()) {
-      const ByteView output = connection.talk.output();
-      const size_t size = std::min(output.size(), connection.window - arrived.size());
-      append(arrived, output.first(size));
-      connection.talk.sent(size);
+  timeline_.after(kRoundTrip, [this, number] {
+    if (!connections_.contains(number)) {
+      return;
     }
-    if (arrived.size() == connection.window) {
+    Connection& connection = connections_[number];
+    connection.sending = false;
+    const size_t before =
+        std::exchange(connection.unread, std::min(connection.talk.unsent(), connection.window));
+    if (connection.unread == connection.window) {
       connection.window = std::min(2 * connection.window, kWidestWindow);
     }
-    tell_({Input::Kind::kArrived, number, static_cast<uint32_t>(arrived.size() - before)});
+    tell_({Input::Kind::kArrived, number, static_cast<uint32_t>(connection.unread - before)});
   });
 }
 

@@ -36,12 +36,13 @@ class Origin {
   void read(uint32_t number, MutableBytes room);
   void write(uint32_t number, ByteView data);
   void finish(uint32_t number);
+  void forget(uint32_t number) { connections_.erase(number); }
 
  private:
   struct Connection {
     crowd::Talk talk{crowd::Talk::Role::kOrigin};
-    Bytes arrived;
-    size_t read = 0;
+    // Those bytes are made up only when they are read.
+    size_t unread = 0;
     size_t window = 14'480;
     bool sending = false;
   };

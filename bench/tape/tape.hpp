@@ -43,6 +43,9 @@ struct Recipe {
   std::vector<std::string> profiles;
 };
 
+// Adds a decoy for each of these files.
+void list_decoys(sim::Station& station, const std::vector<std::string>& profiles);
+
 // The simulator's station with one relay, and the lab's decoys in place of its own.
 sim::Station make_station(const Recipe& recipe);
 

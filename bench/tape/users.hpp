@@ -2,24 +2,15 @@
 
 #include <list>
 
-#include "crowd/proxy.hpp"
-#include "web/dice.hpp"
+#include "tape/user.hpp"
 
 namespace refract::tape {
 
-struct Packet {
-  Instant arrives;
-  Bytes bytes;
-};
-
 // A share of the users and their links, in a virtual time of their own. No packet crosses a link
-// faster than kLeastDelay, so shares can run that far side by side with the station.
+// faster than User::kLeastDelay, so shares can run that far side by side with the station.
 class Users {
  public:
-  static constexpr Duration kLeastDelay = 15ms;
-
   Users(const crowd::Memory& memory, uint64_t seed);
-  ~Users();
 
   // The user starts a client, and later loads one page.
   void add(unsigned number, Instant joins, Instant loads);
@@ -29,8 +20,6 @@ class Users {
   [[nodiscard]] unsigned failed() const { return failed_; }
 
  private:
-  class User;
-
   const crowd::Memory& memory_;
   uint64_t seed_;
   sim::Timeline timeline_;

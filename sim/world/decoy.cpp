@@ -1,44 +1,12 @@
 #include "sim/world/decoy.hpp"
 
-#include <fmt/format.h>
-
-#include "cover/http2.hpp"
-#include "cover/http_reader.hpp"
 #include "sim/world/network.hpp"
+#include "sim/world/page_server.hpp"
 
 namespace refract::sim {
 namespace {
 
-using tls::ContentType;
-
 constexpr Duration kIdleTimeout = 60s;
-// As in the sample profiles.
-constexpr size_t kTicketSize = 265;
-
-Bytes http1_page() {
-  const std::string head =
-      fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", Decoy::kPageSize);
-  return Writer().bytes(as_bytes(head)).bytes(Bytes(Decoy::kPageSize, 'p')).take();
-}
-
-Bytes http2_page(uint32_t stream) {
-  Writer out;
-  out.u24(1).u8(NGHTTP2_HEADERS).u8(NGHTTP2_FLAG_END_HEADERS).u32(stream).u8(0x88);
-  out.u24(Decoy::kPageSize).u8(NGHTTP2_DATA).u8(NGHTTP2_FLAG_END_STREAM).u32(stream);
-  return out.bytes(Bytes(Decoy::kPageSize, 'p')).take();
-}
-
-// With windows so wide that no upload waits.
-Bytes http2_settings() {
-  Writer out;
-  out.u24(6)
-      .u8(NGHTTP2_SETTINGS)
-      .u8(0)
-      .u32(0)
-      .u16(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE)
-      .u32(1 << 30);
-  return out.u24(4).u8(NGHTTP2_WINDOW_UPDATE).u8(0).u32(0).u32(1 << 30).take();
-}
 
 }  // namespace
 
@@ -50,12 +18,10 @@ class Decoy::Visit {
             decoy.world_.initial_seq(syn.destination, syn.source),
             [&world = decoy.world_](const tcp::Segment& sent) { world.network->from_decoy(sent); }),
         world_(decoy.world_),
-        site_(decoy.site_),
         served_from_(decoy.busy_until_),
         connection_(world_.judge.find(syn, true)),
-        tls_(site_.credentials, {.protocol = http2() ? "h2" : "http/1.1"}, decoy.random_),
-        http_(cover::HttpReader::make(site_.protocol, cover::Side::kClient)),
-        writer_(world_.timeline, [this] { socket.write(tls_.outbox().take()); }),
+        server_(decoy.site_, decoy.random_),
+        writer_(world_.timeline, [this] { socket.write(server_.take_output()); }),
         timeout_(world_.timeline, [this] { hang_up(); }) {
     socket.on.data = [this](ByteView bytes) { read(bytes); };
     socket.on.ended = [this] { hang_up(); };
@@ -65,20 +31,12 @@ class Decoy::Visit {
   Socket socket;
 
  private:
-  [[nodiscard]] bool http2() const { return site_.protocol == cover::Protocol::kHttp2; }
-
   void read(ByteView bytes) {
     const size_t from = std::exchange(received_, received_ + bytes.size());
-    while (const auto record = splitter_.next(bytes)) {
-      const bool was_established = tls_.established();
-      const auto plain = tls_.handle_record(*record);
-      if (tls_.established() && !was_established) {
-        send_tickets();
-      } else if (plain && plain->type == ContentType::kApplicationData) {
-        serve(plain->content);
-      }
+    if (!server_.read(bytes)) {
+      world_.judge.violation("P4 the decoy got a request that is not HTTP", *connection_);
     }
-    if (tls_.failed()) {
+    if (server_.failed()) {
       note_bad_record(from);
       return hang_up();
     }
@@ -103,44 +61,18 @@ class Decoy::Visit {
     }
   }
 
-  void send_tickets() {
-    for (size_t i = 0; i < (tls_.resumed() ? site_.tickets / 2 : site_.tickets); ++i) {
-      tls_.outbox().send(ContentType::kHandshake, tls_.ticket(kTicketSize));
-    }
-  }
-
-  void serve(ByteView bytes) {
-    const auto pieces = http_->read(bytes);
-    if (!pieces) {
-      return world_.judge.violation("P4 the decoy got a request that is not HTTP", *connection_);
-    }
-    if (http2() && !std::exchange(greeted_, true)) {
-      tls_.outbox().send(ContentType::kApplicationData, http2_settings());
-    }
-    for (const cover::Piece& piece : *pieces) {
-      if (piece.last && piece.kind != cover::Piece::Kind::kControl) {
-        tls_.outbox().send(ContentType::kApplicationData,
-                           http2() ? http2_page(piece.stream) : http1_page());
-      }
-    }
-  }
-
   void hang_up() {
-    socket.write(tls_.outbox().take());
+    socket.write(server_.take_output());
     socket.close();
   }
 
   World& world_;
-  const Station::Site& site_;
   Instant served_from_;
   const Connection* connection_;
-  TlsServer tls_;
-  tls::RecordSplitter splitter_;
-  std::unique_ptr<cover::HttpReader> http_;
+  PageServer server_;
   Alarm writer_;
   Alarm timeout_;
   size_t received_ = 0;
-  bool greeted_ = false;
 };
 
 Decoy::Decoy(World& world, unsigned number)

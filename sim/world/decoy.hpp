@@ -8,8 +8,6 @@ namespace refract::sim {
 // closes a connection that has been idle for as long as stock servers wait.
 class Decoy {
  public:
-  static constexpr size_t kPageSize = 3000;
-
   Decoy(World& world, unsigned number);
   ~Decoy();
 

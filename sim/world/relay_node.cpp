@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "sim/world/origin.hpp"
 #include "sim/world/tap_node.hpp"
 
@@ -14,12 +12,6 @@ namespace {
 constexpr size_t kMostWaiting = 4096;
 // The longest pause that must cost no stream.
 constexpr Duration kHarmlessPause = 3s;
-
-// On a real core, with the kernel's part. A page of the lab then takes the 22 ms that it does
-// there.
-constexpr Duration kPerFlow = 400us;
-constexpr Duration kPerMessage = 3500ns;
-constexpr Duration kBusyMemory = 200ms;
 
 }  // namespace
 
@@ -57,7 +49,7 @@ void RelayNode::boot() {
 }
 
 MutableBytes RelayNode::datagram(const Endpoint& to, size_t size) {
-  work_ += kPerMessage;
+  work_.owed += Work::kPerMessage;
   return outlet_.datagram(to, size);
 }
 
@@ -66,7 +58,7 @@ void RelayNode::handle_datagram(ByteView datagram) {
     call([this, copy = to_bytes(datagram)](Instant now) {
       const size_t flows = core_->stats().flows;
       core_->handle_datagram(copy, now);
-      work_ += core_->stats().flows > flows ? kPerFlow : kPerMessage;
+      work_.owed += core_->stats().flows > flows ? Work::kPerFlow : Work::kPerMessage;
     });
   }
 }
@@ -90,11 +82,8 @@ void RelayNode::call(std::function<void(Instant)> action) {
 // The shard does its work in an instant, and then stands still for as long as that would have
 // taken.
 void RelayNode::take_time() {
-  const auto takes = std::chrono::round<Duration>(std::exchange(work_, {}) *
-                                                  world_.scenario.capacity.relay_slowness);
-  const Duration since = world_.now() - std::exchange(worked_at_, world_.now());
-  busy_ = busy_ * std::exp(-since / (1.0 * kBusyMemory)) + takes / (1.0 * kBusyMemory);
-  core_->set_busy(std::min(busy_, 1.0));
+  const Duration takes = work_.settle(world_.scenario.capacity.relay_slowness, world_.now());
+  core_->set_busy(work_.busy());
   works_until_ = world_.now() + takes;
   alarm_.set(takes > 0s || !waiting_.empty() ? works_until_ : to_global(core_->next_timer()));
 }
@@ -106,7 +95,8 @@ void RelayNode::work_off() {
   for (const auto& action : std::exchange(waiting_, {})) {
     action(local_now());
   }
-  for (const Duration end = work_ + kSlice; core_->next_timer() <= local_now() && work_ < end;) {
+  for (const Duration end = work_.owed + kSlice;
+       core_->next_timer() <= local_now() && work_.owed < end;) {
     core_->handle_timer(local_now());
   }
   flush();

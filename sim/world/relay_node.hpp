@@ -2,6 +2,7 @@
 
 #include "relay/shard.hpp"
 #include "sim/world/backplane.hpp"
+#include "sim/world/work.hpp"
 
 namespace refract::sim {
 
@@ -56,11 +57,8 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   Instant away_until_;
   Instant failed_until_;
   bool dying_ = false;
-  // What it has done and not yet taken the time for.
-  Duration work_{};
-  Instant worked_at_;
+  Work work_;
   Instant works_until_;
-  double busy_ = 0;
   std::vector<std::function<void(Instant)>> waiting_;
 };
 

@@ -61,6 +61,17 @@ void Socket::reset() {
   vanish();
 }
 
+void Socket::forget_delivered_bytes() {
+  if (arrived_.size() == 1) {
+    in_from_ += std::ssize(in_);
+    in_ = Bytes();
+  }
+  if (acknowledged_ >= data_end()) {
+    out_from_ = data_end();
+    out_ = Bytes();
+  }
+}
+
 void Socket::handle(const tcp::Segment& segment) {
   if (received_ == 0) {
     return handle_syn(segment);
@@ -143,12 +154,14 @@ void Socket::handle_ack(const tcp::Segment& segment) {
 }
 
 void Socket::store(int64_t at, ByteView payload) {
-  if (payload.empty() || at < 1) {
+  if (payload.empty() || at < 1 || at + std::ssize(payload) <= in_from_) {
     return;
   }
+  payload = payload.subspan(std::max<int64_t>(in_from_ - at, 0));
+  at = std::max(at, in_from_);
   int64_t from = at;
   int64_t to = at + std::ssize(payload);
-  in_.resize(std::max<size_t>(in_.size(), to));
+  in_.resize(std::max<size_t>(in_.size(), to - in_from_));
   for (auto known = arrived_.begin(); known != arrived_.end();) {
     const auto [start, stop] = *known;
     if (start > to || stop < from) {
@@ -156,14 +169,14 @@ void Socket::store(int64_t at, ByteView payload) {
       continue;
     }
     for (int64_t i = std::max(start, at); i < std::min(stop, at + std::ssize(payload)); ++i) {
-      contradicted_ |= in_[i] != payload[i - at];
+      contradicted_ |= in_[i - in_from_] != payload[i - at];
     }
     from = std::min(from, start);
     to = std::max(to, stop);
     known = arrived_.erase(known);
   }
   arrived_[from] = to;
-  std::ranges::copy(payload, in_.begin() + at);
+  std::ranges::copy(payload, in_.begin() + (at - in_from_));
 }
 
 void Socket::deliver() {
@@ -172,7 +185,7 @@ void Socket::deliver() {
   received_ = whole == fin_at_ ? whole + 1 : whole;
   send(kAck, sent_);
   if (whole > before && !notified_) {
-    on.data(ByteView(in_).subspan(before, whole - before));
+    on.data(ByteView(in_).subspan(before - in_from_, whole - before));
   }
   if (heard_fin()) {
     notify_end();
@@ -200,7 +213,8 @@ int64_t Socket::send_from(int64_t at) {
   }
   const int64_t size =
       std::min(kPayload, (at < sent_ ? std::min(sent_, data_end()) : data_end()) - at);
-  send(at + size == data_end() ? kAck | tcp::kPsh : kAck, at, ByteView(out_).subspan(at - 1, size));
+  send(at + size == data_end() ? kAck | tcp::kPsh : kAck, at,
+       ByteView(out_).subspan(at - out_from_, size));
   return at + size;
 }
 

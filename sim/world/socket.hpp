@@ -28,6 +28,8 @@ class Socket {
   // Sends FIN. Data that arrives later draws a reset.
   void close();
   void reset();
+  // Saves their memory, but contradicted() no longer covers them.
+  void forget_delivered_bytes();
 
   // It has finished, and at most waits out TIME-WAIT.
   [[nodiscard]] bool over() const { return over_at_ != kNever; }
@@ -43,7 +45,7 @@ class Socket {
 
  private:
   // Positions count from each side's SYN, which is 0.
-  [[nodiscard]] int64_t data_end() const { return 1 + std::ssize(out_); }
+  [[nodiscard]] int64_t data_end() const { return out_from_ + std::ssize(out_); }
   [[nodiscard]] int64_t end() const { return data_end() + (closed_ ? 1 : 0); }
 
   void handle_syn(const tcp::Segment& segment);
@@ -70,6 +72,7 @@ class Socket {
   uint16_t ip_id_;
 
   Bytes out_;
+  int64_t out_from_ = 1;
   int64_t acknowledged_ = 0;
   int64_t sent_ = 0;
   int64_t recovering_to_ = 0;
@@ -79,6 +82,7 @@ class Socket {
   unsigned paths_ = 0;
 
   Bytes in_;
+  int64_t in_from_ = 0;
   // What has arrived, as start and end.
   std::map<int64_t, int64_t> arrived_;
   int64_t received_ = 0;

@@ -1,9 +1,9 @@
 #include "sim/world/user.hpp"
 
 #include "rehearsal/tls_server/persona.hpp"
-#include "sim/world/decoy.hpp"
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
+#include "sim/world/page_server.hpp"
 
 namespace refract::sim {
 namespace {
@@ -114,7 +114,7 @@ void User::visit_ordinarily() {
       }
     }
     socket.write(browser->tls.poll_output());
-    if (browser->received > Decoy::kPageSize) {
+    if (browser->received > PageServer::kPageSize) {
       connection->served = connection->left_by_client = true;
       socket.close();
     }

@@ -29,7 +29,10 @@ class Client : private Flow::Listener {
   // Which decoys work from this network, if that has changed. It is worth storing.
   std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
   // Null if it is bad or for none of the decoys in use.
-  const Decoy* use_profile(ByteView stored) { return decoys_.use_profile(stored); }
+  // Clients in one process can share the `parsed` form.
+  const Decoy* use_profile(ByteView stored, std::shared_ptr<const cover::Profile> parsed = {}) {
+    return decoys_.use_profile(stored, std::move(parsed));
+  }
 
   // Flows. News of a socket that has been closed is ignored.
   void handle_connected(SocketId socket, Instant now);

@@ -119,9 +119,12 @@ std::optional<Bytes> WorkingSet::poll_learned() {
   return std::exchange(learned_, false) ? std::optional(candidates_.store()) : std::nullopt;
 }
 
-const Decoy* WorkingSet::use_profile(ByteView stored) {
+const Decoy* WorkingSet::use_profile(ByteView stored,
+                                     std::shared_ptr<const cover::Profile> profile) {
   try {
-    auto profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
+    if (!profile) {
+      profile = std::make_shared<const cover::Profile>(cover::Profile::parse(stored));
+    }
     const auto found = candidates_.by_name().find(profile->host);
     if (found == candidates_.by_name().end()) {
       return nullptr;

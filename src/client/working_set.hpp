@@ -27,7 +27,7 @@ class WorkingSet {
 
   // A starter, a lasting share or a whole profile. Returns the member, if it was no starter and is
   // in use now.
-  const Decoy* use_profile(ByteView stored);
+  const Decoy* use_profile(ByteView stored, std::shared_ptr<const cover::Profile> profile = {});
   // Returns the member that took it, if any.
   const Decoy* use_share(ByteView stored, cover::ShareKind kind, Instant now);
   // The name of a decoy whose starter is to be fetched.

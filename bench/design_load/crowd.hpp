@@ -1,0 +1,59 @@
+#pragma once
+
+#include "design_load/decoys.hpp"
+#include "design_load/network.hpp"
+#include "tape/user.hpp"
+
+namespace refract::design_load {
+
+// A share of the users, with their links, their browsers and the decoys' ends of their flows.
+class Crowd : public Part {
+ public:
+  static constexpr Duration kPatience = 60s;
+
+  struct Order {
+    unsigned user = 0;
+    uint64_t page = 0;
+    Instant start;
+  };
+  struct Result {
+    Order order;
+    Instant end;
+    size_t bytes = 0;
+    std::string error;
+  };
+
+  Crowd(const sim::Station& station, const crowd::Memory& memory, Network& network, uint64_t seed);
+
+  void join(unsigned user, Instant time);
+  void load(const Order& order);
+
+  std::vector<Result> take_results() { return std::exchange(results_, {}); }
+  [[nodiscard]] unsigned leaks() const { return decoys_.leaks(); }
+  // IP bytes between users and taps, both ways.
+  [[nodiscard]] uint64_t wire_bytes() const { return wire_bytes_; }
+
+ private:
+  struct Loading {
+    Order order;
+    bool has_ended = false;
+    std::optional<crowd::Load> load;
+  };
+
+  void expect(Letter letter) override;
+  void send(Wire from, tape::Packet packet);
+  void end(uint64_t page, std::string_view error);
+  void sweep();
+
+  const crowd::Memory& memory_;
+  const Network& network_;
+  uint64_t seed_;
+  size_t number_;
+  Decoys decoys_;
+  std::map<unsigned, tape::User> users_;
+  std::map<uint64_t, Loading> loading_;
+  std::vector<Result> results_;
+  uint64_t wire_bytes_ = 0;
+};
+
+}  // namespace refract::design_load

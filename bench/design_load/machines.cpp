@@ -1,0 +1,162 @@
+#include "design_load/machines.hpp"
+
+#include <numeric>
+
+namespace refract::design_load {
+namespace {
+
+constexpr size_t kEthernetSize = 14;
+// A full shard comes back to its sockets about this often.
+constexpr Duration kShortestTurn = 50us;
+
+int64_t flows_decided(const relay::Stats& stats) {
+  return static_cast<int64_t>(std::reduce(stats.outcomes.begin(), stats.outcomes.end()));
+}
+
+}  // namespace
+
+Machine::Machine(const sim::Station& station, Network& network, uint64_t seed)
+    : station_(station),
+      network_(network),
+      place_(network.nodes.size()),
+      random_(~(seed << 32 | place_)) {
+  network.nodes.push_back(this);
+  network.has_power.push_back(false);
+}
+
+void Machine::set_power(bool on) {
+  network_.has_power[place_] = on;
+  on ? boot() : halt();
+}
+
+void Machine::flush() {
+  outlet_.flush(now());
+  departure_.set(outlet_.next_timer());
+}
+
+void Machine::Outlet::send(std::span<const backplane::Datagram> datagrams) {
+  const Network& network = machine_.network_;
+  if (!network.has_power[machine_.place_]) {
+    return;
+  }
+  for (const backplane::Datagram& each : datagrams) {
+    network.nodes.at(sim::number_of(each.to.address) - 1)
+        ->post({machine_.now() + kBackplaneDelay, machine_.place_, Wire::kBackplane,
+                to_bytes(each.bytes)});
+  }
+}
+
+void TapMachine::boot() {
+  tap::SoftTap::Sink& sink = *this;
+  core_.emplace(station_.fleet, station_.fleet.taps[place_].name, station_.tap_keys, random_.fork(),
+                sink, now(), tape::wall_time(now()));
+  alarm_.set(now());
+}
+
+void TapMachine::halt() {
+  core_.reset();
+  alarm_.set(kNever);
+}
+
+void TapMachine::expect(Letter letter) {
+  const Instant time = letter.time;
+  timeline_.at(time, [this, letter = std::move(letter)] { handle(letter); });
+}
+
+void TapMachine::handle(const Letter& letter) {
+  if (!core_) {
+    return;
+  }
+  if (letter.wire == Wire::kBackplane) {
+    core_->handle_datagram(letter.bytes, now());
+  } else {
+    frame_.assign(kEthernetSize, 2);
+    store_number(MutableBytes(frame_).last(2), letter.bytes[0] >> 4 == 4 ? 0x0800 : 0x86dd);
+    append(frame_, letter.bytes);
+    core_->handle_frame(letter.wire == Wire::kUsersSide ? Side::kClient : Side::kDecoy, frame_,
+                        now());
+  }
+  settle();
+}
+
+void TapMachine::settle() {
+  flush();
+  alarm_.set(core_->next_timer());
+}
+
+MutableBytes TapMachine::datagram(const Endpoint& to, size_t size) {
+  return outlet_.datagram(to, size);
+}
+
+void TapMachine::frame(Side toward, ByteView frame) {
+  const ByteView packet = frame.subspan(kEthernetSize);
+  const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
+  if (toward == Side::kClient) {
+    network_.crowd_of(segment.destination.address)
+        .post({now(), place_, Wire::kUsersSide, to_bytes(packet)});
+  } else {
+    network_.crowd_of(segment.source.address)
+        .post({now() + kDecoyDelay, place_, Wire::kDecoysSide, to_bytes(packet)});
+  }
+}
+
+void TapMachine::probe(uint16_t relay, const Endpoint& /*control_port*/) {
+  timeline_.after(2 * kBackplaneDelay, [this, relay] {
+    if (core_ && network_.has_power[relay - 1]) {
+      core_->handle_probe_answer(relay, true, now());
+      settle();
+    }
+  });
+}
+
+relay::Stats RelayMachine::stats() const {
+  relay::Stats sum = earlier_;
+  return driver_ ? sum += driver_->stats() : sum;
+}
+
+void RelayMachine::boot() {
+  tape::Driver::Outside& outside = *this;
+  driver_.emplace(station_, outside, place_ - station_.fleet.taps.size(), random_.u64(), now());
+  alarm_.set(now());
+}
+
+void RelayMachine::halt() {
+  const relay::Stats last = stats();
+  earlier_ = {.outcomes = last.outcomes, .endings = last.endings};
+  driver_.reset();
+  inputs_.clear();
+  alarm_.set(kNever);
+}
+
+void RelayMachine::expect(Letter letter) {
+  timeline_.at(letter.time, [this, bytes = std::move(letter.bytes)] {
+    tell({.kind = tape::Input::Kind::kDatagram, .size = static_cast<uint32_t>(bytes.size())},
+         bytes);
+  });
+}
+
+void RelayMachine::tell(const tape::Input& input, ByteView datagram) {
+  if (driver_) {
+    append(inputs_, backplane::bytes_of(input));
+    append(inputs_, datagram);
+    work_.owed += datagram.empty() ? 0s : sim::Work::kPerMessage;
+    alarm_.set(works_until_);
+  }
+}
+
+void RelayMachine::take_turn() {
+  const int64_t before = flows_decided(driver_->stats());
+  driver_->turn(now(), std::exchange(inputs_, {}));
+  flush();
+  work_.owed += sim::Work::kPerFlow * (flows_decided(driver_->stats()) - before);
+  works_until_ = now() + std::max(work_.settle(1, now()), kShortestTurn);
+  driver_->set_busy(work_.busy());
+  alarm_.set(std::max(works_until_, driver_->next_timer()));
+}
+
+MutableBytes RelayMachine::datagram(const Endpoint& to, size_t size) {
+  work_.owed += sim::Work::kPerMessage;
+  return outlet_.datagram(to, size);
+}
+
+}  // namespace refract::design_load

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "design_load/crowd.hpp"
+#include "design_load/machines.hpp"
+
+namespace refract::design_load {
+
+// Times are in seconds from the first page.
+struct Plan {
+  uint64_t seed = 1;
+  unsigned taps = 24;
+  unsigned groups = 8;
+  unsigned relays = 150;
+  unsigned tap_flows = 300'000;
+  // They take turns, and each load is of a new page.
+  unsigned users = 24'000;
+  double rate = 3000;
+  unsigned seconds = 10;
+  // The first tap and a third of the relays have no power between these times.
+  std::pair<unsigned, unsigned> outage;
+  // Between these, so many new users a second come to the last route group, for one page each.
+  std::pair<unsigned, unsigned> surge;
+  double newcomers = 0;
+  unsigned threads = 1;
+  std::vector<std::string> profiles;
+};
+
+class World {
+ public:
+  explicit World(const Plan& plan);
+
+  [[nodiscard]] bool has_loads_left() const { return ended_ < ordered_; }
+  // Returns the loads that ended in it, and the totals after it.
+  nlohmann::json run_a_second();
+
+ private:
+  void order_pages();
+  void order(unsigned user, Instant start, bool is_new);
+  void set_power_of_victims(bool on);
+  void run_until(Instant end);
+  nlohmann::json take_loads();
+  [[nodiscard]] nlohmann::json totals() const;
+
+  const Plan& plan_;
+  sim::Station station_;
+  crowd::Memory memory_;
+  Network network_;
+  std::deque<TapMachine> taps_;
+  std::deque<RelayMachine> relays_;
+  std::deque<Crowd> crowds_;
+  Threads threads_;
+  Instant now_ = sim::Timeline::kStart;
+  uint64_t ordered_ = 0;
+  uint64_t ended_ = 0;
+};
+
+}  // namespace refract::design_load
