@@ -102,5 +102,21 @@ TEST_F(ReplayTest, AFirstFlowServesOnceThoughItsRelayRestarts) {
   KNOWN_BUG(37, { EXPECT_TRUE(restarted.take<backplane::Claim>().empty()); });
 }
 
+using JoiningFlows = ReplayTest;
+
+TEST_F(JoiningFlows, ALightUsersAreTakenWhenAHeavyUsersAreRefused) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_flows = 100;
+  rig.reload(fleet);
+  ASSERT_TRUE(is_claimed(0, 0));
+  const uint64_t light = tunnel_of(talks.back());
+  ASSERT_TRUE(is_claimed(2, 0));
+  const uint64_t heavy = tunnel_of(talks.back());
+  for (uint32_t number = 4; number < 200 && is_claimed(number, heavy); ++number) {
+  }
+  ASSERT_EQ(rig.stats()[Outcome::kFlowLimit], 1);
+  EXPECT_TRUE(is_claimed(1, light));
+}
+
 }  // namespace
 }  // namespace refract::relay
