@@ -18,14 +18,15 @@ from bench.spread import inventory, judge, machine, phases
 def _inventory(folder: Path) -> inventory.Inventory:
     chosen = json.loads((folder / "options.json").read_text())
     users = chosen.pop("users")
-    return inventory.read(folder / "inventory", Options(**chosen), users)
+    settings = (f"max_tunnels = {chosen.pop('max_tunnels')}",)
+    return inventory.read(folder / "inventory", Options(**chosen, relay_settings=settings), users)
 
 
 def _prepare(args: argparse.Namespace) -> bool:
     args.folder.mkdir(parents=True)
     shutil.copy(args.inventory, args.folder / "inventory")
-    chosen = {name: getattr(args, name)
-              for name in ("clients", "groups", "routes", "seed", "visits", "users")}
+    chosen = {name: getattr(args, name) for name in
+              ("clients", "groups", "routes", "seed", "visits", "users", "max_tunnels")}
     chosen["tap_flows"] = 400_000
     (args.folder / "options.json").write_text(json.dumps(chosen))
     options = _inventory(args.folder).each_edge
@@ -66,6 +67,8 @@ def main() -> int:
     prepare.add_argument("inventory", type=Path, help="lines of ADDRESS PART...")
     prepare.add_argument("--clients", type=int, default=48, help="on each edge")
     prepare.add_argument("--users", type=int, default=400, help="in each crowd")
+    prepare.add_argument("--max-tunnels", type=int, default=20_000,
+                         help="of each relay; taps give a few a hundredth of it, then use more")
     prepare.add_argument("--groups", type=int, default=1, help="route groups")
     prepare.add_argument("--routes", choices=("symmetric", "split", "mixed"), default="mixed")
     prepare.add_argument("--seed", type=int, default=1)
