@@ -59,7 +59,7 @@ def simulate(args: argparse.Namespace, decoys: Iterable[Path]) -> Iterator[Row]:
 def _print_second(seconds: list[Row]) -> None:
     now = seconds[-1]
     before = seconds[-2] if len(seconds) > 1 else {"outcomes": {}, "wire_bytes": 0}
-    flows: Counter[str] = Counter(now["outcomes"]) - Counter(before["outcomes"])
+    flows = Counter[str](now["outcomes"]) - Counter[str](before["outcomes"])
     failed = sum(bool(load["error"]) for load in now["loads"])
     row = {"second": len(seconds), "pages": len(now["loads"]) - failed, "failed": failed,
            "Mbit": (now["wire_bytes"] - before["wire_bytes"]) * 8e-6, "won": flows["won"],
