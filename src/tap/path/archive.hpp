@@ -12,21 +12,52 @@ inline Archived* place_in_archive(Host& host, uint32_t serial) {
   return host.archived(serial % host.shared.archive_size);
 }
 
-// Keeps the packet in scratch, which lies at `at` in the frame, in place of the oldest of any flow.
-// Returns its serial, or `previous` if it is not kept.
+inline uint32_t next_serial(Host& host) { return raw::fetch_add(host.shared.archived, 1) + 1; }
+
+// The place of the oldest packet of any flow.
+inline Archived* take_place(Host& host, uint32_t serial) {
+  Archived* place = place_in_archive(host, serial);
+  if (place != nullptr) {
+    // First, so that a reader of the old packet notices.
+    raw::poke(place->serial, serial);
+    raw::fence();
+  }
+  return place;
+}
+
+// Once other processors have gone far ahead, its place would be overwritten too soon.
+inline bool has_reserved_serial(Host& host) {
+  const uint32_t serial = host.scratch.emits.reserved;
+  return serial != 0 && raw::peek(host.shared.archived) - serial < host.shared.archive_size / 64;
+}
+
+// The archive is far larger than any cache, and XDP cannot prefetch. But stores wait in the
+// background, so the next place's lines arrive while an Emit's digest is computed.
+inline void warm_archive(Host& host) {
+  constexpr size_t kLine = 64;
+  if (Archived* place =
+          has_reserved_serial(host) ? take_place(host, host.scratch.emits.reserved) : nullptr) {
+#pragma GCC unroll 24
+    for (size_t at = kLine; at < sizeof place->packet; at += kLine) {
+      raw::poke(place->packet[at], 0);
+    }
+  }
+}
+
+// Keeps the packet in scratch, which lies at `at` in the frame. Returns its serial, or `previous`
+// if it is not kept.
 inline uint32_t archive(Host& host, uint32_t previous, uint32_t at) {
   const Layout& layout = host.scratch.layout;
   if (layout.payload_size() == 0) {
     return previous;
   }
-  const uint32_t serial = raw::fetch_add(host.shared.archived, 1) + 1;
-  Archived* copy = place_in_archive(host, serial);
+  const uint32_t serial =
+      has_reserved_serial(host) ? host.scratch.emits.reserved : next_serial(host);
+  host.scratch.emits.reserved = next_serial(host);
+  Archived* copy = take_place(host, serial);
   if (copy == nullptr) {
     return previous;
   }
-  // First, so that a reader of the old packet notices.
-  raw::poke(copy->serial, serial);
-  raw::fence();
   const uint32_t size = layout.end - layout.ip;
   copy->previous = previous;
   copy->seq = layout.seq;

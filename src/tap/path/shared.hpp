@@ -439,6 +439,8 @@ struct Emits {
   // The serial of the frame whose copies are leaving, and which of them left last.
   uint32_t leaving = 0;
   uint32_t turn = 0;
+  // The place in the archive that this processor fills next, or 0.
+  uint32_t reserved = 0;
   Cuts cuts;
 };
 
