@@ -158,17 +158,25 @@ TEST_P(Holding, AcksWaitOnlyWhileTheShardAsksAndKeepTheirTimes) {
   EXPECT_FALSE(is_held(ack(5))) << "the shard has stopped asking";
 }
 
-TEST_P(Holding, DataWaitsOnlyBehindItsOwnFlowsAcks) {
+TEST_P(Holding, LongDataWaitsOnlyBehindItsOwnFlowsAcks) {
   collect();
-  EXPECT_FALSE(is_held(flow.up(0, Bytes(10))));
-  const Bytes bare = flow.packet(Side::kClient, tcp::kAck, 10, 5);
-  const Bytes full = flow.up(10, Bytes(1448));
+  EXPECT_FALSE(is_held(flow.up(0, Bytes(500))));
+  const Bytes bare = flow.packet(Side::kClient, tcp::kAck, 500, 5);
+  const Bytes full = flow.up(500, Bytes(1448));
   EXPECT_TRUE(is_held(bare));
   EXPECT_TRUE(is_held(full));
   EXPECT_THAT(collect(), ElementsAre(bare));
   EXPECT_EQ(pages_left, 1);
   EXPECT_THAT(collect(), ElementsAre(full));
-  EXPECT_FALSE(is_held(flow.up(1458, Bytes(10))));
+  EXPECT_FALSE(is_held(flow.up(1948, Bytes(500))));
+}
+
+TEST_P(Holding, ShortDataWaitsUnlessItIsASecondTry) {
+  collect();
+  const Bytes request = flow.packet(Side::kClient, tcp::kAck | tcp::kPsh, 0, 5, Bytes(400));
+  EXPECT_TRUE(is_held(request));
+  EXPECT_THAT(collect(), ElementsAre(request));
+  EXPECT_FALSE(is_held(request));
 }
 
 TEST_P(Holding, ANearDecoysAcksNeverWait) {

@@ -6,7 +6,6 @@ namespace {
 using backplane::kCollectInterval;
 
 constexpr Duration kReviewInterval = 15ms;
-constexpr size_t kLongestAck = 100;
 // ACKs come in bursts, and a page that is left behind costs another round trip.
 constexpr double kMargin = 1.5;
 constexpr size_t kMostPages = 16;
@@ -15,7 +14,8 @@ constexpr unsigned kFarewells = 4;
 }  // namespace
 
 void Collector::note(const backplane::Message& message, const Tap& tap, Instant now) {
-  if (message.header.kind != backplane::Kind::kDiverted || message.body.size() > kLongestAck) {
+  if (message.header.kind != backplane::Kind::kDiverted ||
+      message.body.size() > backplane::kLongestHeld) {
     return;
   }
   Source& source = sources_[tap.id];

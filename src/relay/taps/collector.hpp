@@ -8,7 +8,8 @@
 
 namespace refract::relay {
 
-// Has the taps that send this shard many ACKs hold them, and fetches them in pages.
+// Has the taps that send this shard many ACKs hold them, and fetches them in pages. Any short
+// packet counts as one.
 class Collector final : private Timed {
  public:
   Collector(Port& port, Timers& timers) : Timed(timers), port_(port) {}
@@ -49,7 +50,7 @@ class Collector final : private Timed {
 
   Port& port_;
   // With half as many, a round costs shard and tap together what it saves them.
-  double acks_to_start_ = 24;
+  double acks_to_start_ = 6;
   absl::btree_map<uint16_t, Source> sources_;
   // Since when the sources have counted, or kNever while no ACK comes.
   Instant counted_since_ = kNever;

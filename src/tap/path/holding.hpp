@@ -1,11 +1,12 @@
 #pragma once
 
-// A relay answers an ACK only when the decoy would have, which is milliseconds away. So a busy
-// shard has the tap hold its clients' ACKs, and collects them in pages. It must ask, because XDP
-// has no timer and can hardly lengthen a frame: the request brings the room for the reply.
+// A relay answers a packet only when the decoy would have, which is milliseconds away. So a busy
+// shard has the tap hold its clients' short ones, and collects them in pages. It must ask, because
+// XDP has no timer and can hardly lengthen a frame: the request brings the room for the reply.
 
 #include "tap/path/encapsulate.hpp"
 #include "tap/path/exchange.hpp"
+#include "wire/backplane/unpack.hpp"
 
 namespace refract::tap {
 
@@ -41,7 +42,9 @@ inline Queue::Page& page_of(Queue& queue, uint32_t serial) {
 // The decoy must be far enough for the wait, a second Collect, and the answer's way to the gate.
 inline bool can_wait(const Entry& entry, const Peer& owner, const Layout& layout) {
   constexpr Duration kBuilding = 500us;
-  return layout.payload_size() == 0 && layout.flags == Layout::kAck && entry.doubt == Instant{} &&
+  constexpr uint8_t kPush = 0x08;
+  return layout.end - layout.ip <= backplane::kLongestHeld &&
+         (layout.flags & ~kPush) == Layout::kAck && entry.doubt == Instant{} &&
          entry.path.round_trip * backplane::DecoyPath::kUnit >=
              backplane::kCollectInterval + kBuilding + 2us * owner.round_trip_us;
 }

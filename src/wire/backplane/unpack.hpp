@@ -20,6 +20,9 @@ void for_each_message(ByteView datagram, Handle handle) {
   }
 }
 
+// A tap holds packets of up to this size. Room for longer ones would cost more than it saves.
+inline constexpr size_t kLongestHeld = 512;
+
 // Calls `handle` with each packet of a Collected, as the Diverted that it would otherwise have
 // been.
 template <typename Handle>
