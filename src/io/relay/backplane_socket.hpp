@@ -26,6 +26,8 @@ class BackplaneSocket final : public backplane::Packer {
   void send_due(Instant now);
   [[nodiscard]] Instant next_sending() const { return std::min(next_timer(), retry_at_); }
 
+  // Has receive() poll the port, which puts off the port's own interrupt. Linux allows it from 6.4.
+  void set_polling(bool polls) const;
   // Reads one batch.
   void receive(const std::function<void(ByteView)>& handle);
 
