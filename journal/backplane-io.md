@@ -25,7 +25,7 @@ overloaded run, where the shard sent everything twice and joined nothing. It als
 
 AF_XDP is the cheapest, by about 2.5 ms a page, and was not kept. Each shard needs one of the card's queues for itself. It passes by the
 interface's queueing discipline, so a full ring leaves the shard only to spin or to drop, which is the likely cause of its worst windows. And no capture on the
-relay sees its frames. On a real card, where it need not copy, it is the first thing to try again. It was built for sending only:
+relay sees its frames. It [has since replaced the packet socket](shard-io.md#sending). It was built for sending only:
 receiving with it was tried in 338acd2, and needs a program and flow steering on the relay's card.
 
 In a loop that only sends, three datagrams a call, AF_XDP took 1,100 ns and the packet socket 1,490. The packet socket was no faster with whole frames and no

@@ -3,7 +3,7 @@
 ## Problem
 
 With 2 taps at 26 pages a second, 9f973d2 spends 15.1 ms of the taps on a page, beside 22.6 of the shard, on a shared Xeon virtual machine. The aim was 0.65 of that sum.
-**It is missed.** The two changes below save 0.5 to 0.8 ms by arithmetic from their own figures. No run of whole pages has confirmed that.
+**It is missed.** The digest and the scan of peers save 0.5 to 0.8 ms by arithmetic from their own figures, and the archive a tenth of the taps' time in bulk.
 
 ## The roofline
 
@@ -39,14 +39,38 @@ That is about 0.3 ms a page. The wrong guess was that the count of instructions 
 At every tick the daemon read all 4,096 places for peers, to find those that had been unlisted. 2489886 reads them only when the lists have changed. An earlier trial that skipped 31 scans
 in 32 saved 0.16% of a core for each of 24 taps, and with 2 taps the scan took 0.3 to 0.6% of a core each, or up to 0.5 ms a page. The change itself was not timed.
 
-## Not built
+## The archive
 
-- **Emits by AF_XDP or UDP segmentation.** In that profile, sending was a fifth of the shard's busy time, and nearly half of it went on allocating a socket buffer. AF_XDP needs one too where it copies,
-  and passes by the port's queueing discipline, so that control messages could not go first there.
-- **A fixed cadence.** It moves packets, and the classifier has not compared a busy shard with and without it.
+An Emit is copied to a ring of hundreds of megabytes, so every line of it comes from memory, and the next Emit's stores waited behind those. XDP has no prefetch.
+The figures are samples of the taps' programs in bulk downloads, with settings in turns of 34 ms. The first run computed a digest in the frame and ignored its value.
 
-A rough trial of both lost up to 3,900 frames on the taps' wires at 26 pages a second, against 27. **That is not traced.** The counter is of frames that a tap's XDP could not put in a veth's ring of 256.
-In one run of that trial on four shared cores, with 9 pages a second offered and seven settings in turn, the tracepoint `xdp:xdp_devmap_xmit` showed no drop in 672,000 frames. At the full rate, the time that the 256 frames
-before a drop took would tell a burst from a far end that stalled.
+| Design | Programs | All of the taps' threads |
+|---|---|---|
+| No fetching | 1,409 | 4,841 |
+| A load from the next place for each block of the digest | 1,323 | 4,929 |
+| All 24 loads before the digest | 1,345 | 5,028 |
+| 24 stores before the digest | 1,271 | 4,931 |
+| No archive, as a bound | 1,059 | 4,547 |
+| Second run, on a quiet machine: as it was | 3,619 | 10,349 |
+| **Stores, into a place that the processor has reserved** | 2,704 | 9,346 |
 
-One run of a shard among three gates shared its cores with other work and carried 1 page a second of 4, so it gave no figure.
+A load that misses stops the processor soon, and a store does not.
+
+## A cheaper MAC, not kept
+
+NH can run once in place of twice, over the words and their parity, with a plain and a weighted sum of the products. That takes 9 instructions and 2 loads for 8 bytes, and gives up 7 of 64 bits.
+
+| Samples, in two runs | Digest | Programs |
+|---|---|---|
+| **As it is** | 421, 355 | 1,479, 1,307 |
+| One pass, in assembly | 288, 227 | 1,412, 1,184 |
+| And over the frame itself, with no copy | 267, 257 | 1,361, 1,253 |
+| And SipHash over three words, not seven | 312, 265 | 1,348, 1,236 |
+
+All three together are 2% of the taps, since the archive's lines then arrive too late. In C++ the one pass was slower than the two: the compiler cleared half a register with four shifts.
+
+## What is left
+
+The programs are now under a third of the taps' time. The veth's copy, its polling and forking are half, and most of that is a fresh, zeroed page for each frame that XDP redirects.
+On an EPYC with four cores for two taps, at 30 pages a second, 16 of 34 ms a page went on waking those cores. That is a cost for each second, not for each page, and the rig's polling threads set it.
+[shard-io.md](shard-io.md) has the holding of short packets, and the frames that the rig's wires lose.
