@@ -54,6 +54,7 @@ class BackplaneSocket final : public backplane::Packer {
   uint8_t* borrow(const Endpoint& to) override;
   void give_back(uint8_t* room) override;
   void send(std::span<const backplane::Datagram> datagrams) override;
+  Way& way_to(const Endpoint& tap) { return ways_[raw::load<uint32_t>(tap.address.raw().data())]; }
   void review(Way& way, const IpAddress& tap);
   void flush_frames();
 
@@ -61,7 +62,7 @@ class BackplaneSocket final : public backplane::Packer {
   Descriptor socket_;
   FrameSenders senders_;
   Instant retry_at_ = kNever;
-  absl::flat_hash_map<IpAddress, Way> ways_;
+  absl::flat_hash_map<uint32_t, Way> ways_;
   Bytes incoming_;
   // Set up once, since a batch is mostly far from full.
   std::array<Slot, kBatch> slots_;

@@ -49,6 +49,7 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
     turn_ = std::min(turn_, kLongestLeaseTurn);
   }
   const bool is_running = !taps_.empty();
+  by_id_.clear();
   std::erase_if(taps_, [&](const auto& known) {
     return std::ranges::find(taps, known.first, &Listed::id) == taps.end();
   });
@@ -56,6 +57,8 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   for (const Listed& listed : taps) {
     places[listed.id] = {listed.roster_part, listed.region};
     Tap& tap = taps_[listed.id];
+    by_id_.resize(std::max<size_t>(by_id_.size(), listed.id + 1));
+    by_id_[listed.id] = &tap;
     tap.was_added |= is_running && tap.id == 0;
     // Another address may be another machine, and the old one's word then counts for nothing.
     if (tap.channel.boot == 0 || tap.answered_at.address != listed.endpoint.address) {
@@ -94,11 +97,6 @@ void Port::review_roster() {
       tap.caught_up = 0;
     }
   }
-}
-
-Tap* Port::find(uint16_t id) {
-  const auto found = taps_.find(id);
-  return found == taps_.end() ? nullptr : &found->second;
 }
 
 void Port::overlook_losses() {

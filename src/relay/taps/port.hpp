@@ -35,7 +35,7 @@ class Port {
   // Taps that stay keep their state and their place in memory. `shards` counts the whole fleet's.
   void set_taps(std::span<const Listed> taps, size_t shards = 1);
   [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
-  [[nodiscard]] Tap* find(uint16_t id);
+  [[nodiscard]] Tap* find(uint16_t id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
   // Over all regions.
   [[nodiscard]] uint16_t roster() const { return roster_; }
 
@@ -92,6 +92,8 @@ class Port {
   backplane::Sink& sink_;
   uint8_t last_shard_;
   std::map<uint16_t, Tap> taps_;
+  // Every packet looks its tap up.
+  std::vector<Tap*> by_id_;
   std::map<uint16_t, size_t> claims_;
   Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
