@@ -9,7 +9,24 @@ with `REFRACT_ROUNDS=yes`, and bulk downloads stood in for a full shard. That ma
 
 ## Where the time goes
 
-@TABLE@
+`./run bench relay --only pages --taps 2 --seed 4711 --rates 30 --profile` on a 32-core EPYC virtual machine with Linux 6.18, in plain builds, twice in turn. The figures are ms a page.
+In all but the last run the shard began to ration, which makes a page dearer, so only that one carried the load. The floors are estimates for the faster Xeon.
+
+| | 4ca8f827, first run | b1abebaf: AF_XDP and rounds | Floor |
+|---|---|---|---|
+| Pages a second | 20.3 | 24.6, 29.7 | |
+| Sending | 5.1 | 3.2, 2.6 | 1.3, the loop below; 0.25 with a card that segments |
+| The kernel's receiving: ports, TCP and UDP | 8.0 | 6.3, 4.9 | 2.9 with the reads of destinations, as HAProxy pays |
+| Reads of destinations | 2.2 | 1.8, 1.3 | |
+| Reads of the backplane | 1.7 | 1.1, 1.0 | 0.3, a guess |
+| Other socket calls | 1.3 | 1.2, 1.0 | |
+| Interrupts and sleeps | 3.3 | 2.7, 2.3 | 0.3, a spinning shard |
+| Ciphers, MACs and sums | 2.9 | 3.1, 2.7 | 0.45, one fused pass with AVX-512 |
+| Copies | 1.3 | 1.2, 1.0 | 0.7 |
+| **All of these** | **25.8** | **20.6, 16.8** | |
+| The relay's logic, the same in both | 15.2 | 13.8, 11.2 | |
+
+Against the logic in the same run, that is 1.70 before and 1.49 and 1.50 after. Holding and polling came later, and take about a quarter more off on the Xeon. **So the half is missed.**
 
 ## Sending
 
