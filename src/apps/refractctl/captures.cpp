@@ -22,10 +22,11 @@ struct Opened {
   std::optional<io::CaptureFile::Frame> frame;
 };
 
-bool uses_only_get(const cover::Transcript& transcript) {
-  return std::ranges::all_of(transcript.events.client, [](const cover::Event& event) {
-    return std::ranges::all_of(event.pieces, [](const cover::Piece& piece) {
-      return !piece.head || piece.head->method == "GET";
+bool keeps_to(Methods methods, const cover::Transcript& transcript) {
+  return std::ranges::all_of(transcript.events.client, [&](const cover::Event& event) {
+    return std::ranges::all_of(event.pieces, [&](const cover::Piece& piece) {
+      return !piece.head || methods == Methods::kAny || piece.head->method == "GET" ||
+             (methods == Methods::kGetAndPost && piece.head->method == "POST");
     });
   });
 }
@@ -62,11 +63,11 @@ class Series {
     }
   }
 
-  void teach(cover::Learner& learner, bool only_get) {
+  void teach(cover::Learner& learner, Methods methods) {
     const auto add = [&](cover::Dissector::Result result) {
-      if (const size_t count =
-              only_get ? std::erase_if(result.transcripts, std::not_fn(uses_only_get)) : 0) {
-        result.skipped["used another method than GET"] += count;
+      if (const size_t count = std::erase_if(
+              result.transcripts, [&](const auto& visit) { return !keeps_to(methods, visit); })) {
+        result.skipped["used a method that the site has not agreed to"] += count;
       }
       learner.add(std::move(result));
     };
@@ -93,7 +94,7 @@ class Series {
 }  // namespace
 
 cover::Learner::Result learn_from(const std::string& host, const std::vector<std::string>& captures,
-                                  const std::vector<std::string>& key_logs, bool only_get) {
+                                  const std::vector<std::string>& key_logs, Methods methods) {
   cover::KeyLog keys;
   size_t secrets = 0;
   for (const std::string& path : key_logs) {
@@ -119,7 +120,7 @@ cover::Learner::Result learn_from(const std::string& host, const std::vector<std
   }
   cover::Learner learner(host);
   for (; !all.empty(); all.pop_front()) {
-    all.front().teach(learner, only_get);
+    all.front().teach(learner, methods);
   }
   try {
     cover::Learner::Result result = std::move(learner).finish();

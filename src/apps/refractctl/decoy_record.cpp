@@ -66,6 +66,9 @@ std::optional<cover::Profile> visit_site(const Examiner& examiner, const std::st
     const Examiner latest(examiner.files);
     latest.require_consent(record.embedder);
     listed_decoy(latest.fleet, host);
+    if (record_of(latest.files, host).consent != record.consent) {
+      throw Error("its consent has changed");
+    }
   });
 } catch (const std::exception& error) {
   report("failed", host, error.what());

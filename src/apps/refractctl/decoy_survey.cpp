@@ -18,6 +18,7 @@
 #include "config/site_name.hpp"
 #include "cover/profile.hpp"
 #include "io/survey/browsing.hpp"
+#include "io/survey/extension.hpp"
 #include "io/survey/verdict.hpp"
 
 namespace refract::ctl {
@@ -140,22 +141,13 @@ SurveyOptions options_for(const SiteRecord& record, const Options& options) {
           pick("visits", &SurveyOptions::visits),
           pick("pause", &SurveyOptions::pause),
           record.cookie_bytes,
-          pick("seconds", &SurveyOptions::timeout_seconds)};
+          pick("seconds", &SurveyOptions::timeout_seconds),
+          record.consent};
 }
 
-// Surveys of 0.3.0 let a page's scripts send anything, and users repeat what a profile holds.
-bool holds_only_get(const io::Path& stored) try {
-  const cover::Profile profile = cover::Profile::parse(as_bytes(io::read_file(stored)));
-  const auto is_other = [&](const cover::Part& part) {
-    return part.kind == cover::Part::Kind::kHead && !profile.texts[part.text].starts_with("GET ");
-  };
-  const auto has_other = [&](const cover::Scene& scene) {
-    return std::ranges::any_of(scene.parts, is_other);
-  };
-  return std::ranges::none_of(profile.recordings, [&](const cover::Recording& visit) {
-    return std::ranges::any_of(visit.scenes.client, has_other) ||
-           std::ranges::any_of(visit.scenes.server, has_other) || has_other(visit.ending);
-  });
+// Users repeat what a profile holds. A consent may have ended, and surveys of 0.3.0 asked for none.
+bool file_holds_only_get(const io::Path& stored) try {
+  return holds_only_get(cover::Profile::parse(as_bytes(io::read_file(stored))));
 } catch (const Error&) {
   // A bad file is check_fleet()'s to report, unless the survey replaces it.
   return true;
@@ -169,9 +161,11 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
     job.embedding = embedding_of(*record);
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
-  const bool posts = record && job.table && !holds_only_get(files.resolve(job.table->profile));
-  job.found = survey_site(examiner, job.host, options, job.table && !posts ? record : std::nullopt,
-                          job.table, job.in_use, job.embedding);
+  const bool posts = record && job.table && !options.consent.posts &&
+                     !file_holds_only_get(files.resolve(job.table->profile));
+  const bool may_stand = record && job.table && !posts && record->consent == options.consent;
+  job.found = survey_site(examiner, job.host, options, may_stand ? record : std::nullopt, job.table,
+                          job.in_use, job.embedding);
   job.found->news.insert(0, posts ? "its profile held requests other than GET; " : "");
   const bool learned = !job.found->profile.empty();
   const std::string move =
@@ -231,6 +225,7 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
     }
   }
   options.port = SurveyOptions().port;
+  options.consent = {};
   run_all(files, more, examiner, options, true);
   std::ranges::copy_if(more, std::back_inserter(jobs), &Job::passed);
 }
@@ -287,8 +282,27 @@ size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_
   return dropped;
 }
 
-void survey(const io::FleetFiles& files, const Options& options) {
+void check_consent(const Examiner& examiner, Options& options) {
+  auto& [posts, page, samples] = options.consent;
+  if (posts && (options.hosts.size() != 1 || !options.file.empty())) {
+    throw Error("--consent is one owner's, so name one site, and no --file");
+  }
+  if (posts && examiner.persona.name != "chromium") {
+    throw Error(
+        "--consent needs the persona chromium, since only a site's own pages may send POST");
+  }
+  if (!page.empty() || !samples.empty()) {
+    if (!page.starts_with('/')) {
+      throw Error("--upload-page is a path on the site, such as /upload");
+    }
+    io::samples_in(samples);
+    samples = std::filesystem::canonical(samples);
+  }
+}
+
+void survey(const io::FleetFiles& files, Options options) {
   const Examiner examiner(files);
+  check_consent(examiner, options);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
   std::vector<Job> jobs;
   {
@@ -363,6 +377,21 @@ void add_decoy_survey(CLI::App& app) {
                    "The longest of a server's timeouts to wait for")
       ->check(CLI::Range(1, 3600));
   command->add_option("--at-once", options->at_once, "How many sites")->check(CLI::Range(1, 256));
+  CLI::Option* consent =
+      command
+          ->add_flag(
+              "--consent", options->consent.posts,
+              "The site's owner has agreed to POSTs: its pages' own, and users' with random bodies")
+          ->disable_flag_override();
+  CLI::Option* page =
+      command
+          ->add_option("--upload-page", options->consent.upload_page, "Its page that takes a file")
+          ->type_name("PATH");
+  CLI::Option* samples = command
+                             ->add_option("--samples", options->consent.samples,
+                                          "Files such as its visitors send, to be uploaded there")
+                             ->type_name("FOLDER");
+  page->needs(consent, samples->needs(page));
   command->callback([=] {
     for (const CLI::Option* option : command->parse_order()) {
       options->given.insert(option->get_single_name());

@@ -12,6 +12,7 @@
 #include "cover/request_writer.hpp"
 #include "cover/summary.hpp"
 #include "io/survey/browsing.hpp"
+#include "io/survey/extension.hpp"
 #include "io/survey/limits_probe.hpp"
 #include "io/survey/profile_size.hpp"
 #include "io/survey/verdict.hpp"
@@ -55,7 +56,8 @@ std::optional<std::string> change_in(const Drift& drift, const SiteRecord& was,
 std::string describe(const cover::Profile& profile) {
   const cover::Summary mean = cover::summarise(profile, 200);
   const uint64_t kilobytes = mean.bytes.server / 1000;
-  const char* use = kilobytes >= 500     ? "downloads and video"
+  const char* use = mean.bytes.client > std::max<uint64_t>(mean.bytes.server, 10'000) ? "uploads"
+                    : kilobytes >= 500   ? "downloads and video"
                     : kilobytes >= 100   ? "pages"
                     : mean.requests >= 5 ? "opening connections and short requests"
                                          : "chat and idle tunnels";
@@ -94,6 +96,14 @@ std::map<std::string, Embedding> most_embedded(const std::string& site,
   return most;
 }
 
+std::string left_out(const cover::Learner::Result& learned) {
+  std::string text;
+  for (const auto& [reason, count] : learned.skipped) {
+    text += fmt::format("; {} {}", count, reason);
+  }
+  return text;
+}
+
 // Most of what can fail here is ours: the browser, the capture, or the room for it.
 cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Habits& habits,
                                     Surveyed& found) try {
@@ -105,10 +115,11 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
     found.embedded = most_embedded(site.host, browsing, habits.visits);
   }
   cover::Learner::Result learned =
-      learn_from(site.host, {browsing.capture()}, {browsing.key_log()}, true);
+      learn_from(site.host, {browsing.capture()}, {browsing.key_log()},
+                 habits.may_post_to.empty() ? Methods::kGet : Methods::kGetAndPost);
   if (learned.visits < kLeastVisits) {
-    throw Error("only {} of them could be used, and a profile needs {}", learned.visits,
-                kLeastVisits);
+    throw Error("only {} of them could be used, and a profile needs {}{}", learned.visits,
+                kLeastVisits, left_out(learned));
   }
   return learned;
 } catch (const std::exception& error) {
@@ -158,6 +169,12 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   cover::Profile profile = cover::Profile::parse(learned.profile);
   if (const auto flaw = flaw_of(profile, site.persona)) {
     throw Error("{}", *flaw);
+  }
+  if (!habits.samples.empty() && holds_only_get(profile)) {
+    throw Error(
+        "no upload to this host was learned from {}, which needs an <input type=file> that works "
+        "with no login{}",
+        habits.upload_page, left_out(learned));
   }
   profile.yardstick_ns = yardstick / 1ns;
   return profile;
@@ -285,7 +302,15 @@ io::Browsing::Habits plan_visits(io::Crawler& crawler, const Embedding& embeddin
   for (const std::string& url : embedding.pages) {
     pages.push_back({url});
   }
-  return {has_pages ? crawl.pages : pages, cookies_for(crawler, record)};
+  io::Browsing::Habits habits{has_pages ? crawl.pages : pages, cookies_for(crawler, record)};
+  if (const Consent& consent = record.consent; consent.posts) {
+    habits.may_post_to = crawler.front_page();
+    if (!consent.upload_page.empty()) {
+      habits.upload_page = crawler.front_page() + consent.upload_page.substr(1);
+      habits.samples = io::samples_in(consent.samples);
+    }
+  }
+  return habits;
 }
 
 // The first of its listed addresses that answers.
@@ -336,6 +361,19 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
 }
 
 }  // namespace
+
+bool holds_only_get(const cover::Profile& profile) {
+  const auto is_other = [&](const cover::Part& part) {
+    return part.kind == cover::Part::Kind::kHead && !profile.texts[part.text].starts_with("GET ");
+  };
+  const auto has_other = [&](const cover::Scene& scene) {
+    return std::ranges::any_of(scene.parts, is_other);
+  };
+  return std::ranges::none_of(profile.recordings, [&](const cover::Recording& visit) {
+    return std::ranges::any_of(visit.scenes.client, has_other) ||
+           std::ranges::any_of(visit.scenes.server, has_other) || has_other(visit.ending);
+  });
+}
 
 Embedding embedding_of(const SiteRecord& record) {
   Embedding embedding{record.embedder, record.pages};

@@ -7,6 +7,17 @@
 
 namespace refract::ctl {
 
+// What a site's owner has agreed to beyond GET.
+struct Consent {
+  bool posts = false;
+  // The path of a page that takes a file, and a folder of files to give it. Both or none.
+  std::string upload_page;
+  std::string samples;
+
+  bool operator==(const Consent&) const = default;
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Consent, posts, upload_page, samples)
+};
+
 struct SurveyOptions {
   uint16_t port = 443;
   double relay_ms = 1;
@@ -14,6 +25,7 @@ struct SurveyOptions {
   double pause = 2;
   size_t cookie_bytes = 0;
   unsigned timeout_seconds = 330;
+  Consent consent;
 };
 
 // How a site is surveyed, and what it was like when it was last learned.
@@ -30,8 +42,8 @@ struct SiteRecord : SurveyOptions {
   std::set<std::string> pages;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
-                                              cookie_bytes, timeout_seconds, learned, traits, sizes,
-                                              doubted, embedder, pages)
+                                              cookie_bytes, timeout_seconds, consent, learned,
+                                              traits, sizes, doubted, embedder, pages)
 };
 
 // How a host is visited that has no pages of its own. Without a site, it has.
@@ -58,6 +70,8 @@ struct Surveyed {
   // By name, the few other hosts that most visits reached.
   std::map<std::string, Embedding> embedded;
 };
+
+bool holds_only_get(const cover::Profile& profile);
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,
 // if that fails; io::Unfit is the one kind that unlists. It is `in_use` if users may hold it.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/survey/child.hpp"
+#include "io/survey/extension.hpp"
 #include "io/survey/net_log.hpp"
 #include "io/survey/recorder.hpp"
 #include "io/system/clock.hpp"
@@ -19,30 +20,13 @@ constexpr Duration kLastPackets = 100ms;
 // A reader who stays gives the browser this long, and then reads for up to so many pauses.
 constexpr Duration kLoading = 4s;
 constexpr int kLongestStay = 10;
+constexpr Duration kUploadIsOver = 1s;
 constexpr uid_t kNobody = 65534;
 
 // What a person on Linux sends, where the headless browser would name itself.
 constexpr std::string_view kUserAgent =
     "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 "
     "Safari/537.36";
-
-// A page's scripts may send anything, and the site has agreed to nothing. So an extension blocks
-// all but GET. Chromium does not wait for its rules, so each visit starts at a name that leads
-// nowhere, and only the last rule takes it on to the site.
-constexpr std::string_view kEntrance = "filter.invalid";
-constexpr std::string_view kFilterManifest = R"({
-  "name": "GET only", "version": "1", "manifest_version": 3,
-  "permissions": ["declarativeNetRequest"], "host_permissions": ["<all_urls>"],
-  "declarative_net_request": {"rule_resources": [{"id": "get", "enabled": true, "path": "rules.json"}]}
-})";
-constexpr std::string_view kFilterRules = R"([
-  {"id": 1, "action": {"type": "block"}, "condition": {"excludedRequestMethods": ["get"]}},
-  {"id": 2, "action": {"type": "block"},
-   "condition": {"excludedRequestMethods": ["get"], "resourceTypes": ["main_frame"]}},
-  {"id": 3, "action": {"type": "redirect", "redirect": {"regexSubstitution": "\\1"}},
-   "condition": {"regexFilter": "^https://[^/]*/(.*)$", "requestDomains": ["filter.invalid"],
-                 "resourceTypes": ["main_frame"]}}
-])";
 
 std::string program_of(const tls::Persona& persona) {
   if (persona.name != "chromium" && persona.name != "libcurl") {
@@ -87,11 +71,25 @@ struct Reading {
   bool returns = false;
   // For how long the page stays open, and makes its own calls. Zero: only until it has loaded.
   Duration stay{};
+  // The file that the page is given to send. The stay then counts from the last packet.
+  Path upload;
 };
+
+Reading draw_reading(const Browsing::Habits& habits, size_t turn, crypto::Random& random) {
+  if (!habits.samples.empty() && turn % 2 == 0) {
+    return {habits.upload_page, false, std::max(habits.pause, kUploadIsOver),
+            habits.samples[random.below(habits.samples.size())]};
+  }
+  return {
+      draw_page(habits, random).url, turn % 4 == 3,
+      random.below(2) == 0 || habits.pause == 0s
+          ? 0s
+          : kLoading + std::chrono::round<Duration>(habits.pause * kLongestStay * random.unit())};
+}
 
 // One profile for all visits keeps the site's cookies.
 Command chromium_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
-                       const Reading& reading) {
+                       const Path& extension, const Reading& reading) {
   Command command{"chromium",
                   "--headless",
                   "--disable-gpu",
@@ -105,7 +103,7 @@ Command chromium_visit(const Site& site, const Browsing::Habits& habits, const P
                   "--disk-cache-dir=" + (reading.returns ? folder / "cache" : "/dev/null").string(),
                   "--log-net-log=" + (folder / "net.json").string(),
                   "--user-data-dir=" + (folder / "browser").string(),
-                  "--load-extension=" + (folder / "filter").string(),
+                  "--load-extension=" + extension.string(),
                   fmt::format("--user-agent={}", kUserAgent),
                   fmt::format("--host-resolver-rules=MAP {} {}, MAP {} ~NOTFOUND", site.host,
                               site.address.to_string(), kEntrance)};
@@ -133,6 +131,12 @@ Browsing::Folder::~Folder() {
   remove_all(path, ignored);
 }
 
+void Browsing::Folder::hand_over() const {
+  if (geteuid() == 0) {
+    checked(chown(path.c_str(), kNobody, kNobody), "hand over a temporary folder");
+  }
+}
+
 void Browsing::check_host(const tls::Persona& persona) {
   const Child program({program_of(persona), "--version"});
   const Recorder recorder(*Endpoint::parse("127.0.0.1:1"), "/dev/null");
@@ -141,15 +145,8 @@ void Browsing::check_host(const tls::Persona& persona) {
 Browsing::Browsing(const Site& site, const Habits& habits) {
   const bool browser = program_of(site.persona) == "chromium";
   write_file(folder_.path / "roots.pem", habits.roots);
-  const Path filter = folder_.path / "filter";
-  write_file(filter / "manifest.json", kFilterManifest);
-  write_file(filter / "rules.json", kFilterRules);
   const Recorder recorder(site.address, capture());
-  if (geteuid() == 0) {
-    for (const Path& folder : {filter, folder_.path}) {
-      checked(chown(folder.c_str(), kNobody, kNobody), "hand over a temporary folder");
-    }
-  }
+  folder_.hand_over();
   crypto::Random random = system_random();
   if (browser) {
     browse(site, habits, random);
@@ -163,18 +160,21 @@ Browsing::Browsing(const Site& site, const Habits& habits) {
 }
 
 void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& random) {
-  run(chromium_visit(site, habits, folder_.path, {habits.pages.front().url, true}));
+  const auto read = [&](const Reading& reading) {
+    const Folder extension;
+    Extension{habits.may_post_to, reading.upload}.write_to(extension.path);
+    extension.hand_over();
+    run(chromium_visit(site, habits, folder_.path, extension.path, reading), reading.stay,
+        !reading.upload.empty());
+  };
+  read({habits.pages.front().url, true});
   // That visit only fetched the cookies, and began the cache.
   remove(key_log());
   // A returning reader may make no connection at all, so those come on top.
   for (size_t i = 0; i < habits.visits * 4 / 3; ++i) {
-    const Reading reading{
-        draw_page(habits, random).url, i % 4 == 3,
-        random.below(2) == 0 || habits.pause == 0s
-            ? 0s
-            : kLoading + std::chrono::round<Duration>(habits.pause * kLongestStay * random.unit())};
+    const Reading reading = draw_reading(habits, i, random);
     habits.before_each();
-    run(chromium_visit(site, habits, folder_.path, reading), reading.stay);
+    read(reading);
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
     const Path log = folder_.path / "net.json";
     for (auto& [host, files] :
@@ -190,7 +190,7 @@ void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& ra
 }
 
 // What a site sends must not run with the rights to read the station's keys.
-void Browsing::run(std::vector<std::string> command, Duration stay) const {
+void Browsing::run(std::vector<std::string> command, Duration stay, bool until_quiet) const {
   command.insert(command.begin(),
                  {"env", "HOME=" + folder_.path.string(), "SSLKEYLOGFILE=" + key_log().string()});
   if (geteuid() == 0) {
@@ -201,15 +201,18 @@ void Browsing::run(std::vector<std::string> command, Duration stay) const {
   const auto keys = file_size(key_log(), missing);
   const Child child(std::move(command));
   Instant leaving = kNever;
+  uintmax_t captured = 0;
   for (const Instant deadline = now() + stay + kLongestVisit;
        child.running() && now() < deadline;) {
     // From its first handshake on, since a busy machine is slow to start a browser.
     if (stay > 0s && file_size(key_log(), missing) != keys) {
-      leaving = now() + std::exchange(stay, 0s);
+      const auto before = std::exchange(captured, file_size(capture(), missing));
+      leaving = until_quiet && captured != before ? now() + stay : std::min(leaving, now() + stay);
     }
     if (now() >= leaving) {
       child.ask_to_end();
       leaving = kNever;
+      stay = 0s;
     }
     std::this_thread::sleep_for(20ms);
   }

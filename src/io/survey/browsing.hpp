@@ -23,6 +23,11 @@ class Browsing {
     std::string roots;
     size_t visits = 0;
     Duration pause{};
+    // "https://HOST/" of a site that has consented to POST, or empty.
+    std::string may_post_to;
+    // If there are any, half of the visits give one of these files to that page.
+    std::vector<Path> samples;
+    std::string upload_page;
     // It may throw, to end the visits.
     std::function<void()> before_each = [] {};
   };
@@ -50,12 +55,16 @@ class Browsing {
     Folder(const Folder&) = delete;
     ~Folder();
 
+    // To the browser's user. Nothing is written in it afterwards.
+    void hand_over() const;
+
     Path path;
   };
 
   void browse(const Site& site, const Habits& habits, crypto::Random& random);
-  // After `stay`, unless that is zero, the program is asked to end.
-  void run(std::vector<std::string> command, Duration stay = {}) const;
+  // After `stay`, unless that is zero, the program is asked to end. With `until_quiet`, each packet
+  // starts the stay anew.
+  void run(std::vector<std::string> command, Duration stay = {}, bool until_quiet = false) const;
 
   Folder folder_;
   std::map<std::string, Embedded> embedded_;
