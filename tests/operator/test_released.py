@@ -14,9 +14,10 @@ from test_refractctl import padded
 # Of each: its publisher, and how many relays and decoys it has.
 RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
             "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3),
-            "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3)}
+            "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3),
+            "0.4.0": ("eee1-64f1-6023-f1d0-61c5-3fa7-994a-d47b", 2, 3)}
 STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
-             "0.3.0": "2027-01-06 12:00:00"}
+             "0.3.0": "2027-01-06 12:00:00", "0.4.0": "2027-01-08 20:00:00"}
 
 
 def sealed(release, *command):
@@ -66,6 +67,13 @@ def test_the_station_opens_unchanged(stored):
     assert contents(stored / "station") == before
 
 
+def test_every_profile_holds_what_it_did(stored):
+    """shown.txt is what the refractctl of 0.4.0 printed: each one's id, and a mean of its draws."""
+    files = sorted([*stored.glob("station/**/*.profile"), *stored.glob("client/profiles/*")])
+    shown = "".join(ctl(stored, "profile", "show", file) for file in files)
+    assert shown == (stored / "shown.txt").read_text()
+
+
 def test_the_client_starts_from_its_folder_and_keeps_what_is_in_it(stored):
     state = stored / "client"
     before = contents(state)
@@ -107,8 +115,15 @@ HOST = """
 """
 
 
-@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def remembered_by_tap(stored):
+    """Relays and decoys, of which 0.4.0's record has two that its fleet file no longer lists."""
+    return {line for record in stored.glob("tap0/*.record")
+            for line in record.read_text().splitlines() if not line.startswith("port")}
+
+
+@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0"], indirect=True)
 def test_exported_nodes_start_and_take_orders(stored):
+    remembered = remembered_by_tap(stored)
     with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=stored,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as host:
         assert host.stdout.readline()
@@ -130,6 +145,24 @@ def test_exported_nodes_start_and_take_orders(stored):
             assert done.returncode == 0, done.stderr
         assert answering() == {"tap0", "relay0"}
     assert {key.name for key in stored.glob("*/keys/*-[12].key")} == {"tag-2.key", "relay-2.key"}
+    assert remembered_by_tap(stored) >= remembered
+
+
+@pytest.mark.parametrize("stored", ["0.4.0"], indirect=True)
+def test_a_change_keeps_the_folders_history_and_its_opt_out(stored):
+    def state():
+        name, rest = (stored / "station/state.txt").read_text().split("\n", 1)
+        return name, json.loads(rest)
+
+    for key in stored.glob("station/keys/node-*"):
+        key.unlink()
+    name, before = state()
+    ctl(stored, "bundle")
+    after = state()[1]
+    assert after["earlier"] == [*before["earlier"], name] and after["serial"] > before["serial"]
+    for field in before.keys() - {"earlier", "serial", "files", "sound"}:
+        assert after[field] == before[field], field
+    assert "opted out    c25c728040d45ba4" in ctl(stored, "bundle", "show", "bundle.txt")
 
 
 @pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
