@@ -50,32 +50,6 @@ class Operator:
         kill = ["strace", "-e", f"inject=fsync:signal=KILL:when={step}"]
         return "killed by SIGKILL" in self.run(*words, under=kill).stderr
 
-    @contextmanager
-    def with_unfit_site(self):
-        """Gives surveys the care of a site, on this host, that asks robots to stay away."""
-        site, fleet = self.decoys()[0], self.folder / "fleet.toml"
-        fleet.write_text(fleet.read_text().replace(f'"{site["addresses"][0]}"', '"198.19.128.1"'))
-        (self.folder / "surveys").mkdir()
-        (self.folder / f"surveys/{site['name']}.json").write_text('{"relay_ms": -9, "pause": 0}')
-        (self.root / "robots.txt").write_text("User-agent: *\nDisallow: /\n")
-        subprocess.run([*on_day("2020-01-01 00:00:00"), "openssl", "req", "-x509", "-days", "9999",
-                        "-noenc", "-newkey", "rsa:2048", "-keyout", "site.key", "-out", "site.pem",
-                        "-subj", "/CN=site", "-addext", f"subjectAltName=DNS:{site['name']}"],
-                       cwd=self.root, check=True)
-        with open(self.folder / tomllib.loads(fleet.read_text())["station"]["roots"], "a") as roots:
-            roots.write((self.root / "site.pem").read_text())
-        inside = ["nsenter", f"--net=/proc/{self.host.pid}/ns/net"]
-        subprocess.run([*inside, *"ip route replace local 198.19.128.1 dev lo".split(),
-                        "congctl", "cubic"], check=True)
-        command = [*inside, "openssl", "s_server",
-                   "-accept", "198.19.128.1:443", "-cert", "site.pem", "-key", "site.key", "-WWW"]
-        with subprocess.Popen(command, cwd=self.root, stdout=subprocess.PIPE, text=True) as server:
-            try:
-                assert any("ACCEPT" in line for line in server.stdout)
-                yield
-            finally:
-                server.kill()
-
     def give_up_relays_branch(self, relays_change, taps_change):
         self("apply")
         self.back_up()

@@ -41,18 +41,6 @@ def test_a_rotation_that_is_resumed_says_that_its_key_is_not_new(ctl):
     assert "station key  3" in ctl.handed_out()
 
 
-def test_a_survey_unlists_nothing_while_a_node_may_not_know_the_setting(ctl):
-    with ctl.with_unfit_site():
-        assert "may be too old" in ctl("decoy", "survey", ok=False)
-        assert "may be too old" not in ctl("decoy", "survey", ok=False)
-
-
-def test_a_survey_unlists_nothing_while_a_node_cannot_say_how_old_it_is(ctl):
-    ctl("apply")
-    with ctl.with_unfit_site(), ctl.not_reaching("tap0"):
-        assert "tap0 may be too old" in ctl("decoy", "survey", ok=False)
-
-
 @pytest.mark.parametrize("node", ["tap0", "relay0"])
 def test_a_node_whose_key_was_lost_takes_a_new_one_without_a_restart(ctl, node):
     ctl("apply")

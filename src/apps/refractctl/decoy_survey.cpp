@@ -257,27 +257,13 @@ bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_
 // Returns how many jobs were dropped.
 size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
   size_t dropped = 0;
-  std::optional<std::string> too_old;
   const bool delivered = try_change(files, [&](Change& change) {
-    // A node that names no state, or does not answer, may not know `unlisted`, and would refuse
-    // every change from now on.
-    for (const Holding& held : change.nodes) {
-      if (files.exported(held.node) && held.state.empty()) {
-        too_old = held.node.name;
-      }
-    }
     for (const Job& job : jobs) {
-      dropped += save(files, change, job, may_unlist && !too_old) ? 0 : 1;
+      dropped += save(files, change, job, may_unlist) ? 0 : 1;
     }
   });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
   std::fflush(stdout);
-  if (too_old && std::ranges::any_of(jobs, &Job::to_unlist)) {
-    throw Error(
-        "no site was unlisted, since {} may be too old for that; upgrade it or bring it back, or "
-        "run `refractctl decoy remove`{}",
-        *too_old, delivered ? "" : ". Not every node has the change; run `refractctl apply`");
-  }
   require_delivered(delivered);
   return dropped;
 }

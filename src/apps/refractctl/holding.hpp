@@ -21,7 +21,6 @@ struct Holding {
   std::string challenge;
   std::string state;
   Switch last_switch;
-  // Empty from a node that is too old to say.
   io::Hashes in_force;
   std::string fleet_text;
   // Nothing if that text is damaged.

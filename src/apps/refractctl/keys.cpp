@@ -36,9 +36,6 @@ std::optional<std::string> unfinished(const FleetFiles& files, const Change& cha
     if (held.failure) {
       return fmt::format("{} may lack key {}: {}", held.node.name, key, *held.failure);
     }
-    if (held.in_force.empty()) {
-      return fmt::format("{} must be upgraded before it can say which keys it has", held.node.name);
-    }
     if (const auto name = lacking(hashes, held.in_force, change.fleet.is_relay(held.node))) {
       return fmt::format("{} does not have the newest {}", held.node.name, *name);
     }

@@ -13,7 +13,7 @@ std::optional<std::string> as_sent(const FleetFiles& folder, const std::vector<H
                                    const std::string& name) {
   for (const Holding& held : nodes) {
     try {
-      if (!held.in_force.empty() && held.fleet && held.fleet->is_relay(held.node)) {
+      if (held.fleet && held.fleet->is_relay(held.node)) {
         return fetch(folder, held.node, name);
       }
     } catch (const Error&) {

@@ -106,8 +106,7 @@ void note_narrow_taps(std::vector<NodeStatus>& nodes) {
   }
 }
 
-// How a node is behind the folder. One that is too old to name its files is judged by its fleet
-// file.
+// How a node is behind the folder.
 std::optional<std::string> lag_of(const Standard& standard, const io::Json& reply, bool relay) {
   const auto handoffs = standard.fleet_files.find(reply.at("fleet"));
   if (handoffs == standard.fleet_files.end()) {
@@ -121,10 +120,7 @@ std::optional<std::string> lag_of(const Standard& standard, const io::Json& repl
   if (order.stopped && order < standard.last_switch && !standard.last_switch.stopped) {
     return "it has not started";
   }
-  if (!reply.contains("in_force")) {
-    return std::nullopt;
-  }
-  if (const auto name = lacking(standard.hashes, reply.at("in_force"), relay)) {
+  if (const auto name = lacking(standard.hashes, reply.value("in_force", io::Hashes()), relay)) {
     return "it has another " + *name;
   }
   return reply.at("state") != standard.state.id ? std::optional("it missed a change")
