@@ -16,7 +16,19 @@ Every shape is one that the browser made. The shares of a quarter and a half are
 A reader's stay first counted from the browser's start. With seven surveys on three cores, one site then had only 16 usable connections from 26 visits, probably since some readers left before their page had begun. It now counts from the first handshake.
 
 Not built: one capture for a site and all its hosts. It would spare the site a second survey's visits, but the hosts' addresses are not known beforehand, so it would record all of the machine's HTTPS.
-Nor is there a survey of uploads for a site that has consented, or a visit that follows a link. No site of the bed has an event stream, so learning one by survey is untried.
+Nor is there a visit that follows a link.
+
+### Event streams and uploads
+
+No site of the bed has either, so each was tried on a page written for the purpose, behind nginx. The prices are those of `decoy cost` with that one site, not a lab's.
+
+| Site | Learned | Price |
+|---|---|---|
+| One event of 200 to 500 bytes a second | 25 visits, once [bug 780](bug-780-an-event-stream-hung-the-survey.md) was fixed | Chat 15 MB an hour; idling 7.7 |
+| A script that posts the chosen file, with samples of 150 to 600 KB | 25 visits, of 141 KB up on average | Sending 1 MB: 3.6 MB and 3.7 s |
+
+An upload could have been one `curl --data-binary` to an address that the owner names. That was not built: its fields, encoding and order would be ours, and no visitor's. Instead the survey's extension chooses a file in the site's own page.
+What stays assumed is the samples, which the operator gives, that half of the visits upload, and that a visitor chooses at once. A person takes seconds, so a censor who has real visits can tell.
 
 ## The bed
 

@@ -18,8 +18,14 @@ constexpr Duration kLongestParting = 3s;
 constexpr Duration kReaction = 100ms;
 constexpr uint8_t kMostOddRecords = 40;
 constexpr Duration kLongestAnswer = 60s;
+constexpr Duration kLongestVisit = 5min;
 // One that lasts so long fails the probe: see TlsLink::keep_alive.
 constexpr Duration kLongestOutage = 5s;
+
+struct DrawnVisit : cover::Visit {
+  // Its real client left before every answer was whole.
+  bool is_abandoned = false;
+};
 
 struct Heard {
   Instant at;
@@ -52,10 +58,12 @@ cover::Parting parting_of(const TlsLink& link, std::span<const Heard> last) {
   return parting;
 }
 
-// Sends the client's first `steps` without their pauses. It then awaits the answers that are owed.
-void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visit, size_t steps) {
+// Sends the client's first `steps` without their pauses. It then awaits the answers that are owed,
+// unless its real client did not: an event stream never ends.
+void play(TlsLink& link, const cover::Profile& profile, const DrawnVisit& visit, size_t steps) {
   crypto::Random random = system_random();
   cover::Visitor visitor(profile, visit, random, now());
+  const Instant deadline = now() + kLongestVisit;
   size_t requests = 0;
   for (;;) {
     const bool done = visitor.player().position(Side::kClient) >= steps;
@@ -69,9 +77,9 @@ void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visi
         }
       }
       link.flush();
-    } else if (done && visitor.responses() >= requests) {
+    } else if (done && (visit.is_abandoned || visitor.responses() >= requests)) {
       return;
-    } else if (const auto record = link.next_record(now() + kLongestAnswer)) {
+    } else if (const auto record = link.next_record(std::min(now() + kLongestAnswer, deadline))) {
       visitor.handle_decoy_record(link.tls().handle_record(*record, now()), now());
     } else {
       throw Error("{} broke off a visit of its profile", profile.host);
@@ -81,7 +89,7 @@ void play(TlsLink& link, const cover::Profile& profile, const cover::Visit& visi
 
 // Nothing if the timer outlasts `patience`.
 std::optional<cover::Timeout> try_timeout(const Site& site, const cover::Profile& profile,
-                                          const cover::Visit& visit, size_t steps,
+                                          const DrawnVisit& visit, size_t steps,
                                           Duration patience) {
   TlsLink link(site);
   establish(link, site);
@@ -106,7 +114,7 @@ std::optional<cover::Timeout> try_timeout(const Site& site, const cover::Profile
 
 // Any box on the way can send a reset, so one counts only if it comes again at the same time.
 std::optional<cover::Timeout> probe_timeout(const Site& site, const cover::Profile& profile,
-                                            const cover::Visit& visit, size_t steps,
+                                            const DrawnVisit& visit, size_t steps,
                                             Duration patience) {
   auto first = try_timeout(site, profile, visit, steps, patience);
   if (first && first->parting.resets && first->parting.records.empty()) {
@@ -128,7 +136,7 @@ bool is_over(const IdleTimeout& wait) { return wait.wait_for(0s) == std::future_
 // own, where no keep-alive of ours draws an answer.
 // Zero if none comes though two of the profile's were due, and nothing if there is no telling.
 std::optional<std::chrono::seconds> try_keepalive(const Site& site, const cover::Profile& profile,
-                                                  const cover::Visit& visit, Duration patience,
+                                                  const DrawnVisit& visit, Duration patience,
                                                   const IdleTimeout& idle) {
   constexpr uint8_t kEstablished = 1;
   TlsLink link(site);
@@ -179,7 +187,7 @@ std::optional<std::chrono::seconds> keepalive_of(
 }
 
 cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,
-                               const cover::Visit& visit, cover::Oddity oddity) {
+                               const DrawnVisit& visit, cover::Oddity oddity) {
   TlsLink link(site);
   establish(link, site);
   play(link, profile, visit, visit.first_request());
@@ -200,7 +208,7 @@ cover::Tolerance try_tolerance(const Site& site, const cover::Profile& profile,
 
 // A reaction that a lost packet or a busy server delays passes for one more record ignored.
 cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile,
-                                 const cover::Visit& visit, cover::Oddity oddity) {
+                                 const DrawnVisit& visit, cover::Oddity oddity) {
   constexpr int kTries = 3;
   cover::Tolerance least = try_tolerance(site, profile, visit, oddity);
   for (int tries = 1; tries < kTries && least.ignored > 0; ++tries) {
@@ -210,11 +218,21 @@ cover::Tolerance probe_tolerance(const Site& site, const cover::Profile& profile
   return least;
 }
 
+// One that is answered in full, if there is any: only then does the server's idle timer run.
+DrawnVisit draw_for_probe(const cover::Profile& profile) {
+  constexpr int kTries = 1000;
+  crypto::Random random = system_random();
+  cover::Seed seed = cover::Seed::fresh(profile, false, random);
+  for (int tries = 1; tries < kTries && outline_of(profile, seed).abandoned; ++tries) {
+    seed = cover::Seed::fresh(profile, false, random);
+  }
+  return {draw(profile, seed), outline_of(profile, seed).abandoned.has_value()};
+}
+
 }  // namespace
 
 void probe_limits(const Site& site, cover::Profile& profile, Duration patience) {
-  crypto::Random random = system_random();
-  const cover::Visit visit = draw(profile, cover::Seed::fresh(profile, false, random));
+  const DrawnVisit visit = draw_for_probe(profile);
   const auto time = [&](size_t steps) {
     return std::async(std::launch::async,
                       [&, steps] { return probe_timeout(site, profile, visit, steps, patience); });

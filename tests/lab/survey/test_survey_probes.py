@@ -255,3 +255,24 @@ def test_a_profile_keeps_only_paths_that_a_logged_out_visitor_finds(operator, tm
     public.write_text("/my-invitation\r\n")
     operator.ctl("profile", "probe", profile, "--seconds", 1, "--pause", 0, "--public", public)
     assert "/my-invitation" in operator.ctl("profile", "show", profile, "--paths")
+
+
+def test_a_probe_does_not_wait_for_the_end_of_an_event_stream(operator, tmp_path):
+    lab, name = operator.lab, operator.names[0]
+    keys, profile, public = tmp_path / "keys", tmp_path / "profile", tmp_path / "public"
+    (events := lab.dir / "sites/docs/events").write_bytes(os.urandom(10_000_000))
+    public.write_text("/events\n")
+    visit = f"SSLKEYLOGFILE={keys} curl -sN https://{name}/events | head -c 1 >/dev/null"
+    with operator.serving(f"location = /events {{ alias {events}; limit_rate 2000; }}",
+                          tmp_path / "log"):
+        recorder = Recorder(lab, "operator", tmp_path / "visits.pcap", interface="eth0")
+        # The last one may not have ended when the capture does.
+        lab.output("operator", ["sh", "-c", "; ".join([visit] * 3)])
+        recorder.stop()
+        operator.ctl("profile", "learn", "--capture", recorder.path, "--keylog", keys,
+                     "--host", name, "--out", profile)
+        learned = profile.read_bytes()
+        lab.output("operator", ["timeout", 200, BIN / "refractctl", "--fleet",
+                                operator.folder / "fleet.toml", "profile", "probe", profile,
+                                "--seconds", 1, "--pause", 0, "--public", public])
+    assert profile.read_bytes() != learned
