@@ -51,3 +51,16 @@ that we read differ in how a burst is cut. To drop the 1 ms limit on waiting for
 - A capture beside a fast link shows that a card merges, and not for how long it waits. 50 µs is a guess. The relay always merges within that time, where a card does so only mostly.
 - One in about 21 of virtio's buffers has another size, since it takes the rest of a page.
 - No physical card was tried, and no kernel before 6.1 or between these.
+
+## Pages through them
+
+nginx in QEMU with a virtio card was surveyed as `libcurl`, and was then a station's only decoy, on split routes. One user fetched the blocked front page eight times beside the promise checker's streams. Each ran once, on two busy cores.
+
+| Guest | Pages | Handoffs | Streams | Violations |
+|---|---|---|---|---|
+| 6.1, CUBIC | 8 of 8 | 329 | 487 | 0 |
+| 6.18, CUBIC | 8 of 8 | 312 | 390 | 0 |
+| 6.12, BBR behind `fq` | 8 of 8 | 324 | 485 | 0 |
+| 6.18, BBR behind `fq` | 8 of 8 | 418 | 616 | 0 |
+
+No classifier was run on these flows.
