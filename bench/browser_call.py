@@ -118,10 +118,11 @@ def delays_ms(lab: Lab, client: Host, interface: str, seconds: int,
                 raise LabError(f"a browser's tracks received {counts} packets")
         if sum(each.stop() for each in recorders.values()):
             raise LabError("a capture missed packets")
+        times = {place: _times(recorder) for place, recorder in recorders.items()}
 
-        def delays(sender: Host, receiver: Host, way: str) -> list[float]:
-            arrived = _times(recorders[receiver, way])
-            return [(arrived[packet] - at) / 1e6 if packet in arrived else math.inf
-                    for packet, at in _times(recorders[sender, way]).items() if at < end]
+    def delays(sender: Host, receiver: Host, way: str) -> list[float]:
+        arrived = times[receiver, way]
+        return [(arrived[packet] - at) / 1e6 if packet in arrived else math.inf
+                for packet, at in times[sender, way].items() if at < end]
 
-        return delays(client, origin, "dst"), delays(origin, client, "src")
+    return delays(client, origin, "dst"), delays(origin, client, "src")

@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from ipaddress import IPv4Address
 from pathlib import Path
+from typing import Mapping
 
 from lab import wiring
 from lab.plan import BACKPLANE_PREFIX, Host, Plan
@@ -78,7 +79,7 @@ def _plug(lab: Lab, fabric: str) -> None:
     _set_up(lab, fabric, {"ipv6.conf.default.disable_ipv6": 1}, commands, offloads)
 
 
-def _set_up(lab: Lab, namespace: str, sysctls: dict[str, object], commands: list[str],
+def _set_up(lab: Lab, namespace: str, sysctls: Mapping[str, object], commands: list[str],
             shell: list[str]) -> None:
     with lab.inside(namespace):
         for key, value in sysctls.items():
@@ -136,8 +137,8 @@ def _configure(lab: Lab, host: Host) -> None:
     offloads = [f"ethtool -K {cable.interface} tx off tx-udp-segmentation off" for cable in cables]
     forwards = int(host == lab.plan.censor)
     system = lab.plan.system(host)
-    sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards, **system.sysctls}
-    _set_up(lab, host.name, sysctls, commands + _address_commands(lab.plan, host),
+    sysctls = {"ipv4.ip_forward": forwards, "ipv6.conf.all.forwarding": forwards}
+    _set_up(lab, host.name, system.sysctls | sysctls, commands + _address_commands(lab.plan, host),
             [*offloads, *system.shell])
     _write_names(lab, host)
 

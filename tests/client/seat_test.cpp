@@ -1,4 +1,5 @@
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -75,6 +76,31 @@ TEST_F(SeatTest, ANewChatGoesAheadOfAPageThatWaits) {
   const StreamId chat = client_.open({"other.example", 443}, world_.now());
   ASSERT_TRUE(world_.run(5s, [&] { return programs_[chat].ready; }));
   EXPECT_TRUE(line_is_echoed(chat));
+}
+
+TEST_F(SeatTest, APageStartsFewFlowsBeforeItsTurn) {
+  const auto flows_beside_a_page_of = [&](int hosts) {
+    const size_t before = world_.outcomes.size() + client_.flow_count();
+    // Each has a handshake and a small object, which looks like a chat.
+    std::map<StreamId, size_t> rounds;
+    for (int i = 0; i < hosts; ++i) {
+      rounds[client_.open({std::to_string(i) + ".example", 443}, world_.now())] = 0;
+    }
+    for (int tick = 0; tick < 200; ++tick) {
+      world_.run(100ms);
+      for (auto& [stream, done] : rounds) {
+        if (programs_[stream].ready && done < 3 && programs_[stream].heard.size() == done * 600) {
+          client_.write(stream, Bytes(600), world_.now());
+          ++done;
+        }
+      }
+    }
+    return world_.outcomes.size() + client_.flow_count() - before;
+  };
+  tell({Size::kInLine, 3min});
+  const size_t listening = flows_beside_a_page_of(0);
+  const size_t with_page = flows_beside_a_page_of(6);
+  KNOWN_BUG(700, { EXPECT_LE(with_page, listening + 1); });
 }
 
 TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
