@@ -355,7 +355,7 @@ TEST(ScarceRoom, ATrickleIsCalledLittleRoomAndStillCarriesAPage) {
 
 TEST(ScarceRoom, AClientThatCannotSendWhatItsProgramsWriteSaysSoAndServesWhatItCan) {
   World world({site({.download = 2'000'000, .calls = 2, .has_cookie = false})});
-  const Fetched pages = fetch(world, 30, 1s, 4000, 20'000);
+  const Fetched pages = fetch(world, 30, 1s, 2000, 20'000);
   ASSERT_GT(pages.whole, 0);
   ASSERT_GT(pages.failed, 0);
   EXPECT_EQ(world.client().status(), Status::kLittleRoom);

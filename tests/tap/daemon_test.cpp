@@ -261,7 +261,6 @@ TEST_F(Fleet, TheGateOffersADeadRelaysFlowUntilItIsClaimed) {
   ASSERT_GE(offers.size(), 2);
   EXPECT_EQ(offers[0].header.from.node, 2);
   EXPECT_EQ(offers[0].as<Orphan>().flow, flow.id);
-  offer_flows(taps[2]->tables());
   tell(12, {2}, Claim{flow.id, 0, 2});
   run(kSilence);
   EXPECT_THAT(received(Kind::kOrphan), IsEmpty());

@@ -78,7 +78,6 @@ TEST_F(OpenClaim, AnOrphanSaysWhetherItsGrantWasUsed) {
   silent = {kFirstRelay};
   run(2 * kSilence);
   EXPECT_TRUE(received(Kind::kOrphan).at(0).as<Orphan>().is_unused);
-  offer_flows(taps[2]->tables());
   tell(kFirstRelay + 1, {2}, Claim{flow.id, 0, 2});
   tell(kFirstRelay + 1, {2}, Own{.flow = flow.id, .epoch = 2, .gate = 2});
   received(Kind::kOrphan);
