@@ -20,6 +20,9 @@ constexpr float kLatestRace = 0.2F;
 
 constexpr Duration kLeastPause = 3ms;
 constexpr float kMostPauseDoublings = 10.9F;
+// A page starts a dozen flows to one decoy at once. If that alone has lost its route, they must not
+// stop all others for seconds. So while another is served, only this many count.
+constexpr unsigned kMostTogether = 2;
 // A relay that refused flows until it seemed dead has refused at least so many more.
 constexpr float kFalseAlarm = 2;
 // For each flow in a row that has been taken over.
@@ -203,6 +206,14 @@ void set_pace(const Entries& log, Assessment& result) {
   // Since the last refusal.
   unsigned takeovers = 0;
   DecoyId last_loser = 0;
+  // Flows that were under way when the first of them was refused.
+  struct Together {
+    Instant known = Instant::min();
+    unsigned flows = 0;
+  };
+  absl::flat_hash_map<DecoyId, Together> refused_together;
+  // Of decoys that have not been refused since.
+  absl::flat_hash_map<DecoyId, Instant> last_served;
   const auto refuse = [&](float flows, Instant at) {
     result.doublings = std::min(doublings_at(result, at) + flows, kMostPauseDoublings);
     result.held = at;
@@ -213,13 +224,19 @@ void set_pace(const Entries& log, Assessment& result) {
     if (const auto* alarm = std::get_if<FalseAlarm>(&entry)) {
       refuse(kFalseAlarm, alarm->at);
     } else if (flow != nullptr && flow->refused) {
-      refuse(1, flow->ended);
+      Together& together = refused_together[flow->decoy];
+      together = flow->started < together.known ? together : Together{flow->ended};
+      last_served.erase(flow->decoy);
+      const bool is_alone = std::ranges::any_of(
+          last_served, [&](const auto& other) { return other.second > flow->started; });
+      refuse(++together.flows > kMostTogether && is_alone ? 0 : 1, flow->ended);
       result.last_refusal = flow->ended;
     } else if (flow != nullptr && flow->lost_race && flow->decoy != last_loser) {
       // Each may seem at fault beside a lucky third, but while several lose the refusals go on.
       result.doublings = doublings_at(result, flow->ended);
       result.held = flow->ended;
     } else if (is_takeover(flow)) {
+      last_served[flow->decoy] = flow->ended;
       const float relief = std::min(kRelief * static_cast<float>(++takeovers), 1.0F);
       result.doublings -= relief * doublings_at(result, flow->ended);
     }

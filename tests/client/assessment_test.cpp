@@ -32,6 +32,23 @@ class AssessmentTest : public testing::Test {
   Instant now_{1h};
 };
 
+TEST_F(AssessmentTest, ABurstOfRefusalsAtOneDecoyDoesNotStopAnotherThatIsServed) {
+  const auto pause_after_a_burst = [&](bool is_served) {
+    const Instant started = now_ += 1min;
+    if (is_served) {
+      works(kB);
+    }
+    FlowOutcome refusal = stayed_plain(started, now_ += 200ms);
+    refusal.refused = true;
+    for (int flow = 0; flow < 12; ++flow) {
+      add(kA, refusal);
+    }
+    return assess(log_).pause(now_) / 1ms;
+  };
+  EXPECT_LT(pause_after_a_burst(true), 50);
+  EXPECT_GT(pause_after_a_burst(false), 3000);
+}
+
 TEST_F(AssessmentTest, ADecoyRestsLongerAfterEachRoundOfFailures) {
   works(kA);
   add(kA, stayed_plain(now_, now_ + 1s));
