@@ -16,7 +16,9 @@ constexpr uint8_t kBest = 1;
 constexpr uint8_t kWithdrawn = 2;
 
 Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
+  constexpr uint64_t kSlight = 5000;
   constexpr uint64_t kLight = 50'000;
+  constexpr uint64_t kLargeFile = 200'000;
   constexpr uint64_t kHeavy = 300'000;
   constexpr uint64_t kSmallExchange = 12'000;
   constexpr uint64_t kBody = 1100;
@@ -33,10 +35,16 @@ Kind kind_of(uint64_t up, uint64_t down, Duration duration, uint64_t requests) {
   if (has_bodies) {
     return up > down ? Kind::kUploads : Kind::kPosts;
   }
-  if (!many && down > kLight) {
-    return Kind::kDownloads;
+  if (up + down < kSlight) {
+    return Kind::kSlight;
   }
-  if (down > kLight && duration < 500ms) {
+  if (down <= kLight) {
+    return 5 * up > down ? Kind::kRequests : Kind::kSmallPages;
+  }
+  if (!many) {
+    return down > kLargeFile ? Kind::kDownloads : Kind::kSmallDownloads;
+  }
+  if (duration < 500ms) {
     return Kind::kBursts;
   }
   return down > kHeavy ? Kind::kPages : Kind::kLightPages;

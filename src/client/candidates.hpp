@@ -25,8 +25,15 @@ enum class Kind : uint8_t {
   kDownloads,
   // As kPages, but soon over, so that little of a visit outlasts the page it was for.
   kBursts,
+  // Real sites' visits are mostly light, and one of 3 KB does another job than one of 100 KB.
+  kSmallDownloads,
+  kSmallPages,
+  // Much of a visit is its requests: the cheapest room upward where no site takes bodies.
+  kRequests,
+  // Little more than a handshake: the cheapest word with the relay.
+  kSlight,
 };
-inline constexpr size_t kKinds = static_cast<size_t>(Kind::kBursts) + 1;
+inline constexpr size_t kKinds = static_cast<size_t>(Kind::kSlight) + 1;
 
 Kind kind_of(const config::Listing& listing);
 

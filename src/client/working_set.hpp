@@ -79,8 +79,8 @@ class WorkingSet {
     void resume_trials();
   };
 
-  // A station that lists no more decoys than there are kinds has none to spare.
-  [[nodiscard]] bool keeps_all() const { return candidates_.by_name().size() <= kKinds; }
+  // A station that lists only a few decoys has none to spare.
+  [[nodiscard]] bool keeps_all() const { return candidates_.by_name().size() <= 9; }
   Group& group_of(Kind kind) { return groups_[static_cast<size_t>(kind)]; }
   Candidate& candidate_of(const Decoy& member) { return candidates_.by_name().at(member.name()); }
   [[nodiscard]] bool is_proven(const Decoy& member) const;

@@ -77,6 +77,16 @@ TEST(WorkingSet, HostsWhoseVisitsAreSoonOverAreNotOustedByNearerOnesThatLast) {
   EXPECT_EQ(kind(2000, 650'000, 1500, 27), Kind::kPages);
 }
 
+TEST(WorkingSet, LightSitesThatDoDifferentJobsDoNotOustEachOther) {
+  std::set<Kind> kinds;
+  for (const auto& [up, down] :
+       {std::pair(1000U, 1500U), {3000, 6000}, {1000, 30'000}, {1000, 150'000}, {1000, 400'000}}) {
+    EXPECT_TRUE(
+        kinds.insert(kind_of({.up = up, .down = down, .milliseconds = 3000, .turns = 3})).second)
+        << down;
+  }
+}
+
 TEST(WorkingSet, TheSearchQuickensAsDecoysFail) {
   World world(catalogue());
   for (Site& site : world.sites) {
@@ -338,22 +348,12 @@ TEST(WorkingSet, AnIdleClientThatIsServedDoesNotSayThatHandshakesFail) {
 }
 
 TEST(WorkingSet, ButSaysSoSoonOnceTheLastDecoysAreCutToo) {
-  // It can know only at its next visit, which the default budget puts off for these decoys.
-  World world(five_of_thirty_work(Route::kClosing), 1, {.idle_budget = 340e6});
-  ASSERT_TRUE(loads_page(world, 45s));
-  world.client().open({"blocked.example", 443}, world.now());
-  world.run(20s);
-  std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
-  EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kHandshakesFail; }));
-}
-
-TEST(WorkingSet, OrIfItSavesDataAsSoonAsADeadRelayWouldShow) {
   World world(five_of_thirty_work(Route::kClosing));
   ASSERT_TRUE(loads_page(world, 45s));
   world.client().open({"blocked.example", 443}, world.now());
   world.run(20s);
   std::ranges::for_each(world.sites, [](Site& site) { site.route = Route::kClosing; });
-  EXPECT_TRUE(world.run(43s, [&] { return world.client().status() == Status::kHandshakesFail; }));
+  EXPECT_TRUE(world.run(15s, [&] { return world.client().status() == Status::kHandshakesFail; }));
 }
 
 // A program tries every 5 s.
