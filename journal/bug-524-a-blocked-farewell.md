@@ -11,6 +11,6 @@ With no decoy blocked, all 22 destinations were reset within half a second.
 
 **Cost.** A censor who blocks every decoy with room upward sees a capped user leave one visit early, as it does whenever a user closes the client. A farewell that arrives cuts no visit short.
 
-**Limit.** Destinations can still wait over a minute: [bug 671](bug-671-late-error-at-the-cap.md).
+**Since replaced,** as destinations could still wait over a minute: [bug 671](bug-671-late-error-at-the-cap.md).
 
 **Tests.** `LongListener.NorIfTheDecoysWithRoomForTheFarewellAreBlocked` and `LongListener.AFarewellThatArrivesCutsNoVisitShort`.

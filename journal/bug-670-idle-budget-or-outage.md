@@ -13,3 +13,5 @@
 | No destination waits a minute | Not built. The client would tell its relay of the pause, and the destinations of one that has gone would wait up to 86 s |
 
 **Tests.** `IdleBudget.AStreamOutlivesAnOutageWheneverThatBegins`. `.BoundsIdling*` and `.BoundsAChat*` are expected to fail.
+
+No fourth way was found: contact needs a flow that is taken over, and a flow cannot be shorter than its visit.

@@ -1,4 +1,4 @@
-# Bug 671: at the daily cap a destination can still wait over a minute
+# Bug 671: at the daily cap a destination could still wait over a minute
 
 **Found** by a reviewer (a model), in virtual time, in the fix of [bug 524](bug-524-a-blocked-farewell.md).
 
@@ -16,7 +16,9 @@
 **A worse case, fixed.** If the other decoys were resting, the farewell itself went to the listening decoy. Only older visits were left, so that one played to its end: contact went on for over 500 s in 7 of 32 runs.
 Such a visit is now left 5 s later than the older ones, which can add a pause or two to the table's figures.
 
-**Leads, not built.** Timers would save the pauses, but every capped user with such a visit would then pay for a farewell, and a failed one still takes the 2 s that the minute has to spare.
-By reading, a tunnel that is given up away from the cap leaves no visit at all, so a farewell with no room would let its destinations wait too.
+**Fix.** Timers decide, not the relay's records. Half a second after the cap a farewell's visit starts, and after 1.5 s every older visit is left unless the relay has acknowledged the farewell.
+A farewell goes only on a visit that has room upward at once, also away from the cap, so the rule of 5 s is gone.
 
-**Tests.** `SlowListener.AFarewellsOwnVisitIsLeftIfItHasNoRoom`, and `.AtTheDailyCapNoDestinationWaitsAMinute`, expected to fail.
+**Cost.** On a path of over about 300 ms the farewell is too late, and the older visits are cut short though it arrives.
+
+**Test.** `SlowListener.AtTheDailyCapNoDestinationWaitsAMinute`.

@@ -16,14 +16,8 @@ constexpr Duration kNotableWait = 2s;
 // With the headers of its packets, and of those that acknowledge them.
 constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
 
-// A later visit should have told this flow's relay by now that its tunnel is given up.
-bool farewell_is_overdue(const Flow& flow, Instant now) {
-  const Session& session = *flow.session();
-  // The farewell's own visit may be slow to speak. Or it has no room at all, if the others rest.
-  const Duration grace = flow.started() > session.last_unsettled ? 5s : 0s;
-  return session.tunnel->owes_farewell() && session.farewells > 0 &&
-         now - session.last_started > grace + std::max<Duration>(1s, 6 * flow.decoy().round_trip());
-}
+// A relay gives a silent client up after 58 s, and no destination may wait for a minute.
+constexpr Duration kLongestFarewell = 1500ms;
 
 }  // namespace
 
@@ -75,10 +69,6 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
       streams_.place_waiting(sessions_.current(), now);
     }
   } else if (session && session->last_heard() > heard) {
-    // This flow's acknowledgements would keep the destinations waiting for as long as it lasts.
-    if (spent_ >= allowance_ && farewell_is_overdue(*flow, now)) {
-      flow->leave(now);
-    }
     planner_.take_leave(session, now);
   }
   flows_.settle(socket);
@@ -182,6 +172,7 @@ void Client::plan(Instant now) {
       }
     }
     planner_.stop();
+    take_leave(now);
     return;
   }
   flows_.set_budget(allowance_ - spent_);
@@ -224,6 +215,23 @@ void Client::plan(Instant now) {
     if (const auto price = each->upload_meter.review(*each->tunnel, spent_, now)) {
       host_.upload_is_costly(price->megabytes, price->seconds);
     }
+  }
+}
+
+// A flow's acknowledgements would keep the destinations of a tunnel that was given up waiting for
+// as long as it lasts. So it is left, unless the relay is soon told.
+void Client::take_leave(Instant now) {
+  for (const SocketId socket : flows_.sockets()) {
+    const Flow& open = *flows_.find(socket);
+    const std::shared_ptr<Session> session = open.session();
+    if (!session || !session->tunnel->owes_farewell() || open.started() > session->last_unsettled) {
+      continue;
+    }
+    if (now - session->last_unsettled >= kLongestFarewell) {
+      with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
+    }
+    planner_.take_leave(session, now);
+    planner_.replan_by(now + 50ms);
   }
 }
 

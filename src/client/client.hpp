@@ -96,6 +96,7 @@ class Client : private Flow::Listener {
   void with_flow(SocketId socket, Instant now, Action action);
   void spend(uint64_t bytes);
   void plan(Instant now);
+  void take_leave(Instant now);
   void review_shortage(Instant now);
   void handle_answer(Instant now);
   void record(const Flow& flow, FlowOutcome outcome, Instant now);

@@ -36,7 +36,7 @@ constexpr Duration kDearestListener = 38s;
 // Credit, the ends of streams and the answer to a probe wait this long for room in flows that are
 // started anyway.
 constexpr Duration kLongestDebt = 3s;
-constexpr Duration kFarewellPause = 1s;
+constexpr Duration kFarewellPause = 500ms;
 constexpr unsigned kMostFarewells = 2;
 constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
@@ -81,6 +81,22 @@ float mean_bytes(const std::shared_ptr<Decoy>& decoy) { return decoy->deck().mea
 
 // One whose handshakes fail plays no visit.
 float bytes_of_try(const Pick& pick) { return pick.decoy->is_down() ? 0 : bytes_of(pick); }
+
+// Its next visit has room upward for a frame or two.
+bool speaks_at_once(const Decoy& decoy) {
+  constexpr float kFrames = 20;
+  const Deck& deck = decoy.deck();
+  return total(deck.strata()[deck.most_owed()].card.forecast.up, 1s + 4 * decoy.round_trip()) >=
+         kFrames;
+}
+
+// Its visits are heavy, or fall silent so soon that they would follow each other without a pause.
+bool is_dear_to_listen_by(const Decoy& decoy) {
+  const float brief = decoy.deck().mean([](const Card& card) {
+    return card.timeline.steady_until(0, kLongestSilence) < kLongestSilence ? 1.0F : 0.0F;
+  });
+  return decoy.deck().mean_wire_bytes() > kLightVisit || brief > 0.5F;
+}
 
 bool are_all_held(const Session& session) {
   return !session.streams.empty() && session.tunnel->streams_aside() == session.streams.size();
@@ -202,11 +218,16 @@ void Planner::handle_unreachable(const Decoy& decoy, bool is_down, Instant now) 
 void Planner::take_leave(const std::shared_ptr<Session>& session, Instant now) {
   const Instant due = std::max(session->last_unsettled + kFarewellPause,
                                session->last_started + kLongestDebt * session->farewells);
-  if (!session->tunnel->owes_farewell() || session->farewells == kMostFarewells || now < due ||
-      parts_.decoys.decoys().empty()) {
+  if (!session->tunnel->owes_farewell() || session->farewells == kMostFarewells || now < due) {
     return;
   }
-  if (const auto pick = choose_opener(parts_.flows.playable(parts_.decoys.decoys(), true, now))) {
+  // Any other visit would only tell the relay that its client is still there.
+  Decoys decoys = parts_.decoys.decoys();
+  std::erase_if(decoys, [](const auto& each) { return !speaks_at_once(*each); });
+  if (decoys.empty()) {
+    return;
+  }
+  if (const auto pick = choose_opener(parts_.flows.playable(decoys, true, now))) {
     ++session->farewells;
     session->tunnel->expire(now);
     parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
@@ -385,7 +406,7 @@ std::optional<Pick> Planner::listen(Session& session, Needs needs, const Supply&
   if (pick) {
     session.next_listener =
         is_idle ? budget_.listen(bytes_of_try(*pick), mean_bytes(pick->decoy), now) : now;
-    session.listens_dearly = pick->decoy->deck().mean_wire_bytes() > kLightVisit;
+    session.listens_dearly = is_dear_to_listen_by(*pick->decoy);
   }
   return pick;
 }

@@ -1,7 +1,6 @@
 // Streams on which the user says nothing, while one long visit with no room upward listens.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -121,17 +120,15 @@ Duration contact_past_the_cap(uint32_t pause_in_seconds, Duration blocked, bool 
   return relay->last_contact() - reset;
 }
 
-TEST(SlowListener, AFarewellsOwnVisitIsLeftIfItHasNoRoom) {
-  for (Duration blocked = 30s; blocked < 90s; blocked += 7s) {
-    for (const bool has_cookie : {false, true}) {
-      EXPECT_LT(contact_past_the_cap(2, blocked, has_cookie) / 1s, 20) << blocked / 1s;
+TEST(SlowListener, AtTheDailyCapNoDestinationWaitsAMinute) {
+  for (const uint32_t pause : {2, 25}) {
+    for (Duration blocked = 30s; blocked < 90s; blocked += 7s) {
+      for (const bool has_cookie : {false, true}) {
+        EXPECT_LT(contact_past_the_cap(pause, blocked, has_cookie) / 1s, 2)
+            << pause << ' ' << blocked / 1s << ' ' << has_cookie;
+      }
     }
   }
-}
-
-TEST(SlowListener, AtTheDailyCapNoDestinationWaitsAMinute) {
-  const Duration contact = contact_past_the_cap(25, 30s, false);
-  KNOWN_BUG(671, { EXPECT_LT(contact / 1s, 2); });
 }
 
 // The flow is silent for so long anyway that it outlives the cut.

@@ -122,6 +122,29 @@ TEST_F(AmpleBudget, PausesBetweenCostlyListeningVisits) {
   EXPECT_TRUE(echoes(id, "still here"));
 }
 
+TEST(Client, PausesBetweenBriefListeningVisitsToo) {
+  World world({site({.download = 1500, .calls = 2})});
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(2min);
+  world.dial_times.clear();
+  world.run(1min);
+  EXPECT_THAT(world.dial_times.size(), testing::AllOf(testing::Ge(30), testing::Le(45)));
+}
+
+TEST(Client, PausesNoLongerWhereTheDefaultBudgetPaysForCostlyVisits) {
+  World world({site({.upload = 1000, .download = 5000, .calls = 20})});
+  world.destination = [](const auto&, const tunnel::Event&) {};
+  Client& client = world.client();
+  client.open({"blocked.example", 443}, world.now());
+  world.run(2min);
+  ASSERT_GT(client.decoys().front()->deck().mean_wire_bytes(), kLightVisit);
+  for (int pauses = 0; pauses < 5; ++pauses) {
+    ASSERT_TRUE(world.run(30s, [&] { return client.flow_count() == 0; }));
+    ASSERT_TRUE(world.run(1500ms, [&] { return client.flow_count() > 0; }));
+  }
+}
+
 TEST_F(ClientTest, PausesBetweenCostlyListeningVisitsNoLongerThanTheBudgetNeeds) {
   world_.sites[kPushes].route = Route::kBlocked;
   const StreamId id = open();
