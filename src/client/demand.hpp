@@ -10,6 +10,31 @@
 
 namespace refract::client {
 
+// What waiting costs a user, in seconds.
+struct Worth {
+  // Of a second with a queue. The user waits for its last byte, so a short queue counts for more
+  // than its share: for half of `most` at `half` bytes.
+  struct Queueing {
+    float most;
+    float half;
+    float per_megabyte;
+  };
+  // Of a second in which a short message waits for records with room for so many bytes.
+  struct Message {
+    float weight;
+    float bytes;
+  };
+
+  Queueing up;
+  Queueing down;
+  // From so many seconds on a queue counts less and less, since later visits could still meet it.
+  float fades_from;
+  Message request;
+  Message answer;
+};
+inline constexpr Worth kUsualWorth{
+    {1.6F, 770, 0.69F}, {2.5F, 210e3, 2.1F}, 3, {1, 590}, {0.96F, 9200}};
+
 // What a tunnel needs of its flows, now and in the near future.
 struct Demand {
   // Bytes that are known to be waiting.
@@ -19,10 +44,13 @@ struct Demand {
   Forecast expected;
   // How many short exchanges the user will probably wait for in each bin.
   Series exchanges{};
+  Worth worth = kUsualWorth;
   // How much less than usual a second of waiting matters.
   float patience = 1;
   // What a byte that is still waiting after the last bin will cost on the wire.
   float wire_per_useful = 1.8F;
+  // Where room downward is dear it is no cheaper later, so that may rise to this.
+  float most_wire_per_useful = 0;
   // How many times over a visit's first bytes are paid for. It favours a few large visits over many
   // small.
   float surcharge = 0;
@@ -95,10 +123,8 @@ class DemandModel {
   // All that the relay has announced, and the latest of it.
   uint64_t announced_ = 0;
   Fading wave_;
-  Fading latest_;
-  // The latest of what programs have written, and of that what may be requests.
+  // The latest of what programs have written.
   Fading writes_;
-  Fading requests_;
   // Small talk over a short time, and over a long one with pushes too.
   Fading keys_{1500ms};
   Fading lines_{20s};

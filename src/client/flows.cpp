@@ -233,10 +233,10 @@ Decoys Flows::playable(const Decoys& all, bool desperate, Instant now) const {
     // Or a run's first page would go to poorer decoys while each one's first flow is undecided.
     const bool is_hopeful =
         !decoy->is_down() && (decoy->has_worked() || (decoy->is_counted_on() && is_served));
+    const ptrdiff_t most_trials = !is_hopeful ? 1 : decoy->has_worked() ? 3 : kMostHandshakes;
     return queues || decoy->rests_until() > rested || load.useful >= kMostFlowsToDecoy ||
            (load.handshakes >= kMostHandshakes && !load.shaking) ||
-           crowds(*decoy, load.open, link) ||
-           (!decoy->works() && load.trials > (is_hopeful ? 2 : 0));
+           crowds(*decoy, load.open, link) || (!decoy->works() && load.trials >= most_trials);
   });
   return decoys;
 }

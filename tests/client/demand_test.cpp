@@ -63,6 +63,19 @@ TEST_F(DemandTest, ASlowPageIsServedMorePatientlyButTheNextIsNot) {
   EXPECT_FLOAT_EQ(patience(), at_first);
 }
 
+TEST_F(DemandTest, TheLateWaveOfALargePageIsNotTakenForADownload) {
+  for (int count = 0; count < 4; ++count) {
+    open();
+  }
+  announce(stream_, 3'000'000);
+  for (int second = 0; second < 8; ++second) {
+    now_ += 1s;
+    predict();
+  }
+  announce(stream_, 5'000'000);
+  EXPECT_LT(total(predict().expected.down), 100'000);
+}
+
 TEST_F(DemandTest, AProfileOnItsWayDoesNotMakeSmallTalkOfTheNextPages) {
   announce(tunnel::kControlStream, 200'000);
   patience();

@@ -273,12 +273,13 @@ TEST(Client, CountsOnNoFrozenFlowThoughItsCallsGoOnByTheClock) {
   };
   size_t arrived = 0;
   world.application = [&](const Event& event) {
-    const size_t size = world.client().peek(event.stream).size();
-    world.client().consume(event.stream, size);
-    arrived += size;
+    while (const size_t size = world.client().peek(event.stream).size()) {
+      world.client().consume(event.stream, size);
+      arrived += size;
+    }
   };
   world.client().open({"blocked.example", 443}, world.now());
-  EXPECT_TRUE(world.run(60s, [&] { return arrived == 150'000; }));
+  EXPECT_TRUE(world.run(20s, [&] { return arrived == 150'000; }));
 }
 
 TEST_F(ClientTest, OpensNoMoreConnectionsToAStalledDecoyThanABrowser) {
