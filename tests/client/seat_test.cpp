@@ -79,12 +79,13 @@ TEST_F(SeatTest, ANewChatGoesAheadOfAPageThatWaits) {
 }
 
 TEST_F(SeatTest, APageStartsFewFlowsBeforeItsTurn) {
+  int named = 0;
   const auto flows_beside_a_page_of = [&](int hosts) {
     const size_t before = world_.outcomes.size() + client_.flow_count();
     // Each has a handshake and a small object, which looks like a chat.
     std::map<StreamId, size_t> rounds;
     for (int i = 0; i < hosts; ++i) {
-      rounds[client_.open({std::to_string(i) + ".example", 443}, world_.now())] = 0;
+      rounds[client_.open({std::to_string(++named) + ".example", 443}, world_.now())] = 0;
     }
     for (int tick = 0; tick < 200; ++tick) {
       world_.run(100ms);
@@ -98,8 +99,13 @@ TEST_F(SeatTest, APageStartsFewFlowsBeforeItsTurn) {
     return world_.outcomes.size() + client_.flow_count() - before;
   };
   tell({Size::kInLine, 3min});
-  const size_t listening = flows_beside_a_page_of(0);
-  const size_t with_page = flows_beside_a_page_of(6);
+  // One page's flows could hide in the chance of when a listening visit starts.
+  size_t listening = 0;
+  size_t with_page = 0;
+  for (int page = 0; page < 5; ++page) {
+    listening += flows_beside_a_page_of(0);
+    with_page += flows_beside_a_page_of(6);
+  }
   KNOWN_BUG(700, { EXPECT_LE(with_page, listening + 1); });
 }
 
