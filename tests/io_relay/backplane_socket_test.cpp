@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <net/if.h>
 #include <sched.h>
 
 #include <numeric>
@@ -149,8 +150,11 @@ class Cable {
 
   // It has found its way.
   std::unique_ptr<BackplaneSocket> start_shard(PortQueues& queues) {
+    return start_shard(queues.open_for_next_shard());
+  }
+  std::unique_ptr<BackplaneSocket> start_shard(FrameSenders senders) {
     auto shard = std::make_unique<BackplaneSocket>(
-        Endpoint{*IpAddress::parse("198.19.0.1"), next_port_++}, queues.open_for_next_shard());
+        Endpoint{*IpAddress::parse("198.19.0.1"), next_port_++}, std::move(senders));
     send(*shard, {100}, backplane::Kind::kPing);
     return shard;
   }
@@ -191,6 +195,29 @@ TEST(BackplaneSocket, ShardsShareAPortsOnlyQueue) {
       cable.send(*shard, sizes);
       EXPECT_EQ(cable.receive(sizes.size()), sizes);
     }
+  }).join();
+}
+
+TEST(BackplaneSocket, FramesWaitInOrderWhileTheQueueIsFull) {
+  std::jthread([] {
+    Cable cable;
+    const auto port = static_cast<int>(if_nametoindex("near"));
+    const auto queue = std::make_shared<XdpQueue>(port, 0);
+    FrameSenders senders;
+    senders.emplace(port, queue);
+    const auto shard = cable.start_shard(std::move(senders));
+    XdpSocket other(queue);
+    std::vector<uint8_t*> chunks;
+    while (uint8_t* chunk = other.take_chunk(0)) {
+      chunks.push_back(chunk);
+    }
+    cable.send(*shard, {200, 300});
+    for (const uint8_t* chunk : chunks) {
+      other.give_back(chunk);
+    }
+    ASSERT_NE(shard->next_sending(), kNever);
+    shard->send_due(shard->next_sending());
+    EXPECT_EQ(cable.receive(2), (std::vector<size_t>{200, 300}));
   }).join();
 }
 
