@@ -12,6 +12,9 @@ A machine that times its sleep by the battery clock can be a second off, which i
 **Mended for a relay, however its clock stops.** A word now runs out by the taps' clocks too. Each pong bounds how far that tap's clock is ahead. If a later pong or reply to a watch is stamped beyond that bound,
 the relay has missed so much time, and takes it off every word. No claim is made before each tap whose word it needs has replied, so no stale word is ever used. The relay also drops its older measurements of that tap's clock at once, where they had misled it for a second.
 
+The simulator then found a second way (seeds 720060 and 720181 at 4e262d44). Such a relay gives its flows' ages too low, so the release of an old flow displaced the entry of a later one on the same ports, at every tap.
+A tap that has caught up hears of each later flow by its watch first. So it now takes any other notice for an earlier flow's, whatever its age.
+
 **Mended for a tap, from the first ping on.** A shard that has a majority's word against a tap names that tap's generation in its pings, and goes on doing so. A tap that still has a lease under this generation has slept through its end.
 It gives the lease up, takes no grant that it asked for earlier, and is fenced until it has caught up. No clock is read for that, and with sound clocks it never happens. Each shard pings a silent tap every 15 ms.
 
@@ -42,5 +45,5 @@ The woken tap also takes its older entries for younger than they are. If a flow'
 
 Only a clock outside the paused machine would tell the runs apart. A card that is passed through has one, and Linux 6.3 lets XDP read its stamp for some drivers. Virtual cards have none, so that was not built.
 
-**Tests.** `Leases.ATapWhoseClockStoodStillIsFencedByTheFirstPing`, `Leases.ATapThatWakesWithAnOldLeaseLearnsOfIt`, `LeavingOut.TakesNoWordThatRanOut*` and the simulator's faults `stop-tap` and `stop-relay`.
+**Tests.** `Leases.ATapWhoseClockStoodStillIsFencedByTheFirstPing`, `Leases.ATapThatWakesWithAnOldLeaseLearnsOfIt`, `Leases.ARelayWhoseClockStoodStillDisplacesNoLaterFlow`, `LeavingOut.TakesNoWordThatRanOut*` and the simulator's faults `stop-tap` and `stop-relay`.
 `Leases.NoDecoyIsHeardAtATapWhoseClockStoodStill` is expected to fail.

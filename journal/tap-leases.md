@@ -79,6 +79,9 @@ Six others got none: three under an open claim, and three whose SYNs met an earl
 | 3644 | The earlier connection was plain, and a tap dropped its answers to the SYNs, after wipes and relays' deaths had left nobody to vouch. The judge puts such drops down to the earlier one. |
 | 1047 | A successor aborted the flow, and played its reset as lost, as it does with a share of all packets. The judge knows only of real losses. |
 
+**With stopped clocks.** The simulator now also stops relays with their clocks, and checks at each handoff that every tap has an entry or a fence, whatever the routes.
+No decoy was heard in 102,827 handoffs more, but [a stopped relay could displace an entry](bug-651-clock-stands-still.md). Two refused flows met bug 13, and seven flows [bug 710](bug-710-first-offset-behind-a-queue.md).
+
 **No page behind a fence.** One run with 11 such flows was traced. While one tap was fenced, both others lost their memory and a relay was killed, so nobody could vouch for it, and the fence stood for 270 s.
 To open it sooner would be a guess against P1. The judge now counts a missing page against a fence only if the connection never went on after it.
 

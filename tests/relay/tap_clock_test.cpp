@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -31,6 +33,10 @@ TEST_F(TapClockTest, IsNotMovedByAQueueInEitherDirection) {
 TEST_F(TapClockTest, RecoversFromAQueueAtItsStart) {
   ASSERT_EQ(error_after(2s, 8ms, 0ms), 4ms);
   EXPECT_EQ(error_after(100ms, 0ms, 0ms), 0ns);
+}
+
+TEST_F(TapClockTest, IsRightThoughItHasNeverSeenACalmBackplane) {
+  KNOWN_BUG(710, { EXPECT_LT(error_after(2s, 0ms, 24ms), 1ms); });
 }
 
 TEST_F(TapClockTest, FollowsAClockThatDrifts) {

@@ -266,6 +266,14 @@ TEST_F(Leases, ATapWhoseClockStoodStillIsFencedByTheFirstPing) {
   EXPECT_TRUE(taps[3]->ready());
 }
 
+TEST_F(Leases, ARelayWhoseClockStoodStillDisplacesNoLaterFlow) {
+  const FlowId earlier{flow.id.key, flow.id.client_isn - 50'000'000};
+  hand_off();
+  run(1s);
+  tell(kFirstRelay + 1, {1, 2, 3}, Release{earlier, 1});
+  EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100)));
+}
+
 TEST_F(Leases, AfterAPauseANoteOpensTheFenceOnlyAtTheVeryByte) {
   ASSERT_TRUE(pass(3, Side::kDecoy, flow.down(5000, 100)));
   cut_off(3, 2s);

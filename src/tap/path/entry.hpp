@@ -96,8 +96,10 @@ struct alignas(64) Entry {
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
   // whether one of them, or this one, may have forgotten.
-  uint16_t blanks : 12 = 0;
+  uint16_t blanks : 11 = 0;
   uint16_t one_forgot : 1 = 0;
+  // The tap learned of the flow by its watch, or while it caught up.
+  uint16_t came_in_order : 1 = 0;
   // offer_mark() of the last epoch at which this gate has asked for a successor, or 0.
   uint16_t offered : 2 = 0;
   // The client's last RST was handed to a gate that has restarted.

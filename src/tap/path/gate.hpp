@@ -108,9 +108,14 @@ inline Duration lease_of(const Host& host, const Entry& entry, const Notice& not
 
 // Whether a live entry stays, against a notice of another connection on the same ports. A watch
 // proves too little to end an owned flow, since the censor can make a SYN and a tag.
-inline bool outranks(const Entry& entry, const Notice& notice, Instant now) {
+// A tap that has caught up hears of a later flow by its watch first. So any other notice is of an
+// earlier one, whatever age it gives: its sender's clock may have stood still.
+inline bool outranks(const Shared& shared, const Entry& entry, const Notice& notice, Instant now) {
+  const Phase held = entry.state().phase;
   return notice.age.born(now) < entry.born || notice.state.phase == Phase::kReleased ||
-         (entry.state().phase == Phase::kOwned && !notice.state.silences());
+         (notice.state.silences()
+              ? held != Phase::kReleased && entry.came_in_order && shared.is_informed()
+              : held == Phase::kOwned);
 }
 
 // Whether this tap has seen the end of a flow for which it has no live entry. Whoever still speaks
@@ -143,7 +148,7 @@ struct Outcome {
 inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice& notice, Hash hash,
                           Instant now) {
   const bool ends = notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
-  if (entry != nullptr && entry->is_live(now) && outranks(*entry, notice, now)) {
+  if (entry != nullptr && entry->is_live(now) && outranks(host.shared, *entry, notice, now)) {
     return {ends ? Status::kOk : Status::kTaken};
   }
   if (has_seen_end(host, entry, notice, hash, now)) {
@@ -167,6 +172,7 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
   // Each tap sends its copy, and one may know numbers that another lacks.
   if (!is_of_expired_entry(notice) || !was_kept) {
     start_entry(*entry, notice, now);
+    entry->came_in_order = !notice.state.silences() || !host.shared.is_informed();
   }
   if (!host.shared.ready || has_gap(host.shared)) {
     // The decoy may have been backing off behind this link while it was down, or fenced.

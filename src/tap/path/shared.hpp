@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 46;
+inline constexpr uint32_t kLayoutVersion = 47;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.

@@ -1,0 +1,12 @@
+# Bug 710: a relay that starts beside a slow tap misjudges its clock (open)
+
+**Found by** `refract-sim --leases --drift 0.0002`, on 7 flows of 78,091 (seeds 720009, 720034, 720128 and 720255 at 4e262d44).
+
+**How it shows.** A flow is answered sooner than its decoy could, by 12 ms in the run that was measured.
+
+**Cause.** In three of the four runs the relay had restarted while all that one tap sent was 250 ms late. With no calm ping to go by, it puts half of the delay on each way.
+That offset is wrong until the queue has drained, and so is the lead that it gives packets for that gate. In the fourth the relay's own clock stood for 17 ms during the handshake, which was not traced further.
+
+**Lead, not built.** A relay could take no flow through a tap whose quickest round trip is still falling. That leaves its orphans, and a queue that stands.
+
+**Test.** `TapClockTest.IsRightThoughItHasNeverSeenACalmBackplane`, expected to fail.
