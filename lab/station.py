@@ -34,7 +34,8 @@ def _command(lab: Lab, host: Host) -> Argv:
     if host in plan.relays:
         folder = BIN.parent / "sanitize" / "bin" if plan.options.slow_relays else RELAY_BIN
         ahead = plan.random("clock", host.name).randrange(1, _MONTH_SECONDS)
-        skew = ["unshare", "--time", f"--monotonic={ahead}"] if plan.options.skewed else []
+        clocks = f"--monotonic={ahead}", f"--boottime={ahead}"
+        skew = ["unshare", "--time", *clocks] if plan.options.skewed else []
         return [*skew, folder / "refract-relay", *node]
     return [*fleet.client(lab), "--state", state_dir(lab, host), "--flow-log", flow_log(lab, host),
             *plan.options.client_flags]

@@ -21,6 +21,8 @@ VIOLATIONS = {
     "unanswered": "P2: dead flows whose segments drew no reset",
     "harmed": "P3: ordinary flows harmed",
     "broken_fallback": "P4: refused flows that did not finish with the decoy",
+    "ordinary_broken_at_fence": "P3 broken at a fence: ordinary flows that never went on",
+    "fallbacks_broken_at_fence": "P4 broken at a fence: refused flows that did not finish",
     "logged": "daemons that logged a user or a destination",
     "direct": "connections from a client straight to the origin",
 }
@@ -36,9 +38,7 @@ TELLS = {
 # Breaks that the design accepts to keep P1 (docs/silent-taps.md). They fail no check.
 AT_FENCES = {
     "ordinary_held_at_fence": "P3 broken at a fence: ordinary flows held back",
-    "ordinary_broken_at_fence": "P3 broken at a fence: ordinary flows that never went on",
     "fallbacks_held_at_fence": "P4 broken at a fence: refused flows held back",
-    "fallbacks_broken_at_fence": "P4 broken at a fence: refused flows that did not finish",
 }
 # What looks like a violation, and is let off on further evidence by a clause of the fault model.
 ALLOWED = {
