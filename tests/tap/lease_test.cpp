@@ -146,6 +146,30 @@ TEST_F(Leases, AFirstStartOutlastsAStallJustAsOneTapIsReady) {
   EXPECT_TRUE(taps[1]->ready() && taps[2]->ready() && taps[3]->ready());
 }
 
+TEST_F(Leases, TwoTapsOfFourVouchForEachOtherWhenTheOthersHaveStartedEmpty) {
+  config::Tap& fourth = fleet.taps.emplace_back(config::Tap(fleet.taps[2]));
+  fourth.name = "fourth";
+  fourth.id = fourth.address.bytes[15] = 4;
+  wipe(4);
+  reload();
+  run(3s);
+  ASSERT_TRUE(taps[4]->ready());
+  cut_off(3, 3s);
+  ASSERT_TRUE(is_out(3));
+  hand_off_without_the_third();
+  relays[kFirstRelay] = std::make_unique<MockRelay>(kFirstRelay, fleet.taps);
+  stall_backplane();
+  wipe(2);
+  wipe(4);
+  for (int step = 0; step < 3000; ++step) {
+    cut_off(0, 1ms);
+    ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100))) << step;
+  }
+  for (const auto& [id, tap] : taps) {
+    EXPECT_TRUE(tap->ready()) << id;
+  }
+}
+
 TEST_F(Leases, RelaysVouchForATapThatTheyNeverLeftOut) {
   cut_off(3, 2s);
   hand_off_without_the_third();
