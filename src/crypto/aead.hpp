@@ -4,7 +4,6 @@
 
 #include "crypto/key.hpp"
 #include "wire/prefetch.hpp"
-#include "wire/splice.hpp"
 
 namespace refract::crypto {
 
@@ -22,10 +21,6 @@ class Aead {
 
   // `out` is kTagSize longer than `plain`, and may start where it starts.
   void seal(uint64_t nonce, ByteView header, ByteView plain, MutableBytes out) const;
-  // Seals `body` in place, with the tag at its end. The splices are in order, and are read where
-  // they lie.
-  void seal_spliced(uint64_t nonce, ByteView header, MutableBytes body,
-                    std::span<const Splice> splices) const;
 
   // `out` is kTagSize shorter than `sealed`, and may start where it starts. It holds garbage after
   // a failure.

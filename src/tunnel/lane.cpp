@@ -61,14 +61,13 @@ void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
     protect(Content::kGreeting, offset, record);
     return;
   }
-  Splices splices;
   if (tunnel_) {
-    tunnel_->pack(*flow_, offset + record.size(), content, now, &splices);
+    tunnel_->pack(*flow_, offset + record.size(), content, now);
   } else {
     std::ranges::fill(content, 0);
     say_detached(content);
   }
-  protect(Content::kFrames, offset, record, splices);
+  protect(Content::kFrames, offset, record);
 }
 
 // A flow's own last ack. It claims no byte: records that were opened since have not been read.
@@ -92,18 +91,19 @@ void Lane::seal_alert(uint64_t offset, MutableBytes record, tls::Alert alert) {
   protect(Content::kAlert, offset, record);
 }
 
-void Lane::protect(Content content, uint64_t offset, MutableBytes record,
-                   std::span<const Splice> splices) {
+void Lane::protect(Content content, uint64_t offset, MutableBytes record) {
   const MutableBytes body = record.subspan(tls::kHeaderSize);
   tls::RecordHeader{.length = static_cast<uint16_t>(body.size())}.write(record);
   body[0] = static_cast<uint8_t>(content) | (std::exchange(sealed_any_, true) ? 0 : kFirst);
-  const ByteView header = record.first(tls::kHeaderSize);
+  const auto seal_with = [&](const auto& cipher) {
+    cipher.seal(nonce(role_, offset), record.first(tls::kHeaderSize),
+                body.first(body.size() - crypto::Aead::kTagSize), body);
+  };
   // An alert must open even at a peer that has not heard the whole greeting.
   if (content == Content::kFrames && tunnel_cipher_) {
-    tunnel_cipher_->seal_spliced(nonce(role_, offset), header, body, splices);
+    seal_with(*tunnel_cipher_);
   } else {
-    greeting_cipher().seal(nonce(role_, offset), header,
-                           body.first(body.size() - crypto::Aead::kTagSize), body);
+    seal_with(greeting_cipher());
   }
 }
 

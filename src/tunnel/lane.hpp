@@ -84,8 +84,7 @@ class Lane {
   [[nodiscard]] uint16_t length_mask(uint64_t end) const;
   [[nodiscard]] bool says_detached(ByteView frames) const;
   void say_detached(MutableBytes content) const;
-  void protect(Content content, uint64_t offset, MutableBytes record,
-               std::span<const Splice> splices = {});
+  void protect(Content content, uint64_t offset, MutableBytes record);
   std::optional<Opened> open_filler(uint64_t offset, ByteView record);
   Opened::Kind hear_greeting(ByteView part);
 

@@ -21,9 +21,7 @@ class Outgoing {
   }
   void allow(uint64_t credit) { credit_ = std::max(credit_, credit); }
   void mark_sent(size_t count) { sent_ += count; }
-  void copy(uint64_t offset, MutableBytes out, Splices* splices) const {
-    buffer_.copy(offset, out, splices);
-  }
+  void copy(uint64_t offset, MutableBytes out) const { buffer_.copy(offset, out); }
   void prefetch() const { buffer_.prefetch(sent_); }
 
   // Returns how many bytes that frees.

@@ -44,17 +44,10 @@ ByteView StreamBuffer::view(uint64_t begin, uint64_t end) const {
           std::min<uint64_t>(end - begin, kBlockSize - within)};
 }
 
-void StreamBuffer::copy(uint64_t offset, MutableBytes out, Splices* splices) const {
-  // Below this a further call to the cipher costs more than the copy.
-  constexpr size_t kLong = 2 << 10;
+void StreamBuffer::copy(uint64_t offset, MutableBytes out) const {
   while (!out.empty()) {
     const ByteView part = view(offset, offset + out.size());
-    if (splices != nullptr && part.size() >= kLong) {
-      splices->push_back({out.data(), part});
-      refract::prefetch<8 * kCacheLine>(part.data());
-    } else {
-      std::copy_n(part.data(), part.size(), out.data());
-    }
+    std::copy_n(part.data(), part.size(), out.data());
     out = out.subspan(part.size());
     offset += part.size();
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <vector>
@@ -8,11 +7,8 @@
 #include "wire/block.hpp"
 #include "wire/bytes.hpp"
 #include "wire/prefetch.hpp"
-#include "wire/splice.hpp"
 
 namespace refract::tunnel {
-
-using Splices = absl::InlinedVector<Splice, 4>;
 
 // A window of a stream's bytes, addressed by offset. Only blocks that are written to take memory.
 class StreamBuffer {
@@ -28,8 +24,7 @@ class StreamBuffer {
   size_t extend(uint64_t end, size_t most, Source source);
   // Stored bytes from `begin`, up to `end` or the end of their block.
   [[nodiscard]] ByteView view(uint64_t begin, uint64_t end) const;
-  // Long runs are only added to `splices`, unless that is null. They stay until discard().
-  void copy(uint64_t offset, MutableBytes out, Splices* splices) const;
+  void copy(uint64_t offset, MutableBytes out) const;
   // Where that offset's block is noted.
   void prefetch(uint64_t offset) const {
     refract::prefetch(blocks_.data(), (offset / kBlockSize - first_block_) * sizeof(Block));

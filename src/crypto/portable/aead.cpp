@@ -38,12 +38,6 @@ void Aead::seal(uint64_t nonce, ByteView header, ByteView plain, MutableBytes ou
                       out.last(kTagSize).data());
 }
 
-void Aead::seal_spliced(uint64_t nonce, ByteView header, MutableBytes body,
-                        std::span<const Splice> splices) const {
-  copy_in(splices);
-  seal(nonce, header, body.first(body.size() - kTagSize), body);
-}
-
 bool Aead::open(uint64_t nonce, ByteView header, ByteView sealed, MutableBytes out) const {
   if (sealed.size() < kTagSize) {
     return false;

@@ -36,28 +36,6 @@ void Aead::seal(uint64_t nonce, ByteView header, ByteView plain, MutableBytes ou
                      kTagSize);
 }
 
-void Aead::seal_spliced(uint64_t nonce, ByteView header, MutableBytes body,
-                        std::span<const Splice> splices) const {
-  if (splices.empty()) {
-    return seal(nonce, header, body.first(body.size() - kTagSize), body);
-  }
-  gcm_context_data context;
-  IMB_AES128_GCM_INIT(library(), &engine_->key, &context, iv(nonce).data(), header.data(),
-                      header.size());
-  uint8_t* next = body.data();
-  const auto add = [&](ByteView plain) {
-    IMB_AES128_GCM_ENC_UPDATE(library(), &engine_->key, &context, next, plain.data(), plain.size());
-    next += plain.size();
-  };
-  uint8_t* const tag = body.last(kTagSize).data();
-  for (const Splice& splice : splices) {
-    add({next, splice.place});
-    add(splice.bytes);
-  }
-  add({next, tag});
-  IMB_AES128_GCM_ENC_FINALIZE(library(), &engine_->key, &context, tag, kTagSize);
-}
-
 bool Aead::open(uint64_t nonce, ByteView header, ByteView sealed, MutableBytes out) const {
   if (sealed.size() < kTagSize) {
     return false;
