@@ -1,7 +1,6 @@
 #include "relay/timing/timers.hpp"
 
 #include <algorithm>
-#include <span>
 
 #include "wire/invariant.hpp"
 #include "wire/prefetch.hpp"
@@ -23,6 +22,7 @@ void Timers::run(Instant now, size_t most) {
       owner.fetch_part();
     }
     owner.wake_at(kNever);
+    choose_fetching();
     look_ahead();
     if (!completes([&] { owner.handle_timer(now); })) {
       owner.handle_failure(now);
@@ -31,18 +31,29 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
 }
 
-void Timers::look_ahead() {
-  if (heap_.empty()) {
-    return;
+void Timers::choose_fetching() {
+  Timed* owner = heap_.empty() ? nullptr : heap_.front().owner;
+  if (heap_.size() > kWays && owner->is_fetched_) {
+    owner = heap_[earliest_from(1)].owner;
   }
-  Timed* owner = heap_.front().owner;
-  if (owner->is_fetched_ && heap_.size() > kWays) {
-    const auto children = std::span(heap_).subspan<1, kWays>();
-    owner = std::ranges::min_element(children, {}, &Entry::deadline)->owner;
+  fetching_ = owner != nullptr && !owner->is_fetched_ ? owner : nullptr;
+}
+
+void Timers::fetch_part() {
+  fetching_->fetch_part();
+  if (fetching_->is_fetched_) {
+    choose_fetching();
   }
-  if (!owner->is_fetched_) {
-    owner->fetch_part();
-  }
+}
+
+// Among one entry's children. Their order is random, so this takes no branch by it.
+size_t Timers::earliest_from(size_t first) const {
+  static_assert(kWays == 4);
+  const auto child = [&](size_t number) { return std::min(first + number, heap_.size() - 1); };
+  const auto earlier = [&](size_t left, size_t right) {
+    return __builtin_unpredictable(heap_[right].deadline < heap_[left].deadline) ? right : left;
+  };
+  return earlier(earlier(first, child(1)), earlier(child(2), child(3)));
 }
 
 // Far enough for look_ahead() to see the next few, and for next() to be exact.
@@ -89,6 +100,7 @@ void Timers::set(Timed& owner, Instant deadline) {
   owner.deadline_ = deadline;
   owner.parts_fetched_ = 0;
   owner.is_fetched_ = false;
+  fetching_ = fetching_ == &owner ? nullptr : fetching_;
   if (deadline == kNever) {
     return;
   }
@@ -128,14 +140,12 @@ void Timers::settle(size_t hole, Entry entry) {
     hole = (hole - 1) / kWays;
   }
   for (size_t first = hole * kWays + 1; first < heap_.size(); first = hole * kWays + 1) {
-    const auto children = heap_.begin() + first;
-    const auto least = std::ranges::min_element(
-        children, children + std::min(kWays, heap_.size() - first), {}, &Entry::deadline);
-    if (least->deadline >= entry.deadline) {
+    const size_t least = earliest_from(first);
+    if (heap_[least].deadline >= entry.deadline) {
       break;
     }
-    place(hole, *least);
-    hole = least - heap_.begin();
+    place(hole, heap_[least]);
+    hole = least;
   }
   place(hole, entry);
 }

@@ -32,7 +32,11 @@ class Timers {
   void run(Instant now, size_t most = SIZE_MAX);
   // Starts to fetch one more part of what the next timers will need. A core has only so many lines
   // in flight, so a turn calls this now and then, and works while they come.
-  void look_ahead();
+  void look_ahead() {
+    if (fetching_ != nullptr) {
+      fetch_part();
+    }
+  }
 
  private:
   friend Timed;
@@ -53,6 +57,9 @@ class Timers {
   void add_to_heap(Entry entry);
   void turn_wheel(Instant now);
   void open_slot();
+  void choose_fetching();
+  void fetch_part();
+  [[nodiscard]] size_t earliest_from(size_t first) const;
   void settle(size_t hole, Entry entry);
   void place(size_t index, Entry entry);
 
@@ -61,6 +68,8 @@ class Timers {
   std::vector<std::vector<Entry>> wheel_;
   int64_t next_slot_ = 0;
   size_t in_wheel_ = 0;
+  // One of the next two, or null once both are fetched.
+  Timed* fetching_ = nullptr;
 };
 
 // Something with one deadline. It must not outlive its Timers.
