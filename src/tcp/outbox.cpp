@@ -120,6 +120,9 @@ bool Connection::emit_segment(Outgoing& outgoing) {
     fill_up_to(range.end);
   }
   write_packet(header, range);
+  if (!last) {
+    prefetch_bytes();
+  }
 
   outgoing.bytes.start = range.end;
   header.seq += range.size();
@@ -157,6 +160,7 @@ void Connection::fill_up_to(int64_t offset) {
     const uint32_t length = unfilled_.pop_front();
     writes_.push_back({{filled_, filled_ + length}, make_block(length)});
     filled_ += length;
+    refract::prefetch<4 * kCacheLine>(writes_.back().bytes.get());
     host_.fill({writes_.back().bytes.get(), length});
   }
 }
@@ -188,7 +192,7 @@ uint64_t Connection::copy(Range range, MutableBytes to) const {
 
 void Connection::prefetch_bytes() const {
   if (emitted_ < filled_ && !writes_.empty()) {
-    refract::prefetch<8 * kCacheLine>(writes_.back().bytes.get(), emitted_ - writes_.back().start);
+    refract::prefetch<12 * kCacheLine>(writes_.back().bytes.get(), emitted_ - writes_.back().start);
   }
 }
 
