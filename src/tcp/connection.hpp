@@ -38,6 +38,9 @@ class Host {
 // connection.cpp orders the events, and outbox.cpp has what waits.
 class Connection final : private Socket::Output {
  public:
+  // Its last bytes serve only the takeover, and a card that merges segments.
+  static constexpr size_t kColdTail = 2 * kCacheLine;
+
   // Takes over after a won claim. `follower` holds every decoy segment that passed the gate, and
   // can_take_over() was true at the claim. receive() goes on after follower.client_bytes(), and
   // the first write() after follower.decoy_bytes(). The constructors make no call to the host.

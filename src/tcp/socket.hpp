@@ -164,8 +164,6 @@ class Socket final : private Transmitter {
 
   State state_ = State::kEstablished;
   std::optional<Ending> ending_;
-  // The last segment of the run that the card is merging.
-  Sighting merging_;
   bool closed_by_server_ = false;
   bool ack_held_back_ = false;  // while only listening
   bool stub_has_fin_ = false;
@@ -184,6 +182,9 @@ class Socket final : private Transmitter {
   Ticks last_heard_;
   Instant keepalive_deadline_;
   int keepalive_probes_ = 0;
+
+  // The last segment of the run that the card is merging.
+  Sighting merging_;
 };
 
 }  // namespace refract::tcp

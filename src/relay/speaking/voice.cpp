@@ -94,7 +94,6 @@ void Voice::release_held(Instant until) {
 }
 
 void Voice::take_packet(ByteView packet, Instant at) {
-  context_.timers.look_ahead();
   now_ = at;
   // The packet has yet to cross the jitter, and a write that falls due meanwhile must not see it.
   play(at + connection_.distance().jitter);
@@ -195,7 +194,6 @@ Instant Voice::handle_timer(Instant now) {
   do {
     const Instant until = std::clamp(due_, now, horizon);
     play(until);
-    context_.timers.look_ahead();
     connection_.handle_timer(until);
     seal_packet();
   } while ((due_ = next_departure()) <= horizon);
@@ -222,10 +220,9 @@ Instant Voice::wake_for(Instant departure) {
 }
 
 bool Voice::prefetch(unsigned part, Expected expected, Instant at) const {
-  constexpr size_t kHalf = (sizeof *this - sizeof cold_) / 2 / kCacheLine * kCacheLine;
   constexpr size_t kSizeOfRecords = 6 * kCacheLine;
-  if (part < 2) {
-    refract::prefetch<kHalf>(&cold_ + 1, part * kHalf);
+  if (part == 0) {
+    refract::prefetch<sizeof *this - sizeof cold_ - tcp::Connection::kColdTail>(&cold_ + 1);
     return true;
   }
   if (stage_ == Stage::kBare) {
@@ -233,7 +230,7 @@ bool Voice::prefetch(unsigned part, Expected expected, Instant at) const {
   }
   expected.step |= write_at_ <= at + Departures::kLongestLead;
   expected.record |= expected.step || connection_.fills_soon();
-  if (part == 2) {
+  if (part == 1) {
     if (expected.acks || expected.record) {
       refract::prefetch<kSizeOfRecords>(records_.get());
       refract::prefetch(slots_.data() + next_slot_);
@@ -244,13 +241,13 @@ bool Voice::prefetch(unsigned part, Expected expected, Instant at) const {
     connection_.prefetch();
     return true;
   }
-  if (part == 3) {
+  if (part == 2) {
     connection_.prefetch_bytes();
     if (expected.step) {
       player_->prefetch();
     }
   }
-  return (expected.acks || expected.record) && records_->prefetch(part - 3, expected);
+  return (expected.acks || expected.record) && records_->prefetch(part - 2, expected);
 }
 
 const cover::Timeout& Voice::timeout() const {
@@ -421,7 +418,6 @@ tcp::Recalled Voice::recall(int64_t offset, MutableBytes bytes) {
 }
 
 MutableBytes Voice::reserve_packet(size_t size) {
-  context_.timers.look_ahead();
   // A gate passes nothing until our first bytes have followed the decoy's, so those are spared.
   const bool spared = !std::exchange(continued_, filled_ > first_offset_);
   const std::optional<Duration> late = spared ? 0ns : path_.draw(now_);
@@ -475,7 +471,6 @@ void Voice::seal_packet() {
     if (own_timer_ && !packet_is_lost_) {
       own_timer_->handle_own(packet_, packet_due_ + context_.departures.latest(*gate_));
     }
-    context_.timers.look_ahead();
     const uint32_t number = emit_number_ + (packet_is_lost_ ? backplane::kPlayedLoss : 0);
     context_.port.seal(*gate_, backplane::Kind::kEmit, number, std::exchange(packet_, {}), now_);
   }

@@ -9,6 +9,8 @@ namespace refract::relay {
 namespace {
 
 constexpr size_t kWays = 4;
+constexpr uint8_t kPartsOfNext = 3;
+constexpr uint8_t kPartsOfSecond = 1;
 // What a flow's prefetch() reads.
 constexpr size_t kOwnerSize = 3 * kCacheLine;
 
@@ -18,11 +20,8 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
   for (; most > 0 && !heap_.empty() && heap_.front().deadline <= now; --most) {
     Timed& owner = *heap_.front().owner;
-    while (!owner.is_fetched_) {
-      owner.fetch_part();
-    }
+    owner.fetch_parts(Timed::kAllParts);
     owner.wake_at(kNever);
-    choose_fetching();
     look_ahead();
     if (!completes([&] { owner.handle_timer(now); })) {
       owner.handle_failure(now);
@@ -31,18 +30,12 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
 }
 
-void Timers::choose_fetching() {
-  Timed* owner = heap_.empty() ? nullptr : heap_.front().owner;
-  if (heap_.size() > kWays && owner->is_fetched_) {
-    owner = heap_[earliest_from(1)].owner;
-  }
-  fetching_ = owner != nullptr && !owner->is_fetched_ ? owner : nullptr;
-}
 
-void Timers::fetch_part() {
-  fetching_->fetch_part();
-  if (fetching_->is_fetched_) {
-    choose_fetching();
+// While one timer runs, the memory of the next two is on its way.
+void Timers::look_ahead() {
+  if (heap_.size() > 1) {
+    heap_.front().owner->fetch_parts(kPartsOfNext);
+    heap_[earliest_from(1)].owner->fetch_parts(kPartsOfSecond);
   }
 }
 
@@ -99,8 +92,6 @@ void Timers::set(Timed& owner, Instant deadline) {
   }
   owner.deadline_ = deadline;
   owner.parts_fetched_ = 0;
-  owner.is_fetched_ = false;
-  fetching_ = fetching_ == &owner ? nullptr : fetching_;
   if (deadline == kNever) {
     return;
   }

@@ -30,13 +30,6 @@ class Timers {
   // every kReach at least, or next() may lie in the past.
   static constexpr Duration kReach = 20ms;
   void run(Instant now, size_t most = SIZE_MAX);
-  // Starts to fetch one more part of what the next timers will need. A core has only so many lines
-  // in flight, so a turn calls this now and then, and works while they come.
-  void look_ahead() {
-    if (fetching_ != nullptr) {
-      fetch_part();
-    }
-  }
 
  private:
   friend Timed;
@@ -57,8 +50,7 @@ class Timers {
   void add_to_heap(Entry entry);
   void turn_wheel(Instant now);
   void open_slot();
-  void choose_fetching();
-  void fetch_part();
+  void look_ahead();
   [[nodiscard]] size_t earliest_from(size_t first) const;
   void settle(size_t hole, Entry entry);
   void place(size_t index, Entry entry);
@@ -68,8 +60,6 @@ class Timers {
   std::vector<std::vector<Entry>> wheel_;
   int64_t next_slot_ = 0;
   size_t in_wheel_ = 0;
-  // One of the next two, or null once both are fetched.
-  Timed* fetching_ = nullptr;
 };
 
 // Something with one deadline. It must not outlive its Timers.
@@ -91,21 +81,25 @@ class Timed {
 
  private:
   friend Timers;
+  static constexpr uint8_t kAllParts = UINT8_MAX;
 
   virtual void handle_timer(Instant now) = 0;
   // handle_timer() has thrown.
   virtual void handle_failure(Instant /*now*/) {}
-  // Starts to fetch one part, of about twenty lines, of what a call at `at` will need. Parts come
+  // Starts to fetch one part of what a call at `at` will need. Parts come
   // in order, and each may read what the earlier have fetched. False after the last.
   virtual bool prefetch(unsigned /*part*/, Instant /*at*/) const { return false; }
-  void fetch_part() { is_fetched_ = !prefetch(parts_fetched_++, deadline_); }
+  void fetch_parts(uint8_t count) {
+    while (parts_fetched_ < count) {
+      parts_fetched_ = prefetch(parts_fetched_, deadline_) ? parts_fetched_ + 1 : kAllParts;
+    }
+  }
 
   Timers& timers_;
   // In the heap, or in its slot of the wheel.
   uint32_t index_ = 0;
   bool is_in_wheel_ = false;
   uint8_t parts_fetched_ = 0;
-  bool is_fetched_ = false;
   Instant deadline_ = kNever;
 };
 
