@@ -218,12 +218,13 @@ void Connection::deliver(int64_t offset, ByteView payload) {
     // Bytes that a client placed beyond its own FIN do not count.
     const int64_t stop = std::min(reassembler_.delivered(), end);
     const int64_t urgent = socket().urgent_offset();
-    for (const Range part :
-         {Range{start, std::min(urgent, stop)}, {std::max(urgent + 1, start), stop}}) {
-      if (part.size() > 0) {
-        host_.receive(bytes.subspan(part.start - start, part.size()), replica_.clock.now());
+    const auto pass = [&](int64_t from, int64_t to) {
+      if (from < to) {
+        host_.receive(bytes.subspan(from - start, to - from), replica_.clock.now());
       }
-    }
+    };
+    pass(start, std::min(urgent, stop));
+    pass(std::max(urgent + 1, start), stop);
   });
 }
 

@@ -55,7 +55,7 @@ class KernelClock {
   }
   [[nodiscard]] Ticks to_ticks(Duration span) const { return to_ticks(span / 1us); }
   [[nodiscard]] Micros to_micros(Ticks span) const {
-    return (span * kSecond + ticks_per_second_ - 1) / ticks_per_second_;
+    return tick_ > 0 ? span * tick_ : (span * kSecond + ticks_per_second_ - 1) / ticks_per_second_;
   }
 
   // When a timer set now for `delay` ticks fires. The wheel is never early, and each of its levels
@@ -86,7 +86,9 @@ class KernelClock {
   // A hash and not a draw, because timers are set again on every ACK and seldom fire.
   [[nodiscard]] bool is_late(Ticks tick) const { return hash(tick) >> 56 < late_timers_; }
 
-  int64_t ticks_per_second_;
+  int32_t ticks_per_second_;
+  // It saves a division for each timer. Zero if a tick is no whole number of microseconds.
+  uint16_t tick_ = kSecond % ticks_per_second_ == 0 ? kSecond / ticks_per_second_ : 0;
   uint8_t late_timers_;
   uint64_t salt_;
   Instant origin_;

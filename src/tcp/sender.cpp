@@ -339,7 +339,7 @@ void Sender::transmit(Burst& burst) {
   }
 }
 
-void Sender::note_sent(Burst burst) {
+void Sender::note_sent(const Burst& burst) {
   const bool was_empty = board_.empty();
   sent_ = burst.end;
   board_.insert(board_.size(), burst);

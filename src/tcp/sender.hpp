@@ -150,7 +150,7 @@ class Sender {
   void top_up(int64_t length);
   void send_queued(Push mode);
   int send_first(int64_t most, int32_t mss, bool push = false);
-  void note_sent(Burst burst);
+  void note_sent(const Burst& burst);
   void transmit(Burst& burst);
   void finish_sending(int segments, bool limited, Push mode);
   void update_pacing_rate();

@@ -25,7 +25,7 @@ class Queue {
   auto end() { return items_.end(); }
   [[nodiscard]] auto end() const { return items_.end(); }
 
-  void push_back(T item) {
+  [[gnu::always_inline]] void push_back(T item) {
     if (items_.size() == items_.capacity()) {
       make_room();
     }

@@ -30,7 +30,6 @@ void Timers::run(Instant now, size_t most) {
   turn_wheel(now);
 }
 
-
 // While one timer runs, the memory of the next two is on its way.
 void Timers::look_ahead() {
   if (heap_.size() > 1) {
