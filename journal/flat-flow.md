@@ -61,4 +61,5 @@ so compare no busy time across 4111f88.
 
 Shares of the plain build before these changes, which moved none by much: handoffs 13% (a third of it the draw of a visit), tunnel 12%, prefetching 11%, copies 8%, MACs 5%, AES 4%.
 A page has 12 flows and 2,800 turns, and each is cheap. A large gain needs fewer of them, which changes what is sent: better decoys, or a better forecast at the client.
+[own-logic.md](own-logic.md) has the next attempt.
 Not tried: fetching the flows of a whole batch of datagrams together, and drawing a visit only as far as it is played.
