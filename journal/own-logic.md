@@ -53,7 +53,7 @@ so memory alone is near 2.5 ms. The floor of 3 ms assumed warm caches, which no 
 | Fetching once for each turn, not a part after each packet | 0.985 | Yes |
 | No division in a timer, and fewer copies of a burst | 0.995 | Yes |
 | Records packed in warm memory and encrypted into their block (bc05cbb5) | 1.00 | No |
-| Records encrypted straight from the stream's blocks | 1.005 | No |
+| Records encrypted straight from the stream's blocks (6c3168a6) | 1.005 | No |
 | A draw that reserves its steps, and looks all gaps up in a row | 0.998 | No |
 | Fetching only into the second cache; other depths of the pipeline | 1.00 | No |
 | No fetching at all | 1.10 | No |
@@ -61,6 +61,8 @@ so memory alone is near 2.5 ms. The floor of 3 ms assumed warm caches, which no 
 | `-O3`; split functions; small cold code; less or more inlining; full LTO | 0.99 to 1.01 each | No |
 | A second, context-sensitive profile | 0.99 | No: a third round of the build |
 | The program's code in huge pages | 1.01 | No |
+
+80,000 flows take 1% more memory than before (`bench-relay-room`).
 
 Two designs were only bounded, by programs that send wrong bytes.
 
