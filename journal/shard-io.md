@@ -26,7 +26,7 @@ In all but the last run the shard began to ration, which makes a page dearer, so
 | **All of these** | **25.8** | **20.6, 16.8** | |
 | The relay's logic, the same in both | 15.2 | 13.8, 11.2 | |
 
-Against the logic in the same run, that is 1.70 before and 1.49 and 1.50 after. Holding and polling came later, and take about a quarter more off on the Xeon. **So the half is missed.**
+Against the logic in the same run, that is 1.70 before and 1.49 and 1.50 after. Holding and polling came later. On the Xeon holding takes a further 18% off where it had not started before, and less where it had. **So the half is missed.**
 
 ## Sending
 
@@ -80,7 +80,7 @@ With `SO_BUSY_POLL` the shard's read polls the port and sets the timer back, so 
 | One poll a round in place of two, by three more calls, with 180 µs | 6,552; 7,038 | 2,441 |
 | Rounds of 398 µs, no polling | 6,807; 7,063 | 2,688 |
 
-Bulk's destinations did not send evenly across the turns, so only about a fifth of its gain is surely polling's. With pages the two were within the noise: 21.3 ms without and 21.6 with.
+Bulk's destinations did not send evenly across the turns, so only a quarter of its gain, the fall in interrupts, is surely polling's. With pages the two were within the noise: 21.3 ms without and 21.6 with.
 
 `./run bench classifier --quick --budget --clients 8 --seconds 180 --seed 8841` ran once with `REFRACT_ROUNDS=yes` and once with `no`. It shows no difference, but could miss one of four points.
 Its shards were light, and its profiles the lab's usual ones, which score high.
@@ -89,6 +89,18 @@ Its shards were light, and its profiles the lab's usual ones, which score high.
 |---|---|---|
 | The product, about 1,630 flows | 78.1 (76.0 to 80.0) | 79.9 (77.9 to 81.8) |
 | The relay alone, about 1,130 | 66.7 (63.9 to 69.4) | 67.9 (65.1 to 70.6) |
+
+## Beside HAProxy
+
+The guided build of ec365330, with offloads off and seeds 11 to 13. Both aims are missed.
+
+| | Ours | HAProxy | Ratio | Aim |
+|---|---|---|---|---|
+| Bulk, Gbit/s a core | 2.05, 1.71, 1.67 | 2.16, 2.35, 2.24 | 0.95, 0.73, 0.75 | 1 |
+| New 100 KB connections a second and core | 1,077, 1,111, 1,132 | 846, 751, 759 | 1.27, 1.48, 1.49 | 2 |
+
+In bulk, receiving and reading destinations are 40% of the shard, and about as much as HAProxy spends on them. The veth also runs some of the origin's sending on the measured core, which is about 7% of ours.
+With new connections the rig kept the shard only 30% busy, so it did not work in rounds, and paid for every sleep.
 
 ## Tried, and not kept
 
