@@ -166,17 +166,25 @@ class Composer {
   // A call that finishes the one before it follows that one, and no other.
   [[nodiscard]] bool is_bound(Profile::SceneRef call) const {
     const std::vector<Scene>& calls = profile_.recordings[call.recording].scenes.client;
-    return profile_.version >= 5 && call.scene < calls.size() &&
-           finishes_last_call(calls[call.scene]);
+    if (profile_.version < 5 || call.scene >= calls.size()) {
+      return false;
+    }
+    // Where calls overlap, such a frame may also come behind the call's own request.
+    return finishes_last_call(calls[call.scene]) ||
+           (redraws() && profile_.later_overlap &&
+            std::ranges::count(calls[call.scene].parts, Part::Kind::kControl, &Part::kind) > 0);
   }
 
   // A recording's last call, which decides how a visit closes, and then the earlier ones to which
   // that is bound.
   std::vector<Profile::SceneRef> last_calls(const Recording& outline) {
     const size_t count = outline.pauses.client.size();
+    // Where calls overlap, the one before it may be the last to end.
+    const size_t least = profile_.later_overlap ? 2 : 1;
     for (int tries = 0; redraws() && count > 0 && tries < kTries; ++tries) {
       std::vector calls{pick(pool_of(outline, Side::kClient, count))};
-      while (is_bound(calls.back()) && calls.back().scene > 1 && calls.size() < count) {
+      while ((is_bound(calls.back()) || calls.size() < least) && calls.back().scene > 1 &&
+             calls.size() < count) {
         calls.push_back({calls.back().recording, calls.back().scene - 1});
       }
       if (!is_bound(calls.back())) {
@@ -212,8 +220,10 @@ class Composer {
               : list.size() - i <= last.size()
                   ? last[list.size() - i - 1]
                   : call_after(found, pool_of(outline, Side::kClient, i + 1));
-      add(scene_at(Side::kClient, found), anchor, list[i]);
       const Recording& donor = profile_.recordings[found.recording];
+      const bool keeps_pause = list.size() - i < last.size();
+      add(scene_at(Side::kClient, found), anchor,
+          keeps_pause ? nudged(donor.pauses.client[found.scene - 1]) : list[i]);
       ended = found.scene + 1 == donor.length(Side::kClient) ? &donor : nullptr;
     }
     return ended;

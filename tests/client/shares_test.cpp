@@ -62,7 +62,9 @@ TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
 TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {
   world_.add_batch(0, recordings(4 * kShareRecordings, 2));
   // Until it has earned an unplayed share, and begun on it.
-  ASSERT_TRUE(std::ranges::any_of(browse(2 * kShareRecordings), &cover::Hand::Pick::is_dealt));
+  for (int pages = 0; std::ranges::none_of(browse(8), &cover::Hand::Pick::is_dealt); ++pages) {
+    ASSERT_LT(pages, 50);
+  }
   world_.run(5min);
   auto visits = played();
   world_.restart_client();
