@@ -26,3 +26,16 @@ The pages model, 360 pages of 60 users, one seed, on the lab's profiles of 120 v
 | 0.05 | 5.07 | 13.17 | 2.02 |
 
 **It is off by default.** Even at 1 the slow pages take 11% longer, and the default may cost 5% at most.
+
+## Gain
+
+`./run bench classifier --clients 10 --routes split --seconds 420`, with three `--turn`s, at 2.8 flows for each of 1,597 recordings. Each arm has about 1,800 flows, cross-validated, and is good to 2.3 points.
+The whole lab had three cores, so the relays' lateness is the strongest feature in every arm.
+
+| `--most-busy` | All features | `photos` | The client's clock lag alone | `photos` | Median page |
+|---|---|---|---|---|---|
+| Off | 71.8% | 82 | 56.4% | 72 | 3.2 s |
+| 0.3 | 68.2 | 67 | 51.0 | 54 | 4.1 |
+| 0.1 | 69.4 | 66 | 52.3 | 55 | 4.8 |
+
+The queue no longer shows at 0.3, and 0.1 gains nothing more. Nearly all of the gain is on `photos`, so a rule for uploading visits alone might be cheap enough for the default. It was not tried, and the cost to uploads and calls was not measured.

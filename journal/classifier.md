@@ -49,3 +49,35 @@ with a RST, and the relay was silent again.
 A browser context for each visit, with its window, cost 0.7 s of CPU a visit or more, most of it in the renderers of the browser's own
 toolbar. Hidden targets that are reused cost about 0.25 s. Loading `about:blank` again gives a target a new opaque origin, and so no
 TLS session to resume; keeping the document gives a resumed one.
+
+## With pools
+
+The bed now has the shipped station: a listed profile of 64 visits and batches of 128, all recorded in the earlier lab. A recorder in the judged lab would have had to run 25 times faster than the real one, and would have changed the ordinary traffic's load.
+The capture goes straight into tables, since a full one no longer fitted the disk. It ends after 900 s, not 1,200, so that a run should fit 35 minutes.
+
+One run at 96c3313f on a 32-core EPYC, `--seconds 390 --seed 550123`, with 13,728 training and 6,430 test flows. The controls passed. 1.9% of frames were over 0.5 ms late, where 1% may be.
+
+| | All | `app` | `feed` | `files` | `news` | `photos` |
+|---|---|---|---|---|---|---|
+| Accuracy, % | **72.7** (71.6 to 73.8) | 75.5 | 61.7 | 69.2 | 76.6 | 71.7 |
+| Flows for each recording | 4.7 | 8.7 | 3.2 | 0.8 | 9.4 | 1.5 |
+
+**The target of 65% is missed.** The classifiers like the published ones scored 50.8 to 57.2%. No older version has been scored on this bed, and the earlier 74% had no search of the profiles. Recurring lengths no longer lead:
+
+| Strongest features | Alone, % | Cause | State |
+|---|---|---|---|
+| `photos`: `client.clock_lag_early` | 69 | The queue on the uplink | Gone with [`--most-busy`](busy-link.md), which is off |
+| `news`, `feed`: `server.data_after_bare_ack` | 63, 57 | Its median is 0.56 ms against 0.27 on `news`. Not traced | Open. It shows on three cores too |
+| `files`, `news`: `client.early_gap[4]` | 58 to 60 | A gap in the handshake is 0.5 ms too long. Not traced | Open |
+| `app`: `repetition.client_length_and_gap` | 59 | A call that cancels a stream follows a long pause, and a remix gave it any | Partly mended since |
+
+Overlapping calls now keep their own pauses. Of 1,000 records of a client, 18 are cancellations after over 200 ms in real visits, 9 were in ours, and 18 are. Too few still come within 100 ms: 20, against 33.
+Binding a cancelling call to the next one too gave 23, and cost a point by record lengths, so it was dropped. On `news`, a refracted flow has 1.4 bare ACKs of the server that data follows within 1 ms, and a real one 1.7.
+So that tell may be a missing ACK, and not a late answer.
+
+Small runs on three cores, cross-validated, where the relays' lateness leads. They show that the options work, and cannot be compared with full runs.
+
+| Options | Flows for each recording | Flows scored | Accuracy |
+|---|---|---|---|
+| `--first-minute --clients 10` | 2.8 | 1,454 | 71.8%; by record lengths alone 58.1% |
+| `--persona chromium --clients 3`, three decoys | 0.9 | 720 | 70.8% |

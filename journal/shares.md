@@ -25,7 +25,7 @@ the bundle's 12 visits until that had come. A new profile meant a new bundle. An
 | Clients store which recordings they have played | Needless: a batch's share is never stored. That also spares a returning user an offer for a batch that is gone |
 | A relay stores what it has dealt | Needless: only a batch that it first meets as waiting counts as unplayed |
 
-**The [site model](site-model.md) fits as a further kind of batch.** All that the dealer, the hand, the offer and the will ask of a share is that it is named by its hash and drawn from by a seed. A model would be version 7: a batch
+**The [site model](site-model.md) would fit as a further kind of batch,** though it was later built into version 6. All that the dealer, the hand, the offer and the will ask of a share is that it is named by its hash and drawn from by a seed. A model would be version 7: a batch
 with one share, which holds the round's gaps and receptions and the site's catalogue, of 3 to 47 KB. It would be handed out as played, and renewed by its age and not by its use. That entry proposed a hash for each part. It would save
 a client the catalogue every half hour, and can wait until one is large. It also said to build no shares. They were built since the model gives no gaps yet, fits four of the eight decoys, and needs counts that a crawler lacks.
 
@@ -81,10 +81,21 @@ The visits that were played keep the whole profile's sizes, lengths and scenes: 
 
 About half of a large profile's share is its gap tables, of up to 512 points each. Fewer were not tried.
 
+## Faults and fairness
+
+| Problem | Rule now | Not chosen |
+|---|---|---|
+| One node that was down stopped every pool | A batch opens when half of the relays have it. Taps have no say | Asking taps which relays are alive: more protocol for the same result |
+| A successor that lacked the batch reset the flow | For a second, the gate's offers show the will, and such a relay lets them pass | Holding a restarted relay back: it cannot know that it is behind. Closing without the visit: it cannot know where the half-sent record ends |
+| One tunnel could take every unplayed share | It earns one by 32 flows. It may have 8 unearned, but not of the newest batch | No advance: a small station's light users would then never get one |
+| Each client's deck drew 49 visits from the listed profile, which has 64 recordings | A new client is sent a share of the pool first, and any client draws its deck anew at its first | |
+| Relays began their turns at neighbouring shares | They begin evenly apart | |
+
+Drawing the deck anew broke two things. A client whose relays had lost the batch had no other visit left, and one starter visit is too short to fetch a share: it now drops a batch's shares when it falls back to the starter.
+And it asked for its next share after 8 visits, which threw half of a large unplayed one away.
+
 ## Not done
 
-- The whole classifier has not scored any of this, so the gain from fresh gaps is unknown. Nor was a relay's memory or time to reload measured.
-- A client that plays few visits wastes most of an unplayed share, and its deck holds 49 drawn visits when the share's time ends.
-- Nothing keeps one tunnel from asking for every unplayed share. Other users then remix, as they would with no recorder.
-- A relay whose folder is restored from a backup lacks the newer batches until the next round. One that has missed the closing of a batch deals it until it is reached, which can be under 30 minutes before
-  all drop it. In both cases new flows stay plain, and a successor resets one that is under way.
+- A relay's memory and time to reload were not measured.
+- A client's deck holds 49 drawn visits when its share's time ends. A returning client plays 8 visits of its stored share to each decoy before it asks for another.
+- A relay that was away for hours deals batches that the others have dropped, until the next round reaches it. If it dies meanwhile, no successor has those visits, and their flows are reset.

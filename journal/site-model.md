@@ -88,7 +88,7 @@ What is left: on `news`, the first objects of a page are merged a little too sel
 - That smooth sizes would serve every site of made-up bodies. On `app` a size decides which control frames follow, and on `feed` the recording's outline repeats. The design is in commit 2b937e2, and was taken out again.
 - That one capture would do for the remix. From the decoy's alone, on a busy machine, `app` scored 78.8% and `feed` 74.3%, against 61.2% and 56.1% from both ends on a quieter one.
 
-## Proposal for the next format
+## The first proposal
 
 Make the model the format, and keep the remix for the sites that it does not fit. Build no shares. ([They were built](shares.md) all the same, in a format that has room for the model.)
 
@@ -110,3 +110,30 @@ Make the model the format, and keep the remix for the sites that it does not fit
 
 To be played, the model still needs causes, gaps, milestones and HTTP parts for its records. The simulation knows which request each record answers and whether it waited, from which the kind of each gap follows.
 Its tables also need limits when they are parsed. None of this is built, and the timing may lose some of what the lengths gain.
+
+## What was built
+
+A recorder has no counts, so only the plain model's column above could be had. That needs no new kind of profile. The model of the server now works **inside a recorded scene**: the scene keeps its page and its requests' times,
+and its objects and all their records are drawn anew. Each new record takes the gap of a like one, and waits for the last request that it answers. The redraw that had failed earlier kept the merged records, and with them the outline.
+The model of whole visits, with its counts and its census, is in commit f1aebd9 and was taken out.
+
+Record lengths alone, remixed from batches of 128 (`app`: 125), with one seed. Intervals are ±1.3 at 3,000 flows, and ±1.8 at 1,500. The recordings of `news` came from another capture than its scored visits.
+
+| Decoy | Flows | Recordings | Flows for each | Remix | Now | What changed, beside smoothed tables |
+|---|---|---|---|---|---|---|
+| `news` | 3,000 | 1,024 | 2.9 | 73.0 | **66.8** | Objects are redrawn |
+| | | 128 | 23 | 96.5 | **89.1** | |
+| `photos` | 1,500 | 512 | 2.9 | 63.8 | **56.3** | Uploads end elsewhere in their last record |
+| | | 128 | 12 | 80.3 | **73.2** | |
+| `feed` | 1,500 | 512 | 2.9 | 56.9 | 56.7 | The last call was a last call |
+| | | 128 | 12 | 69.0 | **66.4** | |
+| `app` | 3,000 | 2,250 | 1.3 | 59.7, with smoothed tables | 58.3 | The same |
+| | | | | | 56.7 | And it brings the call before it |
+| | | | | | **55.5** | And a call that cancels a stream follows its own predecessor |
+| | | 125 | 24 | | 72.6, then 74.3 | Before and after the last two steps, which cost a little here |
+
+- The model wrote 80 to 87% of a batch's pages of `news` exactly. It also passed its mark of 70% with Chromium. A draw of `news` takes 24 µs, and took 10 to 13.
+- It stays 3.6 points behind the model of whole visits at 1,000 recordings, and is about level at 100.
+- **The target at 30 flows for each recording is missed, and no design without counts can meet it.** The strongest feature is `repetition.server_length`: the censor learns which objects a small sample lacks. Counts need a site's own log.
+- **Most real sites gain nothing from the redraw of objects.** Their pages have objects of their own, where the model gained only 1.5 to 4.6 points on `docs`. The learner leaves those to the remix.
+- Smoothing was not scored alone.

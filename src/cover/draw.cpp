@@ -221,7 +221,9 @@ class Composer {
                   ? last[list.size() - i - 1]
                   : call_after(found, pool_of(outline, Side::kClient, i + 1));
       const Recording& donor = profile_.recordings[found.recording];
-      const bool keeps_pause = list.size() - i < last.size();
+      // What such a call has to finish depends on how long ago the last one was made.
+      const bool keeps_pause = redraws() && profile_.later_overlap && !streams(outline) &&
+                               (i == 0) == (found.scene == 1);
       add(scene_at(Side::kClient, found), anchor,
           keeps_pause ? nudged(donor.pauses.client[found.scene - 1]) : list[i]);
       ended = found.scene + 1 == donor.length(Side::kClient) ? &donor : nullptr;

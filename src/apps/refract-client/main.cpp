@@ -188,7 +188,7 @@ int main(int argc, char** argv) {
       ->type_name("MILLISECONDS");
   app.add_option("--most-busy", scheduler.most_busy,
                  "Visits wait while others fill this much of the link. Lower hides better, and "
-                 "slows pages; at high risk, try 0.1")
+                 "slows pages; at high risk, try 0.3")
       ->check(CLI::Range(0.01, 10.0))
       ->type_name("SHARE");
   app.add_option("--scheduler", kind, "How visits are chosen")
