@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "crypto/random.hpp"
+#include "known_bug.hpp"
 #include "relay/taps/queue_meter.hpp"
 
 namespace refract::relay {
@@ -149,6 +150,39 @@ TEST_F(SeatsTest, TheLullAfterAnOverloadIsNoRoomForNewUsersPages) {
   EXPECT_EQ(users[0].seat_size(), Size::kSmall);
   run(9s, [] { return 0.0; });
   EXPECT_EQ(users[0].seat_size(), Size::kLarge);
+}
+
+TEST_F(SeatsTest, ACrowdIsSeatedOnlyAsFarAsItWouldFitOnceItsLoadShows) {
+  constexpr size_t kRoom = 100;
+  add_users(2000);
+  run(1s, [] { return 1.5; });
+  std::deque<size_t> seated(2s / 15ms);
+  size_t most = 0;
+  run(1min, [&] {
+    most = std::max(most, seated.emplace_back(seats.large()));
+    seated.pop_front();
+    return std::max((static_cast<double>(seated.front()) / kRoom - 0.7) / 0.2, 0.0);
+  });
+  EXPECT_GE(most, kRoom * 3 / 4);
+  EXPECT_LE(most, kRoom * 3 / 2);
+  KNOWN_BUG(762, {
+    EXPECT_LE(most, kRoom);
+    EXPECT_GE(seats.large(), kRoom * 3 / 4);
+  });
+}
+
+TEST_F(SeatsTest, SeatsComeBackSoonAfterALongOverload) {
+  add_users(1700);
+  for (User& user : users) {
+    user.downloads = true;
+  }
+  run(1min, 100);
+  run(25s, [] { return 2.0; });
+  for (User& user : users) {
+    user.downloads = false;
+  }
+  run(15s, 100);
+  EXPECT_GE(seats.large(), 50);
 }
 
 TEST_F(SeatsTest, ANoisyHostsLagDoesNotKeepItRationing) {

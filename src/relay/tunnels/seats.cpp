@@ -41,6 +41,8 @@ constexpr Duration kSevereOnset = 3s;
 constexpr double kSevereFall = 0.3;
 // A turn's load shows only a second or two later, so turns begin little faster than they end.
 constexpr double kPace = 1.3;
+// The long turns of an overload must not set the pace at which its seats come back.
+constexpr Duration kSlowestPace = 4s;
 // Less than one seat is a turn now and then.
 constexpr double kFewest = 0.25;
 
@@ -109,9 +111,9 @@ bool Seats::ration(double pressure, Duration elapsed, Instant now) {
     end_turns(now);
   }
   if (pressure <= kBurst || large_.empty()) {
-    begin_turns(now);
+    begin_turns(elapsed, now);
   }
-  if (static_cast<double>(large_.size() + line_.size()) > count_) {
+  if (static_cast<double>(large_.size() + line_.size()) > std::ceil(count_)) {
     too_few_ = now;
   }
   return now - std::max(too_many_, too_few_) < kCalm;
@@ -167,14 +169,14 @@ bool Seats::is_over(Holder& holder, Instant now) const {
          (now - holder.since_ >= kLongestTurn && !line_.empty());
 }
 
-void Seats::begin_turns(Instant now) {
-  while (!line_.empty() && static_cast<double>(large_.size()) < count_ &&
-         turns_.paid_until() <= now) {
+void Seats::begin_turns(Duration elapsed, Instant now) {
+  const Duration turn = std::min(mean_turn_, kSlowestPace);
+  const auto turns_in = [&](Duration span) { return kPace * count_ * (span / (1.0 * turn)); };
+  turns_due_ = std::min(turns_due_ + turns_in(elapsed), 1 + turns_in(kPollInterval));
+  while (!line_.empty() && static_cast<double>(large_.size()) < count_ && turns_due_ >= 1) {
     Holder& first = *line_.front();
     const bool still_waits = first.use().has_streams;
-    if (still_waits) {
-      turns_.spend(std::chrono::round<Duration>(mean_turn_ / (kPace * count_)), kPollInterval, now);
-    }
+    turns_due_ -= still_waits ? 1 : 0;
     move(first, still_waits ? Size::kTurn : Size::kSmall, now);
     first.handle_seat(now);
   }

@@ -89,7 +89,7 @@ class Seats {
   void adapt(double pressure, Duration elapsed, Instant now);
   void end_turns(Instant now);
   [[nodiscard]] bool is_over(Holder& holder, Instant now) const;
-  void begin_turns(Instant now);
+  void begin_turns(Duration elapsed, Instant now);
   void move(Holder& holder, tunnel::Seat::Size size, Instant now);
 
   // Nothing while it rations.
@@ -103,7 +103,8 @@ class Seats {
   std::list<Holder*> line_;
   int64_t numbers_ = 0;
   Duration mean_turn_ = 5s;
-  RateLimit turns_;
+  // How many may begin at once.
+  double turns_due_ = 1;
   Instant reviewed_;
   Instant next_poll_;
   // When the pressure was last over 1, and for how long it has been without a break.
