@@ -11,7 +11,7 @@ So queues that grow depose nobody, and after a sudden one the next do not: the s
 
 To learn from the length of silences was rejected: a cut or a power loss is as long, and would make the successors of the next death late. To share one figure among all relays would do that for a single far one.
 
-**Cost.** If a relay's machine is lost within 10 s of such a queue, its successors are late by twice the queue, and clients may resend first. A dead process is noticed as soon as before. The large fleet has not run again.
+**Cost.** If a relay's machine is lost within 10 s of such a queue, its successors are late by twice the queue, and clients may resend first. A dead process is noticed as soon as before.
 
 **Open, and no fix is possible.** The first burst of over 60 ms still deposes a relay. Until it ends the tap has received exactly what it would have from a lost machine, whose successor must speak before the client's timeout of 200 ms,
 less the ways there and back. Whatever the tap waits, some burst is longer. No stream is lost by it.
@@ -19,3 +19,4 @@ less the ways there and back. Whatever the tap waits, some burst is longer. No s
 **Tests.** `QueuedRelay.KeepsItsFlowsThroughBurstsThatGrow`, `KeepsItsFlowsThroughTheBurstsAfterASuddenOne` and `LosesThemAsSoonAsEverOnceTheBurstsAreForgotten`. `KeepsItsFlowsThroughASuddenBurst` is expected to fail.
 
 **Since then** pings and probes are marked urgent, so on a backplane that honours DSCP they wait in no such queue ([seats](seats.md)).
+The whole fleet has [run again](design-load.md) on one that does not. With no fault, at most 25 flows a second were deposed, of over 3,000 won.

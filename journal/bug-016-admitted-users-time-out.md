@@ -22,3 +22,5 @@ A page takes 20 to 50 flows there, so at the allowed rate the slowest need about
 **Test.** `BackOffTest.AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused`, expected to fail: half of ten pages miss 20 s. The model refuses at random, where a real shard spares users with under four flows until it is 7 ms late.
 
 **Since then** [seats](seats.md) have replaced the limit of four flows, so that an overloaded shard seldom refuses an admitted user's flow. The test still fails: its relay refuses flows and tells of no seat, as one does that is very late, or whose `max_flows` is less than one page takes.
+
+**In the whole fleet** it is now the main cause of failed pages ([design load](design-load.md)). There flows are refused because a queue has lengthened their way to the decoy, which no seat follows.

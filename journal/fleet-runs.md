@@ -86,4 +86,5 @@ the busiest second after a third were killed had 2.4 times the usual flows. An o
 - Two flows have answered 2 to 4 ms early since ddcff7a, both where the backplane had long queues. The guess is that a queue in one direction shifts the up tap's clock offset and not the gate's.
 - A relay that is unheard for 60 ms loses its flows to successors, who add load. A backplane with such queues therefore gets worse by itself.
 - A client that starts opens two tunnels, because its second try leaves before the first greeting comes.
-- 24 taps and 150 relays have not run since route groups keep to their own relays.
+
+Later runs of the whole fleet are in [design-load.md](design-load.md).
