@@ -65,6 +65,7 @@ TEST_F(SharesTest, NoRecordingIsPlayedTwiceThoughItRestarts) {
   for (int pages = 0; std::ranges::none_of(browse(8), &cover::Hand::Pick::is_dealt); ++pages) {
     ASSERT_LT(pages, 50);
   }
+  browse(kShareRecordings / 2);
   world_.run(5min);
   auto visits = played();
   world_.restart_client();
