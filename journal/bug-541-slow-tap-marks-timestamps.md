@@ -13,4 +13,6 @@ So the decoy's packets came 250 ms late, and those after them on time. The guess
 **Second fix.** A tap that knows the gate sends strays straight there. Three flows of one run in about 200 had that under all faults. The gate now bounds such a stray's age by that tap's last pong, and drops it beyond 80 ms.
 The fear that the flow would then stall for 26 s was wrong: a tap that has lost the relay inquires at once, and one that has had a stray 5 s after the SYN. Either ends the watch.
 
+**Third fix.** A relay held strays until it knew the gate, so a slow gate's reply delayed them, in one run of 831. Those are now dropped beyond 80 ms too.
+
 **Tests.** `test_a_slow_tap_leaves_no_mark_in_the_timestamps`, `HandoffTest.Rule3AStrayFromASlowTapIsLostAndEndsTheWatch` and `Leases.NoStrayOfASlowTapComesLateThoughNoRelayCarriesIt`.

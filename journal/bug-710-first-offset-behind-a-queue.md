@@ -7,6 +7,8 @@
 **Cause.** In three of the four runs the relay had restarted while all that one tap sent was 250 ms late. With no calm ping to go by, it puts half of the delay on each way.
 That offset is wrong until the queue has drained, and so is the lead that it gives packets for that gate. In the fourth the relay's own clock stood for 17 ms during the handshake, which was not traced further.
 
+A later campaign had 13 such flows beside 204,071 handoffs, all after a relay's clock had stood or it had restarted beside a slow tap. A relay that wakes so also takes the strays and stragglers in its queue for fresh, and passes or answers them late.
+
 **Lead, not built.** A relay could take no flow through a tap whose quickest round trip is still falling. That leaves its orphans, and a queue that stands.
 
 **Test.** `TapClockTest.IsRightThoughItHasNeverSeenACalmBackplane`, expected to fail.

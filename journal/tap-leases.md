@@ -81,6 +81,8 @@ Six others got none: three under an open claim, and three whose SYNs met an earl
 
 **With stopped clocks.** The simulator now also stops relays with their clocks, and checks at each handoff that every tap has an entry or a fence, whatever the routes.
 No decoy was heard in 102,827 handoffs more, but [a stopped relay could displace an entry](bug-651-clock-stands-still.md). Two refused flows met bug 13, and seven flows [bug 710](bug-710-first-offset-behind-a-queue.md).
+After that fix, `refract-sim --leases --drift 0.0002 --seed 730000 --runs 831` had 204,071 handoffs and 868 changes to the list, with no violation and 15 flawed flows. That makes 891,688 in all.
+Fences held back 18 of its 16,653 ordinary flows and 299 of about 98,000 refused ones, of which 3 got no page.
 
 **No page behind a fence.** One run with 11 such flows was traced. While one tap was fenced, both others lost their memory and a relay was killed, so nobody could vouch for it, and the fence stood for 270 s.
 To open it sooner would be a guess against P1. The judge now counts a missing page against a fence only if the connection never went on after it.
