@@ -59,6 +59,17 @@ About three million loads went into fitting, by an evolution strategy, with a lo
 
 On mixed routes that is only 2.5% at equal wire, and on the traces' small pages it is a loss. Transfers and video are unchanged.
 
+| Lab: the relay's benchmark, seed 759957, 65 pages a step, four cores | Median against direct | Wire | Flows a page |
+|---|---|---|---|
+| Before | 2.37, 2.13, 2.16, 2.30 | 1.96, 1.97, 2.08, 1.90 | 12.5 to 13.0 |
+| After, first run | 2.29, 2.88, 1.96 | 2.80, 2.79, 2.38 | 17.2, 22.0, 14.6 |
+| After, second run | 2.00, 2.03 | 2.08, 2.08 | 14.7 |
+
+**So the lab has not confirmed the gain at equal wire.** The second run is 10% quicker for 5% more wire and two more flows. In the first, small pages stalled for up to 10 s and one load did not end.
+Its likely cause is a starved machine, on which the old client had collapsed too at 7 pages a second, but that was not traced. Only a run at full size can tell.
+
+`./run bench pages` on mixed routes (seed 85577, 16 users, 128 pages) gave 1.92x at 2.33, and p99 1.18x. With a relay killed, 1 page of 96 failed, so p99 is infinite at that size.
+
 **The cost is the large pages'.** They wait for second scenes. Hurrying all pages that would take over 7 s restored p99, and gave up 2.5 to 8% of the median.
 
 | Tried and dropped | Why |
@@ -89,3 +100,5 @@ Several members of each kind were not built. A client also pauses between listen
 | Sending 1 MB | 414 MB | 24 s; 10 MB | 20 s; 25 MB |
 
 "Before" is from `refractctl decoy cost`. With the pause 93% of pushes come within 2 s, where all did. A chat still listens without a pause for 3 s after each line, at seven visits a line.
+
+In the lab (seed 60317, 2 to 8 users, once): pages 2.20x at 1.60, a chat 51 MB an hour, idling 10.7, and uploads of 0.31 Mbit/s at 11.8 wire bytes for each.

@@ -10,6 +10,8 @@ But the client orders room only for what the relay has read, so a small buffer s
 | Start at 2 MiB | 11.1 s | 3.6 MB |
 | That, with `SO_RCVBUF` in place of the clamp (kept) | 3.6 s | 1.1 MB |
 
+**The 3.6 s was a lucky run.** Seven more gave 3.9, 4.0, and 9.4 to 12.4 s. The cause was not traced; the kernel may have filled its buffer before the limit is set.
+
 **Wrong guess:** that the clamp bounds the socket's queue. It bounds only the window, and 2.7 MB stayed queued behind one of 190 KB. `SO_RCVBUF` ends the kernel's tuning for good, so only streams under 8 Mbit/s get it.
 With 4 MiB in sight the client also started so many visits that only 160 KB a second of the stream got through.
 
