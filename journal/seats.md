@@ -97,6 +97,7 @@ That mends the load near capacity. Far beyond it, while new pages keep arriving,
 After the damping the crisis gave 5.4 pages a second, where it had given 77. Its users arrive at thirty times the stated rate, which leaves a quarter of a seat. A trace then showed 26 s with no pressure, in which the seats grew from 1 to 14.
 The wait between two turns was fixed when the first began, at 15 s or more, and the overload's long turns went on setting the pace. Now the pace follows the present number of seats, and counts a turn as 4 s at most.
 In the unit test's model 56 of about 85 seats are back after 15 s. To forget old turns faster was tried first, and gave 2.
+The crisis then gave 53 pages a second on a new seed, with 6 failed, and 98.5% of its lines within 5 s. Turns for everyone had come in between, so that gain is not this change's alone.
 
 | Pages a second, against the peak: at 3 times the users; at 10 | Seed 41, at f1aebd9 | Seed 42, with this change |
 |---|---|---|
@@ -104,5 +105,5 @@ In the unit test's model 56 of about 85 seats are back after 15 s. To forget old
 | `many-relays` | 100%; 97% | 97%; 100% |
 | `time` | 100%; **88%** | 100%; **56%** |
 
-The last miss comes with its seed. That run carried 6.3 pages a second with the limit of 4 s, 6.2 without it, and 5.9 before turns for everyone; seed 41 gave 7.8 and 8.1. Its cause was not traced.
+The last miss comes with its seed. That run carried 6.3 pages a second with the limit of 4 s, 6.2 without it, and 5.9 before turns for everyone; seed 41 gave 7.8 and 8.1. In a trace the shard was 50 to 100% busy with 27 to 40 turns, and a page took 13 flows; why so many was not traced.
 In three of four builds that seed also had 1 to 11 streams dialled a second time before their first byte, which the judge counts against P2 where no flow of that user was refused. No byte went twice. That was not traced either.
