@@ -55,3 +55,9 @@ Not solved: a DNS service on the machine asks the device even on the client's be
 - A lost association refused datagrams for up to 5 s, since only the periodic sweep removed it.
 - A script that was sent SIGTERM ended before its client, took that for another one, and did not abort programs' connections.
 - The first bound of 128 UDP sockets was above the 64 that a relay allows. That was found by reading.
+
+## A reload of the firewall
+
+`nft flush ruleset`, with which Debian's firewall file begins, deleted the filter. We had believed that only programs that bind the real address would then leak, and said so in the guide.
+A [tester](newcomer-trial.md) (a model) showed every name leaving for a link-local name server, and a container's packets too. Routes cannot stop either.
+A table with an owner survives the flush, but goes with its process; the flag that keeps it needs Linux 6.9. So there are two copies: a plain one that outlives any kill, and an owned one that outlives any flush.

@@ -31,7 +31,7 @@ COULD_NOT_CONNECT = 7
 
 @pytest.fixture(scope="module")
 def lab():
-    with session.running("whole", Options(taps=1, relays=1, clients=5)) as running:
+    with session.running("whole", Options(taps=1, relays=1, clients=6)) as running:
         yield running
 
 
@@ -196,6 +196,25 @@ def test_a_program_that_only_reads_gets_an_error_when_the_script_is_killed_too(l
         with pytest.raises(ConnectionError):
             program.recv(1)
     await_end(lab, host, "doomed")
+
+
+def test_the_block_outlives_a_reload_of_the_firewall_and_a_new_gateway_is_no_device(lab):
+    host = lab.plan.clients[5]
+    remove_proxy(lab, host)
+    lab.output(host, ["env", "REFRACT_ACCOUNT=nobody", SCRIPT, "block"])
+    lab.output(host, ["sh", "-ec", "nft flush ruleset; ip address add fe80::2/64 dev eth0 nodad; "
+                                   "ip address add 192.0.2.2/24 dev eth0; "
+                                   "ip route replace default via 192.0.2.1"])
+    assert "dev eth0" in lab.output(host, "ip route show default".split())
+
+    def ask_a_link_local_server():
+        with lab.inside(host), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as program:
+            program.sendto(b"?", ("fe80::53", 53, 0, socket.if_nametoindex("eth0")))
+
+    with pytest.raises(PermissionError):
+        ask_a_link_local_server()
+    lab.output(host, [SCRIPT, "down"])
+    ask_a_link_local_server()
 
 
 def test_an_unprivileged_client_is_sent_its_device(lab, folder):
