@@ -53,3 +53,5 @@ A *reload* is `nft -f /etc/nftables.conf` with Debian's file. The guide said tha
 ## A false alarm
 
 One upload's hash seemed wrong. The tester's script had read the answer with a single `recv`, and had not kept it. Read to the end, 407 of 407 hashes matched (six of 1 MB, the rest of 10 KB), and 57 came in pieces.
+
+**Since then** the three leaks and the lost default route are mended ([whole-device.md](whole-device.md#a-reload-of-the-firewall)), `up` names a link-local name server and a firewall that drops input, and `costly upload` gives no time.

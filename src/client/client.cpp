@@ -213,7 +213,7 @@ void Client::plan(Instant now) {
   }
   for (const auto& each : sessions_.all()) {
     if (const auto price = each->upload_meter.review(*each->tunnel, spent_, now)) {
-      host_.upload_is_costly(price->megabytes, price->seconds);
+      host_.upload_is_costly(*price);
     }
   }
 }

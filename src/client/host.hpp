@@ -83,7 +83,7 @@ class Host {
   // Said once, when small talk or pushes first wait for the idle budget.
   virtual void saves_data() {}
   // What each megabyte of the upload under way takes, if that is a lot.
-  virtual void upload_is_costly(double /*megabytes*/, double /*seconds*/) {}
+  virtual void upload_is_costly(double /*megabytes*/) {}
   // With kPagesWait, and whenever the relay changes its estimate.
   virtual void turn_expected(Duration /*wait*/) {}
   virtual void bundle_refused(std::string_view /*cause*/) {}

@@ -13,9 +13,9 @@ constexpr Duration kRepeatAfter = 10min;
 
 }  // namespace
 
-std::optional<UploadPrice> UploadMeter::review(const tunnel::Tunnel& tunnel, uint64_t spent,
-                                               Instant now) {
-  const Reading end{tunnel.counters(), spent, now};
+std::optional<double> UploadMeter::review(const tunnel::Tunnel& tunnel, uint64_t spent,
+                                          Instant now) {
+  const Reading end{tunnel.counters(), spent};
   if (now - last_backlog_ > kLongestPause) {
     start_.reset();
   }
@@ -33,10 +33,8 @@ std::optional<UploadPrice> UploadMeter::review(const tunnel::Tunnel& tunnel, uin
   if (sent <= end.carried.user_bytes - start.carried.user_bytes || now < silent_until_) {
     return std::nullopt;
   }
-  const UploadPrice price{
-      static_cast<double>(spent - start.spent) / static_cast<double>(sent),
-      std::chrono::duration<double>(now - start.at).count() * 1e6 / static_cast<double>(sent)};
-  if (price.megabytes < kCostly) {
+  const double price = static_cast<double>(spent - start.spent) / static_cast<double>(sent);
+  if (price < kCostly) {
     return std::nullopt;
   }
   silent_until_ = now + kRepeatAfter;

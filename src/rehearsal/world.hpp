@@ -150,9 +150,7 @@ class World : private Host {
   WallTime wall_time() override;
   void status_changed(Status status) override { statuses.push_back(status); }
   void saves_data() override { ++notices_of_saving; }
-  void upload_is_costly(double megabytes, double /*seconds*/) override {
-    upload_prices.push_back(megabytes);
-  }
+  void upload_is_costly(double megabytes) override { upload_prices.push_back(megabytes); }
   void bundle_refreshed(std::string_view text) override { refreshed.emplace_back(text); }
   void bundle_refused(std::string_view cause) override { bundle_refusals.emplace_back(cause); }
   std::string system_roots() override { return machine_roots; }

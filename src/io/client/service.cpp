@@ -267,11 +267,11 @@ class Service : private client::Host {
         "may wait up to 40 s. --idle-budget lifts that");
   }
 
-  void upload_is_costly(double megabytes, double seconds) override {
+  void upload_is_costly(double megabytes) override {
     spdlog::warn(
-        "costly upload: each megabyte that you send now takes about {:.0f} MB of data and {:.0f} "
-        "s. Cancel it in your program if that is too much",
-        megabytes, seconds);
+        "costly upload: each megabyte that you send now takes about {:.0f} MB of data. "
+        "Cancel it in your program if that is too much",
+        megabytes);
   }
 
   void turn_expected(Duration wait) override {

@@ -301,7 +301,8 @@ tcp::LossReaction react(const Site& site, Duration hold) {
   // Only more data proves that the answer was all that the window allowed.
   caller.acknowledge();
   if (caller.take(caller.await(0s)).empty()) {
-    throw Spoiled("its handshake is too short to fill two windows");
+    throw Spoiled(
+        "its handshake is too short to fill two windows, as with a lone small certificate");
   }
   return {first_window, static_cast<int>(answer.segments.size()), answer.spread, opening.round_trip,
           caller.has_sack()};
