@@ -28,7 +28,8 @@ def capture(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Capture]:
         trial.start_load(lab, PATIENCE_SECONDS)
         for client in lab.plan.clients:
             lab.spawn(client, "upload", [traffic.LAB_WEB, "upload", "--proxy", station.PROXY])
-        trial.record(lab, folder, PATIENCE_SECONDS, lambda pairs: min(pairs.values()) >= PAIRS)
+        trial.record(lab, folder, PATIENCE_SECONDS, lambda pairs: min(pairs.values()) >= PAIRS,
+                     keep_capture=True)
         visits = [one for host in lab.plan.clients for one in traffic.visits_made(lab, host.name)]
     assert [visit for visit in visits if not visit["ok"]] == []
     yield Capture(folder)
