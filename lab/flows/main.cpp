@@ -87,7 +87,9 @@ void read_capture(const char* path, Splitter& splitter) {
       splitter.add(*frame, header->ts.tv_sec * 1'000'000'000 + header->ts.tv_usec);
     }
   }
-  if (status == PCAP_ERROR) {
+  // The signal that stops tcpdump may interrupt its last write to a pipe.
+  const bool was_stopped = std::filesystem::is_fifo(path) && feof(pcap_file(capture.get())) != 0;
+  if (status == PCAP_ERROR && !was_stopped) {
     throw Error("{}: {}", path, pcap_geterr(capture.get()));
   }
 }
