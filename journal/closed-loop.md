@@ -14,7 +14,7 @@ The earlier reason not to build a loop was that a tap sees only a few reactions 
 | Who sees ordinary flows | XDP copies the headers of a share of them, chosen by hash, to a checker | Watching them as tagged flows are watched. That takes their packets out of XDP, against P3 |
 | What wakes the checker | Nothing; it reads them with the next hello, or after 100 ms | A wake-up, which would delay only ordinary packets, and so be a tell |
 | Who times the relay | The relay, with the tap's code, and the measured delay of its latest ping to the gate | The tap, which would blend all shards' errors, and cost every Emit a lookup |
-| What is corrected | Five causes inside the imitation ([relay.md](../docs/relay.md#following-the-decoy)) | Moving finished packets, which would leave TCP's own clock and reads where they were |
+| What is corrected | Five causes inside the imitation ([relay-corner-cases.md](relay-corner-cases.md#following-the-decoy)) | Moving finished packets, which would leave TCP's own clock and reads where they were |
 | How a delay is corrected | A rising function with a knot at each doubling, since load mostly lengthens tails | A shift or a factor. A function of rank would carry an error in the share of slow answers into the quick ones |
 
 ## Measured

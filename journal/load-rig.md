@@ -60,7 +60,7 @@ nothing about the shard.
 ## A starved machine
 
 The first alternate series of 2087eac and 3274abf had three steps in each run. In three runs the VM waited minutes for its host's cores. The present version then collapsed, since its
-refused flows add to the rig's load. So the series was made again, with one step a run and waits of under 4 s, and that one is in [relay.md](../docs/relay.md#against-010).
+refused flows add to the rig's load. So the series was made again, with one step a run and waits of under 4 s, and that one is in [relay-past-runs.md](relay-past-runs.md#against-010).
 
 | | Offered | Carried | Median, against direct | Wire | Seconds waited |
 |---|---|---|---|---|---|

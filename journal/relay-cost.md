@@ -3,7 +3,7 @@
 ## Problem
 
 The aims for one core were 120 page loads a second, twice HAProxy's bulk rate and three times its new connections, and 6.5 times one
-shard from eight. All are missed: [relay.md](../docs/relay.md#measured) has the figures.
+shard from eight. All are missed: [relay-past-runs.md](relay-past-runs.md#measured) has the figures.
 
 The machines were virtual and shared. The same binary moved by 25% between runs, so variants were compared by running their relays at
 the same time on one core, each in its own lab, and counting profile samples per megabyte of cover. That resolves about 10% in bulk,
