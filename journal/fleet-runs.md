@@ -33,7 +33,7 @@ Frames wait up to 1.5 ms to share a datagram, because the overlay's cost is per 
 | 4, 8 and 16 relays, filled (2b1da64) | 67 flows answered up to 25 ms sooner than their decoy could. They had begun while the backplane had a queue, and kept the lead that made up for it. Only the least round trip of five minutes now counts (ddcff7a). |
 | 16 relays at 160 pages a second, with faults (2b1da64) | In 6,446 handoffs no leak and no wrong byte, but 54 streams were lost and 42 hung for a minute, nearly all in one route group. The overlay at its taps had been full since before the first fault, so claims lost their races for minutes on end. 237 "leaks" came from judging without two taps' records, which the judge now refuses to do. |
 | 24 taps and 150 relays, on 225 machines (ddcff7a) | It collapsed: see below. No violation in 2,711 handoffs and 16,809 streams, with a third of the relays and a tap losing power. 13 flows' headers broke, 10 of them in the real decoy's own handshake, behind a queue of over 250 ms. One flow answered 3.6 ms early. |
-| 12 taps and 75 relays (cb683af) | The repeat of those faults on a new seed, with room in the overlay. [docs/fleet.md](../docs/fleet.md) has the figures. The seed was the first whose decoys all lie 8 ms away or more, since a claim takes 4 to 8 ms on the overlay. |
+| 12 taps and 75 relays (cb683af) | The repeat of those faults on a new seed, with room in the overlay. [fleet-measurements.md](fleet-measurements.md) has the figures. The seed was the first whose decoys all lie 8 ms away or more, since a claim takes 4 to 8 ms on the overlay. |
 | 2 taps and 3 relays (3274abf), on the next such seed | Faults, surges and a ramp to 54 pages a second: no violation and no early answer in 6,620 handoffs. The overlay had no long queue, so the runs that had one were not repeated as they were. |
 
 The wrong guess was that outages of a second exercise the same code as long ones. The lab's schedule and the simulator now have long outages.
