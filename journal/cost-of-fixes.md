@@ -1,6 +1,6 @@
 # What the fixes after 0.3.0 cost: the runs that failed or were spoilt
 
-The sound runs are on their subjects' pages, which [performance.md](../docs/performance.md#against-version-030) lists. All ran on 32-core AMD EPYC VMs without IFMA, slower than those of the full-size figures.
+The sound runs of the client are in [client-runs.md](client-runs.md#against-version-030), and the [index](README.md) lists the others. All ran on 32-core AMD EPYC VMs without IFMA, slower than those of the full-size figures.
 The versions took turns, with seeds 7101, 7102 and 7103.
 
 ## The tap at 40 Gbps
