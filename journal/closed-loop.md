@@ -38,7 +38,7 @@ With profiles from decoys in service, which already fit (5,900 flows an arm, bef
 | That, and late reads (kept) | 66.2% | 61.4% | 0.34 | 64% |
 
 So the loop halved the signal of a stale profile, and adds nothing to a fresh one: what it removes there, its own noise puts back. It is kept because no real profile stays fresh.
-It is no cure for one: in a later run of four minutes, with profiles from a quite different load, the server's timing still scored 71% against 61% ([classifier.md](../docs/classifier.md#against-2087eac)).
+It is no cure for one: in a later run of four minutes, with profiles from a quite different load, the server's timing still scored 71% against 61% ([classifier-runs.md](classifier-runs.md#against-2087eac)).
 Late reads gain no more than chance. They are kept for what they do to the tail that they aim at: of Caddy's bare ACKs 1% come 2.6 ms late or more, of ours 2.1 ms, and with neither loop nor late reads 0.8.
 
 Two more runs in between had a fault of the learner, which made every hello early. With the features of the opening left out, their d² for the server's timing went from 0.54 to 0.43, and from 0.56 to 0.47.

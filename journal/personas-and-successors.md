@@ -1,6 +1,6 @@
 # Why Chromium, a lone decoy and killed relays scored higher
 
-With libcurl the classifier scored 74%. The default persona scored 86%, a lone decoy 98% and killed relays' flows 81%. [docs/classifier.md](../docs/classifier.md#other-conditions) has the present figures.
+With libcurl the classifier scored 74%. The default persona scored 86%, a lone decoy 98% and killed relays' flows 81%. [classifier-runs.md](classifier-runs.md#other-conditions) has the present figures.
 Unless it says otherwise, a figure here is from one 8-core AMD EPYC virtual machine, cross-validated by client as in [signal-by-source.md](signal-by-source.md).
 
 ## The profile came from another world
