@@ -21,8 +21,9 @@ struct PackerMemory : testing::Test, Packer {
     }
   }
 
-  void send(std::span<const Datagram> /*datagrams*/) override {}
+  void send(std::span<const Datagram> datagrams) override { sent += datagrams.size(); }
 
+  size_t sent = 0;
   Instant now{1h};
 };
 
@@ -35,6 +36,18 @@ TEST_F(PackerMemory, ABurstLeavesNoneBehind) {
   send_together(1000);
   rest();
   EXPECT_LT(allocated_kilobytes() - before, kLeeway);
+}
+
+// The sanitizer is the judge.
+TEST_F(PackerMemory, AMessageThatWaitsOutlivesTheFreeing) {
+  send_together(100);
+  const Instant due = now + 1min;
+  hold_until(due);
+  std::ranges::fill(datagram({}, 100), 0);
+  while (now < due) {
+    flush(now += 1s);
+  }
+  EXPECT_EQ(sent, 101);
 }
 
 }  // namespace

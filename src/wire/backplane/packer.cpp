@@ -122,6 +122,7 @@ void Packer::settle() {
 // Frees what a burst has left, and nothing that steady load needs.
 void Packer::trim(Instant now) {
   constexpr Duration kInterval = 10s;
+  settle();
   if (unused_ > 0) {
     free_.erase(free_.begin(), free_.begin() + static_cast<ptrdiff_t>(unused_));
     free_.shrink_to_fit();
