@@ -105,7 +105,9 @@ std::vector<std::string> Catalogue::add_pool(std::string_view name, const std::v
       const bool is_dealt = is_current && given.listed.state == cover::PoolIndex::State::kOpen;
       for (const cover::Share& each : batch->shares()) {
         if (const std::shared_ptr<const cover::Share> share(batch, &each); plays(share)) {
-          decoy.current.push_back(each.profile.id);
+          if (is_current) {
+            decoy.current.push_back(each.profile.id);
+          }
           if (is_dealt) {
             decoy.dealer->add({cover::ShareKind::kPlayed, share});
           }

@@ -116,6 +116,12 @@ TEST(Pool, ABatchThatIsClosedOrOlderThanTheProfileIsOnlyPlayed) {
   EXPECT_FALSE(catalogue_of({}, &open).profile(id));
 }
 
+// The site may have withdrawn its consent to POSTs.
+TEST(Pool, ClientsAreToldToDropABatchThatIsOlderThanTheProfile) {
+  EXPECT_EQ(catalogue_of({batch(0, State::kOpen)}, nullptr, {}, 101).named(kHost)->current,
+            catalogue_of({}).named(kHost)->current);
+}
+
 TEST(Pool, ABadBatchCostsOnlyItself) {
   Catalogue catalogue = catalogue_of({});
   Pool pool{batch(2, State::kOpen), batch(1, State::kOpen, "other.example"),

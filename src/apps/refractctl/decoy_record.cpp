@@ -27,6 +27,12 @@ struct Options {
   unsigned rounds = 0;
 };
 
+struct Recorded {
+  cover::Profile visits;
+  // As it was when they began.
+  SiteRecord record;
+};
+
 void report(std::string_view verdict, const std::string& host, const std::string& detail) {
   // A site chose some of these words.
   fmt::print("{:10} {}: {}\n", verdict, host, absl::CHexEscape(detail));
@@ -44,6 +50,13 @@ SiteRecord record_of(const io::FleetFiles& files, const std::string& host) {
   return nlohmann::json::parse(*text).get<SiteRecord>();
 }
 
+void require_same_consent(const io::FleetFiles& files, const std::string& host,
+                          const SiteRecord& before) {
+  if (record_of(files, host).consent != before.consent) {
+    throw Error("its consent has changed");
+  }
+}
+
 // A second recorder would double the load on the sites.
 io::Descriptor lock_recorder(const io::FleetFiles& files) {
   const io::Path path = files.resolve(".recorder");
@@ -55,29 +68,27 @@ io::Descriptor lock_recorder(const io::FleetFiles& files) {
   return lock;
 }
 
-std::optional<cover::Profile> visit_site(const Examiner& examiner, const std::string& host,
-                                         const Options& options) try {
+std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& host,
+                                   const Options& options) try {
   const config::Decoy& table = listed_decoy(examiner.fleet, host);
   SiteRecord record = record_of(examiner.files, host);
   record.visits = options.visits;
   record.pause = std::max(record.pause, options.pause);
-  return record_batch(examiner, table, record, [&] {
+  cover::Profile visits = record_batch(examiner, table, record, [&] {
     // An opt-out ends the visits at once.
     const Examiner latest(examiner.files);
     latest.require_consent(record.embedder);
     listed_decoy(latest.fleet, host);
-    if (record_of(latest.files, host).consent != record.consent) {
-      throw Error("its consent has changed");
-    }
+    require_same_consent(latest.files, host, record);
   });
+  return Recorded{std::move(visits), std::move(record)};
 } catch (const std::exception& error) {
   report("failed", host, error.what());
   return std::nullopt;
 }
 
-std::vector<std::optional<cover::Profile>> visit_sites(const Examiner& examiner,
-                                                       const Options& options) {
-  std::vector<std::optional<cover::Profile>> batches(options.hosts.size());
+std::vector<std::optional<Recorded>> visit_sites(const Examiner& examiner, const Options& options) {
+  std::vector<std::optional<Recorded>> batches(options.hosts.size());
   std::atomic<size_t> next = 0;
   std::vector<std::jthread> workers(std::min(options.at_once, batches.size()));
   std::ranges::generate(workers, [&] {
@@ -97,16 +108,18 @@ void record_round(const io::FleetFiles& files, const Options& options) {
   const auto batches = visit_sites(Examiner(files), options);
   size_t added = 0;
   const bool delivered = roll_pools(files, [&](Change& change) {
-    for (const std::optional<cover::Profile>& batch : batches) {
+    for (const std::optional<Recorded>& batch : batches) {
       if (!batch) {
         continue;
       }
       try {
-        add_batch(files, change, *batch);
-        report("recorded", batch->host, fmt::format("{} visits", batch->recordings.size()));
+        require_same_consent(files, batch->visits.host, batch->record);
+        add_batch(files, change, batch->visits);
+        report("recorded", batch->visits.host,
+               fmt::format("{} visits", batch->visits.recordings.size()));
         ++added;
       } catch (const Error& error) {
-        report("failed", batch->host, error.what());
+        report("failed", batch->visits.host, error.what());
       }
     }
   });
