@@ -133,6 +133,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 ## Testing
 
 - [lab-links](lab-links.md): How the lab delays and loses packets
+- [lab-web-parameters](lab-web-parameters.md): The distributions behind the lab's sites and users
 - [test-suite](test-suite.md): Making tests fail only when the product is wrong
 - [simulator](simulator.md): The simulator and the model
 - [sweeps](sweeps.md): A fault at each step of a handoff
