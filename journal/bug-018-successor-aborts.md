@@ -18,6 +18,8 @@ which no server does. A reset is the one thing left that a decoy could send. The
 A client that lacks bytes only challenges that reset, and needs a second one. It waits until it gives up if no relay answers the challenge (`no-answer`). At one tap, 1 of 24,750 simulated handoffs did so:
 the successor aborted at 2.51 s and was paused at 2.54 s, the challenge came at 2.56 s, and the tap lost its power before the relay woke.
 
+A slow tap does the same (`--leases --drift 0.0002 --seed 740054` at 290cb1f9, flow 33). The challenge reached the successor 250 ms late, and a relay answers no straggler that is over 200 ms old. The client waited for 28 s.
+
 **Cost.** The backplane carries the played losses too.
 
 **Test.** `HoleTest.ASuccessorDoesNotAbortIntoADeadLink`, `Voice.ShowsItsGateThePacketsThatItPlaysAsLost`, `Path.APlayedLossReachesTheArchiveAndNotTheClient` and `APlayedLossLeavesNoGapBehindTheDecoysLastByte`.

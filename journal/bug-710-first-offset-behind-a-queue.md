@@ -9,6 +9,8 @@ That offset is wrong until the queue has drained, and so is the lead that it giv
 
 A later campaign had 13 such flows beside 204,071 handoffs, all after a relay's clock had stood or it had restarted beside a slow tap. A relay that wakes so also takes the strays and stragglers in its queue for fresh, and passes or answers them late.
 
+Seed 740007 at 290cb1f9 had three flows of one relay, which began within a second after its clock had stood for 2.8 ms. With the pause alone, and the clock running, that run had none.
+
 **Lead, not built.** A relay could take no flow through a tap whose quickest round trip is still falling. That leaves its orphans, and a queue that stands.
 
 **Test.** `TapClockTest.IsRightThoughItHasNeverSeenACalmBackplane`, expected to fail.

@@ -12,6 +12,8 @@ constexpr Duration kProbingTime = (kProbes + 1) * kProbeInterval;
 // A relay that has been heard this lately is not probed.
 constexpr Duration kQuiet = backplane::kOwnerSilence - kProbingTime;
 static_assert(kQuiet > 3 * backplane::kPingInterval / 2, "a punctual owner must draw no probe");
+// Enough to ask the other taps about a silent shard three times.
+constexpr Duration kTimeToAsk = 600ms;
 
 }  // namespace
 
@@ -95,17 +97,21 @@ void Liveness::read_shards(Instant now) {
 }
 
 // A gap in which the tap hears no shard may be its own fault, and does not count. A shard may have
-// come back in it, and has as long again to be heard.
+// come back in it, and has as long again to be heard. A daemon that was away has asked no other tap
+// meanwhile, and likewise has as long again for that, up to kTimeToAsk.
 void Liveness::count_silences() {
   const Instant last = shared_.shards_heard;
   raw::fence();
   const Instant resumed = std::min(std::max<Instant>(counted_to_, shared_.steady_since), last);
   const Duration gap = resumed - std::exchange(counted_to_, last);
+  const Duration step = last - resumed;
+  const Duration most =
+      step > backplane::kSilence ? kRelayGone - std::min(step, kTimeToAsk) : Duration::max();
   for (const uint16_t index : shared_.relays.view()) {
     Peer& shard = shared_.peer(index);
     const Duration silence = last - std::max(shard.heard, shard.heard_elsewhere);
     const Duration before = std::max(std::min(shard.missed_for, kRelayGone - gap), 0ns);
-    shard.missed_for = std::min(before + (last - resumed), silence);
+    shard.missed_for = std::min({before + step, silence, most});
   }
 }
 

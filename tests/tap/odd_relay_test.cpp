@@ -98,6 +98,69 @@ TEST_F(OddRelay, OneIsNotGoneWhileATapWithNoDaemonHearsIt) {
   EXPECT_EQ(taker({12}), 0);
 }
 
+// The first tap does not hear relay 12, and its daemon pauses or restarts.
+class AbsentDaemon : public OddRelay, public testing::WithParamInterface<bool> {
+ protected:
+  AbsentDaemon() {
+    arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+      return from != 12 || to.address.bytes[15] != 1;
+    };
+  }
+
+  void stay_away(Duration span) {
+    daemonless = 1;
+    run(span);
+    daemonless = 0;
+    if (GetParam()) {
+      taps[1]->kill_daemon();
+      taps[1]->start_daemon(now);
+    }
+  }
+
+  bool gives_up_within(Duration span) {
+    for (const Instant end = now + span; now < end; run(5ms)) {
+      if (taker({12}) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
+TEST_P(AbsentDaemon, AsksTheOtherTapsBeforeItGivesARelayUp) {
+  stay_away(kRelayGone + 1s);
+  EXPECT_FALSE(gives_up_within(1s));
+}
+
+TEST_P(AbsentDaemon, LearnsThatARelayCameBackMeanwhile) {
+  for (const Duration away : {300ms, 400ms, 1500ms}) {
+    silent = {12};
+    run(kLongestAbsence);
+    silent = {};
+    stay_away(away);
+    EXPECT_FALSE(gives_up_within(1s)) << away / 1ms;
+  }
+}
+
+TEST_P(AbsentDaemon, AsksSoonAfterAShortAbsence) {
+  for (Duration before = 0ms; before < 250ms; before += 25ms) {
+    silent = {12};
+    run(kLongestAbsence);
+    silent = {};
+    run(before);
+    stay_away(120ms);
+    EXPECT_FALSE(gives_up_within(500ms)) << before / 1ms;
+  }
+}
+
+TEST_P(AbsentDaemon, StillGivesADeadRelayUpSoon) {
+  silent = {12};
+  stay_away(kRelayGone + 1s);
+  EXPECT_TRUE(gives_up_within(700ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, AbsentDaemon, testing::Bool());
+
 TEST_F(OddRelay, TheLastOneSucceedsMostOfTheFleetsShardsAtOnce) {
   for (const uint16_t id : {14, 15}) {
     config::Relay& listed = fleet.relays.emplace_back(fleet.relays.front());
