@@ -96,4 +96,26 @@ All runs together took 308 core-hours.
 | Decoys compare what passes to a user with what they said | The simulator's judge | That keeps every packet of every flow. So this judges only P1's bytes, and P2 |
 | Clients share parsed profiles, sockets forget delivered bytes, and the origin makes bytes up as they are read | | Together they took a small run's memory from about 5 MB a user to 2.4 |
 
-A page costs about 93 ms of a Xeon core in all.
+In a small run a page costs about 93 ms of a Xeon core in all.
+
+### The full size
+
+`--phases 7 5 4 2 2 2` at 90475a20, on 32 EPYC cores with 128 GB. **No run finished.** Each was allowed 500 s, by a guess that was too low: only 14 to 20 cores were busy, and they reached second 17, 23 and 23.
+So there are no page times, **no count of leaks**, and no causes of the failures. Only the table of seconds was printed.
+
+| Pages a second, of 3,000 offered | Seed 914 | 393 | 721 |
+|---|---|---|---|
+| The five calm seconds; the last of them | 2,818; 2,874 | 2,795; 2,885 | 2,822; 2,892 |
+| The four with a tap and 50 relays lost | **675** | **665** | **650** |
+| The two after they are back | | 779 | 811 |
+| The surge's two, with 3,375 more offered | | 1,855 | 1,970 |
+| The two after it | | 3,163 | 2,961 |
+| Failed loads: before the outage; after it, so far | 0; 3,127 | 0; 3,667 | 0; 3,407 |
+| Flows or claims refused or lost: before it; in its first second | Under 100 a second; 300,700 | Under 100; 302,700 | Under 100; 298,700 |
+
+Before the outage each run had verified about 25,000 pages. The fleet then won 35,800 flows a second and held 124,000, with 101 to 104 Gbit/s on the users' side. Relays were 42% busy, and the busiest 61 to 70%.
+The rate was still rising, but 94% misses the benchmark's 97%.
+
+**The outage takes three quarters of the pages, where a third of the relays are gone.** The failures are about the third of the loads under way that were on those relays. Why the others slow down was not traced.
+The guess is that the 300,000 are successors' claims, offered many times over and refused by the gates: on real machines there were five for each that won. The model charges each a whole flow's 400 µs, which may be too much.
+Those and other errors of the model should be ruled out first. No shard had a line at the end of any second.
