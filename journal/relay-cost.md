@@ -154,3 +154,19 @@ for bringing no offer, and under 1% lost their race, while the shards were about
 The first rule refused every flow once the shard was late, which cut off light users with the heavy ones: in one run 32 busy clients
 reported 42 times that they had lost the station. Refusing first the further flows of tunnels that have four (f5e7e28) brought that to
 between 0 and 4 in four runs.
+
+## On a noisy host
+
+0.4.0 and a nearly finished 0.5.0 ran in turn on an EPYC, by `./run bench relay --only pages --taps 2`. The wait is that of all 32 cores for their host, over the run.
+
+| Seed | Version | Wait, s | Offered | Carried | Median | Wire |
+|---|---|---|---|---|---|---|
+| 830411 | 0.4.0 | 220 | 28 | 20.4 | 3.95x | 2.80 |
+| | 0.5.0 | 527 | 24; 38 | 19.7; 13.9, and 8 failed | 2.77x; 11.6x | 1.96; 2.56 |
+| 830412 | 0.4.0 | 163 | 31 | 25.5 | 3.84x | 3.03 |
+| | 0.5.0 | 1 | 44 | 30.6, and 1 failed | 5.21x | 2.33 |
+| 830413 | 0.4.0 | 3 | 28 | 22.9 | 2.92x | 2.41 |
+| | 0.5.0 | 1 | 34 | 32.3 | 1.75x | 1.94 |
+
+Whenever 0.5.0 missed the limits, here and in [the quiet runs](../docs/performance.md#pages-for-each-relay-core), most of its refusals were `unknown_distance`: 324 to 991, where 0.4.0 had under 100.
+The lab's links were then 33 ms late or more. Which causes which is not traced, and it may be the next limit, before the shard's time.
