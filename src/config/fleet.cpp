@@ -40,6 +40,9 @@ void read_node(Section& section, Node& node, uint16_t metrics_port) {
   section.optional("draining", node.draining);
 }
 
+// With leases, handoffs go on 2 s after a tap falls silent. None by default, since a fenced tap
+// stalls connections that move onto it. refractctl turns them on once `not_in_series` is stated.
+// See journal/tap-leases.md.
 Lease read_lease(Section& section) {
   std::string name(kLeaseNames[0]);
   section.optional("lease", name);

@@ -151,6 +151,9 @@ int main(int argc, char** argv) {
       ->type_name("NAME|PREFIX");
   app.add_option("--direct-file", arguments.direct_file, "Holds such sites, one on each line")
       ->type_name("FILE");
+  // A device serves programs that ignore proxies, as fast as the proxy: about 24 Mbit/s in the lab.
+  // Off, since only a privileged parent can make one. `refract-device` or a phone's app gives one
+  // of these two. See journal/whole-device.md.
   CLI::Option* tun = app.add_option("--tun-fd", arguments.settings.tun,
                                     "Serve the TUN device with this inherited descriptor")
                          ->type_name("NUMBER");
@@ -161,6 +164,9 @@ int main(int argc, char** argv) {
   app.add_option("--password-file", arguments.password_file,
                  "Holds a password that programs must give. Needed to listen beyond loopback")
       ->type_name("FILE");
+  // Keeps out a censor's bundle with no question asked; there is no gain to measure. Unset, since
+  // only the user can know it. Give it where there is no terminal. See
+  // journal/bug-041-first-publisher-unasked.md.
   app.add_option("--publisher", arguments.publisher,
                  "Refuse a bundle unless its publisher has this fingerprint")
       ->type_name("FINGERPRINT");
@@ -186,6 +192,8 @@ int main(int argc, char** argv) {
          "The least time between two visits' starts. Higher hides bursts, and slows pages [3]")
       ->check(CLI::Range(3, 2000))
       ->type_name("MILLISECONDS");
+  // At 0.3 the classifier scored 68.2% against 71.8%, and 67% against 82% on uploads. Off, since
+  // the median page then took 7 to 30% longer. Set it at high risk. See journal/busy-link.md.
   app.add_option("--most-busy", scheduler.most_busy,
                  "Visits wait while others fill this much of the link. Lower hides better, and "
                  "slows pages; at high risk, try 0.3")

@@ -1,7 +1,8 @@
 if(REFRACT_STATION)
   refract_program(refract-relay refract_io_relay)
+  # A relay that was compiled by a profile, and is 1.12 times as fast on a tape. Unset, since it
+  # comes from another build folder. packaging/build.sh sets it. See journal/guided-build.md.
   if(REFRACT_GUIDED_RELAY)
-    # From another build folder: see packaging/build.sh.
     install(PROGRAMS ${REFRACT_GUIDED_RELAY} TYPE BIN RENAME refract-relay COMPONENT station)
   else()
     install(TARGETS refract-relay COMPONENT station)
