@@ -19,7 +19,7 @@ void expect_known_bug(int number, Checks checks) {
       GTEST_SKIP() << "expected failure, bug " << number << ": " << result.summary();
     }
   }
-  ADD_FAILURE() << "bug " << number << " no longer shows: unmark its test, and update the README";
+  ADD_FAILURE() << "bug " << number << " no longer shows: unmark its test, and unlist the issue";
 }
 
 }  // namespace refract
