@@ -12,6 +12,6 @@
 
 **Fix.** That rule is gone. Keeping a place for the client would mend only the first of the three, and a higher count would only take a longer page or a program that retries.
 
-**Cost.** The rest of bug 212 is open again: users of a relay whose uplink is dead stay there until it is drained. That takes a fault that the operator can see, and this took only plain use.
+**Cost.** The rest of bug 212 came back, until [its later fix](bug-212-a-relay-with-no-uplink-drew-users.md): users of a relay whose uplink was dead stayed there until it was drained. That takes a fault that the operator can see, and this took only plain use.
 
 **Test.** `SessionTest.AUserWhoAsksForDeadNamesKeepsTheTunnel`.

@@ -8,7 +8,7 @@ The decoy's acknowledgements, and then its alert and FIN, reached the client onc
 **Cause.** A tap that has only the watch forwards the upload. The gate answers each of the decoy's acknowledgements with a RST at that number, and Linux takes a RST only at the next byte that it expects.
 CUBIC sends in bursts, and a RST lands in the pause between two. A paced upload has no pause, so the socket has always moved on. The rest is [bug 338](bug-338-upload-behind-lost-resets.md), with no RST lost.
 
-**Fix.** None of its own. That of bug 338 had landed meanwhile, and its gate follows the upload by the owner's acknowledgements. What is left of that bug is left of this one.
+**Fix.** None of its own. That of bug 338 had been merged meanwhile, and its gate follows the upload by the owner's acknowledgements. What is left of that bug is left of this one.
 The resets still miss such a socket, but silence does not rest on them.
 
 A developer (a model) repeated it, with uploads of up to 3 MB a flow and 40 s for each row. Both builds had the first fix of bug 350, without which no tap loaded on that kernel.

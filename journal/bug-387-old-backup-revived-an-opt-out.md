@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone. To go by the folder's copy of what it sent is no cure for both: that copy also has an opt-out that reached no node.
 
-**Cost.** Bug 368 is open.
+**Cost.** [Bug 368](bug-368-recover-dropped-an-opt-out-without-a-state.md) came back, and has since been fixed in another way.
 
 **Test.** `test_recover_does_not_revive_an_opt_out_that_was_taken_back`, case `as of 0.3.0`.

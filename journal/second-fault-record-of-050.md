@@ -1,7 +1,7 @@
 # A second record of clients under faults, for 0.5.0
 
 The [first record](fault-record-of-050.md) was starved of cores, and came before pools and the whole device. The tester was a model that had written none of the product.
-It built f1aebd9 once, and took the judge of baf848a after the first three parts. **Nothing that landed later was recorded, mends of these findings included.**
+It built f1aebd9 once, and took the judge of baf848a after the first three parts. **No later commit was recorded, mends of these findings included.**
 
 It found no wrong or repeated byte, no stream lost but with its relay or client, and no decoy heard on a tapped route. It found four bugs, 790 to 793, and a part of the benchmark that tested nothing.
 

@@ -1,6 +1,6 @@
 # A suite that fails only when the product is wrong
 
-**Problem.** Three of five submissions failed CI, each in another lab test, and none left anything to trace it by. About 40 places start a lab, so 2.5% each is enough for that.
+**Problem.** Three of five runs of CI failed, each in another lab test, and none left anything to trace it by. About 40 places start a lab, so 2.5% each is enough for that.
 
 | Option | Result |
 |---|---|
@@ -26,5 +26,5 @@ The sleeps that are left are a part of a scenario, a poll's pause, or a time in 
 
 **Found on the way.** Whole runs failed by chance twice, and each time the product was wrong: bugs [431](bug-431-filter-loaded-after-the-page.md) and [432](bug-432-remembered-reordering-refused-cubic.md).
 
-**Commits that are gone.** The two refused submissions landed as one commit, 25a89be. The journal still names some of their own: 1cacc36, 4782fb5, 4db32b1, 87f84b4, 8c93a75, cb4ab3c and fa2a676.
+**Commits that are gone.** Two branches that had failed CI were merged as one commit, 25a89be. The journal still names some of their own: 1cacc36, 4782fb5, 4db32b1, 87f84b4, 8c93a75, cb4ab3c and fa2a676.
 All lay between 9f973d2 and 25a89be.
