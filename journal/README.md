@@ -146,3 +146,4 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [second-fault-record-of-050](second-fault-record-of-050.md): A later and larger such record
 - [review](review.md): A model's trial of the guides, and review of the code
 - [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
+- [whole-device-trial](whole-device-trial.md): A second model's search for leaks from the whole device
