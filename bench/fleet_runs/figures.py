@@ -48,6 +48,6 @@ def promises(verdict: Verdict) -> list[Figure]:
         Figure("new stream after a crash, p99", users.quantile(verdict.recovery_seconds, 0.99),
                "s"),
         *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
-        *(Figure(title, counts[what]) for what, title in AT_FENCES.items()),
+        *(Figure(title, counts[what], at_most=0) for what, title in AT_FENCES.items()),
         Figure("cases that the design does not hide", apart),
     ]

@@ -50,7 +50,7 @@ def _totals(runs: list[Run]) -> list[Figure]:
         *(Figure(f"the links' lateness in the worst lab, {which}",
                  1e3 * max(_samples(runs, f"lateness_{which}")), "ms") for which in ("p99", "max")),
         *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
-        *(Figure(title, counts[what]) for what, title in AT_FENCES.items()),
+        *(Figure(title, counts[what], at_most=0) for what, title in AT_FENCES.items()),
         Figure("real decoys' flows that the judge says no decoy could have sent",
                counts["tells_of_real_decoys"], at_most=0),
         bound("handoffs", "leak", "rewrite", "old_epoch", "died_without_cause", "unanswered"),

@@ -35,7 +35,7 @@ TELLS = {
     "header_break": "flows whose headers no one socket would send",
     "first_packets_lost": "handoffs with a gap where a fault lost their first packets",
 }
-# Breaks that the design accepts to keep P1 (docs/silent-taps.md). They fail no check.
+# Breaks that the design accepts to keep P1 (docs/silent-taps.md). Benchmarks count them as misses.
 AT_FENCES = {
     "ordinary_held_at_fence": "P3 broken at a fence: ordinary flows held back",
     "fallbacks_held_at_fence": "P4 broken at a fence: refused flows held back",
