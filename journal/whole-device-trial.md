@@ -34,4 +34,4 @@ All four are mended in `packaging/refract-device`, and `tests/lab/test_device_bl
   Routing rules left behind would stop both, but `down` promises to undo everything. The guide says to close programs first.
 - A host whose only address is a deprecated IPv6 one has no tunnel, since Linux prefers the device's address. The untried lead is to deprecate that one too, and name it in the device's route.
 - A ruleset that was saved during the block does not load while the block is set, because it names the owned table.
-- The client calls state that another account owns "damaged", and says that it can be deleted. `chown -R` is the cure.
+- State that another account owns needs `chown -R`. The client called it "damaged" and said that it could be deleted; it now says that it cannot read it.

@@ -45,6 +45,15 @@ TEST_F(StateFolderTest, PinsTheFirstPublisherAndRefusesOlderBundles) {
   EXPECT_EQ(admitting(bundle(6))().serial, 6);
 }
 
+// Deleting that file would forget the publisher.
+TEST_F(StateFolderTest, CallsABundleDamagedOnlyOnceItHasReadIt) {
+  create_directory(path_ / "given.bundle");
+  EXPECT_THAT(admitting(bundle(5)), ThrowsMessage<Error>(testing::StartsWith("cannot read")));
+  std::filesystem::remove(path_ / "given.bundle");
+  write_file(path_ / "given.bundle", "something else");
+  EXPECT_THAT(admitting(bundle(5)), ThrowsMessage<Error>(HasSubstr("is damaged")));
+}
+
 TEST_F(StateFolderTest, ARefreshOutlivesTheUsersOwnCopy) {
   admitting(bundle(5))();
   state_.save_refreshed(bundle(90));

@@ -30,8 +30,9 @@ std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
     return std::nullopt;
   }
+  const std::string text = read_file(path, config::kMaxBundleText);
   try {
-    return config::open_bundle(read_file(path, config::kMaxBundleText));
+    return config::open_bundle(text);
   } catch (const Error& error) {
     throw Error("{} is damaged ({}), and can be deleted", path.string(), error.what());
   }
