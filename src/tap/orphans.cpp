@@ -50,6 +50,8 @@ void Orphans::take_back_unused(Instant now) {
 
 // Each offer goes to another shard and draws a claim, so on a slow backplane they must thin out.
 void Orphans::offer(uint64_t shards_up, Instant now) {
+  // A sweep calls at every slice, sooner than a busy shard's claim can be back.
+  constexpr Duration kShortestWait = backplane::kPingInterval / 2;
   constexpr Duration kLongestWait = 250ms;
   // For a successor that has the visit. After that a reset is better than more silence.
   constexpr Duration kLongestSearch = 1s;
@@ -70,7 +72,7 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
       return;
     }
     offers.first = std::min(offers.first, now);
-    offers.due = now + std::min((now - offers.first) / 2, kLongestWait);
+    offers.due = now + std::clamp((now - offers.first) / 2, kShortestWait, kLongestWait);
     backplane::Orphan orphan;
     describe_entry(shared_, *entry, orphan, now);
     // A tentative grant too is succeeded at its epoch.

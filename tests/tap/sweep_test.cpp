@@ -45,6 +45,23 @@ TEST_F(Sweep, ALargeTableIsSearchedASliceAtATimeAndWithoutAPause) {
   EXPECT_EQ(found(), flows);
 }
 
+TEST_F(Sweep, AnOrphanIsNotOfferedAgainAtEverySlice) {
+  constexpr int kSlices = 5;
+  fleet.taps[1].max_flows = 2 * kSweepBuckets * Bucket::kWays;
+  wipe(2);
+  ASSERT_EQ(taps[2]->tables().flow_buckets.size(), kSlices * kSweepBuckets);
+  run(2 * kRollCall);
+  const size_t flows = hand_off_many(50).size();
+  silent = {kFirstRelay};
+  const auto found = [&] { return taps[2]->housekeeping_counts().orphans; };
+  for (const Instant end = now + 1s; found() == 0 && now < end;) {
+    run(1ms);
+  }
+  run(kSlices * 1ms);
+  ASSERT_EQ(found(), flows);
+  EXPECT_EQ(received(Kind::kOrphan).size(), flows);
+}
+
 TEST_F(Sweep, AFlowThatGetsItsSuccessorMeanwhileIsNotOfferedAgain) {
   const std::vector<FlowId> ids = hand_off_many(2);
   run(100ms);
