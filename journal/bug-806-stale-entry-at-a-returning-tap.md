@@ -16,6 +16,8 @@ Most likely that connection ended while the tap had no clients, so that its rele
 
 **The decoy was not heard** after the handoff, since the stale entry silences those ports. Whether it can be once that entry has closed, if it has also missed its resets, was not examined.
 
+Seed 806596 is most likely of the same kind. A tap that has just lost its clients answers a successor's notice with `kTaken`, and flow 166 is reset. Those are two runs of 1,635.
+
 **Leads**, of which none was built: send a release to every tap that was told of the flow; or let the copy of a younger watch replace an older entry while the tap catches up.
 
 **Test.** `test_a_tap_that_gets_its_clients_back_learns_every_flow`. It rests on one seed, which a change to any core can move.

@@ -116,6 +116,36 @@ So there are no page times, **no count of leaks**, and no causes of the failures
 Before the outage each run had verified about 25,000 pages. The fleet then won 35,800 flows a second and held 124,000, with 101 to 104 Gbit/s on the users' side. Relays were 42% busy, and the busiest 61 to 70%.
 The rate was still rising, but 94% misses the benchmark's 97%.
 
-**The outage takes three quarters of the pages, where a third of the relays are gone.** The failures are about the third of the loads under way that were on those relays. Why the others slow down was not traced.
-The guess is that the 300,000 are successors' claims, offered many times over and refused by the gates: on real machines there were five for each that won. The model charges each a whole flow's 400 µs, which may be too much.
-Those and other errors of the model should be ruled out first. No shard had a line at the end of any second.
+**The outage takes three quarters of the pages, where a third of the relays are gone.** The failures are about the third of the loads under way that were on those relays. No shard had a line at the end of any second.
+
+### The fall
+
+It was traced with 24 taps, 18 relays and 360 pages a second, which is the same load on a relay, and with the full size's tap tables. The phases were `5 1 4 4 0 0`, the seed 7, and each build ran once, for 12 s.
+The two seconds before the outage carried 288 pages each, and the rate was still rising.
+
+| Pages in the outage's four seconds | Share of the users, % | Offered | Before | With [bug 805](bug-805-offers-at-every-slice.md) mended |
+|---|---|---|---|---|
+| Users whose relay and taps lived | 63 | 911 | 473 | **834** |
+| Whose relay died, outside the lost tap's group | 24 | 346 | 53 | 128 |
+| In the lost tap's group | 13 | 182 | 31 | 15 |
+| All | | 1,440 | 557 | **977** |
+| All, in the two seconds after it | | 720 | 365 | **661** |
+
+| Refused or lost in those four seconds | Before | After |
+|---|---|---|
+| `gate_refused`: successors' claims | 13,650 | 412 |
+| `overloaded`, `watch_late` and `decoy_answered`: stalled shards | 4,086 | 952 |
+| `tap_silent` | 632 | 830 |
+
+| Of the 883 pages that were missing | % | |
+|---|---|---|
+| Orphans offered many times | 48 | Their claims stalled the living relays, which then refused their own users |
+| Users of dead relays | 25 | Pages under way are lost, and the next need a page's 2.5 s. None that began after the cut failed |
+| The lost tap's group | 19 | It has no handoff for 2 s, until the tap is left out, and then needs a page's time |
+| Other users | 9 | Less than they lacked before the outage, while the run filled |
+| Seats | 0 | No shard rationed |
+
+With the fix the lost tap's group came back a second later, and 341 loads had failed by the end in both runs. With 100 relays left an orphan meets more shards than with 12, so the first share should be larger at the full size.
+A form with 6 relays nearly hides it.
+
+**Still open.** The 76 users of the lost tap's group whose relay lived got 5 to 7 pages a second of 15, even 4 to 6 s after the cut. The guess is the client's back-off, which holds for 4 s after a refusal.
