@@ -140,7 +140,7 @@ The two seconds before the outage carried 288 pages each, and the rate was still
 | Of the 883 pages that were missing | % | |
 |---|---|---|
 | Orphans offered many times | 48 | Their claims stalled the living relays, which then refused their own users |
-| Users of dead relays | 25 | Pages under way are lost, and the next need a page's 2.5 s. None that began after the cut failed |
+| Users of dead relays | 25 | Pages under way are lost, and the next need a page's 2.5 s. None that began after the cut had failed by the end |
 | The lost tap's group | 19 | It has no handoff for 2 s, until the tap is left out, and then needs a page's time |
 | Other users | 9 | Less than they lacked before the outage, while the run filled |
 | Seats | 0 | No shard rationed |
@@ -148,4 +148,4 @@ The two seconds before the outage carried 288 pages each, and the rate was still
 With the fix the lost tap's group came back a second later, and 341 loads had failed by the end in both runs. With 100 relays left an orphan meets more shards than with 12, so the first share should be larger at the full size.
 A form with 6 relays nearly hides it.
 
-**Still open.** The 76 users of the lost tap's group whose relay lived got 5 to 7 pages a second of 15, even 4 to 6 s after the cut. The guess is the client's back-off, which holds for 4 s after a refusal.
+**Still open.** The 76 users of the lost tap's group whose relay lived got 5 to 7 pages a second of 15, even 4 to 6 s after the cut. The guess was the client's back-off, and was wrong: a build without it gave the same figures.

@@ -25,6 +25,15 @@ class Sweep : public Fleet {
     return ids;
   }
 
+  uint64_t found() { return taps[2]->housekeeping_counts().orphans; }
+
+  void lose_relay_and_find_first_orphan() {
+    silent = {kFirstRelay};
+    for (const Instant end = now + 1s; found() == 0 && now < end;) {
+      run(1ms);
+    }
+  }
+
   std::function<void()> at_first_offer;
 };
 
@@ -33,11 +42,7 @@ TEST_F(Sweep, ALargeTableIsSearchedASliceAtATimeAndWithoutAPause) {
   wipe(2);
   run(2 * kRollCall);
   const size_t flows = hand_off_many(50).size();
-  silent = {kFirstRelay};
-  const auto found = [&] { return taps[2]->housekeeping_counts().orphans; };
-  for (const Instant end = now + 1s; found() == 0 && now < end;) {
-    run(1ms);
-  }
+  lose_relay_and_find_first_orphan();
   EXPECT_LT(found(), flows);
   for (int calls = 0; calls < 4 && taps[2]->next_timer() <= now; ++calls) {
     taps[2]->handle_timer(now);
@@ -52,11 +57,7 @@ TEST_F(Sweep, AnOrphanIsNotOfferedAgainAtEverySlice) {
   ASSERT_EQ(taps[2]->tables().flow_buckets.size(), kSlices * kSweepBuckets);
   run(2 * kRollCall);
   const size_t flows = hand_off_many(50).size();
-  silent = {kFirstRelay};
-  const auto found = [&] { return taps[2]->housekeeping_counts().orphans; };
-  for (const Instant end = now + 1s; found() == 0 && now < end;) {
-    run(1ms);
-  }
+  lose_relay_and_find_first_orphan();
   run(kSlices * 1ms);
   ASSERT_EQ(found(), flows);
   EXPECT_EQ(received(Kind::kOrphan).size(), flows);
