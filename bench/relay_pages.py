@@ -37,6 +37,7 @@ _DIRECT_PER_CORE = 6
 _CLAIMS = 'refract_relay_claim_seconds_bucket{le="'
 _SEND_DROPS = 12
 _LATE = 'link_lateness_seconds_bucket{le="'
+_LINK_FLAGS = crowds.LINK_FLAGS | {INTERNET: [*crowds.LINK_FLAGS[INTERNET], "--spread-relays"]}
 
 
 @dataclass(frozen=True)
@@ -278,8 +279,7 @@ def running(seed: int, taps: int, slow: bool = False) -> Iterator[PagesRig]:
         share = min(math.ceil(len(cores.others) / 2), 8)
         network.create(lab)
         crowds.plug_in(lab)
-        links.launch(lab, crowds.LINK_FLAGS,
-                     {INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
+        links.launch(lab, _LINK_FLAGS, {INTERNET: share, BACKPLANE: min(math.ceil(share / 2), 4)})
         links.load(lab, Conditions(), (wiring.internet(lab.plan, Conditions()),
                                        wiring.backplane(lab.plan, Conditions())))
         with confined_to(decoy_cores):

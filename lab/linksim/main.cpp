@@ -97,7 +97,7 @@ struct Carrying {
   unsigned hold_us = 0;
 };
 
-[[noreturn]] void serve(const std::string& control, unsigned threads, bool by_pair, Duration tick,
+[[noreturn]] void serve(const std::string& control, Share share, Duration tick,
                         const Carrying& carrying) {
   // A wire does not wait for a core. Real-time threads also get no timer slack.
   const sched_param lowest_real_time{.sched_priority = 1};
@@ -110,8 +110,8 @@ struct Carrying {
                                         carrying.hold_us * 1us);
   }
   std::list<Worker> workers;
-  for (unsigned share = 0; share < threads; ++share) {
-    workers.emplace_back(Share{share, threads, by_pair}, carrier.get(), tick);
+  for (; share.index < share.count; ++share.index) {
+    workers.emplace_back(share, carrier.get(), tick);
   }
   const int listener = listen_at(control);
   for (;;) {
@@ -133,6 +133,11 @@ int main(int argc, char** argv) {
   app.add_option("--control", control, "Path of the control socket")->required();
   app.add_option("--threads", threads, "Forwarding threads")->check(CLI::Range(1, 64));
   app.add_flag("--by-pair", by_pair, "Share frames among threads by source and destination");
+  // Without it one thread carries all that a relay fetches, and fills before a shard does. Off,
+  // since a relay's connections can then overtake each other. Set it in a rig that loads a relay
+  // fully. See journal/bug-800-one-link-thread-carried-a-relay.md.
+  bool spreads_relays = false;
+  app.add_flag("--spread-relays", spreads_relays, "Share a relay's TCP among threads by its ports");
   // Saves a wake for each frame; that gain was not measured alone. Off, since frames are then up to
   // a tick late. Set it in a rig that loads a relay fully. See journal/load-rig.md.
   unsigned tick_us = 0;
@@ -144,8 +149,8 @@ int main(int argc, char** argv) {
   app.add_option("--hold-us", carrying.hold_us, "How long a frame may wait to share a datagram");
   CLI11_PARSE(app, argc, argv);
   try {
-    refract::linksim::serve(control, threads, by_pair, std::chrono::microseconds(tick_us),
-                            carrying);
+    refract::linksim::serve(control, {0, threads, by_pair, spreads_relays},
+                            std::chrono::microseconds(tick_us), carrying);
   } catch (const std::exception& error) {
     fmt::print(stderr, "lab-linksim: {}\n", error.what());
     return 1;

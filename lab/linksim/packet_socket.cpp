@@ -28,19 +28,23 @@ void set_option(int fd, int level, int name, const Value& value) {
 }
 
 // IPv6 addresses are compared by their second word, and told apart by that and their last.
-void keep_share(int fd, unsigned share, unsigned shares) {
+void keep_share_of_hosts(int fd, const Share& share) {
+  // The relays' networks in lab/plan.py: 198.19.1.0/24 and 2001:db8:2:1::/64.
+  const uint32_t spread_v4 = share.spreads_relays ? 0xc61301 : UINT32_MAX;
+  const uint32_t spread_v6 = share.spreads_relays ? 0x20001 : UINT32_MAX;
+  constexpr uint16_t kIfEqual = BPF_JMP | BPF_JEQ | BPF_K;
   constexpr uint16_t kLoad = BPF_LD | BPF_W | BPF_ABS;
   constexpr uint16_t kToX = BPF_MISC | BPF_TAX;
   constexpr uint16_t kFromX = BPF_MISC | BPF_TXA;
   constexpr uint16_t kIfAboveX = BPF_JMP | BPF_JGT | BPF_X;
-  std::array<sock_filter, 29> code{{
+  std::array<sock_filter, 45> code{{
       // Frames from MAC addresses that start with 02:ff only load a tap, and are carried no
       // further.
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 6),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x02ff, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IPV6, 8, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IPV6, 14, 0),
       // IPv4: X is the lower address, and A the same less its last byte.
       BPF_STMT(kLoad, 26),
       BPF_STMT(kToX, 0),
@@ -49,7 +53,14 @@ void keep_share(int fd, unsigned share, unsigned shares) {
       BPF_STMT(kToX, 0),
       BPF_STMT(kFromX, 0),
       BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 8),
-      BPF_STMT(BPF_JMP | BPF_JA, 8),
+      // For a relay's TCP they are the two ports instead.
+      BPF_JUMP(kIfEqual, spread_v4, 0, 24),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 23),
+      BPF_JUMP(kIfEqual, IPPROTO_TCP, 0, 22),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 34),
+      BPF_STMT(kToX, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 36),
+      BPF_STMT(BPF_JMP | BPF_JA, 18),
       // IPv6: X is the lower address's second word, and A its last.
       BPF_STMT(kLoad, 26),
       BPF_STMT(kToX, 0),
@@ -59,13 +70,24 @@ void keep_share(int fd, unsigned share, unsigned shares) {
       BPF_STMT(kLoad, 50),
       BPF_STMT(BPF_JMP | BPF_JA, 1),
       BPF_STMT(kLoad, 34),
+      // Again the ports, for a relay's TCP.
+      BPF_STMT(BPF_ST, 0),
+      BPF_STMT(kFromX, 0),
+      BPF_JUMP(kIfEqual, spread_v6, 2, 0),
+      BPF_STMT(BPF_LD | BPF_MEM, 0),
+      BPF_STMT(BPF_JMP | BPF_JA, 5),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 20),
+      BPF_JUMP(kIfEqual, IPPROTO_TCP, 0, 3),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 54),
+      BPF_STMT(kToX, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 56),
       // Fibonacci hashing spreads evenly spaced addresses evenly.
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
       BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, 0x9e3779b1),
       BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
-      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, shares),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, share.count),
       BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, share, 0, 1),
+      BPF_JUMP(kIfEqual, share.index, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
       BPF_STMT(BPF_RET | BPF_K, 0),
   }};
@@ -107,9 +129,17 @@ int checked(int result, const char* what) {
   return result;
 }
 
+void keep_share(int fd, const Share& share) {
+  if (share.by_pair) {
+    keep_share_of_pairs(fd, share.index, share.count);
+  } else {
+    keep_share_of_hosts(fd, share);
+  }
+}
+
 PacketSocket::PacketSocket(const Share& share)
     : fd_(checked(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket")) {
-  (share.by_pair ? keep_share_of_pairs : keep_share)(fd_, share.index, share.count);
+  keep_share(fd_, share);
   set_option(fd_, SOL_SOCKET, SO_SNDBUFFORCE, 64 << 20);
   set_option(fd_, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
   set_option(fd_, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2});

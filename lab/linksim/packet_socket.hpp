@@ -15,7 +15,12 @@ struct Share {
   unsigned count = 1;
   // By ordered pair of IPv4 addresses instead, where each pair has a link of its own.
   bool by_pair = false;
+  // A relay's TCP goes by its ports instead. Its links to destinations have no rate limit.
+  bool spreads_relays = false;
 };
+
+// Makes a socket drop the frames of every other share.
+void keep_share(int fd, const Share& share);
 
 // Receives one share of the frames on all ports of this namespace, and sends on any port. A frame's
 // share follows from the lower of its two IP addresses. The lab numbers clients below servers, so
