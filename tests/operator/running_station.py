@@ -66,6 +66,11 @@ class Operator:
     def on_nodes(self):
         return [files(self.root / name) for name in ("tap0", "relay0")]
 
+    def unlisted_on_nodes(self):
+        fleets = [tomllib.loads((self.root / name / "fleet.toml").read_text())
+                  for name in ("tap0", "relay0")]
+        return [[site["name"] for site in each["decoy"] if site.get("unlisted")] for each in fleets]
+
     def back_up(self):
         return shutil.copytree(self.folder, self.root / "backup")
 

@@ -41,6 +41,22 @@ def test_a_rotation_that_is_resumed_says_that_its_key_is_not_new(ctl):
     assert "station key  3" in ctl.handed_out()
 
 
+def test_nodes_that_name_no_state_yet_take_an_unlisting_and_later_changes(ctl):
+    ctl("set", "news.example", "unlisted", "true")
+    assert ctl.unlisted_on_nodes() == [["news.example"]] * 2
+    ctl("set", "news.example", "max_flows", "500")
+
+
+def test_a_node_that_missed_an_unlisting_takes_it_and_later_changes(ctl):
+    ctl("apply")
+    with ctl.not_reaching("tap0"):
+        assert "refractctl apply" in ctl("set", "news.example", "unlisted", "true", ok=False)
+    assert ctl.unlisted_on_nodes() == [[], ["news.example"]]
+    ctl("apply")
+    assert ctl.unlisted_on_nodes() == [["news.example"]] * 2
+    ctl("set", "news.example", "max_flows", "500")
+
+
 @pytest.mark.parametrize("node", ["tap0", "relay0"])
 def test_a_node_whose_key_was_lost_takes_a_new_one_without_a_restart(ctl, node):
     ctl("apply")
