@@ -106,4 +106,17 @@ The crisis then gave 53 pages a second on a new seed, with 6 failed, and 98.5% o
 | `time` | 100%; **88%** | 100%; **56%** |
 
 The last miss comes with its seed. That run carried 6.3 pages a second with the limit of 4 s, 6.2 without it, and 5.9 before turns for everyone; seed 41 gave 7.8 and 8.1. In a trace the shard was 50 to 100% busy with 27 to 40 turns, and a page took 13 flows; why so many was not traced.
-In three of four builds that seed also had 1 to 11 streams dialled a second time before their first byte, which the judge counts against P2 where no flow of that user was refused. No byte went twice. That was not traced either.
+In three of four builds that seed also had 1 to 11 streams dialled a second time before their first byte, which the judge counts against P2 where no flow of that user was refused. No byte went twice.
+
+That was the judge's mistake: it learned of a refusal only when the plain visit ended, and the client acts on the decoy's first answer. A trace at 5c2af94f, with 75 users and seed 42, showed this order in both pages that it had blamed:
+
+| Seconds | User 70 |
+|---|---|
+| 45.031 | Opens four streams |
+| 45.199 | The decoy answers its flow, so the relay seems dead |
+| 45.365 | A new tunnel greets, and the streams ask there too |
+| 45.492 | A second dial, and the judge's verdict |
+| 45.709 | The plain visit ends, and the judge hears of the refusal |
+
+Now a refusal counts whenever the client program reads bytes of the decoy's page on a flow that was not handed off. The judge tells that from the bytes, where it had taken the client's word. Its checks of streams' bytes are unchanged.
+The client needed no change. It writes nothing until one dial is confirmed, resets the other, and reads only the winner's bytes, also from a destination that speaks first.

@@ -21,7 +21,7 @@ class Decoy::Visit {
         served_from_(decoy.busy_until_),
         connection_(world_.judge.find(syn, true)),
         server_(decoy.site_, decoy.random_),
-        writer_(world_.timeline, [this] { socket.write(server_.take_output()); }),
+        writer_(world_.timeline, [this] { write(); }),
         timeout_(world_.timeline, [this] { hang_up(); }) {
     socket.on.data = [this](ByteView bytes) { read(bytes); };
     socket.on.ended = [this] { hang_up(); };
@@ -61,14 +61,20 @@ class Decoy::Visit {
     }
   }
 
+  void write() {
+    const Bytes output = server_.take_output();
+    connection_->before_page += server_.has_answered() ? 0 : output.size();
+    socket.write(output);
+  }
+
   void hang_up() {
-    socket.write(server_.take_output());
+    write();
     socket.close();
   }
 
   World& world_;
   Instant served_from_;
-  const Connection* connection_;
+  Connection* connection_;
   PageServer server_;
   Alarm writer_;
   Alarm timeout_;

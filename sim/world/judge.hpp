@@ -76,6 +76,10 @@ struct Connection {
   enum class Censor : uint8_t { kNone, kFreezes, kResets, kWillAlter, kAltered };
 
   [[nodiscard]] std::string name() const { return "flow " + std::to_string(number); }
+  // The client program has begun to read the real decoy's page.
+  [[nodiscard]] bool shows_refusal() const {
+    return handed_off == kNever && bytes_read > before_page;
+  }
 
   size_t number = 0;
   FlowId id;
@@ -150,6 +154,9 @@ struct Connection {
   bool left_by_client = false;
   // When bytes last reached the client program.
   Instant last_read;
+  // How many have reached it, and how many the decoy wrote before it had a page to send.
+  size_t bytes_read = 0;
+  size_t before_page = 0;
 
   ServerView view;
   std::set<std::string> flaws;

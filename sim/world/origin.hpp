@@ -53,7 +53,7 @@ class Origin {
   void ended_at_client(Transfer& transfer, bool cleanly);
   // It will not be opened after all.
   void forgo(Transfer& transfer);
-  // One of the user's flows has stayed plain.
+  // The user can see that one of its flows has stayed plain. That visit may go on for seconds.
   void note_refusal(unsigned user) { refused_[user] = world_.now(); }
 
   [[nodiscard]] bool all_ended() const { return ended_ == transfers_.size(); }

@@ -74,6 +74,7 @@ bool PageServer::serve(ByteView bytes) {
   }
   for (const cover::Piece& piece : *pieces) {
     if (piece.last && piece.kind != cover::Piece::Kind::kControl) {
+      has_answered_ = true;
       tls_.outbox().send(ContentType::kApplicationData,
                          is_http2() ? http2_page(piece.stream) : http1_page());
     }

@@ -18,6 +18,7 @@ class PageServer {
   Bytes take_output() { return tls_.outbox().take(); }
   // A record did not open.
   [[nodiscard]] bool failed() const { return tls_.failed(); }
+  [[nodiscard]] bool has_answered() const { return has_answered_; }
 
  private:
   [[nodiscard]] bool is_http2() const { return site_.protocol == cover::Protocol::kHttp2; }
@@ -29,6 +30,7 @@ class PageServer {
   tls::RecordSplitter splitter_;
   std::unique_ptr<cover::HttpReader> http_;
   bool greeted_ = false;
+  bool has_answered_ = false;
 };
 
 }  // namespace refract::sim

@@ -167,6 +167,10 @@ void User::connect(client::SocketId id, const Endpoint& decoy) {
   port.socket->on.connected = [this, id] { core_->handle_connected(id, world_.now()); };
   port.socket->on.data = [this, id, connection = port.connection](ByteView bytes) {
     world_.judge.client_read(*connection);
+    connection->bytes_read += bytes.size();
+    if (connection->shows_refusal()) {
+      world_.origin->note_refusal(number_);
+    }
     reading_ = id;
     core_->handle_data(id, bytes, world_.now());
     reading_ = 0;
@@ -187,9 +191,6 @@ void User::close(client::SocketId id, bool reset, const client::FlowReport& repo
   if (const auto flow = flows_.extract(id)) {
     Port& port = *flow.mapped();
     port.connection->served = report.outcome == client::Outcome::kFallback;
-    if (port.connection->served) {
-      world_.origin->note_refusal(number_);
-    }
     world_.judge.left(*port.connection, reading_ == id);
     reset ? port.socket->reset() : port.socket->close();
   }

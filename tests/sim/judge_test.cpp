@@ -1,8 +1,10 @@
-// The judge, told of one refracted flow under outages that follow each other.
+// The judge, told of one refracted flow under outages that follow each other, or of one stream.
 
 #include "sim/world/judge.hpp"
 
 #include <gmock/gmock.h>
+
+#include "sim/world/origin.hpp"
 
 namespace refract::sim {
 namespace {
@@ -152,6 +154,46 @@ TEST_F(Outages, AGatesLinkMustHaveBeenDownForTwoSeconds) {
     judge.gate_has_no_link(flow, from, from + 5s);
     EXPECT_EQ(flow.cause_of_death.empty(), timeline.now() < from + 2s);
   }
+}
+
+// The way back crosses no tap, so every flow of the one user stays plain.
+struct SecondDial : testing::Test, relay::Socket::Listener {
+  void handle_socket(Instant /*now*/) override {}
+
+  bool run_until_a_flow(const std::function<bool(const Connection&)>& is_there) {
+    const auto holds = [&] { return std::ranges::any_of(world.judge.connections(), is_there); };
+    while (!holds() && world.busy()) {
+      world.timeline.run_until(world.now() + 100us);
+    }
+    return holds();
+  }
+  bool is_excused(unsigned user) {
+    const unsigned stream = world.origin->plan(user).number;
+    world.origin->accept(stream, *world.relays[0], *this);
+    world.origin->accept(stream, *world.relays[1], *this);
+    return world.report.counts.erase("violation: P2 a stream was dialled twice, with no fault") ==
+           0;
+  }
+
+  Scenario scenario{
+      .users = 1, .crowd = Crowd{.gathers = 1s}, .loss = 0, .script = Script{.route = {{0}, {}}}};
+  World world{scenario};
+};
+
+TEST_F(SecondDial, IsExcusedOnceItsUserHasSeenARefusalThoughThatVisitGoesOn) {
+  ASSERT_TRUE(run_until_a_flow([](const Connection& each) { return each.bytes_read > 0; }));
+  EXPECT_FALSE(is_excused(0));
+  ASSERT_TRUE(run_until_a_flow(&Connection::shows_refusal));
+  ASSERT_TRUE(std::ranges::none_of(world.judge.connections(), &Connection::left_by_client));
+  EXPECT_TRUE(is_excused(0));
+  EXPECT_FALSE(is_excused(1));
+}
+
+TEST_F(SecondDial, IsNotExcusedByARefusalLongAgo) {
+  world.origin->note_refusal(1);
+  EXPECT_TRUE(is_excused(1));
+  world.timeline.run_until(world.now() + 11s);
+  EXPECT_FALSE(is_excused(1));
 }
 
 }  // namespace
