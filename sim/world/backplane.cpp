@@ -218,6 +218,7 @@ void Backplane::send(Node& from, const Endpoint& to, Bytes datagram) {
   const bool arrives =
       link.carry(world_.timeline, world_.dice, [=, this, arrive = std::move(arrive)] {
         if (!squeeze(number < taps, size, is_urgent, arrive)) {
+          world_.judge.count("datagrams that a full backplane dropped");
           note_lost(connections, number);
         }
       });

@@ -26,7 +26,9 @@ Faults::Faults(World& world) : world_(world) {
     world.timeline.after(world.scenario.fleet_start() + 600ms, [this] { draw(); });
   }
   if (const auto& outage = world.scenario.outage) {
-    const Strike what{.fault = *outage, .lasting = world.scenario.busy - kOutageStart};
+    const Strike what{.fault = *outage,
+                      .lasting = world.scenario.busy - kOutageStart,
+                      .ways = world.scenario.outage_ways};
     world.timeline.after(kOutageStart, [this, what] { strike_for_long(what, *world_.taps[0]); });
   }
 }

@@ -42,7 +42,8 @@ void RelayNode::boot() {
   // Or a few users would seldom be enough for taps to hold their ACKs. Those Collects take
   // 13 Mbit/s for each tap, which no real shard spends on so few, so not where the link has a
   // limit.
-  if (world_.dice.chance(0.3) && world_.scenario.capacity.backplane_megabits == 0) {
+  if ((world_.dice.chance(0.3) && world_.scenario.capacity.backplane_megabits == 0) ||
+      world_.scenario.always_collects) {
     core_->collector().start_at(0.1);
   }
   alarm_.set(world_.now());

@@ -169,12 +169,16 @@ struct Scenario {
   bool lingering = false;
   std::optional<Crowd> crowd;
   Capacity capacity;
+  // Every relay has the taps hold ACKs, however few come.
+  bool always_collects = false;
 
   // Empty for none. The mean gap is between the starts of two faults.
   std::vector<Fault> faults;
   Duration fault_gap = 400ms;
   // It strikes the first tap at kOutageStart, and lasts for as long as users are busy.
   std::optional<Fault> outage;
+  // What it loses, if it is a cut. If left open, that is drawn.
+  std::optional<Ways> outage_ways;
   // No fault begins until the fleet has got over the last.
   bool lone = false;
   // The most that a client's link, a decoy's, and the backplane lose.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/world/scenario.hpp"
+#include "sim/world/timeline.hpp"
 
 namespace refract::sim {
 namespace {
@@ -17,6 +18,18 @@ constexpr const char* kPause = "milliseconds from the outage to a handoff";
 
 Scenario beside(Fault outage) {
   return {.users = 2, .leases = Leases::kAll, .busy = kOutageStart + 4s, .outage = outage};
+}
+
+// The step at which a relay first speaks on a flow that began after the outage did.
+std::optional<size_t> first_word_in_the_outage(const std::vector<Step>& steps) {
+  std::map<size_t, Instant> begun;
+  for (size_t i = 0; i < steps.size(); ++i) {
+    const Instant start = begun.try_emplace(steps[i].flow, steps[i].time).first->second;
+    if (start > Timeline::kStart + kOutageStart && steps[i].name.starts_with("Emit")) {
+      return i;
+    }
+  }
+  return std::nullopt;
 }
 
 TEST(Leases, HandoffsGoOnBesideATapThatIsDeadCutOffOrSlow) {
@@ -35,14 +48,28 @@ TEST(Leases, NoDecoyIsHeardWhenRoutesMoveOntoATapThatIsLeftOut) {
   scenario.faults = {kReroute};
   scenario.fault_gap = 40ms;
   scenario.busy += 4s;
-  // In a third of the runs no decoy happens to speak at the fence.
-  uint64_t silenced = 0;
   for (; scenario.seed <= 4; ++scenario.seed) {
+    EXPECT_THAT(simulate(scenario).violations, IsEmpty());
+  }
+}
+
+// The routes move just as a relay first speaks. So the client's ACK crosses the tap that was never
+// told of the flow, and reaches the decoy, which must answer it.
+TEST(Leases, AFenceSilencesTheDecoyOfAFlowThatWasHandedOffWithoutItsTap) {
+  for (Scenario scenario = beside(kLongCutTap); scenario.seed <= 2; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    // A tap that still hears would learn of the flow.
+    scenario.outage_ways = scenario.seed % 2 == 0 ? Ways::kBoth : Ways::kInward;
+    scenario.busy = kOutageStart + 9s;
+    scenario.script = Script{.route = {{1}, {2}}};
+    const auto step = first_word_in_the_outage(simulate(scenario).steps);
+    ASSERT_TRUE(step);
+    scenario.script->step = *step;
+    scenario.script->acts = {{Route{{0}, {0}}}, {Route{{1}, {2}}, 500ms}};
     Report report = simulate(scenario);
     EXPECT_THAT(report.violations, IsEmpty());
-    silenced += report.counts["leases: refracted flows whose decoy a fence silenced"];
+    EXPECT_GT(report.counts["leases: refracted flows whose decoy a fence silenced"], 0);
   }
-  EXPECT_GT(silenced, 0);
 }
 
 TEST(Leases, HoldWhileClocksDriftByATenthButNotByHalf) {

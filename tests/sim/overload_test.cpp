@@ -40,6 +40,24 @@ TEST(Overload, OnAFullBackplaneLinesPassAndPagesTakeTurns) {
   expect_service({.backplane_megabits = 16});
 }
 
+// The Collects alone can fill the link, so held ACKs come late or never.
+TEST(Overload, NothingLeaksAndNoByteIsWrongWhenTapsHoldAcksOnAFullBackplane) {
+  for (const bool has_priority : {true, false}) {
+    Report report = simulate({.relays = 1,
+                              .users = 16,
+                              .busy = 8s,
+                              .quiet = 0s,
+                              .crowd = Crowd{.gathers = 3s, .chats = true},
+                              .capacity = {.backplane_megabits = 30, .has_priority = has_priority},
+                              .always_collects = true,
+                              .loss = 0});
+    EXPECT_THAT(report.violations, testing::IsEmpty());
+    EXPECT_GT(report.counts["datagrams in the last busy second: Collected"], 0);
+    EXPECT_GT(report.counts["datagrams that a full backplane dropped"], 0);
+    EXPECT_GT(report.counts["bytes: users'"], 100'000);
+  }
+}
+
 // The link has room for about ten pages in the time that counts.
 TEST(Overload, PagesStillLoadWhenASurgeSpreadsOverManyRelays) {
   const Report report = simulate({.relays = 12,
