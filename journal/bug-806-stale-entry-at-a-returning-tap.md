@@ -1,23 +1,44 @@
-# Bug 806: a tap that gets its clients back refuses a flow for an earlier one
+# Bug 806: a tap whose clients change refuses a flow for an earlier one
 
-**Open.** `refract-sim --seed 805288 --trace 123` shows it at 5c2af94f.
+Two runs of 1,635 showed it, with different causes. The first, a leak, is **fixed**. The second, a needless reset, is **open**.
+
+## A returning tap was ready without a flow (fixed)
+
+`refract-sim --seed 805288 --trace 1` shows it at 5c2af94f.
 
 | Seconds | |
 |---|---|
+| 0.76 | A flow is owned at all three taps |
 | 1.0 | The operator takes tap 2's `clients` away |
-| 3.38 | A flow is watched at the other two taps |
-| 3.44 | Tap 2 gets its clients back, and catches up. It answers the copy of that watch with `kTaken`, and becomes ready |
-| 3.49 | The claim wins. The judge reports P1, since tap 2 has neither this flow's entry nor a fence |
-| 4.0 | The gate loses power. Tap 2 answers the owner's notice with `kTaken` too, and the owner releases the flow |
-| From 5.3 | The route crosses tap 2, which takes the client's segments for another connection's. They reach the decoy, and its resets are silenced. The client gets none, which breaks P2 |
+| 1.69 | The flow is released at taps 1 and 3. Tap 2 keeps its owned entry |
+| 3.38 | A new flow on the same ports is watched at taps 1 and 3. It replaces the old one at the relay, which so cannot repeat the release |
+| 3.46 | Tap 2 has its clients back, and catches up. It answers the copy of that watch with `kTaken`, and becomes ready |
+| 3.49 | The claim wins, though tap 2 has neither this flow's entry nor a fence |
 
-**Cause.** Tap 2 has an owned entry of an earlier connection on the same ports, and no watch ends one of those (`outranks` in `tap/path/gate.hpp`).
-Most likely that connection ended while the tap had no clients, so that its release did not concern the tap. The earlier flow itself was not traced.
+**The decoy could be heard.** We first thought not, since in that run it sent only bare resets, which the stale entry silenced.
+But that entry passes segments that acknowledge another connection's numbers (`could_be_of`), and every packet once it has expired.
 
-**The decoy was not heard** after the handoff, since the stale entry silences those ports. Whether it can be once that entry has closed, if it has also missed its resets, was not examined.
+**The wrong rule** was that a refused copy counts as told. Refusing a relay's watch stops the claim, but refusing a copy of it stops nothing.
+A tap that keeps an earlier flow's owned entry now answers such a copy with `kFull`, so the sender repeats it, and the tap is not ready meanwhile.
+If the flow stays plain, the copy is dropped. If it is won, the copy is of an owned flow, and those already replaced an earlier entry while a tap caught up.
 
-Seed 806596 is most likely of the same kind. A tap that has just lost its clients answers a successor's notice with `kTaken`, and flow 166 is reset. Those are two runs of 1,635.
+**Not built.**
 
-**Leads**, of which none was built: send a release to every tap that was told of the flow; or let the copy of a younger watch replace an older entry while the tap catches up.
+- Letting the copy of a watch replace the entry. The censor can make a watch, and a wiped peer would take it on a live flow's ports.
+- Sending the release to every tap that was told. A successor does not know which were, and the tap may be cut off.
 
-**Test.** `test_a_tap_that_gets_its_clients_back_learns_every_flow`. It rests on one seed, which a change to any core can move.
+**Not examined.** A tap that has only lost its lease can become ready on the shards' word alone, and a shard whose claim is out takes `kTaken` for an acknowledgement.
+No run has shown that.
+
+**Tests.** `ReturningTap.*`.
+
+## A tap that has just lost its clients refuses a successor (open)
+
+`refract-sim --seed 806596 --trace 99` shows it. One relay has the new fleet file, and so sends tap 1 no watch. Its successor still has the old file, and sends tap 1 its notice.
+Tap 1 holds the closed entry of an earlier flow on those ports. It takes a notice that follows no watch for a stale one (`outranks`), and answers `kTaken`. The successor releases the flow, and the client is reset.
+
+The decoy is not heard: the routes have left that tap, and it is sent the closed entry when it gets its clients back.
+
+**Lead**, not built: a tap could acknowledge and ignore notices for clients that it does not carry. Its data path would have to know them.
+
+**Test.** `ATapThatWasSentNoWatchDoesNotRefuseASuccessorForAnEndedFlow`.

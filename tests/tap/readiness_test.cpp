@@ -73,6 +73,42 @@ TEST_F(Readiness, ATapThatIsGivenMoreClientsLearnsTheirFlowsAndForwardsMeanwhile
   EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
 }
 
+// Tap 3 missed a flow's release while it had other clients. It gets its own back while a later
+// flow on the same ports is watched.
+class ReturningTap : public Readiness {
+ protected:
+  ReturningTap() {
+    hand_off();
+    fleet.taps[2].clients = others_;
+    reload();
+    tell(kFirstRelay, {1, 2}, Release{.flow = flow.id, .epoch = 1});
+    flow.id.client_isn += 50'000'000;
+    pass(2, Side::kDecoy, flow.syn_ack());
+    tell(kFirstRelay, {1, 2}, Watch{flow.id});
+    fleet.taps[2].clients = {};
+    reload();
+  }
+
+  const Connection earlier_ = flow;
+};
+
+TEST_F(ReturningTap, IsReadyOnlyOnceItSilencesTheLaterFlow) {
+  EXPECT_FALSE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, earlier_.down(0, 100))) << "no watch ends an owned flow";
+  tell(kFirstRelay, {1, 2}, Own{.flow = flow.id, .gate = 2});
+  run(1s);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+}
+
+TEST_F(ReturningTap, IsReadyOnceTheLaterFlowStaysPlain) {
+  tell(kFirstRelay, {1, 2}, Release{.flow = flow.id, .epoch = 0});
+  run(1s);
+  EXPECT_TRUE(taps[3]->ready());
+  EXPECT_TRUE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  EXPECT_FALSE(pass(3, Side::kDecoy, earlier_.down(0, 100)));
+}
+
 TEST_F(Readiness, ATapOfOtherClientsIsNoWitnessAndIsNotWaitedFor) {
   fleet.taps[0].clients = fleet.taps[1].clients = others_;
   fleet.taps[2].clients = {Prefix::parse("192.0.2.0/24").value()};

@@ -149,7 +149,11 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
                           Instant now) {
   const bool ends = notice.state.phase == Phase::kReleased || notice.state.phase == Phase::kClosed;
   if (entry != nullptr && entry->is_live(now) && outranks(host.shared, *entry, notice, now)) {
-    return {ends ? Status::kOk : Status::kTaken};
+    // Refusing a relay's watch stops the claim, but refusing a copy does not. So the sender must
+    // repeat that until the flow is plain or owned, and only then has this tap caught up.
+    const bool must_wait = notice.is_copy && notice.state.phase == Phase::kWatched &&
+                           notice.age.born(now) >= entry->born;
+    return {ends ? Status::kOk : must_wait ? Status::kFull : Status::kTaken};
   }
   if (has_seen_end(host, entry, notice, hash, now)) {
     return {ends ? Status::kOk : Status::kUnknown};
