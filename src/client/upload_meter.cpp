@@ -16,7 +16,8 @@ constexpr Duration kRepeatAfter = 10min;
 std::optional<double> UploadMeter::review(const tunnel::Tunnel& tunnel, uint64_t spent,
                                           Instant now) {
   const Reading end{tunnel.counters(), spent};
-  if (now - last_backlog_ > kLongestPause) {
+  // What is spent while the relay is silent, as on refused flows, is not the upload's price.
+  if (now - std::min(last_backlog_, tunnel.last_heard()) > kLongestPause) {
     start_.reset();
   }
   if (tunnel.unsent() < kLeastBacklog) {

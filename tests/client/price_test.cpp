@@ -44,5 +44,22 @@ TEST(Price, IsNotToldOfACheapUploadNorOfManyRequests) {
   EXPECT_THAT(browsing.upload_prices, testing::IsEmpty());
 }
 
+TEST(Price, LeavesOutWhatWasSpentWhileTheRelayWasSilent) {
+  World calm({without_uploads()});
+  const double price = exchange(calm, 1'000'000, 100);
+  World world({without_uploads()});
+  world.sites[0].answer_size = 400'000;
+  const auto connection = model::proxied(world)("blocked.example");
+  bool is_done = false;
+  connection->ask(1'000'000, 100, [&] { is_done = true; });
+  ASSERT_TRUE(world.run(1min, [&] { return world.down.bytes > 1'000'000; }));
+  world.sites[0].route = Site::Route::kUntapped;
+  world.reset_flows();
+  world.run(20s);
+  world.sites[0].route = Site::Route::kTapped;
+  ASSERT_TRUE(world.run(10min, [&] { return is_done; }));
+  EXPECT_THAT(world.upload_prices, testing::ElementsAre(testing::DoubleNear(price, price / 4)));
+}
+
 }  // namespace
 }  // namespace refract::client
