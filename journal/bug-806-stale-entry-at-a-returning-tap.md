@@ -27,10 +27,12 @@ If the flow stays plain, the copy is dropped. If it is won, the copy is of an ow
 - Letting the copy of a watch replace the entry. The censor can make a watch, and a wiped peer would take it on a live flow's ports.
 - Sending the release to every tap that was told. A successor does not know which were, and the tap may be cut off.
 
-**Not examined.** A tap that has only lost its lease can become ready on the shards' word alone, and a shard whose claim is out takes `kTaken` for an acknowledgement.
-No run has shown that.
+**The relay had the same wrong rule (fixed).** A tap that has only lost its lease lifts its fence on the shards' word alone, and a shard whose claim was out took `kTaken` for an acknowledgement.
+A unit test shows that it then told the tap that it had caught up. It now asks again, until the flow is plain or won. No run has shown the leak itself.
 
-**Tests.** `ReturningTap.*`.
+By reading only: the owner notice of a flow that is won replaces the earlier entry at a tap that is catching up (`outranks`), so it draws no `kTaken` there.
+
+**Tests.** `ReturningTap.*`, `RuleDATapThatRefusesAnOpenClaimsWatchHasNotCaughtUp`.
 
 ## A tap that has just lost its clients refuses a successor (open)
 

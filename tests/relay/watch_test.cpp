@@ -105,6 +105,20 @@ TEST_F(HandoffTest, RuleDAWipedTapWithNoRoomForAnOpenClaimsWatchIsAskedAgain) {
   EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3));
 }
 
+// Its lease had a gap, and it keeps the owned entry of an earlier flow on the same ports.
+TEST_F(HandoffTest, RuleDATapThatRefusesAnOpenClaimsWatchHasNotCaughtUp) {
+  talk.offer_in_time();
+  rig.generations[3] = 1;
+  rig.wait(100ms);
+  rig.send(3, backplane::WatchReply{.flow = talk.flow, .status = Status::kTaken});
+  rig.wait(100ms);
+  EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3) + 1);
+  talk.answer_claim(Status::kOk);
+  talk.acknowledge(Kind::kOwnReply, 1);
+  rig.wait(100ms);
+  EXPECT_EQ(rig.last_ping[3].caught_up, rig.boot(3) + 1);
+}
+
 TEST_F(HandoffTest, ATapWhoseAnswersComeTooLateIsNamed) {
   rig.pong_delays[3] = 250ms;
   rig.wait(1200ms);
