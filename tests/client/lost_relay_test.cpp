@@ -215,6 +215,33 @@ TEST_F(ClientTest, ANewStreamWaitsAsLongAsOldOnesForARelayThatRefusesFlows) {
   EXPECT_TRUE(echoes(id, "after"));
 }
 
+// At `max_flows` a relay takes whichever flow comes first after another has ended.
+TEST(Client, NoStreamIsLostWhileItsCrowdedRelayServesTheSameUsersNewOnes) {
+  int lost = 0;
+  for (uint64_t user = 0; user < 30 && lost == 0; ++user) {
+    World world(sites(), user);
+    Client& client = world.client();
+    std::optional<Instant> last_served;
+    world.destination = [&](const auto&, const tunnel::Event& event) {
+      if (event.kind == tunnel::Event::Kind::kOpened) {
+        last_served = world.now();
+      }
+    };
+    const StreamId old = client.open({"chat.example", 443}, world.now());
+    world.run(20s);
+    ASSERT_GT(client.writable(old), 0);
+    for (Site& each : world.sites) {
+      each.refused = 0.95;
+    }
+    const auto is_lost = [&] { return client.ending(old) == Ending::kTunnelLost; };
+    for (int page = 0; page < 12 && !world.run(10s, is_lost); ++page) {
+      client.open({"blocked.example", 443}, world.now());
+    }
+    lost += is_lost() && last_served > world.now() - kLongestStall ? 1 : 0;
+  }
+  KNOWN_BUG(820, { EXPECT_EQ(lost, 0); });
+}
+
 // As on a busy machine: the relay stalls and takes no new tunnels, and decoys win some races.
 TEST(Client, NoStreamIsLostToStallsOfItsRelay) {
   for (uint64_t seed = 1; seed <= 2; ++seed) {
