@@ -27,7 +27,7 @@ An error may only be passed on once the program's TCP has the bytes before it. L
 | **Shrink the send buffer to one byte, ask for room, and restore it** | Says only "all" or "not all", which is enough. 0 of 48 lost. |
 
 Two gaps remain, and each has a rule. After a FIN, room means nothing, so the FIN is held until the bytes have arrived. And Windows drops unread bytes when a reset comes, so a reset waits for another second.
-That second also covers Wine, where Linux's smallest buffer can still hold about 2 KB.
+That second also covers Wine, where Linux's smallest buffer can still hold about 2 KB. It proved too short, and is now three ([bug 825](bug-825-last-bytes-before-a-reset-on-windows.md)).
 
 Each part was then taken out by itself, for one run of the 48 streams under Wine. Without the count, 2 ended otherwise than directly. Without the second, or without holding the FIN, none did:
 those two rules rest on how Windows is said to behave, and **no test here needs them**.

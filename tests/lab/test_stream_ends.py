@@ -225,6 +225,24 @@ def test_random_streams_end_as_they_do_directly(lab):
         assert heard == "error" or heard[0] == story.words()[0], "the direct one is a sound judge"
 
 
+@pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="Linux counts those bytes exactly")
+@pytest.mark.xfail(reason="bug 825", strict=False, raises=AssertionError)
+def test_a_paused_program_gets_the_last_bytes_before_a_reset(lab):
+    """Some of these sizes are a little more than the program's kernel takes."""
+    links = {size: connect(lab) for size in range(64_000, 136_000, 1500)}
+    for size, (_, destination) in links.items():
+        destination.sendall(bytes(size))
+    for _, destination in links.values():
+        await_acknowledgement(destination)
+        reset(destination)
+    time.sleep(10)
+    seen = {}
+    for size, (program, _) in links.items():
+        with program:
+            seen[size] = len(read(program)[0])
+    assert {size: size - got for size, got in seen.items() if got != size} == {}
+
+
 def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
     program, destination = connect(lab)
     with program:

@@ -46,7 +46,8 @@ bool is_writable(int socket) {
 }  // namespace
 
 const bool kFinHidesCount = true;
-const Duration kTimeToRead = 1s;
+// It must also outlast a slow reader's closed window, behind which unacknowledged() can miss 2 KB.
+const Duration kTimeToRead = 3s;
 
 // POLLHUP is a FIN, or a reset if POLLERR comes with it.
 uint32_t readiness(int socket) {
