@@ -113,6 +113,7 @@ void record_round(const io::FleetFiles& files, const Options& options) {
         continue;
       }
       try {
+        Examiner(files).require_consent(batch->record.embedder);
         require_same_consent(files, batch->visits.host, batch->record);
         add_batch(files, change, batch->visits);
         report("recorded", batch->visits.host,
