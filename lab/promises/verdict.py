@@ -35,7 +35,7 @@ TELLS = {
     "header_break": "flows whose headers no one socket would send",
     "first_packets_lost": "handoffs with a gap where a fault lost their first packets",
 }
-# Breaks that the design accepts to keep P1 (docs/silent-taps.md). Benchmarks count them as misses.
+# Breaks that the design accepts to keep P1 (docs/silent-taps.md).
 AT_FENCES = {
     "ordinary_held_at_fence": "P3 broken at a fence: ordinary flows held back",
     "fallbacks_held_at_fence": "P4 broken at a fence: refused flows held back",
@@ -80,7 +80,7 @@ class Verdict:
 
     @property
     def violations(self) -> dict[str, list[Any]]:
-        return {what: self.cases[what] for what in VIOLATIONS if self.counts[what]}
+        return {what: self.cases[what] for what in VIOLATIONS | AT_FENCES if self.counts[what]}
 
     @property
     def tells(self) -> dict[str, list[Any]]:
