@@ -58,7 +58,8 @@ The judge also convicted two destinations that were reset 45 and 58 s after thei
 **A tunnel was shut out of a crowded relay (776541).** A tap was cut off for 7 s, and one user's chat and `http://` answer then stood still until they were reset 66 s later.
 From 32 s into that wait, the same relay served that user's new streams. It refused 756 flows for `flow_limit` in that run. It was traced later, as [bug 820](bug-820-a-tunnel-is-shut-out.md).
 
-**`costly upload` can give an absurd price.** It said 10,996 and 2,852 MB for each megabyte, each time while a tap or its daemon was away. By reading, `UploadMeter` charges all spending to the few bytes that were sent.
+**`costly upload` can give an absurd price.** It said 10,996 and 2,852 MB for each megabyte, each time while a tap or its daemon was away. By reading, `UploadMeter` charged all spending to the few bytes that were sent.
+It now starts afresh when the relay has been silent for 3 s. In virtual time an outage of 20 s had turned a price of 19 into 83.
 
 ## The upgrade from 0.4.0
 
