@@ -25,7 +25,7 @@ Seed 814207 ran first, at 5c2af94f, with 24 cores to itself. The other two share
 | ... whose client timed out first; that were aborted (goals: 1%; 2%) | 0.0%; 0.0% | 0.1%; 0.0% | 1.9%; 0.0% |
 | ... a new stream, at p99 (goal: 2 s) | 1.5 s | 3.6 s | 2.2 s |
 
-These cases of 814207 were traced. Those of the other seeds were only counted.
+These cases of 814207 were traced.
 
 | Case | Cause |
 |---|---|
@@ -35,7 +35,13 @@ These cases of 814207 were traced. Those of the other seeds were only counted.
 | `broken_fallback` | The gate was wiped just before the claim (bugs 13 and 14) |
 | 2,046 streams refused | One user, whose only working decoy was `photos`, had been told `no room` |
 
-In 260553, one flow's gate was wiped, and through three moves of its route it drew no reset for 15 s.
+Of the other two seeds, only these were read. None has a test yet.
+
+- The `lost` stream was opened 0.13 s after a relay began to lose power, and got an error. Its destination saw no connection, probably because the handshake's last ACK was lost, so the judge could not tie it to that relay.
+- The `unanswered` flow's gate was wiped, and while its route kept moving it drew no reset for 15 s.
+- One flow's window did not fit the decoy's at its handoff.
+- The five `silent_cut` were destinations behind slow downloads, as in bug 314.
+- Ten times as many flows skipped an IP ID on a lossy backplane as in 814207. The guess is that starved nodes repair a loss too late. That was not tested.
 
 ## The independent record
 
