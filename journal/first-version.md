@@ -38,3 +38,18 @@ Transfers do not differ beyond noise. An earlier comparison, of `98ba1f1`, showe
 
 About as many uploads fail in all three versions, and so do two pages on seed 602. That points to those users' routes, which this script does not set apart, but it was not traced.
 Relay time at this light load is no measure of a busy relay; docs/relay.md has that.
+
+## The first version and 0.5.0
+
+The same script ran `257bd95` and `cd6ec55d` in turn on a 32-core EPYC VM. Its host withheld 3 to 14% of the cores' time in all runs but the first. Each cell has the median, the failures and the wire.
+
+| Seed | Version | Pages, 55 to 59 | Relay ms per page | 12 downloads | 12 uploads |
+|---|---|---|---|---|---|
+| 83311 | first | 2.40 s; 0; 4.81 | 327 | 5.6 s; 1; 1.83 | 5.6 s; 3; 3.90 |
+| 83311 | 0.5.0 | 3.49 s; 0; 2.51 | 200 | 8.2 s; 0; 2.32 | 11.7 s; 1; 4.98 |
+| 83312 | first | 2.47 s; 1; 3.82 | 344 | 14.6 s; 1; 1.87 | 9.2 s; 3; 4.58 |
+| 83312 | 0.5.0 | 3.92 s; 0; 2.33 | 275 | 5.2 s; 0; 2.50 | 7.3 s; 0; 4.01 |
+| 83313 | first | 2.22 s; 1; 4.63 | 271 | 6.9 s; 2; 1.68 | 5.1 s; 3; 5.41 |
+| 83313 | 0.5.0 | 2.78 s; 0; 2.31 | 232 | 4.0 s; 0; 2.12 | 6.7 s; 1; 12.88 |
+
+The median page takes 1.25 to 1.59 times as long as at first, at 0.50 to 0.61 times the wire. Two requests failed, against 15. The last row's costly uploads were not traced.
