@@ -534,22 +534,26 @@ def test_alert_rules_pass_promtool():
 
 def test_a_new_tap_only_observes_until_its_source_filter_is_confirmed(ctl):
     assert "say what you confirm" in ctl("tap", "confirm", "tap0", ok=False)
-    said = ctl("tap", "confirm", "tap0", "--not-in-series")
-    assert "tap0 only observes" in said and "its group has under three taps" in said
+    assert "tap0 only observes" in ctl("tap", "confirm", "tap0", "--not-in-series")
     assert "tap0 is in service" in ctl("tap", "confirm", "tap0", "--source-filter")
 
 
-def test_leases_skip_no_stage_where_the_operator_copies_the_files(ctl, tmp_path):
-    def stage_after(wanted):
-        ctl("set", "tap0", "lease", wanted)
-        return (tmp_path / "fleet.toml").read_text().split('lease = "')[1].split('"')[0]
+def test_the_commands_that_turned_leases_on_still_run_and_turn_none_on(ctl, tmp_path: Path) -> None:
+    for number in (1, 2):
+        ctl("tap", "add", f"tap{number}", "--address", f"127.0.1.{number}", *TAP[5:],
+            "--not-in-series")
+    said = ctl("tap", "confirm", "tap0", "--source-filter", "--not-in-series")
+    assert "tap0 is in service. If it falls silent, handoffs wait for it." in said
+    fleet = (tmp_path / "fleet.toml").read_text()
+    assert "not_in_series" not in fleet and "lease" not in fleet
 
+
+def test_stored_leases_hold_up_no_removal(ctl, tmp_path: Path) -> None:
     for number in (1, 2):
         ctl("tap", "add", f"tap{number}", "--address", f"127.0.1.{number}", *TAP[5:])
-    ctl("tap", "confirm", "tap0", "--not-in-series")
-    assert [stage_after("leaving_out") for _ in range(2)] == ["fencing", "leaving_out"]
-    for change in (("tap", "remove", "tap2"), ("set", "tap0", "lease", "none")):
-        assert 'set its lease to "fencing"' in ctl(*change, ok=False)
-    assert stage_after("fencing") == "fencing"
+    fleet = tmp_path / "fleet.toml"
+    stored = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
+    fleet.write_text(fleet.read_text().replace("[[tap]]", stored))
+    ctl("apply")
     ctl("tap", "remove", "tap2")
-    assert stage_after("fencing") == "none"
+    assert fleet.read_text().count(stored) == 2

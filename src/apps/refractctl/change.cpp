@@ -5,7 +5,6 @@
 #include <sys/file.h>
 
 #include "apps/refractctl/given_up.hpp"
-#include "apps/refractctl/leases.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/peer_keys.hpp"
@@ -307,16 +306,6 @@ Prepared save(const FleetFiles& files, const Change& change, bool nodes_have_key
   return next;
 }
 
-void make_leases_safe(const FleetFiles& files, Change& change) try {
-  if (const std::vector<config::Tap> taps = lower_leases(files, change); !taps.empty()) {
-    // No node is touched for a change that will be refused.
-    prepare(files, change, false);
-    stop_leaving_out(files, change, taps);
-  }
-} catch (const Error& error) {
-  throw Error("nothing was changed: {}", error.what());
-}
-
 // A relay that takes orders hands a new bundle out at once, before anyone could copy its key to the
 // nodes that take none.
 bool outruns_copying(const FleetFiles& files, const config::Fleet& fleet) {
@@ -400,7 +389,6 @@ bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leav
   std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
   Change change = begin(files, visit(files, staying), forgone);
   edit(change);
-  make_leases_safe(files, change);
   Prepared saved = save(files, change, false);
   bool delivered = deliver(files, saved.release);
   if (saved.holds_back && !change.copied && outruns_copying(files, saved.release.fleet)) {
@@ -410,15 +398,6 @@ bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leav
         saved.release.fleet.keys.back());
   } else if (saved.holds_back && delivered) {
     saved = save(files, begin(files, visit(files, staying), forgone), true);
-    delivered = deliver(files, saved.release);
-  }
-  while (has_leases_to_raise(saved.release.fleet)) {
-    Change step = begin(files, visit(files, saved.release.fleet.nodes()), forgone);
-    if (!raise_leases(step)) {
-      fmt::print("To let relays leave a silent tap out, run `refractctl apply` when all are up.\n");
-      break;
-    }
-    saved = save(files, step, false);
     delivered = deliver(files, saved.release);
   }
   for (const uint8_t id : saved.release.state.retired) {

@@ -183,11 +183,6 @@ void send_switch(const FleetFiles& files, const Holding& held, const Switch& ord
   offer(files, held, {held.state}, {&note, &fleet}, {note.name, fleet.name});
 }
 
-void send_fleet_file(const FleetFiles& files, const Holding& held, const std::string& text) {
-  const File fleet{FleetFiles::kFleetName, text};
-  offer(files, held, {held.state}, {&fleet}, {fleet.name});
-}
-
 bool report_failures(const FleetFiles& files, const std::vector<Holding>& nodes,
                      std::string_view verdict) {
   const auto has_key = [&](const Holding& held) { return files.exported(held.node); };

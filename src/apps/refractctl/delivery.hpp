@@ -46,9 +46,6 @@ void require_delivered(bool delivered);
 // Stops or starts a node's handoffs in the fleet file that it has, and changes nothing else.
 void send_switch(const io::FleetFiles& files, const Holding& held, const Switch& order);
 
-// Replaces a node's fleet file, and nothing else.
-void send_fleet_file(const io::FleetFiles& files, const Holding& held, const std::string& text);
-
 // Names each node that failed to take an order, and returns whether there was none. A node that the
 // folder has no key for does not count, unless it turns out to take orders.
 [[nodiscard]] bool report_failures(const io::FleetFiles& files, const std::vector<Holding>& nodes,

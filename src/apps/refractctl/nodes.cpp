@@ -8,7 +8,6 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/given_up.hpp"
-#include "apps/refractctl/leases.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -39,11 +38,11 @@ std::string key_file_of(const std::string& name) {
   return io::FleetFiles::key_file(io::FleetFiles::node_key({config::tidy(name)}));
 }
 
-// Each --some-option becomes the setting some_option.
+// Each --some-option that the help shows becomes the setting some_option.
 std::vector<FleetText::Setting> settings_of(const CLI::App& command) {
   std::vector<FleetText::Setting> settings;
   for (const CLI::Option* option : command.get_options()) {
-    if (option->nonpositional() && option->count() > 0) {
+    if (option->nonpositional() && option->count() > 0 && !option->get_group().empty()) {
       const std::string key = absl::StrReplaceAll(option->get_lnames().at(0), {{"-", "_"}});
       const bool list = option->get_expected_max() > 1;
       settings.emplace_back(key, list ? config::quoted_list(option->results())
@@ -81,27 +80,25 @@ void add_statements(CLI::App& command) {
   // packet finds a user. Give it once the carrier has confirmed it. See journal/forged-sources.md.
   command.add_flag("--source-filter")
       ->description("State that the carrier lets in no packet that is forged in a decoy's name");
-  command.add_flag("--not-in-series")
-      ->description("State that no packet crosses both this link and another tap's");
+  // Scripts that follow the guide of 0.5.0 give this. It has no effect.
+  command.add_flag("--not-in-series")->group("");
 }
 
 void confirm_tap(const CLI::App& confirm) {
   if (confirm.count("--source-filter") + confirm.count("--not-in-series") == 0) {
-    throw Error("say what you confirm: --source-filter, --not-in-series, or both");
+    throw Error("say what you confirm: --source-filter");
   }
   const io::FleetFiles files = fleet_files(confirm);
   const auto name = confirm.get_option("NAME")->as<std::string>();
   const bool delivered = try_change(files, [&](Change& change) {
+    const config::Tap& tap = change.fleet.tap(name);
     for (const FleetText::Setting& setting : settings_of(confirm)) {
-      change.text.set(change.fleet.tap(name).name, setting);
+      change.text.set(tap.name, setting);
     }
   });
-  const config::Fleet fleet = files.fleet();
-  const config::Tap& tap = fleet.tap(name);
-  const auto why = why_awaited(fleet, tap);
-  fmt::print("{} {}. If it falls silent, {}.\n", tap.name,
-             tap.only_observes() ? "only observes" : "is in service",
-             why ? "handoffs wait for it: " + *why : "relays leave it out");
+  const config::Tap tap = files.fleet().tap(name);
+  fmt::print("{} {}. If it falls silent, handoffs wait for it.\n", tap.name,
+             tap.only_observes() ? "only observes" : "is in service");
   require_delivered(delivered);
 }
 

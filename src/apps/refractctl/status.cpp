@@ -1,5 +1,4 @@
 #include <absl/strings/escaping.h>
-#include <fmt/ranges.h>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/new_profiles.hpp"
@@ -38,19 +37,6 @@ void print_table(const std::vector<NodeStatus>& nodes) {
           fmt::format("{:.0f}%", 100 * node.load), handoffs["won"],
           handoffs["refused"] + handoffs["lost"], detail);
     }
-  }
-}
-
-void print_rules(const std::vector<NodeStatus>& nodes) {
-  std::map<std::string, std::vector<std::string>> by_cause;
-  for (const NodeStatus& node : nodes) {
-    if (node.role == "tap") {
-      by_cause[node.why_awaited].push_back(node.name);
-    }
-  }
-  for (const auto& [cause, taps] : by_cause) {
-    fmt::print("If {} falls silent, {}{}.\n", fmt::join(taps, " or "),
-               cause.empty() ? "relays leave it out" : "handoffs wait for it: ", cause);
   }
 }
 
@@ -118,7 +104,6 @@ void add_status(CLI::App& app) {
     } else {
       const std::vector<NodeStatus> nodes = survey(files);
       print_table(nodes);
-      print_rules(nodes);
       warn_of_old_profiles(files, files.fleet());
     }
   });

@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "apps/refractctl/leases.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -44,10 +43,6 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       status.silent_taps.insert(label(line, "tap"));
     } else if (name == "tap_narrow" && value > 0) {
       status.narrow_taps.insert(label(line, "tap"));
-    } else if (name == "tap_left_out" && value > 0) {
-      status.left_out_taps.insert(label(line, "tap"));
-    } else if (name == "seen_in_series") {
-      status.in_series.insert(label(line, "id"));
     } else if (name == "gated_flows") {
       status.gated = static_cast<uint64_t>(value);
     } else if (name == "load") {
@@ -71,27 +66,6 @@ void note_silent_taps(std::vector<NodeStatus>& nodes) {
           "good, route traffic off its link and run `refractctl tap remove {2}`",
           tap.detail.empty() ? "" : "; ", relay->name, tap.name);
     }
-  }
-}
-
-void note_lease(const config::Fleet& fleet, const std::vector<NodeStatus>& nodes,
-                NodeStatus& status) {
-  const config::Tap& tap = fleet.tap(status.name);
-  status.why_awaited = why_awaited(fleet, tap).value_or("");
-  const auto saw_series = [&](const NodeStatus& each) {
-    return each.in_series.contains(std::to_string(tap.id));
-  };
-  if (std::ranges::any_of(nodes, saw_series)) {
-    status.why_awaited = "its link has been seen in series with another";
-  }
-  status.if_silent = status.why_awaited.empty() ? "left out" : "waited for";
-  const auto leaves_out = [&](const NodeStatus& each) {
-    return each.left_out_taps.contains(tap.name);
-  };
-  if (std::ranges::any_of(nodes, leaves_out)) {
-    status.detail +=
-        fmt::format("{}relays leave it out. Keep routes off its link until it is ready",
-                    status.detail.empty() ? "" : "; ");
   }
 }
 
@@ -192,9 +166,6 @@ std::vector<NodeStatus> survey(const io::FleetFiles& files) {
   std::ranges::transform(asked, all.begin(), [](auto& answer) { return answer.get(); });
   note_silent_taps(all);
   note_narrow_taps(all);
-  for (NodeStatus& tap : std::span(all).first(standard.fleet.taps.size())) {
-    note_lease(standard.fleet, all, tap);
-  }
   return all;
 }
 

@@ -15,9 +15,6 @@ struct NodeStatus {
   std::string state;
   std::string detail;
   std::string version;
-  // Of a tap: "left out" or "waited for", and for the second, why.
-  std::string if_silent;
-  std::string why_awaited;
   uint64_t flows = 0;
   // Of a tap that starts no handoff: the flows that would die with it.
   std::optional<uint64_t> gated;
@@ -41,14 +38,10 @@ struct NodeStatus {
   std::set<std::string> silent_taps;
   // And those with which only short datagrams pass.
   std::set<std::string> narrow_taps;
-  // And those that it does without.
-  std::set<std::string> left_out_taps;
-  // The ids of the taps that a tap knows to lie in series.
-  std::set<std::string> in_series;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(NodeStatus, name, role, state, detail, version, flows, packets,
                                  tags, shed, tunnels, streams, load, cover_bytes, useful_bytes,
-                                 handoffs, reasons, if_silent, why_awaited)
+                                 handoffs, reasons)
 };
 
 // The folder, as nodes are compared with it.
