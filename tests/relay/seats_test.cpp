@@ -203,6 +203,32 @@ TEST_F(SeatsTest, OnlyPressureThatOutlastsTheLargeSeatsExhaustsThem) {
   EXPECT_FALSE(seats.are_exhausted());
 }
 
+TEST_F(SeatsTest, AfterAnyOverloadTheyReturnToTheirFirstState) {
+  for (const size_t more_users : {0, 1, 50}) {
+    add_users(more_users);
+    for (const auto kind : {Seats::Scarce::kRoom, Seats::Scarce::kTime}) {
+      for (const Duration span : {1s, 25s, 120s}) {
+        scarce = kind;
+        run(span, [] { return 2.5; });
+        run(5min, [] { return 0.0; });
+        EXPECT_FALSE(seats.rations() || seats.are_exhausted())
+            << users.size() << " users, " << span / 1s << " s";
+        EXPECT_EQ(User(seats).seat_size(), Size::kLarge);
+      }
+    }
+  }
+}
+
+TEST_F(SeatsTest, BurstsDoNotKeepThemExhaustedThoughNobodyIsInLine) {
+  run(25s, [] { return 2.5; });
+  ASSERT_TRUE(seats.are_exhausted());
+  for (int burst = 0; burst < 10; ++burst) {
+    run(2s, [] { return 0.0; });
+    run(30ms, [] { return 1.2; });
+    EXPECT_FALSE(seats.are_exhausted());
+  }
+}
+
 TEST_F(SeatsTest, ASmallSeatHasRoomForABurstAndThenForAChatsFlows) {
   User user(seats);
   int burst = 0;

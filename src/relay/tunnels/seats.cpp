@@ -82,26 +82,26 @@ bool Seats::review(double pressure, Instant now, Scarce scarce) {
   const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kLongestStep);
   overloaded_for_ = pressure > 1 ? overloaded_for_ + elapsed : 0s;
   overloaded_ = pressure > 1 ? now : overloaded_;
-  strain_ = for_everyone_ == Size::kTurn
-                ? std::max<Duration>(strain_ + (pressure > 1 ? elapsed : -elapsed), 0s)
-                : 0s;
-  const auto before = for_everyone_;
-  if (!rations()) {
-    count_ = 1;
-    too_many_ = now;
-    for_everyone_ = seat_for_everyone(scarce, now);
-  } else if (!ration(pressure, elapsed, now)) {
-    for_everyone_ = Size::kLarge;
+  if (mode_ == Mode::kTurnForAll) {
+    spell_.strain = std::max<Duration>(spell_.strain + (pressure > 1 ? elapsed : -elapsed), 0s);
   }
-  return for_everyone_ != before;
+  const Mode next = !rations()                       ? next_mode(scarce, now)
+                    : ration(pressure, elapsed, now) ? mode_
+                                                     : Mode::kAmple;
+  if (next == mode_) {
+    return false;
+  }
+  mode_ = next;
+  spell_ = {.unsettled = now};
+  return true;
 }
 
-std::optional<Size> Seats::seat_for_everyone(Scarce scarce, Instant now) const {
+Seats::Mode Seats::next_mode(Scarce scarce, Instant now) const {
   const bool is_short = overloaded_for_ >= kOnset;
-  if ((is_short && scarce == Scarce::kRoom) || strain_ >= kMostStrain) {
-    return std::nullopt;
+  if ((is_short && scarce == Scarce::kRoom) || spell_.strain >= kMostStrain) {
+    return Mode::kRationing;
   }
-  return is_short ? Size::kTurn : now - kBurstMemory < overloaded_ ? for_everyone_ : Size::kLarge;
+  return is_short ? Mode::kTurnForAll : now - kBurstMemory < overloaded_ ? mode_ : Mode::kAmple;
 }
 
 bool Seats::ration(double pressure, Duration elapsed, Instant now) {
@@ -113,10 +113,10 @@ bool Seats::ration(double pressure, Duration elapsed, Instant now) {
   if (pressure <= kBurst || large_.empty()) {
     begin_turns(elapsed, now);
   }
-  if (static_cast<double>(large_.size() + line_.size()) > std::ceil(count_)) {
-    too_few_ = now;
+  if (static_cast<double>(large_.size() + line_.size()) > std::ceil(spell_.count)) {
+    spell_.unsettled = now;
   }
-  return now - std::max(too_many_, too_few_) < kCalm;
+  return now - spell_.unsettled < kCalm;
 }
 
 void Seats::adapt(double pressure, Duration elapsed, Instant now) {
@@ -130,14 +130,14 @@ void Seats::adapt(double pressure, Duration elapsed, Instant now) {
   const double gain = kGain * (may_swing ? std::max(kLeastGain, 1 - peak_ / kNearlyFull) : 1);
   const double change = (is_severe ? -kSevereFall : gain * (target - pressure)) * seconds;
   if (change < 0) {
-    too_many_ = now;
-    count_ = std::max(kFewest, std::min(count_, 2 * (taken + 1)) * (1 + change));
-  } else if (!line_.empty() && count_ < kMostLead * (taken + 1)) {
+    spell_.unsettled = now;
+    spell_.count = std::max(kFewest, std::min(spell_.count, 2 * (taken + 1)) * (1 + change));
+  } else if (spell_.count < (line_.empty() ? 1 : kMostLead * (taken + 1))) {
     // Of shards that share a link, the one with the longer line gains on the others.
-    count_ += (count_ + std::sqrt(line_.size())) * change;
+    spell_.count += (spell_.count + std::sqrt(line_.size())) * change;
   }
-  exhausted_for_ = count_ == kFewest ? exhausted_for_ + elapsed : 0s;
-  while (is_severe && static_cast<double>(large_.size()) > std::ceil(count_)) {
+  spell_.exhausted_for = spell_.count == kFewest ? spell_.exhausted_for + elapsed : 0s;
+  while (is_severe && static_cast<double>(large_.size()) > std::ceil(spell_.count)) {
     Holder& newest = *large_.back();
     move(newest, Size::kInLine, now);
     newest.number_ = line_.front()->number_ - 1;
@@ -171,9 +171,9 @@ bool Seats::is_over(Holder& holder, Instant now) const {
 
 void Seats::begin_turns(Duration elapsed, Instant now) {
   const Duration turn = std::min(mean_turn_, kSlowestPace);
-  const auto turns_in = [&](Duration span) { return kPace * count_ * (span / (1.0 * turn)); };
+  const auto turns_in = [&](Duration span) { return kPace * spell_.count * (span / (1.0 * turn)); };
   turns_due_ = std::min(turns_due_ + turns_in(elapsed), 1 + turns_in(kPollInterval));
-  while (!line_.empty() && static_cast<double>(large_.size()) < count_ && turns_due_ >= 1) {
+  while (!line_.empty() && static_cast<double>(large_.size()) < spell_.count && turns_due_ >= 1) {
     Holder& first = *line_.front();
     const bool still_waits = first.use().has_streams;
     turns_due_ -= still_waits ? 1 : 0;
@@ -201,7 +201,7 @@ void Seats::move(Holder& holder, Size size, Instant now) {
 void Seats::reseat(Holder& holder, Instant now) {
   const bool has_turn = rations() && (holder.starts_many(now) || holder.use().has_backlog);
   move(holder, has_turn ? Size::kTurn : Size::kSmall, now);
-  count_ = std::max(count_, static_cast<double>(large_.size()));
+  spell_.count = std::max(spell_.count, static_cast<double>(large_.size()));
   holder.handle_seat(now);
 }
 
@@ -216,7 +216,7 @@ tunnel::Seat Seats::seat_of(const Holder& holder) const {
     return {holder.seat_size()};
   }
   const int64_t turns = holder.number_ - line_.front()->number_ + 1;
-  return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / count_)};
+  return {Size::kInLine, std::chrono::round<Duration>(mean_turn_ * turns / spell_.count)};
 }
 
 }  // namespace refract::relay

@@ -37,7 +37,8 @@ class Seats {
     virtual ~Holder() { give_up_seat(); }
 
     [[nodiscard]] tunnel::Seat::Size seat_size() const {
-      return seats_.for_everyone_.value_or(size_);
+      using enum tunnel::Seat::Size;
+      return seats_.mode_ == Mode::kAmple ? kLarge : seats_.rations() ? size_ : kTurn;
     }
     // Counts a new flow. False if a small seat has no room for it.
     bool fits_small_seat(Instant now);
@@ -74,16 +75,28 @@ class Seats {
   void ask(Holder& holder, Instant now);
   [[nodiscard]] tunnel::Seat seat_of(const Holder& holder) const;
 
-  [[nodiscard]] bool rations() const { return !for_everyone_; }
+  [[nodiscard]] bool rations() const { return mode_ == Mode::kRationing; }
   // Large seats can give way no further, and the pressure has outlasted their turns.
-  [[nodiscard]] bool are_exhausted() const { return exhausted_for_ > mean_turn_; }
+  [[nodiscard]] bool are_exhausted() const { return spell_.exhausted_for > mean_turn_; }
   // Both are 0 unless it rations.
   [[nodiscard]] size_t large() const { return large_.size(); }
   [[nodiscard]] size_t in_line() const { return line_.size(); }
 
  private:
-  [[nodiscard]] std::optional<tunnel::Seat::Size> seat_for_everyone(Scarce scarce,
-                                                                    Instant now) const;
+  enum class Mode : uint8_t { kAmple, kTurnForAll, kRationing };
+
+  // What holds for one stay in a mode. Each begins with a new one.
+  struct Spell {
+    // When there last were too many large seats, or too few.
+    Instant unsettled;
+    // By how much the time over 1 exceeds the time under it, while everyone has a turn.
+    Duration strain{};
+    // How many large seats there are, and for how long that has been the least.
+    double count = 1;
+    Duration exhausted_for{};
+  };
+
+  [[nodiscard]] Mode next_mode(Scarce scarce, Instant now) const;
   // False once there is no more need.
   bool ration(double pressure, Duration elapsed, Instant now);
   void adapt(double pressure, Duration elapsed, Instant now);
@@ -92,10 +105,8 @@ class Seats {
   void begin_turns(Duration elapsed, Instant now);
   void move(Holder& holder, tunnel::Seat::Size size, Instant now);
 
-  // Nothing while it rations.
-  std::optional<tunnel::Seat::Size> for_everyone_ = tunnel::Seat::Size::kLarge;
-  // How many large seats there are.
-  double count_ = 0;
+  Mode mode_ = Mode::kAmple;
+  Spell spell_;
   // The highest recent pressure, which fades.
   double peak_ = 0;
   // Both have the oldest first.
@@ -110,12 +121,6 @@ class Seats {
   // When the pressure was last over 1, and for how long it has been without a break.
   Instant overloaded_;
   Duration overloaded_for_{};
-  // By how much the time over 1 exceeds the time under it, while everyone has a turn.
-  Duration strain_{};
-  Duration exhausted_for_{};
-  // When there last were too many large seats, and too few.
-  Instant too_many_;
-  Instant too_few_;
 };
 
 }  // namespace refract::relay

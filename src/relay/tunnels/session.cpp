@@ -24,8 +24,6 @@ constexpr Duration kRound = 250ms;
 constexpr size_t kLeastDatagramCharge = 512;
 // Pages that wait must leave the memory to those whose turn it is.
 constexpr size_t kSmallSeatsBuffer = 64 << 10;
-constexpr size_t kTokensPerRequest = 32;
-constexpr size_t kMaxOwed = 64;
 // A request is a few bytes and its answer is dear, so one record of them could stall the shard.
 constexpr Duration kRequestGap = 20ms;
 constexpr Duration kRequestBurst = 32 * kRequestGap;
@@ -54,17 +52,18 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
       buffered_(context.stats.buffered, 0),
       counted_streams_(context.stats.streams, 0),
       tunnel_(std::make_shared<tunnel::Tunnel>(tunnel::Role::kRelay, secret,
-                                               limits_of(context.settings->fleet().limits))) {
+                                               limits_of(context.settings->fleet().limits))),
+      messenger_(context, *tunnel_, *this) {
   wake_at(expiry());
-  tell_seat();
+  messenger_.tell_seat();
   if (is_surplus() || context.settings->self().draining) {
     send_away();
   }
 }
 
 std::optional<Outcome> Session::admit_flow(Instant now) {
-  ++shares_.flows;
-  tell_seat();
+  messenger_.note_flow();
+  messenger_.tell_seat();
   if (is_surplus()) {
     return context_.admission.check_shortage(*context_.settings);
   }
@@ -84,15 +83,8 @@ Seats::Holder::Use Session::use() const {
 void Session::handle_seat(Instant now) {
   account();
   if (tunnel_->flow_count() > 0) {
-    tell_seat();
+    messenger_.tell_seat();
     poke(now);
-  }
-}
-
-void Session::tell_seat() {
-  if (told_seat_ != seat_size() &&
-      tunnel_->send_message(tunnel::MessageType::kSeat, context_.seats.seat_of(*this).store())) {
-    told_seat_ = seat_size();
   }
 }
 
@@ -100,10 +92,10 @@ void Session::poke(Instant now) {
   if (ended() || queued_) {
     return;
   }
-  tell_seat();
+  messenger_.tell_seat();
   buffered_.set(tunnel_->buffered() + tunnel_->granted() + tunnel_->datagrams_held());
   update_gauges(now);
-  if (tunnel_->has_news() || !ready_.empty() || !owed_.empty()) {
+  if (tunnel_->has_news() || !ready_.empty() || messenger_.owes_any()) {
     queued_ = true;
     context_.sessions.enqueue(shared_from_this(), now);
   }
@@ -126,7 +118,7 @@ void Session::serve(Instant now) {
     take_place(now);
   }
   handle_messages(now);
-  send_owed();
+  messenger_.send_owed();
   send_datagrams(now);
   while (const auto event = tunnel_->poll_event()) {
     handle_event(*event, now);
@@ -206,7 +198,7 @@ void Session::handle_timer(Instant now) {
   if (tunnel_->worn()) {
     send_away();
   }
-  offer_bundle();
+  messenger_.offer_bundle();
   poke(now);
 }
 
@@ -236,120 +228,9 @@ void Session::handle_messages(Instant now) {
       return;
     }
     requests_.spend(kRequestGap, kRequestBurst, now);
-    handle_message(*message, now);
+    messenger_.answer(*message, now);
   }
   wake_by(requests_.paid_until());
-}
-
-void Session::handle_message(const tunnel::Message& message, Instant now) {
-  using tunnel::MessageType;
-  const std::shared_ptr<const Settings>& settings = context_.settings;
-  Reader request(message.body);
-  if (message.type == MessageType::kWantTokens) {
-    const auto tokens = std::make_shared<Bytes>(issue_tokens());
-    owe({MessageType::kTokens, *tokens, tokens});
-  } else if (message.type == MessageType::kCheckShares) {
-    check_shares(request);
-  } else if (message.type == MessageType::kWantShare) {
-    deal_share(settings->catalogue().named(as_text(message.body)));
-  } else if (message.type == MessageType::kWantStarter) {
-    if (const Catalogue::Decoy* decoy = settings->catalogue().named(as_text(request.rest()))) {
-      owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
-    }
-  } else if (message.type == MessageType::kWantCatalogue) {
-    const auto part = std::make_shared<Bytes>(settings->catalogue().part(request.u64()));
-    if (const uint64_t held = request.u64();
-        held != config::listings_digest(*part) && (held != 0 || !part->empty())) {
-      owe({MessageType::kCatalogue, *part, part});
-    }
-  } else if (message.type == MessageType::kWantBundle) {
-    bundle_serial_ = request.u64();
-    offer_bundle();
-  } else if (message.type == MessageType::kWantTurn) {
-    context_.seats.ask(*this, now);
-    told_seat_.reset();
-    tell_seat();
-  }
-}
-
-void Session::check_shares(Reader& request) {
-  std::vector<uint32_t> held(request.u8());
-  std::ranges::generate(held, [&] { return request.u32(); });
-  const Catalogue::Decoy* decoy = context_.settings->catalogue().named(as_text(request.rest()));
-  if (decoy == nullptr || std::ranges::all_of(held, [&](uint32_t id) {
-        return std::ranges::count(decoy->current, id) > 0;
-      })) {
-    return;
-  }
-  // New clients come in crowds, and would all repeat the few recordings of a listed profile.
-  if (held == std::vector{decoy->script->starter.id} && decoy->dealer->prefers_pool()) {
-    deal_share(decoy);
-  } else if (const auto deal = decoy->dealer->lasting()) {
-    owe({tunnel::MessageType::kProfile, deal->share->stored, deal->share});
-  } else {
-    owe({tunnel::MessageType::kProfile, decoy->script->stored, decoy->script});
-  }
-}
-
-void Session::deal_share(const Catalogue::Decoy* decoy) {
-  if (decoy == nullptr || owed_.size() >= kMaxOwed) {
-    return;
-  }
-  if (const auto deal = decoy->dealer->next(shares_)) {
-    const auto body = std::make_shared<Bytes>(
-        Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).take());
-    owed_.push_back({tunnel::MessageType::kShare, *body, body});
-    send_owed();
-  }
-}
-
-void Session::offer_bundle() {
-  const std::shared_ptr<const Settings>& settings = context_.settings;
-  if (bundle_serial_ < settings->bundle_serial()) {
-    bundle_serial_ = settings->bundle_serial();
-    std::erase_if(owed_, [](const Owed& old) { return old.type == tunnel::MessageType::kBundle; });
-    owe({tunnel::MessageType::kBundle, as_bytes(settings->bundle()), settings});
-  }
-}
-
-void Session::owe(Owed message) {
-  // It could never leave, and would hold up all that follows.
-  if (message.body.size() > tunnel::max_message(tunnel::Role::kClient)) {
-    return;
-  }
-  const bool repeated = std::ranges::any_of(owed_, [&](const Owed& other) {
-    return other.type == message.type && (message.type != tunnel::MessageType::kProfile ||
-                                          other.body.data() == message.body.data());
-  });
-  if (!repeated && (message.type != tunnel::MessageType::kProfile || owed_.size() < kMaxOwed)) {
-    owed_.push_back(std::move(message));
-  }
-  send_owed();
-}
-
-// Profiles together are more than the tunnel buffers, so each message waits for room. On a small
-// seat a whole profile would hold up all other messages, so it waits for a turn.
-void Session::send_owed() {
-  for (auto next = owed_.begin(); next != owed_.end();) {
-    const bool is_profile =
-        next->type == tunnel::MessageType::kProfile || next->type == tunnel::MessageType::kShare;
-    if (has_small_seat() && is_profile && next->body.size() >= tunnel::Seat::kBulk) {
-      ++next;
-    } else if (tunnel_->send_message(next->type, next->body)) {
-      next = owed_.erase(next);
-    } else {
-      return;
-    }
-  }
-}
-
-Bytes Session::issue_tokens() {
-  Writer tokens;
-  for (size_t i = 0; i < kTokensPerRequest; ++i) {
-    const auto token = context_.mint.issue(context_.home, context_.wall_time, context_.random);
-    tokens.bytes(token.block).bytes(token.secret);
-  }
-  return tokens.take();
 }
 
 void Session::move_streams(Instant now) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "relay/context.hpp"
+#include "relay/tunnels/messenger.hpp"
 #include "relay/tunnels/stream.hpp"
 #include "tunnel/tunnel.hpp"
 
@@ -31,10 +32,10 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] std::optional<Outcome> admit_flow(Instant now);
 
   // Tells the client to open its new streams elsewhere.
-  void send_away() { owe({tunnel::MessageType::kGoAway}); }
+  void send_away() { messenger_.send_away(); }
 
   // Looks again, no later than this, at whether the client needs the bundle.
-  void review_at(Instant at) { wake_at(at); }
+  void review_at(Instant at) { wake_by(at); }
 
   // A flow has opened or filled records, so streams may be able to move.
   void poke(Instant now);
@@ -52,31 +53,17 @@ class Session final : public std::enable_shared_from_this<Session>,
   void handle_failure(Instant /*now*/) override { end(); }
 
  private:
-  struct Owed {
-    tunnel::MessageType type;
-    ByteView body;
-    std::shared_ptr<const void> keeps_body;
-  };
-
   [[nodiscard]] Instant desertion() const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;
   [[nodiscard]] Use use() const override;
   void handle_seat(Instant now) override;
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
-  void tell_seat();
   void take_place(Instant now);
   void update_gauges(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
-  void handle_message(const tunnel::Message& message, Instant now);
-  void check_shares(Reader& request);
-  void deal_share(const Catalogue::Decoy* decoy);
-  void offer_bundle();
-  void owe(Owed message);
-  void send_owed();
-  Bytes issue_tokens();
   void move_streams(Instant now);
   void send_datagrams(Instant now);
   void end();
@@ -93,13 +80,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;
-  // At most one of each kind, and a few profiles.
-  std::vector<Owed> owed_;
-  cover::Dealer::Account shares_;
-  // Of the newest bundle that the client has or is being sent. Until it has asked, it gets none.
-  uint64_t bundle_serial_ = UINT64_MAX;
-  // Empty if the client has asked since.
-  std::optional<tunnel::Seat::Size> told_seat_ = tunnel::Seat::Size::kLarge;
+  Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;
   RateLimit datagram_rate_;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "relay/context.hpp"
+#include "tunnel/tunnel.hpp"
+
+namespace refract::relay {
+
+// Writes a tunnel's control messages: the news of its seat, and the tokens, profiles, listings and
+// bundle that its client asks for.
+//
+// They share one ordered stream, which a client on a small seat reads at a few kilobytes a second.
+// So a long message goes only behind the news of a seat that has room for it. Otherwise the news of
+// the turn that could carry it would wait behind it.
+class Messenger {
+ public:
+  Messenger(Context& context, tunnel::Tunnel& tunnel, Seats::Holder& holder)
+      : context_(context), tunnel_(tunnel), holder_(holder) {}
+
+  void note_flow() { ++shares_.flows; }
+  // If it has changed.
+  void tell_seat();
+  void send_away() { owe({tunnel::MessageType::kGoAway}); }
+  void answer(const tunnel::Message& message, Instant now);
+  // If the client lacks the newest.
+  void offer_bundle();
+
+  [[nodiscard]] bool owes_any() const { return !owed_.empty(); }
+  void send_owed();
+
+ private:
+  struct Owed {
+    tunnel::MessageType type;
+    ByteView body;
+    std::shared_ptr<const void> keeps_body;
+  };
+
+  void check_shares(Reader& request);
+  void deal_share(const Catalogue::Decoy* decoy);
+  void owe(Owed message);
+  Bytes issue_tokens();
+
+  Context& context_;
+  tunnel::Tunnel& tunnel_;
+  Seats::Holder& holder_;
+  // At most one of each kind, and a few profiles.
+  std::vector<Owed> owed_;
+  // Empty if the client has asked since.
+  std::optional<tunnel::Seat::Size> told_seat_ = tunnel::Seat::Size::kLarge;
+  cover::Dealer::Account shares_;
+  // Of the newest bundle that the client has or is owed. Until it has asked, it gets none.
+  uint64_t bundle_serial_ = UINT64_MAX;
+};
+
+}  // namespace refract::relay

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "config/bundle.hpp"
+#include "relay/session_fixture.hpp"
+
+namespace refract::relay {
+namespace {
+
+using testing::ElementsAre;
+using tunnel::MessageType;
+
+struct MessengerTest : SessionTest {
+  void ask_for_bundle() { client->send_message(MessageType::kWantBundle, Writer().u64(1).view()); }
+
+  void publish(uint64_t serial) {
+    config::Bundle bundle{.serial = serial, .decoys = {{"a.example", {{}}}}};
+    bundle.decoys[0].profile = noise(300'000);
+    const auto newer = settings_of(small_fleet());
+    newer->set_bundle(config::sign_bundle(bundle, {}));
+    context.settings = newer;
+    context.sessions.announce_bundle(now);
+  }
+
+  void review(double pressure, const std::function<bool()>& is_done) {
+    for (const Instant end = now + 1min; now < end && !is_done(); now += 10ms) {
+      if (context.seats.review(pressure, now)) {
+        context.sessions.reseat(context.seats, now);
+      }
+      serve();
+    }
+    ASSERT_TRUE(is_done());
+  }
+
+  void begin_a_chat() {
+    connect();
+    ask_for_bundle();
+    exchange();
+  }
+
+  void ration() {
+    review(1.5, [&] { return context.seats.rations(); });
+  }
+
+  std::vector<std::string> heard() {
+    constexpr std::array kSeats{"large", "turn", "small", "in line"};
+    std::vector<std::string> all;
+    for (int round = 0; round < 100; ++round) {
+      exchange(1);
+      while (const auto message = client->poll_message()) {
+        const bool is_newest = as_text(message->body) == context.settings->bundle();
+        all.emplace_back(message->type == MessageType::kSeat ? kSeats.at(message->body.at(0))
+                         : is_newest                         ? "bundle"
+                                                             : "other");
+      }
+    }
+    return all;
+  }
+};
+
+TEST_F(MessengerTest, TheNewsOfATurnDoesNotWaitBehindABundle) {
+  begin_a_chat();
+  ration();
+  for (const uint64_t serial : {2, 3}) {
+    publish(serial);
+    go_on(100ms);
+  }
+  client->send_message(MessageType::kWantTurn, {});
+  exchange();
+  review(0.9, [&] { return context.seats.large() == 1; });
+  EXPECT_THAT(heard(), ElementsAre("small", "in line", "turn", "bundle"));
+}
+
+TEST_F(MessengerTest, NorDoesTheEndOfRationing) {
+  begin_a_chat();
+  ration();
+  publish(2);
+  review(0, [&] { return !context.seats.rations(); });
+  EXPECT_THAT(heard(), ElementsAre("small", "large", "bundle"));
+}
+
+TEST_F(MessengerTest, AUserWhoOnlyChatsGetsATurnForTheBundleAtItsHourlyRequest) {
+  begin_a_chat();
+  ration();
+  publish(2);
+  EXPECT_THAT(heard(), ElementsAre("small"));
+  ask_for_bundle();
+  exchange();
+  review(0.9, [&] { return context.seats.large() == 1; });
+  EXPECT_THAT(heard(), ElementsAre("in line", "turn", "bundle"));
+}
+
+TEST_F(MessengerTest, ANewBundlePostponesNoTunnelsDeadline) {
+  for (uint64_t other = 2; other < 5000; ++other) {
+    context.sessions.add(std::make_shared<Session>(context, other, secret, now, Place::kNone));
+  }
+  wait(9s);
+  publish(2);
+  wait(1100ms);
+  EXPECT_EQ(context.stats.tunnels, 1) << "surplus tunnels last 10 s";
+}
+
+}  // namespace
+}  // namespace refract::relay
