@@ -3,9 +3,32 @@
 #include "config/bundle.hpp"
 
 namespace refract::relay {
+namespace {
+
+EgressPolicy policy_of(const config::Fleet& fleet) {
+  std::vector<Prefix> denied = fleet.egress.deny;
+  const auto deny_node = [&](const config::Node& node) {
+    denied.push_back({node.address});
+    denied.push_back({node.metrics.address});
+  };
+  std::ranges::for_each(fleet.taps, deny_node);
+  for (const config::Relay& relay : fleet.relays) {
+    deny_node(relay);
+    for (const IpAddress& address : relay.egress_addresses) {
+      denied.push_back({address});
+    }
+    std::ranges::copy(relay.public_addresses, std::back_inserter(denied));
+  }
+  return {fleet.egress.allow, denied, fleet.egress.closed_ports};
+}
+
+}  // namespace
 
 Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys keys)
-    : fleet_(std::move(fleet)), self_(fleet_.relay(name)), keys_(std::move(keys)) {
+    : fleet_(std::move(fleet)),
+      self_(fleet_.relay(name)),
+      keys_(std::move(keys)),
+      egress_policy_(policy_of(fleet_)) {
   for (const config::Tap& tap : fleet_.taps) {
     pair_keys_[tap.id] = keys_.pair_key(self_.id, tap.id);
   }
@@ -14,23 +37,6 @@ Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys 
 void Settings::set_bundle(std::string text) {
   bundle_serial_ = config::open_bundle(text).serial;
   bundle_ = std::move(text);
-}
-
-EgressPolicy Settings::egress_policy() const {
-  std::vector<Prefix> denied = fleet_.egress.deny;
-  const auto deny_node = [&](const config::Node& node) {
-    denied.push_back({node.address});
-    denied.push_back({node.metrics.address});
-  };
-  std::ranges::for_each(fleet_.taps, deny_node);
-  for (const config::Relay& relay : fleet_.relays) {
-    deny_node(relay);
-    for (const IpAddress& address : relay.egress_addresses) {
-      denied.push_back({address});
-    }
-    std::ranges::copy(relay.public_addresses, std::back_inserter(denied));
-  }
-  return {fleet_.egress.allow, std::move(denied), fleet_.egress.closed_ports};
 }
 
 const crypto::Key* Settings::station_key(uint8_t id) const {

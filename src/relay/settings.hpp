@@ -32,7 +32,7 @@ class Settings {
   }
   [[nodiscard]] const std::string& bundle() const { return bundle_; }
   [[nodiscard]] uint64_t bundle_serial() const { return bundle_serial_; }
-  [[nodiscard]] EgressPolicy egress_policy() const;
+  [[nodiscard]] const EgressPolicy& egress_policy() const { return egress_policy_; }
   // One shard's part of a limit on the whole relay.
   [[nodiscard]] size_t share(size_t limit) const {
     return (limit + self_.shards - 1) / self_.shards;
@@ -53,6 +53,7 @@ class Settings {
   config::Fleet fleet_;
   config::Relay self_;
   config::NodeKeys keys_;
+  EgressPolicy egress_policy_;
   // Worked out here, since each would hold a shard up for 60 µs.
   std::map<uint16_t, backplane::PairKey> pair_keys_;
   Catalogue catalogue_;

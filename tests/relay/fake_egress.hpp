@@ -77,10 +77,14 @@ class FakeEgress final : public Egress {
   }
 
   [[nodiscard]] bool is_own(const IpAddress& address) const override { return address == own; }
+  [[nodiscard]] std::optional<IpAddress> source_for(const IpAddress& /*address*/) const override {
+    return source;
+  }
   [[nodiscard]] bool is_behind_unnamed_nat() const override { return has_unnamed_nat; }
   [[nodiscard]] bool can_probe(const IpAddress& address) const override { return address.is_v4(); }
 
   IpAddress own;
+  std::optional<IpAddress> source;
   IpAddress unstartable;
   bool has_unnamed_nat = false;
   bool throws = false;

@@ -13,14 +13,17 @@ struct RouteMessage {
   ByteArray<16> address;
 };
 
-}  // namespace
+struct RouteAnswer {
+  nlmsghdr header;
+  rtmsg route;
+  ByteArray<512> attributes;
 
-HostAddresses::HostAddresses()
-    : routing_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
-                       "open a routing socket")) {}
+  // An error means that there is no route at all.
+  [[nodiscard]] bool has_route() const { return header.nlmsg_type == RTM_NEWROUTE; }
+};
 
 // The kernel has answered by the time that send() returns.
-bool HostAddresses::contains(const IpAddress& address) const {
+std::optional<RouteAnswer> ask_for_route(int routing, const IpAddress& address) {
   const ByteView raw = address.raw();
   RouteMessage message{
       .header = {.nlmsg_len = static_cast<uint32_t>(offsetof(RouteMessage, address) + raw.size()),
@@ -30,12 +33,37 @@ bool HostAddresses::contains(const IpAddress& address) const {
                 .rtm_dst_len = static_cast<uint8_t>(8 * raw.size())},
       .attribute = {.rta_len = static_cast<uint16_t>(RTA_LENGTH(raw.size())), .rta_type = RTA_DST}};
   std::ranges::copy(raw, message.address.begin());
-  if (send(routing_.get(), &message, message.header.nlmsg_len, 0) < 0 ||
-      recv(routing_.get(), &message, sizeof message, 0) < 0) {
-    return true;
+  RouteAnswer answer{};
+  if (send(routing, &message, message.header.nlmsg_len, 0) < 0 ||
+      recv(routing, &answer, sizeof answer, 0) < 0) {
+    return std::nullopt;
   }
-  // An error means that there is no route at all.
-  return message.header.nlmsg_type == RTM_NEWROUTE && message.route.rtm_type != RTN_UNICAST;
+  return answer;
+}
+
+}  // namespace
+
+HostAddresses::HostAddresses()
+    : routing_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
+                       "open a routing socket")) {}
+
+bool HostAddresses::contains(const IpAddress& address) const {
+  const auto answer = ask_for_route(routing_.get(), address);
+  return !answer || (answer->has_route() && answer->route.rtm_type != RTN_UNICAST);
+}
+
+std::optional<IpAddress> HostAddresses::source_for(const IpAddress& address) const {
+  auto answer = ask_for_route(routing_.get(), address);
+  if (!answer || !answer->has_route()) {
+    return std::nullopt;
+  }
+  int left = sizeof answer->attributes;
+  for (rtattr* each = RTM_RTA(&answer->route); RTA_OK(each, left); each = RTA_NEXT(each, left)) {
+    if (each->rta_type == RTA_PREFSRC) {
+      return IpAddress::from_bytes({static_cast<uint8_t*>(RTA_DATA(each)), RTA_PAYLOAD(each)});
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace refract::io

@@ -12,6 +12,8 @@ class HostAddresses {
 
   // Whether a packet to `address` would be delivered to this host. True if the kernel cannot say.
   [[nodiscard]] bool contains(const IpAddress& address) const;
+  // The address that a packet to `address` would come from. Nothing if there is no route.
+  [[nodiscard]] std::optional<IpAddress> source_for(const IpAddress& address) const;
 
  private:
   Descriptor routing_;

@@ -69,6 +69,10 @@ class Egress {
   virtual std::unique_ptr<Lookup> resolve(std::string_view name, Lookup::Listener& listener) = 0;
   // Whether the address is, just now, one of the relay's own host.
   [[nodiscard]] virtual bool is_own(const IpAddress& /*address*/) const { return false; }
+  // The host's address on its route to that one, if it has a route.
+  [[nodiscard]] virtual std::optional<IpAddress> source_for(const IpAddress& /*address*/) const {
+    return std::nullopt;
+  }
   // Whether the host has a further address that is_own() cannot know.
   [[nodiscard]] virtual bool is_behind_unnamed_nat() const { return false; }
   // Whether a connection to the address would test the way out. None does in a simulated world.

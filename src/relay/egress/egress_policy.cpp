@@ -1,23 +1,25 @@
 #include "relay/egress/egress_policy.hpp"
 
 #include "relay/egress/egress.hpp"
+#include "relay/egress/embedded_ipv4.hpp"
 
 namespace refract::relay {
 namespace {
 
-std::vector<Prefix> prefixes(std::initializer_list<std::string_view> texts) {
+// The block that a registry gives a carrier with no questions asked.
+constexpr uint8_t kCarrierBits = 29;
+
+PrefixSet prefixes(std::initializer_list<std::string_view> texts) {
   std::vector<Prefix> parsed;
   for (const std::string_view text : texts) {
     parsed.push_back(Prefix::parse(text).value());
   }
-  return parsed;
+  return PrefixSet(parsed);
 }
 
-// IPv4 is stored as a part of IPv6, but whoever writes "::/0" does not mean it.
-bool any_contains(const std::vector<Prefix>& list, const IpAddress& address) {
-  return std::ranges::any_of(list, [&](const Prefix& prefix) {
-    return prefix.address.is_v4() == address.is_v4() && prefix.contains(address);
-  });
+bool is_in_own_network(const IpAddress& address, const Egress& egress) {
+  const auto source = egress.source_for(address);
+  return source && Prefix{*source, kCarrierBits}.contains(address);
 }
 
 bool is_public(const IpAddress& address) {
@@ -28,7 +30,7 @@ bool is_public(const IpAddress& address) {
                 "198.18.0.0/15", "198.51.100.0/24", "203.0.113.0/24", "224.0.0.0/3", "2001::/23",
                 "2001:db8::/32", "2002::/16", "3fff::/20"});
   static const auto kGlobalUnicast = prefixes({"0.0.0.0/0", "2000::/3"});
-  return any_contains(kGlobalUnicast, address) && !any_contains(kSpecial, address);
+  return kGlobalUnicast.contains(address) && !kSpecial.contains(address);
 }
 
 }  // namespace
@@ -39,35 +41,54 @@ bool needs_nat(const IpAddress& address) {
   static const auto kPrivate =
       prefixes({"10.0.0.0/8", "100.64.0.0/10", "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",
                 "192.168.0.0/16", "240.0.0.0/4", "fc00::/7", "fec0::/10"});
-  return any_contains(kPrivate, address);
+  return kPrivate.contains(address);
 }
 
-EgressPolicy::EgressPolicy(std::vector<Prefix> allowed, std::vector<Prefix> denied,
-                           std::vector<uint16_t> closed_ports)
-    : allowed_(std::move(allowed)),
-      denied_(std::move(denied)),
-      closed_ports_(std::move(closed_ports)) {}
+EgressPolicy::EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
+                           std::vector<uint16_t> closed_ports) {
+  std::vector<Prefix> singles = allowed;
+  std::erase_if(singles, [](const Prefix& prefix) { return prefix != Prefix{prefix.address}; });
+  std::ranges::sort(closed_ports);
+  lists_ = std::make_shared<Lists>(PrefixSet(allowed), PrefixSet(singles), PrefixSet(denied),
+                                   std::move(closed_ports));
+}
 
 bool EgressPolicy::permits_port(uint16_t port) const {
-  return port != 0 && std::ranges::find(closed_ports_, port) == closed_ports_.end();
+  return port != 0 && !std::ranges::binary_search(lists_->closed_ports, port);
 }
 
 // Whoever opens loopback, or one single address, means this host. A range means its neighbours.
 bool EgressPolicy::permits_own(const IpAddress& address) const {
   static const auto kLoopback = prefixes({"127.0.0.0/8", "::1"});
-  return any_contains(kLoopback, address) || std::ranges::count(allowed_, Prefix{address}) > 0;
+  return kLoopback.contains(address) || lists_->singled_out.contains(address);
 }
 
 bool EgressPolicy::permits(const Endpoint& destination) const {
   return permits_port(destination.port) && is_open(destination.address);
 }
 
+// Judging irregular readings everywhere would close much of the IPv6 internet. They count where a
+// translator to this network's private hosts would be.
 bool EgressPolicy::permits(const IpAddress& address, const Egress& egress) const {
-  return is_open(address) && (permits_own(address) || !egress.is_own(address));
+  const auto passes = [&](const IpAddress& each) {
+    return is_open(each) && (permits_own(each) || !egress.is_own(each));
+  };
+  if (!passes(address)) {
+    return false;
+  }
+  const std::vector<EmbeddedIpv4> readings = embedded_ipv4(address);
+  if (readings.empty() || lists_->singled_out.contains(address)) {
+    return true;
+  }
+  const bool is_near = is_in_own_network(address, egress);
+  return std::ranges::all_of(readings, [&](const EmbeddedIpv4& reading) {
+    return (reading.is_irregular && !is_near) || passes(reading.address);
+  });
 }
 
 bool EgressPolicy::is_open(const IpAddress& address) const {
-  return !any_contains(denied_, address) && (is_public(address) || any_contains(allowed_, address));
+  return !lists_->denied.contains(address) &&
+         (is_public(address) || lists_->allowed.contains(address));
 }
 
 }  // namespace refract::relay

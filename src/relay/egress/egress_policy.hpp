@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
-#include "wire/address.hpp"
+#include "wire/prefix_set.hpp"
 
 namespace refract::relay {
 
@@ -12,26 +13,35 @@ class Egress;
 [[nodiscard]] bool needs_nat(const IpAddress& address);
 
 // Says which addresses a relay may dial for a user. It is asked about the address that is about
-// to be dialled, never about a name, so a resolver cannot talk its way around it.
+// to be dialled, never about a name, so a resolver cannot talk its way around it. An IPv6 address
+// must also pass as each IPv4 address that it may stand for. Copies share their lists.
 class EgressPolicy {
  public:
   // `allowed` opens parts of the special-purpose ranges. Nothing opens `denied`.
-  EgressPolicy(std::vector<Prefix> allowed, std::vector<Prefix> denied,
+  EgressPolicy(const std::vector<Prefix>& allowed, const std::vector<Prefix>& denied,
                std::vector<uint16_t> closed_ports);
 
   [[nodiscard]] bool permits_port(uint16_t port) const;
+  // By the lists alone.
   [[nodiscard]] bool permits(const Endpoint& destination) const;
   // An address of the relay's own host must pass this too. The host's services may trust it.
   [[nodiscard]] bool permits_own(const IpAddress& address) const;
-  // Both tests of an address, for the host that `egress` runs on.
+  // All tests of an address, for the host that `egress` runs on.
   [[nodiscard]] bool permits(const IpAddress& address, const Egress& egress) const;
 
  private:
+  struct Lists {
+    PrefixSet allowed;
+    // Those that `allowed` names one by one.
+    PrefixSet singled_out;
+    PrefixSet denied;
+    // Sorted.
+    std::vector<uint16_t> closed_ports;
+  };
+
   [[nodiscard]] bool is_open(const IpAddress& address) const;
 
-  std::vector<Prefix> allowed_;
-  std::vector<Prefix> denied_;
-  std::vector<uint16_t> closed_ports_;
+  std::shared_ptr<const Lists> lists_;
 };
 
 }  // namespace refract::relay

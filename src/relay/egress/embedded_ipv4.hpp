@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/address.hpp"
+
+namespace refract::relay {
+
+// Where a packet to an IPv6 address ends up, if a translator or a tunnel serves that address.
+struct EmbeddedIpv4 {
+  IpAddress address;
+  // Bits that should be zero in this form are not. A translator may ignore that, but most ordinary
+  // addresses can be read in this way too.
+  bool is_irregular = false;
+};
+
+// Every reading of `address` as one of a NAT64 (RFC 6052), 6to4, Teredo or ISATAP. A NAT64 may have
+// any prefix, so nothing shows which is true, if any. None for an IPv4 address.
+std::vector<EmbeddedIpv4> embedded_ipv4(const IpAddress& address);
+
+}  // namespace refract::relay
