@@ -52,7 +52,7 @@ TEST_F(AssociationTest, OnlyAPeerThatWasLatelySentToCanAnswer) {
   EXPECT_FALSE(answer("198.18.0.1:3479"));
   EXPECT_FALSE(answer("198.18.0.1:3478", tunnel::kLongestDatagram + 1));
   EXPECT_EQ(answer("198.18.0.1:3478"), (tunnel::Destination{"198.18.0.1", 3478}));
-  for (const Instant end = now + Association::kPeerLife; now < end; now += 1s) {
+  for (const Instant end = now + tunnel::PeerTable::kPeerLife; now < end; now += 1s) {
     exchange(1);
   }
   EXPECT_FALSE(answer("198.18.0.1:3478"));
@@ -91,12 +91,30 @@ TEST_F(AssociationTest, ANameIsLookedUpOnceAndItsAnswersBearIt) {
   EXPECT_EQ(reached(1), Texts{"[2600::1]:3478"});
 }
 
+TEST_F(AssociationTest, EachNameOfOneAddressGetsItsOwnAnswers) {
+  const Texts hosts{"a.example", "b.example", "198.18.0.1"};
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    send(hosts[index], 3478, index);
+  }
+  egress.queries.at(0).answer({"198.18.0.1"}, now);
+  egress.queries.at(1).answer({"198.18.0.1"}, now);
+  Texts heard(hosts.size());
+  for (FakeEgress::Port& port : egress.ports) {
+    for (const auto& [peer, payload] : port.sent) {
+      port.arrive(peer, payload, now);
+      exchange(1);
+      heard.at(payload.size()) = client->poll_datagram().value().peer.host;
+    }
+  }
+  EXPECT_EQ(heard, hosts);
+}
+
 TEST_F(AssociationTest, LookupsPeersAndAssociationsAreBounded) {
-  for (size_t count = 0; count <= Association::kMostPeers; ++count) {
+  for (size_t count = 0; count <= tunnel::PeerTable::kMostPeers; ++count) {
     send(std::to_string(count) + ".example");
     send("198.18.0.1", 1000 + count);
   }
-  EXPECT_EQ(egress.queries.size(), Association::kMostLookups);
+  EXPECT_EQ(egress.queries.size(), tunnel::PeerTable::kMostNames);
   EXPECT_FALSE(answer("198.18.0.1:1000"));
   EXPECT_TRUE(answer("198.18.0.1:1001"));
   for (int count = 1; count < 64; ++count) {

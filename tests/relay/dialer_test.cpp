@@ -44,7 +44,9 @@ struct DialerTest : testing::Test, Socket::Listener {
   FakeEgress egress;
   const EgressPolicy policy{{*Prefix::parse("198.18.0.0/15")}, {}, {25}};
   Timers timers;
-  Dialer dialer{egress, policy, timers, *this};
+  SpareSockets spare;
+  SpareSockets::Claim claim{spare, 1};
+  Dialer dialer{egress, policy, claim, timers, *this};
   State state = State::kDialing;
 };
 
@@ -80,6 +82,16 @@ TEST_F(DialerTest, TriesThePermittedAddressesInTurn) {
   egress.peers[2].become(Socket::State::kOpen, now + 2s);
   EXPECT_EQ(state, State::kOpen);
   EXPECT_EQ(timers.next(), kNever);
+}
+
+TEST_F(DialerTest, WithNoSocketToSpareItStillTriesEachAddress) {
+  spare.set_limit(1, 1);
+  dial("site.example");
+  egress.queries[0].answer({"198.18.0.1", "198.18.0.2"}, now);
+  timers.run(now + 2s);
+  EXPECT_EQ(egress.peers[0].listener, nullptr);
+  egress.peers.at(1).become(Socket::State::kOpen, now + 2s);
+  EXPECT_EQ(state, State::kOpen);
 }
 
 TEST_F(DialerTest, KeepsASocketThatOpenedUnnoticedBeforeItsTimeout) {

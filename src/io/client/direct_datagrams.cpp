@@ -1,91 +1,83 @@
 #include "io/client/direct_datagrams.hpp"
 
 #include "io/client/loop.hpp"
-#include "io/client/source_watch.hpp"
+#include "io/system/clock.hpp"
 
 namespace refract::io {
-namespace {
-
-constexpr size_t kMostPeers = 256, kMostLookups = 16, kMostHeld = 8;
-
-}  // namespace
 
 void DirectDatagrams::send(const tunnel::Destination& to, ByteView payload) {
-  const auto peer = std::ranges::find(peers_, to, &Peer::name);
-  if (peer != peers_.end()) {
-    if (peer->address) {
-      transmit(*peer->address, payload);
-    } else if (peer->held.size() < kMostHeld) {
-      peer->held.push_back(to_bytes(payload));
-    }
-  } else if (lookups_ < kMostLookups) {
-    if (peers_.size() == kMostPeers) {
-      peers_.pop_front();
-    }
-    peers_.push_back({to, std::nullopt, {to_bytes(payload)}});
-    ++lookups_;
-    look_up_direct(resolver_, rules_, to, [self = shared_from_this(), to](const Addresses& found) {
-      self->handle_lookup(to, found);
-    });
-  }
+  peers_.send(to, payload, now());
 }
 
-void DirectDatagrams::handle_lookup(const tunnel::Destination& name, const Addresses& found) {
-  --lookups_;
-  const auto peer = std::ranges::find(peers_, name, &Peer::name);
-  if (peer == peers_.end()) {
-    return;
-  }
-  const auto routed = std::ranges::find_if(
-      found, [&](const auto& address) { return source_for(io_, from_asio(address)).has_value(); });
-  if (routed == found.end()) {
-    peers_.erase(peer);
-    return;
-  }
-  peer->address.emplace(routed->address(), routed->port());
-  for (const Bytes& payload : std::exchange(peer->held, {})) {
-    transmit(*peer->address, payload);
-  }
+void DirectDatagrams::look_up(const std::string& name) {
+  look_up_direct(resolver_, rules_, {name},
+                 [self = shared_from_this(), name](const Addresses& found) {
+                   self->handle_lookup(name, found);
+                 });
 }
 
-void DirectDatagrams::transmit(const Udp::endpoint& to, ByteView payload) {
-  Port& port = to.address().is_v4() ? ipv4_ : ipv6_;
+// An empty answer may be a failure of the resolver, which must not end a call.
+void DirectDatagrams::handle_lookup(const std::string& name, const Addresses& found) {
+  if (is_closed_) {
+    return;
+  }
+  std::vector<IpAddress> addresses;
+  std::ranges::transform(found, std::back_inserter(addresses),
+                         [](const auto& each) { return from_asio(each).address; });
+  peers_.handle_lookup(name, found.empty() ? std::nullopt : std::optional(std::span(addresses)),
+                       now());
+}
+
+bool DirectDatagrams::send_from(size_t socket, const Endpoint& to, ByteView payload) {
+  if (!rules_.may_lead_to(to.address)) {
+    return false;
+  }
+  const Udp::endpoint peer(to_asio(to).address(), to.port);
   std::error_code error;
-  if (!port.socket.is_open()) {
-    port.socket.open(to.protocol(), error);
-    port.socket.non_blocking(true, error);
-    port.socket.bind({to.protocol(), 0}, error);
+  if (!ports_.contains(socket)) {
+    const auto port = std::make_shared<Port>(Port{Udp::socket(io_)});
+    port->socket.open(peer.protocol(), error);
+    port->socket.non_blocking(true, error);
+    port->socket.bind({peer.protocol(), 0}, error);
     if (error) {
-      port.socket.close(error);
-      return;
+      return false;
     }
-    // One byte more shows that a datagram was cut.
-    port.buffer.resize(tunnel::kLongestDatagram + 1);
-    await_datagram(port);
+    await_datagram(socket, ports_[socket] = port);
   }
-  port.socket.send_to(asio::buffer(payload.data(), payload.size()), to, 0, error);
+  ports_.at(socket)->socket.send_to(asio::buffer(payload.data(), payload.size()), peer, 0, error);
+  return !error || error == asio::error::would_block || error == asio::error::no_buffer_space;
 }
 
-void DirectDatagrams::await_datagram(Port& port) {
-  auto handle = [this, self = shared_from_this(), &port](std::error_code error, size_t size) {
-    const auto peer = std::ranges::find(peers_, std::optional(port.sender), &Peer::address);
-    if (!error && size <= tunnel::kLongestDatagram && peer != peers_.end()) {
-      arrival_ = {.peer = peer->name, .payload = to_bytes(ByteView(port.buffer).first(size))};
-      arrived_();
+void DirectDatagrams::await_datagram(size_t socket, const std::shared_ptr<Port>& port) {
+  auto handle = [this, self = shared_from_this(), socket, port](std::error_code error,
+                                                                size_t size) {
+    if (!error && size <= tunnel::kLongestDatagram && port->socket.is_open()) {
+      const Endpoint from = from_asio({port->sender.address(), port->sender.port()});
+      if (const tunnel::Destination* peer = peers_.handle_answer(socket, from, now())) {
+        arrival_ = {.peer = *peer, .payload = to_bytes(ByteView(port->buffer).first(size))};
+        arrived_();
+      }
     }
-    if (port.socket.is_open()) {
-      await_datagram(port);
+    if (port->socket.is_open()) {
+      await_datagram(socket, port);
     }
   };
-  port.socket.async_receive_from(asio::buffer(port.buffer), port.sender, std::move(handle));
+  port->socket.async_receive_from(asio::buffer(port->buffer), port->sender, std::move(handle));
+}
+
+void DirectDatagrams::close_socket(size_t socket) {
+  if (const auto port = ports_.extract(socket)) {
+    std::error_code ignored;
+    port.mapped()->socket.close(ignored);
+  }
 }
 
 void DirectDatagrams::close() {
-  peers_.clear();
+  is_closed_ = true;
   resolver_.cancel();
-  std::error_code ignored;
-  ipv4_.socket.close(ignored);
-  ipv6_.socket.close(ignored);
+  while (!ports_.empty()) {
+    close_socket(ports_.begin()->first);
+  }
 }
 
 }  // namespace refract::io

@@ -5,12 +5,13 @@
 
 #include "io/client/direct_lookup.hpp"
 #include "tunnel/datagrams.hpp"
+#include "tunnel/peer_table.hpp"
 
 namespace refract::io {
 
-// An association's datagrams to direct peers. As at a relay, only those who were sent something
-// are heard, and each is named as it was then.
-class DirectDatagrams : public std::enable_shared_from_this<DirectDatagrams> {
+// An association's datagrams to direct peers: a PeerTable on this machine's sockets and resolver.
+class DirectDatagrams final : public std::enable_shared_from_this<DirectDatagrams>,
+                              private tunnel::PeerTable::Network {
  public:
   // `arrived` is to call poll().
   DirectDatagrams(asio::io_context& io, const device::DirectRules& rules,
@@ -23,32 +24,27 @@ class DirectDatagrams : public std::enable_shared_from_this<DirectDatagrams> {
 
  private:
   using Udp = asio::ip::udp;
-  struct Peer {
-    tunnel::Destination name;
-    // Nothing while it is being looked up.
-    std::optional<Udp::endpoint> address;
-    std::vector<Bytes> held;
-  };
   struct Port {
     Udp::socket socket;
     Udp::endpoint sender;
-    Bytes buffer;
+    // One byte more shows that a datagram was cut.
+    ByteArray<tunnel::kLongestDatagram + 1> buffer;
   };
 
-  void handle_lookup(const tunnel::Destination& name, const Addresses& found);
-  void transmit(const Udp::endpoint& to, ByteView payload);
-  void await_datagram(Port& port);
+  void look_up(const std::string& name) override;
+  bool send_from(size_t socket, const Endpoint& to, ByteView payload) override;
+  void close_socket(size_t socket) override;
+  void handle_lookup(const std::string& name, const Addresses& found);
+  void await_datagram(size_t socket, const std::shared_ptr<Port>& port);
 
   asio::io_context& io_;
   const device::DirectRules& rules_;
   std::function<void()> arrived_;
   asio::ip::tcp::resolver resolver_{io_};
-  Port ipv4_{Udp::socket(io_)};
-  Port ipv6_{Udp::socket(io_)};
-  // Oldest first.
-  std::deque<Peer> peers_;
-  size_t lookups_ = 0;
+  tunnel::PeerTable peers_{*this};
+  std::map<size_t, std::shared_ptr<Port>> ports_;
   std::optional<tunnel::Datagram> arrival_;
+  bool is_closed_ = false;
 };
 
 }  // namespace refract::io

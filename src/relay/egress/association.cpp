@@ -1,121 +1,74 @@
 #include "relay/egress/association.hpp"
 
-#include "tunnel/datagrams.hpp"
-
 namespace refract::relay {
-namespace {
-
-// A name that has brought no address by then is asked for again.
-constexpr Duration kAskAgain = 10s;
-constexpr size_t kMostHeld = 32;
-constexpr size_t kMostHeldBytes = 2 * tunnel::kLongestDatagram;
-constexpr Duration kLongestHold = tunnel::DatagramSender::kLongestWait;
-
-}  // namespace
 
 void Association::send(const tunnel::Destination& to, ByteView payload, Instant now) {
-  if (!policy_.permits_port(to.port)) {
-    return;
-  }
-  if (const auto literal = IpAddress::parse(to.host)) {
-    send_to_any({&*literal, 1}, to, payload, now);
-  } else if (Name* name = look_up(to.host, now); name != nullptr && name->lookup) {
-    hold(to, payload, now);
-  } else if (name != nullptr && !name->addresses.empty()) {
-    name->expires = now + kPeerLife;
-    send_to_any(name->addresses, to, payload, now);
+  if (policy_.permits_port(to.port)) {
+    peers_.send(to, payload, now);
   }
 }
 
-// Null if too many lookups are under way.
-Association::Name* Association::look_up(const std::string& host, Instant now) {
-  std::erase_if(names_, [&](const auto& entry) { return entry.second.expires <= now; });
-  if (const auto found = names_.find(host); found != names_.end()) {
-    return &found->second;
-  }
-  const auto is_asking = [](const auto& entry) { return entry.second.lookup != nullptr; };
-  if (std::cmp_greater_equal(std::ranges::count_if(names_, is_asking), kMostLookups)) {
-    return nullptr;
-  }
-  if (names_.size() == kMostNames) {
-    names_.erase(std::ranges::min_element(names_, {}, [&](const auto& entry) {
-      return std::pair(is_asking(entry), entry.second.expires);
-    }));
-  }
-  Name& name = names_.try_emplace(host, *this).first->second;
-  name.expires = now + kAskAgain;
-  name.lookup = egress_.resolve(host, name);
-  return &name;
+void Association::look_up(const std::string& name) {
+  Question& question = questions_.try_emplace(name, *this, name).first->second;
+  question.lookup = egress_.resolve(name, question);
 }
 
-void Association::hold(const tunnel::Destination& to, ByteView payload, Instant now) {
-  std::erase_if(held_, [&](const Held& held) { return held.since <= now - kLongestHold; });
-  size_t bytes = payload.size();
-  for (const Held& held : held_) {
-    bytes += held.payload.size();
-  }
-  if (held_.size() < kMostHeld && bytes <= kMostHeldBytes) {
-    held_.push_back({to, to_bytes(payload), now});
-  }
+void Association::Question::handle_addresses(std::span<const IpAddress> found, Instant now) {
+  std::vector<IpAddress> permitted;
+  std::ranges::copy_if(found, std::back_inserter(permitted), [&](const IpAddress& address) {
+    return association.policy_.permits(address, association.egress_);
+  });
+  finish(permitted, now);
 }
 
-// No handshake would show that an address leads nowhere, so IPv4, which does so less often, is
-// first.
-void Association::Name::handle_addresses(std::span<const IpAddress> found, Instant now) {
-  for (const bool is_v4 : {true, false}) {
-    const auto first = std::ranges::find_if(found, [&](const IpAddress& address) {
-      return address.is_v4() == is_v4 && association.policy_.permits(address, association.egress_);
-    });
-    if (first != found.end()) {
-      addresses.push_back(*first);
-      expires = now + kPeerLife;
-    }
-  }
-  lookup.reset();
-  association.release_held(*this, now);
-}
-
-void Association::release_held(const Name& name, Instant now) {
-  for (Held& held : std::exchange(held_, {})) {
-    if (const auto its = names_.find(held.to.host); its == names_.end() || &its->second != &name) {
-      held_.push_back(std::move(held));
-    } else if (held.since > now - kLongestHold) {
-      send_to_any(name.addresses, held.to, held.payload, now);
-    }
-  }
+void Association::Question::finish(std::optional<std::span<const IpAddress>> found, Instant now) {
+  const auto self = association.questions_.extract(name);
+  association.peers_.handle_lookup(name, found, now);
 }
 
 // The policy is asked for every datagram, since it and the host's addresses can change.
-void Association::send_to_any(std::span<const IpAddress> addresses, const tunnel::Destination& to,
-                              ByteView payload, Instant now) {
-  for (const IpAddress& address : addresses) {
-    if (egress_.is_behind_unnamed_nat() || !policy_.permits(address, egress_)) {
-      continue;
-    }
-    const Endpoint endpoint{address, to.port};
-    auto& socket = sockets_[address.is_v4() ? 0 : 1];
-    if (!socket) {
-      socket = egress_.bind(address, listener_);
-    }
-    if (socket && socket->send(endpoint, payload)) {
-      if (peers_.size() == kMostPeers && !peers_.contains(endpoint)) {
-        peers_.erase(std::ranges::min_element(peers_, {},
-                                              [](const auto& entry) { return entry.second.used; }));
-      }
-      peers_[endpoint] = {to, now};
-      return;
-    }
+bool Association::send_from(size_t socket, const Endpoint& to, ByteView payload) {
+  if (egress_.is_behind_unnamed_nat() || !policy_.permits(to.address, egress_)) {
+    return false;
   }
+  const auto port = ports_.find(socket);
+  DatagramSocket* const open =
+      port != ports_.end() ? port->second.socket.get() : open_socket(socket, to.address);
+  return open != nullptr && open->send(to, payload);
 }
 
+DatagramSocket* Association::open_socket(size_t socket, const IpAddress& peer) {
+  if (!ports_.empty() && !claim_.may_grow()) {
+    return nullptr;
+  }
+  Port& port = ports_.try_emplace(socket, listener_).first->second;
+  port.socket = egress_.bind(peer, port);
+  if (!port.socket) {
+    ports_.erase(socket);
+    return nullptr;
+  }
+  claim_.set_sockets(ports_.size());
+  return port.socket.get();
+}
+
+void Association::close_socket(size_t socket) {
+  ports_.erase(socket);
+  claim_.set_sockets(ports_.size());
+}
+
+// The sockets take turns.
 std::optional<Association::Answer> Association::receive(MutableBytes room, Instant now) {
-  for (size_t tried = 0; tried < sockets_.size(); ++tried) {
-    const auto& socket = sockets_[next_to_read_++ % sockets_.size()];
-    if (const auto arrival = socket ? socket->receive(room) : std::nullopt) {
-      const auto peer = peers_.find(arrival->from);
-      const bool is_welcome = peer != peers_.end() && now < peer->second.used + kPeerLife &&
-                              policy_.permits(arrival->from);
-      return Answer{is_welcome ? &peer->second.named : nullptr, arrival->size};
+  for (size_t left = ports_.size(); left > 0; --left) {
+    const auto next = ports_.upper_bound(last_read_);
+    auto& [number, port] = next == ports_.end() ? *ports_.begin() : *next;
+    last_read_ = number;
+    const auto arrival = port.may_have_more ? port.socket->receive(room) : std::nullopt;
+    port.may_have_more = arrival.has_value();
+    if (arrival) {
+      return Answer{policy_.permits(arrival->from)
+                        ? peers_.handle_answer(number, arrival->from, now)
+                        : nullptr,
+                    arrival->size};
     }
   }
   return std::nullopt;

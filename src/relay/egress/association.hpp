@@ -1,82 +1,72 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 
 #include "relay/egress/egress.hpp"
 #include "relay/egress/egress_policy.hpp"
-#include "tunnel/types.hpp"
+#include "relay/egress/spare_sockets.hpp"
+#include "tunnel/peer_table.hpp"
 
 namespace refract::relay {
 
-// The way out for one of a user's UDP sockets. It behaves as a well-mannered NAT does: all peers of
-// an address family see the same address and port, which ICE relies on, and only those that the
-// user has lately sent to can answer. What may not or cannot be sent is dropped without a word.
-class Association {
+// The way out for one of a user's UDP sockets: a PeerTable on the relay's sockets and resolver,
+// under its policy.
+class Association final : private tunnel::PeerTable::Network {
  public:
-  static constexpr size_t kMostPeers = 256;
-  static constexpr size_t kMostNames = 32;
-  static constexpr size_t kMostLookups = 4;
-  // A peer can answer for this long after the user's last datagram to it.
-  static constexpr Duration kPeerLife = 300s;
-
   struct Answer {
-    // As the user last named it. Null if a stranger sent it.
+    // As the user named it. Null if a stranger sent it.
     const tunnel::Destination* peer = nullptr;
     // It may be more than there was room for.
     size_t size = 0;
   };
 
   // `listener` hears when receive() may have something.
-  Association(Egress& egress, const EgressPolicy& policy, Socket::Listener& listener)
-      : egress_(egress), policy_(policy), listener_(listener) {}
+  Association(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& claim,
+              Socket::Listener& listener)
+      : egress_(egress), policy_(policy), claim_(claim), listener_(listener) {}
 
   void send(const tunnel::Destination& to, ByteView payload, Instant now);
   // Nothing if no datagram waits. The answer is valid until the next call.
   std::optional<Answer> receive(MutableBytes room, Instant now);
 
  private:
-  struct Peer {
-    tunnel::Destination named;
-    Instant used;
+  struct Port final : Socket::Listener {
+    explicit Port(Socket::Listener& next) : listener(next) {}
+    void handle_socket(Instant now) override {
+      may_have_more = true;
+      listener.handle_socket(now);
+    }
+
+    Socket::Listener& listener;
+    std::unique_ptr<DatagramSocket> socket;
+    bool may_have_more = false;
   };
 
-  // A name keeps its address while it is in use, so that a call stays with one server.
-  struct Name final : Lookup::Listener {
-    explicit Name(Association& of) : association(of) {}
+  struct Question final : Lookup::Listener {
+    Question(Association& of, std::string asked) : association(of), name(std::move(asked)) {}
     void handle_addresses(std::span<const IpAddress> found, Instant now) override;
-    void handle_no_answer(Instant now) override { handle_addresses({}, now); }
+    void handle_no_answer(Instant now) override { finish(std::nullopt, now); }
+    // Destroys it.
+    void finish(std::optional<std::span<const IpAddress>> found, Instant now);
 
     Association& association;
-    Instant expires;
+    std::string name;
     std::unique_ptr<Lookup> lookup;
-    // The first that is permitted of each family.
-    std::vector<IpAddress> addresses;
   };
 
-  // It waits for its name's lookup.
-  struct Held {
-    tunnel::Destination to;
-    Bytes payload;
-    Instant since;
-  };
-
-  Name* look_up(const std::string& host, Instant now);
-  void hold(const tunnel::Destination& to, ByteView payload, Instant now);
-  void release_held(const Name& name, Instant now);
-  void send_to_any(std::span<const IpAddress> addresses, const tunnel::Destination& to,
-                   ByteView payload, Instant now);
+  void look_up(const std::string& name) override;
+  bool send_from(size_t socket, const Endpoint& to, ByteView payload) override;
+  void close_socket(size_t socket) override;
+  DatagramSocket* open_socket(size_t socket, const IpAddress& peer);
 
   Egress& egress_;
   const EgressPolicy& policy_;
+  SpareSockets::Claim& claim_;
   Socket::Listener& listener_;
-  // For IPv4 and IPv6, each from its first use on.
-  std::array<std::unique_ptr<DatagramSocket>, 2> sockets_;
-  size_t next_to_read_ = 0;
-  absl::btree_map<Endpoint, Peer> peers_;
-  std::map<std::string, Name> names_;
-  std::vector<Held> held_;
+  tunnel::PeerTable peers_{*this};
+  std::map<size_t, Port> ports_;
+  size_t last_read_ = 0;
+  std::map<std::string, Question> questions_;
 };
 
 }  // namespace refract::relay

@@ -13,9 +13,9 @@ constexpr Duration kLongestDial = 30s;
 
 }  // namespace
 
-Dialer::Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers,
-               Socket::Listener& listener)
-    : Timed(timers), egress_(egress), policy_(policy), listener_(listener) {}
+Dialer::Dialer(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& claim,
+               Timers& timers, Socket::Listener& listener)
+    : Timed(timers), egress_(egress), policy_(policy), claim_(claim), listener_(listener) {}
 
 void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   port_ = port;
@@ -102,15 +102,21 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
 }
 
 // Earlier attempts go on, since a later address may be of a family that leads nowhere from here.
+// With no socket to spare, the oldest gives way.
 void Dialer::try_next(Instant now) {
+  claim_.set_sockets(attempts_.size());
   for (bool started = false; !started && !untried_.empty(); untried_.pop_back()) {
     if (auto socket = egress_.connect({untried_.back(), port_}, listener_)) {
+      if (!attempts_.empty() && !claim_.may_grow()) {
+        attempts_.erase(attempts_.begin());
+      }
       attempts_.push_back(std::move(socket));
       last_started_ = now;
       started = true;
     }
     failure_ = failure_.value_or(started ? State::kUnreachable : State::kOwnFailure);
   }
+  claim_.set_sockets(attempts_.size());
   const Instant deadline =
       std::min(give_up_at_, last_started_ + (untried_.empty() ? kLastAttemptTimeout : kHeadStart));
   if (attempts_.empty() || deadline <= now) {
@@ -123,6 +129,7 @@ void Dialer::try_next(Instant now) {
 void Dialer::finish(State state) {
   state_ = state;
   attempts_.clear();
+  claim_.set_sockets(0);
   wake_at(kNever);
 }
 

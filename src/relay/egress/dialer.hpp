@@ -6,6 +6,7 @@
 
 #include "relay/egress/egress.hpp"
 #include "relay/egress/egress_policy.hpp"
+#include "relay/egress/spare_sockets.hpp"
 #include "relay/timing/timers.hpp"
 
 namespace refract::relay {
@@ -29,7 +30,8 @@ class Dialer final : private Lookup::Listener, private Timed {
 
   // `listener` hears of all progress, and owns the socket's events from the start, so that the
   // socket can be handed over as it is. It calls advance() until the state is no longer kDialing.
-  Dialer(Egress& egress, const EgressPolicy& policy, Timers& timers, Socket::Listener& listener);
+  Dialer(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& claim, Timers& timers,
+         Socket::Listener& listener);
 
   void dial(std::string_view host, uint16_t port, Instant now);
   State advance(Instant now);
@@ -55,6 +57,7 @@ class Dialer final : private Lookup::Listener, private Timed {
 
   Egress& egress_;
   const EgressPolicy& policy_;
+  SpareSockets::Claim& claim_;
   Socket::Listener& listener_;
   State state_ = State::kDialing;
   uint16_t port_ = 0;

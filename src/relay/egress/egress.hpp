@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "relay/egress/spare_sockets.hpp"
 #include "tunnel/connection.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
@@ -84,6 +85,11 @@ class Egress {
                                                Socket::Listener& /*listener*/) {
     return nullptr;
   }
+
+  SpareSockets& spare_sockets() { return spare_sockets_; }
+
+ private:
+  SpareSockets spare_sockets_;
 };
 
 }  // namespace refract::relay

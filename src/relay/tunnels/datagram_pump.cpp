@@ -10,11 +10,12 @@ constexpr size_t kReadsPerTurn = 16;
 
 }  // namespace
 
-DatagramPump::DatagramPump(Context& context, Session& session, tunnel::StreamId id)
+DatagramPump::DatagramPump(Context& context, Session& session, tunnel::StreamId id,
+                           SpareSockets::Claim& claim)
     : Timed(context.timers),
       session_(session),
       id_(id),
-      association_(context.egress, context.policy, *this) {}
+      association_(context.egress, context.policy, claim, *this) {}
 
 void DatagramPump::send(const tunnel::Datagram& datagram, Instant now) {
   if (session_.next_datagram() <= now) {

@@ -10,7 +10,7 @@ namespace refract::relay {
 // turns that streams take, and within the tunnel's rate limit.
 class DatagramPump final : private Socket::Listener, private Timed {
  public:
-  DatagramPump(Context& context, Session& session, tunnel::StreamId id);
+  DatagramPump(Context& context, Session& session, tunnel::StreamId id, SpareSockets::Claim& claim);
 
   void send(const tunnel::Datagram& datagram, Instant now);
 

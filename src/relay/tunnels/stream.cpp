@@ -35,7 +35,8 @@ Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
       context_(context),
       session_(session),
       tunnel_(*session.tunnel()),
-      id_(id) {}
+      id_(id),
+      claim_(context.egress.spare_sockets(), session.id()) {}
 
 void Stream::handle_socket(Instant now) { session_.poke(*this, now); }
 
@@ -72,7 +73,8 @@ void Stream::dial(Instant now) {
   if (!dialer_) {
     const tunnel::Destination& to = tunnel_.destination(id_);
     Socket::Listener& listener = *this;
-    dialer_ = std::make_unique<Dialer>(context_.egress, context_.policy, context_.timers, listener);
+    dialer_ = std::make_unique<Dialer>(context_.egress, context_.policy, claim_, context_.timers,
+                                       listener);
     dialer_->dial(to.host, to.port, now);
   }
   const Dialer::State state = context_.uplink.advance(*dialer_, now);
@@ -96,7 +98,7 @@ void Stream::tend_association(Instant now) {
   } else if (!pump_ && session_.associations() >= kMostAssociations) {
     close(Ending::kOverLimit);
   } else if (!pump_) {
-    pump_ = std::make_unique<DatagramPump>(context_, session_, id_);
+    pump_ = std::make_unique<DatagramPump>(context_, session_, id_, claim_);
     tunnel_.confirm(id_);
   }
 }

@@ -36,6 +36,7 @@ class Stream final : private Socket::Listener, private Timed {
   Session& session_;
   tunnel::Tunnel& tunnel_;
   tunnel::StreamId id_;
+  SpareSockets::Claim claim_;
   // First neither, then the one, then the other.
   std::unique_ptr<Dialer> dialer_;
   std::unique_ptr<Socket> socket_;

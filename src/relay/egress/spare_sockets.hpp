@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+namespace refract::relay {
+
+// A stream is admitted with one descriptor. This counts and shares out the further ones of a shard:
+// those of a dial that tries several addresses at once, and of an association with several sockets.
+class SpareSockets {
+ public:
+  // Each of an association's takes one of the host's UDP ports too.
+  static constexpr size_t kMostOfATunnel = 128;
+
+  // One stream's part.
+  class Claim {
+   public:
+    Claim(SpareSockets& pool, uint64_t tunnel) : pool_(pool), tunnel_(tunnel) {}
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim() { set_sockets(0); }
+
+    // Whether a stream that has a socket may open another. A tunnel gets no more than it leaves to
+    // the others.
+    [[nodiscard]] bool may_grow() const;
+    // All that the stream has.
+    void set_sockets(size_t count);
+
+   private:
+    SpareSockets& pool_;
+    uint64_t tunnel_;
+    size_t held_ = 0;
+  };
+
+  // They and the streams may fill three quarters of the shard's descriptors, which keeps no user
+  // out.
+  void set_limit(size_t descriptors, size_t streams) {
+    limit_ = std::max(descriptors / 4 * 3, streams) - streams;
+  }
+  [[nodiscard]] size_t held() const { return held_; }
+
+ private:
+  size_t limit_ = SIZE_MAX;
+  size_t held_ = 0;
+  absl::flat_hash_map<uint64_t, size_t> held_by_;
+};
+
+}  // namespace refract::relay

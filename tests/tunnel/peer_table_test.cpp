@@ -1,0 +1,111 @@
+#include "tunnel/peer_table.hpp"
+
+#include <gtest/gtest.h>
+
+namespace refract::tunnel {
+namespace {
+
+struct PeerTableTest : testing::Test, PeerTable::Network {
+  using Way = std::pair<size_t, Endpoint>;
+
+  void look_up(const std::string& /*name*/) override { ++lookups; }
+  bool send_from(size_t socket, const Endpoint& to, ByteView /*payload*/) override {
+    sent.emplace_back(socket, to);
+    return true;
+  }
+  void close_socket(size_t socket) override { closed.push_back(socket); }
+
+  void send(const std::string& host, uint16_t port = 3478) {
+    table.send({host, port}, Bytes(1200), now += 1ms);
+  }
+  void resolve(const std::string& name, std::initializer_list<const char*> texts) {
+    std::vector<IpAddress> found;
+    std::ranges::transform(texts, std::back_inserter(found),
+                           [](const char* text) { return *IpAddress::parse(text); });
+    table.handle_lookup(name, found, now);
+  }
+  Way reach(const std::string& name) {
+    send(name);
+    resolve(name, {"198.18.0.1"});
+    return sent.back();
+  }
+  std::string answerer(const Way& way) {
+    const Destination* peer = table.handle_answer(way.first, way.second, now);
+    return peer != nullptr ? peer->host : "nobody";
+  }
+  [[nodiscard]] std::string last_address() const { return sent.back().second.address.to_string(); }
+
+  Instant now{1s};
+  PeerTable table{*this};
+  size_t lookups = 0;
+  std::vector<Way> sent;
+  std::vector<size_t> closed;
+};
+
+TEST_F(PeerTableTest, NamesBeyondTheSocketsTakeANewPortInPlaceOfTheQuietest) {
+  for (size_t count = 0; count <= PeerTable::kMostSockets / 2; ++count) {
+    reach("n" + std::to_string(count));
+  }
+  EXPECT_EQ(closed, std::vector{sent[1].first});
+  EXPECT_EQ(sent.back(), sent[1]);
+  for (size_t count = 0; count < sent.size(); count += count == 0 ? 2 : 1) {
+    EXPECT_EQ(answerer(sent[count]), "n" + std::to_string(count));
+  }
+}
+
+TEST_F(PeerTableTest, APeerThatWasCrowdedOutDoesNotAnswerUnderAnotherName) {
+  const Way first = reach("a");
+  for (uint16_t port = 1; port <= PeerTable::kMostPeers; ++port) {
+    send("198.18.0.2", port);
+  }
+  EXPECT_EQ(answerer(reach("b")), "b");
+  EXPECT_EQ(answerer(first), "nobody");
+}
+
+TEST_F(PeerTableTest, ACrowdOfPlainAddressesSeesOneSocket) {
+  for (uint16_t port = 1; port <= 10 * PeerTable::kMostPeers; ++port) {
+    send("198.18.0.2", port);
+    ASSERT_EQ(sent.back().first, 0);
+  }
+}
+
+TEST_F(PeerTableTest, ItFollowsANameThatHasMovedAndFallenSilent) {
+  EXPECT_EQ(answerer(reach("vpn")), "vpn");
+  for (int second = 0; second < 11; ++second, now += 1s) {
+    send("vpn");
+  }
+  EXPECT_EQ(sent.size(), 12) << "none waits for the second lookup";
+  ASSERT_EQ(lookups, 2);
+  resolve("vpn", {"198.18.0.2"});
+  send("vpn");
+  EXPECT_EQ(last_address(), "198.18.0.2");
+}
+
+TEST_F(PeerTableTest, ACallStaysWithAServerThatAnswersOrIsStillListed) {
+  reach("call");
+  for (int beat = 0; beat < 30; ++beat, now += 25s) {
+    send("call");
+    EXPECT_EQ(answerer(sent.back()), "call");
+  }
+  EXPECT_EQ(lookups, 1);
+  resolve("call", {"198.18.0.2", "198.18.0.1"});
+  table.handle_lookup("call", std::nullopt, now);
+  sent.clear();
+  send("call");
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_EQ(last_address(), "198.18.0.1");
+}
+
+TEST_F(PeerTableTest, ADatagramToEachOfItsNamesAtOnceArrives) {
+  for (size_t count = 0; count < PeerTable::kMostNames; ++count) {
+    send("n" + std::to_string(count));
+  }
+  ASSERT_EQ(lookups, PeerTable::kMostNames);
+  for (size_t count = 0; count < PeerTable::kMostNames; ++count) {
+    resolve("n" + std::to_string(count), {"198.18.0.1"});
+  }
+  EXPECT_EQ(sent.size(), PeerTable::kMostNames);
+}
+
+}  // namespace
+}  // namespace refract::tunnel
