@@ -7,7 +7,7 @@
 **Cause.** Admission counted one descriptor for a stream, and a dial holds up to twelve. A probe of the uplink that got no descriptor counted as unanswered.
 
 **Fix.** `SpareSockets` counts each stream's sockets beyond its first, and admission sees them. They may fill a shard to three quarters, and a tunnel gets at most 128, and no more than it leaves to the others.
-A dial that gets none gives up its oldest attempt for the next address.
+A dial that gets none gives up its oldest attempt for the next address. A shard with no descriptor for a probe gives no verdict on its uplink.
 
 **Cost.** Such a dial gives each address but the last 2 s, in place of the rest of its 30.
 

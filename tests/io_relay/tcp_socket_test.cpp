@@ -59,6 +59,20 @@ TEST_F(TcpSocketTest, ReportsARefusal) {
   EXPECT_EQ(ours->state(), State::kRefused);
 }
 
+TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {
+  establish();
+  ours->ask_for_life(now());
+  send(theirs.get(), "x", 1, 0);
+  ASSERT_TRUE(poll_until(poller, [&] { return ours->readable(); }));
+  EXPECT_EQ(ours->ask_for_life(now()), std::nullopt) << "data may be a repeat";
+  std::optional<Instant> heard;
+  // The usual keep-alive would come after 60 s.
+  for (const Instant end = now() + 50s; !heard && now() < end; heard = ours->ask_for_life(now())) {
+    poller.wait(boot_now() + 100ms);
+  }
+  EXPECT_TRUE(heard);
+}
+
 TEST_F(TcpSocketTest, ReadsOnAfterItsOwnFin) {
   establish();
   EXPECT_EQ(ours->write(as_bytes("ask")), 3);

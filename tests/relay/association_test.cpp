@@ -11,6 +11,10 @@ struct AssociationTest : SessionTest {
   tunnel::StreamId associate() {
     const auto opened = client->open(tunnel::Destination::association()).value();
     exchange();
+    for (FakeEgress::Peer* probe : probes()) {
+      probe->become(Socket::State::kOpen, now);
+      go_on(50ms);
+    }
     return opened;
   }
 

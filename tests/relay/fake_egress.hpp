@@ -24,6 +24,7 @@ class FakeEgress final : public Egress {
     bool sent_reset = false;
     bool got_fin = false;
     bool closed_cleanly = false;
+    bool answers_keep_alives = false;
 
     [[nodiscard]] bool got_reset() const { return listener == nullptr && !closed_cleanly; }
     void become(Socket::State next, Instant now) {
@@ -135,6 +136,9 @@ class FakeEgress final : public Egress {
     [[nodiscard]] size_t undelivered() const override { return peer.undelivered; }
     [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
+    std::optional<Instant> ask_for_life(Instant now) override {
+      return peer.answers_keep_alives ? std::optional(now) : std::nullopt;
+    }
     size_t read(MutableBytes room) override {
       const auto count = std::min(std::ssize(room), std::ssize(peer.unread));
       saw_fin = count == 0 && peer.sent_fin;

@@ -5,6 +5,134 @@
 namespace refract::relay {
 namespace {
 
+using tunnel::Ending;
+
+struct UplinkTest : SessionTest {
+  // As a shard does.
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += 50ms) {
+      context.uplink.review(now);
+      for (FakeEgress::Peer* probe : decoys_answer ? probes() : decltype(probes())()) {
+        probe->become(Socket::State::kOpen, now);
+      }
+      exchange(1);
+    }
+  }
+
+  void associate() {
+    id = client->open(tunnel::Destination::association()).value();
+    run_for(1s);
+  }
+
+  bool was_confirmed() {
+    bool confirmed = false;
+    while (const auto event = client->poll_event()) {
+      confirmed |= event->stream == id && event->kind == tunnel::Event::Kind::kConfirmed;
+    }
+    return confirmed;
+  }
+
+  bool decoys_answer = false;
+};
+
+TEST_F(UplinkTest, AStreamThatOnlyListensHearsOfALastingOutageThoughNobodyDials) {
+  const FakeEgress::Peer& peer = connect();
+  run_for(35s);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  run_for(12s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_TRUE(peer.got_reset());
+}
+
+TEST_F(UplinkTest, ItOutlivesAShortOne) {
+  const FakeEgress::Peer& peer = connect();
+  exchange();
+  dial_in_vain();
+  run_for(38s);
+  decoys_answer = true;
+  run_for(2min);
+  EXPECT_FALSE(peer.got_reset());
+}
+
+TEST_F(UplinkTest, WhatWasAcknowledgedIsDeliveredAfterTheError) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 100;
+  exchange();
+  const Bytes upload = noise(20'000);
+  client->write(id, upload);
+  client->finish(id);
+  run_for(50s);
+  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
+  client->close(id, Ending::kReset);
+  run_for(3min);
+  EXPECT_EQ(context.stats.streams, 1);
+  ASSERT_FALSE(peer.got_reset());
+  peer.unread = noise(100'000);
+  run_for(2s);
+  ASSERT_TRUE(peer.unread.empty()) << "it may read only once it has written";
+  peer.room = SIZE_MAX;
+  run_for(2s);
+  EXPECT_EQ(peer.received, upload);
+  EXPECT_TRUE(peer.got_fin);
+  EXPECT_EQ(context.stats.streams, 0);
+}
+
+TEST_F(UplinkTest, ASlowReaderGetsWhatHasArrivedAndExcusesNothing) {
+  connect();
+  const tunnel::StreamId chat = id;
+  FakeEgress::Peer& download = connect();
+  exchange();
+  const Bytes sent = download.unread = noise(20 << 20);
+  download.become(Socket::State::kOpen, now);
+  size_t taken = 0;
+  for (int turn = 0; turn < 10; ++turn) {
+    run_for(5s);
+    taken += client->peek(id).size();
+    client->consume(id, client->peek(id).size());
+  }
+  EXPECT_EQ(client->ending(chat), Ending::kTunnelLost);
+  for (int turn = 0; turn < 10'000 && !client->ending(id); ++turn) {
+    run_for(50ms);
+    taken += read().size();
+  }
+  EXPECT_EQ(taken, sent.size());
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
+TEST_F(UplinkTest, AQuietStreamThatWorksTroublesNoDecoyAndOutlivesAFirewall) {
+  FakeEgress::Peer& peer = connect();
+  peer.answers_keep_alives = true;
+  run_for(2min);
+  EXPECT_EQ(egress.peers.size(), 1);
+  for (const char* host : {"198.18.0.2", "198.18.0.3", "198.18.0.4"}) {
+    dial_in_vain(host);
+  }
+  run_for(2min);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+  EXPECT_FALSE(peer.got_reset());
+}
+
+TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {
+  associate();
+  run_for(4s);
+  EXPECT_FALSE(was_confirmed());
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
+}
+
+TEST_F(UplinkTest, AnOpenAssociationEndsWithTheWayOut) {
+  decoys_answer = true;
+  associate();
+  ASSERT_TRUE(was_confirmed());
+  run_for(2min);
+  decoys_answer = false;
+  run_for(20s);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  run_for(27s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
 TEST_F(SessionTest, DialsToADeadSiteLeaveOthersTheirDescriptors) {
   constexpr size_t kDescriptors = 100;
   egress.spare_sockets().set_limit(kDescriptors, 30);

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <cstddef>
+
+#include "io/station/descriptor.hpp"
 
 namespace refract::io {
 
@@ -19,6 +22,10 @@ inline size_t descriptors_for_users() {
 
 inline bool is_for_users(int fd) {
   return fd >= 0 && static_cast<size_t>(fd) < descriptors_for_users();
+}
+
+inline bool has_descriptor_for_users() {
+  return is_for_users(Descriptor(eventfd(0, EFD_CLOEXEC)).get());
 }
 
 }  // namespace refract::io

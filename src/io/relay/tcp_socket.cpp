@@ -1,6 +1,7 @@
 #include "io/relay/tcp_socket.hpp"
 
 #include <absl/hash/hash.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -18,6 +19,8 @@ static_assert(EPOLLIN == POLLIN && EPOLLPRI == POLLPRI && EPOLLOUT == POLLOUT &&
 
 // Each that has no port left takes about 0.1 ms to try.
 constexpr size_t kMostSourcesTried = 3;
+// With 10 s between them, a host that answers none has gone after the usual three minutes.
+constexpr int kSecondsBeforeProbes = 10, kProbes = 17;
 
 class TcpSocket final : public relay::Socket, public TcpStream, private Poller::Watcher {
  public:
@@ -33,6 +36,21 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   void limit_window(size_t bytes) override {
     const auto limit = static_cast<int>(bytes);
     setsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &limit, sizeof limit);
+  }
+  // A segment with data may be a repeat, from a destination that no longer hears us.
+  std::optional<Instant> ask_for_life(Instant now) override {
+    if (segments_ == 0) {
+      setsockopt(fd(), IPPROTO_TCP, TCP_KEEPCNT, &kProbes, sizeof(int));
+      setsockopt(fd(), IPPROTO_TCP, TCP_KEEPIDLE, &kSecondsBeforeProbes, sizeof(int));
+    }
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const bool any_came = std::exchange(segments_, info.tcpi_segs_in) != info.tcpi_segs_in;
+    const bool data_came =
+        std::exchange(data_segments_, info.tcpi_data_segs_in) != info.tcpi_data_segs_in;
+    return any_came && !data_came ? std::optional(now - info.tcpi_last_ack_recv * 1ms)
+                                  : std::nullopt;
   }
 
  private:
@@ -51,6 +69,9 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
   Listener& listener_;
   Descriptor socket_;
   State state_ = State::kConnecting;
+  // Received, as of the last ask_for_life().
+  uint32_t segments_ = 0;
+  uint32_t data_segments_ = 0;
 };
 
 // Returns the socket, or the error. Connections to different destinations may share a port.

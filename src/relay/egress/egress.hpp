@@ -31,6 +31,9 @@ class Socket : public virtual tunnel::Connection {
   [[nodiscard]] virtual State state() const = 0;
   // Lets the destination send no more than this ahead of read().
   virtual void limit_window(size_t /*bytes*/) {}
+  // From now on, asks the destination's TCP for a sign of life after every 10 s of quiet. Returns
+  // when it last gave one, if that was since the last call.
+  virtual std::optional<Instant> ask_for_life(Instant /*now*/) { return std::nullopt; }
 };
 
 // A UDP socket with a port of its own.

@@ -16,8 +16,17 @@ constexpr Duration kLeastGap = 1s;
 constexpr size_t kProbesPerRound = 3;
 constexpr Duration kClosedFor = 25s;
 constexpr Duration kOpenFor = 5s;
-// As long as a quiet stream may pause between two keep-alives.
-constexpr Duration kBytesLife = 60s;
+// Long enough for a quiet stream to lose a keep-alive.
+constexpr Duration kBytesLife = 30s;
+// After so much quiet, open streams ask their destinations, and then the shard asks the decoys.
+constexpr Duration kQuietForStreams = 5s;
+constexpr Duration kQuietForDecoys = 20s;
+constexpr Duration kWakeInterval = 2s;
+constexpr size_t kMostWokenAtOnce = 128;
+// An idle client may hear of the error 15 s later, and no user should wait for a minute.
+constexpr Duration kLongestSilence = 40s;
+// After the verdict, a destination has two keep-alives to show that its stream still works.
+constexpr Duration kLastChance = 20s;
 constexpr size_t kSilentDestinations = 3;
 constexpr Duration kLookAtFailure = 20ms;
 constexpr Duration kLookAtSlowDial = 500ms;
@@ -67,6 +76,52 @@ void Uplink::review(Instant now) {
   const Instant since = settings_->last_outage();
   connections_.judge(since, now);
   names_.judge(since, now);
+  review_dependants(now);
+}
+
+void Uplink::review_dependants(Instant now) {
+  if (dependants_.empty() || (heard_at() > now - kQuietForStreams && !connections_.is_dead())) {
+    return;
+  }
+  if (heard_at() < now - kQuietForDecoys) {
+    connections_.judge(now - kQuietForDecoys, now);
+  }
+  for (size_t woken = 0;
+       woken < kMostWokenAtOnce && dependants_.front()->woken_at_ <= now - kWakeInterval; ++woken) {
+    Dependant& next = *dependants_.front();
+    dependants_.splice(dependants_.end(), dependants_, next.place_);
+    next.woken_at_ = now;
+    next.is_doubted_ = true;
+    next.wake_(now);
+  }
+}
+
+Uplink::Verdict Uplink::judge_way_out(Instant now) {
+  if (outage() >= Outage::kUplink) {
+    return Verdict::kDead;
+  }
+  const Instant since = now - kAnswerLife;
+  const bool has_bytes = bytes_at_ >= since || connections_.may_be_banned(bytes_at_);
+  return has_bytes ? Verdict::kWorks : connections_.judge(since, now);
+}
+
+Uplink::Dependant::Dependant(Uplink& uplink, std::function<void(Instant)> wake, Instant now)
+    : uplink_(uplink),
+      wake_(std::move(wake)),
+      place_(uplink.dependants_.insert(uplink.dependants_.end(), this)),
+      heard_at_(now),
+      woken_at_(now) {}
+
+void Uplink::Dependant::note_life(Instant at) {
+  heard_at_ = std::max(heard_at_, at);
+  uplink_.bytes_at_ = std::max(uplink_.bytes_at_, at);
+}
+
+bool Uplink::Dependant::is_lost(Instant now) const {
+  const Check& connections = uplink_.connections_;
+  return connections.dead_since() <= now - kLastChance &&
+         !connections.may_be_banned(uplink_.bytes_at_) &&
+         std::max(heard_at_, connections.answered_at()) <= now - kLongestSilence;
 }
 
 Outage Uplink::outage() const {

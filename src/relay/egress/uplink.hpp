@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "relay/egress/dialer.hpp"
 #include "relay/settings.hpp"
 #include "relay/stats.hpp"
@@ -16,8 +18,40 @@ namespace refract::relay {
 // The decoys may also have banned the relay. Bytes that still arrive on open streams excuse their
 // silence, until dials to several destinations have failed too: a firewall or a full NAT lets old
 // connections go on, and admits no new one.
+//
+// Quiet raises the same question while streams are open. Their own destinations are asked first,
+// with keep-alives, so a sound relay seldom troubles a decoy, and a ban resets no stream.
 class Uplink {
  public:
+  enum class Verdict : uint8_t { kWorks, kUnknown, kDead };
+
+  // An open stream or association. It must not outlive the Uplink.
+  class Dependant {
+   public:
+    // `wake` is called every few seconds while the way out is in doubt.
+    Dependant(Uplink& uplink, std::function<void(Instant)> wake, Instant now);
+    Dependant(const Dependant&) = delete;
+    Dependant& operator=(const Dependant&) = delete;
+    ~Dependant() { uplink_.dependants_.erase(place_); }
+
+    // Its destination was heard from then.
+    void note_life(Instant at);
+    // Whether it has been woken since the last call.
+    bool take_doubt() { return std::exchange(is_doubted_, false); }
+    // The way out is dead for it, and has been for longer than a user should wait.
+    [[nodiscard]] bool is_lost(Instant now) const;
+
+   private:
+    friend Uplink;
+
+    Uplink& uplink_;
+    std::function<void(Instant)> wake_;
+    std::list<Dependant*>::iterator place_;
+    Instant heard_at_;
+    Instant woken_at_;
+    bool is_doubted_ = false;
+  };
+
   // All must outlive it. `settings` may be given another value.
   Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, Timers& timers);
 
@@ -27,8 +61,8 @@ class Uplink {
   // When to call that again for a dial that goes on.
   [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
 
-  // A destination has sent bytes.
-  void note_bytes(Instant now) { bytes_at_ = now; }
+  // For a new association, which has no dial to show it. Ask again while it is unknown.
+  Verdict judge_way_out(Instant now);
 
   // Call it many times a second. What another shard has found, this one checks at once, or a user
   // who was sent away could try them all in turn.
@@ -38,8 +72,6 @@ class Uplink {
   [[nodiscard]] bool takes_new_users(Instant now) const;
 
  private:
-  enum class Verdict : uint8_t { kWorks, kUnknown, kDead };
-
   // The evidence on connections or on names. While that is bad, rounds of probes follow each other.
   class Check final : private Timed, private Socket::Listener, private Lookup::Listener {
    public:
@@ -55,6 +87,8 @@ class Uplink {
     // Whether only the decoys may be silent, given when bytes last came.
     [[nodiscard]] bool may_be_banned(Instant bytes_at) const;
     [[nodiscard]] bool is_dead() const { return dead_since_ != kNever; }
+    [[nodiscard]] Instant dead_since() const { return dead_since_; }
+    [[nodiscard]] Instant answered_at() const { return answered_at_; }
     [[nodiscard]] bool takes_new_users(Instant now) const;
 
    private:
@@ -79,12 +113,17 @@ class Uplink {
     std::vector<std::unique_ptr<Lookup>> lookups_;
   };
 
+  [[nodiscard]] Instant heard_at() const { return std::max(bytes_at_, connections_.answered_at()); }
+  void review_dependants(Instant now);
+
   const std::shared_ptr<const Settings>& settings_;
   Egress& egress_;
   Check connections_;
   Check names_;
-  // On any shard.
+  // When an open stream's destination was last heard, on any shard.
   Instant bytes_at_ = Instant::min();
+  // In the order in which they were last woken.
+  std::list<Dependant*> dependants_;
 };
 
 }  // namespace refract::relay

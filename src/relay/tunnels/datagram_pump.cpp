@@ -11,10 +11,11 @@ constexpr size_t kReadsPerTurn = 16;
 }  // namespace
 
 DatagramPump::DatagramPump(Context& context, Session& session, tunnel::StreamId id,
-                           SpareSockets::Claim& claim)
+                           SpareSockets::Claim& claim, Uplink::Dependant& way_out)
     : Timed(context.timers),
       session_(session),
       id_(id),
+      way_out_(way_out),
       association_(context.egress, context.policy, claim, *this) {}
 
 void DatagramPump::send(const tunnel::Datagram& datagram, Instant now) {
@@ -35,6 +36,7 @@ void DatagramPump::handle_socket(Instant now) {
     const bool passes = answer->peer != nullptr && answer->size <= room.size();
     session_.charge_datagram(passes ? answer->size : 0, now);
     if (passes) {
+      way_out_.note_life(now);
       session_.tunnel()->send_datagram(id_, *answer->peer, ByteView(room).first(answer->size), now);
       session_.poke(now);
     }

@@ -10,7 +10,8 @@ namespace refract::relay {
 // turns that streams take, and within the tunnel's rate limit.
 class DatagramPump final : private Socket::Listener, private Timed {
  public:
-  DatagramPump(Context& context, Session& session, tunnel::StreamId id, SpareSockets::Claim& claim);
+  DatagramPump(Context& context, Session& session, tunnel::StreamId id, SpareSockets::Claim& claim,
+               Uplink::Dependant& way_out);
 
   void send(const tunnel::Datagram& datagram, Instant now);
 
@@ -20,6 +21,7 @@ class DatagramPump final : private Socket::Listener, private Timed {
 
   Session& session_;
   tunnel::StreamId id_;
+  Uplink::Dependant& way_out_;
   Association association_;
 };
 

@@ -10,6 +10,7 @@ using tunnel::Ending;
 constexpr size_t kLongestTurn = 64 << 10;
 constexpr size_t kFastWindow = 512 << 10;
 constexpr size_t kMostAssociations = 64;
+constexpr Duration kLookAtVerdict = 20ms;
 
 Ending ending_of(Dialer::State failure) {
   switch (failure) {
@@ -38,10 +39,22 @@ Stream::Stream(Context& context, Session& session, tunnel::StreamId id)
       id_(id),
       claim_(context.egress.spare_sockets(), session.id()) {}
 
-void Stream::handle_socket(Instant now) { session_.poke(*this, now); }
+// Bytes show that the way out works when they arrive, which may be long before they are read.
+void Stream::handle_socket(Instant now) {
+  if (way_out_ && socket_->readable() && !socket_->broken()) {
+    way_out_->note_life(now);
+  }
+  session_.poke(*this, now);
+}
+
+void Stream::handle_timer(Instant now) { session_.poke(*this, now); }
 
 size_t Stream::move(size_t most, Instant now) {
   ready_ = false;
+  if (leftover_) {
+    deliver_leftover(now);
+    return 0;
+  }
   if (!socket_ && tunnel_.destination(id_).is_association()) {
     tend_association(now);
     return 0;
@@ -62,7 +75,33 @@ size_t Stream::move(size_t most, Instant now) {
     close(*ending);
   }
   wake_at(end_.next_look());
+  if (!closed_ && way_out_->take_doubt() && waits_in_vain(now)) {
+    leftover_ = std::make_unique<Leftover>(context_.stats, tunnel_, id_, now);
+    tunnel_.close(id_, Ending::kTunnelLost);
+    way_out_.reset();
+    deliver_leftover(now);
+  }
   return uploaded + downloaded;
+}
+
+// A user who has gone, has bytes left to read, or is done with the destination, does not wait.
+bool Stream::waits_in_vain(Instant now) {
+  if (const auto heard = socket_->ask_for_life(now)) {
+    way_out_->note_life(*heard);
+  }
+  return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
+         (!socket_->has_finished() || socket_->undelivered() > 0 || !tunnel_.peek(id_).empty());
+}
+
+void Stream::deliver_leftover(Instant now) {
+  const auto next_look = leftover_->deliver(*socket_, now);
+  closed_ = !next_look;
+  wake_at(next_look.value_or(kNever));
+}
+
+void Stream::confirm(Instant now) {
+  way_out_.emplace(context_.uplink, [this](Instant at) { wake_at(at); }, now);
+  tunnel_.confirm(id_);
 }
 
 void Stream::dial(Instant now) {
@@ -81,7 +120,7 @@ void Stream::dial(Instant now) {
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
     dialer_.reset();
-    tunnel_.confirm(id_);
+    confirm(now);
   } else if (state == Dialer::State::kDialing) {
     wake_at(Uplink::next_look(*dialer_, now));
   } else {
@@ -93,13 +132,25 @@ void Stream::dial(Instant now) {
 void Stream::tend_association(Instant now) {
   if (tunnel_.ending(id_) || !tunnel_.peek(id_).empty()) {
     close(Ending::kReset);
-  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat()) {
+  } else if (session_.deserted(now) || context_.egress.is_behind_unnamed_nat() ||
+             (way_out_ && way_out_->is_lost(now))) {
     close(Ending::kTunnelLost);
-  } else if (!pump_ && session_.associations() >= kMostAssociations) {
-    close(Ending::kOverLimit);
   } else if (!pump_) {
-    pump_ = std::make_unique<DatagramPump>(context_, session_, id_, claim_);
-    tunnel_.confirm(id_);
+    open_association(now);
+  }
+}
+
+void Stream::open_association(Instant now) {
+  const Uplink::Verdict verdict = context_.uplink.judge_way_out(now);
+  if (verdict == Uplink::Verdict::kUnknown) {
+    wake_at(now + kLookAtVerdict);
+  } else if (verdict == Uplink::Verdict::kDead) {
+    close(Ending::kTunnelLost);
+  } else if (session_.associations() >= kMostAssociations) {
+    close(Ending::kOverLimit);
+  } else {
+    confirm(now);
+    pump_ = std::make_unique<DatagramPump>(context_, session_, id_, claim_, *way_out_);
   }
 }
 
@@ -129,9 +180,6 @@ size_t Stream::download(size_t most, Instant now) {
   }
   const size_t count =
       tunnel_.write(id_, room, [&](auto rooms) { return socket_->scatter(rooms); });
-  if (count > 0) {
-    context_.uplink.note_bytes(now);
-  }
   if (socket_->readable()) {
     session_.poke(*this, now);
   }

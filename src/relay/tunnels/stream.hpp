@@ -3,6 +3,7 @@
 #include "relay/context.hpp"
 #include "relay/egress/dialer.hpp"
 #include "relay/tunnels/datagram_pump.hpp"
+#include "relay/tunnels/leftover.hpp"
 #include "tunnel/stream_end.hpp"
 
 namespace refract::relay {
@@ -25,9 +26,13 @@ class Stream final : private Socket::Listener, private Timed {
 
  private:
   void handle_socket(Instant now) override;
-  void handle_timer(Instant now) override { handle_socket(now); }
+  void handle_timer(Instant now) override;
   void dial(Instant now);
+  void confirm(Instant now);
+  void open_association(Instant now);
   void tend_association(Instant now);
+  bool waits_in_vain(Instant now);
+  void deliver_leftover(Instant now);
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
   void close(tunnel::Ending ending);
@@ -37,11 +42,15 @@ class Stream final : private Socket::Listener, private Timed {
   tunnel::Tunnel& tunnel_;
   tunnel::StreamId id_;
   SpareSockets::Claim claim_;
+  // From when it is confirmed.
+  std::optional<Uplink::Dependant> way_out_;
   // First neither, then the one, then the other.
   std::unique_ptr<Dialer> dialer_;
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<DatagramPump> pump_;
   tunnel::StreamEnd end_;
+  // With this, the stream has left the tunnel, and `id_` means nothing there.
+  std::unique_ptr<Leftover> leftover_;
   // Of the socket, once that has been limited.
   size_t window_ = 0;
   bool ready_ = false;

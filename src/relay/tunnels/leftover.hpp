@@ -1,0 +1,32 @@
+#pragma once
+
+#include "relay/egress/egress.hpp"
+#include "relay/stats.hpp"
+#include "tunnel/tunnel.hpp"
+
+namespace refract::relay {
+
+// What the relay has acknowledged of a stream that it ends for want of a way out. The client gets
+// its error at once, and the destination still gets these bytes if the way comes back.
+class Leftover {
+ public:
+  // Takes the bytes out of the tunnel.
+  Leftover(Stats& stats, tunnel::Tunnel& tunnel, tunnel::StreamId id, Instant now);
+
+  // Returns when to call it again, or nothing once all has arrived or never will.
+  std::optional<Instant> deliver(Socket& socket, Instant now);
+  // Of the bytes that the socket has yet to take.
+  [[nodiscard]] size_t size() const { return bytes_.size() - written_; }
+
+ private:
+  Bytes bytes_;
+  size_t written_ = 0;
+  size_t discarded_ = 0;
+  // The client's FIN follows them.
+  bool is_whole_ = false;
+  Instant give_up_at_;
+  Counted stream_;
+  Counted buffered_;
+};
+
+}  // namespace refract::relay
