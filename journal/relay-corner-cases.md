@@ -142,7 +142,8 @@ Without one, after a failure or 2 s of silence, the shard connects to three list
 | Behind a [NAT](../docs/station.md) whose address is not named | Goes to another relay | Refused. `/health` says why |
 | Out of descriptors | SOCKS 1 | Refused from 80%. An eighth of the limit, 384 at most, is kept for orders, metrics and reloads |
 | No port left for one destination | SOCKS 1 | Taps prefer other relays |
-| No route to the address's family, or no answer for this one name | SOCKS 1 | Taken |
+| No route to the address's family | SOCKS 1 | Taken |
+| No answer for this one name | SOCKS 4 | Taken |
 
 The decoys may only have banned the relay, or a firewall may keep it from them. So while open streams still bring bytes, their silence is no outage until dials to three different hosts have failed in a row.
 With no such bytes a ban looks just like a dead uplink. The shard then takes new users for 5 s in every 30, and one answered dial ends the outage.

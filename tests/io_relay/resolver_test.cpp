@@ -58,11 +58,15 @@ struct ResolverTest : testing::Test {
                        : known ? *aaaa_code
                                : 3))
         .u16(1)
-        .u16(answers)
+        .u16(answers ? copies + !alias.empty() : 0)
         .u32(0);
     reply.bytes(question);
-    if (answers) {
-      reply.u16(0xc00c).u16(type).u16(1).u32(60).prefixed(2, (type == 1 ? address : *ipv6).raw());
+    if (answers && !alias.empty()) {
+      reply.u16(0xc00c).u16(5).u16(1).u32(60).prefixed(2, alias);
+    }
+    for (int copy = 0; answers && copy < copies; ++copy) {
+      reply.bytes(alias.empty() ? Bytes{0xc0, 0x0c} : alias);
+      reply.u16(type).u16(1).u32(60).prefixed(2, (type == 1 ? address : *ipv6).raw());
     }
     sendto(server.get(), reply.view().data(), reply.size(), 0, &from.any, size);
   }
@@ -83,6 +87,8 @@ struct ResolverTest : testing::Test {
   std::optional<int> aaaa_code = 0;
   std::optional<IpAddress> ipv6;
   int lost_a_questions = 0;
+  Bytes alias;
+  int copies = 1;
   Poller poller;
   Resolver resolver{poller};
 };
@@ -176,6 +182,32 @@ TEST_F(ResolverTest, AbandonedLookupsMakeRoomForThoseThatAreWanted) {
   EXPECT_EQ(wait_for(earlier), std::vector{address});
 }
 
+TEST_F(ResolverTest, AnAliasMayHaveAnyName) {
+  alias = {1, '*', 3, 'c', 'd', 'n', 0};
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  EXPECT_EQ(wait_for(asker), std::vector{address});
+}
+
+TEST_F(ResolverTest, OnlyTheFirstAddressesOfALongAnswerAreRead) {
+  copies = 29;
+  Asker asker;
+  asker.lookup = resolver.resolve("known.example", asker);
+  EXPECT_EQ(wait_for(asker), std::vector(16, address));
+}
+
+TEST_F(ResolverTest, AKeptAnswerDoesNotVouchForAServerThatHasGone) {
+  std::array<Asker, 3> askers;
+  askers[0].lookup = resolver.resolve("known.example", askers[0]);
+  wait_for(askers[0]);
+  server = Descriptor();
+  askers[1].lookup = resolver.resolve("known.test", askers[1]);
+  wait_for(askers[1]);
+  askers[2].lookup = resolver.resolve("known.example", askers[2]);
+  wait_for(askers[2]);
+  EXPECT_TRUE(askers[2].has_failed);
+}
+
 TEST_F(ResolverTest, AnUnknownNameGetsAnEmptyAnswer) {
   Asker asker;
   asker.lookup = resolver.resolve("missing.example", asker);
@@ -210,6 +242,10 @@ TEST_F(ResolverTest, FollowsTheSystemsFileWithNoReload) {
     Asker after;
     after.lookup = resolver.resolve("known.example", after);
     EXPECT_EQ(wait_for(after), std::vector{address});
+    std::ofstream("/etc/hosts") << "198.18.0.7 listed.example\n";
+    Asker listed;
+    listed.lookup = resolver.resolve("listed.example", listed);
+    EXPECT_EQ(wait_for(listed), std::vector{address});
   }).join();
 }
 

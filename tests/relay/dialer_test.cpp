@@ -110,13 +110,19 @@ TEST_F(DialerTest, ReportsTheLastFailure) {
 TEST_F(DialerTest, GivesUpOnASilentResolver) {
   dial("slow.example");
   timers.run(now + 1min);
-  EXPECT_EQ(state, State::kOwnFailure);
+  EXPECT_EQ(state, State::kUnresolved);
   EXPECT_EQ(egress.queries[0].listener, nullptr);
 }
 
 TEST_F(DialerTest, ALookupThatFailsSaysNothingOfTheName) {
   dial("site.example");
   egress.queries[0].listener->handle_no_answer(now);
+  EXPECT_EQ(state, State::kUnresolved);
+}
+
+TEST_F(DialerTest, ALookupThatCannotStartIsTheRelaysFailure) {
+  dial("site.example");
+  egress.queries[0].listener->handle_shortage(now);
   EXPECT_EQ(state, State::kOwnFailure);
 }
 

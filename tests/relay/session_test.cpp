@@ -76,7 +76,8 @@ TEST_F(SessionTest, OneNameWhoseServersAreDeadDoesNot) {
   probes().at(0)->become(Socket::State::kOpen, now);
   egress.queries.at(1).answer({"198.18.4.1"}, now);
   go_on(100ms);
-  EXPECT_EQ(client->ending(id), Ending::kOverLimit);
+  EXPECT_EQ(client->ending(id), Ending::kUnknownHost);
+  EXPECT_EQ(context.stats.own_failures, 0);
   go_on(10s);
   EXPECT_EQ(context.uplink.outage(), Outage::kNone);
 }

@@ -1,3 +1,3 @@
 if(REFRACT_STATION)
-  refract_library(io_relay refract_relay refract_io_station PkgConfig::cares mimalloc)
+  refract_library(io_relay refract_relay refract_io_station PkgConfig::cares resolv mimalloc)
 endif()

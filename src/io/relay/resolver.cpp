@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_join.h>
+#include <arpa/nameser.h>
+#include <netdb.h>
 
 #include "io/relay/descriptor_limit.hpp"
+#include "io/relay/dns_answer.hpp"
 #include "io/station/boot_clock.hpp"
-#include "io/station/socket_address.hpp"
 
 namespace refract::io {
 namespace {
@@ -32,16 +34,15 @@ void check(int status) {
   }
 }
 
-void add_addresses(const ares_addrinfo& answer, std::vector<IpAddress>& addresses) {
-  for (const ares_addrinfo_node* node = answer.nodes; node != nullptr; node = node->ai_next) {
-    SocketAddress address;
-    std::memcpy(&address.any, node->ai_addr, std::min<size_t>(node->ai_addrlen, sizeof address));
-    // IPv4 first, and each family in the server's order.
-    const IpAddress next = address.endpoint().address;
-    addresses.insert(
-        next.is_v4() ? std::ranges::find_if_not(addresses, &IpAddress::is_v4) : addresses.end(),
-        next);
+std::optional<IpAddress> in_hosts_file(ares_channel channel, const std::string& name, int family) {
+  hostent* host = nullptr;
+  if (ares_gethostbyname_file(channel, name.c_str(), family, &host) != ARES_SUCCESS) {
+    return std::nullopt;
   }
+  const auto address =
+      IpAddress::from_bytes(as_bytes(std::string_view(host->h_addr_list[0], host->h_length)));
+  ares_free_hostent(host);
+  return address;
 }
 
 }  // namespace
@@ -53,18 +54,20 @@ class Resolver::Waiter final : public relay::Lookup {
       : listener_(listener), list_(&list), place_(list.insert(list.end(), this)) {}
   ~Waiter() override { leave(); }
 
-  void answer(const Answer& addresses, Waiters& answered) {
-    addresses_ = addresses;
+  void answer(const Answer& given, Waiters& answered) {
+    answer_ = given;
     answered.splice(answered.end(), *std::exchange(list_, &answered), place_);
   }
 
   void deliver(Instant now) {
     leave();
-    const auto addresses = std::move(addresses_);
-    if (addresses) {
-      listener_.handle_addresses(*addresses, now);
-    } else {
+    const Answer given = std::move(answer_);
+    if (given.kind == Answer::Kind::kAddresses) {
+      listener_.handle_addresses(given.addresses, now);
+    } else if (given.kind == Answer::Kind::kUnanswered) {
       listener_.handle_no_answer(now);
+    } else {
+      listener_.handle_shortage(now);
     }
   }
 
@@ -78,7 +81,7 @@ class Resolver::Waiter final : public relay::Lookup {
   Listener& listener_;
   Waiters* list_;
   Waiters::iterator place_;
-  Answer addresses_;
+  Answer answer_;
 };
 
 // c-ares sends all of a channel's open queries from one port, and closes it when they are over. So
@@ -168,7 +171,7 @@ std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
                                                  relay::Lookup::Listener& listener) {
   const std::string key(name);
   Name& entry = names_[key];
-  if (entry.expires <= boot_now()) {
+  if (entry.expires <= std::max(boot_now(), failed_at_ + kAnswerLife)) {
     if (queries_.size() >= kMostQueries && !drop_unwanted()) {
       return std::make_unique<Waiter>(listener, answered_);
     }
@@ -184,7 +187,7 @@ std::unique_ptr<relay::Lookup> Resolver::resolve(std::string_view name,
   }
   auto waiter = std::make_unique<Waiter>(listener, entry.waiters);
   if (entry.expires != kNever) {
-    waiter->answer(entry.addresses, answered_);
+    waiter->answer({Answer::Kind::kAddresses, entry.addresses}, answered_);
   }
   return waiter;
 }
@@ -194,11 +197,13 @@ void Resolver::ask(Query& query) {
   query.open = 2;
   query.is_unanswered = false;
   query.due = kNever;
-  for (const int family : {AF_INET, AF_INET6}) {
-    const ares_addrinfo_hints hints{
-        .ai_flags = ARES_AI_NOSORT, .ai_family = family, .ai_socktype = SOCK_STREAM};
-    ares_getaddrinfo(query.channel.get(), query.text.c_str(), nullptr, &hints, handle_answer,
-                     &query);
+  for (const auto& [family, type] : {std::pair{AF_INET, ns_t_a}, {AF_INET6, ns_t_aaaa}}) {
+    if (const auto listed = in_hosts_file(query.channel.get(), query.text, family)) {
+      query.handle_addresses(std::vector{*listed});
+    } else {
+      // c-ares's own parser refuses some aliases, and takes 20 ms for a long answer.
+      ares_query(query.channel.get(), query.text.c_str(), ns_c_in, type, handle_answer, &query);
+    }
   }
 }
 
@@ -232,20 +237,29 @@ bool Resolver::drop_unwanted() {
   return true;
 }
 
-void Resolver::handle_answer(void* query, int status, int /*timeouts*/, ares_addrinfo* answer) {
-  Query& self = *static_cast<Query*>(query);
+void Resolver::handle_answer(void* query, int status, int /*timeouts*/, unsigned char* answer,
+                             int size) {
+  std::optional<std::vector<IpAddress>> found;
   if (status == ARES_SUCCESS) {
-    add_addresses(*answer, self.addresses);
-    ares_freeaddrinfo(answer);
-  } else if (std::ranges::count(kNoSuchName, status) == 0) {
-    self.is_unanswered = true;
+    found = addresses_in(MutableBytes(answer, size));
+  } else if (std::ranges::count(kNoSuchName, status) > 0) {
+    found.emplace();
   }
-  if (--self.open == 0) {
-    self.due = Instant();
-  } else if (!self.addresses.empty()) {
-    self.due = boot_now() + (self.addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
+  static_cast<Query*>(query)->handle_addresses(found);
+}
+
+void Resolver::Query::handle_addresses(const std::optional<std::vector<IpAddress>>& found) {
+  if (found) {
+    addresses.insert(addresses.end(), found->begin(), found->end());
+    std::ranges::stable_partition(addresses, &IpAddress::is_v4);
   }
-  self.resolver.next_due_ = std::min(self.resolver.next_due_, self.due);
+  is_unanswered |= !found;
+  if (--open == 0) {
+    due = Instant();
+  } else if (!addresses.empty()) {
+    due = boot_now() + (addresses.front().is_v4() ? kWaitForIpv6 : kWaitForIpv4);
+  }
+  resolver.next_due_ = std::min(resolver.next_due_, due);
 }
 
 void Resolver::finish_queries(Instant now) {
@@ -256,9 +270,14 @@ void Resolver::finish_queries(Instant now) {
     Name& name = *std::exchange(query.name, nullptr);
     name.addresses = query.addresses;
     name.expires = now + (name.addresses.empty() || names_.size() > kMostNames ? 0s : kAnswerLife);
+    Answer answer{Answer::Kind::kAddresses, name.addresses};
+    if (name.addresses.empty() && query.is_unanswered) {
+      answer.kind =
+          has_descriptor_for_users() ? Answer::Kind::kUnanswered : Answer::Kind::kNotAsked;
+      failed_at_ = now;
+    }
     while (!name.waiters.empty()) {
-      name.waiters.front()->answer(
-          name.addresses.empty() && query.is_unanswered ? Answer() : name.addresses, answered_);
+      name.waiters.front()->answer(answer, answered_);
     }
     query.due = kNever;
     if (query.open > 0 && query.channel.queries == 1) {

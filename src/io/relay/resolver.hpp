@@ -34,8 +34,12 @@ class Resolver final {
   class Channel;
   class Waiter;
   using Waiters = std::list<Waiter*>;
-  // Nothing if no server has said whether the name exists.
-  using Answer = std::optional<std::vector<IpAddress>>;
+  struct Answer {
+    enum class Kind : uint8_t { kNotAsked, kUnanswered, kAddresses };
+
+    Kind kind = Kind::kNotAsked;
+    std::vector<IpAddress> addresses;
+  };
 
   struct Name {
     std::vector<IpAddress> addresses;
@@ -59,12 +63,14 @@ class Resolver final {
     Instant due = kNever;
 
     [[nodiscard]] bool is_wanted() const { return name != nullptr && !name->waiters.empty(); }
+    // Of one family. Nothing if no server has said whether it has any.
+    void handle_addresses(const std::optional<std::vector<IpAddress>>& found);
   };
 
   static void ask(Query& query);
   // False if most queries are wanted.
   bool drop_unwanted();
-  static void handle_answer(void* query, int status, int timeouts, ares_addrinfo* answer);
+  static void handle_answer(void* query, int status, int timeouts, unsigned char* answer, int size);
   void outdate_channels();
   Channel& free_channel();
   void finish_queries(Instant now);
@@ -76,6 +82,8 @@ class Resolver final {
   std::list<Query> queries_;
   Waiters answered_;
   Instant next_due_ = kNever;
+  // When a query last went unanswered. Older answers would hide a dead server.
+  Instant failed_at_ = Instant::min();
   Instant next_tick_;
   Instant servers_expire_;
 };

@@ -64,16 +64,20 @@ void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now)
   listener_.handle_socket(now);
 }
 
-void Dialer::handle_no_answer(Instant now) {
+void Dialer::handle_no_answer(Instant now) { fail_lookup(State::kUnresolved, now); }
+
+void Dialer::handle_shortage(Instant now) { fail_lookup(State::kOwnFailure, now); }
+
+void Dialer::fail_lookup(State state, Instant now) {
   lookup_.reset();
-  finish(State::kOwnFailure);
+  finish(state);
   listener_.handle_socket(now);
 }
 
 void Dialer::handle_timer(Instant now) {
   if (lookup_) {
     lookup_.reset();
-    finish(State::kOwnFailure);
+    finish(State::kUnresolved);
   } else if (const Instant before = last_started_;
              advance(now) == State::kDialing && last_started_ == before) {
     // A busy shard may not yet have come round to an answer, so that was looked for first.

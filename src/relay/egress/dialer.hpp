@@ -22,7 +22,9 @@ class Dialer final : private Lookup::Listener, private Timed {
     kUnknownName,
     kRefused,
     kUnreachable,
-    // The relay lacked a port, a descriptor, a route or an answer from its resolver.
+    // No answer came for the name. Either its own servers or the relay's resolver are at fault.
+    kUnresolved,
+    // The relay lacked a port, a descriptor, a route or a resolver.
     kOwnFailure,
     // It can serve nobody, and the stream should go to another.
     kCutOff,
@@ -50,6 +52,8 @@ class Dialer final : private Lookup::Listener, private Timed {
  private:
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_no_answer(Instant now) override;
+  void handle_shortage(Instant now) override;
+  void fail_lookup(State state, Instant now);
   void handle_timer(Instant now) override;
   void choose(std::span<const IpAddress> addresses, Instant now);
   void try_next(Instant now);

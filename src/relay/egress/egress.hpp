@@ -58,10 +58,12 @@ class Lookup {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Empty if the name has none. In either call the listener may destroy the lookup.
+    // Empty if the name has none. In any of these calls the listener may destroy the lookup.
     virtual void handle_addresses(std::span<const IpAddress> addresses, Instant now) = 0;
-    // No server has said whether the name exists, or none could be asked.
+    // No server has said whether the name exists.
     virtual void handle_no_answer(Instant now) = 0;
+    // The relay lacked the means to ask.
+    virtual void handle_shortage(Instant now) { handle_no_answer(now); }
   };
 
   virtual ~Lookup() = default;

@@ -17,6 +17,7 @@ Ending ending_of(Dialer::State failure) {
     case Dialer::State::kForbidden:
       return Ending::kForbidden;
     case Dialer::State::kUnknownName:
+    case Dialer::State::kUnresolved:
       return Ending::kUnknownHost;
     case Dialer::State::kRefused:
       return Ending::kRefused;
