@@ -13,6 +13,7 @@ Counts = dict[str, int]
 # The other three kinds take turns with power losses and long cuts, and so make those rarer.
 CORE_FAULTS = ("kill-relay,pause-relay,cut-relay,kill-tap,pause-tap,cut-tap,wipe-tap,power-tap,"
                "long-cut-tap,reroute,freeze,reset,alter")
+TIMING_FAULTS = f"{CORE_FAULTS},cut-pair,change-fleet,unplug-tap,slow-tap,stop-relay,stop-tap"
 
 
 def simulate(*arguments: object, program: Path = BIN / "refract-sim",
@@ -54,8 +55,6 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
           for name, count in section(counts, "counted apart").items()),
         *(Figure(f"{title}: deaths, {name}", count)
           for name, count in section(counts, "deaths").items()),
-        *(Figure(f"{title}: broken at a fence, {name}", count)
-          for name, count in section(counts, "broken at a fence").items()),
         *_marks_of_loss(title, counts),
         *(Figure(f"{title}: {name}", count) for name, count in section(counts, "flaw").items()),
         Figure(f"{title}: flawed flows", counts.get("flows: flawed", 0), at_most=0),
@@ -75,7 +74,8 @@ def main() -> bool:
     campaigns = {"lone faults": simulate(*common, "--lone"), "overlapping": simulate(*common),
                  "13 kinds, lone": simulate(*common, "--faults", CORE_FAULTS, "--lone"),
                  "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS),
-                 "leases": simulate(*common, "--leases", "--drift", 0.0002)}
+                 "slow taps and clocks": simulate(*common, "--faults", TIMING_FAULTS,
+                                                  "--drift", 0.0002)}
     handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
         *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),

@@ -37,8 +37,6 @@ decoy_interface = "{east}"
 backplane_interface = "backplane"
 max_flows = {max_flows}
 checkers = {checkers}
-# It then notes connections, as a tap among others does.
-lease = "fencing"
 [[relay]]
 name = "{relay.name}"
 id = 2

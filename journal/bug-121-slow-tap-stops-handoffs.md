@@ -11,6 +11,6 @@ drop ordinary flows. What has changed is that a tap whose answers take over 80 m
 flow, and has had the same inputs as if the flow were ordinary. The route may move onto T at t, and P3 makes T pass the decoy's packet. A lease does not help: T would have to stop passing the decoys' packets when its lease ran out,
 which breaks P3 at every cut of the backplane, and until then the relay must wait all the same. So P1, P3 and service beside a slow tap exclude one another.
 
-**Fix.** [Leases](tap-leases.md) give up a little of P3 instead, in groups of three taps or more whose operator has stated that the link is in series with no other.
+**Tried.** [Leases](tap-leases.md) gave up a little of P3 instead. They were [removed](no-leases.md), so a slow tap again stops its group's handoffs.
 
-**Tests.** `HandoffTest.ATapWhoseAnswersComeTooLateIsNamed`, `LeavingOut.OneSlowTapStopsNoHandoff` and `Leases.HandoffsGoOnBesideATapThatIsDeadCutOffOrSlow`.
+**Tests.** `HandoffTest.ATapWhoseAnswersComeTooLateIsNamed`, `HandoffTest.NoFlowIsClaimedWithoutTheWatchOfASlowTap` and `SilentTap.StreamsWaitForATapThatIsDeadCutOffOrSlow`.

@@ -1,5 +1,7 @@
 # Bug 650: a tap that was left out let a newly listed decoy be heard
 
+**It ended with the [removal of leases](no-leases.md).** All but the tests below describes 0.5.0.
+
 **Found by** a reviewer (a model) who read the [leases](tap-leases.md). No release had it. The simulator and the model never change the list of decoys.
 
 **Cause.** A fence holds back only the decoys that its own tap has listed. A tap refuses the watch for any other, but one that is left out gets no watch.
@@ -16,4 +18,4 @@ A shard leaves a tap out only if some reply says so. Other decoys are served as 
 | `refractctl` refuses the change | It does not cover files that are copied by hand, and surveys would fail. |
 | A shard remembers for which decoys each tap has taken a watch | It would serve nothing after a restart, and never a decoy that is seldom used. |
 
-**Tests.** `Leases.ASilentTapIsCountedOnToFenceOnlyTheDecoysThatItHasListed` and `LeavingOut.IsNotForADecoyThatTheTapMayNotList`.
+**Tests.** `Readiness.ATapThatHasMissedADecoyLetsNoFlowOfItBeTakenOver`.

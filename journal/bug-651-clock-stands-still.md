@@ -1,4 +1,6 @@
-# Bug 651: a lease outlasts a clock that stands still (mended, but for a tap's first packets)
+# Bug 651: a lease outlasts a clock that stands still
+
+**It ended with the [removal of leases](no-leases.md).** All but the tests below describes 0.5.0.
 
 **Found by** a reviewer (a model) who read the [leases](tap-leases.md). It needs a tap that may be left out.
 
@@ -45,5 +47,4 @@ The woken tap also takes its older entries for younger than they are. If a flow'
 
 Only a clock outside the paused machine would tell the runs apart. A card that is passed through has one, and Linux 6.3 lets XDP read its stamp for some drivers. Virtual cards have none, so that was not built.
 
-**Tests.** `Leases.ATapWhoseClockStoodStillIsFencedByTheFirstPing`, `Leases.ATapThatWakesWithAnOldLeaseLearnsOfIt`, `Leases.ARelayWhoseClockStoodStillDisplacesNoLaterFlow`, `LeavingOut.TakesNoWordThatRanOut*` and the simulator's faults `stop-tap` and `stop-relay`.
-`Leases.NoDecoyIsHeardAtATapWhoseClockStoodStill` is expected to fail.
+**Tests.** `SilentTap.LetsNoDecoyBeHeardAfterItsClockStoodStill`, `SilentTap.ARelayWhoseClockStoodStillDisplacesNoLaterFlow` and `SilentTap.MayBePausedWithItsClock`.

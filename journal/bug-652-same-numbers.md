@@ -1,4 +1,6 @@
-# Bug 652: an earlier connection's note opens a fence (open for an exact match)
+# Bug 652: an earlier connection's note opens a fence
+
+**It ended with the [removal of leases](no-leases.md).** All but the tests below describes 0.5.0.
 
 **Found by** the author of the [leases](tap-leases.md), as the clause `same-numbers`, and shown by a reviewer (a model). A tap that is waited for has the watch, and no such fault.
 
@@ -33,4 +35,4 @@ The relay cannot avoid such flows, since the earlier connection may have begun a
 
 Bugs [215](bug-215-forged-syn-at-a-watching-tap.md) and [32](bug-032-decoy-outlives-entry.md) hold at a tap that is left out for the same reason: a forged SYN there equals a new connection's.
 
-**Tests.** `Leases.AfterAPauseANoteOpensTheFenceOnlyAtTheVeryByte`, `Leases.AConnectionThatEndedOnTheLinkOpensNoFenceOnceItsNumbersHaveComeRound`, and `Leases.NoDecoyIsHeardOnAFlowWithAnEarlierConnectionsNumbers`, expected to fail.
+**Tests.** `SilentTap.LetsNoDecoyBeHeardOnAFlowWithAnEarlierConnectionsNumbers`.

@@ -57,7 +57,7 @@ The [changelog](../CHANGELOG.md) has the upgrade steps and the changes that most
 - The metric `refract_relay_bound_tunnels` is gone, and `drain` waits for no idle tunnel.
 - A site that sets no cookie can be a decoy, with the default persona. With `libcurl`, whose requests are short, it needs 114 bytes of cookies, where it needed 222.
 - **A group of three taps or more outlives one that is dead, slow or cut off.** Handoffs go on after 2 s, once all nodes are upgraded and you have run `refractctl tap confirm NAME --not-in-series`.
-  [The price](../docs/silent-taps.md#what-it-costs): connections to listed decoys stall if their route moves onto that tap. Without the statement nothing changes. `status` ends with the rule that holds for each tap.
+  [The price](no-leases.md): connections to listed decoys stall if their route moves onto that tap. Without the statement nothing changes. `status` ends with the rule that holds for each tap.
 - **A tap that you add only observes until you state that the carrier filters forged sources.** Add `--source-filter` to `tap add` in your scripts, or run `tap confirm NAME --source-filter`. Taps that are listed already stay in service.
 - A full relay or backplane now [rations pages](../docs/overload.md#seats) in place of refusing users and flows. Watch `refract_relay_tunnels_in_line`.
   Control messages carry DSCP 46: have the backplane send that first, but only once all relays are upgraded. With few users, only the first eight shards of a route group get any.

@@ -1,5 +1,7 @@
 # Leaving out a silent tap by leases
 
+Leases have been [removed](no-leases.md). The code, models and guide that this names are in f41f8b92 (0.5.0).
+
 ## Problem
 
 One dead, slow or cut-off tap stopped its whole route group until the operator removed it ([bug 121](bug-121-slow-tap-stops-handoffs.md), [bug 159](bug-159-absent-tap-stopped-handoffs.md)). To go on without it lets the decoy be heard

@@ -70,13 +70,10 @@ def _text(plan: Plan, persona: str) -> str:
     lines += _table("[station]", keys=[1], persona=persona, roots="ca.pem")
     lines += _table("[egress]", allow=[f"{origin.ipv4}/32", f"{origin.ipv6}/128"],
                     resolvers=[f"{origin.ipv4}:53"])
-    prefixes = {tap.name: plan.prefixes(tap) for tap in plan.taps}
     for number, tap in enumerate(plan.taps, 1):
-        group = [each for each in plan.taps if prefixes[each.name] == prefixes[tap.name]]
         lines += _node("[[tap]]", tap, number, client_interface=TAP_WEST, decoy_interface=TAP_EAST,
                        backplane_interface=BACKPLANE_INTERFACE, max_flows=plan.options.tap_flows,
-                       clients=prefixes[tap.name], source_filter=True, not_in_series=True,
-                       lease="leaving_out" if 3 <= len(group) <= 64 else "none")
+                       clients=plan.prefixes(tap), source_filter=True)
     for number, relay in enumerate(plan.relays, 1 + len(plan.taps)):
         lines += _node("[[relay]]", relay, number, shards=plan.options.shards)
         lines += plan.options.relay_settings

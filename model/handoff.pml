@@ -7,10 +7,9 @@
 
 #define answered(t) \
   (watch_answer[t] == EARLY || (!with(WATCH_FIRST) && watch_answer[t] == LATE) || \
-   (!with(EVERY_TAP) && watch_answer[t] == 0) || is_left_out(t))
+   (!with(EVERY_TAP) && watch_answer[t] == 0))
 #define is_wiped(t) taps[t].wiped
-#define may_testify(t) \
-  (!alone && (!taps[t].wiped || !with(READY_WITNESS)) && (!fenced(t) || !with(FENCED_WITNESS)))
+#define may_testify(t) (!alone && (!taps[t].wiped || !with(READY_WITNESS)))
 #define gates (gate_answer[0] + gate_answer[1] + gate_answer[2])
 #define first_gate (gate_answer[0] -> 0 : 1)
 #define has_followed(packet) (taps[first_gate].passed_to == packet)
@@ -201,7 +200,12 @@ end:
   :: d_step {
       /* With no witness, the relays tell it. If that is not enough, it waits out the flow. */
       all_taps(is_wiped) && (!has_restarted || !with(TENURE)) ->
-      take_word_of_relays(t);
+      take_notice_of(t, 1);
+      take_notice_of(t, 2);
+      if
+      :: relay <= CLAIMING -> handle_watch(t)
+      :: else
+      fi;
       taps[t].wiped = false
     }
   :: d_step {
@@ -245,40 +249,8 @@ end:
   od
 }
 
-#ifdef LEASES
-#define may_rejoin (is_fenced && !taps[LEASED].wiped && (!word_holds || !with(LEASE_FIRST)))
-
-inline rejoin(witness) {
-  if
-  :: with(REJOIN) -> trust_witness(LEASED, witness)
-  :: else
-  fi;
-  is_fenced = false
-}
-
-proctype Lease() {
-end:
-  do
-  :: d_step { may_lapse && !word_holds -> may_lapse = false; is_fenced = true; word_holds = true }
-  :: d_step {
-      word_holds ->
-      word_holds = false;
-      word_is_unbroken = word_is_unbroken && !with(WORD_HOLDS);
-      is_fenced = is_fenced && with(FENCE_STAYS)
-    }
-  :: d_step { may_rejoin && may_testify(0) -> rejoin(0) }
-  :: d_step { may_rejoin && may_testify(1) -> rejoin(1) }
-  :: d_step {
-      /* With no witness, the relays tell it, as they do a wiped tap. */
-      may_rejoin && !has_restarted -> take_word_of_relays(LEASED); is_fenced = false
-    }
-  od
-}
-#endif
-
 proctype Time() {
   claims_over = true;
-#ifndef LEASES /* expiry and the reuse of ports are searched without them */
 end:
   d_step {
     /* Requests are repeated until every tap has the last of them, and then they die out. */
@@ -291,18 +263,10 @@ end:
     losses = 0;
     own_sent[1] = false; own_sent[2] = false; close_sent[1] = false; close_sent[2] = false
   }
-#endif
 }
 
 init {
   atomic {
-#ifdef LEASES
-    taps[0].saw_syn_ack = true;
-    has_noted = !with(ONE_SYN_ACK);
-    /* Rules 6 and 8 are searched without leases. */
-    offer_is_genuine = true;
-    may_lose_reset = false;
-#else
     /* The SYN-ACK crossed the only tap, or one of three; or was sent again and crossed a second;
      * or has been forgotten. */
     if
@@ -311,11 +275,7 @@ init {
     :: taps[0].saw_syn_ack = true; taps[1].saw_syn_ack = true; route = 1
     :: skip
     fi;
-#endif
     watch_sent = true;
-#ifdef LEASES
-    run Lease();
-#endif
     run Connection(); run Relay(); run Successor(); run Time();
     run Backplane(0); run Lifetime(0);
     if

@@ -45,5 +45,4 @@
 #define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */
 #define WATCH_SPREAD 252   /* assumed: a watch reaches the witness before that tells a wiped tap */
 
-#include "lease_rules.pml"
 #include "switch.pml"

@@ -9,11 +9,7 @@ bool alone; /* tap 0 is the only one that carries this client */
 #define HALF_TICKET 1
 #define TICKET 2
 #define ANSWER 3
-#ifdef LEASES /* to keep its searches short */
-#define MOST_PASSED 1
-#else
 #define MOST_PASSED 3
-#endif
 
 /* A tap's entry. An owner is known by its epoch: 1 for the first relay, 2 for the successor. */
 #define NONE 0
@@ -64,22 +60,6 @@ bool has_restarted; /* a relay has lost its memory */
 bool disowned;
 byte gate = NOBODY;
 byte followed, followed_to; /* its copy of the gate's `passed` and `passed_to` */
-
-#ifdef LEASES
-/* Tap 2 lost its lease before the flow began, and may get it back and lose it again. By
- * lease_votes.pml it has none while a majority's word against it holds. */
-#define LEASED 2
-bool is_fenced = true; /* its lease has had a gap, and it has not caught up since */
-bool word_holds = true;
-bool word_is_unbroken = true; /* since before the flow began */
-bool may_lapse = true;
-bool has_noted; /* it has passed this connection's SYN-ACK, or a packet under its lease */
-#define fenced(t) (t == LEASED && is_fenced)
-#define is_left_out(t) (t == LEASED && (word_is_unbroken || (word_holds && !with(BEGAN_LATER))))
-#else
-#define fenced(t) false
-#define is_left_out(t) false
-#endif
 
 /* The connection. */
 bool finished, offered, offer_is_genuine;

@@ -10,20 +10,6 @@ inline let_through(packet) {
   unflushed = packet
 }
 
-/* For a tap that has no entry for the flow. */
-inline pass_unknown(t, packet) {
-#ifdef LEASES
-  if
-  :: fenced(t) && !has_noted && with(FENCE) -> skip /* the price, to P3 and P4 */
-  :: else ->
-    has_noted = has_noted || (t == LEASED && !is_fenced);
-    let_through(packet)
-  fi
-#else
-  let_through(packet)
-#endif
-}
-
 inline reset_decoy() {
   assert(acted); /* P4: the flow could still turn out plain */
   assert(handed_off || gate_was_wiped); /* or be plain, but for the clause late-owner */
@@ -38,8 +24,7 @@ inline handle_decoy_packet(t, packet) {
   :: taps[t].wiped -> skip /* assumed: a real one forwards if it saw the connection begin */
   :: else ->
     if
-    :: taps[t].phase == NONE -> pass_unknown(t, packet)
-    :: taps[t].phase == RELEASED -> let_through(packet)
+    :: taps[t].phase == NONE || taps[t].phase == RELEASED -> let_through(packet)
     :: taps[t].phase == WATCHED && taps[t].is_gate ->
       taps[t].passed++;
       taps[t].passed_to = (packet > taps[t].passed_to -> packet : taps[t].passed_to);
@@ -79,9 +64,6 @@ inline wipe(t) {
   other_was_wiped = other_was_wiped || (acted && t != gate); /* an earlier wipe loses no notice */
   forget(t);
   taps[t].saw_syn_ack = false;
-#ifdef LEASES
-  has_noted = has_noted && t != LEASED;
-#endif
   taps[t].wiped = true
 }
 
@@ -143,8 +125,7 @@ inline advance(t, to_phase, to_epoch) {
       taps[t].is_gate = taps[t].is_gate || (t == gate && !with(GATE_DIES));
       taps[t].epoch = to_epoch;
       taps[t].used = true
-    :: to_phase == WATCHED && taps[t].phase == NONE && (taps[t].wiped || fenced(t)) ->
-      taps[t].phase = WATCHED
+    :: to_phase == WATCHED && taps[t].phase == NONE && taps[t].wiped -> taps[t].phase = WATCHED
     :: else
     fi
   fi
@@ -180,15 +161,6 @@ inline take_notice_of(t, owner) {
   if
   :: remembers[owner] && with(REPEATED_NOTICES) ->
     handle_notice(t, (close_sent[owner] -> CLOSED : OWNED), owner)
-  :: else
-  fi
-}
-
-inline take_word_of_relays(t) {
-  take_notice_of(t, 1);
-  take_notice_of(t, 2);
-  if
-  :: relay <= CLAIMING -> handle_watch(t)
   :: else
   fi
 }

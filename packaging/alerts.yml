@@ -22,11 +22,6 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.tap }} in time, and leaves its route group plain. If that tap is gone for good, route traffic off its link and run `refractctl tap remove {{ $labels.tap }}`."
-      - alert: RefractTapLeftOut
-        expr: refract_relay_tap_left_out == 1
-        for: 30s
-        annotations:
-          summary: "{{ $labels.instance }} goes on without {{ $labels.tap }}. Keep routes off that tap's link until it is ready."
       - alert: RefractBackplaneTooNarrow
         expr: refract_relay_tap_narrow == 1
         for: 1m

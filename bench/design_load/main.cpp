@@ -13,8 +13,8 @@ namespace refract::design_load {
 namespace {
 
 void run(const Plan& plan) {
-  if (plan.taps < 3 * plan.groups) {
-    throw Error("each route group needs three taps, so that one can be left out");
+  if (plan.taps < 2 * plan.groups) {
+    throw Error("each route group needs two taps, so that routes can avoid one");
   }
   if (plan.outage.first > plan.outage.second || plan.surge.first > plan.surge.second) {
     throw Error("an outage or a surge cannot end before it begins");
@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
   refract::design_load::Plan plan;
   app.add_option("profiles", plan.profiles, "One for each decoy")->required();
   app.add_option("--seed", plan.seed);
-  app.add_option("--taps", plan.taps)->check(CLI::Range(3, 250));
+  app.add_option("--taps", plan.taps)->check(CLI::Range(2, 250));
   app.add_option("--groups", plan.groups)->check(CLI::Range(1U, refract::sim::kMostGroups));
   app.add_option("--relays", plan.relays)->check(CLI::Range(1, 1000));
   app.add_option("--tap-flows", plan.tap_flows)->check(CLI::Range(1000, 10'000'000));

@@ -10,7 +10,7 @@ namespace {
 
 // From the start of a user's client to the first page.
 constexpr Duration kHeadStart = 1s;
-// Before that, taps find their peers and get their leases.
+// Before that, taps find their peers.
 constexpr Instant kFirstPage = sim::Timeline::kStart + 2s + kHeadStart;
 // Many for each thread, and a prime, so that each has users of every kind.
 constexpr size_t kCrowds = 251;
@@ -21,8 +21,7 @@ sim::Station make_station(const Plan& plan) {
                         .taps = plan.taps,
                         .relays = plan.relays,
                         .decoys = 0,
-                        .groups = plan.groups,
-                        .leases = sim::Leases::kAll});
+                        .groups = plan.groups});
   for (config::Tap& tap : station.fleet.taps) {
     tap.max_flows = plan.tap_flows;
   }

@@ -4,7 +4,7 @@ from typing import Any
 
 from bench import users
 from bench.report import Figure
-from lab.promises.verdict import AT_FENCES, TELLS, VIOLATIONS, Verdict
+from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
 
 Row = dict[str, Any]
 
@@ -48,6 +48,5 @@ def promises(verdict: Verdict) -> list[Figure]:
         Figure("new stream after a crash, p99", users.quantile(verdict.recovery_seconds, 0.99),
                "s"),
         *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
-        *(Figure(title, counts[what], at_most=0) for what, title in AT_FENCES.items()),
         Figure("cases that the design does not hide", apart),
     ]

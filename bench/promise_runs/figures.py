@@ -8,7 +8,7 @@ from scipy.stats import beta, fisher_exact
 
 from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import Figure
-from lab.promises.verdict import ALLOWED, AT_FENCES, OTHERS, TELLS, VIOLATIONS
+from lab.promises.verdict import ALLOWED, OTHERS, TELLS, VIOLATIONS
 
 _HANDOFFS_PER_CHECK = 50_000
 # Starts the name of a figure whose target is a time or a rate, which P1 to P4 do not name.
@@ -50,14 +50,12 @@ def _totals(runs: list[Run]) -> list[Figure]:
         *(Figure(f"the links' lateness in the worst lab, {which}",
                  1e3 * max(_samples(runs, f"lateness_{which}")), "ms") for which in ("p99", "max")),
         *(Figure(title, counts[what], at_most=0) for what, title in (VIOLATIONS | TELLS).items()),
-        *(Figure(title, counts[what], at_most=0) for what, title in AT_FENCES.items()),
         Figure("real decoys' flows that the judge says no decoy could have sent",
                counts["tells_of_real_decoys"], at_most=0),
         bound("handoffs", "leak", "rewrite", "old_epoch", "died_without_cause", "unanswered"),
         bound("streams", "corrupt", "lost", "clean_cut", "silent_cut", "long_wait"),
-        bound("fallbacks", "broken_fallback", "unclaimed", "fallbacks_held_at_fence",
-              "fallbacks_broken_at_fence"),
-        bound("ordinary", "harmed", "ordinary_held_at_fence", "ordinary_broken_at_fence"),
+        bound("fallbacks", "broken_fallback", "unclaimed"),
+        bound("ordinary", "harmed"),
         Figure("untapped-route: leaks", counts["not_hidden_leak"],
                at_least=1 if any(run.part == OVERLAPPING for run in runs) else None),
         Figure("untapped-route: other flaws",

@@ -13,7 +13,7 @@ from lab.routes import Conditions, Route, route
 SECOND = 10**9
 NEVER = 2**63
 # A packet that left before a change of route arrives up to this long after it.
-IN_FLIGHT = SECOND // 10
+_IN_FLIGHT = SECOND // 10
 # A flow may die of a cut of 2 s, which its nodes count from the last ping before it.
 _FATAL_CUT = 19 * SECOND // 10
 # A tap closes a flow whose relay it has missed for 4.2 s, which it counts in quarters of a second.
@@ -46,8 +46,8 @@ class History:
         return route(self._record.plan, self._record.conditions[index][1], client, decoy)
 
     def _span(self, start: int, end: int) -> range:
-        return range(max(bisect_right(self._times, start - IN_FLIGHT) - 1, 0),
-                     bisect_right(self._times, end + IN_FLIGHT))
+        return range(max(bisect_right(self._times, start - _IN_FLIGHT) - 1, 0),
+                     bisect_right(self._times, end + _IN_FLIGHT))
 
     def _conditions(self, start: int, end: int) -> list[Conditions]:
         return [self._record.conditions[index][1] for index in self._span(start, end)]
@@ -64,12 +64,12 @@ class History:
     def route_group(self, flow: Row) -> set[str]:
         return {tap.name for tap in self._record.plan.route_group(self.hosts[flow["client_ip"]])}
 
-    def lacked_taps(self, flow: Row, won: Step) -> set[str]:
-        """Those that could carry the flow, and were out of reach from its start to its claim."""
+    def lacked_a_tap(self, flow: Row, won: Step) -> bool:
+        """One that could carry the flow was off the backplane from its start to its claim."""
         span = self._conditions(flow["start_ns"], won.time_ns)
-        return {tap for tap in self.route_group(flow)
-                if all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
-                       for each in span)}
+        return any(all(tap in (*each.cut, *each.unplugged) or each.parted == [tap, won.receiver]
+                       for each in span)
+                   for tap in self.route_group(flow))
 
     def began_untapped(self, flow: Row) -> bool:
         return any(not taps.up for taps in self.routes(flow, flow["start_ns"], flow["start_ns"]))
@@ -110,7 +110,7 @@ class History:
                            if fault.kind == "cut" and fault.host in (won.sender, won.receiver)
                            or (fault.host, fault.peer) == (won.sender, won.receiver)),
                           key=attrgetter("start_ns")):
-            began = cut.start_ns if cut.start_ns > ended + IN_FLIGHT else began
+            began = cut.start_ns if cut.start_ns > ended + _IN_FLIGHT else began
             ended = max(ended, cut.end_ns)
             if ended - began >= _FATAL_CUT and began < end and start < ended:
                 return True
@@ -145,10 +145,10 @@ class History:
     def went_to_failed_relay(self, handoff: Handoff, time_ns: int) -> bool:
         """A client's segment did, so soon after the failure that its tap could not know."""
         owners = [won for won in handoff.owners.values() if won.time_ns < time_ns]
-        sent = [step for step in handoff.stragglers if abs(step.time_ns - time_ns) < IN_FLIGHT]
+        sent = [step for step in handoff.stragglers if abs(step.time_ns - time_ns) < _IN_FLIGHT]
         receivers = {step.receiver for step in sent or sorted(owners)[-1:]}
         return any(fault.host in receivers and fault.host.startswith("relay")
-                   and time_ns - 2 * IN_FLIGHT < fault.start_ns < time_ns + IN_FLIGHT
+                   and time_ns - 2 * _IN_FLIGHT < fault.start_ns < time_ns + _IN_FLIGHT
                    for fault in self._record.faults)
 
     def least_round_trip(self, flow: Row) -> float:

@@ -6,10 +6,9 @@ from operator import itemgetter
 from lab import labels
 from lab.backplane import Handoff, Kind
 from lab.promises.closes import Closes
-from lab.promises.history import IN_FLIGHT, NEVER, SECOND, History, closed, first, key_of
+from lab.promises.history import NEVER, SECOND, History, closed, first, key_of
 from lab.promises.judge_orphans import judge_deposed, judge_orphan
 from lab.promises.judge_packets import count_marks_of_loss, tells
-from lab.promises.leases import Leases
 from lab.promises.record import Record, Row
 from lab.promises.verdict import Verdict
 
@@ -47,14 +46,6 @@ def _lost_its_reset(flow: Row) -> bool:
                 and (flow["server_acknowledged"] == flow["server_sent"] or stalled != NEVER))
 
 
-def _broke_after_its_loss(flow: Row, answered: bool) -> bool:
-    """The decoy's packets were lost before it closed or its client gave up, and in any stall."""
-    lost, stalled = flow["events"]["missing_down"], first(flow, "stalled")
-    client_closed = NEVER if answered else first(flow, "client_alert", "client_fin", "client_rst")
-    return bool(lost[0] < min(client_closed, first(flow, "server_fin", "server_rst"))
-                and (stalled == NEVER or any(-IN_FLIGHT < each - stalled < HUNG for each in lost)))
-
-
 def gap_was_mended(flow: Row) -> bool:
     """The missing bytes came later, or the flow was aborted for want of them."""
     return bool(flow["server_acknowledged"] >= flow["handoff_offset"]
@@ -64,7 +55,6 @@ def gap_was_mended(flow: Row) -> bool:
 class FlowJudge:
     def __init__(self, record: Record, verdict: Verdict) -> None:
         self._record, self._verdict, self._history = record, verdict, History(record)
-        self._leases = Leases(record, self._history)
         self._end = record.totals["end_ns"]
         self._on_ports = defaultdict(list)
         for flow in sorted(record.flows, key=itemgetter("start_ns")):
@@ -160,7 +150,7 @@ class FlowJudge:
         self._verdict.counts["handoffs"] += 1
         self._count_outcome("handoffs", flow)
         self._verdict.counts["moved"] += len(handoff.owners) > 1
-        if not self._leases.allow_handoff(flow, won):
+        if self._history.lacked_a_tap(flow, won):
             self._verdict.note("unwatched", flow)
         broken = {name: first(flow, name) for name in ("leak", "gap", "rewrite") if name in events}
         if self._leaked(flow, handoff):
@@ -182,11 +172,6 @@ class FlowJudge:
         for judge in (judge_orphan, judge_deposed):
             judge(flow, handoff, self._record.faults, self._history, self._verdict)
 
-    def _met_only_fences(self, flow: Row) -> bool:
-        """Nothing was done to it, but that fenced taps dropped packets of its decoy."""
-        return TAMPERING & flow["events"].keys() == {"missing_down"} and all(
-            self._leases.dropped_at_fence(flow, sent) for sent in flow["events"]["missing_down"])
-
     def _judge_fallback(self, flow: Row, answered: bool) -> None:
         """Anything but valid HTTP under the real keys would make the decoy close first."""
         self._verdict.counts["fallbacks"] += 1
@@ -195,10 +180,7 @@ class FlowJudge:
         if (not answered or "forged_to_decoy" in flow["events"]
                 or first(flow, "server_fin", "server_rst", "decoy_reset") < client_closed
                 or self._is_hung(flow)):
-            at_fence = self._met_only_fences(flow) and _broke_after_its_loss(flow, answered)
-            self._verdict.note("fallbacks_broken_at_fence" if at_fence else "broken_fallback", flow)
-        elif self._met_only_fences(flow):
-            self._verdict.note("fallbacks_held_at_fence", flow)
+            self._verdict.note("broken_fallback", flow)
         elif {"missing_up", "missing_down"} & flow["events"].keys():
             self._verdict.note("fallbacks_that_lost_a_packet", flow)
 
@@ -252,10 +234,7 @@ class FlowJudge:
             self._judge_fallback(flow, logged.answered if logged else True)
         else:
             self._verdict.counts["ordinary"] += 1
-            if self._met_only_fences(flow):
-                went_on = flow["last_spoken_ns"] > flow["events"]["missing_down"][-1]
-                self._verdict.note(f"ordinary_{'held' if went_on else 'broken'}_at_fence", flow)
-            elif TAMPERING & flow["events"].keys():
+            if TAMPERING & flow["events"].keys():
                 self._verdict.note("harmed", flow)
             elif found := tells(flow, self._history):
                 self._verdict.note("tells_of_real_decoys", {**flow, "tells": found})

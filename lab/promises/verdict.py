@@ -10,7 +10,7 @@ VIOLATIONS = {
     "gap": "P1: handoffs with a gap in the sequence",
     "rewrite": "P1: flows with two versions of a byte",
     "unclaimed": "P1: flows spoken for without a won claim",
-    "unwatched": "P1: handoffs without a tap that may still have had its lease",
+    "unwatched": "P1: handoffs while a tap of the route group was out of reach",
     "old_epoch": "P1: flows with a packet of a deposed relay",
     "corrupt": "P2: streams with a wrong or repeated byte",
     "lost": "P2: streams lost with no relay crash",
@@ -21,8 +21,6 @@ VIOLATIONS = {
     "unanswered": "P2: dead flows whose segments drew no reset",
     "harmed": "P3: ordinary flows harmed",
     "broken_fallback": "P4: refused flows that did not finish with the decoy",
-    "ordinary_broken_at_fence": "P3 broken at a fence: ordinary flows that never went on",
-    "fallbacks_broken_at_fence": "P4 broken at a fence: refused flows that did not finish",
     "logged": "daemons that logged a user or a destination",
     "direct": "connections from a client straight to the origin",
 }
@@ -34,11 +32,6 @@ TELLS = {
     "spoke_after_reset": "flows sent a socket's packet after a RST",
     "header_break": "flows whose headers no one socket would send",
     "first_packets_lost": "handoffs with a gap where a fault lost their first packets",
-}
-# Breaks that the design accepts to keep P1 (docs/silent-taps.md).
-AT_FENCES = {
-    "ordinary_held_at_fence": "P3 broken at a fence: ordinary flows held back",
-    "fallbacks_held_at_fence": "P4 broken at a fence: refused flows held back",
 }
 # What looks like a violation, and is let off on further evidence by a clause of the fault model.
 ALLOWED = {
@@ -80,7 +73,7 @@ class Verdict:
 
     @property
     def violations(self) -> dict[str, list[Any]]:
-        return {what: self.cases[what] for what in VIOLATIONS | AT_FENCES if self.counts[what]}
+        return {what: self.cases[what] for what in VIOLATIONS if self.counts[what]}
 
     @property
     def tells(self) -> dict[str, list[Any]]:

@@ -20,7 +20,6 @@ struct Options {
   Scenario scenario;
   std::vector<std::string> faults;
   std::string outage;
-  bool leases = false;
   unsigned busy = 10;
   unsigned quiet = 100;
   unsigned fault_gap = 400;
@@ -54,14 +53,11 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--handshakes", scenario.handshakes, "Ordinary ones a second, over all links");
   app.add_option("--busy", options.busy, "Virtual seconds of streams and faults");
   app.add_option("--quiet", options.quiet, "Virtual seconds in which all must then end");
-  app.add_option("--faults", options.faults,
-                 "By default all but stop-tap; slow-tap and stop-relay only with --leases")
+  app.add_option("--faults", options.faults, "By default all but slow-tap, stop-relay and stop-tap")
       ->delimiter(',')
       ->check(CLI::IsMember(names));
   app.add_option("--outage", options.outage, "A fault of the first tap, from the fourth second on")
       ->check(CLI::IsMember({"power-tap", "long-cut-tap", "slow-tap"}));
-  app.add_flag("--leases", options.leases,
-               "Silent taps are left out. With every fourth seed two lie in series, and are not");
   app.add_option("--drift", scenario.drift, "The most that a node's clock runs fast or slow")
       ->check(CLI::Range(0.0, 0.5));
   app.add_option("--fault-gap", options.fault_gap, "Mean milliseconds between faults")
@@ -102,7 +98,7 @@ Scenario scenario_of(const Options& options) {
   scenario.fault_gap = std::chrono::milliseconds(options.fault_gap);
   for (size_t i = 0; i < kFaultNames.size(); ++i) {
     const auto fault = static_cast<Fault>(i);
-    if (options.faults.empty() ? fault < (options.leases ? Fault::kStopTap : Fault::kSlowTap)
+    if (options.faults.empty() ? fault < Fault::kSlowTap
                                : std::ranges::count(options.faults, kFaultNames[i]) > 0) {
       scenario.faults.push_back(fault);
     }
@@ -132,9 +128,6 @@ Scenario scenario_of(const Options& options) {
 using Runs = std::vector<std::pair<std::string, Scenario>>;
 
 Runs random_run(const Options& options, Scenario scenario) {
-  if (options.leases) {
-    scenario.leases = scenario.seed % 4 == 0 ? Leases::kBesideSeries : Leases::kAll;
-  }
   if (options.singly && !scenario.faults.empty()) {
     scenario.faults = {scenario.faults[scenario.seed % scenario.faults.size()]};
   }

@@ -20,7 +20,7 @@ Bytes hello(crypto::Random& random) {
 
 Background::Background(World& world) : world_(world) {
   if (world.scenario.handshakes > 0) {
-    world.timeline.after(world.scenario.fleet_start(), [this] { tick(); });
+    world.timeline.after(kFleetStart, [this] { tick(); });
   }
 }
 

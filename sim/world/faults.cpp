@@ -23,12 +23,10 @@ constexpr Duration kCalm = 1s;
 
 Faults::Faults(World& world) : world_(world) {
   if (!world.scenario.faults.empty()) {
-    world.timeline.after(world.scenario.fleet_start() + 600ms, [this] { draw(); });
+    world.timeline.after(kFleetStart + 600ms, [this] { draw(); });
   }
   if (const auto& outage = world.scenario.outage) {
-    const Strike what{.fault = *outage,
-                      .lasting = world.scenario.busy - kOutageStart,
-                      .ways = world.scenario.outage_ways};
+    const Strike what{.fault = *outage, .lasting = world.scenario.busy - kOutageStart};
     world.timeline.after(kOutageStart, [this, what] { strike_for_long(what, *world_.taps[0]); });
   }
 }
@@ -137,15 +135,13 @@ void Faults::strike(const Strike& what, Connection& connection) {
 
 // One tap at a time, so that users still have a way.
 void Faults::strike_for_long(const Strike& what, TapNode& tap) {
-  const bool moves_routes = what.fault == Fault::kUnplugTap;
-  if (world_.now() < outage_until_ || (moves_routes && world_.now() < routes_held_until_)) {
+  if (world_.now() < outage_until_) {
     return world_.trace("FAULT is left out: an outage lasts");
   }
   const Duration lasting = what.lasting.value_or(world_.dice.between(3s, 12s));
   world_.trace(fmt::format("FAULT lasts {} ms instead", lasting / 1ms));
   outage_until_ = world_.now() + lasting + 1s;
-  if (moves_routes) {
-    routes_held_until_ = outage_until_;
+  if (what.fault == Fault::kUnplugTap) {
     return tap.unplug(lasting);
   }
   if (what.fault == Fault::kTapPowerLoss) {
@@ -200,16 +196,13 @@ void Faults::note_parted(Connection& connection) {
   }
 }
 
-// With leases it may fall into an outage, unless that too moves the routes.
 void Faults::change_fleet(const Strike& what, Duration lasting) {
-  const bool is_alone = world_.scenario.leases == Leases::kNone || world_.scenario.lone;
-  Instant& until = is_alone ? outage_until_ : routes_held_until_;
-  if (world_.now() < until || world_.scenario.taps < 2 * world_.scenario.groups) {
+  if (world_.now() < outage_until_ || world_.scenario.taps < 2 * world_.scenario.groups) {
     return;
   }
-  until = kNever - kRest;
+  outage_until_ = kNever - kRest;
   operator_.change_tap(what.tap, what.observes.value_or(world_.dice.chance(0.3)), lasting,
-                       [this, &until] { until = world_.now(); });
+                       [this] { outage_until_ = world_.now(); });
 }
 
 // The tap cannot offer orphans until then. An owner may fail at any time while that lasts.

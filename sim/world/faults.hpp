@@ -47,7 +47,6 @@ class Faults {
   std::optional<std::pair<backplane::Kind, Fault>> ambush_;
   Instant fault_until_;
   Instant outage_until_;
-  Instant routes_held_until_;
   unsigned flows_to_alter_ = 0;
 };
 

@@ -55,11 +55,6 @@ bool was_owed_a_reset(const Connection& connection, Instant now) {
   return connection.forgotten && connection.met_unready_tap + kStall < now;
 }
 
-// A fence explains nothing once the connection has gone on. Only a tagged flow's reads are known.
-bool ended_at_a_fence(const Connection& connection) {
-  return connection.fenced_at > (connection.tagged ? connection.last_read : connection.last_spoken);
-}
-
 // With the clause held-watch, if that held the decoy back until the client gave up.
 std::string no_page(const Connection& connection, const char* kind) {
   const bool was_held = connection.held_at > connection.last_read;
@@ -323,24 +318,6 @@ void Judge::met_dead_link(Connection& connection) {
   connection.first_met_dead_link = std::min(connection.first_met_dead_link, timeline_.now());
 }
 
-void Judge::fenced(Connection& connection) {
-  if (std::exchange(connection.fenced_at, timeline_.now()) == Instant::min()) {
-    count(connection.handed_off != kNever ? "leases: refracted flows whose decoy a fence silenced"
-          : connection.tagged             ? "broken at a fence: P4, refused flows held back"
-                                          : "broken at a fence: P3, ordinary flows held back");
-  }
-}
-
-void Judge::passed_its_relay_by(Connection& connection, const tcp::Segment& segment) {
-  if (!std::exchange(connection.passed_its_relay_by, true)) {
-    count("leases: refracted flows whose client crossed a fenced tap");
-  }
-  met_dead_link(connection);
-  if (segment.end() != segment.seq) {
-    try_met_dead_link(connection);
-  }
-}
-
 void Judge::try_met_dead_link(Connection& connection) {
   const Instant now = timeline_.now();
   connection.dark_tries.note_dark(connection.last_spoken <= now - kLongestPause, now);
@@ -441,9 +418,6 @@ void Judge::ended(Connection& connection, const Socket& socket) {
     count(fmt::format("ends: {}'s close", owner));
   } else if (refracted && was_owed_a_reset(connection, timeline_.now())) {
     violation("P2 a flow ended in silence that every node had lost", connection);
-  } else if (!refracted && ended_at_a_fence(connection)) {
-    count(connection.tagged ? "broken at a fence: P4, refused flows that got no page"
-                            : "broken at a fence: P3, ordinary flows that got no page");
   } else if (connection.first_met_dead_link != kNever &&
              (!refracted ||
               connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {

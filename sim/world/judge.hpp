@@ -141,9 +141,6 @@ struct Connection {
   // names a violation, and excuses none.
   std::string_view held_by;
   Instant held_at = Instant::min();
-  // When a fenced tap last held back a packet of its decoy's.
-  Instant fenced_at = Instant::min();
-  bool passed_its_relay_by = false;
   // When a dead link or a cut first and last dropped one of its packets.
   Instant outage_from = kNever;
   Instant outage_to = Instant::min();
@@ -220,10 +217,6 @@ class Judge {
   [[nodiscard]] Connection& newest(const FlowKey& key) { return *by_ports_[key].front(); }
   // A packet came to a tap that had lost power, and was not ready again.
   void met_dead_link(Connection& connection);
-  // Its route has moved onto a fenced tap, which has held back a packet of the decoy's.
-  void fenced(Connection& connection);
-  // Or has let a refracted flow's client be heard by the decoy. To the relay that link is dark.
-  void passed_its_relay_by(Connection& connection, const tcp::Segment& segment);
   // A packet that met a dead link was the client's, and had bytes or a FIN.
   void try_met_dead_link(Connection& connection);
   // The backplane has lost one of its packets, or the path from the taps to the client has.

@@ -56,8 +56,6 @@ unsigned Network::draw_tap(unsigned user) {
 Route Network::draw_route(unsigned user, unsigned decoy) {
   const unsigned one = draw_tap(user);
   const unsigned other = draw_tap(user);
-  const bool are_in_series = one != other && may_lie_in_series(world_.scenario, one) &&
-                             may_lie_in_series(world_.scenario, other);
   switch (world_.dice.below(decoy < 2 || world_.scenario.crowd ? 7 : 10)) {
     case 0:
     case 1:
@@ -67,7 +65,7 @@ Route Network::draw_route(unsigned user, unsigned decoy) {
     case 8:
       return {};
     case 9:
-      return are_in_series ? Route{{one, other}, {other, one}} : Route{{one}, {one}};
+      return one != other ? Route{{one, other}, {other, one}} : Route{{one}, {one}};
     default:
       return {{one}, {other}};
   }

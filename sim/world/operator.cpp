@@ -6,24 +6,9 @@
 
 namespace refract::sim {
 
-using config::Lease;
-
-void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const Then& done) {
-  if (observes || world_.scenario.leases == Leases::kNone) {
-    return alter(tap, observes, lasting, done);
-  }
-  world_.judge.count("leases: changes to the list of taps", 2);
-  stop_leaving_out([=, this] {
-    limit_leases(Lease::kNone);
-    alter(tap, false, lasting, [=, this] {
-      raise_leases(Lease::kFencing, [=, this] { raise_leases(Lease::kLeavingOut, done); });
-    });
-  });
-}
-
 // As docs/station.md asks, routes leave a tap before it loses their clients, and return only once
 // it is ready. They stay on one that observes.
-void Operator::alter(unsigned tap, bool observes, Duration lasting, const Then& then) {
+void Operator::change_tap(unsigned tap, bool observes, Duration lasting, const Then& then) {
   config::Tap& listed = world_.station.fleet.taps[tap];
   const config::Tap before = listed;
   if (observes) {
@@ -46,47 +31,14 @@ void Operator::alter(unsigned tap, bool observes, Duration lasting, const Then& 
   });
 }
 
-void Operator::limit_leases(Lease most) {
-  for (size_t i = 0; i < first_taps_.size(); ++i) {
-    world_.station.fleet.taps[i].lease = std::min(first_taps_[i].lease, most);
-  }
-}
-
-// Only the fewest nodes that will do are sure to hear of it: all relays, or half of each group.
-void Operator::stop_leaving_out(const Then& then) {
-  limit_leases(Lease::kFencing);
-  if (world_.dice.chance(0.5) && std::ranges::all_of(world_.relays, &RelayNode::healthy)) {
-    std::ranges::for_each(world_.relays, &RelayNode::reload);
-  } else {
-    for (size_t i = 0; i < world_.taps.size(); ++i) {
-      if (i / world_.scenario.groups % 2 == 0) {
-        world_.taps[i]->reload();
-      }
-    }
-  }
-  deliver();
-  world_.timeline.after(backplane::with_drift(backplane::kLapseWord), then);
-}
-
-void Operator::raise_leases(Lease stage, const Then& then) {
-  world_.timeline.at(taps_have_it_, [=, this] {
-    limit_leases(stage);
-    deliver();
-    then();
-  });
-}
-
 // Now and then a node is seconds late.
 void Operator::deliver() {
   const auto send = [&](const auto& node) {
     const Duration latest = world_.dice.chance(0.1) ? 2s : 20ms;
     const Instant at = world_.now() + world_.dice.between({}, latest);
     world_.timeline.at(at, [&node] { node->reload(); });
-    return at;
   };
-  for (const auto& tap : world_.taps) {
-    taps_have_it_ = std::max(taps_have_it_, send(tap));
-  }
+  std::ranges::for_each(world_.taps, send);
   std::ranges::for_each(world_.relays, send);
 }
 

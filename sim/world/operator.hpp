@@ -12,20 +12,13 @@ class Operator {
   explicit Operator(World& world) : world_(world) {}
 
   // For a while the tap only observes, or has other clients and so is out of its group.
-  void change_tap(unsigned tap, bool observes, Duration lasting, const Then& done);
+  void change_tap(unsigned tap, bool observes, Duration lasting, const Then& then);
 
  private:
-  void alter(unsigned tap, bool observes, Duration lasting, const Then& then);
-  void limit_leases(config::Lease most);
-  void stop_leaving_out(const Then& then);
-  void raise_leases(config::Lease stage, const Then& then);
   void deliver();
   void wait_for(const std::function<bool()>& holds, const Then& then);
 
   World& world_;
-  const std::vector<config::Tap> first_taps_ = world_.station.fleet.taps;
-  // By then every tap has the last change.
-  Instant taps_have_it_;
 };
 
 }  // namespace refract::sim

@@ -113,7 +113,6 @@ void RelayNode::wake() {
     core_->set_wall_time(world_.wall_time());
     if (core_->next_timer() <= now) {
       core_->handle_timer(now);
-      judge_leases();
     }
   };
   auto waiting = std::exchange(waiting_, {});
@@ -154,7 +153,6 @@ void RelayNode::pause(Duration lasting) {
 void RelayNode::stop(Duration lasting) {
   stop_clock(lasting);
   pause(lasting);
-  misled_until_ = paused_until_ + backplane::with_drift(backplane::kLapseWord);
 }
 
 void RelayNode::cut(Duration lasting, Ways ways) {
@@ -174,16 +172,6 @@ void RelayNode::note_absence(Instant until) {
 
 bool RelayNode::healthy() const {
   return core_ && world_.now() > std::max({paused_until_, mute_until, deaf_until});
-}
-
-void RelayNode::judge_leases() {
-  for (size_t i = 0; world_.scenario.leases != Leases::kNone && i < world_.taps.size(); ++i) {
-    if (world_.now() > misled_until_ && core_->can_do_without(1 + i, local_now()) &&
-        world_.taps[i]->has_lease()) {
-      world_.judge.violation("P1 a tap had its lease while a relay could leave it out",
-                             fmt::format("node {}", 1 + i));
-    }
-  }
 }
 
 void RelayNode::conclude() {

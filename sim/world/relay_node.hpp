@@ -26,8 +26,6 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   // Whether it has failed since then in a way that may cost its users their streams.
   [[nodiscard]] bool failed_since(Instant time) const { return failed_until_ >= time; }
   [[nodiscard]] bool dying() const { return dying_; }
-  // No tap that it leaves out may have a lease.
-  void judge_leases();
   void conclude();
 
  private:
@@ -51,8 +49,6 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   std::optional<relay::Shard> core_;
   Alarm alarm_;
   Instant paused_until_;
-  // Until then it may have words that its clock has outlasted, though it acts on none.
-  Instant misled_until_;
   Instant away_from_;
   Instant away_until_;
   Instant failed_until_;

@@ -104,13 +104,8 @@ enum class Plant : uint8_t {
   kCleanCrash,
 };
 
-// What the operator has stated of the taps' links.
-enum class Leases : uint8_t {
-  kNone,  // Nothing, and any two may lie in series.
-  kAll,   // None lies in series.
-  // The last two taps of each group may, and the others do not.
-  kBesideSeries,
-};
+// Taps start empty, and take this long to find their peers.
+inline constexpr Duration kFleetStart = 400ms;
 
 // What the station can carry. Zero is no limit.
 struct Capacity {
@@ -144,9 +139,6 @@ struct Scenario {
     return !faults.empty() || outage || (script && !script->acts.empty());
   }
 
-  // Taps start empty, and take this long to find their peers, and to get their leases.
-  [[nodiscard]] Duration fleet_start() const { return leases == Leases::kNone ? 400ms : 1100ms; }
-
   uint64_t seed = 1;
   unsigned taps = 3;
   unsigned relays = 3;
@@ -154,7 +146,6 @@ struct Scenario {
   unsigned decoys = 4;
   // The taps are split into this many route groups, each with its own client prefix.
   unsigned groups = 1;
-  Leases leases = Leases::kNone;
   // The most by which a node's clock runs fast or slow, as a share.
   double drift = 0;
   // For how long users start streams and faults strike, and how long everything then has to end.
@@ -177,8 +168,6 @@ struct Scenario {
   Duration fault_gap = 400ms;
   // It strikes the first tap at kOutageStart, and lasts for as long as users are busy.
   std::optional<Fault> outage;
-  // What it loses, if it is a cut. If left open, that is drawn.
-  std::optional<Ways> outage_ways;
   // No fault begins until the fleet has got over the last.
   bool lone = false;
   // The most that a client's link, a decoy's, and the backplane lose.

@@ -83,11 +83,6 @@ unsigned number_of(const IpAddress& address) {
   return Reader(ByteView(address.bytes).last(kNumberSize)).u24();
 }
 
-bool may_lie_in_series(const Scenario& scenario, unsigned tap) {
-  return scenario.leases == Leases::kNone ||
-         (scenario.leases != Leases::kAll && tap + 2 * scenario.groups >= scenario.taps);
-}
-
 Station::Station(const Scenario& scenario) {
   crypto::Random random(scenario.seed);
   tap_keys = {random.key(), {{kKeyId, random.key()}}};
@@ -109,10 +104,6 @@ Station::Station(const Scenario& scenario) {
                                                           : 80 * (scenario.busy / 1s);
     tap.max_flows =
         (scenario.script ? 200 : 2000) + flows_of_a_user * scenario.users / scenario.groups;
-    const bool has_two_peers = i % scenario.groups + 2 * scenario.groups < scenario.taps;
-    tap.not_in_series = scenario.leases == Leases::kBesideSeries ? !may_lie_in_series(scenario, i)
-                                                                 : scenario.leases != Leases::kNone;
-    tap.lease = tap.not_in_series && has_two_peers ? config::Lease::kLeavingOut : tap.lease;
     if (scenario.crowd) {
       // Most of a crowd waits, and a table takes kilobytes for each flow.
       tap.max_flows = 20'000 + 25 * scenario.users;

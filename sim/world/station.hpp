@@ -18,8 +18,6 @@ IpAddress decoy_address(unsigned decoy, bool v4);
 IpAddress origin_address(unsigned stream);
 unsigned number_of(const IpAddress& address);
 
-bool may_lie_in_series(const Scenario& scenario, unsigned tap);
-
 // What an operator would have made for a scenario: the fleet, its keys, profiles and bundle.
 struct Station {
   struct Site {

@@ -5,7 +5,6 @@
 #include "sim/world/faults.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/relay_node.hpp"
-#include "tap/path/lease.hpp"
 #include "tap/path/tables.hpp"
 
 namespace refract::sim {
@@ -18,8 +17,6 @@ constexpr size_t kEthernetSize = 14;
 constexpr Duration kLongestCatchUp = 60s;
 // A loss of carrier that is no cause for any flow's death.
 constexpr Duration kBriefLoss = 1s;
-// By then some shard's ping has reached a tap that has woken.
-constexpr Duration kUntilTold = 2 * backplane::kPingInterval;
 
 Bytes in_ethernet(ByteView packet) {
   Writer frame;
@@ -59,17 +56,8 @@ void TapNode::boot() {
 
 bool TapNode::has_caught_up() const { return core_ && core_->tables().shared->ready; }
 
-bool TapNode::has_lease() const {
-  return core_ && world_.now() > misled_until_ &&
-         tap::has_lease(*core_->tables().shared, local_now());
-}
-
-bool TapNode::is_fenced() const {
-  return has_caught_up() && tap::is_fenced(*core_->tables().shared, local_now());
-}
-
 bool TapNode::would_pass(const Connection& connection) const {
-  if (!has_lease() || !is_ready() || is_fenced() ||
+  if (!is_ready() ||
       !world_.network->may_route(number_of(connection.id.key.client.address), number_)) {
     return false;
   }
@@ -101,7 +89,6 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (!has_link()) {
     return note_loss();
   }
-  const uint64_t fenced = core_->counters()[tap::Count::kFenced];
   core_->handle_frame(from, in_ethernet(packet), local_now());
 
   const std::pair unchanged{onward, to_bytes(packet)};
@@ -114,16 +101,10 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   if (connection == nullptr) {
     return settle();
   }
-  if (from == Side::kClient && connection->handed_off != kNever && is_fenced() &&
-      forwarded_ == std::vector{unchanged}) {
-    world_.judge.passed_its_relay_by(*connection, *segment);
-  }
   if (from == Side::kDecoy && forwarded_.empty()) {
     note_held(*connection);
   }
-  const bool takes_notes =
-      !has_caught_up() || is_fenced() || core_->tables().shared->lease.is_needed;
-  if (takes_notes && from == Side::kDecoy &&
+  if (!has_caught_up() && from == Side::kDecoy &&
       (segment->has(tcp::kSyn) ||
        (segment->has(tcp::kAck) && forwarded_ == std::vector{unchanged}))) {
     seen_.insert(connection);
@@ -131,8 +112,6 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   const bool is_new_here = from == Side::kDecoy && !seen_.contains(connection);
   if (!has_caught_up() && (connection->tagged || is_new_here) && forwarded_.empty()) {
     note_loss();
-  } else if (is_new_here && core_->counters()[tap::Count::kFenced] != fenced) {
-    world_.judge.fenced(*connection);
   } else if (!connection->tagged && forwarded_ != std::vector{unchanged}) {
     world_.judge.withheld(*connection, *segment);
   }
@@ -248,7 +227,7 @@ void TapNode::note_win(Connection& connection, const RelayNode* winner, uint16_t
   world_.judge.claim_won(connection, epoch);
   const auto would_pass = [&](const auto& tap) { return tap->would_pass(connection); };
   if (epoch == 1 && std::ranges::any_of(world_.taps, would_pass)) {
-    world_.judge.violation("P1 a tap had neither an entry nor a fence at the handoff", connection);
+    world_.judge.violation("P1 a tap had no entry at the handoff", connection);
   }
 }
 
@@ -344,7 +323,6 @@ void TapNode::stop(Duration lasting) {
   cut(lasting, Ways::kBoth);
   unplugged_since_ = world_.now();
   unplugged_until_ = world_.now() + lasting;
-  misled_until_ = unplugged_until_ + kUntilTold;
   pause(lasting);
   world_.timeline.after(kBriefLoss, [this] { note_unreachable(); });
 }

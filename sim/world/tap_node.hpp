@@ -21,7 +21,6 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void reload();
   [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
-  [[nodiscard]] bool has_lease() const;
 
   // The daemon's faults. Forwarding goes on.
   void kill(Duration lasting);
@@ -47,7 +46,6 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void probe(uint16_t relay, const Endpoint& control_port) override;
   [[nodiscard]] const RelayNode* sender(const backplane::Message& message) const;
   [[nodiscard]] bool has_link() const;
-  [[nodiscard]] bool is_fenced() const;
   // By its tables alone, whatever the routes.
   [[nodiscard]] bool would_pass(const Connection& connection) const;
   void note_client(Connection& connection, const tcp::Segment& segment);
@@ -77,11 +75,9 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   Instant unready_since_;
   bool overdue_ = false;
   // Those that it owes passage whatever befalls it: it has passed a packet of their decoy's while
-  // it caught up, or while it needed a lease.
+  // it caught up.
   absl::flat_hash_set<const Connection*> seen_;
   Instant paused_until_;
-  // Until then it may have a lease that its clock has outlasted (bug 651).
-  Instant misled_until_;
 
   // During a call to the core: what it has forwarded, and the epoch of the packet it was given.
   std::vector<std::pair<Side, Bytes>> forwarded_;

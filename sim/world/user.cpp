@@ -22,7 +22,7 @@ Bytes plain_request(bool http2) {
 }
 
 std::pair<Duration, Duration> arrival_of(unsigned user, const Scenario& scenario) {
-  const Duration start = scenario.fleet_start();
+  const Duration start = kFleetStart;
   if (const auto& crowd = scenario.crowd) {
     return user < crowd->newcomers ? std::pair(crowd->gathers, scenario.busy)
                                    : std::pair(start, std::max(start, crowd->gathers));

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "config/route_groups.hpp"
 #include "config/section.hpp"
 
 namespace refract::config {
@@ -40,19 +39,6 @@ void read_node(Section& section, Node& node, uint16_t metrics_port) {
   section.optional("draining", node.draining);
 }
 
-// With leases, handoffs go on 2 s after a tap falls silent. None by default, since a fenced tap
-// stalls connections that move onto it. refractctl turns them on once `not_in_series` is stated.
-// See journal/tap-leases.md.
-Lease read_lease(Section& section) {
-  std::string name(kLeaseNames[0]);
-  section.optional("lease", name);
-  const auto* found = std::ranges::find(kLeaseNames, name);
-  if (found == kLeaseNames.end()) {
-    section.fail("lease", R"(must be "none", "fencing" or "leaving_out")");
-  }
-  return static_cast<Lease>(found - kLeaseNames.begin());
-}
-
 Tap read_tap(Section& section) {
   Tap tap;
   read_node(section, tap, 9401);
@@ -71,8 +57,11 @@ Tap read_tap(Section& section) {
   section.optional("observe_only", tap.observe_only);
   section.optional("pass_link_state", tap.pass_link_state);
   section.optional("source_filter", tap.source_filter);
-  section.optional("not_in_series", tap.not_in_series);
-  tap.lease = read_lease(section);
+  // 0.5.0 wrote these two, which have no effect.
+  bool not_in_series = false;
+  std::string lease;
+  section.optional("not_in_series", not_in_series);
+  section.optional("lease", lease);
   return tap;
 }
 
@@ -224,13 +213,6 @@ Fleet parse_fleet(std::string_view text, std::string_view file) {
   for (Section& section : top.tables("tap")) {
     taken.node(section, fleet.taps.emplace_back(read_tap(section)), 1);
     section.finish();
-  }
-  for (const Tap& tap : fleet.taps) {
-    if (fleet.taps.size() > kMaxLeasingTaps && tap.lease != Lease::kNone &&
-        region_of(fleet.taps, tap).size() > kMaxLeasingTaps) {
-      top.fail("tap", fmt::format("{} can hold no lease, since over {} taps share its clients",
-                                  tap.name, kMaxLeasingTaps));
-    }
   }
   for (Section& section : top.tables("relay")) {
     const Relay& relay = fleet.relays.emplace_back(read_relay(section));

@@ -15,8 +15,6 @@ namespace refract::config {
 inline constexpr unsigned kMaxNodeId = 4095;
 inline constexpr unsigned kMaxShards = 64;
 inline constexpr unsigned kMaxCheckers = 16;
-// In a region whose taps hold leases.
-inline constexpr unsigned kMaxLeasingTaps = 64;
 
 // What taps and relays have in common. Names and ids are unique over both.
 struct Node {
@@ -36,14 +34,6 @@ struct Node {
   bool operator==(const Node&) const = default;
 };
 
-// How far leases are in use for a tap. A fleet goes from one stage to the next, never past one.
-enum class Lease : uint8_t {
-  kNone,        // Handoffs wait for the tap.
-  kFencing,     // They still do, and without a lease it holds back connections that are new to it.
-  kLeavingOut,  // Relays go on without it once its lease has lapsed.
-};
-inline constexpr std::array<std::string_view, 3> kLeaseNames{"none", "fencing", "leaving_out"};
-
 struct Tap : Node {
   std::string client_interface;
   std::string decoy_interface;
@@ -62,17 +52,8 @@ struct Tap : Node {
   // The operator's word that the carrier lets no packet in a decoy's name in from the clients'
   // side. `refractctl tap add` writes false, and the tap then only observes.
   bool source_filter = true;
-  // The operator's word that no packet crosses both this link and another tap's.
-  // With it, handoffs go on 2 s after the tap falls silent. Off, since a wrong word lets decoys be
-  // heard. Give it once the carrier has confirmed it. See journal/tap-leases.md.
-  bool not_in_series = false;
-  // refractctl sets it, by `not_in_series`.
-  Lease lease = Lease::kNone;
 
   [[nodiscard]] bool only_observes() const { return observe_only || !source_filter; }
-  [[nodiscard]] bool may_be_left_out() const {
-    return not_in_series && lease == Lease::kLeavingOut;
-  }
   [[nodiscard]] bool carries(const IpAddress& client) const;
   bool operator==(const Tap&) const = default;
 };

@@ -49,28 +49,25 @@ std::map<std::string, size_t> regions(std::span<const Tap> taps) {
   return by_name;
 }
 
-std::vector<Tap> region_of(std::span<const Tap> taps, const Tap& tap) {
-  const std::map<std::string, size_t> numbers = regions(taps);
-  std::vector<Tap> region;
-  std::ranges::copy_if(taps, std::back_inserter(region), [&](const Tap& each) {
-    return numbers.at(each.name) == numbers.at(tap.name);
-  });
-  return region;
-}
-
-uint16_t place_digest(const Tap& tap) {
+uint16_t roster_part(const Tap& tap) {
   Writer text;
   text.u16(tap.id).bytes(tap.address.bytes);
   for (const Prefix& prefix : tap.clients) {
     text.bytes(prefix.address.bytes).u8(prefix.bits);
   }
-  return Reader(crypto::derive({}, "roster", {text.take()})).u16();
+  const auto digest = [](Writer& of) {
+    return Reader(crypto::derive({}, "roster", {of.take()})).u16();
+  };
+  // Both rounds belong to this version of the backplane.
+  return digest(Writer().u16(digest(text)).u16(0));
 }
 
-uint16_t roster_part(const Tap& tap) {
-  Writer text;
-  text.u16(place_digest(tap)).u8(static_cast<uint8_t>(tap.lease)).u8(tap.not_in_series ? 1 : 0);
-  return Reader(crypto::derive({}, "roster", {text.take()})).u16();
+uint16_t relays_digest(const Fleet& fleet) {
+  uint16_t sum = 0;
+  for (const Relay& relay : fleet.relays) {
+    sum += Reader(crypto::derive({}, "relay", {Writer().u16(relay.id).take()})).u16() | 1;
+  }
+  return sum;
 }
 
 }  // namespace refract::config

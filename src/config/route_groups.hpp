@@ -17,13 +17,12 @@ bool overlap(const Tap& a, const Tap& b);
 // A number for each tap, by name. Taps that overlap, directly or through others, share theirs.
 std::map<std::string, size_t> regions(std::span<const Tap> taps);
 
-// The taps that share a number with this one, itself among them.
-std::vector<Tap> region_of(std::span<const Tap> taps, const Tap& tap);
-
-// A digest of a tap's id, address and clients.
-uint16_t place_digest(const Tap& tap);
-// Of those and its lease. A node's *roster* for a region is the sum over the taps there that it
-// counts on, so two nodes with the same roster ask the same machines about each flow.
+// A digest of a tap's id, address and clients. A node's *roster* for a region is the sum over the
+// taps there that it counts on, so two nodes with the same roster ask the same machines about each
+// flow.
 uint16_t roster_part(const Tap& tap);
+
+// Of the relays' ids, in any order.
+uint16_t relays_digest(const Fleet& fleet);
 
 }  // namespace refract::config

@@ -56,14 +56,10 @@ struct Context {
   [[nodiscard]] bool counts_on(const config::Tap& tap, const IpAddress& client) {
     return tap.carries(client) && !port.find(tap.id)->is_new();
   }
-  // Whether such a tap is silent and not left out, so that no flow can be claimed.
+  // Whether such a tap is silent, so that no flow can be claimed.
   [[nodiscard]] bool awaits_a_tap_for(const IpAddress& client, Instant now) {
-    return any_tap_for(
-        client, [&](const Tap& tap) { return is_silent(&tap, now) && !tap.is_left_out(now); });
-  }
-  [[nodiscard]] bool any_tap_for(const IpAddress& client, const auto& holds) {
     return std::ranges::any_of(settings->fleet().taps, [&](const config::Tap& tap) {
-      return counts_on(tap, client) && holds(*port.find(tap.id));
+      return counts_on(tap, client) && is_silent(port.find(tap.id), now);
     });
   }
 };

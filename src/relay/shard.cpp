@@ -63,6 +63,7 @@ void Shard::list_taps() {
     shards += relay.shards;
   }
   context_.port.set_taps(Port::Listed::of(context_.settings->fleet().taps), shards);
+  context_.port.set_relays(context_.settings->fleet());
   std::erase_if(catch_ups_, [&](const auto& tap) { return !context_.port.find(tap.first); });
 }
 
@@ -186,7 +187,7 @@ void Shard::note_refused_taps(Instant now) {
   for (const config::Tap& silent : listed) {
     const Tap& tap = *context_.port.find(silent.id);
     const Standing standing = tap.standing(now);
-    if (standing != Standing::kPrompt && standing != Standing::kNew && !tap.is_left_out(now)) {
+    if (standing != Standing::kPrompt && standing != Standing::kNew) {
       for (const config::Tap& each : listed) {
         context_.port.find(each.id)->is_refused |= config::overlap(each, silent);
       }
@@ -204,7 +205,6 @@ void Shard::count_taps(Instant now) {
   stats.is_cut_off = true;
   stats.silent_taps.clear();
   stats.narrow_taps.clear();
-  stats.left_out_taps.clear();
   for (const auto& [id, tap] : context_.port.taps()) {
     const Standing standing = tap.standing(now);
     stats.taps_up += standing < Standing::kSilent ? 1 : 0;
@@ -218,7 +218,7 @@ void Shard::count_taps(Instant now) {
     if (!is_late || (late_for < kWorthTelling && tap.channel.boot != 0)) {
       stats.is_cut_off = false;
     } else if (standing != Standing::kNew) {
-      (tap.is_left_out(now) ? stats.left_out_taps : stats.silent_taps).insert(id);
+      stats.silent_taps.insert(id);
     }
   }
 }

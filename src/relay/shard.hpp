@@ -39,9 +39,6 @@ class Shard {
   void set_descriptors(size_t count) { context_.admission.set_descriptors(count); }
 
   [[nodiscard]] Collector& collector() { return collector_; }
-  [[nodiscard]] bool can_do_without(uint16_t tap, Instant now) {
-    return context_.port.find(tap)->is_dispensable(now, now);
-  }
   [[nodiscard]] const Stats& stats() const { return context_.stats; }
 
  private:

@@ -63,7 +63,6 @@ Stats& Stats::operator+=(const Stats& other) {
   load = std::max(load, other.load);
   pressure = std::max(pressure, other.pressure);
   silent_taps.insert(other.silent_taps.begin(), other.silent_taps.end());
-  left_out_taps.insert(other.left_out_taps.begin(), other.left_out_taps.end());
   narrow_taps.insert(other.narrow_taps.begin(), other.narrow_taps.end());
   is_cut_off |= other.is_cut_off;
   outage = std::max(outage, other.outage);

@@ -149,8 +149,6 @@ struct Stats {
   double pressure = 0;
   // By id: the taps that some shard has for a while not heard, or heard too late for its claims.
   std::set<uint16_t> silent_taps;
-  // Not among them: those that it does without.
-  std::set<uint16_t> left_out_taps;
   // Those with which only short datagrams pass.
   std::set<uint16_t> narrow_taps;
   // Some shard hears no tap in time, or none yet.

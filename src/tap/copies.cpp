@@ -45,7 +45,6 @@ bool Copies::review_taps(Instant now) {
       const Instant away_since = in_touch ? kNever : tap.channel.last_echo;
       receiver = {.boot = tap.channel.boot,
                   .told = receiver.told,
-                  .untold_remnant = receiver.untold_remnant,
                   .in_touch = in_touch,
                   .list_at = receiver.boot == tap.channel.boot ? receiver.list_at
                                                                : now + backplane::kWatchSpread,
@@ -53,16 +52,6 @@ bool Copies::review_taps(Instant now) {
     }
   }
   return changed;
-}
-
-// A remnant is too little to copy. If its flow left the other out, its decoy may be trying there.
-Copies::Told Copies::told(uint16_t place, Instant now) {
-  const Receiver& receiver = taps_[place];
-  const Peer& tap = tables_.shared->peer(place);
-  const Instant known_until = tap.ready_at + backplane::kLongLinger - 1s;
-  return tap.lease.was_dispensable && receiver.untold_remnant.is_needed(std::max(now, known_until))
-             ? Told{receiver.told.mark, receiver.told.roster}
-             : receiver.told;
 }
 
 // One tap at a time, because an entry has room for one acknowledgement. Every tap sends what it
@@ -74,8 +63,7 @@ void Copies::send(Instant now) {
   for (const uint16_t place : shared.taps.view()) {
     Peer& tap = shared.peer(place);
     Receiver& receiver = taps_[place];
-    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed(),
-                      shared.is_intact()};
+    const Told wanted{receiver.boot + tap.generation, shared.roster, shared.is_informed()};
     const bool lacks_all = !tap.ready && receiver.told != wanted;
     if (!receiver.in_touch || !tap.overlaps || next_step_ != kNever || now < receiver.list_at ||
         (!lacks_all && receiver.away_since == kNever)) {
@@ -88,11 +76,7 @@ void Copies::send(Instant now) {
     }
     const bool is_listed = list_entries(receiver, tap, lacks_all, now);
     if (advance(receiver, tap, now) && is_listed) {
-      receiver = {.boot = receiver.boot,
-                  .told = telling,
-                  .untold_remnant = lacks_all ? Remnant{.until = raw::peek(shared.remnants_until)}
-                                              : receiver.untold_remnant,
-                  .in_touch = true};
+      receiver = {.boot = receiver.boot, .told = telling, .in_touch = true};
     } else {
       next_step_ = now + kStep;
     }

@@ -19,9 +19,8 @@ class Copies {
   struct Told {
     uint64_t mark = 0;
     uint16_t roster = 0;
-    // We knew every live flow when we began, or all but those that we were left out of.
+    // We knew every live flow when we began.
     bool is_whole = false;
-    bool is_intact = false;
 
     bool operator==(const Told&) const = default;
   };
@@ -38,7 +37,7 @@ class Copies {
   void send(Instant now);
   [[nodiscard]] Instant next_timer() const { return next_step_; }
 
-  [[nodiscard]] Told told(uint16_t place, Instant now);
+  [[nodiscard]] Told told(uint16_t place) { return taps_[place].told; }
 
  private:
   struct Sent {
@@ -49,8 +48,6 @@ class Copies {
   struct Receiver {
     uint64_t boot = 0;
     Told told;
-    // The last to run out of the remnants that we had by then.
-    Remnant untold_remnant;
     // What the entries in `untold` will add up to, if they are all.
     Told telling;
     bool in_touch = false;

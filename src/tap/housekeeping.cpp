@@ -1,6 +1,5 @@
 #include "tap/housekeeping.hpp"
 
-#include "tap/leasing.hpp"
 #include "tap/lull.hpp"
 #include "tap/relay_choice.hpp"
 #include "tap/setup.hpp"
@@ -9,8 +8,6 @@ namespace refract::tap {
 
 void Housekeeping::handle_timer(Instant now) {
   const bool was_informed = shared_.is_informed();
-  tend_own_lease(shared_, now);
-  compare_decoys(shared_, now);
   review_roster(shared_);
   static_cast<RollCall::Counts&>(counts_) = roll_call_.count(now);
   const bool shard_was_lost = review_shards(now);
@@ -34,7 +31,6 @@ void Housekeeping::handle_timer(Instant now) {
   if (is_tick) {
     next_tick_ = now + backplane::kPingInterval;
     roll_call_.note_unlisted(now);
-    hear_accusations(shared_, now);
     roll_call_.ping(copies_, now);
     ask_for_pings_in_a_lull(shared_, courier_, now);
     take_census(now);

@@ -47,7 +47,7 @@ Record Record::parse(std::string_view text) {
     } else if (words.first == "relay" && is_node) {
       record.relays_[id] = {};
     } else if (words.first == "series" && is_node) {
-      record.in_series_.push_back(id);
+      // 0.5.0 wrote these.
     } else if (line == kExchange) {
       record.is_to_be_exchanged_ = true;
     } else if (words.first == "port") {
@@ -70,9 +70,6 @@ std::string Record::to_text() const {
   }
   for (const auto& [id, item] : relays_) {
     text += fmt::format("relay {}\n", id);
-  }
-  for (const uint16_t id : in_series_) {
-    text += fmt::format("series {}\n", id);
   }
   for (const auto& [decoy, item] : decoys_) {
     text += fmt::format("decoy {}\n", decoy.to_string());

@@ -40,10 +40,6 @@ class Record {
   // reboot.
   void age(Instant now);
 
-  // The taps that a shard has seen in series with another, which no restart may forget.
-  void set_in_series(std::vector<uint16_t> taps) { in_series_ = std::move(taps); }
-  [[nodiscard]] const std::vector<uint16_t>& in_series() const { return in_series_; }
-
   [[nodiscard]] std::vector<uint16_t> relays() const;
   [[nodiscard]] std::vector<Endpoint> decoys() const;
 
@@ -58,7 +54,6 @@ class Record {
   bool is_to_be_exchanged_ = false;
   std::map<uint16_t, Item> relays_;
   std::map<Endpoint, Item> decoys_;
-  std::vector<uint16_t> in_series_;
 };
 
 }  // namespace refract::tap

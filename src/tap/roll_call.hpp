@@ -4,8 +4,8 @@
 
 namespace refract::tap {
 
-// Pings the other taps, counts who is heard, and decides when a tap that started empty, has been
-// given other clients or has lost its lease knows every live flow (rule D).
+// Pings the other taps, counts who is heard, and decides when a tap that started empty, or has been
+// given other clients, knows every live flow (rule D).
 class RollCall {
  public:
   struct Counts {

@@ -3,7 +3,6 @@
 #include <bitset>
 
 #include "config/route_groups.hpp"
-#include "tap/leasing.hpp"
 #include "wire/error.hpp"
 
 namespace refract::tap {
@@ -98,11 +97,7 @@ void list_decoys(Shared& shared, const config::Fleet& fleet) {
   for (size_t i = 0; i < filter->words.size(); ++i) {
     raw::poke(shared.decoys_held.words[i], shared.decoys_held.words[i] | filter->words[i]);
     raw::poke(shared.decoys.words[i], filter->words[i]);
-    raw::poke(shared.decoys_of_all.words[i], shared.decoys_of_all.words[i] & filter->words[i]);
   }
-  raw::poke(shared.agreed_digest, 0);
-  raw::fence();
-  raw::poke(shared.decoys_digest, digest_of(*filter));
 }
 
 }  // namespace
@@ -142,9 +137,6 @@ void recall(Shared& shared, const Record& record) {
   for (const uint16_t id : record.relays()) {
     place_peer(shared, {.name = "an earlier relay", .id = id}, 0, false);
   }
-  for (const uint16_t id : record.in_series()) {
-    shared.series_of(id).was_seen = true;
-  }
   for (const Endpoint& decoy : record.decoys()) {
     shared.decoys_held.add(decoy);
   }
@@ -160,17 +152,18 @@ void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config:
   }
   raw::fence();
   list_peers(shared, fleet, self);
-  const uint16_t place = place_digest(self);
+  // Only now that the roll call would miss a relay that is new to us.
+  raw::fence();
+  raw::poke(shared.relays_digest, relays_digest(fleet));
+  const uint16_t part = roster_part(self);
   const bool has_new_clients =
-      std::exchange(shared.place_digest, place) != place || shared.generation == 0;
-  shared.roster_part = roster_part(self);
+      std::exchange(shared.roster_part, part) != part || shared.generation == 0;
   review_roster(shared);
   const bool is_renumbered = fleet.tap(self.name).id != shared.self.id.node;
   if (std::exchange(shared.is_renumbered, is_renumbered) != is_renumbered || has_new_clients) {
-    raw::poke(shared.clients_generation, UINT32_MAX);
-    raw::poke(shared.clients_generation, raw::fetch_add(shared.generation, 1) + 1);
+    raw::fence();
+    raw::poke(shared.generation, shared.generation + 1);
   }
-  list_leases(shared, fleet, self);
   list_decoys(shared, fleet);
   shared.address = in_network_order(self.address);
   shared.port = self.port;

@@ -1,6 +1,5 @@
 #include "tap/soft_tap.hpp"
 
-#include "tap/leasing.hpp"
 #include "tap/path/compose.hpp"
 
 namespace refract::tap {
@@ -92,7 +91,6 @@ void SoftTap::handle_timer(Instant now) {
   }
   if (now >= std::min(daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer())) {
     record_.age(now);
-    record_.set_in_series(seen_in_series(*tables().shared));
     list_running_shards(*tables().shared, fleet_, self_);
     daemon_->liveness.handle_timer(now);
     daemon_->housekeeping.handle_timer(now);

@@ -427,6 +427,12 @@ def test_a_nameless_stream_is_excused_only_by_a_flow_that_could_have_opened_it(
     assert list(verdict.violations) == expected
 
 
+@pytest.mark.parametrize("back, expected", [(20, ["unwatched"]), (10.5, [])])
+def test_no_flow_is_taken_over_while_a_tap_is_away(back: float, expected: list[str]) -> None:
+    history = [(0, Conditions(cut=["tap1"])), (int(back * S), Conditions())]
+    assert flow_violations("owned", CLOSED, conditions=history) == expected
+
+
 def test_a_leak_through_a_tap_that_was_cut_off_has_no_excuse() -> None:
     history = [(0, Conditions(cut=["tap1"], avoided=["tap1"])),
                (int(10.5 * S), Conditions(avoided=["tap1"])),

@@ -1,6 +1,7 @@
 """While a tap is silent its route group stays plain, and service returns with it or without it."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
@@ -75,4 +76,20 @@ def test_status_names_a_dead_tap_and_the_command_that_ends_the_wait() -> None:
         faults.inject(lab, "wipe", "client0")
         assert not loads_a_page(lab)
         ctl(lab, "tap", "remove", "tap1")
+        wait_until(lambda: loads_a_page(lab), "a page", 30)
+
+
+def test_a_removal_that_cannot_be_saved_changes_no_node() -> None:
+    """The lab's nodes store what they are sent in the operator's own fleet file."""
+    with session.running("full", replace(OPTIONS, taps=3, relays=1, clients=1)) as lab:
+        with links.changing(lab) as conditions:
+            conditions.avoided = conditions.cut = ["tap2"]
+        file = fleet.fleet_file(lab)
+        before = file.read_text()
+        failed = lab.run("operator", ["env", "--ignore-signal=XFSZ", "prlimit", "--fsize=0",
+                                      BIN / "refractctl", "--fleet", file, "tap", "remove", "tap2"],
+                         capture_output=True, text=True)
+        assert failed.returncode == 1 and "cannot write" in failed.stderr
+        assert file.read_text() == before
+        faults.inject(lab, "heal", "tap2")
         wait_until(lambda: loads_a_page(lab), "a page", 30)

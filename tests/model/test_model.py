@@ -11,10 +11,7 @@ MODEL = Path(__file__).parents[2] / "model"
 # By the file that lists a model's safeguards: how spin is to read the model.
 MODELS = {
     "rules": ["handoff.pml"],
-    "lease_rules": ["-DLEASES", "-DLOSSES=1", "handoff.pml"],
-    **{name: [f"{name}.pml"] for name in ("lease_times", "lease_votes", "held_finished")},
     "early_takeover": ["early_takeover.pml"],
-    "stopped_clock": ["stopped_clock.pml"],
 }
 
 

@@ -49,11 +49,9 @@ class Conversation {
   }
 
   void answer_watch(uint16_t tap, bool is_gate) {
-    rig_.send(tap, backplane::WatchReply{.flow = flow,
-                                         .is_gate = is_gate,
-                                         .all_fence_decoy = all_fence_decoy,
-                                         .roughness = roughness,
-                                         .syn_ack = syn_ack_});
+    rig_.send(tap,
+              backplane::WatchReply{
+                  .flow = flow, .is_gate = is_gate, .roughness = roughness, .syn_ack = syn_ack_});
   }
 
   // The decoy's flight, and the client's Finished.
@@ -225,7 +223,6 @@ class Conversation {
   bool home_is_gone = false;
   uint32_t decoy_packets = 0;
   backplane::Roughness roughness;
-  bool all_fence_decoy = true;
   // How much longer the SYN's round trip is than the hello's.
   Duration syn_lag{};
   // How long the hello and the Finished each wait on their way to the tap.

@@ -100,8 +100,6 @@ class Rig : private backplane::Sink {
   // Only urgent messages reach any tap.
   bool is_full = false;
   std::map<uint16_t, uint32_t> generations;
-  // Whose leases each says have lapsed.
-  std::map<uint16_t, backplane::TapIds> words;
   // Its pongs echo a ping that left so long ago.
   std::map<uint16_t, Duration> pong_delays;
   std::map<uint16_t, backplane::Ping> last_ping;
@@ -162,9 +160,7 @@ class Rig : private backplane::Sink {
                                   .ready = 1,
                                   .link_is_down = unplugged.contains(tap),
                                   .generation = generations[tap],
-                                  .lapsed = words[tap],
-                                  .roster = last_ping[tap].roster,
-                                  .unused = {idle.contains(tap)}});
+                                  .unused_too = {idle.contains(tap)}});
       } else {
         ++unanswered_pings;
       }

@@ -105,7 +105,7 @@ TEST_F(HandoffTest, RuleDAWipedTapWithNoRoomForAnOpenClaimsWatchIsAskedAgain) {
   EXPECT_NE(rig.last_ping[3].caught_up, rig.boot(3));
 }
 
-// Its lease had a gap, and it keeps the owned entry of an earlier flow on the same ports.
+// Its clients have changed, and it keeps the owned entry of an earlier flow on the same ports.
 TEST_F(HandoffTest, RuleDATapThatRefusesAnOpenClaimsWatchHasNotCaughtUp) {
   talk.offer_in_time();
   rig.generations[3] = 1;
@@ -124,6 +124,15 @@ TEST_F(HandoffTest, ATapWhoseAnswersComeTooLateIsNamed) {
   rig.wait(1200ms);
   EXPECT_EQ(rig.stats().taps_up, 3);
   EXPECT_EQ(rig.stats().silent_taps, std::set<uint16_t>{3});
+}
+
+TEST_F(HandoffTest, NoFlowIsClaimedWithoutTheWatchOfASlowTap) {
+  rig.pong_delays[3] = 250ms;
+  rig.wait(5s);
+  watch_from({1, 2});
+  talk.handshake();
+  talk.from_client(talk.request());
+  EXPECT_TRUE(rig.take<Claim>().empty());
 }
 
 TEST_F(HandoffTest, AShardThatLacksATapDoesNotLookIdle) {

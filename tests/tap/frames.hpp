@@ -84,6 +84,10 @@ struct Connection {
 
   [[nodiscard]] Bytes syn() const { return packet(Side::kClient, tcp::kSyn, -1, 0); }
   [[nodiscard]] Bytes syn_ack() const { return packet(Side::kDecoy, tcp::kSyn | tcp::kAck, -1, 0); }
+  // A closed port's answer to the SYN.
+  [[nodiscard]] Bytes refusal() const {
+    return packet(Side::kDecoy, tcp::kRst | tcp::kAck, -1 - int64_t{kDecoyIsn}, 0);
+  }
   [[nodiscard]] Bytes up(int64_t sent, ByteView payload) const {
     return packet(Side::kClient, tcp::kAck, sent, 0, payload);
   }

@@ -50,6 +50,7 @@ class MockRelay : public backplane::Sink {
       listed.front().roster_part += is_listed ? 0 : roster_part(tap);
     }
     port.set_taps(listed);
+    port.set_relays(fleet);
   }
 
   MutableBytes datagram(const Endpoint& to, size_t size) override {

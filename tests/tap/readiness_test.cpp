@@ -226,6 +226,51 @@ TEST_F(Readiness, WithNoWitnessTheFlowsOfADeadOrRestartedRelayAreWaitedOut) {
   }
 }
 
+TEST_F(Readiness, ATapThatStartsFromAnOldDiskWaitsForARelayThatItDoesNotList) {
+  keep_taps(1);
+  tell(kFirstRelay + 2, {1}, Own{.flow = flow.id, .gate = 9});
+  const config::Fleet current = fleet;
+  fleet.relays.pop_back();
+  taps.clear();
+  wipe(1);
+  run(2s);
+  EXPECT_FALSE(taps[1]->ready());
+  EXPECT_FALSE(pass(1, Side::kDecoy, flow.down(0, 100)));
+  taps[1]->set_fleet(current);
+  run(1s);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
+TEST_F(Readiness, AWitnessTellsAnEmptyTapTheFlowsOfARelayThatItDoesNotList) {
+  tell(kFirstRelay + 2, {1, 2, 3}, Own{.flow = flow.id, .gate = 9});
+  fleet.relays.pop_back();
+  taps.erase(3);
+  wipe(3);
+  for (const Instant end = now + 1s; now < end; run(1ms)) {
+    ASSERT_FALSE(pass(3, Side::kDecoy, flow.down(0, 100)));
+  }
+  EXPECT_TRUE(taps[3]->ready());
+}
+
+TEST_F(Readiness, AFirstStartOutlastsAStallJustAsOneTapIsReady) {
+  taps.clear();
+  for (uint16_t i = 0; i < 3; ++i) {
+    wipe(1 + i);
+    relays[kFirstRelay + i] = std::make_unique<MockRelay>(kFirstRelay + i, fleet.taps);
+  }
+  run(500ms);
+  arrives = [&](uint16_t from, const Endpoint& to, const Bytes&) {
+    return !taps[1]->ready() && (from < kFirstRelay || to.address.bytes[15] == 1);
+  };
+  run(1s);
+  ASSERT_TRUE(taps[1]->ready());
+  arrives = [](auto&&...) { return false; };
+  run(2s);
+  arrives = [](auto&&...) { return true; };
+  run(2s);
+  EXPECT_TRUE(taps[1]->ready() && taps[2]->ready() && taps[3]->ready());
+}
+
 TEST_F(Readiness, AFlowOutlivesTheWipeOfEveryNodeAtOnce) {
   keep_taps(1);
   tell(kFirstRelay, {1}, Own{.flow = flow.id, .gate = 9});

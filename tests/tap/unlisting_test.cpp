@@ -235,5 +235,11 @@ TEST(Record, IsRefusedIfDamaged) {
   }
 }
 
+TEST(Record, OpensWithTheTapsThatAnEarlierReleaseSawInSeries) {
+  const std::string heading = Record().to_text();
+  EXPECT_EQ(Record::parse(heading + "relay 7\nseries 2\ndecoy 192.0.2.1:443\n").to_text(),
+            heading + "relay 7\ndecoy 192.0.2.1:443\n");
+}
+
 }  // namespace
 }  // namespace refract::tap::test

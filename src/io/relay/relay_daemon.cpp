@@ -219,10 +219,6 @@ void report_taps(const config::Fleet& fleet, const relay::Stats& stats, Metrics&
                   stats.silent_taps.count(tap.id), {{"tap", tap.name}});
   }
   for (const config::Tap& tap : fleet.taps) {
-    metrics.gauge("refract_relay_tap_left_out", "1 while a shard takes flows over without it",
-                  stats.left_out_taps.count(tap.id), {{"tap", tap.name}});
-  }
-  for (const config::Tap& tap : fleet.taps) {
     metrics.gauge("refract_relay_tap_narrow", "1 while only short datagrams pass to it or back",
                   stats.narrow_taps.count(tap.id), {{"tap", tap.name}});
   }

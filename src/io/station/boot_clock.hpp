@@ -7,7 +7,7 @@
 namespace refract::io {
 
 // The clock of taps and relays, which XDP reads too. Unlike now() it runs while the machine is
-// suspended, so no lease outlasts that. Readings of the two must not be compared.
+// suspended, so no entry outlasts that. Readings of the two must not be compared.
 inline Instant boot_now() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);

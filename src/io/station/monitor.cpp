@@ -42,19 +42,17 @@ void Metrics::histogram(std::string_view name, std::string_view help,
 
 std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(families_); }
 
-Monitor::Monitor(const Endpoint& listen, Collect collect, Trouble trouble, Remarks remarks) {
+Monitor::Monitor(const Endpoint& listen, Collect collect, Trouble trouble) {
   const auto scrape = [collect = std::move(collect), trouble](const std::string& /*body*/) {
     Metrics metrics;
     metrics.gauge("refract_ready", "1 if /health says that the node is ready", trouble() ? 0 : 1);
     collect(metrics);
     return HttpServer::Response{.type = "text/plain; version=0.0.4", .body = metrics.text()};
   };
-  const auto health = [trouble = std::move(trouble),
-                       remarks = std::move(remarks)](const std::string& /*body*/) {
+  const auto health = [trouble = std::move(trouble)](const std::string& /*body*/) {
     const std::optional<std::string> cause = trouble();
-    return HttpServer::Response{
-        .status = cause ? 503U : 200U,
-        .body = cause.value_or("ready") + "\n" + (remarks ? remarks() : "")};
+    return HttpServer::Response{.status = cause ? 503U : 200U,
+                                .body = cause.value_or("ready") + "\n"};
   };
   server_ = std::make_unique<HttpServer>(
       listen, HttpServer::Routes{{"/metrics", {scrape}}, {"/health", {health}}});

@@ -43,10 +43,8 @@ class Monitor {
   using Collect = std::function<void(Metrics&)>;
   // Why the node is not ready, or nothing if it is.
   using Trouble = std::function<std::optional<std::string>()>;
-  // Whole lines for /health, behind its first.
-  using Remarks = std::function<std::string()>;
 
-  Monitor(const Endpoint& listen, Collect collect, Trouble trouble, Remarks remarks = {});
+  Monitor(const Endpoint& listen, Collect collect, Trouble trouble);
   ~Monitor();
 
  private:

@@ -29,8 +29,6 @@ constexpr Family kClaims{"refract_tap_claims_total", "Claims at this gate.", "ou
 constexpr Family kRejected{"refract_tap_rejected_total", "Backplane datagrams ignored.", "reason"};
 constexpr Family kUnready{"refract_tap_unready_drops_total",
                           "Packets of listed decoys dropped before the tap had caught up."};
-constexpr Family kFenced{"refract_tap_fenced_drops_total",
-                         "Packets of listed decoys dropped after its lease had lapsed."};
 
 constexpr Family kLinkDrops{"refract_tap_link_drops_total",
                             "Frames of the link that were lost here.", "reason"};
@@ -49,7 +47,6 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kTooLong, kShed, "too_long"},
     {Count::kOverMtu, kLinkDrops, "over_mtu"},
     {Count::kNotReady, kUnready},
-    {Count::kFenced, kFenced},
     {Count::kMirrored, kActions, "mirrored"},
     {Count::kDiverted, kActions, "diverted"},
     {Count::kHeld, kActions, "held"},

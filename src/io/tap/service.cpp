@@ -9,7 +9,6 @@
 #include "io/system/clock.hpp"
 #include "io/tap/attachment.hpp"
 #include "io/tap/metrics.hpp"
-#include "tap/leasing.hpp"
 
 namespace refract::io {
 namespace {
@@ -31,8 +30,7 @@ Descriptor bind_backplane(const config::Tap& self) {
 // The settings that a reload may change, made equal.
 config::Tap fixed_part(config::Tap tap) {
   tap.draining = tap.observe_only = tap.pass_link_state = false;
-  tap.source_filter = tap.not_in_series = false;
-  tap.lease = {};
+  tap.source_filter = false;
   tap.clients.clear();
   return tap;
 }
@@ -83,8 +81,7 @@ TapService::TapService(FleetFiles files, std::string_view name, const Path& pin_
       [this, daemons_trouble = std::move(daemons_trouble)] {
         const std::optional<std::string> of_files = daemons_trouble();
         return of_files ? of_files : trouble();
-      },
-      [this] { return lease_rule(); });
+      });
 }
 
 Maps TapService::open_maps(const Path& pin_folder) {
@@ -129,7 +126,6 @@ bool TapService::reload() {
   fleet_ = fleet;
   keys_ = keys;
   running_ = self;
-  may_be_left_out_ = self.may_be_left_out();
   record_file_.record().list(fleet);
   save_record();
   return waits;
@@ -149,7 +145,6 @@ void TapService::save_record() {
 
 void TapService::tend() {
   record_file_.record().age(boot_now());
-  record_file_.record().set_in_series(seen_in_series(maps_.shared()));
   save_record();
   try {
     list_running_shards(maps_.shared(), fleet_, running_);
@@ -163,12 +158,6 @@ void TapService::collect(Metrics& metrics) const {
   std::ranges::transform(checkers_, checkers.begin(), &CheckerThread::counts);
   report_tap(maps_.counters(), checkers, housekeeping_->counts(),
              devices_[0].drops() + devices_[1].drops(), metrics);
-  metrics.gauge("refract_tap_fenced", "1 from a lapse of its lease until it has caught up.",
-                is_fenced(maps_.shared(), boot_now()) ? 1 : 0);
-  for (const uint16_t id : seen_in_series(maps_.shared())) {
-    metrics.gauge("refract_tap_seen_in_series", "1 for a tap that was seen in series with another.",
-                  1, {{"id", std::to_string(id)}});
-  }
   // A drain cannot wait for the census, which is seconds behind. No new flow adds to this count.
   if (!raw::peek(maps_.shared().starts_handoffs)) {
     uint64_t gated = 0;
@@ -182,23 +171,12 @@ void TapService::collect(Metrics& metrics) const {
   }
 }
 
-std::string TapService::lease_rule() const {
-  if (!raw::peek(maps_.shared().lease.is_listed)) {
-    return "";
-  }
-  const bool is_left_out = may_be_left_out_ && !maps_.shared().series_of(self_.id).was_seen;
-  return fmt::format("if silent: {}\n", is_left_out ? "left out" : "waited for");
-}
-
 std::optional<std::string> TapService::trouble() const {
   if (raw::peek(maps_.shared().is_renumbered)) {
     return "it has been given a new id: stop it, run `refract-tap --detach`, and start it";
   }
   if (std::optional<std::string> fault = ports_->trouble()) {
     return fault;
-  }
-  if (!has_lease(maps_.shared(), boot_now())) {
-    return "it has no lease from most taps, and holds back connections that move to its link";
   }
   if (maps_.shared().is_informed()) {
     return std::nullopt;

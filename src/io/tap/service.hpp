@@ -27,8 +27,6 @@ class TapService {
   void save_record();
   void collect(Metrics& metrics) const;
   [[nodiscard]] std::optional<std::string> trouble() const;
-  // For /health. A tap that holds no lease is always waited for, and says nothing.
-  [[nodiscard]] std::string lease_rule() const;
 
   FleetFiles files_;
   config::Tap self_;
@@ -36,7 +34,6 @@ class TapService {
   config::Fleet fleet_;
   config::Tap running_;
   // For the monitor's threads.
-  std::atomic<bool> may_be_left_out_ = self_.may_be_left_out();
   RecordFile record_file_;
   config::NodeKeys keys_;
   Devices devices_;

@@ -52,8 +52,6 @@ Handoff::~Handoff() {
 void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& tap, Instant at) {
   first_watched_at_ = std::min(first_watched_at_, at);
   watched_at_ = std::max(watched_at_, at);
-  look_for_series(reply.syn_ack, tap);
-  all_fence_decoy_ |= reply.all_fence_decoy != 0;
   if (reply.status == backplane::Status::kOutdated) {
     failure_ = Outcome::kFleetDiffers;
   } else if (reply.status != backplane::Status::kOk) {
@@ -66,26 +64,6 @@ void Handoff::handle_watch_reply(const backplane::WatchReply& reply, const Tap& 
   } else if (reply.is_gate == 0 && route_.gate == tap.id) {
     // It was wiped, and other taps hold the decoy's packets back until the flow is released.
     failure_ = Outcome::kNoGate;
-  }
-}
-
-// A tap that is left out could not say that it is a second gate, so these two never are.
-void Handoff::look_for_series(const backplane::Passed& syn_ack, const Tap& tap) {
-  constexpr Duration kFarthest = 100ms;
-  const auto segment = syn_ack.size != 0 ? tcp::parse_segment(syn_ack.view()) : std::nullopt;
-  if (!segment) {
-    return;
-  }
-  const Crossing seen{
-      tap.id,
-      tap.to_local(syn_ack.time),
-      {segment->ip_id, segment->flow_label, segment->timestamps ? segment->timestamps->value : 0}};
-  Tap* first = context_.port.find(crossing_.tap);
-  if (first == nullptr) {
-    crossing_ = seen;
-  } else if (first != &tap && seen.marks == crossing_.marks &&
-             abs(seen.at - crossing_.at) < kFarthest) {
-    first->is_in_series = context_.port.find(tap.id)->is_in_series = true;
   }
 }
 
@@ -175,8 +153,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
     return Outcome::kFleetDiffers;
   }
   // Rule 1. A tap that has not stored the watch would take the flow for an ordinary one.
-  if ((notices.settled(now) && !notices.is_known_to_all()) ||
-      !notices.may_leave_out(std::max(now, watched_at_))) {
+  if (notices.settled(now) && !notices.is_known_to_all()) {
     return Outcome::kTapSilent;
   }
   if (!following()) {
@@ -202,9 +179,6 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
       const bool saw_flight = !follower_->decoy_bytes().empty();
       const Outcome why = saw_flight ? Outcome::kNoOffer : Outcome::kWatchLate;
       return finder_.exhausted() ? Decision(why) : wait();
-    }
-    if (notices.leaves_out() && !(all_fence_decoy_ && had_one_syn_ack())) {
-      return Outcome::kTapSilent;
     }
     if (const auto refusal = measure(*context_.port.find(route_.gate))) {
       return *refusal;
@@ -326,15 +300,6 @@ Instant Handoff::finished_at() const {
   const Instant hello = arrival(follower_->trace(), kLeastHello);
   return std::min(arrival(follower_->trace(), found_->finished_at + 1),
                   hello + std::max(hello - syn_.time, kLeastRoundTrip));
-}
-
-// Another may have crossed a tap that is left out, which would then let the decoy be heard. A decoy
-// sends one for each SYN, and one after a second unless it has heard the client by then.
-bool Handoff::had_one_syn_ack() const {
-  constexpr Duration kBeforeRepeat = 800ms;
-  const auto& from_decoy = follower_->trace().from_decoy;
-  return !found_->offer.syn_repeated && syn_.copies <= 1 && syn_ack_copies_ <= 1 &&
-         from_decoy.size() > 1 && from_decoy[1].at < syn_.time + kBeforeRepeat;
 }
 
 // Rule 7. Any bytes that the decoy sent after it had the offer may be its answer.

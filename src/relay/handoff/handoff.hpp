@@ -63,14 +63,12 @@ class Handoff {
 
  private:
   void follow(const backplane::Passed& syn_ack, const Tap& gate);
-  void look_for_series(const backplane::Passed& syn_ack, const Tap& tap);
   std::optional<Outcome> measure(const Tap& gate);
   std::optional<Outcome> admit(Instant now);
   void choose_reception();
   [[nodiscard]] Decision wait() const;
   [[nodiscard]] bool is_under_way() const;
   [[nodiscard]] Instant finished_at() const;
-  [[nodiscard]] bool had_one_syn_ack() const;
   [[nodiscard]] bool decoy_has_answered() const;
   [[nodiscard]] backplane::Claim make_claim(const FlowId& flow);
 
@@ -87,15 +85,6 @@ class Handoff {
   // When the first and the last tap took the watch.
   Instant first_watched_at_ = kNever;
   Instant watched_at_ = Instant::min();
-
-  // The first tap to report a SYN-ACK, when that passed, and what tells it from a repeat.
-  struct Crossing {
-    uint16_t tap = 0;
-    Instant at;
-    std::array<uint32_t, 3> marks{};
-  } crossing_;
-  // By any one tap's reply, since another may have started empty.
-  bool all_fence_decoy_ = false;
 
   std::optional<tcp::Follower> follower_;
   uint8_t syn_ack_copies_ = 0;

@@ -42,7 +42,7 @@ bool CatchUp::advance(const Context& context, Tap& tap, FlowTable& flows, Instan
     asked_ = asked;
     behind_ = true;
   }
-  if (silent || boot_ == 0 || tap.is_left_out(now)) {
+  if (silent || boot_ == 0) {
     behind_ = true;
     return false;
   }

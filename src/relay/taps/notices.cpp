@@ -1,7 +1,5 @@
 #include "relay/taps/notices.hpp"
 
-#include "relay/taps/leaving_out.hpp"
-
 namespace refract::relay {
 namespace {
 
@@ -40,8 +38,7 @@ void Notices::release(bool time_wait, backplane::Release::Remains of_client, Ins
   close_claim();
   at_gate_.reset();
   // If none of its data was silenced, the decoy has nothing to send again, and may not be reset.
-  // Nor may it, if its retries vanish at a tap that has lost power. One that is left out may stay
-  // so for longer than the tables have room, and gets the expired entries when it is back.
+  // Nor may it, if its retries vanish at a tap that has lost power.
   const bool decoy_is_gone = decoy_retries_ &&
                              !context_.is_silent(context_.port.find(gate_), now) &&
                              !context_.awaits_a_tap_for(flow_.key.client.address, now);
@@ -73,15 +70,9 @@ void Notices::announce(Kind notice, Instant now) {
   retry_at_ = kNever;
   renew_at_ = notice == Kind::kOwn ? now + backplane::kOwnRenewal : kNever;
   for (const config::Tap& listed : context_.settings->fleet().taps) {
-    if (!concerns(listed)) {
-      continue;
-    }
-    if (Tap& tap = *context_.port.find(listed.id); notice == Kind::kWatch && tap.is_left_out(now)) {
-      left_out_.push_back(tap.id);
-      tap.left_out_at = now;
-    } else {
-      waiting_.push_back(tap.id);
-      send_notice(tap, now);
+    if (concerns(listed)) {
+      waiting_.push_back(listed.id);
+      send_notice(*context_.port.find(listed.id), now);
     }
   }
 }
@@ -162,20 +153,9 @@ bool Notices::is_known_to_all() const {
                               [&](uint16_t tap) { return context_.port.find(tap) != nullptr; });
 }
 
-bool Notices::may_leave_out(Instant until) const {
-  return std::ranges::all_of(left_out_, [&](uint16_t id) {
-    const Tap* tap = context_.port.find(id);
-    // The flow's start is known by another tap's clock.
-    return tap != nullptr && tap->is_dispensable(born_ - backplane::kSilence, until) &&
-           2 * left_out_.size() < size_of_region(context_.port.taps(), tap->region);
-  });
-}
-
 bool Notices::settled(Instant now) const {
-  return std::ranges::all_of(waiting_, [&](uint16_t id) {
-    const Tap* tap = context_.port.find(id);
-    return context_.is_silent(tap, now) || tap->is_left_out(now);
-  });
+  return std::ranges::all_of(
+      waiting_, [&](uint16_t tap) { return context_.is_silent(context_.port.find(tap), now); });
 }
 
 bool Notices::outlives_an_entry(Instant now) const {

@@ -58,10 +58,6 @@ class Notices {
   [[nodiscard]] uint16_t epoch() const { return epoch_; }
   [[nodiscard]] uint32_t emit_number() const { return backplane::emit_number(flow_, epoch_); }
   [[nodiscard]] bool awaits(uint16_t tap) const;
-  // The watch went without some tap.
-  [[nodiscard]] bool leaves_out() const { return !left_out_.empty(); }
-  // Those are under half, and each has been fenced from before the flow began until then.
-  [[nodiscard]] bool may_leave_out(Instant until) const;
   // Every listed tap that was sent the notice has acknowledged it.
   [[nodiscard]] bool is_known_to_all() const;
   // Every tap that is not silent has.
@@ -86,7 +82,6 @@ class Notices {
   FlowId flow_;
   backplane::Kind notice_{};
   absl::InlinedVector<uint16_t, 8> waiting_;
-  absl::InlinedVector<uint16_t, 4> left_out_;
   uint16_t gate_ = 0;
   uint16_t epoch_ = 0;
   bool has_second_tap_ = false;

@@ -1,6 +1,5 @@
 #include "relay/taps/port.hpp"
 
-#include "relay/taps/leaving_out.hpp"
 #include "wire/backplane/load.hpp"
 #include "wire/frame.hpp"
 
@@ -33,21 +32,14 @@ std::vector<Port::Listed> Port::Listed::of(std::span<const config::Tap> taps) {
   const std::map<std::string, size_t> regions = config::regions(taps);
   std::vector<Listed> listed;
   for (const config::Tap& tap : taps) {
-    listed.push_back({tap.id,
-                      {tap.address, tap.port},
-                      config::roster_part(tap),
-                      regions.at(tap.name),
-                      tap.not_in_series,
-                      tap.may_be_left_out()});
+    listed.push_back(
+        {tap.id, {tap.address, tap.port}, config::roster_part(tap), regions.at(tap.name)});
   }
   return listed;
 }
 
 void Port::set_taps(std::span<const Listed> taps, size_t shards) {
   turn_ = turn_interval(taps.size(), shards);
-  if (std::ranges::any_of(taps, &Listed::may_be_left_out)) {
-    turn_ = std::min(turn_, kLongestLeaseTurn);
-  }
   const bool is_running = !taps_.empty();
   by_id_.clear();
   std::erase_if(taps_, [&](const auto& known) {
@@ -69,10 +61,6 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
     tap.listed_endpoint = listed.endpoint;
     tap.region = listed.region;
     tap.roster_part = listed.roster_part;
-    // To take the statement back is how the operator says that the links have changed.
-    tap.is_in_series &= listed.not_in_series || !tap.not_in_series;
-    tap.not_in_series = listed.not_in_series;
-    tap.may_be_left_out = listed.may_be_left_out;
   }
   tenure_.set_taps(places);
   review_roster();
@@ -88,9 +76,7 @@ void Port::review_roster() {
     by_region[tap.region] += part;
   }
   for (auto& [id, tap] : taps_) {
-    if (std::exchange(tap.roster, by_region[tap.region]) != by_region[tap.region]) {
-      tap.lapse = {};
-    }
+    tap.roster = by_region[tap.region];
   }
   if (std::exchange(roster_, roster) != roster) {
     for (auto& [id, tap] : taps_) {
@@ -181,7 +167,7 @@ Duration Port::queue(Instant now) {
   Duration sum{};
   int64_t weights = 0;
   for (const auto& [id, tap] : taps_) {
-    if (tap.is_live(now) && !tap.is_left_out(now)) {
+    if (tap.is_live(now)) {
       const auto weight = static_cast<int64_t>(is_idle ? 1 : claims_[id]);
       sum += weight * (is_idle ? tap.packets.glimpse() : tap.packets.queue());
       weights += weight;
@@ -205,8 +191,8 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .memory = tenure_.describe(tap.id, now),
             .last_shard = last_shard_,
             .roster = tap.roster,
-            .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now)};
-  report_on_taps(taps_, tap, ping, now);
+            .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
+            .relays = relays_};
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);
@@ -281,8 +267,6 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
     if (message.as<Measure>().value_or(Measure{}).round == tap->tried) {
       tap->room = std::max<size_t>(tap->room, header.number);
     }
-  } else if (header.kind == Kind::kWatchReply) {
-    hear_stamp(taps_, *tap, header.time, now);
   }
   return message;
 }
@@ -304,11 +288,8 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (restarted) {
     tap.clock = {};
     tap.room = tap.room_before = 0;
-  } else {
-    hear_stamp(taps_, tap, message.header.time, now);
   }
   const Instant answered = message.header.time;
-  tap.most_ahead = answered - pong->echo;
   const TapClock::Reading reading = tap.clock.add({answered - pong->echo, now - answered}, now);
   tap.round_trip = reading.round_trip;
   tap.clock_ahead = reading.ahead;
@@ -321,7 +302,6 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   if (old_boot == 0) {
     review_roster();
   }
-  hear_words(taps_, tap, *pong, now);
   tenure_.note_pong(tap.id, *pong);
   tap.pings.note_pong(pong->echo, restarted, pong->ready != 0, now);
   if (restarted) {

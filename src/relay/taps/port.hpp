@@ -19,8 +19,6 @@ class Port {
     Endpoint endpoint;
     uint16_t roster_part = 0;
     size_t region = 0;
-    bool not_in_series = false;
-    bool may_be_left_out = false;
 
     static std::vector<Listed> of(std::span<const config::Tap> taps);
   };
@@ -39,6 +37,7 @@ class Port {
   // Over all regions.
   [[nodiscard]] uint16_t roster() const { return roster_; }
 
+  void set_relays(const config::Fleet& fleet) { relays_ = relays_digest(fleet); }
   void note_unlisted_relay() { tenure_.note_unlisted_relay(); }
 
   // No tap is lossy until further pings are lost.
@@ -98,6 +97,7 @@ class Port {
   Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
   uint16_t roster_ = 0;
+  uint16_t relays_ = 0;
   Tenure tenure_;
   uint32_t load_ = 0;
   bool accepting_ = false;

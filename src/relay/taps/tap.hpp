@@ -1,6 +1,5 @@
 #pragma once
 
-#include "relay/taps/lapse.hpp"
 #include "relay/taps/length_trial.hpp"
 #include "relay/taps/loss_meter.hpp"
 #include "relay/taps/ping_schedule.hpp"
@@ -66,32 +65,10 @@ struct Tap {
   Instant tried = Instant::min();
   backplane::PairKey key;
 
-  // As in the fleet file.
-  bool not_in_series = false;
-  bool may_be_left_out = false;
-  // One SYN-ACK has crossed it and another tap.
-  bool is_in_series = false;
-  // Ping::in_series, as it was last sent.
-  uint16_t told_in_series = 0;
-  Lapse lapse;
-  uint32_t lapsed = 0;  // for Ping::lapsed
-  // By its last pong, its clock is no further ahead of ours, unless ours has stood still since.
-  Duration most_ahead{};
-  // When a watch last went without it.
-  Instant left_out_at = Instant::min();
-
   [[nodiscard]] uint64_t mark() const { return channel.boot + generation; }
   [[nodiscard]] Standing standing(Instant now) const;
   [[nodiscard]] bool is_new() const { return was_added && channel.boot == 0; }
   [[nodiscard]] bool is_live(Instant now) const { return standing(now) < Standing::kSilent; }
-  // Whether it has surely been fenced since then, and so flows that began later can do without it.
-  [[nodiscard]] bool is_dispensable(Instant since, Instant now) const {
-    return may_be_left_out && !is_in_series && lapse.spans(since, now);
-  }
-  // And they have to.
-  [[nodiscard]] bool is_left_out(Instant now) const {
-    return is_dispensable(now, now) && standing(now) >= Standing::kLate;
-  }
   // Whether datagrams should travel twice. A single lost one spoils a handoff, or skips an IP ID.
   [[nodiscard]] bool is_lossy() const;
   // Or was, when the tap last heard.

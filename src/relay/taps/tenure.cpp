@@ -24,18 +24,16 @@ void Tenure::set_taps(const std::map<uint16_t, Place>& places) {
 void Tenure::note_pong(uint16_t id, const backplane::Pong& pong) {
   Tap& tap = taps_.at(id);
   const bool is_first = !std::exchange(tap.has_answered, true);
-  const bool began_service = pong.has_served == backplane::Pong::kBeganService;
-  if (tap.start != Start::kToCome ||
-      (pong.ready == 0 && !began_service && !(is_first && pong.has_served != 0))) {
+  if (tap.start != Start::kToCome || (pong.ready == 0 && !(is_first && pong.has_served != 0))) {
     return;
   }
   const auto is_near = [&](uint16_t other) {
     return places_.at(other).region == places_.at(id).region;
   };
-  const bool saw_it = !is_first && (began_service || pong.has_served == 0) &&
-                      std::ranges::all_of(taps_, [&](const auto& other) {
-                        return other.second.has_answered || !is_near(other.first);
-                      });
+  const bool saw_it =
+      !is_first && pong.has_served == 0 && std::ranges::all_of(taps_, [&](const auto& other) {
+        return other.second.has_answered || !is_near(other.first);
+      });
   for (auto& [other, each] : taps_) {
     if (is_near(other)) {
       each.start = saw_it ? Start::kSeen : Start::kMissed;

@@ -24,7 +24,6 @@ inline bool answer_measure(Exchange& exchange) {
 
 inline Verdict dispatch(Exchange exchange) {
   const backplane::Header& header = exchange.scratch.header;
-  review_lease(exchange.host.shared, exchange.now);
   if (header.kind == Kind::kPong) {
     hear_pong(exchange);
     return Verdict::kDrop;

@@ -4,7 +4,7 @@
 // segments behind long chains of extension headers. None of them may outlast the handoff (P1).
 
 #include "tap/path/client_side.hpp"
-#include "tap/path/fence.hpp"
+#include "tap/path/notes.hpp"
 #include "tap/path/unlocated.hpp"
 
 namespace refract::tap {

@@ -232,20 +232,17 @@ struct Shelf {
   std::array<Remnant, Bucket::kWays> remnants{};
 };
 
-// The last that a tap has passed of a listed decoy's connection (fence.hpp).
-struct alignas(16) Note {
+// The last that a tap has passed of a listed decoy's connection (notes.hpp).
+struct Note {
   static constexpr int kTimeBits = 30;  // about a second
 
-  // Where the decoy's last data began, and how far it has sent and acknowledged.
-  uint32_t began = 0;
+  // How far the decoy has sent and acknowledged.
   uint32_t sent = 0;
   uint32_t acknowledged = 0;
-  uint32_t time : 31 = 0;
-  // The decoy has closed or aborted it.
-  uint32_t has_ended : 1 = 0;
+  uint32_t time = 0;
 };
 
-// A packet reads two cache lines of these: the marks, and its own note.
+// A packet reads only the marks, and its own note.
 struct alignas(64) Notes {
   static constexpr uint32_t kWays = 16;
   // For each bucket of flows.

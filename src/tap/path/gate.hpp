@@ -178,8 +178,8 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
     start_entry(*entry, notice, now);
     entry->came_in_order = !notice.state.silences() || !host.shared.is_informed();
   }
-  if (!host.shared.ready || has_gap(host.shared)) {
-    // The decoy may have been backing off behind this link while it was down, or fenced.
+  if (!host.shared.ready) {
+    // The decoy may have been backing off behind this link while it was down.
     entry->longest_pause = backplane::kLongestBackoff.count() >> kPauseUnitBits;
   }
   return {Status::kOk, entry};

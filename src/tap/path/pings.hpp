@@ -18,30 +18,6 @@ inline void note_shard_heard(Shared& shared, Instant now) {
   shared.shards_heard = now;
 }
 
-REFRACT_VERIFIED_ONCE uint32_t renew_lease(Context context, int64_t now) {
-  return with_host(context, [&](Host& host) {
-    count_votes(host.shared, host.scratch, Instant(Duration(now)));
-    return raw::peek(host.scratch.tally);
-  });
-}
-
-// The sender's lease runs from that time stamp of ours.
-inline void take_lease(Exchange& exchange, Instant from) {
-  if (exchange.peer().lease.held_from < from && from <= exchange.now) {
-    exchange.peer().lease.held_from = from;
-    renew_lease(exchange.host, exchange.now.time_since_epoch().count());
-  }
-}
-
-// For the pong in scratch.
-REFRACT_VERIFIED_ONCE uint32_t add_words(Context context, int64_t now) {
-  return with_host(context, [&](Host& host) {
-    auto& pong = *reinterpret_cast<backplane::Pong*>(&host.scratch.reply);
-    give_words(host.shared, host.scratch, pong.lapsed, Instant(Duration(now)));
-    return raw::peek(host.scratch.tally);
-  });
-}
-
 // Even a stale ping is answered, since the pong is how a restarted peer gets fresh again.
 inline void answer_ping(Exchange& exchange, bool fresh) {
   Shared& shared = exchange.host.shared;
@@ -55,21 +31,13 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     from.load = ping.load;
     from.accepting = ping.accepting != 0 && ping.unheard == 0;
     from.lossy = ping.lossy != 0;
-    from.is_intact &= ping.is_intact != 0;
+    from.relays = ping.relays;
     raw::fence();
     from.caught_up = ping.caught_up;
     raw::fence();
     from.memory = ping.memory;
-    from.is_intact = ping.is_intact != 0;
     from.last_shard = ping.last_shard;
     from.roster = ping.roster;
-    raw::assign(from.lacks, ping.lacks);
-    // Under another roster it may be older than the operator's word that the links have changed.
-    if (ping.in_series != 0 && ping.roster == shared.roster) {
-      shared.series_of(ping.in_series).was_seen = true;
-    }
-    take_lease(exchange, ping.lease_from);
-    hear_of_lapse(shared, ping.lapsed, exchange.now);
     // The daemon does this sum afresh at every tick, but may be away.
     if (from.is_newcomer) {
       from.is_newcomer = false;
@@ -95,16 +63,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
   pong.link_is_down = is_link_down(shared, exchange.now);
   pong.generation = raw::peek(shared.generation);
   pong.ready = pong.generation == shared.informed_generation;
-  pong.has_served =
-      shared.began_service ? +backplane::Pong::kBeganService : uint8_t{shared.has_served};
-  pong.roster = shared.roster;
-  pong.needs_lease = shared.lease.is_listed;
-  pong.decoys = raw::peek(shared.decoys_digest);
-  if (fresh && from.is_tap) {
-    pong.grants_lease = grant_lease(shared, from, exchange.now, exchange.now);
-  } else if (fresh) {
-    add_words(exchange.host, exchange.now.time_since_epoch().count());
-  }
+  pong.has_served = shared.has_served;
 }
 
 inline void hear_pong(Exchange& exchange) {
@@ -112,7 +71,6 @@ inline void hear_pong(Exchange& exchange) {
   const auto& pong = exchange.request<backplane::Pong>();
   if (from.channel.accept_pong(exchange.host.shared.self, exchange.scratch.header, pong)) {
     from.ready = pong.ready != 0;
-    from.ready_at = from.ready ? pong.echo : from.ready_at;
     from.generation = pong.generation;
     from.has_link = pong.link_is_down == 0;
     if (from.answering_boot != 0 && from.answering_boot != pong.boot) {
@@ -122,14 +80,6 @@ inline void hear_pong(Exchange& exchange) {
     from.answered = exchange.now;
     from.clock_ahead = exchange.scratch.header.time - exchange.now;
     from.pong_round_trip = exchange.now - pong.echo;
-    from.lease.is_unbound = pong.needs_lease == 0;
-    from.lease.decoys = pong.decoys;
-    // The daemon reads the stamp first, and must never find it later than `answered`.
-    raw::fence();
-    from.lease.stamp = exchange.scratch.header.time;
-    if (pong.grants_lease != 0) {
-      take_lease(exchange, pong.echo);
-    }
   }
 }
 

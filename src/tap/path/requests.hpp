@@ -69,7 +69,6 @@ inline void reply_to_watch(Exchange& exchange, Outcome outcome) {
   raw::assign(body.flow, exchange.request<FlowId>());
   body.status = outcome.status;
   body.is_gate = outcome.entry != nullptr && exchange.is_gate_of(*outcome.entry);
-  body.all_fence_decoy = exchange.host.shared.decoys_of_all.contains(body.flow.key.decoy);
   exchange.scratch.header.size = backplane::kLeastSize<backplane::WatchReply>;
 }
 

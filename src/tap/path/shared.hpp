@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 47;
+inline constexpr uint32_t kLayoutVersion = 48;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -25,48 +25,6 @@ inline uint32_t ring_for(uint32_t queue, uint32_t checker, uint32_t checkers) {
 inline constexpr uint32_t kMaxPeers = 4096;
 // One for each id that a node can have.
 inline constexpr uint32_t kPairKeys = 4096;
-
-// Between this tap and another (lease.hpp). Times are on our clock.
-struct PeerLease {
-  // The daemon writes these three. Until the last, most shards find the tap silent or late.
-  bool may_be_left_out = false;
-  bool was_dispensable = false;  // by any fleet file since we started empty
-  Instant accused_until;
-  // By its last pong it would put up no fence.
-  bool is_unbound = false;
-  uint32_t decoys = 0;  // Pong::decoys
-  // That pong's time, on its clock.
-  Instant stamp;
-  // Its lease to us runs from then.
-  Instant held_from;
-  // When it last asked for ours.
-  Instant asked;
-  uint64_t promise = 0;  // a Promise
-};
-
-// A tap's own lease (lease.hpp).
-struct OwnLease {
-  static constexpr uint32_t kMostVoters = 64;
-
-  // By the fleet file, and in force. The daemon ends the second when it is safe to.
-  bool is_listed = false;
-  bool is_needed = false;
-  // Shared::generation after its last gap.
-  uint32_t gap_generation = 0;
-  Instant until;
-  // No lease counts that runs from an earlier time stamp.
-  Instant void_before;
-  // The other taps of its region, as places in Shared::peers, and the most that there have been.
-  uint32_t voter_count = 0;
-  uint32_t most_voters = 0;
-  std::array<uint16_t, kMostVoters> voters{};
-};
-
-// Whether a tap's link lies in series with another.
-struct Series {
-  bool is_denied = false;  // by the operator
-  bool was_seen = false;   // by a shard
-};
 
 struct alignas(64) Peer {
   // A relay whose kernel still answers for it keeps its flows for this long (liveness.hpp).
@@ -103,6 +61,7 @@ struct alignas(64) Peer {
   uint8_t memory = 0;
   uint8_t last_shard = 0;
   uint16_t roster = 0;
+  uint16_t relays = 0;
   uint32_t generation = 0;
   // One more than the index of its Queue, or 0.
   uint32_t queue = 0;
@@ -117,14 +76,9 @@ struct alignas(64) Peer {
   // Of a tap, less the time that its last pong took.
   Duration clock_ahead{};
   Duration pong_round_trip{};
-  // When we sent the last ping that found it ready.
-  Instant ready_at;
   // The boot in that pong, and when one last came with another, or zero.
   uint64_t answering_boot = 0;
   Instant restarted;
-  bool is_intact = false;
-  alignas(8) backplane::TapIds lacks{};
-  PeerLease lease;
 
   backplane::Channel channel;
 
@@ -237,16 +191,14 @@ struct Shared {
   bool ready = false;
   // It has run before, or knows of another node that has: flows may be older than its memory.
   bool has_served = false;
-  // It knew of none when it was first ready.
-  bool began_service = false;
   // False while it drains or only observes, and while the fleet has stopped handoffs.
   bool starts_handoffs = false;
   // The kernel drops a longer frame on its way to a link port, and tells nobody. 0 if unknown.
   uint16_t longest_frame = 0;
   // The fleet file has another id for this tap, so no peer tells it of any flow.
   bool is_renumbered = false;
-  // The latest Remnant::until. Until an entry has left one, no packet looks for a remnant.
-  int32_t remnants_until = 0;
+  // Until an entry has left one, no packet looks for a remnant.
+  bool has_remnants = false;
   // Handshakes with any server are copied to kCensusRing.
   bool takes_census = false;
   // The client's port has no carrier (link_watch.hpp).
@@ -255,13 +207,10 @@ struct Shared {
   // config/route_groups.hpp
   uint16_t roster = 0;
   uint16_t roster_part = 0;
-  uint16_t place_digest = 0;
-  // Rises when the tap is given other clients, or its lease has a gap. It has caught up under the
-  // second, and was last given clients under the third.
+  uint16_t relays_digest = 0;
+  // Rises when the tap is given other clients. It has caught up under the second.
   uint32_t generation = 0;
   uint32_t informed_generation = 0;
-  uint32_t clients_generation = 0;
-  OwnLease lease;
 
   uint32_t checkers = 0;
   // A checker sets its flag before it sleeps. Whoever next copies it a hello clears it, and wakes
@@ -293,13 +242,7 @@ struct Shared {
   DecoyFilter decoys_used;
   // Every decoy that it has listed since it started empty, or lately before (record.hpp).
   DecoyFilter decoys_held;
-  // The listed ones that every tap of its region is known to have listed too.
-  DecoyFilter decoys_of_all;
-  // Of `decoys`: now, and when all those taps last had the same. The first is never 0.
-  uint32_t decoys_digest = 0;
-  uint32_t agreed_digest = 0;
   std::array<Peer, kMaxPeers> peers{};
-  std::array<Series, kMaxPeers> series{};  // by node
   HoleTables holes;
   // Packets whose first fragment was kept from the client, and the pairs of a listed decoy and a
   // client between which fragments have passed.
@@ -313,15 +256,6 @@ struct Shared {
   // Whether it knows every live flow that could cross it.
   [[nodiscard]] bool is_informed() const {
     return raw::peek(informed_generation) == raw::peek(generation);
-  }
-
-  // Or would, had it never been left out.
-  [[nodiscard]] bool is_intact() const {
-    return raw::peek(informed_generation) >= raw::peek(clients_generation);
-  }
-
-  [[nodiscard]] Series& series_of(uint16_t node) {
-    return series[raw::opaque(uint64_t{node}) % kMaxPeers];
   }
 
   [[nodiscard]] Peer& peer(uint32_t index) {
@@ -353,7 +287,6 @@ enum class Count : uint8_t {
   kHellos,
   kRingFull,
   kNotReady,
-  kFenced,
   kMirrored,
   kDiverted,
   kHeld,
@@ -483,7 +416,6 @@ struct Scratch {
   int64_t oldest_way = 0;
   // What a loop has found so far.
   uint64_t tally = 0;
-  Instant oldest_vote;
 };
 
 enum class Interface : uint8_t { kClient, kDecoy, kBackplane };

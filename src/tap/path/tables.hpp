@@ -138,7 +138,7 @@ inline Remnant& remnant_at(Shelf& shelf, uint64_t way) {
 // Whether a flow with the hash's addresses and ports has left a remnant that is still needed.
 template <typename Wanted>
 bool has_remnant(Host& host, Hash hash, Wanted wanted) {
-  Shelf* shelf = host.shared.remnants_until != 0 ? shelf_of(host, hash) : nullptr;
+  Shelf* shelf = host.shared.has_remnants ? shelf_of(host, hash) : nullptr;
   const auto get = [&](uint32_t way) {
     const Remnant& each = remnant_at(*shelf, way);
     return each.check == hash.check() && each.is_needed(host.now()) && wanted(each) ? &each
@@ -171,9 +171,7 @@ inline void leave_remnant(Host& host, Hash hash, Remnant left) {
   remnant = left;
   remnant.check = hash.check();
   raw::poke(mark_at(shelf->index, way), hash.mark());
-  if (raw::peek(host.shared.remnants_until) < left.until) {
-    raw::poke(host.shared.remnants_until, left.until);
-  }
+  raw::poke(host.shared.has_remnants, true);
   raw::fence();
 }
 

@@ -31,15 +31,6 @@ inline bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t s
   return interval == kPingInterval || last < now - Duration(into_turn);
 }
 
-// Leases (tap/path/lease.hpp). Each holds for so long from the holder's own time stamp.
-inline constexpr Duration kTapLease = 1500ms;
-// A tap's word that its lease to another has lapsed holds for so long from the shard's time stamp.
-inline constexpr Duration kLapseWord = 800ms;
-// Both are renewed by pings, which come at least this often.
-inline constexpr Duration kLongestLeaseTurn = 360ms;
-// How long to wait for a span to pass on another node's clock, which may run a tenth slower.
-constexpr Duration with_drift(Duration span) { return span + span / 9 + 1ms; }
-
 // Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
 // and a client that has backed off so far has few tries left.
 inline constexpr Duration kOldestSyn = 10s;
@@ -113,7 +104,6 @@ inline constexpr Duration kLongestDarkness = 30s;
 
 static_assert(3 * kPingInterval < kOwnerSilence && kOwnerSilence <= kSilence,
               "a few lost pings must not pass for a death");
-static_assert(2 * kLongestLeaseTurn < kLapseWord, "a word outlasts a lost ping");
 static_assert(kOldestSyn + kOfferTimeout <= kLongestHandshake, "no offer is awaited for longer");
 static_assert(kLongestHandshake + kStaleGrant <= kClaimWindow,
               "a grant is given and used before taps that miss its gate may find its flow plain");

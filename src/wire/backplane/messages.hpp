@@ -164,9 +164,6 @@ enum class Status : uint8_t {
   kOutdated,  // The relay and the tap have different rosters, so the flow may lack a tap's watch.
 };
 
-// Nodes, and then zeros.
-using TapIds = std::array<uint16_t, 4>;
-
 // Every shard and every tap's daemon pings every tap, most of them only in turn.
 struct Ping {
   static constexpr Kind kKind = Kind::kPing;
@@ -191,42 +188,24 @@ struct Ping {
   uint16_t roster = 0;  // config/route_groups.hpp
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
-  // From a tap: a time stamp of the receiver's, from which it has the sender's lease. Or zero.
-  Instant lease_from;
-  // From a shard: the taps that do not answer it in time, and one that it has seen in series.
-  TapIds lacks{};
-  uint16_t in_series = 0;
-  // As kWhole, but for flows that left out some other tap than the receiver.
-  uint8_t is_intact = 0;
-  ByteArray<1> unused{};
-  // From a shard: the receiver's lapse_mark(), when a majority's word against it last held. Or 0.
-  uint32_t lapsed = 0;
+  ByteArray<22> unused{};
+  // From a shard: a digest of the relays that it lists.
+  uint16_t relays = 0;
 };
-
-// Of a tap's boot plus its generation.
-constexpr uint32_t lapse_mark(uint64_t mark) { return static_cast<uint32_t>(2 * mark + 1); }
 
 struct Pong {
   static constexpr Kind kKind = Kind::kPong;
-  // In `has_served`. The sender became ready at its region's first start, though it may have lost
-  // its lease since.
-  static constexpr uint8_t kBeganService = 2;
 
   uint64_t boot = 0;
   uint64_t floor = 0;
   Instant echo;            // the ping's time
   uint8_t ready = 0;       // knows every live flow that could cross it
-  uint8_t has_served = 0;  // 1 as Ping::kHasServed
+  uint8_t has_served = 0;  // as Ping::kHasServed
   uint8_t link_is_down = 0;
-  uint8_t grants_lease = 0;  // to a tap, from `echo`
-  // Rises when its clients change or its lease has a gap, and asks to be told of all flows again.
+  uint8_t unused = 0;
+  // Rises when its clients change, and asks to be told of all flows again.
   uint32_t generation = 0;
-  // To a shard: its word that these have no lease from it, and get none for kLapseWord.
-  TapIds lapsed{};
-  uint16_t roster = 0;
-  uint8_t needs_lease = 0;
-  ByteArray<1> unused{};
-  uint32_t decoys = 0;  // a digest of those that it lists
+  ByteArray<16> unused_too{};
 };
 
 // How long ago a connection began. Of two on the same ports, a tap keeps the younger.
@@ -268,9 +247,7 @@ struct WatchReply {
   FlowId flow;
   Status status{};
   uint8_t is_gate : 1 = 0;  // it saw the SYN-ACK
-  // It knows that every tap of its region would hold this decoy back at a fence.
-  uint8_t all_fence_decoy : 1 = 0;
-  uint8_t unused : 6 = 0;
+  uint8_t unused : 7 = 0;
   Roughness roughness;
   Passed syn_ack;
 };
