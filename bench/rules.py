@@ -26,6 +26,12 @@ class Mutant:
     new: str
     faults: str
 
+    def text(self) -> str:
+        whole = (ROOT / "src" / self.file).read_text()
+        if whole.count(self.old) != 1:
+            raise ValueError(f"{self.file} no longer has '{self.old}' exactly once")
+        return whole.replace(self.old, self.new)
+
 
 MUTANTS = [
     Mutant("2: a second gate is ignored", "relay/handoff/handoff.cpp",
@@ -43,7 +49,7 @@ MUTANTS = [
     Mutant("8: the decoy is never reset", "tap/path/forward.hpp",
            "turn_into_reset(host, key.client, key.decoy, 64)", "false", "reroute"),
     Mutant("9: a closed entry eats a new connection", "tap/path/forward.hpp",
-           "!could_be_of(entry, layout)", "false", "reroute"),
+           "!could_be_of(host.scratch, entry, now)", "false", "reroute"),
     Mutant("A: a reset is sent at once", "relay/speaking/stragglers.cpp",
            "now) + least +", "now) +", "wipe-tap"),
     Mutant("D: a wiped tap is ready at once", "tap/roll_call.cpp",
@@ -58,12 +64,9 @@ MUTANTS = [
 
 def build(mutant: Mutant, folder: Path) -> Path:
     """Compiles one changed file, and links it in front of the libraries."""
-    text = (ROOT / "src" / mutant.file).read_text()
-    if text.count(mutant.old) != 1:
-        raise SystemExit(f"{mutant.file} no longer has '{mutant.old}' exactly once")
     changed = folder / mutant.file
     changed.parent.mkdir(parents=True)
-    changed.write_text(text.replace(mutant.old, mutant.new))
+    changed.write_text(mutant.text())
 
     is_header = changed.suffix == ".hpp"
     source = ROOT / "src" / (DATA_PATH if is_header else mutant.file)
