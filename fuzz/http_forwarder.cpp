@@ -25,14 +25,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const ByteView bytes = phrase < kPhrases.size() ? as_bytes(kPhrases.at(phrase)) : in.bytes(1);
     if (move % 2 == 0) {
       http.own_part(bytes);
-      handshake.take_requests_ahead();
     } else if (const bool was_over = http.has_answered();
                !http.read_answer(bytes).empty() && was_over) {
       std::abort();
     }
   }
-  if (!handshake.begin_next_request()) {
-    http.read_end();
-  }
+  http.read_end();
   return 0;
 }

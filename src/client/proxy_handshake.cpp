@@ -88,6 +88,10 @@ void ProxyHandshake::handle_input(ByteView bytes) {
     }
   }
   while (state_ == State::kReading && !input_.empty()) {
+    // Some send their credentials without waiting to hear that none are needed.
+    if (stage_ == Stage::kCredentialsOrRequest) {
+      stage_ = input_[0] == kCredentials ? Stage::kCredentials : Stage::kRequest;
+    }
     const size_t taken = stage_ == Stage::kMethods       ? read_methods()
                          : stage_ == Stage::kCredentials ? read_credentials()
                          : stage_ == Stage::kRequest     ? read_request()
@@ -114,7 +118,7 @@ size_t ProxyHandshake::read_methods() {
                 ByteArray<2>{kSocks5, kNoMethod});
   }
   append(output_, ByteArray<2>{kSocks5, open ? kNoAuthentication : kPassword});
-  stage_ = open ? Stage::kRequest : Stage::kCredentials;
+  stage_ = open ? Stage::kCredentialsOrRequest : Stage::kCredentials;
   return input_.size() - in.remaining();
 }
 
@@ -140,10 +144,6 @@ size_t ProxyHandshake::read_credentials() {
 }
 
 size_t ProxyHandshake::read_request() {
-  // It has sent its credentials without waiting to hear that none are needed.
-  if (input_[0] == kCredentials) {
-    return read_credentials();
-  }
   Reader in(input_);
   if (in.u8() != kSocks5) {
     return fail("malformed SOCKS5 request", socks_reply(Socks::kFailure));

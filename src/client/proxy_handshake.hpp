@@ -33,11 +33,6 @@ class ProxyHandshake {
   Bytes take_early_data();
   // Null unless the request is for an `http://` address.
   HttpForwarder* forwarder() { return forwarder_ ? &*forwarder_ : nullptr; }
-  // Once the forwarder has answered, and has been given the whole head of a further request, this
-  // becomes that request's handshake, in kDone or kFailed. Returns whether it did.
-  bool begin_next_request();
-  // Further requests to the same site for whose turn the program has not waited. Nor need they.
-  Bytes take_requests_ahead();
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
   // If the destination is an association: the port that the program will send from, or 0 if it has
@@ -46,7 +41,15 @@ class ProxyHandshake {
   [[nodiscard]] static Bytes association_reply(const Endpoint& port);
 
  private:
-  enum class Stage : uint8_t { kFirstByte, kMethods, kCredentials, kRequest, kSocks4, kHttp };
+  enum class Stage : uint8_t {
+    kFirstByte,
+    kMethods,
+    kCredentials,
+    kCredentialsOrRequest,
+    kRequest,
+    kSocks4,
+    kHttp
+  };
 
   // Each returns how many bytes it took, or 0 if it needs more.
   size_t read_methods();
@@ -60,7 +63,6 @@ class ProxyHandshake {
   bool set_destination(std::string_view host, uint16_t port);
   bool set_authority(std::string_view authority, uint16_t usual_port);
   void accept_http_head();
-  ProxyHandshake& read_next();
   void refuse_http(unsigned status, std::string_view why);
 
   std::string password_;
@@ -75,7 +77,6 @@ class ProxyHandshake {
   // The request's first bytes.
   std::string opening_;
   std::optional<HttpForwarder> forwarder_;
-  std::unique_ptr<ProxyHandshake> next_;
 };
 
 }  // namespace refract::client

@@ -80,45 +80,6 @@ void ProxyHandshake::accept_http_head() {
   }
 }
 
-ProxyHandshake& ProxyHandshake::read_next() {
-  if (!next_) {
-    next_ = std::make_unique<ProxyHandshake>(password_);
-    next_->stage_ = Stage::kHttp;
-  }
-  next_->handle_input(forwarder_->take_later_bytes());
-  return *next_;
-}
-
-Bytes ProxyHandshake::take_requests_ahead() {
-  constexpr int kMostAhead = 16;
-  Bytes requests;
-  ProxyHandshake* last = this;
-  for (int ahead = 0; ahead < kMostAhead && last->forwarder_ && last->forwarder_->may_keep();
-       ++ahead) {
-    // What comes behind a request that must wait stays with the forwarder, which bounds it.
-    if (last->next_ && last->next_->state_ != State::kReading && !last->forwarder_->is_followed()) {
-      break;
-    }
-    ProxyHandshake& next = last->read_next();
-    if (!next.forwarder_ || !next.forwarder_->may_keep() || next.destination_ != destination_) {
-      break;
-    }
-    append(requests, next.take_early_data());
-    last->forwarder_->set_followed();
-    last = &next;
-  }
-  return requests;
-}
-
-bool ProxyHandshake::begin_next_request() {
-  if (!forwarder_ || !forwarder_->awaits_request() || read_next().state_ == State::kReading) {
-    return false;
-  }
-  const std::unique_ptr<ProxyHandshake> next = std::move(next_);
-  *this = std::move(*next);
-  return true;
-}
-
 // Some programs leave the brackets off an IPv6 address. Its last group is then the port.
 bool ProxyHandshake::set_authority(std::string_view authority, uint16_t usual_port) {
   const size_t colon = authority.ends_with(']') ? std::string_view::npos : authority.rfind(':');

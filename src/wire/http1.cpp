@@ -70,7 +70,6 @@ class Beast final : public Http1Parser::Engine, private http::basic_parser<kRequ
     }
     head.chunked = this->chunked();
     head.upgrade = this->upgrade();
-    head.keep_alive = this->keep_alive();
   }
 
   size_t on_body_impl(Text body, error_code& /*error*/) override {
@@ -107,7 +106,6 @@ Http1Parser::Http1Parser(Kind kind, size_t longest_head)
 }
 
 Http1Parser::Http1Parser(Http1Parser&& other) noexcept = default;
-Http1Parser& Http1Parser::operator=(Http1Parser&& other) noexcept = default;
 Http1Parser::~Http1Parser() = default;
 
 void Http1Parser::restart() {

@@ -29,8 +29,6 @@ struct Http1Head {
   std::optional<uint64_t> content_length;
   bool chunked = false;
   bool upgrade = false;
-  // Its sender means to keep the connection.
-  bool keep_alive = false;
 
   // The first field of that name, in any letter case.
   [[nodiscard]] std::optional<std::string_view> find(std::string_view name) const;
@@ -48,7 +46,6 @@ class Http1Parser {
   // `longest_head` also bounds a chunk's framing.
   Http1Parser(Kind kind, size_t longest_head);
   Http1Parser(Http1Parser&& other) noexcept;
-  Http1Parser& operator=(Http1Parser&& other) noexcept;
   ~Http1Parser();
 
   // Takes bytes from the front of `input`, and stops where a head or a message ends. Returns those

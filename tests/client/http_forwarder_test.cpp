@@ -10,9 +10,7 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
-const std::string kGet = "GET http://a/ HTTP/1.1\r\nConnection: close\r\n\r\n";
-const std::string kGetAndKeep = "GET http://a/ HTTP/1.1\r\n\r\n";
-const std::string kOk = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+const std::string kGet = "GET http://a/ HTTP/1.1\r\n\r\n";
 const std::string kChunked = "POST http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
 const std::string kNext = "GET http://b/ HTTP/1.1\r\nProxy-Authorization: secret\r\n\r\n";
 const std::string kForged = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nforged";
@@ -69,7 +67,7 @@ TEST_P(Forwarder, PassesOneAnswerHoweverItEnds) {
 TEST_P(Forwarder, KnowsThatAnAnswerToHeadHasNoBody) {
   ask("HEAD http://a/ HTTP/1.1\r\n\r\n");
   EXPECT_THAT(answer("HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n" + kForged),
-              EndsWith("keep-alive\r\n\r\n"));
+              EndsWith("close\r\n\r\n"));
   EXPECT_TRUE(http().has_answered());
 }
 
@@ -149,93 +147,31 @@ TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   }
 }
 
-TEST_P(Forwarder, HoldsTheNextRequestUntilTheAnswerIsWhole) {
-  EXPECT_EQ(ask(kGetAndKeep + kNext),
-            "GET / HTTP/1.1\r\nHost: a\r\nConnection: keep-alive\r\n\r\n");
-  EXPECT_EQ(send(kGetAndKeep.substr(0, 9)), "");
-  EXPECT_THAT(answer(kOk.substr(0, kOk.size() - 1)), EndsWith("keep-alive\r\n\r\no"));
-  EXPECT_FALSE(handshake->begin_next_request());
-  answer("k");
-  ASSERT_TRUE(handshake->begin_next_request());
-  EXPECT_EQ(handshake->destination().host, "b");
-  EXPECT_EQ(as_text(handshake->take_early_data()),
-            "GET / HTTP/1.1\r\nHost: b\r\nConnection: keep-alive\r\n\r\n");
-  answer(kOk);
-  EXPECT_FALSE(handshake->begin_next_request());
-  EXPECT_EQ(send(kGetAndKeep.substr(9)), "");
-  ASSERT_TRUE(handshake->begin_next_request());
-  EXPECT_EQ(handshake->destination().host, "a");
-}
-
-TEST_P(Forwarder, SendsAheadOnlyRequestsToTheSameSite) {
-  const std::string sent = ask(kGetAndKeep);
-  send(kGetAndKeep + kGetAndKeep + kNext + kGetAndKeep);
-  EXPECT_EQ(as_text(handshake->take_requests_ahead()), sent + sent);
-  EXPECT_EQ(handshake->take_requests_ahead(), Bytes());
-  EXPECT_TRUE(as_text(http().read_answer(as_bytes(kOk + kOk))).ends_with("alive\r\n\r\nok"));
-  EXPECT_EQ(http().left_over(), kOk.size());
-  ASSERT_TRUE(handshake->begin_next_request());
-  EXPECT_EQ(handshake->take_early_data(), Bytes());
-  answer(kOk);
-  ASSERT_TRUE(handshake->begin_next_request());
-  EXPECT_THAT(answer(kOk + kForged), EndsWith("ok"));
-  EXPECT_FALSE(handshake->begin_next_request());
-}
-
-TEST_P(Forwarder, LetsAProgramAskAgainIfTheSiteClosesAKeptConnection) {
-  ask(kGetAndKeep);
-  http().set_following();
-  EXPECT_EQ(http().read_end(), Bytes());
-  EXPECT_TRUE(http().has_answered());
-}
-
-TEST_P(Forwarder, WantsThePasswordInEveryRequest) {
-  handshake.emplace("pw").handle_input(
-      as_bytes("GET http://a/ HTTP/1.1\r\nProxy-Authorization: Basic OnB3\r\n\r\n"));
-  answer(kOk);
-  send(kGetAndKeep);
-  ASSERT_TRUE(handshake->begin_next_request());
-  EXPECT_THAT(std::string(as_text(handshake->poll_output())), StartsWith("HTTP/1.1 407"));
-}
-
-TEST_P(Forwarder, ClosesAfterAnAnswerWhoseEndCouldBeMistaken) {
-  for (const std::string rest :
-       {"1 200 OK\r\nContent-Length: 2\r\nContent-Length: 2", "1 200 OK\r\nContent-Length: 010",
-        "1 200 OK\r\nContent-Length: 4294967298", "1 205 OK\r\nContent-Length: 2",
-        "1 204 OK\r\nContent-Length: 2", "1 200 OK\r\nTransfer-Encoding: gzip, chunked",
-        "1 200 OK\r\nTransfer-Encoding: Chunked", "0 200 OK\r\nTransfer-Encoding: chunked",
-        "1 200 OK", "1 200 OK\r\nContent-Length: 2\r\nConnection: close"}) {
-    ask(kGetAndKeep + kNext);
-    EXPECT_THAT(answer("HTTP/1." + rest + "\r\n\r\nok"), HasSubstr("Connection: close")) << rest;
-    EXPECT_FALSE(handshake->begin_next_request());
-  }
-}
-
-TEST_P(Forwarder, RewritesTheChunksOfAKeptConnection) {
-  ask(kGetAndKeep);
-  answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n");
-  EXPECT_EQ(answer("001;a=b\no\n1 \r\nk\r\n0\r\nA: b\r\n\r\n"), "1\r\no\r\n1\r\nk\r\n0\r\n\r\n");
-  EXPECT_TRUE(http().awaits_request());
-}
-
-TEST_P(Forwarder, ClosesIfTheSiteSaysMoreThanItsAnswer) {
-  ask(kGetAndKeep + kNext);
-  EXPECT_THAT(answer(kOk + kForged), EndsWith("\r\n\r\nok"));
-  EXPECT_TRUE(http().has_answered());
-  EXPECT_FALSE(handshake->begin_next_request());
-}
-
-TEST_P(Forwarder, ClosesIfTheProgramIsTooFarAhead) {
-  ask(kGetAndKeep + kNext);
-  send(std::string(HttpForwarder::kLongestHead, 'a'));
-  answer(kOk);
-  EXPECT_TRUE(http().has_answered());
-}
-
 TEST_P(Forwarder, PassesHeadsOf300Kilobytes) {
   const std::string field = "A: " + std::string(300'000, 'a') + "\r\n";
   EXPECT_NE(ask("GET http://a/ HTTP/1.1\r\n" + field + "\r\n").find(field), std::string::npos);
   EXPECT_NE(answer("HTTP/1.1 200 OK\r\n" + field + "\r\n").find(field), std::string::npos);
+}
+
+TEST_P(Forwarder, KeepsNoConnectionThoughBothEndsWouldLikeTo) {
+  for (const std::string rest : {"200 OK\r\n", "206 Part\r\nContent-Range: bytes 0-0/9\r\n"}) {
+    EXPECT_EQ(ask("GET http://a/ HTTP/1.1\r\nConnection: keep-alive\r\n\r\n" + kGet),
+              "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+    EXPECT_THAT(
+        answer("HTTP/1.1 " + rest + "Connection: keep-alive\r\nContent-Length: 2\r\n\r\nok"),
+        EndsWith(rest + "Content-Length: 2\r\nConnection: close\r\n\r\nok"));
+    EXPECT_TRUE(http().has_answered());
+    EXPECT_EQ(send("DELETE http://a/ HTTP/1.1\r\n\r\n"), "");
+  }
+}
+
+TEST_P(Forwarder, PassesNoFieldThatConnectionNamesButTheBodysFraming) {
+  const std::string fields =
+      "A: 1\r\nConnection: a , Content-Length\r\nb: 2\r\nC: 3\r\nconnection: B\r\nContent-Length: "
+      "2\r\n\r\nok";
+  const std::string passed = "C: 3\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok";
+  EXPECT_EQ(ask("PUT http://a/ HTTP/1.1\r\n" + fields), "PUT / HTTP/1.1\r\nHost: a\r\n" + passed);
+  EXPECT_EQ(answer("HTTP/1.1 200 OK\r\n" + fields), "HTTP/1.1 200 OK\r\n" + passed);
 }
 
 }  // namespace

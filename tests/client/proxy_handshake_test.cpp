@@ -67,6 +67,14 @@ TEST(ProxyHandshake, ReadsARequestForAnAssociation) {
             hex("05000001 7f000001 1234"));
 }
 
+TEST(ProxyHandshake, TakesCredentialsOnlyOnce) {
+  ProxyHandshake handshake;
+  handshake.handle_input(Bytes{5, 1, 0, 1, 0, 0});
+  EXPECT_EQ(handshake.state(), ProxyHandshake::State::kReading);
+  handshake.handle_input(Bytes{1, 0, 0});
+  EXPECT_EQ(handshake.state(), ProxyHandshake::State::kFailed);
+}
+
 TEST(ProxyHandshake, NamesWhatIsWrong) {
   struct Case {
     Bytes input;

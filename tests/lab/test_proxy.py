@@ -120,21 +120,36 @@ def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) 
         assert read_all(site) == b""
 
 
-def test_a_kept_connection_serves_its_site_again_and_then_another(lab, server) -> None:
-    answer = b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: keep-alive\r\n\r\n"
-    requests = "GET {0} HTTP/1.1\r\n\r\nGET {0}again HTTP/1.1\r\n\r\n" \
-        f"GET http://blocked.example:{PORT}/secret HTTP/1.1\r\n\r\n"
+def test_a_connection_carries_one_request_and_one_answer(lab: Lab) -> None:
+    requests = "GET {0} HTTP/1.1\r\n\r\nDELETE {0}file HTTP/1.1\r\n\r\n"
+    answer = b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nConnection: %s\r\n\r\na"
     with forwarded(lab, requests) as (program, site):
-        assert site.makefile("rb").readline() == b"GET /again HTTP/1.1\r\n"
-        site.sendall(answer + b"a" + answer + b"b")
-        with server.accept()[0] as other:
-            other.settimeout(60)
-            assert other.makefile("rb").readline() == b"GET /secret HTTP/1.1\r\n"
-            with suppress(ConnectionError):
-                site.sendall(answer + b"x")
-            other.sendall(answer + b"c")
-            other.shutdown(socket.SHUT_WR)
-            assert read_all(program) == answer + b"a" + answer + b"b" + answer + b"c"
+        site.sendall(2 * (answer % b"keep-alive"))
+        assert read_all(program) == answer % b"close"
+        program.close()
+        assert read_all(site) == b""
+
+
+def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server) -> None:
+    request = b"POST http://blocked.example:%d/%%s HTTP/1.1\r\n\r\n" % PORT
+    answer = b"HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n"
+    faults.inject(lab, "pause", "client0")
+    with dial(lab) as impatient:
+        impatient.sendall(request % b"given-up")
+    with dial(lab) as patient:
+        patient.sendall(request % b"awaited")
+        patient.shutdown(socket.SHUT_WR)
+        faults.inject(lab, "resume", "client0")
+        lines = []
+        with suppress(TimeoutError):
+            while True:
+                with server.accept()[0] as site, suppress(ConnectionError):
+                    site.settimeout(60)
+                    lines.append(read_all(site).split(b"\r\n")[0])
+                    site.sendall(answer)
+                    server.settimeout(3)
+        assert lines == [b"POST /awaited HTTP/1.1"]
+        assert read_all(patient) == answer
 
 
 def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:

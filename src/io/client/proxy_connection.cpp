@@ -61,6 +61,12 @@ void ProxyConnection::handle_event(Kind kind) {
     });
   } else if (kind == Kind::kReady) {
     program_.queue(handshake_.reply(std::nullopt));
+    program_.refresh();
+    ask_if_there();
+    if (program_.broken()) {
+      end(Ending::kReset);
+      return;
+    }
     loop_.router().write(*stream_, handshake_.take_early_data(), now());
   }
   turn();
@@ -82,10 +88,8 @@ void ProxyConnection::advance() {
     tend_association();
   } else if (ready_) {
     carry();
-  } else if (const auto failure = loop_.router().ending(*stream_)) {
-    refuse(handshake_.reply(failure));
-  } else if (program_.broken()) {
-    end(Ending::kReset);
+  } else {
+    await_stream();
   }
   if (socket_.is_open()) {
     await_news();
@@ -95,10 +99,6 @@ void ProxyConnection::advance() {
 void ProxyConnection::shake_hands() {
   const MutableBytes buffer = loop_.scratch().first(kHandshakeRead);
   handshake_.handle_input(buffer.first(program_.read(buffer)));
-  follow_handshake();
-}
-
-void ProxyConnection::follow_handshake() {
   const Bytes output = handshake_.poll_output();
   if (handshake_.state() == State::kFailed) {
     spdlog::warn("refused a program's request: {}", handshake_.error());
@@ -115,6 +115,33 @@ void ProxyConnection::follow_handshake() {
     loop_.adopt(*stream_, shared_from_this());
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
+  }
+}
+
+void ProxyConnection::await_stream() {
+  if (sent_ahead_ == 0) {
+    ask_if_there();
+  }
+  if (const auto failure = loop_.router().ending(*stream_)) {
+    refuse(handshake_.reply(failure));
+  } else if (program_.broken()) {
+    end(Ending::kReset);
+  }
+}
+
+// A program that has given up may have asked again, so its request must not go out late. Its close
+// looks like a half-close, but answers any byte with a reset. Every answer begins with these.
+void ProxyConnection::ask_if_there() {
+  if (handshake_.forwarder() != nullptr &&
+      (program_.has_finished() || program_.insight().finished)) {
+    program_.queue(as_bytes("HTTP").subspan(sent_ahead_++, 1));
+    program_.refresh();
+  }
+}
+
+void ProxyConnection::answer(ByteView bytes) {
+  if (!bytes.empty()) {
+    program_.queue(bytes.subspan(std::exchange(sent_ahead_, 0)));
   }
 }
 
@@ -140,13 +167,10 @@ void ProxyConnection::tend_association() {
 
 void ProxyConnection::carry() {
   upload();
-  if (handshake_.forwarder() != nullptr) {
-    forward_http();
+  if (client::HttpForwarder* http = handshake_.forwarder()) {
+    forward_http(*http);
   } else {
     download();
-  }
-  if (!ready_) {
-    return;
   }
   if (const auto ending = loop_.router().advance(*stream_, end_, program_, now())) {
     end(*ending);
@@ -177,27 +201,14 @@ void ProxyConnection::download() {
   }
 }
 
-void ProxyConnection::forward_http() {
+void ProxyConnection::forward_http(client::HttpForwarder& http) {
   Router& router = loop_.router();
-  do {
-    // Nothing may follow the program's FIN on this stream.
-    if (const Bytes requests = program_.ended() ? Bytes() : handshake_.take_requests_ahead();
-        !requests.empty()) {
-      router.write(*stream_, requests, now());
-    }
-    client::HttpForwarder& http = *handshake_.forwarder();
-    for (ByteView bytes; http.left_over() == 0 && !program_.has_queue() &&
-                         !(bytes = router.peek(*stream_)).empty();) {
-      program_.queue(http.read_answer(bytes));
-      router.consume(*stream_, bytes.size() - http.left_over());
-    }
-  } while (go_on_with_next_request());
-  if (!ready_) {
-    return;
+  for (ByteView bytes; !program_.has_queue() && !(bytes = router.peek(*stream_)).empty();) {
+    answer(http.read_answer(bytes));
+    router.consume(*stream_, bytes.size());
   }
-  client::HttpForwarder& http = *handshake_.forwarder();
-  if (router.ending(*stream_) == Ending::kFinished || (http.awaits_request() && program_.ended())) {
-    program_.queue(http.read_end());
+  if (router.ending(*stream_) == Ending::kFinished) {
+    answer(http.read_end());
   }
   if (!http.error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http.error());
@@ -205,30 +216,6 @@ void ProxyConnection::forward_http() {
   } else if (http.has_answered() && !malformed_) {
     router.dismiss(*stream_, end_);
   }
-}
-
-// Returns whether there is one, and it uses the same stream.
-bool ProxyConnection::go_on_with_next_request() {
-  const bool was_sent = handshake_.forwarder()->is_followed();
-  const tunnel::Destination last = handshake_.destination();
-  if (!handshake_.begin_next_request()) {
-    return false;
-  }
-  // The site's close may be on its way, and a program does not repeat an upload.
-  if (was_sent ||
-      (handshake_.forwarder() != nullptr && handshake_.forwarder()->may_keep() &&
-       handshake_.destination() == last && !loop_.router().ending(*stream_) && !program_.ended())) {
-    handshake_.forwarder()->set_following();
-    if (const Bytes request = handshake_.take_early_data(); !request.empty()) {
-      loop_.router().write(*stream_, request, now());
-    }
-    return true;
-  }
-  release(Ending::kReset);
-  ready_ = false;
-  end_ = {};
-  follow_handshake();
-  return false;
 }
 
 void ProxyConnection::await_news() {
@@ -284,7 +271,7 @@ void ProxyConnection::refuse(ByteView reply) {
   release(Ending::kReset);
   refused_ = true;
   deadline_ = now() + kRefusalTimeout;
-  program_.queue(reply);
+  answer(reply);
   program_.finish();
   program_.close();
   discard();

@@ -28,12 +28,13 @@ class ProxyConnection : public Loop::StreamOwner,
   void shake_hands();
   bool open_port();
   void tend_association();
-  void follow_handshake();
+  void await_stream();
+  void ask_if_there();
+  void answer(ByteView bytes);
   void carry();
   void upload();
   void download();
-  void forward_http();
-  bool go_on_with_next_request();
+  void forward_http(client::HttpForwarder& http);
   void await_news();
   void await(Socket::wait_type what, bool& waiting);
   void wake_by(Instant deadline);
@@ -55,6 +56,8 @@ class ProxyConnection : public Loop::StreamOwner,
   // Null unless the stream is an association.
   std::shared_ptr<DatagramPort> port_;
   tunnel::StreamEnd end_;
+  // How much of the next bytes for the program ask_if_there() has sent already.
+  size_t sent_ahead_ = 0;
   bool ready_ = false;
   bool refused_ = false;
   bool malformed_ = false;
