@@ -70,7 +70,7 @@ Refusal refusal(Ending ending) {
     case Ending::kTunnelLost:
       return {Socks::kNetworkUnreachable, 503, "No relay is in reach."};
     default:
-      return {Socks::kFailure, 502, "The relay could not open the connection."};
+      return {Socks::kFailure, 502, "The proxy or its relay could not open the connection."};
   }
 }
 

@@ -182,5 +182,23 @@ TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {
   EXPECT_EQ(spending.allowance(), 300);
 }
 
+TEST(Spending, AClockThatIsSetBackAndRightAgainBeginsNoDay) {
+  std::string stored = "2027-01-05 700";
+  for (const std::string date :
+       {"1970-01-01", "2027-01-05", "2027-01-04", "2027-01-05", "2027-01-06"}) {
+    Spending spending(stored, 1000);
+    spending.update(date, 0);
+    EXPECT_EQ(spending.allowance(), date == "2027-01-06" ? 1000 : 300) << date;
+    stored = spending.store();
+  }
+}
+
+TEST(Spending, DaysPassAfterAClockWasFarAhead) {
+  Spending spending("2099-01-01 700", 1000);
+  spending.update("2027-01-05", 0);
+  spending.update("2027-01-06", 0);
+  EXPECT_EQ(spending.allowance(), 1000);
+}
+
 }  // namespace
 }  // namespace refract::io

@@ -10,7 +10,7 @@ void DirectDatagrams::send(const tunnel::Destination& to, ByteView payload) {
 }
 
 void DirectDatagrams::look_up(const std::string& name) {
-  look_up_direct(resolver_, rules_, {name},
+  look_up_direct(io_.get_executor(), rules_, {name},
                  [self = shared_from_this(), name](const Addresses& found) {
                    self->handle_lookup(name, found);
                  });
@@ -35,7 +35,10 @@ bool DirectDatagrams::send_from(size_t socket, const Endpoint& to, ByteView payl
   const Udp::endpoint peer(to_asio(to).address(), to.port);
   std::error_code error;
   if (!ports_.contains(socket)) {
-    const auto port = std::make_shared<Port>(Port{Udp::socket(io_)});
+    const auto port = std::make_shared<Port>(Port{Udp::socket(io_), descriptors_.take()});
+    if (!port->permit) {
+      return false;
+    }
     port->socket.open(peer.protocol(), error);
     port->socket.non_blocking(true, error);
     port->socket.bind({peer.protocol(), 0}, error);
@@ -74,7 +77,6 @@ void DirectDatagrams::close_socket(size_t socket) {
 
 void DirectDatagrams::close() {
   is_closed_ = true;
-  resolver_.cancel();
   while (!ports_.empty()) {
     close_socket(ports_.begin()->first);
   }

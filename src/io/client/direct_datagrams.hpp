@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
 
+#include "io/client/descriptors.hpp"
 #include "io/client/direct_lookup.hpp"
 #include "tunnel/datagrams.hpp"
 #include "tunnel/peer_table.hpp"
@@ -14,9 +15,9 @@ class DirectDatagrams final : public std::enable_shared_from_this<DirectDatagram
                               private tunnel::PeerTable::Network {
  public:
   // `arrived` is to call poll().
-  DirectDatagrams(asio::io_context& io, const device::DirectRules& rules,
+  DirectDatagrams(asio::io_context& io, const device::DirectRules& rules, Descriptors& descriptors,
                   std::function<void()> arrived)
-      : io_(io), rules_(rules), arrived_(std::move(arrived)) {}
+      : io_(io), rules_(rules), descriptors_(descriptors), arrived_(std::move(arrived)) {}
 
   void send(const tunnel::Destination& to, ByteView payload);
   std::optional<tunnel::Datagram> poll() { return std::exchange(arrival_, std::nullopt); }
@@ -26,6 +27,7 @@ class DirectDatagrams final : public std::enable_shared_from_this<DirectDatagram
   using Udp = asio::ip::udp;
   struct Port {
     Udp::socket socket;
+    Descriptors::Permit permit;
     Udp::endpoint sender;
     // One byte more shows that a datagram was cut.
     ByteArray<tunnel::kLongestDatagram + 1> buffer;
@@ -39,8 +41,8 @@ class DirectDatagrams final : public std::enable_shared_from_this<DirectDatagram
 
   asio::io_context& io_;
   const device::DirectRules& rules_;
+  Descriptors& descriptors_;
   std::function<void()> arrived_;
-  asio::ip::tcp::resolver resolver_{io_};
   tunnel::PeerTable peers_{*this};
   std::map<size_t, std::shared_ptr<Port>> ports_;
   std::optional<tunnel::Datagram> arrival_;

@@ -1,64 +1,54 @@
 #pragma once
 
-#include <asio/io_context.hpp>
-#include <asio/steady_timer.hpp>
-
 #include "client/streams.hpp"
+#include "io/client/descriptors.hpp"
 #include "io/client/direct_lookup.hpp"
-#include "io/client/program_socket.hpp"
+#include "io/client/served_socket.hpp"
+#include "tunnel/loopback.hpp"
 
 namespace refract::io {
 
 // A stream that goes straight to its site. Its calls and events are those of client::Client's
-// streams, and as there, an error follows the bytes before it and never becomes a clean end.
-class DirectStream : public std::enable_shared_from_this<DirectStream> {
+// streams. It has a tunnel of its own, in which this plays the relay, so tunnel::StreamEnd ends it
+// on both sides as it ends any other.
+class DirectStream : public ServedSocket {
  public:
   using Notify = std::function<void(client::Event::Kind)>;
 
   DirectStream(asio::io_context& io, Notify notify)
-      : resolver_(io), socket_(io), timer_(io), notify_(std::move(notify)) {}
-  void dial(const tunnel::Destination& site, const device::DirectRules& rules);
+      : ServedSocket(asio::ip::tcp::socket(io)), dial_timer_(io), notify_(std::move(notify)) {}
+  // With no permit it fails.
+  void dial(const tunnel::Destination& site, const device::DirectRules& rules,
+            Descriptors::Permit permit);
 
-  [[nodiscard]] size_t writable() const;
-  void write(ByteView bytes);
-  [[nodiscard]] ByteView peek() const { return unread_; }
-  void consume(size_t count);
-  [[nodiscard]] std::optional<tunnel::Ending> ending() const;
-  // These three are as in tunnel::StreamEnd.
-  std::optional<tunnel::Ending> advance(ProgramSocket& program, Instant now);
-  void cut() { failure_ = tunnel::Ending::kReset; }
-  void dismiss() { dismissed_ = true; }
-  // No event follows.
-  void close();
+  size_t writable() { return site_ ? tunnel_.near_end().writable(id_) : 0; }
+  void write(ByteView bytes) { tunnel_.near_end().write(id_, bytes); }
+  [[nodiscard]] ByteView peek() const { return tunnel_.near_end().peek(id_); }
+  void consume(size_t count) { tunnel_.near_end().consume(id_, count); }
+  [[nodiscard]] std::optional<tunnel::Ending> ending() const {
+    return tunnel_.near_end().ending(id_);
+  }
+  std::optional<tunnel::Ending> advance(tunnel::StreamEnd& end, ProgramSocket& program,
+                                        Instant now);
+  // No event follows. The site still gets what was written, and then `ending`.
+  void close(tunnel::Ending ending);
 
  private:
   void try_next(tunnel::Ending otherwise);
-  // Returns whether both directions are over.
-  bool pass_clean_ends(ProgramSocket& program);
-  // Whether an error must still wait for the bytes before it.
-  bool awaits_reader(const ProgramSocket& reader, bool has_more_to_get, Instant now);
-  void look_again_in(Duration time);
-  void await(asio::socket_base::wait_type what, bool& waiting);
-  void tell(client::Event::Kind kind);
+  void handle_news() override;
+  void serve_site();
+  void leave_site(tunnel::Ending ending);
 
-  asio::ip::tcp::resolver resolver_;
-  asio::ip::tcp::socket socket_;
-  asio::steady_timer timer_;
+  asio::steady_timer dial_timer_;
   // Null once it is closed.
   Notify notify_;
+  Descriptors::Permit permit_;
   Addresses untried_;
   // Once it has connected.
   std::optional<ProgramSocket> site_;
-  std::optional<tunnel::Ending> failure_;
-  Bytes buffer_;
-  ByteView unread_;
-  uint64_t moved_ = 0;
-  // While an error waits: the bytes moved and those undelivered, and when either last changed.
-  std::optional<std::pair<uint64_t, size_t>> progress_;
-  Instant progressed_;
-  bool dismissed_ = false;
-  bool awaiting_input_ = false;
-  bool awaiting_room_ = false;
+  tunnel::Loopback tunnel_;
+  tunnel::StreamId id_ = 0;
+  tunnel::StreamEnd sites_end_;
 };
 
 }  // namespace refract::io

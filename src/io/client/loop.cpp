@@ -15,9 +15,10 @@ Endpoint from_asio(const asio::ip::tcp::endpoint& endpoint) {
           endpoint.port()};
 }
 
-Loop::Loop(asio::io_context& io, client::Client& core, device::DirectRules rules)
+Loop::Loop(asio::io_context& io, client::Client& core, device::DirectRules rules,
+           Descriptors& descriptors)
     : core_(core),
-      router_(io, core, std::move(rules),
+      router_(io, core, std::move(rules), descriptors,
               [this](client::Event event) {
                 dispatch(event);
                 settle();

@@ -27,7 +27,8 @@ class Loop {
     virtual void handle_event(client::Event::Kind kind) = 0;
   };
 
-  Loop(asio::io_context& io, client::Client& core, device::DirectRules rules = {});
+  Loop(asio::io_context& io, client::Client& core, device::DirectRules rules,
+       Descriptors& descriptors);
 
   client::Client& core() { return core_; }
   Router& router() { return router_; }

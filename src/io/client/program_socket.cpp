@@ -10,19 +10,25 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
+constexpr std::chrono::seconds kNoProbes = std::chrono::weeks(1);
 
 }  // namespace
 
 void ProgramSocket::refresh() {
   note_events(os::readiness(fd()));
-  if (has_finished() && !std::exchange(probing_, true)) {
-    os::keep_alive(fd(), kQuietAfterFin);
-  }
   if (has_finished()) {
     // A reset may follow. It loses nothing if all had arrived, which Windows can only say before.
     static_cast<void>(undelivered());
   }
   flush();
+}
+
+void ProgramSocket::keep_alive(bool is_read) {
+  const bool risks_bytes = os::kResetDestroysInput && !is_read && !ended();
+  const auto quiet = risks_bytes ? kNoProbes : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
+  if (std::exchange(quiet_, quiet) != quiet) {
+    os::keep_alive(fd(), quiet);
+  }
 }
 
 tunnel::Connection::Insight ProgramSocket::insight() const {
@@ -32,6 +38,17 @@ tunnel::Connection::Insight ProgramSocket::insight() const {
 void ProgramSocket::queue(ByteView bytes) {
   append(queue_, bytes);
   flush();
+}
+
+void ProgramSocket::drain(absl::FunctionRef<ByteView()> peek,
+                          absl::FunctionRef<void(size_t)> consume) {
+  for (ByteView bytes; !(bytes = peek()).empty();) {
+    const size_t taken = write(bytes);
+    consume(taken);
+    if (taken < bytes.size()) {
+      return;
+    }
+  }
 }
 
 void ProgramSocket::finish() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "io/system/tcp_stream.hpp"
 #include "wire/address.hpp"
 
@@ -19,7 +21,11 @@ class ProgramSocket final : public TcpStream {
 
   // Asks the kernel for news, and sends what waits.
   void refresh();
+  // Has the kernel find out if the other side has vanished. `is_read` unless its bytes must wait.
+  void keep_alive(bool is_read);
   void queue(ByteView bytes);
+  // Writes as much of a stream as there is room for.
+  void drain(absl::FunctionRef<ByteView()> peek, absl::FunctionRef<void(size_t)> consume);
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
   // Its FIN waits for something that only refresh() can notice.
   [[nodiscard]] bool holds_fin() const { return finishing_ && !has_queue() && !broken(); }
@@ -39,7 +45,7 @@ class ProgramSocket final : public TcpStream {
   std::optional<std::pair<Endpoint, Endpoint>> other_end_;
   bool finishing_ = false;
   bool closing_ = false;
-  bool probing_ = false;
+  std::chrono::seconds quiet_ = kQuietBeforeProbes;
 };
 
 }  // namespace refract::io

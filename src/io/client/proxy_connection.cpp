@@ -17,9 +17,6 @@ constexpr Duration kHandshakeTimeout = 30s;
 // A refused program may want to send its whole request before it reads the reply.
 constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
-// A socket that is not being read is asked this often whether its program has gone.
-constexpr Duration kLookInterval = 1s;
-constexpr Duration kFinLookInterval = 20ms;
 
 void close_after(Duration delay, Socket socket) {
   const auto timer = std::make_shared<asio::steady_timer>(socket.get_executor(), delay);
@@ -33,10 +30,9 @@ void close_after(Duration delay, Socket socket) {
 
 ProxyConnection::ProxyConnection(Loop& loop, Socket socket, const std::string& password,
                                  std::function<void()> ended)
-    : loop_(loop),
-      socket_(std::move(socket)),
-      program_(handle_of(socket_)),
-      timer_(socket_.get_executor()),
+    : ServedSocket(std::move(socket)),
+      loop_(loop),
+      program_(handle_of(this->socket())),
       deadline_(now() + kHandshakeTimeout),
       handshake_(password),
       ended_(std::move(ended)) {}
@@ -46,7 +42,7 @@ void ProxyConnection::take_over(client::StreamId stream, const Endpoint& program
   stream_ = stream;
   ready_ = true;
   program_.set_other_end(program, target);
-  loop_.adopt(stream, shared_from_this());
+  loop_.adopt(stream, shared(this));
   turn();
 }
 
@@ -54,7 +50,7 @@ void ProxyConnection::handle_event(Kind kind) {
   ready_ |= kind == Kind::kReady;
   if (kind == Kind::kReady && port_) {
     program_.queue(client::ProxyHandshake::association_reply(port_->endpoint()));
-    port_->start(*stream_, [weak = weak_from_this()] {
+    port_->start(*stream_, [weak = std::weak_ptr(shared(this))] {
       if (const auto self = weak.lock()) {
         self->end(Ending::kForbidden);
       }
@@ -72,8 +68,13 @@ void ProxyConnection::handle_event(Kind kind) {
   turn();
 }
 
+void ProxyConnection::handle_news() {
+  turn();
+  loop_.settle();
+}
+
 void ProxyConnection::turn() {
-  if (!completes([this] { advance(); }) && socket_.is_open()) {
+  if (!completes([this] { advance(); }) && socket().is_open()) {
     end(Ending::kReset);
   }
 }
@@ -91,7 +92,7 @@ void ProxyConnection::advance() {
   } else {
     await_stream();
   }
-  if (socket_.is_open()) {
+  if (socket().is_open()) {
     await_news();
   }
 }
@@ -112,7 +113,7 @@ void ProxyConnection::shake_hands() {
       return;
     }
     stream_ = loop_.router().open(handshake_.destination(), now());
-    loop_.adopt(*stream_, shared_from_this());
+    loop_.adopt(*stream_, shared(this));
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
   }
@@ -146,8 +147,12 @@ void ProxyConnection::answer(ByteView bytes) {
 }
 
 bool ProxyConnection::open_port() {
+  ports_permit_ = loop_.router().descriptors().take();
+  if (!ports_permit_) {
+    return false;
+  }
   try {
-    port_ = std::make_shared<DatagramPort>(loop_, socket_, handshake_.datagram_source());
+    port_ = std::make_shared<DatagramPort>(loop_, socket(), handshake_.datagram_source());
   } catch (const std::system_error& error) {
     spdlog::warn("cannot open a UDP port for a program: {}", error.what());
   }
@@ -170,7 +175,8 @@ void ProxyConnection::carry() {
   if (client::HttpForwarder* http = handshake_.forwarder()) {
     forward_http(*http);
   } else {
-    download();
+    program_.drain([&] { return loop_.router().peek(*stream_); },
+                   [&](size_t count) { loop_.router().consume(*stream_, count); });
   }
   if (const auto ending = loop_.router().advance(*stream_, end_, program_, now())) {
     end(*ending);
@@ -190,17 +196,6 @@ void ProxyConnection::upload() {
   }
 }
 
-void ProxyConnection::download() {
-  Router& router = loop_.router();
-  for (ByteView bytes; !program_.has_queue() && !(bytes = router.peek(*stream_)).empty();) {
-    const size_t taken = program_.write(bytes);
-    router.consume(*stream_, taken);
-    if (taken < bytes.size()) {
-      return;
-    }
-  }
-}
-
 void ProxyConnection::forward_http(client::HttpForwarder& http) {
   Router& router = loop_.router();
   for (ByteView bytes; !program_.has_queue() && !(bytes = router.peek(*stream_)).empty();) {
@@ -212,59 +207,17 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
   }
   if (!http.error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http.error());
-    router.cut(*stream_, end_);
+    end_.cut();
   } else if (http.has_answered() && !malformed_) {
-    router.dismiss(*stream_, end_);
+    end_.dismiss();
   }
 }
 
 void ProxyConnection::await_news() {
   Router& router = loop_.router();
-  const bool may_bring_more = program_.readable() || (!program_.ended() && !program_.broken());
-  const bool reads = !stream_ || (may_bring_more && router.writable(*stream_) > 0);
-  if (reads) {
-    await(Socket::wait_read, awaiting_input_);
-  }
-  if (!program_.broken() && (program_.has_queue() || (ready_ && !router.peek(*stream_).empty()))) {
-    await(Socket::wait_write, awaiting_room_);
-  }
-  wake_by(stream_ ? end_.next_look() : deadline_);
-  if (!reads) {
-    wake_by(now() + kLookInterval);
-  }
-  if (program_.holds_fin()) {
-    wake_by(now() + kFinLookInterval);
-  }
-}
-
-void ProxyConnection::await(Socket::wait_type what, bool& waiting) {
-  if (std::exchange(waiting, true)) {
-    return;
-  }
-  socket_.async_wait(what, [this, self = shared_from_this(), &waiting](std::error_code error) {
-    waiting = false;
-    if (socket_.is_open()) {
-      // On Windows a wait is a read of no bytes, which may take the only news of a reset.
-      program_.note_events(error ? os::kError : 0);
-      turn();
-      loop_.settle();
-    }
-  });
-}
-
-void ProxyConnection::wake_by(Instant deadline) {
-  if (deadline >= armed_) {
-    return;
-  }
-  armed_ = deadline;
-  timer_.expires_at(deadline);
-  timer_.async_wait([this, self = shared_from_this()](std::error_code cancelled) {
-    if (!cancelled && socket_.is_open()) {
-      armed_ = kNever;
-      turn();
-      loop_.settle();
-    }
-  });
+  await(program_, {.input = !stream_ || router.writable(*stream_) > 0,
+                   .room = ready_ && !router.peek(*stream_).empty(),
+                   .look = stream_ ? end_.next_look() : deadline_});
 }
 
 void ProxyConnection::refuse(ByteView reply) {
@@ -297,11 +250,9 @@ void ProxyConnection::release(Ending ending) {
 
 void ProxyConnection::end(Ending ending) {
   if (ending == Ending::kReset && ready_ && !program_.broken() && os::kTimeToRead > 0s) {
-    close_after(os::kTimeToRead, std::move(socket_));
+    close_after(os::kTimeToRead, std::move(socket()));
   }
-  std::error_code ignored;
-  socket_.close(ignored);
-  timer_.cancel();
+  hang_up();
   release(ending);
   if (const auto ended = std::exchange(ended_, nullptr)) {
     ended();

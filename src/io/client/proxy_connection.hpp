@@ -3,14 +3,13 @@
 #include "client/proxy_handshake.hpp"
 #include "io/client/datagram_port.hpp"
 #include "io/client/loop.hpp"
-#include "io/client/program_socket.hpp"
+#include "io/client/served_socket.hpp"
 
 namespace refract::io {
 
 // A program's connection to the proxy: its request, and then its stream's bytes. How it ends is up
 // to tunnel::StreamEnd. One that asks for a UDP association only keeps that open.
-class ProxyConnection : public Loop::StreamOwner,
-                        public std::enable_shared_from_this<ProxyConnection> {
+class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
  public:
   ProxyConnection(Loop& loop, Socket socket, const std::string& password,
                   std::function<void()> ended);
@@ -21,6 +20,7 @@ class ProxyConnection : public Loop::StreamOwner,
 
  private:
   void handle_event(client::Event::Kind kind) override;
+  void handle_news() override;
 
   // Does all that can be done now, and waits for more. An exception resets this connection alone.
   void turn();
@@ -33,21 +33,15 @@ class ProxyConnection : public Loop::StreamOwner,
   void answer(ByteView bytes);
   void carry();
   void upload();
-  void download();
   void forward_http(client::HttpForwarder& http);
   void await_news();
-  void await(Socket::wait_type what, bool& waiting);
-  void wake_by(Instant deadline);
   void refuse(ByteView reply);
   void discard();
   void release(tunnel::Ending ending);
   void end(tunnel::Ending ending);
 
   Loop& loop_;
-  Socket socket_;
   ProgramSocket program_;
-  asio::steady_timer timer_;
-  Instant armed_ = kNever;
   // While there is no stream.
   Instant deadline_;
   client::ProxyHandshake handshake_;
@@ -55,14 +49,13 @@ class ProxyConnection : public Loop::StreamOwner,
   std::optional<client::StreamId> stream_;
   // Null unless the stream is an association.
   std::shared_ptr<DatagramPort> port_;
+  Descriptors::Permit ports_permit_;
   tunnel::StreamEnd end_;
   // How much of the next bytes for the program ask_if_there() has sent already.
   size_t sent_ahead_ = 0;
   bool ready_ = false;
   bool refused_ = false;
   bool malformed_ = false;
-  bool awaiting_input_ = false;
-  bool awaiting_room_ = false;
 };
 
 }  // namespace refract::io

@@ -12,7 +12,7 @@ Router::Id Router::open(const tunnel::Destination& destination, Instant now) {
   const Id id = next_direct_++;
   streams_[id] =
       std::make_shared<DirectStream>(io_, [this, id](Kind kind) { notify_({kind, id}); });
-  streams_[id]->dial(destination, rules_);
+  streams_[id]->dial(destination, rules_, descriptors_.take());
   return id;
 }
 
@@ -41,16 +41,8 @@ std::optional<Ending> Router::ending(Id id) const {
 
 std::optional<Ending> Router::advance(Id id, tunnel::StreamEnd& end, ProgramSocket& program,
                                       Instant now) {
-  return is_direct(id) ? streams_.at(id)->advance(program, now)
+  return is_direct(id) ? streams_.at(id)->advance(end, program, now)
                        : core_.advance(id, end, program, now);
-}
-
-void Router::cut(Id id, tunnel::StreamEnd& end) {
-  is_direct(id) ? streams_.at(id)->cut() : end.cut();
-}
-
-void Router::dismiss(Id id, tunnel::StreamEnd& end) {
-  is_direct(id) ? streams_.at(id)->dismiss() : end.dismiss();
 }
 
 void Router::close(Id id, Ending ending, Instant now) {
@@ -58,7 +50,7 @@ void Router::close(Id id, Ending ending, Instant now) {
     node.mapped()->close();
   }
   if (const auto node = streams_.extract(id)) {
-    node.mapped()->close();
+    node.mapped()->close(ending);
   }
   if (!is_direct(id)) {
     core_.close(id, ending, now);
@@ -75,7 +67,7 @@ std::optional<client::DatagramRefusal> Router::send_datagram(Id id, const tunnel
   }
   std::shared_ptr<DirectDatagrams>& direct = datagrams_[id];
   if (!direct) {
-    direct = std::make_shared<DirectDatagrams>(io_, rules_,
+    direct = std::make_shared<DirectDatagrams>(io_, rules_, descriptors_,
                                                [this, id] { notify_({Kind::kReadable, id}); });
   }
   direct->send(peer, payload);

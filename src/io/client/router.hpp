@@ -14,10 +14,15 @@ class Router {
 
   // `notify` gets the events of what goes direct, and never from within a call.
   Router(asio::io_context& io, client::Client& core, device::DirectRules rules,
-         std::function<void(client::Event)> notify)
-      : io_(io), core_(core), rules_(std::move(rules)), notify_(std::move(notify)) {}
+         Descriptors& descriptors, std::function<void(client::Event)> notify)
+      : io_(io),
+        core_(core),
+        rules_(std::move(rules)),
+        descriptors_(descriptors),
+        notify_(std::move(notify)) {}
 
   [[nodiscard]] const device::DirectRules& rules() const { return rules_; }
+  Descriptors& descriptors() { return descriptors_; }
 
   Id open(const tunnel::Destination& destination, Instant now);
   // It serves only direct peers.
@@ -29,8 +34,6 @@ class Router {
   [[nodiscard]] std::optional<tunnel::Ending> ending(Id id) const;
   std::optional<tunnel::Ending> advance(Id id, tunnel::StreamEnd& end, ProgramSocket& program,
                                         Instant now);
-  void cut(Id id, tunnel::StreamEnd& end);
-  void dismiss(Id id, tunnel::StreamEnd& end);
   void close(Id id, tunnel::Ending ending, Instant now);
 
   std::optional<client::DatagramRefusal> send_datagram(Id id, const tunnel::Destination& peer,
@@ -45,6 +48,7 @@ class Router {
   asio::io_context& io_;
   client::Client& core_;
   device::DirectRules rules_;
+  Descriptors& descriptors_;
   std::function<void(client::Event)> notify_;
   Id next_direct_ = kFirstDirect;
   absl::btree_map<Id, std::shared_ptr<DirectStream>> streams_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
+#include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <csignal>
 #include <fstream>
@@ -99,7 +100,7 @@ nlohmann::ordered_json flow_line(const DecoySocket& socket, const client::FlowRe
 Duration clock_offset() { return wall_now().time_since_epoch() - now().time_since_epoch(); }
 
 // Programs' connections must leave descriptors for the flows that carry them.
-size_t most_connections() {
+size_t descriptors_for_programs() {
   constexpr size_t kForFlows = 280;
   const size_t limit = os::raise_descriptor_limit();
   return limit - std::min(kForFlows, limit / 2);
@@ -113,9 +114,11 @@ class Service : private client::Host {
         password_(settings.password),
         sources_(settings.sources),
         spending_(state.read(Note::kSpent), settings.daily_cap),
+        through_device_(settings.tun ? std::min(kMostThroughDevice, descriptors_for_programs() / 3)
+                                     : 0),
         core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former},
               *this, random_, now()),
-        loop_(io_, core_, settings.direct) {
+        loop_(io_, core_, settings.direct, *descriptors_) {
     for (const int signal : os::stop_signals()) {
       signals_.add(signal);
     }
@@ -156,10 +159,8 @@ class Service : private client::Host {
   }
 
   void attach(int tun) {
-    // A direct one takes two descriptors.
-    const size_t share = std::min(kMostThroughDevice, most_connections_ / 3);
-    most_connections_ -= 2 * share;
-    device_ = serve_device(io_, loop_, state_, random_, {tun, share, [this] { notice_sleep(); }});
+    device_ = serve_device(io_, loop_, state_, random_,
+                           {tun, through_device_, [this] { notice_sleep(); }});
     spdlog::info("serving the whole device");
   }
 
@@ -196,22 +197,28 @@ class Service : private client::Host {
 
   // Beyond the limit, connections wait in the kernel's queue.
   void accept() {
-    if (connections_ == most_connections_) {
+    if (accepting_ || !acceptor_.is_open()) {
       return;
     }
+    accepting_ = descriptors_->take();
+    if (accepting_) {
+      await_program();
+    }
+  }
+
+  void await_program() {
     acceptor_.async_accept([this](std::error_code error, Socket socket) {
       if (error) {
         // Out of descriptors, most likely. The connection waits in the kernel's queue.
         accept_retry_.expires_after(kAcceptRetry);
-        accept_retry_.async_wait([this](std::error_code) { accept(); });
+        accept_retry_.async_wait([this](std::error_code) { await_program(); });
         return;
       }
       notice_sleep();
-      ++connections_;
+      std::make_shared<ProxyConnection>(loop_, std::move(socket), password_,
+                                        [permit = std::exchange(accepting_, nullptr)] {})
+          ->start();
       accept();
-      std::make_shared<ProxyConnection>(loop_, std::move(socket), password_, [this] {
-        handle_ended();
-      })->start();
       loop_.settle();
     });
   }
@@ -220,12 +227,6 @@ class Service : private client::Host {
     if (const Duration offset = clock_offset(); abs(offset - clock_offset_) > kSleep) {
       clock_offset_ = offset;
       core_.handle_network_change(now());
-    }
-  }
-
-  void handle_ended() {
-    if (connections_-- == most_connections_) {
-      accept();
     }
   }
 
@@ -299,8 +300,8 @@ class Service : private client::Host {
   std::vector<IpAddress> sources_;
   Spending spending_;
   std::string saved_spending_;
-  size_t most_connections_ = most_connections();
-  size_t connections_ = 0;
+  // The device counts its programs' connections itself.
+  size_t through_device_;
   asio::io_context io_{1};
   // Before the saver, so that a second signal does not cut its last writes.
   asio::signal_set signals_{io_};
@@ -312,6 +313,11 @@ class Service : private client::Host {
                  loop_.settle();
                }};
   client::Client core_;
+  std::shared_ptr<Descriptors> descriptors_ =
+      std::make_shared<Descriptors>(descriptors_for_programs() - through_device_,
+                                    [this] { asio::post(io_, [this] { accept(); }); });
+  // For the next connection, while one is awaited.
+  Descriptors::Permit accepting_;
   Loop loop_;
   asio::ip::tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_retry_{io_};

@@ -14,12 +14,18 @@ constexpr uint64_t kLogStep = 10'000'000;
 }  // namespace
 
 Spending::Spending(std::string_view stored, std::optional<uint64_t> daily_cap) : cap_(daily_cap) {
-  std::istringstream{std::string(stored)} >> day_ >> today_;
+  std::istringstream{std::string(stored)} >> day_ >> today_ >> set_back_from_;
 }
 
 void Spending::update(const std::string& today, uint64_t spent) {
-  if (std::exchange(day_, today) != today) {
+  if (today < day_) {
+    set_back_from_ = day_;
+  } else if (today > day_ && today != set_back_from_) {
     today_ = logged_ = 0;
+  }
+  day_ = today;
+  if (today >= set_back_from_) {
+    set_back_from_.clear();
   }
   today_ += spent - std::exchange(run_, spent);
   if (std::exchange(was_capped_, is_capped()) != is_capped()) {
@@ -45,7 +51,10 @@ std::string Spending::describe() const {
       cap_ ? fmt::format(", with a cap of {:g}", static_cast<double>(*cap_) / 1e6) : "");
 }
 
-std::string Spending::store() const { return fmt::format("{} {}\n", day_, today_); }
+std::string Spending::store() const {
+  return fmt::format("{} {}{}{}\n", day_, today_, set_back_from_.empty() ? "" : " ",
+                     set_back_from_);
+}
 
 std::string local_date() { return fmt::format("{:%F}", fmt::localtime(std::time(nullptr))); }
 

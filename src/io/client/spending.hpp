@@ -18,7 +18,7 @@ class Spending {
   [[nodiscard]] uint64_t allowance() const;
 
   [[nodiscard]] std::string describe() const;
-  // One line: the date, and the bytes.
+  // One line: the date, the bytes, and any date that the clock was set back from.
   [[nodiscard]] std::string store() const;
 
  private:
@@ -26,6 +26,8 @@ class Spending {
 
   std::optional<uint64_t> cap_;
   std::string day_;
+  // A later date that the clock has shown. No day passes as it is set back, or right again.
+  std::string set_back_from_;
   uint64_t today_ = 0;
   uint64_t run_ = 0;
   uint64_t logged_ = 0;

@@ -74,7 +74,9 @@ size_t waiting_bytes(int socket);
 size_t unacknowledged(int socket, size_t at_most);
 // Whether unacknowledged() is blind once a FIN has been sent.
 extern const bool kFinHidesCount;
-// Where a reset destroys what its reader has yet to read, how long to hold one back.
+// Whether a reset destroys what has yet to be read, a FIN included.
+extern const bool kResetDestroysInput;
+// If so, how long to hold one back.
 extern const Duration kTimeToRead;
 tunnel::Connection::Insight insight(int socket);
 // The same, of the socket on this machine that has these ends.

@@ -5,12 +5,6 @@
 #include "io/system/os.hpp"
 
 namespace refract::io {
-namespace {
-
-// A host that answers no probe has gone after three minutes.
-constexpr std::chrono::seconds kQuietBeforeProbes{60};
-
-}  // namespace
 
 TcpStream::TcpStream(int fd) : fd_(fd) {
   os::prepare_stream(fd);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "tunnel/connection.hpp"
 
 namespace refract::io {
@@ -19,7 +21,6 @@ class TcpStream : public virtual tunnel::Connection {
   [[nodiscard]] bool has_finished() const override { return has_finished_; }
   [[nodiscard]] bool ended() const override { return exhausted_ && has_finished_; }
   [[nodiscard]] bool broken() const override { return broken_; }
-  [[nodiscard]] bool has_sent_fin() const { return sent_fin_; }
   [[nodiscard]] size_t undelivered() const override;
   [[nodiscard]] size_t backlog() const override;
 
@@ -30,6 +31,9 @@ class TcpStream : public virtual tunnel::Connection {
   void close() override;
 
  protected:
+  // A host that answers no probe has gone after three minutes.
+  static constexpr std::chrono::seconds kQuietBeforeProbes{60};
+
   [[nodiscard]] int fd() const { return fd_; }
   void break_off(int error);
 

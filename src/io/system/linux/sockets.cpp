@@ -45,6 +45,7 @@ msghdr message_of(std::span<iovec> pieces) {
 }  // namespace
 
 const bool kFinHidesCount = false;
+const bool kResetDestroysInput = false;
 const Duration kTimeToRead = 0s;
 
 uint32_t readiness(int socket) {

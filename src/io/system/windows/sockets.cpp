@@ -46,6 +46,7 @@ bool is_writable(int socket) {
 }  // namespace
 
 const bool kFinHidesCount = true;
+const bool kResetDestroysInput = true;
 // It must also outlast a slow reader's closed window, behind which unacknowledged() can miss 2 KB.
 const Duration kTimeToRead = 3s;
 

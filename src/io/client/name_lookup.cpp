@@ -1,0 +1,93 @@
+#include "io/client/name_lookup.hpp"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "wire/time.hpp"
+
+namespace refract::io {
+namespace {
+
+constexpr Duration kLongestLookup = 30s;
+constexpr size_t kMostNamesAtOnce = 256;
+
+Hosts resolve(const std::string& name) {
+  asio::io_context own;
+  std::error_code ignored;
+  Hosts hosts;
+  for (const auto& answer : asio::ip::tcp::resolver(own).resolve(name, "", ignored)) {
+    hosts.push_back(answer.endpoint().address());
+  }
+  return hosts;
+}
+
+// The resolver blocks and cannot be interrupted, so each name has a thread that nobody waits for.
+class Lookups : public asio::execution_context::service {
+ public:
+  static inline asio::execution_context::id id;
+
+  explicit Lookups(asio::execution_context& context) : service(context) {}
+
+  void ask(const asio::any_io_executor& executor, const std::string& name,
+           std::function<void(const Hosts&)> found) {
+    if (!under_way_.contains(name)) {
+      if (under_way_.size() == kMostNamesAtOnce) {
+        asio::post(executor, [found = std::move(found)] { found({}); });
+        return;
+      }
+      start(executor, name);
+    }
+    const std::shared_ptr<Lookup>& lookup = under_way_.at(name);
+    lookup->over.async_wait(
+        [lookup, found = std::move(found)](std::error_code) { found(lookup->hosts); });
+  }
+
+ private:
+  struct Lookup {
+    asio::steady_timer over;
+    Hosts hosts;
+  };
+
+  // Outlives the loop.
+  struct Door {
+    std::mutex mutex;
+    bool is_open = true;
+  };
+
+  void start(const asio::any_io_executor& executor, const std::string& name) {
+    std::thread([this, executor, name, door = door_] {
+      const Hosts hosts = resolve(name);
+      if (const std::lock_guard lock(door->mutex); door->is_open) {
+        asio::post(executor, [this, name, hosts] {
+          const std::shared_ptr<Lookup> lookup = under_way_.extract(name).mapped();
+          lookup->hosts = hosts;
+          lookup->over.cancel();
+        });
+      }
+    }).detach();
+    under_way_[name] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
+  }
+
+  void shutdown() override {
+    const std::lock_guard lock(door_->mutex);
+    door_->is_open = false;
+    under_way_.clear();
+  }
+
+  std::map<std::string, std::shared_ptr<Lookup>> under_way_;
+  std::shared_ptr<Door> door_ = std::make_shared<Door>();
+};
+
+}  // namespace
+
+void look_up(const asio::any_io_executor& executor, const std::string& name,
+             std::function<void(const Hosts&)> found) {
+  asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
+      .ask(executor, name, std::move(found));
+}
+
+}  // namespace refract::io

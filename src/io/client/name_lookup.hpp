@@ -1,0 +1,15 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+
+namespace refract::io {
+
+using Hosts = std::vector<asio::ip::address>;
+
+// Asks the system's resolver. `found` is always called, never at once, and with nothing after 30 s.
+// Asio's own lookups take turns on one thread, and the process cannot end before they have. These
+// hold up neither one another nor a stop.
+void look_up(const asio::any_io_executor& executor, const std::string& name,
+             std::function<void(const Hosts&)> found);
+
+}  // namespace refract::io

@@ -1,0 +1,126 @@
+"""Sites that `--direct` keeps out of the tunnel. test_stream_ends.py has more of their endings."""
+
+import fcntl
+import os
+import signal
+import socket
+import struct
+import termios
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from lab import fleet, session
+from lab.plan import Options
+from lab.runtime import wait_until
+from test_stream_ends import await_acknowledgement, read, reset
+
+PROXY, SITE = ("127.0.0.1", 1090), ("127.0.0.1", 8000)
+
+
+@pytest.fixture(scope="module")
+def lab():
+    with session.running("direct", Options(taps=1, relays=1, clients=1)) as running:
+        yield running
+
+
+@pytest.fixture
+def site(lab):
+    with lab.inside("client0"):
+        listener = socket.create_server(SITE)
+    with listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        listener.settimeout(60)
+        yield listener
+
+
+@contextmanager
+def client(lab, state, *wrapper):
+    lab.spawn("client0", "direct", [
+        *wrapper, *fleet.client(lab), "--state", state / "state", "--listen", "%s:%d" % PROXY,
+        "--direct", "127.0.0.1", "--direct", "bank.example"])
+    try:
+        lab.wait_for("client0", "direct", lambda: lab.listening("client0", PROXY[1]))
+        yield
+    finally:
+        lab.stop("client0", "direct", signal.SIGKILL)
+
+
+def ask(lab, request=b"CONNECT 127.0.0.1:8000 HTTP/1.1"):
+    with lab.inside("client0"):
+        program = socket.create_connection(PROXY, 60)
+    program.sendall(request + b"\r\n\r\n")
+    return program
+
+
+def status(program):
+    with program.makefile("rb", buffering=0) as head:
+        code = int(head.readline().split()[1])
+        while head.readline().strip():
+            pass
+    return code
+
+
+def test_an_early_answer_hides_no_cut_upload(lab, site, tmp_path):
+    request = b"PUT http://127.0.0.1:8000/ HTTP/1.1\r\nContent-Length: 30000"
+    with client(lab, tmp_path), ask(lab, request) as program, site.accept()[0] as server:
+        program.sendall(bytes(30_000))
+        program.shutdown(socket.SHUT_WR)
+        await_acknowledgement(program)
+        server.sendall(b"HTTP/1.1 204 Taken\r\n\r\n")
+        assert status(program) == 204
+        reset(server)
+        assert read(program) == (b"", "error")
+
+
+def test_a_paused_readers_bytes_are_not_left_to_the_kernel(lab, site, tmp_path):
+    """It would give up a socket with no owner after five minutes."""
+    with client(lab, tmp_path), ask(lab) as program, site.accept()[0] as server:
+        assert status(program) == 200
+        program.shutdown(socket.SHUT_WR)
+        server.sendall(bytes(300_000))
+        server.shutdown(socket.SHUT_WR)
+        await_acknowledgement(server)
+        time.sleep(2)
+        assert struct.unpack("i", fcntl.ioctl(program, termios.FIONREAD, bytes(4)))[0] < 300_000
+        assert "refract-client" in lab.output(
+            "client0", ["ss", "-Htnp", "dport", "=", str(program.getsockname()[1])])
+        assert read(program) == (bytes(300_000), "end")
+
+
+def test_a_silent_name_holds_up_neither_another_nor_a_stop(lab, site, tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 bank.example\n")
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.9\noptions timeout:30 attempts:5\n")
+    own_files = ["unshare", "--mount", "sh", "-ec", "for name in hosts resolv.conf; do "
+                 'mount --bind $0/$name /etc/$name; done; exec "$@"', tmp_path]
+    with lab.inside("client0"):
+        silent = socket.socket(type=socket.SOCK_DGRAM)
+    silent.bind(("127.0.0.9", 53))
+    silent.settimeout(60)
+    with silent, client(lab, tmp_path, *own_files), \
+            ask(lab, b"CONNECT dead.bank.example:8000 HTTP/1.1") as waiting:
+        while b"dead" not in silent.recv(512):
+            pass
+        with ask(lab, b"CONNECT bank.example:8000 HTTP/1.1") as other:
+            assert status(other) == 200
+        assert status(waiting) == 502
+        os.kill(lab.pid("client0", "direct"), signal.SIGTERM)
+        wait_until(lambda: lab.pid("client0", "direct") is None, "the client's end", 60)
+
+
+def test_direct_connections_leave_the_flows_their_descriptors(lab, site, tmp_path):
+    with client(lab, tmp_path, "prlimit", "--nofile=100:100"), ExitStack() as stack:
+        first = stack.enter_context(ask(lab, b"CONNECT blocked.example:443 HTTP/1.1"))
+        assert status(first) == 200
+        codes = []
+        while 502 not in codes:
+            codes.append(status(stack.enter_context(ask(lab))))
+        assert codes == [200] * 24 + [502], "programs have half of them, and these take two each"
+        stack.close()
+        for _ in range(24):
+            with site.accept()[0] as server:
+                server.shutdown(socket.SHUT_WR)
+                assert read(server) == (b"", "end")
+        with ask(lab) as later:
+            assert status(later) == 200
