@@ -1,0 +1,13 @@
+# Bug 912: under Wine a clean close reached the destination as a reset
+
+**Found by** a tester (a model), on the unchanged programs of 0.5.0.
+
+**How it showed.** A program uploaded and closed, while its last bytes waited in the client for two minutes. The destination got them and a reset, in 6 of 6 streams.
+
+**Cause.** The client's own keep-alive probe met a socket that the kernel had forgotten. Linux tells that the reset came behind a FIN. Windows does not, and is said to destroy the unread bytes too.
+
+**Fix.** On Windows the client does not probe a socket that it has stopped reading before its end.
+
+**Cost.** There, another machine that vanishes in mid-upload is noticed only once the upload moves again.
+
+**Test.** `test_a_close_stays_clean_while_its_last_bytes_wait_in_the_client`, under Wine.
