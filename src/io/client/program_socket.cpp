@@ -10,7 +10,6 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
-constexpr std::chrono::seconds kNoProbes = std::chrono::weeks(1);
 
 }  // namespace
 
@@ -25,7 +24,7 @@ void ProgramSocket::refresh() {
 
 void ProgramSocket::keep_alive(bool is_read) {
   const bool risks_bytes = os::kResetDestroysInput && !is_read && !ended();
-  const auto quiet = risks_bytes ? kNoProbes : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
+  const auto quiet = risks_bytes ? 0s : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
   if (std::exchange(quiet_, quiet) != quiet) {
     os::keep_alive(fd(), quiet);
   }

@@ -60,7 +60,7 @@ int take_error(int socket);
 void prepare_listener(int socket);
 // Makes it one that does not block or delay, and is reset when the process stops in any way.
 void prepare_stream(int socket);
-// Asks for a silent peer after `silence`, and gives it up two minutes later.
+// Asks for a silent peer after `silence`, and gives it up two minutes later. With 0 it never asks.
 void keep_alive(int socket, std::chrono::seconds silence);
 // Return how many bytes have moved. EAGAIN says to wait, and EPIPE that a reset came behind a FIN.
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms);

@@ -69,7 +69,7 @@ void prepare_stream(int socket) {
 
 void keep_alive(int socket, std::chrono::seconds silence) {
   set_option(socket, SOL_TCP, TCP_KEEPIDLE, static_cast<int>(silence.count()));
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, silence > 0s ? 1 : 0);
 }
 
 ptrdiff_t receive(int socket, std::span<const MutableBytes> rooms) {

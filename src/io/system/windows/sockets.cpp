@@ -21,7 +21,7 @@ void set_option(int socket, int level, int name, const Value& value) {
 }
 
 void set_keep_alive(int socket, std::chrono::seconds silence, std::chrono::seconds interval) {
-  tcp_keepalive times{.onoff = 1,
+  tcp_keepalive times{.onoff = silence > 0s ? 1U : 0U,
                       .keepalivetime = static_cast<u_long>(silence / 1ms),
                       .keepaliveinterval = static_cast<u_long>(interval / 1ms)};
   DWORD returned = 0;
