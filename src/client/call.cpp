@@ -20,6 +20,9 @@ constexpr Duration kPause = 1s;
 constexpr float kCallThrift = 0.015F;
 // Records are not evenly long, so room is planned for this many times a call's bytes.
 constexpr float kHeadroom = 1.5F;
+// In bytes a second. A faster run is bought this one's room. One visit shortens its waiting so
+// little that it would otherwise be bought less.
+constexpr float kFastestCall = 125'000;
 // A visit is judged by this much of its start. Later gaps are left to later visits.
 constexpr Duration kOutlook = 500ms;
 constexpr Duration kCallStagger = 40ms;
@@ -96,7 +99,7 @@ float CallPlanner::Meter::bytes_per_second(Instant now) const {
     bytes += static_cast<float>(burst->bytes);
     highest = std::max(highest, bytes / ratio(std::max(now - burst->began, 2 * kBurst), 1s));
   }
-  return is_steady(now) ? highest : 0;
+  return is_steady(now) ? std::min(highest, kFastestCall) : 0;
 }
 
 void CallPlanner::observe(const tunnel::Tunnel& tunnel, Instant now) {

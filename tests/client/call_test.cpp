@@ -84,6 +84,25 @@ TEST_F(CallTest, OneWhoOnlyListensGetsACallsRoomToo) {
   EXPECT_GE(in_time(down_), 0.95 * 500);
 }
 
+TEST_F(CallTest, OneWhoSendsFasterGetsNoLessThrough) {
+  const auto arriving_of = [&](int each_tick) {
+    up_.clear();
+    for (int tick = 0; tick < 2000; ++tick, run(10ms)) {
+      Bytes payload = stamp();
+      payload.resize(1200);
+      for (int count = 0; count < each_tick; ++count) {
+        client_.send_datagram(id_, kPeer, payload, world_.now());
+      }
+    }
+    run(5s);
+    return up_.size();
+  };
+  const size_t modest = arriving_of(1);
+  EXPECT_GT(modest, 1600);
+  EXPECT_GE(arriving_of(5), modest);
+  EXPECT_GE(arriving_of(20), modest);
+}
+
 TEST_F(CallTest, ALoneDatagramOrOneBatchArrivesWithoutACallsSpending) {
   const size_t idle = run(10s);
   for (const size_t batch : {1, 30}) {
