@@ -17,11 +17,11 @@ backplane::PairKey NodeKeys::pair_key(uint16_t self, uint16_t peer) const {
 }
 
 bool NodeKeys::keep_backplane_of(const NodeKeys& running) {
-  if (backplane == running.backplane) {
-    return false;
+  const bool waits = backplane != running.backplane;
+  if (waits || lacking) {
+    *this = {running.backplane, std::move(station), running.wills, running.own, running.peers};
   }
-  *this = {running.backplane, std::move(station), running.wills, running.own, running.peers};
-  return true;
+  return waits;
 }
 
 }  // namespace refract::config

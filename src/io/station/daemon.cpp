@@ -24,17 +24,21 @@ sigset_t awaited_signals() {
 
 constexpr Duration kReloadRetry = 2s;
 
-// A node's control port, under the node key that its folder had last. A node whose key the operator
-// has lost cannot be drained, so it must take a new one without a restart.
+std::vector<Path> listed_profiles(const FleetFiles& files) {
+  std::vector<Path> paths;
+  std::ranges::transform(files.fleet().decoys, std::back_inserter(paths),
+                         [&](const config::Decoy& decoy) { return files.resolve(decoy.profile); });
+  return paths;
+}
+
+// A node's control port, under the node key that its folder has, if any. A node whose key the
+// operator has lost cannot be drained, so it must take a new one without a restart.
 class Orders {
  public:
   Orders(const FleetFiles& files, config::Node self, Daemon::Keyless keyless,
          ControlPort::Answer answer)
-      : files_(files), self_(std::move(self)), answer_(std::move(answer)) {
+      : files_(files), self_(std::move(self)), keyless_(keyless), answer_(std::move(answer)) {
     open();
-    if (!port_ && keyless == Daemon::Keyless::kListens) {
-      keyless_port_.emplace(Endpoint{self_.address, self_.port}, HttpServer::Routes{});
-    }
   }
 
   void follow_key() try {
@@ -49,6 +53,10 @@ class Orders {
  private:
   void open() {
     if (!files_.exported(self_)) {
+      port_.reset();
+      if (!keyless_port_ && keyless_ == Daemon::Keyless::kListens) {
+        keyless_port_.emplace(Endpoint{self_.address, self_.port}, HttpServer::Routes{});
+      }
       return;
     }
     if (const crypto::Key key = files_.key(FleetFiles::node_key(self_)); !port_ || key != key_) {
@@ -60,6 +68,7 @@ class Orders {
 
   const FleetFiles& files_;
   config::Node self_;
+  Daemon::Keyless keyless_;
   ControlPort::Answer answer_;
   crypto::Key key_{};
   std::optional<ControlPort> port_;
@@ -73,6 +82,7 @@ class Orders {
 Daemon::Daemon(FleetFiles files, Keyless keyless)
     : files_(std::move(files)),
       keyless_(keyless),
+      profiles_(listed_profiles(files_)),
       seen_(stamps()),
       applied_(files_.hashes()),
       challenge_(to_hex(system_random().key())) {
@@ -82,15 +92,32 @@ Daemon::Daemon(FleetFiles files, Keyless keyless)
 }
 
 Daemon::Stamps Daemon::stamps() const {
+  Stamps found;
   std::error_code missing;
-  return {last_write_time(files_.fleet_path(), missing),
-          last_write_time(files_.bundle_path(), missing),
-          last_write_time(files_.resolve(FleetFiles::kPeersName), missing),
-          last_write_time(files_.resolve("keys"), missing)};
+  const auto note = [&](const Path& path) {
+    found[path.string()] = last_write_time(path, missing);
+  };
+  for (const Path& path :
+       {files_.fleet_path(), files_.bundle_path(), files_.resolve(FleetFiles::kPeersName)}) {
+    note(path);
+  }
+  std::ranges::for_each(profiles_, note);
+  // A file that is overwritten in place leaves its folder's time as it was.
+  for (const char* folder : {"keys", "pools"}) {
+    for (std::filesystem::recursive_directory_iterator entry(files_.resolve(folder), missing);
+         entry != end(entry); entry.increment(missing)) {
+      note(*entry);
+    }
+  }
+  return found;
 }
 
 void Daemon::reload() {
   seen_ = stamps();
+  if (std::vector<Path> listed = listed_profiles(files_); listed != profiles_) {
+    profiles_ = std::move(listed);
+    seen_ = stamps();
+  }
   Hashes hashes = files_.hashes();
   awaits_restart_ = reload_();
   applied_ = std::move(hashes);

@@ -20,7 +20,7 @@ class Daemon {
   explicit Daemon(FleetFiles files, Keyless keyless = Keyless::kClosed);
 
   // Returns on SIGTERM or SIGINT. Calls `reload_node` on SIGHUP, when refractctl sends new files,
-  // and about a second after a change to the fleet file, bundle or keys; never twice at once. If
+  // and about a second after a change to a file that it runs from; never twice at once. If
   // that throws, the daemon goes on and calls it again every few seconds, so it must read
   // everything before it changes anything. It returns whether a setting waits for a restart.
   // Between reloads it calls `tend`, twice a second.
@@ -32,7 +32,7 @@ class Daemon {
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
-  using Stamps = std::array<std::filesystem::file_time_type, 4>;
+  using Stamps = std::map<std::string, std::filesystem::file_time_type>;
 
   [[nodiscard]] Stamps stamps() const;
   void reload();
@@ -48,6 +48,7 @@ class Daemon {
   config::Node self_;
   std::function<bool()> reload_;
   std::mutex mutex_;
+  std::vector<Path> profiles_;
   Stamps seen_;
   // The files in force.
   Hashes applied_;

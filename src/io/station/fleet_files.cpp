@@ -52,45 +52,42 @@ std::map<std::string, crypto::Key> FleetFiles::peers() const {
   return found;
 }
 
-config::NodeKeys FleetFiles::keys_of(const config::Fleet& fleet, const config::Node& node) const {
+config::NodeKeys FleetFiles::with_peer_keys(config::NodeKeys keys, const config::Fleet& fleet,
+                                            const config::Node& node) const {
+  const auto lacks = [&](const std::string& what) { keys.lacking = keys.lacking.value_or(what); };
   const auto key_or_random = [&](const std::string& name) {
-    return exists(key_path(name)) ? key(name) : system_random().key();
+    if (exists(key_path(name))) {
+      return key(name);
+    }
+    lacks(key_file(name));
+    return system_random().key();
   };
-  const bool is_relay = fleet.is_relay(node);
-  config::NodeKeys keys = is_relay ? relay_keys(fleet) : tap_keys(fleet);
-  if (is_relay) {
+  keys.own = key_or_random(peer_key(node));
+  if (fleet.is_relay(node)) {
     keys.wills = key_or_random("wills");
   }
-  keys.own = key_or_random(peer_key(node));
-  const std::map<std::string, crypto::Key> by_name = peers();
+  const std::map<std::string, crypto::Key> known = peers();
   for (const config::Node& peer : fleet.nodes()) {
-    if (const auto found = by_name.find(peer.name); found != by_name.end()) {
+    if (const auto found = known.find(peer.name); found != known.end()) {
       keys.peers[peer.id] = found->second;
+    } else {
+      lacks(fmt::format("a {} that lists {}", kPeersName, peer.name));
     }
+  }
+  if (const auto own = known.find(node.name);
+      own != known.end() && own->second != crypto::public_key(keys.own)) {
+    lacks(fmt::format("the {} that goes with its {}", kPeersName, key_file(peer_key(node))));
   }
   return keys;
 }
 
+config::NodeKeys FleetFiles::keys_of(const config::Fleet& fleet, const config::Node& node) const {
+  return with_peer_keys(fleet.is_relay(node) ? relay_keys(fleet) : tap_keys(fleet), fleet, node);
+}
+
 std::optional<std::string> FleetFiles::lacking_key(const config::Node& node) const {
-  const auto lacks = [](const std::string& what) {
-    return fmt::format("it lacks {}; run `refractctl apply`, or copy that here", what);
-  };
-  const config::Fleet listed = fleet();
-  if (!exists(key_path(peer_key(node)))) {
-    return lacks(key_file(peer_key(node)));
-  }
-  if (listed.is_relay(node) && !exists(key_path("wills"))) {
-    return lacks(key_file("wills"));
-  }
-  const std::map<std::string, crypto::Key> known = peers();
-  for (const config::Node& peer : listed.nodes()) {
-    if (!known.contains(peer.name)) {
-      return lacks(fmt::format("a {} that lists {}", kPeersName, peer.name));
-    }
-  }
-  if (const auto own = known.find(node.name);
-      own != known.end() && own->second != crypto::public_key(key(peer_key(node)))) {
-    return lacks(fmt::format("the {} that goes with its {}", kPeersName, key_file(peer_key(node))));
+  if (const auto what = with_peer_keys({}, fleet(), node).lacking) {
+    return fmt::format("it lacks {}; run `refractctl apply`, or copy that here", *what);
   }
   return std::nullopt;
 }

@@ -88,6 +88,8 @@ class FleetFiles {
     return name == kFleetName ? fleet_file_ : resolve(name);
   }
   [[nodiscard]] std::map<std::string, crypto::Key> peers() const;
+  [[nodiscard]] config::NodeKeys with_peer_keys(config::NodeKeys keys, const config::Fleet& fleet,
+                                                const config::Node& node) const;
   void remove_station_keys(const std::function<bool(unsigned)>& is_retired) const;
 
   Path fleet_file_;
