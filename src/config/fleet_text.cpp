@@ -53,6 +53,12 @@ std::string from_column(std::string_view line, size_t column) {
   return {start, line.end()};
 }
 
+std::string in_toml(const toml::node& value) {
+  std::ostringstream out;
+  out << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
 }  // namespace
 
 FleetText::FleetText(std::string_view text, std::string file)
@@ -129,6 +135,14 @@ void FleetText::set(std::string_view target, const Setting& setting) {
   lines_.erase(lines_.begin() + place.begin.line, lines_.begin() + place.end.line);
 }
 
+std::optional<std::string> FleetText::get(std::string_view kind, std::string_view name,
+                                          std::string_view key) const {
+  const toml::table top = parse_toml(text(), file_);
+  const toml::table* table = entry(top, kind, name);
+  const toml::node* value = table != nullptr ? child(*table, key) : nullptr;
+  return value != nullptr ? std::optional(in_toml(*value)) : std::nullopt;
+}
+
 std::string FleetText::text() const { return absl::StrJoin(lines_, "\n") + "\n"; }
 
 std::string typed_value(std::string_view typed) {
@@ -140,12 +154,7 @@ std::string typed_value(std::string_view typed) {
   return word.starts_with('[') && word.ends_with(']') ? std::string(typed) : quoted_value(typed);
 }
 
-std::string quoted_value(std::string_view text) {
-  std::ostringstream out;
-  out << toml::toml_formatter(toml::value<std::string>(text),
-                              toml::format_flags::allow_unicode_strings);
-  return out.str();
-}
+std::string quoted_value(std::string_view text) { return in_toml(toml::value<std::string>(text)); }
 
 std::string quoted_list(const std::vector<std::string>& texts) {
   const auto quote = [](std::string* out, const std::string& text) { *out += quoted_value(text); };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -23,6 +24,9 @@ class FleetText {
   // `target` is station, egress, limits, or the name of a tap, relay or decoy.
   void set(std::string_view target, const Setting& setting);
 
+  // In TOML. Nothing unless the [[kind]] of that name spells the key out.
+  [[nodiscard]] std::optional<std::string> get(std::string_view kind, std::string_view name,
+                                               std::string_view key) const;
   [[nodiscard]] std::string text() const;
 
  private:

@@ -81,4 +81,8 @@ void PoolIndex::open(WallTime now) {
   }
 }
 
+void PoolIndex::close(size_t slot, WallTime since) {
+  *std::ranges::find(batches_, slot, &Batch::slot) = {slot, State::kClosed, since};
+}
+
 }  // namespace refract::cover

@@ -4,8 +4,9 @@
 // They lie in a fixed number of files, or slots, so no disk fills. The index says which to use.
 //
 // A batch first waits, until the relays have it. Then it is open, and they hand out its shares.
-// When newer ones have displaced it, it is closed, and relays only play it. Once no client can be
-// playing it, its slot goes to a new batch. So a successor has the batch of every visit under way.
+// When newer ones have displaced it, or its site is learned anew, it is closed, and relays only
+// play it. Once no client can be playing it, its slot goes to a new batch. So a successor has the
+// batch of every visit under way.
 
 #include <optional>
 #include <string>
@@ -46,6 +47,7 @@ class PoolIndex {
   std::optional<size_t> add(WallTime now);
   // Every relay has the batches that wait.
   void open(WallTime now);
+  void close(size_t slot, WallTime since);
 
  private:
   std::vector<Batch> batches_;

@@ -39,6 +39,9 @@ def test_a_swap_moves_new_streams_and_keeps_old_ones(tmp_path):
         lab.spawn(host, "spare", [BIN / "refract-relay", "--fleet", tmp_path / "spare/fleet.toml",
                                   "--name", "spare"])
         wait_until(lambda: "draining" in running.states(), "the spare", 20)
+        # As a swap leaves it that is killed before it has told a node.
+        fleet = tmp_path / "fleet.toml"
+        fleet.write_text(fleet.read_text() + "# saved\n")
         running.ctl("relay", "swap", "relay0", "spare")
         # A stream that opens before the client has heard of the drain stays with the old relay.
         wait_until(lambda: open_stream()["spare"]["streams"], "a stream on the spare", 60)

@@ -24,10 +24,12 @@ def ctl(tmp_path, request):
         tables = (root / name).read_text().split("\n\n")
         (root / name).write_text("\n\n".join(
             table for table in tables if '"tap1"' not in table and '"relay1"' not in table))
-    with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=root,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as host:
+    with (root / "nodes.log").open("a") as log, subprocess.Popen(
+            ["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=root,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log) as host:
         assert host.stdout.readline()
         operator = Operator(root, host)
         if not missing:
             wait_until(lambda: "down" not in operator.states(), "the nodes")
         yield operator
+    print((root / "nodes.log").read_text())

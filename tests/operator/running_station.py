@@ -1,15 +1,17 @@
 """An operator of running nodes, and the mishaps that tests give them."""
 
+import itertools
 import json
 import shutil
 import subprocess
 import tomllib
+from collections.abc import Callable
 from contextlib import contextmanager
 
 from lab import profiles
 from lab.fleet import note_passed
 from lab.plan import Options
-from lab.runtime import BIN, lab_name
+from lab.runtime import BIN, lab_name, wait_until
 from stored_day import on_day
 from test_refractctl import files, padded
 from test_released import STORED_AT
@@ -18,6 +20,7 @@ from test_released import STORED_AT
 class Operator:
     def __init__(self, root, host):
         self.root, self.folder, self.host = root, root / "station", host
+        self.fleet = self.folder / "fleet.toml"
 
     def run(self, *words, under=()):
         return subprocess.run(
@@ -35,6 +38,21 @@ class Operator:
     def decoys(self):
         return tomllib.loads((self.folder / "fleet.toml").read_text())["decoy"]
 
+    def edit(self, old: str, new: str) -> None:
+        text = self.fleet.read_text()
+        assert old in text
+        self.fleet.write_text(text.replace(old, new))
+
+    def export_again(self, name: str) -> None:
+        self("export", name, self.root / name)
+        wait_until(lambda: "down" not in self.states(), name)
+
+    def page(self, node: str, path: str) -> str:
+        address = {"tap0": "198.19.129.1", "relay0": "198.19.128.1"}[node]
+        return subprocess.check_output(
+            ["nsenter", f"--net=/proc/{self.host.pid}/ns/net", "curl", "-s", "--noproxy", "*",
+             f"{address}:9400/{path}"], text=True)
+
     @contextmanager
     def not_reaching(self, *names):
         keys = {key: key.read_text() for name in names
@@ -49,6 +67,17 @@ class Operator:
         """Whether the command had that many syncs to be killed at."""
         kill = ["strace", "-e", f"inject=fsync:signal=KILL:when={step}"]
         return "killed by SIGKILL" in self.run(*words, under=kill).stderr
+
+    def kill_once(self, has_come: Callable[[], bool], *words: str) -> None:
+        """Kills the command at the first sync by which that holds. Earlier tries are undone."""
+        self.back_up()
+        for step in itertools.count(1):
+            assert self.killed(step, *words)
+            if has_come():
+                return
+            self.restore()
+            for node in ("tap0", "relay0"):
+                shutil.copy(self.folder / "state.txt", self.root / node)
 
     def give_up_relays_branch(self, relays_change, taps_change):
         self("apply")

@@ -4,6 +4,8 @@ import itertools
 
 import pytest
 
+from running_station import Operator, another_profile
+
 
 def test_a_removal_that_is_killed_leaves_no_record_to_list_the_site_again_by(ctl):
     name = ctl.decoys()[0]["name"]
@@ -107,3 +109,28 @@ def test_an_opt_out_of_the_last_decoy_finishes_after_a_kill_before_its_bundle(ct
     assert name in ctl("bundle", "show", "bundle.txt")
     ctl("apply")
     assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
+
+
+@pytest.mark.parametrize("words, file, mark", [
+    (["relay", "add", "spare", "--address", "127.0.0.9"], "fleet.toml", "spare"),
+    (["relay", "add", "spare", "--address", "127.0.0.9"], ".fleet.sent", "spare"),
+    (["decoy", "add-batch", "../batch"], "pools/news.example/index.txt", "open")])
+def test_an_addition_that_is_killed_finishes_when_it_is_run_again(
+        ctl: Operator, words: list[str], file: str, mark: str) -> None:
+    ctl("apply")
+    (ctl.root / "batch").write_bytes(another_profile(0))
+    ctl.kill_once(lambda: (ctl.folder / file).exists() and mark in (ctl.folder / file).read_text(),
+                  *words)
+    ctl(*words)
+    assert mark in (ctl.root / "relay0" / file.replace(".fleet.sent", "fleet.toml")).read_text()
+    assert "already" in ctl(*words, ok=False)
+
+
+def test_a_rotation_that_is_killed_behind_its_bundle_finishes_when_it_is_run_again(
+        ctl: Operator) -> None:
+    ctl("apply")
+    ctl("key", "retire")
+    ctl.kill_once(lambda: "station key  3" in ctl("bundle", "show", "bundle.txt"), "key", "rotate")
+    assert "station key  2" in ctl.handed_out()
+    assert "no new key" in ctl("key", "rotate")
+    assert "station key  3" in ctl.handed_out()

@@ -1,6 +1,12 @@
 """Batches reach running relays, with no new bundle."""
 
-from running_station import another_profile
+import itertools
+import zlib
+
+import pytest
+
+from lab.runtime import wait_until
+from running_station import Operator, another_profile
 
 POOL = "pools/news.example"
 
@@ -54,3 +60,47 @@ def test_a_bad_batch_is_refused_and_a_damaged_pool_holds_nothing_up(ctl):
         (ctl.folder / POOL / name).write_text("words")
         ctl("apply")
         assert (ctl.root / "relay0" / POOL / name).read_text() == "words"
+
+
+@pytest.mark.parametrize("way", ["set", "edit", "in place", "killed"])
+def test_no_batch_outlives_its_sites_profile(ctl: Operator, way: str) -> None:
+    (ctl.folder / "own").write_bytes(another_profile(1))
+    ctl("set", "news.example", "profile", "own")
+    add_batch(ctl, another_profile(0))
+    (ctl.folder / ("own" if way == "in place" else "newer")).write_bytes(another_profile(2))
+    if way == "set":
+        ctl("set", "news.example", "profile", "newer")
+    elif way != "in place":
+        ctl.edit('"own"', '"newer"')
+    state, steps = (ctl.folder / "state.txt").read_text(), itertools.count(1)
+    while way == "killed" and (ctl.folder / "state.txt").read_text() == state:
+        ctl.killed(next(steps), "apply")
+    ctl("apply")
+    assert states(ctl.root / "relay0") == ["closed"]
+    since = int((ctl.root / "relay0" / POOL / "index.txt").read_text().split()[2])
+    assert since < ctl.decoys()[0]["learned"], "or users would keep the shares that they hold"
+
+
+def test_a_batch_of_another_persona_is_closed(ctl: Operator) -> None:
+    """Version 0.5.0 left such batches open. curl's SETTINGS allow 100 streams."""
+    add_batch(ctl, another_profile(0))
+    batch = ctl.folder / POOL / "0.profile"
+    stored = batch.read_bytes()
+    body = zlib.decompress(stored[21:])
+    assert b"\0\3\0\0\0\x64" in body
+    batch.write_bytes(
+        stored[:21] + zlib.compress(body.replace(b"\0\3\0\0\0\x64", b"\0\3\0\0\0\x65")))
+    ctl("apply")
+    assert states(ctl.root / "relay0") == ["closed"]
+
+
+def test_a_relay_loads_a_batch_and_a_profile_that_are_copied_in(ctl: Operator) -> None:
+    """Damaged ones, since a relay names those."""
+    relay, log = ctl.root / "relay0", ctl.root / "nodes.log"
+    (relay / POOL).mkdir(parents=True)
+    for slot in (0, 1):
+        (relay / POOL / "index.txt").write_text(f"{slot} open 0\n")
+        wait_until(lambda: f"leaves out {POOL}/{slot}.profile" in log.read_text(), "a reload")
+    profile = ctl.decoys()[0]["profile"]
+    (relay / profile).write_text("words")
+    wait_until(lambda: profile in ctl.page("relay0", "health"), "a reload")

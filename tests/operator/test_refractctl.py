@@ -433,6 +433,31 @@ def test_a_decoy_list_may_have_its_columns_in_any_order_and_others_too(ctl, lear
         "news.example": ["192.0.2.1"], "files.example": ["192.0.2.2"]}
 
 
+@pytest.mark.parametrize("text", [
+    "news.example,192.0.2.9\nNews.Example.,2001:db8::1\nnews.example,2001:DB8:0::1\n",
+    "news.example. 300 IN A 192.0.2.9\nnews.example. 300 IN AAAA 2001:db8::1\n",
+    "Our sites\nhost,IPv4,IPv6\nnews.example,192.0.2.9,[2001:db8::1]\n",
+    "news.example,\"['192.0.2.9', '2001:db8::1']\"\n",
+    'news.example,192.0.2.9,"our #1",2001:db8::1 # 192.0.2.1\n',
+    "| news.example | 192.0.2.9 |\u00a0\u201c2001:db8::1\u201d |\n"])
+def test_a_decoy_list_loses_no_address(ctl, listed, learned, tmp_path: Path, text: str) -> None:
+    shutil.copy(learned["news"], tmp_path / "news.example.profile")
+    (tmp_path / "list").write_text(text)
+    ctl("decoy", "import", "list")
+    decoys = tomllib.loads((tmp_path / "fleet.toml").read_text())["decoy"]
+    assert decoys[0]["addresses"] == ["192.0.2.9", "2001:db8::1"]
+
+
+def test_a_decoy_list_names_the_line_of_what_it_would_lose(ctl, learned, tmp_path: Path) -> None:
+    for name, profile in learned.items():
+        shutil.copy(profile, tmp_path / f"{name}.example.profile")
+    for more in ("v6=2001:db8::1", "ip:192.0.2.9", "192.O.2.9", "192.0.2.l", "2001:dg8::1",
+                 "files.example"):
+        (tmp_path / "list").write_text(f"\nnews.example 192.0.2.1 {more}\n")
+        said = ctl("decoy", "import", "list", ok=False)
+        assert "list:2: " in said and more in said
+
+
 def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
     ctl("decoy", "remove", "files.example")
     before = files(tmp_path)

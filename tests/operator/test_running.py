@@ -1,5 +1,6 @@
 """Changes that must wait for a running node, or reach it without a restart."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import tomllib
 import pytest
 
 from lab.runtime import ROOT, wait_until
+from running_station import Operator
 from test_refractctl import files
 
 
@@ -77,15 +79,48 @@ def test_a_relay_that_started_without_a_node_key_takes_one(ctl):
 
 def test_nodes_of_an_earlier_release_say_that_they_lack_peer_keys_and_take_them_running(ctl):
     def health():
-        return subprocess.check_output(
-            ["nsenter", f"--net=/proc/{ctl.host.pid}/ns/net", "curl", "-s", "--noproxy", "*",
-             "198.19.129.1:9400/health", "198.19.128.1:9400/health"], text=True)
+        return ctl.page("tap0", "health") + ctl.page("relay0", "health")
 
     assert re.findall(r"lacks keys/peer-(\w+).key", health()) == ["tap0", "relay0"]
     ctl("apply")
     assert "lacks" not in health()
     assert {str(key.relative_to(ctl.root)) for key in ctl.root.glob("*0/keys/[pw]*")} == {
         "tap0/keys/peer-tap0.key", "relay0/keys/peer-relay0.key", "relay0/keys/wills.key"}
+
+
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+def test_a_node_key_that_is_deleted_gives_no_more_orders(ctl: Operator, node: str) -> None:
+    ctl("apply")
+    (ctl.root / node / f"keys/node-{node}.key").unlink()
+    wait_until(lambda: "down" in ctl.states(), "the port to close")
+    ctl("set", "limits", "streams_per_tunnel", "77", ok=False)
+    assert "streams_per_tunnel = 77" not in (ctl.root / node / "fleet.toml").read_text()
+    ctl.export_again(node)
+    ctl("stop")
+
+
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+def test_a_node_that_has_lost_its_peers_says_so_and_takes_a_stop(ctl: Operator, node: str) -> None:
+    ctl("apply")
+    (ctl.root / node / "peers.txt").unlink()
+    wait_until(lambda: "lacks a peers.txt" in ctl.page(node, "health"), "the node's complaint")
+    ctl("stop")
+    assert "handoffs = false" in (ctl.root / node / "fleet.toml").read_text()
+
+
+def test_apply_ends_stored_leases_in_two_steps_once_every_node_answers(ctl: Operator) -> None:
+    def changes() -> int:
+        return len(json.loads((ctl.folder / "state.txt").read_text().split("\n", 1)[1])["earlier"])
+
+    stored = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
+    ctl.edit("[[tap]]", stored)
+    with ctl.not_reaching("relay0"):
+        ctl("apply", ok=False)
+    assert stored in (ctl.root / "tap0/fleet.toml").read_text()
+    before = changes()
+    ctl("apply")
+    assert changes() == before + 2
+    assert 'not_in_series = false\nlease = "none"' in (ctl.root / "tap0/fleet.toml").read_text()
 
 
 def test_a_drain_does_not_carry_a_new_id_along(ctl):

@@ -5,9 +5,11 @@
 #include <sys/file.h>
 
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/in_force.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/peer_keys.hpp"
+#include "apps/refractctl/pools.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -31,6 +33,14 @@ std::vector<uint8_t> live_keys(const FleetFiles& files, const State& last) {
   std::erase_if(keys,
                 [&](uint8_t id) { return !exists(files.key_path(fmt::format("tag-{}", id))); });
   return keys;
+}
+
+void require_live_keys(const FleetFiles& files, const State& last, const config::Fleet& fleet) {
+  for (const uint8_t id : live_keys(files, last)) {
+    if (!lists(fleet.keys, id)) {
+      throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
+    }
+  }
 }
 
 // Users depend on the station keys, so none is dropped or exchanged by the way.
@@ -58,49 +68,6 @@ void note_keys(const FleetFiles& files, const Change& change, Release& release) 
         "{} is not the key that the nodes were given; run `refractctl recover`, or `key "
         "replace-backplane` again if that was cut short",
         backplane);
-  }
-}
-
-// Its peers would look for a node at its new place at once, and it moves only when it restarts.
-void require_drained_to_move(const FleetFiles& files, const Change& change,
-                             const config::Fleet& fleet) {
-  const auto place = [](const config::Node& node) {
-    return std::tuple(node.id, node.address, node.port);
-  };
-  std::map<std::string, config::Node> wanted;
-  for (const config::Node& node : fleet.nodes()) {
-    wanted[node.name] = node;
-  }
-  std::map<std::string, config::Node> moved;
-  for (const Holding& held : change.nodes) {
-    for (const config::Node& was : held.fleet ? held.fleet->nodes() : std::vector<config::Node>()) {
-      if (const auto now = wanted.find(was.name);
-          now != wanted.end() && place(now->second) != place(was)) {
-        moved[was.name] = was;
-      }
-    }
-  }
-  for (const auto& [name, was] : moved) {
-    const Holding held = visit(files, {was}).front();
-    const config::Node own = held.fleet ? held.fleet->node(name) : wanted.at(name);
-    const config::Node& now = wanted.at(name);
-    if (place(own) == place(now) || own.draining) {
-      continue;
-    }
-    if (std::ranges::none_of(last_sent(files).nodes(), [&](const config::Node& sent) {
-          return sent.name == now.name && place(sent) == place(now);
-        })) {
-      throw Error(
-          "{0} is in use; run `refractctl drain {0}` before it gets a new id, address or port",
-          name);
-    }
-    // The move was made without the node, so no drain could reach it but along with the move.
-    if (!now.draining) {
-      throw Error(
-          "{0} is in use with id {1}, address {2} and port {3}; edit {4} to match, or run "
-          "`refractctl drain {0}` and restart it, which can cost its streams",
-          name, own.id, own.address.to_string(), own.port, FleetFiles::kFleetName);
-    }
   }
 }
 
@@ -178,6 +145,43 @@ void finish_deletions(const FleetFiles& files) {
   io::write_files(writes);
 }
 
+// Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
+// comes after the state, so that the state knows of every bundle. Pools come before it, since
+// only the old state tells which batches are stale.
+std::vector<io::FileWrite> writes_of(const FleetFiles& files, const State& last,
+                                     const Release& release, const Contents& changed) {
+  std::vector<io::FileWrite> writes = replace_fleet_file(files, release, changed);
+  const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
+    if (files.read(file) != content) {
+      writes.push_back(files.to_write(file, content));
+    }
+  };
+  const auto write_changed = [&](bool pools) {
+    for (const auto& [file, content] : changed) {
+      if (content && file.starts_with("pools/") == pools) {
+        write(file, content);
+      }
+    }
+  };
+  write_changed(true);
+  const auto sent = files.read(kSentName);
+  const bool replaces_sent = sent && sent != release.fleet_text;
+  if (replaces_sent) {
+    write(kReplacedName, io::content_hash(*sent));
+  }
+  write(kOptOutsName, note_opt_outs(files, release.fleet, last, release.state));
+  write(FleetFiles::kStateName, release.state.text());
+  if (release.last_switch != Switch()) {
+    write(FleetFiles::kSwitchName, release.last_switch.text());
+  }
+  write(kSentName, release.fleet_text);
+  if (replaces_sent || exists(files.resolve(kReplacedName))) {
+    writes.push_back(files.to_write(kReplacedName, std::nullopt));
+  }
+  write_changed(false);
+  return writes;
+}
+
 struct Prepared {
   Release release;
   std::vector<io::FileWrite> writes;
@@ -195,10 +199,12 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   State& state = release.state;
   config::FleetText text = change.text;
   Contents changed = change.files;
-  keep_replaced_profiles(files, change.nodes, text, state, changed);
+  const std::set<std::string> relearned =
+      keep_replaced_profiles(files, change, text, state, changed);
+  hold_new_taps_back(files, change, text);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
-  require_drained_to_move(files, change, fleet);
+  require_safe(files, change, fleet);
   for (const auto& [relay, id] : state.unheard) {
     if (std::ranges::count(fleet.relays, relay, &config::Node::name) == 0) {
       require_heard(state, relay);
@@ -224,6 +230,8 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
   check_new_addresses(files, fleet, change.last, change.nodes);
+  close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
+  revoke_node_keys(files, change.in_force, fleet, changed);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
   };
@@ -261,32 +269,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
     state.advance(files);
   }
 
-  // Cut short anywhere, this leaves a folder that the next command checks and sends. The bundle
-  // comes after the state, so that the state knows of every bundle.
-  const auto write = [&](const std::string& file, const std::optional<std::string>& content) {
-    if (files.read(file) != content) {
-      next.writes.push_back(files.to_write(file, content));
-    }
-  };
-  next.writes = replace_fleet_file(files, release, changed);
-  std::erase_if(changed, [](const Contents::value_type& file) { return !file.second; });
-  const auto sent = files.read(kSentName);
-  const bool replaces_sent = sent && sent != release.fleet_text;
-  if (replaces_sent) {
-    write(kReplacedName, io::content_hash(*sent));
-  }
-  write(kOptOutsName, note_opt_outs(files, fleet, change.last, state));
-  write(FleetFiles::kStateName, state.text());
-  if (release.last_switch != Switch()) {
-    write(FleetFiles::kSwitchName, release.last_switch.text());
-  }
-  write(kSentName, release.fleet_text);
-  if (replaces_sent || exists(files.resolve(kReplacedName))) {
-    next.writes.push_back(files.to_write(kReplacedName, std::nullopt));
-  }
-  for (const auto& [file, content] : changed) {
-    write(file, content);
-  }
+  next.writes = writes_of(files, change.last, release, changed);
   return next;
 }
 
@@ -322,8 +305,30 @@ Change begin(const FleetFiles& files, std::vector<Holding> nodes,
   require_current(last, files.fleet(), nodes);
   State state = last;
   Contents taken;
+  config::Fleet in_force = fleet_in_force(files, last, nodes);
+  restore_opt_outs(in_force, text);
   take_in_given_up(files, nodes, forgone, text, state, taken);
-  return {config::parse_fleet(text.text(), name), last, std::move(nodes), text, taken, state};
+  return {config::parse_fleet(text.text(), name),
+          std::move(in_force),
+          last,
+          std::move(nodes),
+          text,
+          taken,
+          state};
+}
+
+// Whether the folder has been edited since its last change, or that change was cut short.
+bool has_unsaved_edits(const FleetFiles& files, const std::vector<Holding>& nodes) {
+  const State last = read_state(files);
+  config::Fleet fleet = files.fleet();
+  const config::Fleet in_force = fleet_in_force(files, last, nodes);
+  fleet.handoffs = in_force.handoffs;
+  const auto is_saved = [&](const File& file) {
+    return last.files.contains(file.name) && last.files.at(file.name) == file.hash;
+  };
+  return fleet != in_force ||
+         (!last.id.empty() && !(last.describes(io::read_text(files.fleet_path())) &&
+                                std::ranges::all_of(gather(files, fleet), is_saved)));
 }
 
 }  // namespace
@@ -352,6 +357,13 @@ bool Change::lingers(const FleetFiles& folder,
                              [&](const Holding& held) { return held.fleet && holds(*held.fleet); });
 }
 
+bool Change::is_unfinished(const FleetFiles& folder) const {
+  const auto is_behind = [&](const Holding& held) {
+    return !held.failure && held.state != last.id;
+  };
+  return std::ranges::any_of(nodes, is_behind) || has_unsaved_edits(folder, nodes);
+}
+
 void require_current(const State& state, const config::Fleet& fleet,
                      const std::vector<Holding>& nodes) {
   for (const Holding& held : nodes) {
@@ -374,20 +386,13 @@ void require_current(const State& state, const config::Fleet& fleet,
   }
 }
 
-void require_live_keys(const FleetFiles& files, const State& last, const config::Fleet& fleet) {
-  for (const uint8_t id : live_keys(files, last)) {
-    if (!lists(fleet.keys, id)) {
-      throw Error("only `refractctl key retire` takes a key out; list key {} again", id);
-    }
-  }
-}
-
 bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leaving,
                 const std::set<std::string>& forgone) {
   const FolderLock lock(files);
   std::vector<config::Node> staying = files.fleet().nodes();
   std::erase_if(staying, [&](const config::Node& node) { return node.name == leaving; });
   Change change = begin(files, visit(files, staying), forgone);
+  change.removes = leaving;
   edit(change);
   Prepared saved = save(files, change, false);
   bool delivered = deliver(files, saved.release);
@@ -404,6 +409,13 @@ bool try_change(const FleetFiles& files, const Edit& edit, std::string_view leav
     files.remove_station_key(id);
   }
   return delivered;
+}
+
+void save_edits(const FleetFiles& files, const FolderLock&, const std::vector<Holding>& nodes) {
+  if (has_unsaved_edits(files, nodes)) {
+    save(files, begin(files, nodes, {}), false);
+    fmt::print("Saved this folder's edits. `refractctl apply` sends them to running nodes.\n");
+  }
 }
 
 void change_fleet(const FleetFiles& files, const Edit& edit) {

@@ -26,6 +26,8 @@ class FolderLock {
 struct Change {
   // As things were. The fleet already has what was taken in from a branch that was given up.
   const config::Fleet fleet;
+  // That fleet may have been edited by hand, and this has not; see in_force.hpp.
+  const config::Fleet in_force;
   const State last;
   const std::vector<Holding> nodes;
 
@@ -37,6 +39,9 @@ struct Change {
   std::optional<std::chrono::days> bundle_life;
   // Without this, no station key leaves the fleet file.
   bool retires = false;
+  // The node or site that the command removes by name. No other may lose its opt-out, or leave
+  // while it is in use.
+  std::string removes;
   // The operator's word that the nodes that take no orders have the newest key.
   // It lets a station with such nodes change its key; there is no gain to measure. Off, since a
   // wrong word locks users out. Give it once the key has been copied to each of them. See
@@ -47,6 +52,8 @@ struct Change {
   // killed has left those behind the folder's own.
   [[nodiscard]] bool lingers(const io::FleetFiles& folder,
                              const std::function<bool(const config::Fleet&)>& holds) const;
+  // Whether the state, or a node that answers, lacks what is in the folder, as after a kill.
+  [[nodiscard]] bool is_unfinished(const io::FleetFiles& folder) const;
 };
 
 using Edit = std::function<void(Change&)>;
@@ -64,11 +71,13 @@ void change_fleet(const io::FleetFiles& files, const Edit& edit);
 void change_setting(const io::FleetFiles& files, std::string_view target,
                     const config::FleetText::Setting& setting);
 
+// Makes a change of whatever was edited by hand, and sends nothing. No file may leave the folder
+// before a state describes it, or a restore would take it back.
+void save_edits(const io::FleetFiles& files, const FolderLock& lock,
+                const std::vector<Holding>& nodes);
+
 // Throws Error if one of the nodes holds what the folder has not seen.
 void require_current(const State& state, const config::Fleet& fleet,
                      const std::vector<Holding>& nodes);
-
-// Throws Error if the fleet lacks a station key that has not been retired.
-void require_live_keys(const io::FleetFiles& files, const State& last, const config::Fleet& fleet);
 
 }  // namespace refract::ctl

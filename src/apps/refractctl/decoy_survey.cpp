@@ -13,6 +13,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/site_lists.hpp"
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
 #include "config/site_name.hpp"

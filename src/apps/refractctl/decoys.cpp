@@ -2,17 +2,14 @@
 
 #include "apps/refractctl/decoys.hpp"
 
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
-
-#include <regex>
 
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "apps/refractctl/site_lists.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -21,14 +18,6 @@ namespace refract::ctl {
 namespace {
 
 using config::FleetText;
-
-struct Listing {
-  std::string host;
-  std::vector<std::string> addresses;
-  io::Path profile;
-  // Empty leaves a listed decoy's port as it is.
-  std::string port;
-};
 
 // A site that is listed or removed by hand is no longer the surveys' to change.
 void forget_survey(Change& change, std::string_view host) {
@@ -49,43 +38,6 @@ void list_decoys(const io::FleetFiles& files, const std::vector<Listing>& listin
   });
 }
 
-// The columns may come in any order. A rank, a date or a remark looks like neither a name nor an
-// address, and whatever looks like an address has to be one.
-Listing read_row(const std::vector<std::string>& words) {
-  static const std::regex like_address(R"(\d+(\.\d+){2,}.*|[\da-f.:]*::.*|([\da-f]+:){3}.*)",
-                                       std::regex::icase);
-  static const std::regex like_name(R"([\w.-]+\.[a-z][\w-]*\.?)", std::regex::icase);
-  Listing listing;
-  for (const std::string& word : words) {
-    if (word.size() > 253) {
-      continue;
-    }
-    if (IpAddress::parse(word)) {
-      listing.addresses.push_back(word);
-    } else if (std::regex_match(word, like_name)) {
-      listing.host = listing.host.empty() ? config::host_name(word) : listing.host;
-    } else if (std::regex_match(word, like_address)) {
-      throw Error("\"{}\" is not an address", word);
-    }
-  }
-  if (listing.host.empty() || listing.addresses.empty()) {
-    throw Error("expected a host name and its addresses");
-  }
-  return listing;
-}
-
-std::vector<Listing> read_list(const io::Path& path) {
-  std::vector<Listing> listings;
-  read_lines(path, [&](const std::vector<std::string>& words) {
-    Listing& listing = listings.emplace_back(read_row(words));
-    listing.profile = path.parent_path() / (listing.host + ".profile");
-  });
-  if (listings.empty()) {
-    throw Error("{} lists no decoy", path.string());
-  }
-  return listings;
-}
-
 void remove_decoy(const io::FleetFiles& files, const std::string& host) {
   const auto lists = [&](const config::Fleet& fleet) { return fleet.find_decoy(host) != nullptr; };
   const auto is_bundled = [&] {
@@ -93,6 +45,7 @@ void remove_decoy(const io::FleetFiles& files, const std::string& host) {
                               &config::Bundle::Decoy::name) > 0;
   };
   change_fleet(files, [&](Change& change) {
+    change.removes = host;
     // A site can be in the surveys' care and have no table.
     if (lists(change.fleet) || !(exists(files.resolve(record_name(host))) ||
                                  change.lingers(files, lists) || is_bundled())) {
@@ -201,27 +154,6 @@ void opt_out_in(FleetText& text, const config::Fleet& fleet, std::string_view ho
   }
 }
 
-void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle) {
-  std::string text = io::read_text(path);
-  // What a spreadsheet puts in a cell that it cannot compute begins no comment.
-  for (const std::string error : {"N/A", "REF!", "VALUE!", "NAME?", "NUM!", "DIV/0!"}) {
-    absl::StrReplaceAll({{"#" + error, error}}, &text);
-  }
-  size_t number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++number;
-    std::vector<std::string> words = absl::StrSplit(line.substr(0, line.find('#')),
-                                                    absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
-    try {
-      if (!words.empty()) {
-        handle(std::move(words));
-      }
-    } catch (const Error& error) {
-      throw Error("{}:{}: {}", path.string(), number, error.what());
-    }
-  }
-}
-
 void add_decoys(CLI::App& app) {
   CLI::App* decoy =
       app.add_subcommand("decoy", "List, unlist and check decoys")->require_subcommand(1);
@@ -239,7 +171,8 @@ void add_decoys(CLI::App& app) {
   const CLI::Option* list =
       import->add_option("FILE", "Lines of HOST ADDRESS..., with each HOST.profile beside it")
           ->required();
-  import->callback([=] { list_decoys(fleet_files(*import), read_list(list->as<std::string>())); });
+  import->callback(
+      [=] { list_decoys(fleet_files(*import), read_listings(list->as<std::string>())); });
 
   CLI::App* remove = decoy->add_subcommand("remove", "Unlist a decoy");
   const CLI::Option* removed = remove->add_option("HOST")->required()->transform(config::host_name);

@@ -20,7 +20,4 @@ void list_decoy(const io::FleetFiles& files, Change& change, const NewDecoy& dec
 // `fleet` is what `text` says.
 void opt_out_in(config::FleetText& text, const config::Fleet& fleet, std::string_view host);
 
-// Calls `handle` with the words of each line that has any. An Error gets the line's number.
-void read_lines(const io::Path& path, const std::function<void(std::vector<std::string>)>& handle);
-
 }  // namespace refract::ctl

@@ -9,16 +9,18 @@ namespace refract::ctl {
 using io::FleetFiles;
 using io::Json;
 
-namespace {
-
-bool has_node_keys(const FleetFiles& files) {
+std::vector<std::string> names_with_node_keys(const FleetFiles& files) {
+  const std::string prefix = FleetFiles::node_key({});
+  std::vector<std::string> names;
   std::error_code none;
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator(files.resolve("keys"), none),
-      [](const io::Path& key) { return key.filename().string().starts_with("node-"); });
+  for (const io::Path& key : std::filesystem::directory_iterator(files.resolve("keys"), none)) {
+    if (const std::string stem = key.stem();
+        stem.starts_with(prefix) && key.extension() == ".key") {
+      names.push_back(stem.substr(prefix.size()));
+    }
+  }
+  return names;
 }
-
-}  // namespace
 
 Json ask(const FleetFiles& files, const config::Node& node, const Json& request) {
   if (!files.exported(node)) {
@@ -93,7 +95,7 @@ std::vector<Holding> visit_all(const FleetFiles& files, const Visit& then) {
       damage = error.what();
     }
   }
-  if (next.empty() && (damage || has_node_keys(files))) {
+  if (next.empty() && (damage || !names_with_node_keys(files).empty())) {
     throw Error("this folder names no node: {}", damage.value_or("its fleet file has lost them"));
   }
   while (!next.empty()) {

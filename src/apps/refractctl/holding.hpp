@@ -7,6 +7,9 @@
 
 namespace refract::ctl {
 
+// Whether or not the fleet file lists them.
+std::vector<std::string> names_with_node_keys(const io::FleetFiles& files);
+
 // Throws Error if the folder has no key for the node, or it does not answer.
 io::Json ask(const io::FleetFiles& files, const config::Node& node, const io::Json& request);
 

@@ -18,6 +18,14 @@ bool bundle_has(const FleetFiles& files, uint8_t key) {
   return bundle && bundle->station_key == key;
 }
 
+// Whether a relay that answers has a bundle with that key.
+bool hands_out(const FleetFiles& files, const Change& change, uint8_t key) {
+  return std::ranges::any_of(change.nodes, [&](const Holding& held) {
+    return change.fleet.is_relay(held.node) && held.in_force.contains(FleetFiles::kBundleName) &&
+           config::open_bundle(fetch(files, held.node, FleetFiles::kBundleName)).station_key == key;
+  });
+}
+
 // Why a user who connects now might not end up with the newest key, as far as nodes can say.
 std::optional<std::string> unfinished(const FleetFiles& files, const Change& change) {
   const uint8_t key = change.fleet.keys.back();
@@ -52,7 +60,7 @@ void rotate(const FleetFiles& files, bool copied) {
       const unsigned next = keys[0] % UINT8_MAX + 1;
       files.make_station_key(next);
       change.text.set("station", {"keys", fmt::format("[{}, {}]", keys[0], next)});
-    } else if (bundle_has(files, keys[1])) {
+    } else if (bundle_has(files, keys[1]) && !hands_out(files, change, keys[0])) {
       throw Error(
           "no new key was made: key {} is still live; run `refractctl key retire` first, once "
           "users have had time to fetch key {}",

@@ -10,7 +10,6 @@
 #include "apps/refractctl/given_up.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/survey.hpp"
-#include "apps/refractctl/tried_addresses.hpp"
 #include "config/section.hpp"
 #include "io/system/clock.hpp"
 #include "wire/error.hpp"
@@ -52,14 +51,33 @@ std::vector<FleetText::Setting> settings_of(const CLI::App& command) {
   return settings;
 }
 
+// Whether the node is listed with those already, under whatever id.
+bool has_settings(const Change& change, const std::string& kind, const std::string& name,
+                  const std::vector<FleetText::Setting>& settings) {
+  FleetText text = change.text;
+  if (!text.get(kind, name, "id")) {
+    return false;
+  }
+  for (const FleetText::Setting& setting : settings) {
+    if (setting.first != "id") {
+      text.set(name, setting);
+    }
+  }
+  return config::parse_fleet(text.text(), io::FleetFiles::kFleetName) == change.fleet;
+}
+
 void add_node(const CLI::App& add, const std::string& kind) {
   const auto name = add.get_option("NAME")->as<std::string>();
-  const bool delivered = try_change(fleet_files(add), [&](Change& change) {
+  const io::FleetFiles files = fleet_files(add);
+  const bool delivered = try_change(files, [&](Change& change) {
     std::vector<FleetText::Setting> settings{{"name", config::quoted_value(name)},
                                              {"id", std::to_string(next_id(change))}};
     std::ranges::move(settings_of(add), std::back_inserter(settings));
     if (kind == "tap" && add.count("--source-filter") == 0) {
       settings.emplace_back("source_filter", "false");
+    }
+    if (has_settings(change, kind, name, settings) && change.is_unfinished(files)) {
+      return;
     }
     change.text.add(kind, settings);
     // An earlier node of that name may have left its key, and may have been stolen.
@@ -114,7 +132,6 @@ void remove_node(const io::FleetFiles& files, const std::string& kind, const std
         !change.lingers(files, lists)) {
       change.text.remove(kind, leaving);
     }
-    change.files[key_file_of(leaving)] = std::nullopt;
   };
   require_delivered(try_change(files, edit, leaving));
 }
@@ -174,9 +191,14 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
 void swap_relays(const io::FleetFiles& files, const std::string& from, const std::string& to) {
   constexpr Duration kLongestStart = 10s;
   const NodeStatus old = ask_between_changes(files, from);
-  const NodeStatus before = ask_between_changes(files, to);
+  NodeStatus before = ask_between_changes(files, to);
   if (old.role != "relay" || before.role != "relay" || old.name == before.name) {
     throw Error("a swap needs two different relays");
+  }
+  // As after a swap that was killed.
+  if (before.state == "outdated") {
+    std::ignore = try_change(files, [](Change&) {});
+    before = ask_between_changes(files, to);
   }
   if (before.state != "draining" && before.state != "ready") {
     throw Error("{} cannot take over, since it is {}: {}", to, before.state, before.detail);
@@ -193,6 +215,24 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   }
   require_delivered(set_draining(files, from, true));
   fmt::print("{} serves. {} is draining, and keeps its streams until they end.\n", to, from);
+}
+
+void save_and_export(const io::FleetFiles& files, const std::string& name, const io::Path& folder) {
+  const FolderLock lock(files);
+  const config::Fleet fleet = files.fleet();
+  check_fleet(files, fleet, read_unchecked_state(files));
+  const State state = read_state(files);
+  const std::vector<Holding> nodes = visit(files, fleet.nodes());
+  require_current(state, fleet, nodes);
+  const Holding& held = *std::ranges::find(nodes, fleet.node(name), &Holding::node);
+  require_taken_in(state, fleet, held);
+  require_heard(state, held.node.name);
+  save_edits(files, lock, nodes);
+  // The folder's key has been replaced since, perhaps because it was stolen.
+  if (held.failure == io::kHasAnotherKey) {
+    io::write_files(std::array{files.to_write(key_file_of(name), std::nullopt)});
+  }
+  export_node(files, name, folder);
 }
 
 }  // namespace
@@ -235,22 +275,7 @@ void add_nodes(CLI::App& app) {
   const CLI::Option* node = exported->add_option("NAME")->required();
   const CLI::Option* folder = exported->add_option("FOLDER")->required();
   exported->callback([=] {
-    const io::FleetFiles files = fleet_files(*exported);
-    const FolderLock lock(files);
-    const config::Fleet fleet = files.fleet();
-    check_fleet(files, fleet, read_unchecked_state(files));
-    const State state = read_state(files);
-    const std::vector<Holding> nodes = visit(files, fleet.nodes());
-    require_current(state, fleet, nodes);
-    require_live_keys(files, state, fleet);
-    check_new_addresses(files, fleet, state, nodes);
-    for (const Holding& held : nodes) {
-      if (held.node.name == fleet.node(node->as<std::string>()).name) {
-        require_taken_in(state, fleet, held);
-        require_heard(state, held.node.name);
-      }
-    }
-    export_node(files, node->as<std::string>(), folder->as<std::string>());
+    save_and_export(fleet_files(*exported), node->as<std::string>(), folder->as<std::string>());
   });
 
   CLI::App* drained =

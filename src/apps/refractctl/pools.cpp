@@ -53,6 +53,13 @@ void require_half_of_relays(const io::FleetFiles& files) {
   }
 }
 
+// Relays leave a damaged one out by themselves.
+bool is_unsuited(std::string_view batch, const tls::Persona& persona) try {
+  return flaw_of(cover::Profile::parse(as_bytes(batch)), persona).has_value();
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 std::vector<std::string> pool_files(const io::FleetFiles& files, const Contents& changed,
@@ -89,7 +96,8 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   for (const PoolIndex::Batch& held : index.batches()) {
     if (content_of(files, change.files, PoolIndex::file_of(decoy.name, held.slot)) ==
         as_text(stored)) {
-      if (held.state == PoolIndex::State::kWaiting) {
+      if (held.state == PoolIndex::State::kWaiting ||
+          (held.state == PoolIndex::State::kOpen && change.is_unfinished(files))) {
         return;
       }
       throw Error("the pool of {} has that batch already", decoy.name);
@@ -102,6 +110,38 @@ void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch
   }
   change.files[PoolIndex::file_of(decoy.name, *slot)] = as_text(stored);
   change.files[PoolIndex::file_of(decoy.name)] = index.text();
+}
+
+void close_stale_batches(const io::FleetFiles& files, const config::Fleet& fleet,
+                         const std::set<std::string>& relearned, const std::set<std::string>& known,
+                         std::set<std::string>& sound, Contents& changed) {
+  const std::string persona_text = persona_of(files, fleet);
+  const tls::Persona persona = tls::load_persona(persona_text);
+  const auto stays = [&](const config::Decoy& decoy, const std::string& name) {
+    if (relearned.contains(decoy.name) && !changed.contains(name)) {
+      return false;
+    }
+    const std::string stored = content_of(files, changed, name).value_or("");
+    const std::string mark = mark_of(stored, decoy, persona_text);
+    if (!known.contains(mark) && is_unsuited(stored, persona)) {
+      return false;
+    }
+    sound.insert(mark);
+    return true;
+  };
+  for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      PoolIndex index = index_of(files, changed, decoy.name);
+      for (const PoolIndex::Batch& batch : index.batches()) {
+        if (batch.state != PoolIndex::State::kClosed &&
+            !stays(decoy, PoolIndex::file_of(decoy.name, batch.slot))) {
+          // Dated before the listed profile, so that relays replace the shares that users hold.
+          index.close(batch.slot, WallTime(1s * (std::max(decoy.learned, 1U) - 1)));
+          changed[PoolIndex::file_of(decoy.name)] = index.text();
+        }
+      }
+    }
+  }
 }
 
 bool roll_pools(const io::FleetFiles& files, const Edit& edit) {

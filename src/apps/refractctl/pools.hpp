@@ -18,6 +18,13 @@ const config::Decoy& listed_decoy(const config::Fleet& fleet, std::string_view h
 // probed. Throws Error, and leaves the change as it was, if it does not suit or the pool is full.
 void add_batch(const io::FleetFiles& files, Change& change, cover::Profile batch);
 
+// Closes the batches that users must not get: those from before their site was `relearned`, and
+// those that do not suit the persona. A batch whose mark is `known` does. The marks of all that
+// stay are added to `sound`.
+void close_stale_batches(const io::FleetFiles& files, const config::Fleet& fleet,
+                         const std::set<std::string>& relearned, const std::set<std::string>& known,
+                         std::set<std::string>& sound, Contents& changed);
+
 // Makes the change, and opens the batches that wait. Returns false if a node did not answer. Throws
 // Error, and leaves them waiting, if most relays did not.
 [[nodiscard]] bool roll_pools(const io::FleetFiles& files, const Edit& edit);

@@ -1,6 +1,7 @@
 #include "apps/refractctl/profile_history.hpp"
 
 #include "cover/profile.hpp"
+#include "io/system/clock.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -110,6 +111,15 @@ std::vector<std::string> earlier_names(const std::vector<std::string>& hashes,
   return names;
 }
 
+// Unless the change gives a time of its own.
+void note_learned(const config::Fleet& in_force, const config::Decoy& decoy,
+                  config::FleetText& text) {
+  const config::Decoy* was = in_force.find_decoy(decoy.name);
+  if (decoy.learned <= (was != nullptr ? was->learned : 0)) {
+    text.set(decoy.name, {"learned", std::to_string(io::wall_now().time_since_epoch() / 1s)});
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> profiles_of(const config::Decoy& decoy) {
@@ -184,8 +194,10 @@ void note_sent_profiles(const FleetFiles& folder, State& state, Contents& files)
   }
 }
 
-void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>& nodes,
-                            config::FleetText& text, State& state, Contents& files) {
+std::set<std::string> keep_replaced_profiles(const FleetFiles& folder, const Change& change,
+                                             config::FleetText& text, State& state,
+                                             Contents& files) {
+  const std::vector<Holding>& nodes = change.nodes;
   const io::Hashes last = last_profiles(folder, nodes, state);
   const auto archive = [&](const std::string& name) {
     std::string content = io::read_file(folder.resolve(name));
@@ -206,12 +218,17 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
     });
   }
   state.profiles.clear();
+  std::set<std::string> relearned;
   for (const config::Decoy& decoy : fleet.decoys) {
     const std::string& present = state.profiles[decoy.name] = archive(decoy.profile);
     std::vector<std::string> hashes{last.contains(decoy.name) ? last.at(decoy.name) : present};
     bool is_replaced = hashes[0] != present;
     if (is_replaced) {
       require_archived(folder, decoy.name, hashes[0]);
+    }
+    if (is_replaced || (!last.contains(decoy.name) && change.state.former.contains(decoy.name))) {
+      relearned.insert(decoy.name);
+      note_learned(change.in_force, decoy, text);
     }
     for (const std::string& name : decoy.earlier_profiles) {
       const std::string hash = archive(name);
@@ -241,6 +258,7 @@ void keep_replaced_profiles(const FleetFiles& folder, const std::vector<Holding>
     text.set(decoy.name, {"earlier_profiles", config::quoted_list(names)});
   }
   note_former(folder, last, state);
+  return relearned;
 }
 
 }  // namespace refract::ctl

@@ -2,8 +2,7 @@
 
 // A user who was away knows only a decoy's older profiles, so none is lost by the way.
 
-#include "apps/refractctl/delivery.hpp"
-#include "config/fleet_text.hpp"
+#include "apps/refractctl/change.hpp"
 
 namespace refract::ctl {
 
@@ -30,8 +29,9 @@ void note_sent_profiles(const io::FleetFiles& folder, State& state, Contents& fi
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
 // old one in `text` as an earlier one, also if the site had no table in between. It notes the
 // present and former profiles in `state`, and adds to `files` those that the folder has not
-// archived yet. Throws Error if an old one is lost.
-void keep_replaced_profiles(const io::FleetFiles& folder, const std::vector<Holding>& nodes,
-                            config::FleetText& text, State& state, Contents& files);
+// archived yet. Returns the sites that are thus listed anew. Throws Error if an old one is lost.
+std::set<std::string> keep_replaced_profiles(const io::FleetFiles& folder, const Change& change,
+                                             config::FleetText& text, State& state,
+                                             Contents& files);
 
 }  // namespace refract::ctl

@@ -36,19 +36,19 @@ cover::Profile parse_profile(const Stored& stored, const config::Decoy& decoy) t
   throw Error("{}: {}", stored.path.string(), error.what());
 }
 
-// Stands for all that the verdict on a profile depends on. An earlier profile has no persona.
-std::string mark_of(const Stored& stored, const config::Decoy& decoy, std::string_view persona) {
-  const crypto::Key mark = crypto::derive(crypto::hash(as_bytes(stored.content)), "sound",
-                                          {as_bytes(decoy.name), as_bytes(persona)});
-  return to_hex(ByteView(mark).first(8));
-}
-
 crypto::Key public_half(const config::NodeKeys& keys, uint8_t id) {
   return crypto::public_key(
       std::ranges::find(keys.station, id, &config::StationKey::id)->private_key);
 }
 
 }  // namespace
+
+std::string mark_of(std::string_view profile, const config::Decoy& decoy,
+                    std::string_view persona) {
+  const crypto::Key mark = crypto::derive(crypto::hash(as_bytes(profile)), "sound",
+                                          {as_bytes(decoy.name), as_bytes(persona)});
+  return to_hex(ByteView(mark).first(8));
+}
 
 std::string persona_of(const io::FleetFiles& files, const config::Fleet& fleet) {
   if (tls::builtin_persona(fleet.persona) != nullptr) {
@@ -109,12 +109,12 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
   for (const config::Decoy& decoy : fleet.decoys) {
     for (const std::string& name : decoy.earlier_profiles) {
       if (const Stored earlier = read_profile(files, decoy, name);
-          is_new(mark_of(earlier, decoy, ""))) {
+          is_new(mark_of(earlier.content, decoy, ""))) {
         parse_profile(earlier, decoy);
       }
     }
     const Stored stored = read_profile(files, decoy, decoy.profile);
-    const bool is_unjudged = is_new(mark_of(stored, decoy, bundle.persona));
+    const bool is_unjudged = is_new(mark_of(stored.content, decoy, bundle.persona));
     const bool is_starter = bundle.decoys.size() < config::kMaxStarters;
     if (!is_unjudged && !is_starter) {
       continue;

@@ -17,6 +17,9 @@ inline constexpr size_t kLeastVisits = 16;
 // Why clients with this persona must not play a profile.
 std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Persona& persona);
 
+// Stands for all that the verdict on a profile depends on. An earlier profile has no persona.
+std::string mark_of(std::string_view profile, const config::Decoy& decoy, std::string_view persona);
+
 inline constexpr std::chrono::days kBundleLife{365};
 
 // Throws Error if a file that the fleet names is missing or bad.

@@ -4,6 +4,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/given_up.hpp"
+#include "apps/refractctl/in_force.hpp"
 #include "apps/refractctl/opt_outs.hpp"
 #include "apps/refractctl/peer_keys.hpp"
 #include "apps/refractctl/profile_history.hpp"
@@ -302,17 +303,42 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   return found;
 }
 
-// What an older folder has, and would bring back: a removed node's key, which its thief has too,
-// and the record of a site that the surveys no longer look after.
-void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Nodes& nodes,
-                  Contents& wanted) {
-  const std::vector<config::Node> listed = fleet.nodes();
+config::Fleet own_fleet(const FleetFiles& files) try {
+  return files.fleet();
+} catch (const Error&) {
+  return last_sent(files);
+}
+
+// A node can run an edit that no state describes: it was copied there, or 0.5.0 exported it. If the
+// folder has the same edit, it stays, and the next change saves it. A node's word alone is not
+// enough.
+void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found) {
+  config::Fleet own = own_fleet(files);
+  const config::Fleet saved = found.fleet();
+  own.handoffs = saved.handoffs;
   for (const Holding& held : nodes) {
-    const auto now = std::ranges::find(listed, held.node.name, &config::Node::name);
-    if (now == listed.end() || (held.failure && now->id != held.node.id)) {
-      wanted[FleetFiles::key_file(FleetFiles::node_key(held.node))] = std::nullopt;
+    config::Fleet running = held.fleet.value_or(saved);
+    running.handoffs = saved.handoffs;
+    if (held.state != found.parent.id || running == saved) {
+      continue;
+    }
+    if (running == own) {
+      found.files[FleetFiles::kFleetName] = with_handoffs(held.fleet_text, saved.handoffs);
+    } else {
+      fmt::print(
+          stderr,
+          "warning: {} runs an edit that this folder lacks; copy its {} here to keep that, or "
+          "`refractctl apply` replaces it.\n",
+          held.node.name, FleetFiles::kFleetName);
     }
   }
+}
+
+// What an older folder has, and would bring back: a removed node's key, which its thief has too,
+// and the record of a site that the surveys no longer look after.
+void add_removals(const FleetFiles& files, const config::Fleet& fleet, Contents& wanted) {
+  const config::Fleet sent = last_sent(files);
+  revoke_node_keys(files, sent != config::Fleet() ? sent : own_fleet(files), fleet, wanted);
   for (const std::string& host : surveyed_hosts(files)) {
     wanted.try_emplace(record_name(host));
   }
@@ -325,12 +351,7 @@ bool includes(const State& state, const std::string& id) {
 // The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
 std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& state) {
   const config::Fleet sent = last_sent(files);
-  config::Fleet own;
-  try {
-    own = files.fleet();
-  } catch (const Error&) {
-    own = sent;
-  }
+  const config::Fleet own = own_fleet(files);
   std::set<std::string> hosts;
   for (const config::Decoy& decoy : own.opted_out) {
     hosts.insert(decoy.name);
@@ -372,17 +393,20 @@ void recover(const FleetFiles& files, const std::string& from) {
   Contents& wanted = found.files;
   std::string text = wanted.at(FleetFiles::kFleetName).value();
   const config::Fleet fleet = found.fleet();
-  add_removals(files, fleet, nodes, wanted);
+  keep_running_edit(files, nodes, found);
+  const config::Fleet edited = found.fleet();
+  add_removals(files, edited, wanted);
 
-  const std::vector<config::Node> listed = fleet.nodes();
+  const std::vector<config::Node> listed = edited.nodes();
   std::erase_if(nodes, [&](const Holding& held) {
     return std::ranges::count(listed, held.node.name, &config::Node::name) == 0;
   });
   const Switch order = latest_switch(Switch::of(files), nodes);
   if (fleet.handoffs == order.stopped) {
     text = with_handoffs(text, !order.stopped);
+    wanted[FleetFiles::kFleetName] =
+        with_handoffs(wanted.at(FleetFiles::kFleetName).value(), !order.stopped);
   }
-  wanted[FleetFiles::kFleetName] = text;
   keep_opt_outs(files, found);
   if (order != Switch()) {
     wanted[FleetFiles::kSwitchName] = order.text();
@@ -399,7 +423,7 @@ void recover(const FleetFiles& files, const std::string& from) {
       writes.push_back(files.to_write(name, content));
     }
   }
-  std::ranges::move(keep_copies(files, peer_files(files, fleet, wanted)),
+  std::ranges::move(keep_copies(files, peer_files(files, edited, wanted)),
                     std::back_inserter(writes));
   // After the fleet file, or a kill would make that one's old opt-outs look unsent.
   writes.push_back(files.to_write(kSentName, text));
@@ -414,7 +438,7 @@ void recover(const FleetFiles& files, const std::string& from) {
     files.remove_station_key(id);
   }
   fmt::print("This folder has the newest state: {} taps, {} relays, {} decoys, station key {}.\n",
-             fleet.taps.size(), fleet.relays.size(), fleet.decoys.size(), fleet.keys.back());
+             edited.taps.size(), edited.relays.size(), edited.decoys.size(), edited.keys.back());
   if (!report_failures(files, nodes, "was not asked")) {
     throw Error("a node that was not asked may hold a newer one; if so, `status` will say");
   }

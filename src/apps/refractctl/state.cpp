@@ -32,23 +32,21 @@ State decode(std::string_view text) try {
 // A backup that has no state, unpacked over a folder, leaves that folder's beside its own files.
 // The fleet file may differ, by an edit, and its copy, if a kill came before that was replaced.
 bool is_of_another_time(const FleetFiles& files, const State& state) {
-  const auto matches = [&](const char* name) {
-    try {
-      return io::content_hash(with_handoffs(files.read(name).value_or(""), true)) ==
-             state.files.at(FleetFiles::kFleetName);
-    } catch (const std::exception&) {
-      return false;
-    }
-  };
   const auto sent = files.read(kSentName);
-  return sent && files.read(kReplacedName) != io::content_hash(*sent) &&
-         !matches(FleetFiles::kFleetName) && !matches(kSentName);
+  return sent && files.read(kReplacedName) != io::content_hash(*sent) && !state.describes(*sent) &&
+         !state.describes(files.read(FleetFiles::kFleetName).value_or(""));
 }
 
 }  // namespace
 
 bool State::follows(std::string_view other) const {
   return other.empty() || other == id || std::ranges::count(earlier, other) > 0;
+}
+
+bool State::describes(std::string_view fleet_text) const try {
+  return io::content_hash(with_handoffs(fleet_text, true)) == files.at(FleetFiles::kFleetName);
+} catch (const std::exception&) {
+  return false;
 }
 
 std::vector<std::string> State::lineage() const {

@@ -53,6 +53,8 @@ struct State {
 
   // Whether it is that state, or descends from it. Every state descends from none.
   [[nodiscard]] bool follows(std::string_view other) const;
+  // Whether that is its fleet file, stopped or not.
+  [[nodiscard]] bool describes(std::string_view fleet_text) const;
   // Every id that it follows.
   [[nodiscard]] std::vector<std::string> lineage() const;
   // Makes it a child of what it was.

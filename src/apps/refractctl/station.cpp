@@ -50,6 +50,39 @@ void check(const io::FleetFiles& files) {
   report_valid(files, fleet);
 }
 
+// Nodes of 0.5.0 work with later ones only once their leases are off. This takes one step towards
+// that, and returns whether there was one. No tap may stop fencing while a relay leaves it out.
+bool lower_leases(const config::Fleet& fleet, config::FleetText& text) {
+  const auto replace = [&](const char* key, const char* value, const char* next) {
+    return std::ranges::count_if(fleet.taps, [&](const config::Tap& tap) {
+      const bool has_it = text.get("tap", tap.name, key) == value;
+      if (has_it) {
+        text.set(tap.name, {key, next});
+      }
+      return has_it;
+    });
+  };
+  return replace("lease", R"("leaving_out")", R"("fencing")") > 0 ||
+         replace("lease", R"("fencing")", R"("none")") + replace("not_in_series", "true", "false") >
+             0;
+}
+
+// Each step waits until every node has the one before.
+void end_leases(const io::FleetFiles& files) {
+  config::FleetText text(io::read_text(files.fleet_path()), files.fleet_path().string());
+  for (bool goes_on = lower_leases(files.fleet(), text); goes_on;) {
+    change_fleet(files, [&](Change& change) {
+      const bool is_everywhere = std::ranges::all_of(change.nodes, [&](const Holding& held) {
+        return change.last.describes(held.fleet_text);
+      });
+      if (!is_everywhere) {
+        fmt::print("The leases of 0.5.0 stay as they are until every node takes this change.\n");
+      }
+      goes_on = is_everywhere && lower_leases(change.fleet, change.text);
+    });
+  }
+}
+
 void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up) {
   std::set<std::string> forgone;
   std::ranges::transform(given_up, std::inserter(forgone, forgone.end()), config::tidy);
@@ -59,6 +92,7 @@ void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& g
     report_valid(files, change.fleet);
   };
   require_delivered(try_change(files, edit, "", forgone));
+  end_leases(files);
 }
 
 void set_value(const io::FleetFiles& files, const std::string& target, const std::string& key,

@@ -22,12 +22,8 @@ io::Path note_of(const FleetFiles& files, const std::string& host, const Endpoin
 
 // Whether users may have what the fleet file lists as it stands.
 bool is_in_force(const FleetFiles& files, const State& last) {
-  if (last.id.empty()) {
-    return exists(files.bundle_path());
-  }
-  const auto hash = last.files.find(FleetFiles::kFleetName);
-  return hash != last.files.end() &&
-         hash->second == io::content_hash(with_handoffs(io::read_text(files.fleet_path()), true));
+  return last.id.empty() ? exists(files.bundle_path())
+                         : last.describes(io::read_text(files.fleet_path()));
 }
 
 Listed listed_already(const FleetFiles& files, const State& last,

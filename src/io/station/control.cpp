@@ -77,7 +77,7 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   }
   const std::optional<Json> reply = open(reply_key(key, sealed), result->body);
   if (!reply) {
-    throw Error("it has another node key; export its folder again");
+    throw Error("{}", kHasAnotherKey);
   }
   if (reply->contains("error")) {
     throw Error("{}", reply->at("error").get<std::string>());

@@ -14,6 +14,9 @@ namespace refract::io {
 
 using Json = nlohmann::json;
 
+inline constexpr std::string_view kHasAnotherKey =
+    "it has another node key; export its folder again";
+
 // Throws Error if the node cannot be reached, or with the node's own words if it refuses.
 Json ask_node(const config::Node& node, const crypto::Key& key, const Json& request);
 

@@ -1,0 +1,183 @@
+#include "apps/refractctl/in_force.hpp"
+
+#include "apps/refractctl/decoys.hpp"
+#include "wire/error.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using io::FleetFiles;
+
+std::optional<config::Node> find_node(const config::Fleet& fleet, const std::string& name) {
+  const std::vector<config::Node> nodes = fleet.nodes();
+  const auto found = std::ranges::find(nodes, name, &config::Node::name);
+  return found != nodes.end() ? std::optional(*found) : std::nullopt;
+}
+
+std::vector<std::string> lost_opt_outs(const config::Fleet& in_force,
+                                       const config::Fleet& proposed) {
+  std::vector<std::string> hosts;
+  for (const config::Decoy& site : in_force.opted_out) {
+    if (std::ranges::count(proposed.opted_out, site.name, &config::Decoy::name) == 0) {
+      hosts.push_back(site.name);
+    }
+  }
+  return hosts;
+}
+
+// Its peers would look for a node at its new place at once, and it moves only when it restarts.
+void require_drained_to_move(const FleetFiles& files, const Change& change,
+                             const config::Fleet& fleet) {
+  const auto place = [](const config::Node& node) {
+    return std::tuple(node.id, node.address, node.port);
+  };
+  std::map<std::string, config::Node> wanted;
+  for (const config::Node& node : fleet.nodes()) {
+    wanted[node.name] = node;
+  }
+  std::map<std::string, config::Node> moved;
+  for (const Holding& held : change.nodes) {
+    for (const config::Node& was : held.fleet ? held.fleet->nodes() : std::vector<config::Node>()) {
+      if (const auto now = wanted.find(was.name);
+          now != wanted.end() && place(now->second) != place(was)) {
+        moved[was.name] = was;
+      }
+    }
+  }
+  for (const auto& [name, was] : moved) {
+    const Holding held = visit(files, {was}).front();
+    const config::Node own = held.fleet ? held.fleet->node(name) : wanted.at(name);
+    const config::Node& now = wanted.at(name);
+    if (place(own) == place(now) || own.draining) {
+      continue;
+    }
+    if (std::ranges::none_of(last_sent(files).nodes(), [&](const config::Node& sent) {
+          return sent.name == now.name && place(sent) == place(now);
+        })) {
+      throw Error(
+          "{0} is in use; run `refractctl drain {0}` before it gets a new id, address or port",
+          name);
+    }
+    // The move was made without the node, so no drain could reach it but along with the move.
+    if (!now.draining) {
+      throw Error(
+          "{0} is in use with id {1}, address {2} and port {3}; edit {4} to match, or run "
+          "`refractctl drain {0}` and restart it, which can cost its streams",
+          name, own.id, own.address.to_string(), own.port, FleetFiles::kFleetName);
+    }
+  }
+}
+
+// A peer key depends on its node's name. Under a new one, relays would wait for a tap that they
+// cannot hear, drained or not.
+void require_same_names(const FleetFiles& files, const Change& change,
+                        const config::Fleet& proposed) {
+  const std::vector<config::Node> nodes = proposed.nodes();
+  for (const config::Node& was : change.in_force.nodes()) {
+    const auto now = std::ranges::find(nodes, was.id, &config::Node::id);
+    const bool may_run = files.exported(was) || exists(files.bundle_path());
+    if (now != nodes.end() && now->name != was.name && may_run) {
+      throw Error(
+          "{0} cannot become {1}, since its keys depend on its name; drain and remove {0}, and add "
+          "{1} as a new node, with another id",
+          was.name, now->name);
+    }
+  }
+}
+
+// A file that is cut short, or an editor's older copy, lacks nodes by accident.
+void require_drained_to_leave(const FleetFiles& files, const Change& change,
+                              const config::Fleet& proposed) {
+  std::vector<config::Node> gone = change.in_force.nodes();
+  std::erase_if(gone, [&](const config::Node& was) {
+    return was.name == change.removes || find_node(proposed, was.name);
+  });
+  for (const Holding& held : visit(files, gone)) {
+    if (!held.failure && !held.node.draining) {
+      throw Error(
+          "{0} is in use, and {1} no longer lists it; list it again as {2} does, or run "
+          "`refractctl {3} remove {0}`",
+          held.node.name, FleetFiles::kFleetName, kSentName,
+          change.in_force.is_relay(held.node) ? "relay" : "tap");
+    }
+  }
+}
+
+bool is_same_machine(const FleetFiles& files, const std::optional<config::Node>& was,
+                     const config::Node& now) {
+  return (was && was->id == now.id && was->address == now.address) ||
+         std::ranges::any_of(visit(files, {now, was.value_or(now)}),
+                             [](const Holding& held) { return !held.failure; });
+}
+
+}  // namespace
+
+config::Fleet fleet_in_force(const FleetFiles& files, const State& last,
+                             const std::vector<Holding>& nodes) {
+  if (config::Fleet sent = last_sent(files); sent != config::Fleet()) {
+    return sent;
+  }
+  for (const Holding& held : nodes) {
+    if (held.fleet && last.describes(held.fleet_text)) {
+      return *held.fleet;
+    }
+  }
+  return last.id.empty() && !exists(files.bundle_path()) ? config::Fleet() : files.fleet();
+}
+
+void restore_opt_outs(const config::Fleet& in_force, config::FleetText& text) {
+  const config::Fleet edited = config::parse_fleet(text.text(), FleetFiles::kFleetName);
+  for (const std::string& host : lost_opt_outs(in_force, edited)) {
+    opt_out_in(text, edited, host);
+    fmt::print("{} had lost the opt-out of {}, which only `refractctl decoy remove` ends.\n",
+               FleetFiles::kFleetName, host);
+  }
+}
+
+void hold_new_taps_back(const FleetFiles& files, const Change& change, config::FleetText& text) {
+  const config::Fleet proposed = config::parse_fleet(text.text(), files.fleet_path().string());
+  for (const config::Tap& tap : proposed.taps) {
+    const auto serves_in = [&](const config::Fleet& fleet) {
+      const auto was = std::ranges::find(fleet.taps, tap.name, &config::Node::name);
+      return was != fleet.taps.end() && was->source_filter;
+    };
+    // Version 0.5.0 exported a tap without saving the edit that listed it.
+    const bool serves = find_node(change.in_force, tap.name) ? serves_in(change.in_force)
+                                                             : change.lingers(files, serves_in);
+    if (!serves && !text.get("tap", tap.name, "source_filter")) {
+      text.set(tap.name, {"source_filter", "false"});
+      fmt::print("{0} only observes until you run `refractctl tap confirm {0} --source-filter`.\n",
+                 tap.name);
+    }
+  }
+}
+
+void require_safe(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
+  require_same_names(files, change, proposed);
+  require_drained_to_leave(files, change, proposed);
+  require_drained_to_move(files, change, proposed);
+  for (const std::string& host : lost_opt_outs(change.in_force, proposed)) {
+    if (host != change.removes) {
+      throw Error("{0} has opted out, and only `refractctl decoy remove {0}` ends that", host);
+    }
+  }
+}
+
+void revoke_node_keys(const FleetFiles& files, const config::Fleet& in_force,
+                      const config::Fleet& proposed, Contents& changed) {
+  for (const std::string& name : names_with_node_keys(files)) {
+    const std::optional<config::Node> now = find_node(proposed, name);
+    const std::string file = FleetFiles::key_file(FleetFiles::node_key({name}));
+    if (changed.contains(file) ||
+        (now && is_same_machine(files, find_node(in_force, name), *now))) {
+      continue;
+    }
+    changed[file] = std::nullopt;
+    if (now) {
+      fmt::print("{0} counts as another machine, and needs `refractctl export {0} FOLDER`.\n",
+                 name);
+    }
+  }
+}
+
+}  // namespace refract::ctl

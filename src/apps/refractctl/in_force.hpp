@@ -1,0 +1,30 @@
+#pragma once
+
+// A change is judged by how it differs from the fleet that is in force, never by who made it. So a
+// command, `set`, an edit by hand and an editor's older copy of the file all meet the same rules.
+
+#include "apps/refractctl/change.hpp"
+
+namespace refract::ctl {
+
+// The fleet that was last saved for the nodes. Empty for a new station. Where neither the folder
+// nor a node has a copy of it, the fleet file is taken to be in force as it stands.
+config::Fleet fleet_in_force(const io::FleetFiles& files, const State& last,
+                             const std::vector<Holding>& nodes);
+
+// Puts back the opt-outs that `text` has lost. To refuse would hold up the next site's opt-out.
+void restore_opt_outs(const config::Fleet& in_force, config::FleetText& text);
+
+// Has each new tap only observe, unless its table makes the statement about source filters.
+void hold_new_taps_back(const io::FleetFiles& files, const Change& change, config::FleetText& text);
+
+// Throws Error if `proposed` would cut off a node that is in use, or undo an opt-out.
+void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
+
+// A node key belongs to one machine, which may have been stolen since it was last heard. So a key
+// stays only if both fleets list its node alike, or the node still answers to it. This adds the
+// deletions of the others to `changed`.
+void revoke_node_keys(const io::FleetFiles& files, const config::Fleet& in_force,
+                      const config::Fleet& proposed, Contents& changed);
+
+}  // namespace refract::ctl

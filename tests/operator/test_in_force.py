@@ -1,0 +1,140 @@
+"""However a change is made, it is judged by how it differs from what is in force."""
+
+import re
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from lab.runtime import wait_until
+from running_station import Operator
+from test_refractctl import files
+
+RELAY = '\n[[relay]]\nname = "spare"\nid = {}\naddress = "127.0.0.{}"\n'
+TAP = ('\n[[tap]]\nname = "east"\nid = 30\naddress = "127.0.0.30"\nclient_interface = "a"\n'
+       'decoy_interface = "b"\nbackplane_interface = "c"\n')
+
+
+def exported_key(ctl: Operator, name: str) -> str:
+    ctl("export", name, ctl.root / "out")
+    return (ctl.root / f"out/keys/node-{name}.key").read_text()
+
+
+def closed_ports(folder: Path) -> list[int] | None:
+    return tomllib.loads((folder / "fleet.toml").read_text())["egress"].get("closed_ports")
+
+
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+def test_a_node_gets_no_new_name_whether_or_not_it_answers(ctl: Operator, node: str) -> None:
+    ctl("apply")
+    folder, held = files(ctl.folder), ctl.on_nodes()
+    assert f"{node} cannot become east" in ctl("set", node, "name", "east", ok=False)
+    assert files(ctl.folder) == folder
+    ctl.edit(f'"{node}"', '"east"')
+    with ctl.not_reaching(node):
+        assert f"{node} cannot become east" in ctl("apply", ok=False)
+    assert ctl.on_nodes() == held
+
+
+def test_an_edit_does_not_drop_a_node_that_is_in_use(ctl: Operator) -> None:
+    ctl("apply")
+    held = ctl.on_nodes()
+    ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
+    assert "relay0 is in use" in ctl("apply", ok=False)
+    assert ctl.on_nodes() == held and (ctl.folder / "keys/node-relay0.key").exists()
+    ctl("relay", "remove", "relay0")
+    assert not (ctl.folder / "keys/node-relay0.key").exists()
+
+
+@pytest.mark.parametrize("way", ["two edits", "one edit", "a new address", "a restore"])
+def test_a_replacement_does_not_get_a_stolen_nodes_key(ctl: Operator, way: str) -> None:
+    ctl("apply")
+    without = ctl.fleet.read_text()
+    ctl.fleet.write_text(without + RELAY.format(20, 20))
+    ctl("apply")
+    stolen = exported_key(ctl, "spare")
+    assert exported_key(ctl, "spare") == stolen
+    if way == "a restore":
+        ctl.back_up()
+        ctl("relay", "remove", "spare")
+        ctl("relay", "add", "spare", "--address", "127.0.0.21")
+        ctl.restore()
+        ctl.run("recover")
+    else:
+        if way == "two edits":
+            ctl.fleet.write_text(without)
+            ctl("apply")
+        ctl.fleet.write_text(without + RELAY.format(20 if way == "a new address" else 21, 21))
+    own = exported_key(ctl, "spare")
+    assert own != stolen
+    ctl("apply", ok=False)
+    assert (ctl.folder / "keys/node-spare.key").read_text() == own
+
+
+def test_a_restore_does_not_bring_back_a_node_key_that_was_replaced(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    key = ctl.folder / "keys/node-relay0.key"
+    old = key.read_text()
+    key.unlink()
+    ctl.export_again("relay0")
+    ctl.restore()
+    assert exported_key(ctl, "relay0") != old
+
+
+def test_only_decoy_remove_ends_an_opt_out(ctl: Operator) -> None:
+    ctl("apply")
+    in_editor = ctl.fleet.read_text()
+    ctl("decoy", "opt-out", "news.example")
+    assert "decoy remove" in ctl("set", "news.example", "opted_out", "false", ok=False)
+    for lost in ([], [".fleet.sent"]):
+        ctl.fleet.write_text(in_editor)
+        ctl.edit("[egress]\n", f"[egress]\nclosed_ports = [{465 + len(lost)}]\n")
+        for name in lost:
+            (ctl.folder / name).unlink()
+        assert "lost the opt-out of news.example" in ctl("apply")
+        assert "news.example" not in ctl.handed_out() and "opted out" in ctl.handed_out()
+        assert closed_ports(ctl.root / "relay0") == [465 + len(lost)]
+    ctl("decoy", "remove", "news.example")
+    assert "opted out" not in ctl.handed_out()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1150")
+def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator) -> None:
+    ctl("relay", "add", "spare", "--address", "127.0.0.20")
+    in_editor = ctl.fleet.read_text()
+    ctl("relay", "remove", "spare")
+    ctl.fleet.write_text(in_editor)
+    ctl.run("apply")
+    assert "spare" not in (ctl.root / "tap0/peers.txt").read_text()
+
+
+@pytest.mark.parametrize("command", [["apply"], ["export", "east", "../out"]])
+def test_a_tap_that_is_written_by_hand_only_observes(ctl: Operator, command: list[str]) -> None:
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
+    assert "east only observes" in ctl(*command)
+    taps = tomllib.loads(ctl.fleet.read_text())["tap"]
+    assert [tap.get("source_filter") for tap in taps] == [None, False]
+    assert "east is in service" in ctl.run("tap", "confirm", "east", "--source-filter").stdout
+
+
+@pytest.mark.parametrize("way", ["exported", "exported after the backup", "copied"])
+def test_a_restore_keeps_an_edit_that_the_nodes_run(ctl: Operator, way: str) -> None:
+    """A copy is all that an export of 0.5.0 made."""
+    ctl("apply")
+    if way == "exported after the backup":
+        ctl.back_up()
+    ctl.edit("[egress]\n", "[egress]\nclosed_ports = [465]\n")
+    for node in ("tap0", "relay0"):
+        if way == "copied":
+            shutil.copy(ctl.fleet, ctl.root / node)
+        else:
+            ctl.export_again(node)
+    wait_until(lambda: not ctl.states() & {"outdated", "down"}, "the edit")
+    if way != "exported after the backup":
+        ctl.back_up()
+    ctl.restore()
+    ctl("recover")
+    ctl("apply")
+    assert closed_ports(ctl.root / "relay0") == [465]
