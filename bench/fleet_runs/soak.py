@@ -9,6 +9,7 @@ from bench.fleet_runs import crowd
 from bench.report import Figure
 from lab import faults, session, station, traffic
 from lab.plan import Options
+from lab.promises.streams import DESERTION_SECONDS
 from lab.runtime import Lab, in_parallel
 
 READING = (5, 30)
@@ -47,7 +48,7 @@ def _at_rest(lab: Lab) -> Counter[str]:
     for client in lab.plan.clients:
         lab.stop(client, crowd.JOB)
     in_parallel(lambda client: faults.kill(lab, client), lab.plan.clients)
-    deadline = time.monotonic() + 400
+    deadline = time.monotonic() + DESERTION_SECONDS + 400
     while _entries(lab) and time.monotonic() < deadline:
         time.sleep(1)
     held = Counter({"entries": int(_entries(lab))})

@@ -10,8 +10,11 @@ from lab.plan import client_host
 from lab.promises.history import SECOND, key_of
 from lab.promises.record import Record, Row
 from lab.promises.schedule import Fault
-from lab.promises.streams import PATIENCE_SECONDS
+from lab.promises.streams import DESERTION_SECONDS, PATIENCE_SECONDS
 from lab.promises.verdict import Verdict
+
+# From a proxy's death to the reset of its destinations.
+LATEST_RESET_SECONDS = DESERTION_SECONDS + 2
 
 
 def _whole(end: Row) -> bool:
@@ -52,6 +55,18 @@ def _lost_its_proxy(ends: list[Row], kills: list[Fault]) -> bool:
     return any(ends[0]["start_ns"] < kill.end_ns and kill.start_ns < end for kill in kills)
 
 
+def _without_desertion(app: Row, origin: Row, kills: list[Fault]) -> Row:
+    """A relay cannot tell a killed proxy from one that is cut off. So the origin's wait after a
+    kill does not count, provided that a reset ended it in time."""
+    reset = {"error": origin["end_ns"], "timeout": origin.get("late_reset_ns")}.get(origin["end"])
+    killed = min((kill.start_ns for kill in kills
+                  if app["start_ns"] < kill.end_ns and kill.start_ns < origin["end_ns"]), default=0)
+    since = max(killed, origin["last_byte_ns"], origin["start_ns"])
+    if killed and reset and reset < since + LATEST_RESET_SECONDS * SECOND:
+        return {**origin, "end": "error", "end_ns": since + 1}
+    return origin
+
+
 def _stood_still(ends: list[Row], kills: list[Fault]) -> bool:
     """An end waited for a minute in which neither end got a byte, nor was the proxy killed."""
     app = ends[0]
@@ -71,6 +86,7 @@ def _kind(ends: list[Row], crashes: list[Fault], kills: list[Fault], flows: list
         return "corrupt"
     if any(end["end"] == "eof" and not _whole(end) for end in ends):
         return "clean_cut"
+    ends = [app, *(_without_desertion(app, origin, kills) for origin in arrivals)]
     if _stood_still(ends, kills):
         return "silent_cut"
     if all(map(_whole, ends)):

@@ -24,6 +24,8 @@ from typing import AsyncIterator
 
 PORT = 8999
 PATIENCE_SECONDS = 60
+# How long a relay waits for a client that has vanished: kLongestDesertion in src/wire/absence.hpp.
+DESERTION_SECONDS = 920
 # How long open streams have to finish once a run is over. After that each is stopped at its next
 # byte, which shows that it was not stuck.
 GRACE_SECONDS = 20
@@ -86,6 +88,7 @@ class Record:
     end_ns: int = 0
     end: str = ""  # "eof", "error", "refused", "timeout", or "stopped" with the run
     due_end: str = "eof"  # "error" if the other end means to reset
+    late_reset_ns: int = 0  # at the origin, which goes on watching after a timeout
 
 
 def content(stream: int, upward: bool, offset: int, size: int) -> bytes:
@@ -191,8 +194,17 @@ async def _exchange(link: socket.socket, order: Order, upward: bool, record: Rec
         await _send_while_reading(link, order, upward, record)
 
 
+async def _await_reset(link: socket.socket) -> int:
+    """When it came, or 0 if the run ended first."""
+    with suppress(asyncio.CancelledError):
+        while not link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            await asyncio.sleep(0.5)
+        return time.time_ns()
+    return 0
+
+
 @asynccontextmanager
-async def _logged(link: socket.socket) -> AsyncIterator[Record]:
+async def _logged(link: socket.socket, at_origin: bool = False) -> AsyncIterator[Record]:
     """Closes the socket after the block, with a reset unless all went well."""
     record = Record(time.time_ns())
     try:
@@ -208,10 +220,12 @@ async def _logged(link: socket.socket) -> AsyncIterator[Record]:
         record.end = "stopped"
     except OSError:
         record.end = "error"
+    record.end_ns = time.time_ns()
+    if at_origin and record.end == "timeout":
+        record.late_reset_ns = await _await_reset(link)
     if record.end != "eof" or record.received != record.expected:
         _reset_on_close(link)
     link.close()
-    record.end_ns = time.time_ns()
     print(json.dumps(asdict(record)), flush=True)
 
 
@@ -220,7 +234,7 @@ async def _serve(link: socket.socket, peer: str) -> None:
     link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
-    async with _logged(link) as record:
+    async with _logged(link, at_origin=True) as record:
         record.peer = peer.removeprefix("::ffff:")
         order = Order(*_ORDER.unpack(await _read_exactly(link, _ORDER.size)))
         await _exchange(link, order, False, record)

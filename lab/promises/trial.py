@@ -10,7 +10,7 @@ from lab.network import BLOCKED_NAME
 from lab.promises import record, schedule, trace
 from lab.promises.history import SECOND
 from lab.promises.judge_flows import HUNG, judge_flows
-from lab.promises.judge_streams import judge_streams
+from lab.promises.judge_streams import LATEST_RESET_SECONDS, judge_streams
 from lab.promises.schedule import Fault
 from lab.promises.verdict import TELLS, VIOLATIONS, Verdict
 from lab.runtime import ROOT, Lab
@@ -51,9 +51,10 @@ def run(lab: Lab, faults: list[Fault], *, streams: int = 4, seconds: float = 0,
     if faults and settle < _SETTLE_SECONDS:
         raise ValueError(f"faults need at least {_SETTLE_SECONDS:g} s to settle")
     seed = lab.plan.seed
+    kills_a_proxy = any(fault.crashes and fault.host.startswith("client") for fault in faults)
     with record.watching(lab), trace.recording(lab) if traced else nullcontext():
         traffic.start_ordinary(lab, len(lab.plan.clients) / 2, seed)
-        with record.streaming(lab, seed, streams, varied=varied):
+        with record.streaming(lab, seed, streams, LATEST_RESET_SECONDS * kills_a_proxy, varied):
             time.sleep(_WARM_UP_SECONDS)
             schedule.play(lab, faults)
             time.sleep(seconds)

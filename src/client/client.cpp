@@ -16,7 +16,7 @@ constexpr Duration kNotableWait = 2s;
 // With the headers of its packets, and of those that acknowledge them.
 constexpr size_t wire_size(size_t bytes) { return bytes == 0 ? 0 : bytes + bytes / 16 + 40; }
 
-// A relay gives a silent client up after 58 s, and no destination may wait for a minute.
+// For so long a flow of a tunnel that was given up may wait for room to say so.
 constexpr Duration kLongestFarewell = 1500ms;
 
 }  // namespace
@@ -187,6 +187,9 @@ void Client::plan(Instant now) {
   sessions_.review(now);
   review_shortage(now);
   const auto session = sessions_.current();
+  if (session) {
+    streams_.make_room(*session, now);
+  }
   streams_.place_waiting(session, now);
   if (flows_.gets_on_slowly()) {
     streams_.prolong_waiting();
@@ -218,9 +221,15 @@ void Client::plan(Instant now) {
   }
 }
 
-// A flow's acknowledgements would keep the destinations of a tunnel that was given up waiting for
-// as long as it lasts. So it is left, unless the relay is soon told.
+// A relay that is not told keeps the destinations of a tunnel that was given up waiting, until
+// kLongestDesertion after its last flow. So that is left, unless the relay is soon told.
 void Client::take_leave(Instant now) {
+  for (const auto& session : sessions_.all()) {
+    if (session->tunnel->owes_farewell() && now - session->last_unsettled < kLongestStall) {
+      planner_.take_leave(session, now);
+      planner_.replan_by(now + 50ms);
+    }
+  }
   for (const SocketId socket : flows_.sockets()) {
     const Flow& open = *flows_.find(socket);
     const std::shared_ptr<Session> session = open.session();
@@ -230,8 +239,6 @@ void Client::take_leave(Instant now) {
     if (now - session->last_unsettled >= kLongestFarewell) {
       with_flow(socket, now, [&](Flow& flow) { flow.leave(now); });
     }
-    planner_.take_leave(session, now);
-    planner_.replan_by(now + 50ms);
   }
 }
 
@@ -378,6 +385,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
   }
   if (reached_decoy(progress)) {
     planner_.handle_plain_visit(static_cast<float>(flow.sent() + flow.unspent()), now);
+    decoy.last_plain = session ? now : decoy.last_plain;
   }
   if (progress == Progress::kUnreachable) {
     planner_.handle_unreachable(decoy, outcome.verdict == kDown, now);

@@ -74,6 +74,8 @@ class Decoy {
   uint64_t last_flow = 0;
   // When a relay's record last came by it.
   Instant last_heard = Instant::min();
+  // When it last answered a tunnel's flow itself.
+  Instant last_plain = Instant::min();
 
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;

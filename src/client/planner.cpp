@@ -11,8 +11,9 @@ constexpr Duration kBusyTick = 20ms;
 constexpr Duration kIdleTick = 250ms;
 // A doubted relay is tried this often, until taps would have said by now that it is gone.
 constexpr Duration kProbeInterval = 400ms;
-// Then less often, but not while streams wait for it: they have only kLongestStall.
+// Then less often, but at least this often while streams wait for it.
 constexpr Duration kLongestProbeInterval = 1s;
+constexpr Duration kOutageProbeInterval = 2s;
 // When no station answers, every so many tries use the bundle's own visits. It is odd, so that
 // decoys which get every other turn have their share.
 constexpr unsigned kStarterEvery = 5;
@@ -57,6 +58,9 @@ Duration stagger(const Session& session, Duration back_off, Instant now) {
       kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
   if (session.streams.empty()) {
     return std::max(pause, back_off);
+  }
+  if (session.is_in_outage(now)) {
+    return std::max(kOutageProbeInterval, back_off);
   }
   // Only a probe learns that the relay is gone, so the first that could does not back off.
   const Instant gone = session.last_heard() + kRelayGone;
@@ -321,7 +325,7 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const Decoys decoys = parts_.flows.playable(
       parts_.decoys.decoys(), supply.steady <= 0ms && now - session.last_started > 1s, now);
   if (session.doubted != kNever) {
-    return choose_probe(now - session.doubted, decoys, now);
+    return choose_probe(session, decoys, now);
   }
   const bool can_wait =
       session.demand.can_wait(*session.tunnel, now) && !parts_.streams.any_unanswered();
@@ -361,7 +365,9 @@ std::optional<Pick> Planner::choose_carrier(Session& session, Needs needs, const
                                             const Decoys& decoys, bool can_wait, Instant now) {
   if (now - kStuck > session.mute_since && now - session.last_turn > kTurnInterval) {
     session.last_turn = now;
-    const Decoys all = now - kLongStuck > session.mute_since ? playable_if_rested(now) : decoys;
+    const Decoys all = now - kLongStuck > session.mute_since
+                           ? playable_if_rested(parts_.decoys.decoys(), now)
+                           : decoys;
     return next_in_turn(can_wait ? affordable(all, now) : all);
   }
   if (session.seat.is_small()) {
@@ -416,29 +422,43 @@ Decoys Planner::affordable(Decoys decoys, Instant now) const {
   return decoys;
 }
 
-Decoys Planner::playable_if_rested(Instant now) const {
-  Decoys decoys = parts_.decoys.decoys();
+Decoys Planner::playable_if_rested(Decoys decoys, Instant now) const {
   std::erase_if(decoys,
                 [&](const auto& each) { return parts_.flows.playable({each}, true, now).empty(); });
   return decoys;
 }
 
-// Each decoy is reached by its own route, and any one of them may still lead to the relay. But at
-// first the probe must not crowd the tunnel that takes over.
-std::optional<Pick> Planner::choose_probe(Duration doubt, Decoys playable, Instant now) const {
-  // Decoys on trial are never at rest, and mostly lead to no station. They get every other turn.
-  Decoys known = parts_.decoys.decoys();
-  std::erase_if(known, [](const auto& each) { return !each->has_worked() || each->is_down(); });
-  const auto had_last_turn = [&](const auto& each) {
-    return each->last_flow == parts_.flows.last_socket();
-  };
-  if (!known.empty() && std::ranges::none_of(known, had_last_turn)) {
-    playable = parts_.flows.playable(known, true, now);
+// A probe that stays plain is a whole visit. In an outage each decoy has an equal part of the idle
+// budget for those, so the light ones soon find its end, and the heavy ones still have their turns.
+Decoys Planner::due_for_probe(const Session& session, Instant now) const {
+  Decoys decoys = parts_.decoys.decoys();
+  const auto count = static_cast<float>(decoys.size());
+  std::erase_if(decoys, [&](const auto& each) {
+    return session.is_in_outage(now) && each->last_plain > each->standing().last_takeover &&
+           each->last_plain > now - budget_.time_for(count * mean_bytes(each));
+  });
+  return decoys;
+}
+
+// Each decoy is reached by its own route, and any one of them may lead to the relay by now, even
+// one that rests. But at first the probe must not crowd the tunnel that takes over.
+std::optional<Pick> Planner::choose_probe(const Session& session, const Decoys& playable,
+                                          Instant now) const {
+  // The others mostly lead to no station, and get every other turn.
+  const auto is_known = [](const auto& each) { return each->has_worked() && !each->is_down(); };
+  const Decoys due = due_for_probe(session, now);
+  Decoys known;
+  if (std::ranges::none_of(parts_.decoys.decoys(), [&](const auto& each) {
+        return is_known(each) && each->last_flow == parts_.flows.last_socket();
+      })) {
+    std::ranges::copy_if(due, std::back_inserter(known), is_known);
   }
-  if (doubt > kLongDoubt) {
-    return next_in_turn(playable);
+  if (now - session.doubted > kLongDoubt || session.is_in_outage(now)) {
+    const auto pick = next_in_turn(playable_if_rested(known, now));
+    return pick ? pick : next_in_turn(playable_if_rested(due, now));
   }
-  const auto pick = choose_listener(playable);
+  const auto pick =
+      choose_listener(known.empty() ? playable : parts_.flows.playable(known, true, now));
   return pick && pick->decoy->deck().mean_wire_bytes() <= kLightVisit ? pick : std::nullopt;
 }
 

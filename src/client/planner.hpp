@@ -68,8 +68,10 @@ class Planner {
   std::optional<Pick> listen(Session& session, Needs needs, const Supply& supply,
                              const Decoys& decoys, bool can_wait, Instant now);
   [[nodiscard]] Decoys affordable(Decoys decoys, Instant now) const;
-  [[nodiscard]] Decoys playable_if_rested(Instant now) const;
-  std::optional<Pick> choose_probe(Duration doubt, Decoys playable, Instant now) const;
+  [[nodiscard]] Decoys playable_if_rested(Decoys decoys, Instant now) const;
+  [[nodiscard]] Decoys due_for_probe(const Session& session, Instant now) const;
+  std::optional<Pick> choose_probe(const Session& session, const Decoys& playable,
+                                   Instant now) const;
   Demand demand_of(Session& session, const Supply& supply, Instant now);
 
   Parts parts_;

@@ -12,19 +12,16 @@
 #include "crypto/tag.hpp"
 #include "tunnel/keys.hpp"
 #include "tunnel/tunnel.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::client {
 
 // Names an application's stream, whichever tunnel carries it. Never used twice.
 using StreamId = uint64_t;
 
-// What waits for a relay fails after this long with no word. A relay tries less long to reach a
-// destination.
+// A stream that no relay has confirmed has lost nothing, and fails after this long. A relay tries
+// less long to reach a destination.
 inline constexpr Duration kLongestStall = 45s;
-// So much of a pause in which the client has not asked its relay is no silence of the relay's.
-// Whatever it costs, the relay is then asked: it gives a tunnel up within a minute, so a longer
-// pause would come out of kLongestStall.
-inline constexpr Duration kLongestDeafness = 10s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
@@ -38,6 +35,16 @@ struct Session {
     return {greeting.relay, static_cast<uint8_t>(greeting.shard)};
   }
   [[nodiscard]] Instant last_heard() const { return std::max(greeted, tunnel->last_heard()); }
+  // A relay can speak only in a flow, so the client's own pause is no silence of the relay's.
+  [[nodiscard]] Instant silent_since() const {
+    const Instant heard = last_heard();
+    const Instant asked = first_asked > heard ? first_asked : kNever;
+    return std::max(std::min(asked, heard + kLongestDeafness), in_use_since);
+  }
+  // Only confirmed streams wait for a relay that has been silent for so long.
+  [[nodiscard]] bool is_in_outage(Instant now) const {
+    return !tunnel->settled() && silent_since() < now - kLongestStall;
+  }
 
   // Its greeting is believed once a record has opened under its key, which only a relay can have.
   // A tunnel that was not needed has been dropped by then, and only its flow still hears that.
@@ -90,6 +97,8 @@ struct Session {
   // When a decoy was last tried for that.
   Instant last_turn{};
   bool draining = false;
+  // Its relay has refused a stream for a limit, and Streams::make_room() has yet to act on that.
+  bool met_limit = false;
   // Its relay has said that it does not know it.
   bool forgotten = false;
   bool lost = false;

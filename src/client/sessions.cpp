@@ -23,19 +23,14 @@ bool shows_life(const Flow& flow, const Session& session) {
          (heard - kOnItsWay > session.doubted && heard - kLastWords > session.deposed);
 }
 
-// A relay can speak only in a flow, so the client's own pause is no silence of the relay's.
-Instant silent_since(const Session& session) {
-  const Instant heard = session.last_heard();
-  const Instant asked = session.first_asked > heard ? session.first_asked : kNever;
-  return std::max(std::min(asked, heard + kLongestDeafness), session.in_use_since);
-}
-
-// Giving a tunnel up loses bytes that its relay has acknowledged. Unless another relay says that it
-// is gone, a dead relay cannot be told from a fault on the way, and only time decides.
+// Giving a tunnel up loses bytes that its relay has acknowledged. Unless a relay says that it is
+// gone, a crash cannot be told from a fault on the way, and only time decides.
 bool given_up(const Session& session, Instant now) {
-  return session.tunnel->settled()
-             ? session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle
-             : std::min(silent_since(session), session.unsettled_since) < now - kLongestStall;
+  if (session.tunnel->settled()) {
+    return session.doubted < now - kLongestStall || session.last_heard() < now - kLongestIdle;
+  }
+  const Instant since = std::min(session.silent_since(), session.unsettled_since);
+  return since < now - (session.tunnel->has_confirmed_stream() ? kLongestOutage : kLongestStall);
 }
 
 void note_progress(Session& session, Instant now) {
@@ -118,6 +113,14 @@ void Sessions::doubt(Session& session, Instant now) {
 }
 
 void Sessions::review(Instant now) {
+  for (const auto& session : sessions_) {
+    if (session->first_asked <= session->last_heard()) {
+      session->first_asked = session->last_started;
+    }
+    if (session->is_in_outage(now)) {
+      doubt(*session, now);
+    }
+  }
   const auto preferred = current();
   if (preferred) {
     seek_until_ = now;
@@ -127,9 +130,6 @@ void Sessions::review(Instant now) {
       streams_.ask_elsewhere(*session);
     }
     note_progress(*session, now);
-    if (session->first_asked <= session->last_heard()) {
-      session->first_asked = session->last_started;
-    }
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
@@ -138,7 +138,10 @@ void Sessions::review(Instant now) {
     }
   }
   std::erase_if(sessions_, [](const auto& session) { return session->lost; });
-  if (!preferred && std::ranges::any_of(sessions_, &Session::seems_dead)) {
+  const auto may_soon_answer = [&](const auto& session) {
+    return session->seems_dead() && !session->is_in_outage(now);
+  };
+  if (!preferred && std::ranges::any_of(sessions_, may_soon_answer)) {
     streams_.prolong_waiting();
   }
 }

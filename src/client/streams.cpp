@@ -136,6 +136,30 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
   }
 }
 
+void Streams::make_room(Session& session, Instant now) {
+  // A relay's limits are not known here, and it gives the same refusal for its other lacks.
+  constexpr size_t kEnoughToBlame = 8;
+  std::vector<std::pair<Instant, StreamId>> stalled;
+  size_t live = 0;
+  for (const auto& [within, id] : session.streams) {
+    Stream& stream = streams_.at(id);
+    const uint64_t carried = session.tunnel->carried(within);
+    stream.moved_at = std::exchange(stream.moved, carried) == carried ? stream.moved_at : now;
+    live += stream.failure ? 0 : 1;
+    if (stream.is_abandoned && !stream.failure &&
+        now - stream.moved_at >= tunnel::StreamEnd::kPatience) {
+      stalled.emplace_back(stream.moved_at, id);
+    }
+  }
+  const bool are_to_blame =
+      std::exchange(session.met_limit, false) && stalled.size() >= kEnoughToBlame;
+  const size_t most = tunnel::uncrowded(are_to_blame ? live : Session::kLimits.streams);
+  std::ranges::sort(stalled);
+  for (auto next = stalled.begin(); next != stalled.end() && live > most; ++next, --live) {
+    fail(next->second, tunnel::Ending::kOverLimit);
+  }
+}
+
 // Their programs have sent nothing yet. If the relay lives, a destination sees one more connection,
 // and no byte twice. The first dial stays, since it may have had the only one that is accepted.
 void Streams::ask_elsewhere(const Session& session) {
@@ -271,6 +295,7 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
   stream.finished = stream.tunnel().finished(stream.id());
+  stream.is_abandoned = program.broken();
   return ending;
 }
 
@@ -346,6 +371,7 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     } else {
       stop_waiting(id);
       stream.refusal = refusal;
+      session.met_limit |= refusal == tunnel::Ending::kOverLimit;
     }
     go_on_without(id, session);
   }

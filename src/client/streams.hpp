@@ -57,6 +57,9 @@ class Streams {
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
+  // Resets uploads that their programs have left and that nobody reads, if new streams would
+  // otherwise find no place.
+  void make_room(Session& session, Instant now);
   // Its streams that are ready fail, and the others go on without it.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
@@ -93,6 +96,11 @@ class Streams {
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
     Instant gets_on_until{};
+    // Its program has gone.
+    bool is_abandoned = false;
+    // What it had carried when that last changed.
+    uint64_t moved = 0;
+    Instant moved_at = opened;
     // Of an association: what was sent before it was ready, and when, and what has come for it.
     std::vector<std::pair<Instant, tunnel::Datagram>> early;
     std::vector<tunnel::Datagram> arrived;

@@ -8,7 +8,7 @@ namespace {
 // A reader's progress has to be asked for. The longer it has made none, the more seldom.
 constexpr Duration kSoonestLook = 5ms;
 constexpr Duration kLatestLook = 1s;
-// Longer than a client pauses, and kPatience before it gives a tunnel up.
+// Longer than a client pauses.
 constexpr Duration kOutage = 15s;
 // Less than any TCP's first window, so one who has sent no more than this is not blocked.
 constexpr size_t kSurelyUnblocked = 32 << 10;
@@ -94,7 +94,7 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
 Duration StreamEnd::patience(const Parts& parts) const {
   const bool is_seen = std::get<std::optional<size_t>>(progress_).has_value();
   const bool may_be_blocked = !finished_ && parts.connection.backlog() > kSurelyUnblocked;
-  return is_seen || may_be_blocked ? kPatience : kBlindPatience;
+  return is_seen || may_be_blocked || is_crowded_ ? kPatience : kBlindPatience;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

@@ -14,7 +14,8 @@ namespace refract::tunnel {
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every kPatience.
 //   A reader on another machine shows that only as its window reopens, which can take minutes. It
-//   gets kBlindPatience, unless it may be blocked in writing, and so would never read.
+//   gets kBlindPatience, unless it may be blocked in writing, and so would never read, or the
+//   stream's place is needed.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
@@ -30,6 +31,8 @@ class StreamEnd {
                                 Instant now);
   [[nodiscard]] Instant next_look() const { return next_look_; }
 
+  // Whether the stream's place in its tunnel is needed.
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   // Ends with an error, after what the connection has been given.
   void cut() { cut_ = true; }
   // The connection has been given all that it will get, so its FIN is due. Its own is then the last
@@ -59,6 +62,7 @@ class StreamEnd {
   // Nothing more is expected from the tunnel, and the end is an error.
   bool cut_ = false;
   bool dismissed_ = false;
+  bool is_crowded_ = false;
   // When a dismissed connection was first found gone, and what had been taken from the tunnel then.
   Instant departed_ = kNever;
   uint64_t consumed_at_departure_ = 0;

@@ -72,4 +72,7 @@ struct Limits {
   size_t receive_budget = 8 << 20;
 };
 
+// While a tunnel has more streams than this, uploads that both ends have left lying give way.
+constexpr size_t uncrowded(size_t places) { return places * 3 / 4; }
+
 }  // namespace refract::tunnel

@@ -15,9 +15,7 @@ constexpr Duration kHeldUp = 30s;
 void Tunnel::unpack(Flow& flow, uint64_t end, ByteView frames, Instant now) {
   last_heard_ = now;
   // A client that is still there keeps the tunnel only if it gets a record, which its TCP tells.
-  if (!expects_contact() || now < last_contact_ + kHeldUp) {
-    last_contact_ = std::max(last_contact_, now);
-  }
+  bool is_contact = !expects_contact() || now < last_contact_ + kHeldUp;
   const size_t buffered = buffered_;
   bool credited = false;
   for (Reader in(frames); !in.empty() && !broken_;) {
@@ -29,10 +27,15 @@ void Tunnel::unpack(Flow& flow, uint64_t end, ByteView frames, Instant now) {
     } else if (frame->type == Frame::Type::kDatagram) {
       broken_ = !datagrams().in.receive(*frame, in.bytes(frame->length));
     } else if (frame->type != Frame::Type::kPadding) {
+      // A new stream must not inherit the silence before it.
+      is_contact = is_contact || !used_.contains(frame->id);
       handle_stream_frame(*frame, in.bytes(frame->length));
       ledger_.received(flow, end, frame->is_probe());
       credited |= frame->type == Frame::Type::kCredit;
     }
+  }
+  if (is_contact) {
+    last_contact_ = std::max(last_contact_, now);
   }
   if (buffered_ < buffered) {
     last_freed_ = now;

@@ -103,7 +103,7 @@ TEST(Client, ItsOwnPauseDoesNotShortenAnIdleStreamsWaitInAnOutage) {
   }
   world.lose_network(1h, false);
   const auto has_ended = [&] { return world.client().ending(id).has_value(); };
-  EXPECT_FALSE(world.run(kLongestStall - 1s, has_ended));
+  EXPECT_FALSE(world.run(kLongestOutage - 1s, has_ended));
   EXPECT_TRUE(world.run(7s, has_ended));
 }
 
@@ -221,12 +221,7 @@ TEST(Client, NoStreamIsLostWhileItsCrowdedRelayServesTheSameUsersNewOnes) {
   for (uint64_t user = 0; user < 30 && lost == 0; ++user) {
     World world(sites(), user);
     Client& client = world.client();
-    std::optional<Instant> last_served;
-    world.destination = [&](const auto&, const tunnel::Event& event) {
-      if (event.kind == tunnel::Event::Kind::kOpened) {
-        last_served = world.now();
-      }
-    };
+    world.destination = [](const auto&, const tunnel::Event&) {};
     const StreamId old = client.open({"chat.example", 443}, world.now());
     world.run(20s);
     ASSERT_GT(client.writable(old), 0);
@@ -237,9 +232,9 @@ TEST(Client, NoStreamIsLostWhileItsCrowdedRelayServesTheSameUsersNewOnes) {
     for (int page = 0; page < 12 && !world.run(10s, is_lost); ++page) {
       client.open({"blocked.example", 443}, world.now());
     }
-    lost += is_lost() && last_served > world.now() - kLongestStall ? 1 : 0;
+    lost += is_lost() ? 1 : 0;
   }
-  KNOWN_BUG(820, { EXPECT_EQ(lost, 0); });
+  EXPECT_EQ(lost, 0);
 }
 
 // As on a busy machine: the relay stalls and takes no new tunnels, and decoys win some races.

@@ -96,7 +96,7 @@ TEST_P(LongListener, AtTheDailyCapTheRelayIsToldThoughBytesWaitAheadOfTheEnd) {
 }
 
 // For how long a relay hears from a capped client, whose decoy with room upward has been blocked
-// for `blocked`. Unless a farewell has ended it, destinations wait 58 s more.
+// for `blocked`. Unless a farewell has ended it, destinations wait kLongestDesertion more.
 Duration contact_past_the_cap(uint32_t pause_in_seconds, Duration blocked, bool has_cookie) {
   const uint32_t pause = pause_in_seconds * 1'000'000;
   World world({sites()[kCalls], site({.host = "feed.example",
@@ -120,7 +120,7 @@ Duration contact_past_the_cap(uint32_t pause_in_seconds, Duration blocked, bool 
   return relay->last_contact() - reset;
 }
 
-TEST(SlowListener, AtTheDailyCapNoDestinationWaitsAMinute) {
+TEST(SlowListener, AtTheDailyCapNoFlowProlongsADestinationsWait) {
   for (const uint32_t pause : {2, 25}) {
     for (Duration blocked = 30s; blocked < 90s; blocked += 7s) {
       for (const bool has_cookie : {false, true}) {
@@ -149,7 +149,10 @@ TEST(SlowListener, TellsItsRelayThatItHasGivenTheTunnelUp) {
   // Nothing that was dialled meanwhile arrives late, with room for the news.
   world.sites[0].route = world.sites[1].route = Route::kSilent;
   world.agenda.at(mended, [&] { world.sites[0].route = world.sites[1].route = Route::kTapped; });
-  ASSERT_TRUE(world.run(57s, [&] { return world.client().ending(id).has_value(); }));
+  world.run(kLongestStall);
+  world.client().set_allowance(world.client().spent(), world.now());
+  ASSERT_TRUE(world.run(1s, [&] { return world.client().ending(id).has_value(); }));
+  world.client().set_allowance(UINT64_MAX, world.now());
   world.client().close(id, Ending::kReset, world.now());
   ASSERT_TRUE(world.run(20s, [&] { return relay->last_contact() > mended; }));
   EXPECT_TRUE(world.run(3s, [&] { return relay->peer_has_left(); }));

@@ -397,7 +397,8 @@ TEST_F(ClientTest, StreamsFailWhenNoFlowEvenConnects) {
   ASSERT_TRUE(echoes(id, "before"));
   route_all(Route::kBlocked);
   world_.run(60s, [&] { return client_.flow_count() == 0; });
-  EXPECT_TRUE(world_.run(51s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  EXPECT_TRUE(
+      world_.run(kLongestOutage + 6s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
 }
 
 }  // namespace

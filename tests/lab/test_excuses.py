@@ -19,6 +19,8 @@ from lab.routes import Conditions, route
 from lab.runtime import ROOT
 from test_judges import CLOSED, CUT, KEY, PLAN, S, WHOLE, facts, flow_violations, record
 
+WAITED = {**CUT, "end": "timeout", "end_ns": 94 * S}
+
 
 def missed(part, **counts):
     sound = {"handoffs": 10**6, "ordinary": 1, "not_hidden_leak": 1, "orphans": 1}
@@ -64,7 +66,13 @@ def stream_violations(app, origin, faults=()):
     ("kill", "client0", 12, {**CUT, "end": "eof"}, ["clean_cut"]),
     ("kill", "client0", 12, {**CUT, "end": "timeout"}, ["silent_cut"]),
     ("kill", "client0", 14, {**CUT, "end_ns": 72 * S}, []),
-    ("kill", "client0", 14, {**CUT, "end_ns": 79 * S}, ["silent_cut"]),
+    ("kill", "client0", 14, {**CUT, "end_ns": 937 * S}, ["silent_cut"]),
+    ("kill", "client0", 14, {**WAITED, "late_reset_ns": 934 * S}, []),
+    ("kill", "client0", 14, {**WAITED, "late_reset_ns": 937 * S}, ["silent_cut"]),
+    ("kill", "client0", 14, {**WAITED, "late_reset_ns": 0}, ["silent_cut"]),
+    ("kill", "client0", 80, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
+    ("kill", "client1", 14, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
+    ("pause", "client0", 14, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
 ])
 def test_the_judge_knows_that_a_killed_proxy_cuts_its_own_streams(kind, host, second, origin,
                                                                   expected):

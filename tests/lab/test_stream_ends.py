@@ -2,13 +2,14 @@
 
 import fcntl
 import random
+import select
 import signal
 import socket
 import struct
 import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -34,7 +35,7 @@ def lab():
         yield running
 
 
-def connect(lab, proxy_port=station.PROXY_PORT):
+def connect(lab, proxy_port=station.PROXY_PORT, client="client0"):
     """A program's socket and its destination's. With no proxy, they are joined directly."""
     with lab.inside("origin"):
         listener = socket.create_server(("", PORT))
@@ -44,7 +45,7 @@ def connect(lab, proxy_port=station.PROXY_PORT):
             with lab.inside("abroad"):
                 program = socket.create_connection((lab.plan.origin.ipv4, PORT), PATIENCE)
         else:
-            with lab.inside("client0"):
+            with lab.inside(client):
                 program = socket.create_connection(("127.0.0.1", proxy_port), PATIENCE)
             program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
             assert b"".join(program.recv(1) for _ in range(12))[3] == 0
@@ -252,6 +253,16 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
         assert await_error(destination) == "error"
 
 
-@pytest.mark.parametrize("how", SIGNALS, ids=lambda how: how.name)
-def test_a_stopped_client_is_an_error_for_the_destination(stopped, how):
-    assert read(stopped[how][1]) == (b"", "error")
+def test_a_stopped_client_is_an_error_for_the_destination_once_its_room_is_needed(lab, stopped):
+    destinations = [destination for _, destination in stopped.values()]
+    assert select.select(destinations, [], [], 0)[0] == [], "it may only be cut off"
+    with ExitStack() as stack:
+        for _ in range(12):
+            program, destination = map(stack.enter_context, connect(lab))
+        limit = [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "set", "relay0",
+                 "max_megabytes"]
+        lab.output("operator", [*limit, 1])
+        stack.callback(lab.output, "operator", [*limit, 8192])
+        assert [read(each) for each in destinations] == [(b"", "error")] * len(SIGNALS)
+        program.sendall(b"here")
+        assert read(destination, 4) == (b"here", "enough")

@@ -1,6 +1,7 @@
 #include "relay/egress/association.hpp"
 
 #include "relay/session_fixture.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::relay {
 namespace {
@@ -152,7 +153,7 @@ TEST_F(AssociationTest, ItsSocketClosesWithIt) {
 
 TEST_F(AssociationTest, ItsSocketClosesWhenItsClientIsGone) {
   send("198.18.0.1");
-  wait(50s);
+  wait(kLongestDesertion - 8s);
   EXPECT_NE(egress.ports.at(0).listener, nullptr);
   wait(10s);
   EXPECT_EQ(egress.ports.at(0).listener, nullptr);

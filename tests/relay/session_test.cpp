@@ -6,6 +6,7 @@
 #include "config/bundle.hpp"
 #include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::relay {
 namespace {
@@ -408,7 +409,7 @@ TEST_F(SessionTest, ARaisedLimitOnStreamsReachesALiveTunnel) {
 TEST_F(SessionTest, AnAbandonedTunnelResetsItsDestinationsAndLeavesNothing) {
   const FakeEgress::Peer& peer = connect();
   far.detach();
-  wait(56s);
+  wait(kLongestDesertion - 2s);
   EXPECT_FALSE(peer.got_reset());
   wait(3s);
   EXPECT_TRUE(peer.got_reset());
@@ -423,7 +424,7 @@ TEST_F(SessionTest, ADestinationThatIsBlockedInWritingIsResetAsSoon) {
   peer.unread = Bytes(10'000'000);
   peer.become(Socket::State::kOpen, now);
   far.detach();
-  wait(56s);
+  wait(kLongestDesertion - 2s);
   ASSERT_FALSE(peer.unread.empty() || peer.got_reset());
   wait(3s);
   EXPECT_TRUE(peer.got_reset());
@@ -437,7 +438,7 @@ TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPass
   far.seal(offset, record, now);
   far.delivered(offset, passed);
   far.detach();
-  wait(48s);
+  wait(kLongestDesertion - 10s);
   EXPECT_FALSE(peer.got_reset());
   wait(3s);
   EXPECT_TRUE(peer.got_reset());
@@ -446,7 +447,7 @@ TEST_F(SessionTest, AnAcknowledgementThatWaitedThroughAPauseCountsFromWhenItPass
 TEST_F(SessionTest, RecordsThatWereHeldUpThroughAnOutageDoNotProlongADestinationsWait) {
   const FakeEgress::Peer& peer = connect();
   client->write(id, as_bytes("late"));
-  wait(52s);
+  wait(kLongestDesertion - 6s);
   exchange();
   far.detach();
   EXPECT_EQ(as_text(peer.received), "late");
@@ -486,7 +487,7 @@ TEST_F(SessionTest, AClientWhoseTcpTakesARecordAfterAnOutageKeepsItsStreams) {
   wait(44s);
   exchange();
   far.delivered(offset, now);
-  wait(56s);
+  wait(kLongestDesertion - 2s);
   EXPECT_FALSE(peer.got_reset());
 }
 
@@ -494,7 +495,7 @@ TEST_F(SessionTest, AnIdleClientsFirstRecordIsEnoughForItsNewStream) {
   exchange();
   wait(100s);
   const FakeEgress::Peer& peer = connect();
-  wait(56s);
+  wait(kLongestDesertion - 2s);
   EXPECT_FALSE(peer.got_reset());
 }
 
@@ -524,7 +525,7 @@ TEST_F(SessionTest, AFinishedUploadOutlastsItsClientAndAnyStall) {
   client->finish(id);
   exchange(5);
   far.detach();
-  wait(10min);
+  wait(kLongestDesertion + 9min);
   EXPECT_EQ(context.stats.streams, 1);
   peer.room = SIZE_MAX;
   peer.become(Socket::State::kOpen, now);

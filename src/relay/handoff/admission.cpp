@@ -183,7 +183,8 @@ std::optional<Outcome> Admission::check_own_room(const Settings& settings,
     return Outcome::kNoWayOut;
   }
   if (!has_free_place(settings) ||
-      stats_.tunnels >= kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
+      stats_.tunnels - absent_tunnels_ >=
+          kTunnelsPerPlace * settings.share(settings.self().max_tunnels)) {
     return Outcome::kTunnelLimit;
   }
   if (descriptors(settings) > kCrowded) {
@@ -219,6 +220,14 @@ bool Admission::has_free_place(const Settings& settings) const {
 bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const {
   return std::max(memory(settings), descriptors(settings)) <
          (streams_of_tunnel < kStreamsOfALightUser ? 1 : kShort);
+}
+
+bool Admission::is_short(const Settings& settings) const {
+  return std::max(memory(settings), descriptors(settings)) > kFullForBuffers;
+}
+
+bool Admission::takes_too_much(const Settings& settings, size_t streams_of_tunnel) const {
+  return streams_of_tunnel >= kStreamsOfALightUser && is_short(settings);
 }
 
 size_t Admission::spare_memory(const Settings& settings) const {

@@ -78,7 +78,7 @@ class Admission {
   // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
-  // A dead relay's users all probe for it at once, and wait for 45 s unless they are greeted. So
+  // A dead relay's users all probe for it at once, and wait for minutes unless they are greeted. So
   // probes have spare flows beyond `max_flows`, where forged ones take none from our own users.
   [[nodiscard]] bool has_spare_flow(const Settings& settings) const;
   // Whether to go on following a handshake that is slow. Anyone can make one at the cost of a
@@ -87,6 +87,10 @@ class Admission {
   [[nodiscard]] bool has_free_place(const Settings& settings) const;
 
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
+  // Memory or descriptors are so short that what is kept for absent users has to go.
+  [[nodiscard]] bool is_short(const Settings& settings) const;
+  // They are, and that is no light user's number of streams.
+  [[nodiscard]] bool takes_too_much(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;
 
@@ -102,6 +106,8 @@ class Admission {
   size_t& surplus_tunnels() { return surplus_tunnels_; }
   // The gauge of tunnels that exist, and hold none of the places of `max_tunnels`.
   size_t& placeless_tunnels() { return placeless_tunnels_; }
+  // The gauge of those that are kept for an absent user's streams, until is_short().
+  size_t& absent_tunnels() { return absent_tunnels_; }
 
  private:
   [[nodiscard]] std::optional<Outcome> check_own_room(const Settings& settings,
@@ -123,6 +129,7 @@ class Admission {
   size_t promised_tunnels_ = 0;
   size_t surplus_tunnels_ = 0;
   size_t placeless_tunnels_ = 0;
+  size_t absent_tunnels_ = 0;
   Instant reviewed_at_;
   // Counts of flows since the shard started.
   uint64_t unknown_decoys_ = 0;

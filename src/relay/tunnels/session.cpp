@@ -1,5 +1,7 @@
 #include "relay/tunnels/session.hpp"
 
+#include "wire/absence.hpp"
+
 namespace refract::relay {
 namespace {
 
@@ -8,9 +10,8 @@ constexpr Duration kIdleLife = 150s;
 // Each probe for a dead relay makes a tunnel on another, which its client never uses.
 // But a client whose first bytes were lost on the way goes on trying for 45 s.
 constexpr Duration kUnusedLife = 50s;
-// A client may pause for 10 s, and gives up its streams after 45 s more without a word. No
-// destination may wait for a minute.
-constexpr Duration kLongestDesertion = 58s;
+// A client that is out of touch for longer is absent, and keeps only what nobody else needs.
+constexpr Duration kLongestPause = 58s;
 // Enough for a client to hear that there is no place for it.
 constexpr Duration kSurplusLife = 10s;
 constexpr Duration kBurst = 100ms;
@@ -76,7 +77,7 @@ std::optional<Outcome> Session::admit_flow(Instant now) {
 
 Seats::Holder::Use Session::use() const {
   return {tunnel_->counters().sent, tunnel_->counters().received,
-          tunnel_->unsent() >= tunnel::Seat::kBulk, !tunnel_->settled()};
+          !absence_ && tunnel_->unsent() >= tunnel::Seat::kBulk, !absence_ && !tunnel_->settled()};
 }
 
 // A client with no flow hears of its seat with its next one.
@@ -152,16 +153,34 @@ void Session::take_place(Instant now) {
   }
 }
 
-Instant Session::desertion() const {
-  return tunnel_->peer_has_left() ? started_
-                                  : std::max(started_, tunnel_->last_contact()) + kLongestDesertion;
+// Of a client that has said that it has left, any such time is past.
+Instant Session::silent_for(Duration span) const {
+  return tunnel_->peer_has_left() ? started_ : std::max(started_, tunnel_->last_contact()) + span;
 }
+
+Instant Session::desertion() const { return silent_for(kLongestDesertion); }
+
+bool Session::is_absent(Instant now) const { return now >= silent_for(kLongestPause); }
 
 void Session::update_gauges(Instant now) {
   // Those that a restart would harm. What a deserted tunnel holds for its client is of no more use.
   counted_streams_.set(deserted(now) ? streams_.size() : tunnel_->stream_count());
-  // An idle client cannot be told from one that has gone. It keeps its tunnel, and nobody out.
-  placeless_.set(place_ != Place::kHeld || (deserted(now) && streams_.empty()) ? 1 : 0);
+  // A client that is idle or cut off looks as if it had gone. It keeps its tunnel, and nobody out.
+  placeless_.set(place_ != Place::kHeld || is_absent(now) ? 1 : 0);
+  if (!is_absent(now)) {
+    absence_.reset();
+  }
+}
+
+void Session::review_absence(Instant now) {
+  if (!absence_) {
+    absence_.emplace(context_, id_, now);
+  }
+  size_t undelivered = 0;
+  for (const auto& [id, stream] : streams_) {
+    undelivered += stream->undelivered();
+  }
+  absence_->review(undelivered, now);
 }
 
 Instant Session::expiry() const {
@@ -184,7 +203,10 @@ void Session::handle_timer(Instant now) {
     end();
     return;
   }
-  wake_at(deserted(now) ? now + kLongestDesertion : desertion());
+  wake_at(is_absent(now) ? now + Absence::kReviewInterval : silent_for(kLongestPause));
+  if (is_absent(now) && !tunnel_->settled()) {
+    review_absence(now);
+  }
   if (expiry() > now) {
     wake_by(expiry());
   } else if (is_surplus()) {
@@ -269,6 +291,13 @@ void Session::send_datagrams(Instant now) {
   wake_by(now + 1us);
 }
 
+bool Session::is_crowded() const {
+  const size_t places = std::min<size_t>(context_.settings->fleet().limits.streams_per_tunnel,
+                                         tunnel::Limits().streams);
+  return streams_.size() > tunnel::uncrowded(places) ||
+         context_.admission.takes_too_much(*context_.settings, streams_.size());
+}
+
 size_t Session::associations() const {
   return std::ranges::count_if(streams_,
                                [](const auto& entry) { return entry.second->pump() != nullptr; });
@@ -302,6 +331,7 @@ void Session::end() {
   counted_streams_.set(0);
   surplus_.set(0);
   placeless_.set(0);
+  absence_.reset();
   streams_.clear();
   counted_.reset();
   wake_at(kNever);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "relay/context.hpp"
+#include "relay/tunnels/absence.hpp"
 #include "relay/tunnels/messenger.hpp"
 #include "relay/tunnels/stream.hpp"
 #include "tunnel/tunnel.hpp"
@@ -27,6 +28,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   // The client has said that it has left, or has been out of touch for longer than it keeps a
   // stream.
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
+  // Its streams take up room that further ones may need.
+  [[nodiscard]] bool is_crowded() const;
 
   // The reason to refuse a flow that would join it, or nothing.
   [[nodiscard]] std::optional<Outcome> admit_flow(Instant now);
@@ -49,11 +52,15 @@ class Session final : public std::enable_shared_from_this<Session>,
   void charge_datagram(size_t bytes, Instant now);
   // One turn, for the shard's queue.
   void serve(Instant now);
-  // Its work has thrown. Its streams are reset, as if the relay had restarted.
+  // Its streams are reset, as if the relay had restarted.
+  void end();
+  // Its work has thrown.
   void handle_failure(Instant /*now*/) override { end(); }
 
  private:
+  [[nodiscard]] Instant silent_for(Duration span) const;
   [[nodiscard]] Instant desertion() const;
+  [[nodiscard]] bool is_absent(Instant now) const;
   [[nodiscard]] Instant expiry() const;
   [[nodiscard]] bool is_over(Instant now) const;
   [[nodiscard]] Use use() const override;
@@ -61,12 +68,12 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
   void take_place(Instant now);
   void update_gauges(Instant now);
+  void review_absence(Instant now);
   void handle_timer(Instant now) override;
   void handle_event(const tunnel::Event& event, Instant now);
   void handle_messages(Instant now);
   void move_streams(Instant now);
   void send_datagrams(Instant now);
-  void end();
 
   Context& context_;
   uint64_t id_;
@@ -77,6 +84,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   Counted placeless_;
   Counted buffered_;
   Counted counted_streams_;
+  std::optional<Absence> absence_;
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;

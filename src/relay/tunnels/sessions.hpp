@@ -11,8 +11,24 @@
 
 namespace refract::relay {
 
+class Absence;
 class Seats;
 class Session;
+
+// The tunnels that may be ended to make room.
+struct Absentees {
+  // Those that would cost a destination no byte go first, and among equals the longest absent.
+  struct Rank {
+    bool holds_upload = false;
+    Instant since;
+    uint64_t tunnel = 0;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  absl::btree_map<Rank, Absence*> line;
+  Instant next_look{};
+};
 
 // A shard's tunnels, and the queue of those that have work for their sockets. That work has no
 // deadline, so it waits for the packets that are due, but not for long.
@@ -39,6 +55,7 @@ class Sessions {
   void serve_one(Instant now);
 
   SpentTags& spent_tags() { return spent_tags_; }
+  Absentees& absentees() { return absentees_; }
 
   // Room for packets that go nowhere.
   MutableBytes scratch() { return scratch_; }
@@ -49,6 +66,7 @@ class Sessions {
     Instant since;
   };
 
+  Absentees absentees_;
   absl::btree_map<uint64_t, std::shared_ptr<Session>> table_;
   std::deque<Waiting> queue_;
   SpentTags spent_tags_;

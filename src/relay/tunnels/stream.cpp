@@ -72,6 +72,7 @@ size_t Stream::move(size_t most, Instant now) {
   if (uploaded == most) {
     session_.poke(*this, now);
   }
+  end_.set_crowded(tunnel_.failing(id_) && session_.is_crowded());
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
     close(*ending);
   }

@@ -21,6 +21,10 @@ class Stream final : private Socket::Listener, private Timed {
   // Does what can be done now, with at most `most` bytes each way, and returns the bytes moved.
   size_t move(size_t most, Instant now);
   [[nodiscard]] bool closed() const { return closed_; }
+  // Bytes that have come from the client, and that its destination has yet to take.
+  [[nodiscard]] size_t undelivered() const {
+    return socket_ ? tunnel_.unconsumed(id_) + socket_->undelivered() : 0;
+  }
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
 

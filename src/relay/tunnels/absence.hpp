@@ -1,0 +1,33 @@
+#pragma once
+
+#include "relay/context.hpp"
+#include "tunnel/stream_end.hpp"
+
+namespace refract::relay {
+
+// Lasts while the user of a tunnel with streams is out of touch. Once the tunnel has delivered what
+// it can, it joins the shard's absentees. The first of those watches the shard's room, and ends its
+// tunnel when that is short.
+class Absence final : private Timed {
+ public:
+  static constexpr Duration kReviewInterval = tunnel::StreamEnd::kPatience;
+
+  Absence(Context& context, uint64_t tunnel, Instant now);
+  ~Absence() override;
+
+  // `undelivered` is what the tunnel still holds for its destinations.
+  void review(size_t undelivered, Instant now);
+
+ private:
+  void wake_first();
+  void handle_timer(Instant now) override;
+
+  Context& context_;
+  Absentees& absentees_;
+  Counted counted_;
+  Absentees::Rank rank_;
+  size_t undelivered_ = 0;
+  Instant moved_{};
+};
+
+}  // namespace refract::relay

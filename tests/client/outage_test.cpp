@@ -1,0 +1,119 @@
+// No flow reaches a relay that lives.
+
+#include "client/echo_client.hpp"
+
+namespace refract::client {
+namespace {
+
+enum class Fault : uint8_t { kNoRoute, kDroppedPackets, kSilentTap };
+
+class Outage : public ClientTest, public testing::WithParamInterface<Fault> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(echoes(id_, "before")); }
+
+  void begin(Duration span) {
+    if (GetParam() == Fault::kSilentTap) {
+      route_all(Route::kUntapped);
+      world_.agenda.at(world_.now() + span, [this] { route_all(Route::kTapped); });
+      span = 0s;
+    }
+    world_.lose_network(span, GetParam() == Fault::kNoRoute);
+  }
+
+  const StreamId id_ = open();
+  const Program& program_ = programs_[id_];
+};
+
+TEST_P(Outage, ATransferArrivesWholeBothWays) {
+  std::string sent = "before";
+  for (const Duration span : {1min, 10min, 14min}) {
+    const std::string more(500'000, static_cast<char>('a' + span / 1min));
+    client_.write(id_, as_bytes(more), world_.now());
+    ASSERT_TRUE(world_.run(1min, [&] { return delivered_.size() > sent.size() + 100'000; }));
+    sent += more;
+    begin(span);
+    world_.run(span);
+    const size_t before = delivered_.size();
+    EXPECT_TRUE(world_.run(10s, [&] { return delivered_.size() > before; })) << span / 1min;
+    ASSERT_TRUE(world_.run(1min, [&] { return program_.heard == sent; })) << span / 1min;
+    EXPECT_EQ(client_.status(), Status::kConnected);
+  }
+}
+
+TEST_P(Outage, WhatAProgramWroteBeforeItLeftArrives) {
+  client_.write(id_, Bytes(500'000, 'x'), world_.now());
+  client_.close(id_, Ending::kReset, world_.now());
+  ASSERT_TRUE(world_.run(1min, [&] { return delivered_.size() > 100'000; }));
+  begin(10min);
+  EXPECT_TRUE(world_.run(13min, [&] { return delivered_.size() == 500'006; }));
+}
+
+TEST_P(Outage, TheUserIsToldAndNewStreamsFailPromptlyUntilItEnds) {
+  const Instant end = world_.now() + 5min;
+  begin(5min);
+  world_.run(1min);
+  EXPECT_NE(client_.status(), Status::kConnected);
+  EXPECT_EQ(programs_[open()].ending, Ending::kTunnelLost);
+  world_.run(1min);
+  EXPECT_EQ(client_.status(),
+            GetParam() == Fault::kSilentTap ? Status::kStationBusy : Status::kNoNetwork);
+  world_.run(end - world_.now());
+  EXPECT_TRUE(programs_[open()].ready);
+  ASSERT_EQ(program_.ending, std::nullopt);
+  EXPECT_TRUE(echoes(id_, "after"));
+}
+
+TEST_P(Outage, ProbesKeepToTheIdleBudgetAndEndWithTheStream) {
+  world_.sites[kFiles].answer_size = 200'000;
+  client_.write(id_, Bytes(500'000), world_.now());
+  begin(2h);
+  world_.run(1min);
+  const uint64_t spent = client_.spent();
+  const Duration span = kLongestOutage - 1min - 5s;
+  EXPECT_FALSE(world_.run(span, [&] { return program_.ending.has_value(); }));
+  EXPECT_LT(client_.spent() - spent, Scheduler().idle_budget * ratio(span, 1h));
+  world_.run(5s + kLongestDeafness);
+  EXPECT_EQ(program_.ending, Ending::kTunnelLost);
+  const size_t dials = world_.dial_times.size();
+  world_.run(10min);
+  EXPECT_EQ(world_.dial_times.size(), dials);
+}
+
+TEST_P(Outage, ARestartMeanwhileShowsWhenItEnds) {
+  begin(5min);
+  world_.kill_relay(1s);
+  EXPECT_FALSE(world_.run(5min, [&] { return program_.ending.has_value(); }));
+  EXPECT_TRUE(world_.run(10s, [&] { return program_.ending == Ending::kTunnelLost; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, Outage,
+                         testing::Values(Fault::kNoRoute, Fault::kDroppedPackets,
+                                         Fault::kSilentTap));
+
+TEST_F(ClientTest, ARelayInDoubtIsSoughtByADecoyThatRests) {
+  world_.sites[kCalls].route = Route::kUntapped;
+  const StreamId id = open();
+  const auto decoy = *std::ranges::find(client_.decoys(), "calls.example", &Decoy::name);
+  for (int round = 0; decoy->rests_until() < world_.now() + 1min; ++round) {
+    ASSERT_LT(round, 200);
+    ASSERT_TRUE(echoes(id, std::string(20'000, 'x'), 1min));
+  }
+  route_all(Route::kUntapped);
+  world_.sites[kCalls].route = Route::kTapped;
+  world_.reset_flows();
+  EXPECT_TRUE(echoes(id, "moved"));
+}
+
+TEST(Client, AtTheDailyCapTheRelayIsToldThoughNoFlowIsUnderWay) {
+  World world({site({.download = 600'000})});
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world.destination = [&](const auto& tunnel, const tunnel::Event& /*event*/) { relay = tunnel; };
+  world.client().open({"blocked.example", 443}, world.now());
+  world.run(2min);
+  ASSERT_TRUE(world.run(1min, [&] { return world.client().flow_count() == 0; }));
+  world.client().set_allowance(world.client().spent(), world.now());
+  EXPECT_TRUE(world.run(10s, [&] { return relay->peer_has_left(); }));
+}
+
+}  // namespace
+}  // namespace refract::client

@@ -1,0 +1,180 @@
+// What a relay keeps for a user who is out of touch, and what gives way when room is short.
+
+#include "wire/absence.hpp"
+
+#include <gtest/gtest.h>
+
+#include "relay/session_fixture.hpp"
+
+namespace refract::relay {
+namespace {
+
+using tunnel::Ending;
+
+struct AbsenceTest : SessionTest {
+  AbsenceTest() { random.fill(upload); }
+
+  // The one before falls silent.
+  void next_user() {
+    near.detach();
+    far.detach();
+    session = std::make_shared<Session>(context, session->id() + 1, secret, now);
+    client = std::make_shared<tunnel::Tunnel>(Role::kClient, secret, tunnel::Limits{});
+    context.sessions.add(session);
+    near.attach(client);
+    far.attach(session->tunnel());
+  }
+
+  FakeEgress::Peer& upload_to_a_hung_server() {
+    FakeEgress::Peer& peer = connect();
+    peer.room = 0;
+    client->write(id, upload);
+    client->finish(id);
+    exchange();
+    return peer;
+  }
+
+  void read_on(FakeEgress::Peer& peer, size_t bytes = SIZE_MAX) {
+    ASSERT_NE(peer.listener, nullptr);
+    peer.room = bytes;
+    peer.become(Socket::State::kOpen, now);
+    serve();
+  }
+
+  [[nodiscard]] ptrdiff_t resets() const {
+    return std::ranges::count_if(egress.peers, &FakeEgress::Peer::got_reset);
+  }
+
+  Bytes upload = Bytes(20'000);
+};
+
+TEST_F(AbsenceTest, BytesAcknowledgedBeyondAGapArriveAfterTheLongestOutage) {
+  const FakeEgress::Peer& peer = connect();
+  client->write(id, upload);
+  client->finish(id);
+  Bytes lost(kRecord);
+  near.seal(std::exchange(offset, offset + kRecord), lost, now);
+  tunnel::Lane next_near{Role::kClient, tunnel::Secret{8}};
+  tunnel::Lane next_far{Role::kRelay, tunnel::Secret{8}};
+  ASSERT_TRUE(next_near.attach(client) && next_far.attach(session->tunnel()));
+  uint64_t sent = 0;
+  const auto send = [&](size_t size) {
+    Bytes record(size);
+    next_near.seal(sent, record, now);
+    next_far.open(std::exchange(sent, sent + size), record, now);
+    session->poke(now);
+    serve();
+  };
+  send(3000);
+  ASSERT_GT(session->tunnel()->unconsumed(id), 2000);
+  near.detach();
+  wait(kLongestOutage + kLongestDeafness);
+  ASSERT_TRUE(peer.received.empty());
+  send(kRecord);
+  send(kRecord);
+  EXPECT_EQ(peer.received, upload);
+  EXPECT_TRUE(peer.got_fin);
+}
+
+// The upload keeps the tunnel, and the client's clock has stood.
+TEST_F(AbsenceTest, ANewStreamAfterASleepOfAnyLengthIsNotReset) {
+  upload_to_a_hung_server();
+  for (const Duration sleep : {Duration(70s), kLongestDesertion - 1s, Duration(20min)}) {
+    wait(sleep);
+    const FakeEgress::Peer& peer = connect();
+    wait(5s);
+    EXPECT_FALSE(peer.got_reset()) << sleep / 1s;
+  }
+}
+
+TEST_F(AbsenceTest, AbsentUsersHoldNoPlaceAndKeepTheirStreams) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_tunnels = 1;
+  context.settings = settings_of(fleet);
+  for (int user = 0; user < 5; ++user, next_user()) {
+    connect();
+    wait(1min);
+    EXPECT_EQ(context.admission.check_tunnel(*context.settings), std::nullopt);
+  }
+  EXPECT_EQ(resets(), 0);
+}
+
+TEST_F(AbsenceTest, AUserWhoHasGoneLeavesTheMemoryToOneWhoIsThere) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 4;
+  context.settings = settings_of(fleet);
+  for (int count = 0; count < 45; ++count) {
+    upload_to_a_hung_server();
+  }
+  wait(2min);
+  EXPECT_EQ(resets(), 0);
+  next_user();
+  for (int count = 0; count < 45; ++count) {
+    connect();
+    exchange();
+    ASSERT_EQ(client->ending(id), std::nullopt);
+  }
+  EXPECT_EQ(resets(), 45);
+  EXPECT_TRUE(std::ranges::none_of(egress.peers, &FakeEgress::Peer::got_fin));
+  EXPECT_EQ(context.admission.absent_tunnels() + context.admission.placeless_tunnels(), 0);
+}
+
+TEST_F(AbsenceTest, TheLongestAbsentGoFirstAndThoseWithUndeliveredBytesLast) {
+  const FakeEgress::Peer& hung = upload_to_a_hung_server();
+  next_user();
+  const FakeEgress::Peer& earlier = connect();
+  wait(1s);
+  next_user();
+  const FakeEgress::Peer& later = connect();
+  wait(2min);
+  ptrdiff_t gone = 0;
+  for (const FakeEgress::Peer* next : {&earlier, &later, &hung}) {
+    context.admission.set_descriptors(3 - gone);
+    wait(1s);
+    EXPECT_TRUE(next->got_reset());
+    EXPECT_EQ(resets(), ++gone);
+  }
+}
+
+TEST_F(AbsenceTest, ASlowReaderGetsAllOfAnAbsentUsersUploadThoughRoomIsShort) {
+  FakeEgress::Peer& peer = upload_to_a_hung_server();
+  context.admission.set_descriptors(1);
+  for (int sip = 0; sip < 20; ++sip) {
+    wait(20s);
+    read_on(peer, 1000);
+  }
+  EXPECT_EQ(peer.received, upload);
+  EXPECT_TRUE(peer.got_fin);
+}
+
+TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
+  connect();
+  wait(5min);
+  exchange();
+  far.delivered(offset, now);
+  exchange();
+  context.admission.set_descriptors(1);
+  go_on(1s);
+  EXPECT_EQ(resets(), 0);
+}
+
+TEST_F(AbsenceTest, ResetUploadsToAHungServerLeaveAQuarterOfTheirTunnelFree) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  FakeEgress::Peer& awaited = upload_to_a_hung_server();
+  for (int count = 1; count < 16; ++count) {
+    upload_to_a_hung_server();
+    client->close(id, Ending::kReset);
+  }
+  go_on(tunnel::StreamEnd::kPatience - 1s);
+  EXPECT_EQ(resets(), 0);
+  go_on(3s);
+  EXPECT_EQ(resets(), 4);
+  EXPECT_EQ(client->stream_count(), 12);
+  read_on(awaited);
+  EXPECT_EQ(awaited.received, upload);
+}
+
+}  // namespace
+}  // namespace refract::relay
