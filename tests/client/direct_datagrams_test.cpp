@@ -12,11 +12,13 @@ TEST(DirectDatagrams, EachNameOfOneAddressGetsItsOwnAnswers) {
   udp::socket echo(io, {asio::ip::address_v4::loopback(), 0});
   device::DirectRules rules;
   rules.add("127.0.0.1");
+  const auto descriptors = std::make_shared<Descriptors>(10, [] {});
   std::map<std::string, std::string> answers;
-  std::shared_ptr<DirectDatagrams> direct = std::make_shared<DirectDatagrams>(io, rules, [&] {
-    const tunnel::Datagram answer = direct->poll().value();
-    answers[std::string(as_text(answer.payload))] = answer.peer.host;
-  });
+  std::shared_ptr<DirectDatagrams> direct =
+      std::make_shared<DirectDatagrams>(io, rules, *descriptors, [&] {
+        const tunnel::Datagram answer = direct->poll().value();
+        answers[std::string(as_text(answer.payload))] = answer.peer.host;
+      });
   for (const char* host : {"localhost", "127.0.0.1"}) {
     direct->send({host, echo.local_endpoint().port()}, as_bytes(host));
   }
