@@ -204,7 +204,7 @@ void Session::handle_timer(Instant now) {
     return;
   }
   wake_at(is_absent(now) ? now + Absence::kReviewInterval : silent_for(kLongestPause));
-  if (is_absent(now) && !tunnel_->settled()) {
+  if (is_absent(now) && !(tunnel_->settled() && streams_.empty())) {
     review_absence(now);
   }
   if (expiry() > now) {

@@ -23,7 +23,10 @@ class Stream final : private Socket::Listener, private Timed {
   [[nodiscard]] bool closed() const { return closed_; }
   // Bytes that have come from the client, and that its destination has yet to take.
   [[nodiscard]] size_t undelivered() const {
-    return socket_ ? tunnel_.unconsumed(id_) + socket_->undelivered() : 0;
+    if (!socket_) {
+      return 0;
+    }
+    return (leftover_ ? leftover_->size() : tunnel_.unconsumed(id_)) + socket_->undelivered();
   }
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
