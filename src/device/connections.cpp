@@ -40,6 +40,7 @@ bool Connections::handle_segment(const tcp::Segment& segment, Instant now) {
     forget(port);
   } else if (state == State::kShakingHands && segment.has(tcp::kAck)) {
     state = State::kConnected;
+    entries_.at(port).expected = segment.ack;
   }
   return is_new;
 }
@@ -134,11 +135,21 @@ void Connections::expire(Instant now) {
     const auto& [port, entry] = *next++;
     if (entry.expires <= now) {
       if (entry.state != State::kClosed) {
-        reset(entry.syn);
+        abort(entry);
       }
       forget(port);
     }
   }
+}
+
+// A program that has shaken hands heeds only a reset with the very number that it expects.
+void Connections::abort(const Entry& entry) {
+  tcp::Segment last = entry.syn;
+  if (entry.state == State::kConnected) {
+    last.flags = tcp::kAck;
+    last.ack = entry.expected;
+  }
+  reset(last);
 }
 
 // IPv6 becomes IPv4 on the way, so one listener serves both.

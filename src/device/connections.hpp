@@ -56,6 +56,8 @@ class Connections {
     tcp::Segment syn;
     Instant expires;
     std::optional<StreamId> stream;
+    // What the program expects next, from kConnected until the listener has accepted.
+    tcp::Seq expected{};
 
     [[nodiscard]] Ends ends() const { return {syn.source, syn.destination}; }
   };
@@ -64,6 +66,7 @@ class Connections {
   void to_program(const tcp::Segment& segment, Instant now);
   void pass(Entry& entry, tcp::Segment segment, const Endpoint& from, const Endpoint& to,
             Instant now);
+  void abort(const Entry& entry);
   void shake_hands(uint16_t port, Instant now);
   [[nodiscard]] bool is_current(uint16_t port) const;
   void forget(uint16_t port);

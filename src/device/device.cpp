@@ -14,6 +14,11 @@ bool is_between_hosts(const auto& packet) {
   return !is_no_host(from) && !is_no_host(to) && from.is_v4() == to.is_v4();
 }
 
+// DHCP and DHCPv6 name this machine and its address, to the provider that gave it.
+bool is_for_a_lease(const UdpPacket& datagram) {
+  return datagram.destination.port == 67 || datagram.destination.port == 547;
+}
+
 }  // namespace
 
 void Device::handle_packet(ByteView packet, Instant now) {
@@ -42,14 +47,14 @@ void Device::handle_syn(const tcp::Segment& syn, Instant now) {
 
 bool Device::carry(const UdpPacket& datagram, Instant now) {
   if (datagram.destination.port == kDnsPort) {
-    const Bytes answer = answer_query(datagram.payload, names_, rules_);
+    const Bytes answer = answer_query(datagram.payload, names_, rules_, host_.search_list());
     if (!answer.empty()) {
       host_.write(UdpPacket{datagram.destination, datagram.source, answer}.encode());
     }
     return !answer.empty();
   }
   const auto peer = destination_at(datagram.destination);
-  if (!peer || client::check_datagram(datagram.payload)) {
+  if (!peer || is_for_a_lease(datagram) || client::check_datagram(datagram.payload)) {
     return false;
   }
   Association& association = association_for(datagram.source, rules_.covers(peer->host));
@@ -123,6 +128,9 @@ void Device::handle_timer(Instant now) {
     return association.expires <= now;
   });
   next_sweep_ = connections_.empty() && associations_.empty() ? kNever : now + kSweepInterval;
+  for (const Association& association : associations_) {
+    next_sweep_ = std::min(next_sweep_, association.expires);
+  }
 }
 
 }  // namespace refract::device

@@ -38,14 +38,16 @@ std::string read_name(Reader& in) {
 
 }  // namespace
 
-Bytes answer_query(ByteView query, Names& names, const DirectRules& rules) {
+Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
+                   const SearchList& search) {
   Reader in(query);
   const uint16_t id = in.u16(), flags = in.u16(), questions = in.u16();
   in.bytes(6);
   if (!in.ok() || (flags & kIsAnswer) != 0) {
     return {};
   }
-  const auto name = plain_name(read_name(in));
+  const auto asked = plain_name(read_name(in));
+  const auto name = asked ? search.meant_by(*asked, rules) : std::nullopt;
   const uint16_t type = in.u16(), network = in.u16();
   const bool is_sound = in.ok() && questions == 1;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "device/search_list.hpp"
 #include "tunnel/types.hpp"
 
 namespace refract::device {
@@ -18,6 +19,8 @@ class Host {
   virtual StreamId open_association(bool is_direct) = 0;
   virtual void send_datagram(StreamId id, const tunnel::Destination& peer, ByteView payload) = 0;
   virtual void close(StreamId id) = 0;
+  // As it is now: it changes with the network.
+  virtual const SearchList& search_list() = 0;
 };
 
 }  // namespace refract::device

@@ -36,6 +36,7 @@ struct Bench : Host {
     sent.emplace_back(id, peer.host);
   }
   void close(StreamId id) override { invariant(streams.erase(id) == 1, "closed twice"); }
+  const SearchList& search_list() override { return search; }
 
   void wait(Duration time) {
     for (const Instant end = now + time; (now = std::min(end, device.next_timer())) < end;) {
@@ -50,6 +51,7 @@ struct Bench : Host {
   Instant now;
   const Endpoint listener{address_from(kOwn), 7000};
   DirectRules rules;
+  SearchList search;
   Names names{kFirstForNames, [](uint32_t) { return true; }};
   Device device{*this, names, rules, listener.port, kMostConnections};
 };

@@ -101,6 +101,16 @@ TEST_F(DeviceTest, ClosesTheStreamOfAProgramThatGaveUp) {
   EXPECT_THAT(streams, IsEmpty());
 }
 
+TEST_F(DeviceTest, AConnectionThatIsNeverAcceptedGetsAResetThatItsProgramHeeds) {
+  send(program, site, kSyn);
+  device.handle_ready(1, now);
+  send(program, site, kAck, 101);
+  written.clear();
+  wait(Connections::kLongestHandshake + 6s);
+  EXPECT_EQ(std::tuple(segment().destination, segment().flags, segment().seq.value),
+            std::tuple(program, kRst, 500U));
+}
+
 TEST_F(DeviceTest, AnOldConnectionCannotSpeakOnReusedPorts) {
   const Endpoint old = connect(), fresh = connect(9000);
   send(listener, old, kAck, 500, "stale");
@@ -181,6 +191,14 @@ TEST_F(DeviceTest, ASocketHasOneAssociationForEachWayAndHearsFromTheAddressItUse
   EXPECT_THAT(streams, IsEmpty());
 }
 
+TEST_F(DeviceTest, NoRelayHearsOfALease) {
+  send_udp(at("192.0.2.7:67"));
+  EXPECT_THAT(icmp(), Pair(3, 3));
+  program = at("[fd72:6566:7261::1]:546");
+  send_udp(at("[2001:db8::7]:547"));
+  EXPECT_EQ(last, 0);
+}
+
 TEST_F(DeviceTest, RefusesQuicWithoutAnAssociation) {
   Bytes initial{0xc3, 0, 0, 0, 1};
   initial.resize(1200);
@@ -206,6 +224,15 @@ TEST_F(DeviceTest, ALostAssociationIsReplacedAfterASecondAndNotForEveryDatagram)
   device.handle_ending(1, Ending::kTunnelLost, now);
   send_udp(site);
   EXPECT_THAT(streams, IsEmpty());
+  wait(1s);
+  send_udp(site);
+  EXPECT_EQ(sent.back().first, 2);
+}
+
+TEST_F(DeviceTest, ASweepDoesNotPutOffTheReplacementOfALostAssociation) {
+  send_udp(site);
+  wait(4500ms);
+  device.handle_ending(1, Ending::kTunnelLost, now);
   wait(1s);
   send_udp(site);
   EXPECT_EQ(sent.back().first, 2);

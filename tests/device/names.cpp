@@ -44,7 +44,7 @@ TEST(Names, ForgetsTheLongestUnused) {
 
 // The answer's code, and how many records it has.
 std::pair<int, int> outcome(Bench& bench, ByteView query) {
-  const Bytes answer = answer_query(query, bench.names, bench.rules);
+  const Bytes answer = answer_query(query, bench.names, bench.rules, bench.search);
   return {answer.at(3) & 15, answer.at(7)};
 }
 
@@ -62,6 +62,53 @@ TEST(Dns, DeniesOnlyWhatItKnows) {
   }
 }
 
+// The name that a program reaches by the answer, or none.
+std::string reached_by(Bench& bench, std::string_view name) {
+  const Bytes answer = answer_query(query_for(name), bench.names, bench.rules, bench.search);
+  return bench.names.name_at(IpAddress::from_bytes(ByteView(answer).last(4))).value_or("");
+}
+
+TEST(Dns, DeniesWhatTheResolverMadeUpFromItsSearchList) {
+  for (const char* rule : {"other.example", "isp.example", "home.isp.example"}) {
+    Bench bench;
+    bench.rules.add(rule);
+    bench.search = {"search old.example\n#search no.example\nsearch\tlan  Home.ISP.example.\r\n",
+                    "laptop.own.example"};
+    for (const std::string name : {"secret.onion", "word", "site.example"}) {
+      EXPECT_EQ(outcome(bench, query_for(name + ".home.isp.example")), std::pair(3, 0)) << name;
+    }
+    for (const char* name : {"home.isp.example", "myhome.isp.example", "a.old.example",
+                             "a.no.example", "a.own.example"}) {
+      EXPECT_EQ(reached_by(bench, name), name);
+    }
+  }
+}
+
+TEST(Dns, TheSearchListMayBeADomainOrComeFromTheMachinesName) {
+  Bench bench;
+  for (const auto& [settings, machine] :
+       {std::pair("domain own.example", ""), std::pair("nameserver ::1", "laptop.own.example")}) {
+    bench.search = {settings, machine};
+    EXPECT_EQ(reached_by(bench, "word.own.example"), "");
+  }
+}
+
+TEST(Dns, ASiteBelowASearchDomainIsReachedAtTheResolversNextTry) {
+  Bench bench;
+  bench.rules.add("nas.lan");
+  bench.search = {"search lan cs.uni.example uni.example", "laptop"};
+  for (const auto& [asked, reached] :
+       std::map<std::string, std::string>{{"www.uni.example", ""},
+                                          {"www.uni.example.lan", ""},
+                                          {"www.uni.example.cs.uni.example", ""},
+                                          {"www.uni.example.uni.example", "www.uni.example"},
+                                          {"cs.uni.example.cs.uni.example", "cs.uni.example"},
+                                          {"tv.lan.lan", ""},
+                                          {"nas.lan", "nas.lan"}}) {
+    EXPECT_EQ(reached_by(bench, asked), reached) << asked;
+  }
+}
+
 TEST(Dns, RefusesWhatIsMalformed) {
   Bench bench;
   Bytes query = query_for("a-bank.example");
@@ -71,7 +118,7 @@ TEST(Dns, RefusesWhatIsMalformed) {
   query[14] = '.';
   EXPECT_EQ(outcome(bench, query), std::pair(3, 0));
   query[2] |= 0x80;
-  EXPECT_TRUE(answer_query(query, bench.names, bench.rules).empty());
+  EXPECT_TRUE(answer_query(query, bench.names, bench.rules, bench.search).empty());
 }
 
 TEST(DirectRules, CoverWholeLabelsAndPrefixesOfTheirOwnFamily) {

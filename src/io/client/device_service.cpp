@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <asio/ip/host_name.hpp>
+
 #include "device/device.hpp"
 #include "io/client/dns_connection.hpp"
 #include "io/client/proxy_connection.hpp"
@@ -148,7 +150,7 @@ class DeviceService : private device::Host {
           ->take_over(*accepted->stream, accepted->ends.program, accepted->ends.target);
     } else {
       const auto answer = [this](ByteView query) {
-        return device::answer_query(query, names_, router().rules());
+        return device::answer_query(query, names_, router().rules(), search_list());
       };
       std::make_shared<DnsConnection>(std::move(socket), answer, ended)->start();
     }
@@ -180,6 +182,16 @@ class DeviceService : private device::Host {
     loop_.release(id);
   }
 
+  const device::SearchList& search_list() override {
+    try {
+      search_list_ = {read_file("/etc/resolv.conf"), asio::ip::host_name()};
+    } catch (const Error& error) {
+      // Android has no such file. With no descriptor to spare, the last list is the best.
+      spdlog::debug("{}", error.what());
+    }
+    return search_list_;
+  }
+
   Loop& loop_;
   std::function<void()> in_demand_;
   asio::ip::tcp::acceptor acceptor_;
@@ -188,6 +200,7 @@ class DeviceService : private device::Host {
   asio::steady_timer timer_;
   Instant armed_ = kNever;
   device::Names names_;
+  device::SearchList search_list_;
   device::Device core_;
   std::unique_ptr<Tun> tun_;
 };
