@@ -1,11 +1,13 @@
 """Runs a client's host in whole-device mode, in place of its proxy."""
 
+import fcntl
 import os
 import shutil
+import struct
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Iterator
+from typing import BinaryIO, Iterator
 
 from lab import faults, fleet
 from lab.plan import Host
@@ -13,6 +15,7 @@ from lab.runtime import ROOT, Lab
 
 SCRIPT = ROOT / "packaging/refract-device"
 INTERFACE = "refract0"
+OWN, OWN6 = "240.0.0.1", "fd72:6566:7261::1"
 
 
 @contextmanager
@@ -21,6 +24,15 @@ def folder() -> Iterator[Path]:
     with tempfile.TemporaryDirectory() as name:
         os.chmod(name, 0o755)
         yield Path(name)
+
+
+@contextmanager
+def attached() -> Iterator[BinaryIO]:
+    """The device as a parent opens it. It is made if there is none."""
+    with open("/dev/net/tun", "r+b", 0) as tun:
+        set_interface, bare_packets = 0x400454ca, 0x1001
+        fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", INTERFACE.encode(), bare_packets))
+        yield tun
 
 
 def remove_proxy(lab: Lab, host: Host) -> None:

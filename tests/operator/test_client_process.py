@@ -1,14 +1,15 @@
 """The client as a process, on a network where one socket answers for every decoy."""
 
 import re
+import select
 import signal
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from lab import profiles
+from lab import device, profiles
 from lab.fleet import note_passed
 from lab.plan import Options
 from lab.runtime import BIN, SEALED, lab_name, run, sealed
@@ -94,7 +95,25 @@ def test_under_nohup_the_client_outlives_the_terminal(command, decoys, tmp_path)
             process.wait(1)
 
 
-def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, tmp_path):
+def test_the_client_ends_with_its_device_though_it_wakes_during_the_removal(command, tmp_path):
+    for _ in range(5):
+        with sealed(), device.attached() as tun, ExitStack() as stack:
+            run(f"ip address add {device.OWN} dev {device.INTERFACE}".split())
+            run(f"ip link set {device.INTERFACE} up".split())
+            # The kernel wakes these after the client, and only then makes reads fail.
+            for _ in range(800):
+                stack.enter_context(select.epoll()).register(tun, select.EPOLLIN)
+            process = stack.enter_context(subprocess.Popen(
+                [*command, "--state", tmp_path, "--tun-fd", str(tun.fileno())],
+                pass_fds=[tun.fileno()], stderr=subprocess.PIPE, text=True))
+            stack.callback(process.kill)
+            assert any("no network" in line for line in process.stderr)
+            run(f"ip link delete {device.INTERFACE}".split())
+            assert process.wait(30) == 0
+
+
+@pytest.mark.parametrize("ipv4", [None, "169.254.84.69"])
+def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, tmp_path, ipv4):
     (tmp_path / "resolv.conf").write_text("nameserver ::1\n")
     own_resolver = ["unshare", "--mount", "sh", "-c",
                     'mount --bind "$0" /etc/resolv.conf && exec "$@"', tmp_path / "resolv.conf"]
@@ -105,6 +124,9 @@ def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, t
         try:
             assert "started" in resolver.stderr.readline()
             run(f"ip address add {translated} dev lo nodad".split())
+            if ipv4:
+                run(["sh", "-ec", "ip link add eth0 type veth; ip link set eth0 up; "
+                                  f"ip address add {ipv4} dev eth0; ip route add default dev eth0"])
             with socket.create_server((translated, 443), family=socket.AF_INET6) as decoy, \
                     client(command, tmp_path, *own_resolver) as process:
                 decoy.settimeout(30)

@@ -1,5 +1,6 @@
 #include "io/client/nat64.hpp"
 
+#include "device/addresses.hpp"
 #include "io/client/loop.hpp"
 #include "io/client/source_watch.hpp"
 #include "io/system/clock.hpp"
@@ -12,6 +13,12 @@ constexpr Duration kFirstPause = 10s;
 constexpr Duration kLongestPause = 1h;
 // This byte of an address is always zero, and the IPv4 address goes around it.
 constexpr size_t kReservedByte = 8;
+
+// A machine that has been given no IPv4 address makes one up, or borrows the device's.
+bool leads_nowhere(const IpAddress& source) {
+  static const Prefix kLinkLocal = *Prefix::parse("169.254.0.0/16");
+  return kLinkLocal.contains(source) || device::is_made_up(source);
+}
 
 }  // namespace
 
@@ -48,7 +55,8 @@ Endpoint Nat64::way_to(const Endpoint& decoy) {
   if (!decoy.address.is_v4()) {
     return decoy;
   }
-  lacks_route_ = !source_for(io_, decoy);
+  const auto own = source_for(io_, decoy);
+  lacks_route_ = !own || leads_nowhere(*own);
   if (lacks_route_) {
     const Endpoint translated{
         embed(prefix_.value_or(*Prefix::parse("64:ff9b::/96")), decoy.address), decoy.port};

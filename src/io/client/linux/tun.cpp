@@ -22,6 +22,12 @@ class LinuxTun : public Tun {
       : device_(io, descriptor), arrived_(std::move(arrived)), removed_(std::move(removed)) {
     device_.non_blocking(true);
     await_packet();
+    // The kernel tells of a removal once, and a little before reads begin to fail.
+    device_.async_wait(asio::posix::descriptor_base::wait_error, [this](std::error_code cancelled) {
+      if (!cancelled) {
+        removed_();
+      }
+    });
   }
 
   void write(ByteView packet) override {
