@@ -21,16 +21,25 @@ def launch(tmp_path):
         env={"PATH": f"{tmp_path}:/usr/bin:/bin", "HOME": str(tmp_path / "my home")})
 
 
-@pytest.mark.parametrize("words, port", [((), "1080"), (("--port", "9"), "9")])
+@pytest.mark.parametrize("words, port", [(("--keep-profile",), "1080"),
+                                         (("--port", "9", "--keep-profile"), "9")])
 def test_each_browser_gets_the_documented_settings(launch, tmp_path, words, port):
     profiles, guide = tmp_path / "my home/.local/share/refract", GUIDE.replace("1080", port)
     flags = re.findall(r"^ +(--.*?)(?: \\)?$", guide.replace('"', ""), re.M)
     assert launch(*words, "chromium", "a page").stdout.splitlines() == \
-        [f"--user-data-dir={profiles}/chromium", *flags, "a page"]
+        [f"--user-data-dir={profiles}/chromium", "--no-first-run", *flags, "a page"]
     assert launch(*words, "firefox", "a page").stdout.splitlines() == \
         ["--no-remote", "--profile", f"{profiles}/firefox", "a page"]
     assert (profiles / "firefox" / "user.js").read_text().splitlines() == \
         re.findall(r"^user_pref\(.*", guide, re.M)
+
+
+def test_a_stored_profile_is_named_and_left_alone(launch, tmp_path):
+    stored = tmp_path / "my home/.local/share/refract/firefox"
+    stored.mkdir(parents=True)
+    done = launch("firefox")
+    assert done.stdout.splitlines()[2].startswith("/dev/shm/")
+    assert f"{stored} has an earlier profile" in done.stderr and not list(stored.iterdir())
 
 
 @pytest.mark.parametrize("words, cause", [
