@@ -1,12 +1,10 @@
 """Programs with no proxy setting, through refract-device and a real station."""
 
-import fcntl
 import os
 import select
 import shutil
 import signal
 import socket
-import struct
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -47,8 +45,16 @@ def await_end(lab, host, job):
 
 
 def settings_of(lab, host):
-    return lab.output(host, ["sh", "-ec", "nft -s list ruleset; ip -br link; ip -4 rule; "
-                                          "ip -6 rule; ip route show table all"])
+    """But for what keeps the device's addresses off the link after `down`."""
+    return lab.output(host, ["sh", "-ec", """
+        nft -s list ruleset | sed '/^table inet refract_device_retired/,/^}/d'; ip -br link
+        (ip -4 rule; ip -6 rule) | grep -v '^78:.*unreachable'; ip route show table all"""])
+
+
+def flows_to_decoys(lab):
+    """As a filter for tcpdump."""
+    decoys = " or ".join(f"host {each}" for decoy in lab.plan.decoys for each in decoy.addresses)
+    return f"(tcp port 443 and ({decoys}))"
 
 
 def connect(lab, host, address, site="origin"):
@@ -137,8 +143,7 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
     lab.output(host, [SCRIPT, "down"])
     await_end(lab, host, "second")
     assert settings_of(lab, host) == before
-    decoys = " or ".join(f"host {each}" for decoy in lab.plan.decoys for each in decoy.addresses)
-    flows = f"(tcp port 443 and ({decoys}))"
+    flows = flows_to_decoys(lab)
     assert run(["tcpdump", "-nr", wire.path, flows])
     assert run(["tcpdump", "-nr", wire.path, f"not {flows}"]) == ""
 
@@ -230,9 +235,7 @@ def test_an_unprivileged_client_is_sent_its_device(lab, folder):
             "setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", *copies, *words,
             "--state", folder / "state", "--tun-socket", folder / "parent"])
         parent.settimeout(PATIENCE)
-        with lab.inside(host), open("/dev/net/tun", "r+b", 0) as tun, parent.accept()[0] as child:
-            set_interface, bare_packets = 0x400454ca, 0x1001
-            fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", b"refract0", bare_packets))
+        with lab.inside(host), device.attached() as tun, parent.accept()[0] as child:
             socket.send_fds(child, [b"x"], [tun.fileno()])
     assert "Courier" in lab.output(host, ["curl", "-fsS", "-m", PATIENCE, PAGE])
     assert not lab.listening(host, 1080)

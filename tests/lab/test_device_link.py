@@ -1,0 +1,190 @@
+"""What a neighbour sees of refract-device, on a link with ARP. No client or station is needed."""
+
+import os
+import select
+import socket
+import struct
+from contextlib import suppress
+from typing import Iterator
+
+import pytest
+from test_device_block import SECRET, block, shell
+
+from lab.device import OWN, OWN6, SCRIPT
+from lab.runtime import run, sealed, wait_until
+
+ROUTER, USER = "198.18.200.1", "198.18.200.2"
+ROUTER6, USER6 = "2001:db8:200::1", "2001:db8:200::2"
+ROUTER_MAC, USER_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+SUSPECTS = ("240.0.0.0", OWN, "240.0.0.2", "240.0.0.3", "241.2.3.4")
+EVERY_PROTOCOL = 3
+
+
+def connect_cable(user_namespace: str) -> socket.socket:
+    """At the router. Returns its end of the wire."""
+    shell(f"ip link add lan address {ROUTER_MAC} type veth peer wan address {USER_MAC}; "
+          f"ip link set wan netns {user_namespace}; ip link set lan up; "
+          f"ip address add {ROUTER}/24 dev lan; ip address add {ROUTER6}/64 dev lan nodad")
+    wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    wire.bind(("lan", EVERY_PROTOCOL))
+    wire.settimeout(30)
+    return wire
+
+
+def join_network() -> None:
+    shell(f"ip link set wan up; ip address add {USER}/24 dev wan; "
+          f"ip address add {USER6}/64 dev wan nodad; "
+          f"ip route replace default via {ROUTER}; ip route replace default via {ROUTER6}")
+    wait_until(lambda: "state UP" in shell("ip link show wan"), "the link")
+
+
+@pytest.fixture
+def wire() -> Iterator[socket.socket]:
+    with sealed(), open("/proc/thread-self/ns/net") as user:
+        with sealed():
+            router = connect_cable(f"/proc/{os.getpid()}/fd/{user.fileno()}")
+        with router:
+            join_network()
+            yield router
+        run([SCRIPT, "down"])
+
+
+def mac(text: str) -> bytes:
+    return bytes.fromhex(text.replace(":", ""))
+
+
+def frame(header: str, *parts: bytes) -> bytes:
+    return mac(USER_MAC) + mac(ROUTER_MAC) + bytes.fromhex(header) + b"".join(parts)
+
+
+def checksum(data: bytes) -> bytes:
+    return (0xffff - int.from_bytes(data) % 0xffff).to_bytes(2)
+
+
+def arp_request(sender: str, target: str) -> bytes:
+    return frame("0806 0001 0800 0604 0001", mac(ROUTER_MAC), socket.inet_aton(sender), bytes(6),
+                 socket.inet_aton(target))
+
+
+def solicitation(sender: str, target: str) -> bytes:
+    source, user, asked = (socket.inet_pton(socket.AF_INET6, each)
+                           for each in (sender, USER6, target))
+    body = bytes(4) + asked + b"\1\1" + mac(ROUTER_MAC)
+    return frame("86dd 60000000 0020 3a ff", source, user, b"\x87\0",
+                 checksum(source + user + bytes.fromhex("0020 003a 8700") + body), body)
+
+
+def datagram(source_port: int, port: int) -> bytes:
+    head = bytes.fromhex("4500 001c 0000 0000 4011")
+    ends = socket.inet_aton(ROUTER) + socket.inet_aton(USER)
+    return frame("0800", head, checksum(head + ends), ends,
+                 struct.pack("!4H", source_port, port, 8, 0))
+
+
+def exchange(wire: socket.socket, *frames: bytes) -> list[bytes]:
+    """All that the user has sent, until it answers a question that follows these frames."""
+    last = "198.18.200.99"
+    for each in (*frames, arp_request(last, USER)):
+        wire.send(each)
+    seen = []
+    while (answer := wire.recv(2000))[38:42] != socket.inet_aton(last):
+        seen.append(answer)
+    return [each for each in seen if each[6:12] == mac(USER_MAC)]
+
+
+def answers_to_probes(wire: socket.socket) -> set[bytes]:
+    while select.select([wire], [], [], 0)[0]:
+        wire.recv(1)
+    seen = exchange(wire, solicitation(ROUTER6, OWN6), solicitation(OWN6, USER6), *(
+        arp_request(*ends) for suspect in SUSPECTS
+        for ends in ((ROUTER, suspect), ("0.0.0.0", suspect), (suspect, USER), (OWN, suspect))))
+    arp_reply, advertisement = bytes.fromhex("0806 0001 0800 0604 0002"), b"\x86\xdd\x3a\x88"
+    # The router's own kernel asks too, but never about these.
+    marks = [socket.inet_pton(socket.AF_INET6, OWN6), *map(socket.inet_aton, SUSPECTS)]
+    return {each for each in seen if any(mark in each for mark in marks) and (
+        each[12:22] == arp_reply or each[12:14] + each[20:21] + each[54:55] == advertisement)}
+
+
+def leaves(wire: socket.socket, program: socket.socket, *to: object, head: bytes = b"") -> bool:
+    # So the router's addresses are known, and nothing waits for them.
+    exchange(wire, arp_request(ROUTER, USER), solicitation(ROUTER6, USER6))
+    with suppress(OSError):
+        program.sendto(head + SECRET, to)
+    return any(SECRET in each for each in exchange(wire))
+
+
+@pytest.mark.parametrize("reverse_path_filter", [0, 1, 2])
+def test_a_neighbour_gets_the_same_answers_before_during_and_after(
+        wire: socket.socket, reverse_path_filter: int) -> None:
+    shell(f"echo {reverse_path_filter} | tee /proc/sys/net/ipv4/conf/*/rp_filter")
+    before = answers_to_probes(wire)
+    assert len(before) == len(SUSPECTS) + 1
+    block()
+    assert answers_to_probes(wire) == before
+    shell("nft flush ruleset")
+    assert answers_to_probes(wire) == before
+    run([SCRIPT, "down"])
+    assert answers_to_probes(wire) == before
+
+
+@pytest.mark.parametrize("family, server, port, server_port", [
+    (socket.AF_INET, ROUTER, 68, 67), (socket.AF_INET, "10.1.1.1", 68, 67),
+    (socket.AF_INET6, ROUTER6, 546, 547)])
+def test_a_lease_is_renewed_by_the_link(
+        wire: socket.socket, family: int, server: str, port: int, server_port: int) -> None:
+    block()
+    for source_port in (port, 0):
+        with socket.socket(family, socket.SOCK_DGRAM) as program:
+            program.bind(("", source_port))
+            assert leaves(wire, program, server, server_port) == (source_port == port)
+
+
+def test_a_raw_socket_can_renew_a_lease_and_no_more(wire: socket.socket) -> None:
+    block()
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as program:
+        for port in (67, 53):
+            head = struct.pack("!4H", 68, port, 8 + len(SECRET), 0)
+            assert leaves(wire, program, ROUTER, 0, head=head) == (port == 67)
+
+
+def test_no_program_but_a_dhcp_client_hears_a_datagram_from_the_link(wire: socket.socket) -> None:
+    block()
+    for port in (68, 6881):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+            program.bind(("", port))
+            exchange(wire, datagram(67, port))
+            assert bool(select.select([program], [], [], 0.2)[0]) == (port == 68)
+
+
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
+def test_the_devices_addresses_stay_off_the_link_after_down(
+        wire: socket.socket, event: str) -> None:
+    block()
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as call, \
+            socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        call.bind((OWN6, 0))
+        run([SCRIPT, "down"])
+        shell(event)
+        assert not leaves(wire, call, ROUTER6, 9)
+        assert not leaves(wire, program, "241.2.3.4", 9)
+        assert leaves(wire, program, "198.19.0.1", 9)
+
+
+@pytest.mark.parametrize("event", ["true", pytest.param("nft flush ruleset", marks=(
+    pytest.mark.xfail(strict=True, reason="bug 1121: only the filter stops a bound socket")))])
+def test_a_bound_socket_reaches_no_made_up_address_after_down(
+        wire: socket.socket, event: str) -> None:
+    block()
+    run([SCRIPT, "down"])
+    shell(event)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        program.bind((USER, 0))
+        assert leaves(wire, program, "198.19.0.1", 9)
+        assert not leaves(wire, program, "241.2.3.4", 9)
+
+
+def test_the_client_uses_the_links_address_though_that_is_deprecated(wire: socket.socket) -> None:
+    block()
+    shell(f"ip address change {USER6}/64 dev wan nodad preferred_lft 0")
+    assert f"src {USER6} " in shell("ip route get 2001:db8:2::1 uid $(id -u nobody)")
+    assert f"src {OWN6} " in shell("ip route get 2001:db8:2::1")
