@@ -147,6 +147,13 @@ def test_a_raw_socket_can_renew_a_lease_and_no_more(wire: socket.socket) -> None
             assert leaves(wire, program, ROUTER, 0, head=head) == (port == 67)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1122: the filter sees only the IP layer")
+def test_a_packet_socket_is_blocked(wire: socket.socket) -> None:
+    block()
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as program:
+        assert not leaves(wire, program, "wan", 0x800, 0, 0, mac(ROUTER_MAC))
+
+
 def test_no_program_but_a_dhcp_client_hears_a_datagram_from_the_link(wire: socket.socket) -> None:
     block()
     for port in (68, 6881):
