@@ -125,6 +125,23 @@ TEST_F(DistancesTest, EachOfTwoPathsIsPlayedAtItsOwnLength) {
   }
 }
 
+TEST_F(DistancesTest, AFlowToANearerServerKeepsItsOwnRoundTripOrStaysPlain) {
+  for (const Duration near : {33ms, 38ms}) {
+    distances = {};
+    feed(255, 40ms, 300us);
+    int plain = 0;
+    for (int i = 0; i < 20; ++i) {
+      const auto played = play(trip(near, 300us), trip(near, 300us));
+      plain += played ? 0 : 1;
+      if (played) {
+        ASSERT_NEAR(played->delay / 1.0us, near / 1.0us, 1000) << i;
+      }
+      feed(3, 40ms, 300us);
+    }
+    EXPECT_LE(plain, 5);
+  }
+}
+
 TEST_F(DistancesTest, AWideJitterOnOnePathIsPlayedInFullWhateverAFlowsOwnTrips) {
   for (int i = 0; i < 600; ++i) {
     const Duration syn = trip(10ms, 3ms);

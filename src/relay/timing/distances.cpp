@@ -89,8 +89,10 @@ std::optional<tcp::Distance> FirstTrips::fit(tcp::Distance distance) const {
   constexpr Duration kMostExcess = 1ms;
   const Duration least = distance.delay + distance.to_gate;
   const Duration excess = quicker() - least - 2 * distance.jitter;
+  // No queue shortens a trip. But a SYN-ACK that may answer an earlier SYN shows none.
+  const bool is_nearer = least > (is_pair.value_or(false) ? quicker() : hello) + kMostExcess;
   // Our own way to the gate is not the route's fault.
-  if ((distance.delay > 0s && !allow(least)) || excess > kMostExcess) {
+  if ((distance.delay > 0s && (is_nearer || !allow(least))) || excess > kMostExcess) {
     return std::nullopt;
   }
   distance.delay += std::max(excess - kWarmth, 0ns);
