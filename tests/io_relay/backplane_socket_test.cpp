@@ -8,13 +8,16 @@
 #include <numeric>
 #include <thread>
 
+#include "io/relay/way_out.hpp"
 #include "io_relay/loopback.hpp"
 
 namespace refract::io {
 namespace {
 
+IpAddress relay() { return *IpAddress::parse("198.19.0.1"); }
+
 FrameSenders senders_for(const Endpoint& tap) {
-  return PortQueues(std::span(&tap.address, 1)).open_for_next_shard();
+  return PortQueues(relay(), std::span(&tap.address, 1)).open_for_next_shard();
 }
 
 TEST(BackplaneSocket, KeepsDatagramsApartOnAWayThatIsNotEthernet) {
@@ -146,7 +149,7 @@ class Cable {
               0);
   }
 
-  PortQueues queues() { return PortQueues(std::span(&address_.address, 1)); }
+  PortQueues queues() { return PortQueues(relay(), std::span(&address_.address, 1)); }
 
   // It has found its way.
   std::unique_ptr<BackplaneSocket> start_shard(PortQueues& queues) {
@@ -218,6 +221,23 @@ TEST(BackplaneSocket, FramesWaitInOrderWhileTheQueueIsFull) {
     ASSERT_NE(shard->next_sending(), kNever);
     shard->send_due(shard->next_sending());
     EXPECT_EQ(cable.receive(2), (std::vector<size_t>{200, 300}));
+  }).join();
+}
+
+TEST(BackplaneSocket, FollowsARoutingRuleForItsSource) {
+  std::jthread([] {
+    Cable cable;
+    ASSERT_EQ(std::system(R"(set -e
+      ip link add uplink up type veth peer name internet
+      ip link set internet up
+      ip route flush dev near
+      ip route add default dev uplink
+      ip route add 198.19.0.0/24 dev near table 100
+      ip rule add from 198.19.0.1 lookup 100)"),
+              0);
+    PortQueues queues = cable.queues();
+    cable.send(*cable.start_shard(queues), {900});
+    EXPECT_EQ(cable.receive(1), std::vector<size_t>{900});
   }).join();
 }
 
@@ -317,6 +337,25 @@ TEST(BackplaneSocket, SendsNothingByAWiderRouteWhileItsPortIsDown) {
   }
 }
 
+TEST(NextHop, StaysOffTheUplinkWhenARulesTableLosesItsRoute) {
+  std::jthread([] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(std::system(R"(set -e
+      ip link add port up mtu 2000 type veth peer name uplink mtu 1500
+      ip link set uplink up
+      ip address add 198.19.0.1/32 dev port
+      ip route add default dev uplink
+      ip route add default dev port table 100
+      ip rule add from 198.19.0.1 lookup 100)"),
+              0);
+    const IpAddress tap = *IpAddress::parse("198.19.1.1");
+    EXPECT_EQ(route_to({tap, 7000}, relay()).value().mtu, 2000);
+    const auto first = NextHop::to(tap, relay(), std::nullopt);
+    ASSERT_EQ(std::system("ip link set port down"), 0);
+    EXPECT_EQ(NextHop::to(tap, relay(), first).value().mtu, 2000);
+  }).join();
+}
+
 TEST(NextHop, MovesToAWiderRouteOnTheSamePort) {
   std::jthread([] {
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
@@ -330,10 +369,10 @@ TEST(NextHop, MovesToAWiderRouteOnTheSamePort) {
       ip route add default via 198.19.0.3)"),
               0);
     const IpAddress tap = *IpAddress::parse("198.19.1.1");
-    const auto first = NextHop::to(tap, std::nullopt);
+    const auto first = NextHop::to(tap, relay(), std::nullopt);
     ASSERT_EQ(std::system("ip route delete 198.19.1.0/24"), 0);
     EXPECT_EQ(first.value().ethernet.value().back(), 2);
-    EXPECT_EQ(NextHop::to(tap, first).value().ethernet.value().back(), 3);
+    EXPECT_EQ(NextHop::to(tap, relay(), first).value().ethernet.value().back(), 3);
   }).join();
 }
 

@@ -95,9 +95,9 @@ bool FrameSender::flush() {
   return port != XdpSocket::Port::kFull && waiting_.empty();
 }
 
-PortQueues::PortQueues(std::span<const IpAddress> taps) {
+PortQueues::PortQueues(const IpAddress& relay, std::span<const IpAddress> taps) {
   for (const IpAddress& tap : taps) {
-    const NextHop hop = NextHop::to(tap, std::nullopt).value_or(NextHop{});
+    const NextHop hop = NextHop::to(tap, relay, std::nullopt).value_or(NextHop{});
     std::array<char, IF_NAMESIZE> name{};
     if (hop.own_ethernet != ByteArray<6>{} && !ports_.contains(hop.interface) &&
         if_indextoname(hop.interface, name.data()) != nullptr) {

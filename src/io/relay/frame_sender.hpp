@@ -44,7 +44,7 @@ using FrameSenders = std::map<int, FrameSender>;
 // Deals the queues of the Ethernet ports that lead to the taps to a relay's shards.
 class PortQueues {
  public:
-  explicit PortQueues(std::span<const IpAddress> taps);
+  PortQueues(const IpAddress& relay, std::span<const IpAddress> taps);
 
   // Needs CAP_NET_RAW and CAP_NET_ADMIN. Throws Error.
   FrameSenders open_for_next_shard();

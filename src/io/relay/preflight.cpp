@@ -19,8 +19,8 @@ void check_way_out(const config::Relay& relay, HostCheck& host) {
   }
 }
 
-void check_route(const config::Tap& tap, HostCheck& host) {
-  const auto route = route_to({tap.address, tap.port});
+void check_route(const config::Relay& relay, const config::Tap& tap, HostCheck& host) {
+  const auto route = route_to({tap.address, tap.port}, relay.address);
   if (!route) {
     host.lacks(fmt::format("there is no route to {} at {}", tap.name, tap.address.to_string()));
   } else if (std::cmp_less(route->mtu, backplane::kLeastMtu)) {
@@ -40,7 +40,7 @@ void check_host(const config::Fleet& fleet, const config::Relay& relay) {
     host.need_address(address);
   }
   for (const config::Tap& tap : fleet.taps) {
-    check_route(tap, host);
+    check_route(relay, tap, host);
   }
   check_way_out(relay, host);
   host.finish(relay.name);

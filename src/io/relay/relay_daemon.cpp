@@ -264,7 +264,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   reserve_huge_pages(settings->self().shards, settings->self().max_megabytes);
   std::vector<IpAddress> taps;
   std::ranges::transform(settings->fleet().taps, std::back_inserter(taps), &config::Tap::address);
-  PortQueues queues(taps);
+  PortQueues queues(settings->self().address, taps);
   Shards shards;
   for (unsigned index = 0; index < settings->self().shards; ++index) {
     shards.push_back(std::make_unique<ShardThread>(settings, index, ports,

@@ -7,13 +7,19 @@
 namespace refract::io {
 
 // Connecting a UDP socket only looks the route up.
-std::optional<Route> route_to(const Endpoint& to) {
+std::optional<Route> route_to(const Endpoint& to, const std::optional<IpAddress>& from) {
   const SocketAddress address = SocketAddress::of(to);
   const int fd = socket(address.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
   if (fd < 0 && errno == EAFNOSUPPORT) {
     return std::nullopt;
   }
   const Descriptor probe(checked(fd, "look a route up"));
+  if (from) {
+    const SocketAddress local = SocketAddress::of({*from});
+    if (bind(fd, &local.any, local.size()) != 0) {
+      return std::nullopt;
+    }
+  }
   const bool v4 = to.address.is_v4();
   int mtu = 0;
   socklen_t mtu_size = sizeof mtu;

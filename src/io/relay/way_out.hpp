@@ -13,7 +13,7 @@ struct Route {
 };
 
 // Nothing if there is none. It sends no packet. Throws Error if the kernel cannot be asked.
-std::optional<Route> route_to(const Endpoint& to);
+std::optional<Route> route_to(const Endpoint& to, const std::optional<IpAddress>& from = {});
 
 // The addresses that the relay's connections to the internet come from, as its host has them now.
 std::vector<IpAddress> sources_of(const config::Relay& relay);
