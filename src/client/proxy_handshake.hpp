@@ -33,6 +33,7 @@ class ProxyHandshake {
   Bytes take_early_data();
   // Null unless the request is for an `http://` address.
   HttpForwarder* forwarder() { return forwarder_ ? &*forwarder_ : nullptr; }
+  [[nodiscard]] bool is_http_connect() const { return stage_ == Stage::kHttp && !forwarder_; }
   // The reply to the request: success, or why not.
   [[nodiscard]] Bytes reply(std::optional<tunnel::Ending> failure) const;
   // If the destination is an association: the port that the program will send from, or 0 if it has

@@ -173,7 +173,7 @@ Bundle open_bundle(std::string_view text) {
   if (!looks_like_bundle(text)) {
     throw Error("this is not a bundle: a bundle starts with \"{}\"", kScheme);
   }
-  if (text.size() > 2 * kMaxBundleText) {
+  if (text.size() > kMaxMailedBundle) {
     throw Error("this is not a bundle: it is larger than {} MB", kMaxBundleText >> 20);
   }
   const Bytes bytes = from_base32(cleaned(text).substr(kScheme.size()));

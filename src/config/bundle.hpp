@@ -13,6 +13,8 @@
 namespace refract::config {
 
 inline constexpr size_t kMaxBundleText = 4 << 20;
+// With the line breaks and quotes that it may have gained.
+inline constexpr size_t kMaxMailedBundle = 2 * kMaxBundleText;
 
 // Stands for a site that has opted out. It says nothing to anyone who lacks that starter.
 using OptOut = ByteArray<8>;

@@ -84,6 +84,27 @@ TEST_F(StateFolderTest, ANoteOutlivesAFileThatCannotBeReplaced) {
   EXPECT_EQ(state_.read(note), "newest");
 }
 
+TEST_F(StateFolderTest, AnotherPublishersSitesGoWithThePin) {
+  const auto note = StateFolder::Note::kDecoys;
+  admitting(bundle(5))();
+  state_.save(note, "sites");
+  admitting(bundle(6))();
+  EXPECT_EQ(state_.read(note), "sites");
+  remove(path_ / "given.bundle");
+  state_.admit(bundle(1, 2), kToday, [&](auto&) { EXPECT_EQ(state_.read(note), ""); });
+}
+
+TEST_F(StateFolderTest, ANoteThatCannotBeReadIsDoneWithout) {
+  create_directory(path_ / "decoys");
+  EXPECT_EQ(state_.read(StateFolder::Note::kDecoys), "");
+}
+
+TEST_F(StateFolderTest, KeepsABundleThatMailHasMadeLongerThanTheLimit) {
+  const std::string mailed = bundle(5) + std::string(config::kMaxBundleText, '>');
+  admitting(mailed)();
+  EXPECT_EQ(admitting(mailed)().serial, 5);
+}
+
 TEST_F(StateFolderTest, ARefusedBundlePinsNothing) {
   EXPECT_THROW(admitting(bundle(1, 2), kToday + 24h * 200)(), Error);
   EXPECT_EQ(admitting(bundle(5))().serial, 5);

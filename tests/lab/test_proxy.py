@@ -4,6 +4,7 @@ import math
 import os
 import pty
 import re
+import signal
 import socket
 import struct
 import subprocess
@@ -18,7 +19,7 @@ import pytest
 
 from lab import censor, faults, fleet, network, session, station
 from lab.plan import Options
-from lab.runtime import ROOT, Lab
+from lab.runtime import BIN, ROOT, Lab, wait_until
 
 PORT = 8000
 
@@ -182,6 +183,63 @@ def test_an_upload_with_malformed_chunks_fails_at_both_ends(lab: Lab) -> None:
         for end in ends:
             with pytest.raises(ConnectionResetError):
                 read_all(end)
+
+
+@pytest.mark.skipif(fleet.CLIENT.name != "refract-client", reason="it cannot see a program read")
+def test_a_greeting_waits_until_the_reply_to_connect_has_been_read(lab, server) -> None:
+    with dial(lab) as program:
+        program.sendall(b"CONNECT blocked.example:%d HTTP/1.1\r\n\r\n" % PORT)
+        with server.accept()[0] as site:
+            site.sendall(b"hello")
+            program.recv(1, socket.MSG_PEEK)
+            time.sleep(1)
+            assert program.recv(4096).endswith(b"\r\n\r\n")
+            assert program.recv(4096) == b"hello"
+
+
+@contextmanager
+def as_tors_transport(lab: Lab, state: Path, *settings: str) -> Iterator[None]:
+    held_open = state / "input"
+    os.mkfifo(held_open)
+    lab.spawn("client0", state.name, [
+        "sh", "-c", 'exec "$@" <>"$0"', held_open, "env", "TOR_PT_MANAGED_TRANSPORT_VER=1",
+        "TOR_PT_CLIENT_TRANSPORTS=refract", "TOR_PT_EXIT_ON_STDIN_CLOSE=1",
+        f"TOR_PT_STATE_LOCATION={state}", *settings, *fleet.client(lab)])
+    try:
+        lab.wait_for("client0", state.name, lambda: re.search(
+            "connected|no network", lab.log("client0", state.name).read_text()))
+        yield
+    finally:
+        lab.stop("client0", state.name, signal.SIGKILL)
+
+
+def test_no_flow_leaves_from_another_address_than_tors(lab: Lab, tmp_path: Path) -> None:
+    with as_tors_transport(lab, tmp_path, "TOR_PT_OUTBOUND_BIND_ADDRESS_V6=[::1]"):
+        assert "connected" not in lab.log("client0", tmp_path.name).read_text()
+
+
+def test_tors_transport_stops_though_its_input_is_open(lab: Lab, tmp_path: Path) -> None:
+    with as_tors_transport(lab, tmp_path):
+        os.kill(lab.pid("client0", tmp_path.name), signal.SIGTERM)
+        wait_until(lambda: lab.pid("client0", tmp_path.name) is None, "the client's end", 60)
+
+
+@pytest.mark.skipif(fleet.CLIENT.name == "under-wine", reason="its server has other mounts")
+def test_a_full_disk_stops_neither_a_start_nor_the_days_count(lab: Lab, tmp_path: Path) -> None:
+    disk, pinned = tmp_path / "disk", tmp_path / "given.bundle"
+    disk.mkdir()
+    pinned.write_text(fleet.bundle_file(lab).read_text())
+    lab.output("operator", [BIN / "refractctl", "--fleet", fleet.fleet_file(lab), "bundle",
+                            "--days", "300"])
+    assert pinned.read_text() != fleet.bundle_file(lab).read_text()
+    fill = 'mount -t tmpfs -o size=4m none $0; cp $0/../given.bundle $0; echo 0 0 >$0/spent; ' \
+        'head -c 5m /dev/zero >$0/rest; exec "$@"'
+    lab.spawn("client0", "full", ["unshare", "--mount", "sh", "-c", fill, disk, *fleet.client(lab),
+                                  "--state", disk, "--listen", "127.0.0.1:1087"])
+    lab.wait_for("client0", "full", lambda: lab.listening("client0", 1087))
+    spent = Path(f"/proc/{lab.pid('client0', 'full')}/root{disk}/spent")
+    lab.wait_for("client0", "full", lambda: int(spent.read_text().split()[1]) > 0)
+    lab.stop("client0", "full")
 
 
 def test_a_phone_needs_the_password(lab: Lab, tmp_path: Path) -> None:

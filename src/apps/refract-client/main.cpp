@@ -61,7 +61,7 @@ std::string bundle_text(const std::optional<std::string>& argument) {
   if (!argument) {
     return io::read_bundle_in(io::os::program_folder());
   }
-  return is_pasted(*argument) ? *argument : io::read_text(*argument, config::kMaxBundleText);
+  return is_pasted(*argument) ? *argument : io::read_text(*argument, config::kMaxMailedBundle);
 }
 
 void serve(const Arguments& arguments) {

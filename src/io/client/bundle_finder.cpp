@@ -39,7 +39,7 @@ std::string read_bundle_in(const Path& folder) {
     throw Error("{} and {} in {} are both bundles. Keep only the newest there",
                 found[0].filename().string(), found[1].filename().string(), folder.string());
   }
-  return read_text(found[0], config::kMaxBundleText);
+  return read_text(found[0], config::kMaxMailedBundle);
 }
 
 }  // namespace refract::io

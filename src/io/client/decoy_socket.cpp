@@ -57,7 +57,9 @@ void DecoySocket::connect(std::span<const IpAddress> sources,
   if (!cannot_open && loop_.core().persona().is_browser()) {
     os::prepare_as_browser(handle_of(socket_));
   }
-  if (cannot_open || (source != sources.end() && !bind_address(socket_, *source))) {
+  // Unbound, a flow of the other family could leave by a link that the user means to avoid.
+  if (cannot_open ||
+      (source == sources.end() ? !sources.empty() : !bind_address(socket_, *source))) {
     asio::post(socket_.get_executor(), [this, self = shared_from_this()] {
       loop_.core().handle_closed(id_, now());
       loop_.settle();

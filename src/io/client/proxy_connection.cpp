@@ -17,6 +17,9 @@ constexpr Duration kHandshakeTimeout = 30s;
 // A refused program may want to send its whole request before it reads the reply.
 constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
+// For a program to read the reply to CONNECT: if that cannot be seen, and at the most.
+constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
+constexpr Duration kReplyLookInterval = 5ms;
 
 void close_after(Duration delay, Socket socket) {
   const auto timer = std::make_shared<asio::steady_timer>(socket.get_executor(), delay);
@@ -57,6 +60,7 @@ void ProxyConnection::handle_event(Kind kind) {
     });
   } else if (kind == Kind::kReady) {
     program_.queue(handshake_.reply(std::nullopt));
+    replied_ = handshake_.is_http_connect() ? std::optional(now()) : std::nullopt;
     program_.refresh();
     ask_if_there();
     if (program_.broken()) {
@@ -175,8 +179,7 @@ void ProxyConnection::carry() {
   if (client::HttpForwarder* http = handshake_.forwarder()) {
     forward_http(*http);
   } else {
-    program_.drain([&] { return loop_.router().peek(*stream_); },
-                   [&](size_t count) { loop_.router().consume(*stream_, count); });
+    download();
   }
   if (const auto ending = loop_.router().advance(*stream_, end_, program_, now())) {
     end(*ending);
@@ -192,8 +195,24 @@ void ProxyConnection::upload() {
   const MutableBytes buffer = loop_.scratch().first(std::min(room, loop_.scratch().size()));
   const ByteView bytes = buffer.first(program_.read(buffer));
   if (client::HttpForwarder* http = handshake_.forwarder(); !bytes.empty()) {
+    replied_.reset();
     router.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
   }
+}
+
+// Java and Python read the reply to CONNECT through a buffer, and drop what else is in it.
+void ProxyConnection::download() {
+  if (replied_ && !loop_.router().peek(*stream_).empty()) {
+    const auto unread = program_.insight().unread;
+    const bool has_read = unread == 0 && program_.undelivered() == 0;
+    if (!has_read && now() < *replied_ + (unread ? kMostTimeForReply : kTimeForReply)) {
+      wake_by(now() + kReplyLookInterval);
+      return;
+    }
+    replied_.reset();
+  }
+  program_.drain([&] { return loop_.router().peek(*stream_); },
+                 [&](size_t count) { loop_.router().consume(*stream_, count); });
 }
 
 void ProxyConnection::forward_http(client::HttpForwarder& http) {
@@ -216,7 +235,7 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
 void ProxyConnection::await_news() {
   Router& router = loop_.router();
   await(program_, {.input = !stream_ || router.writable(*stream_) > 0,
-                   .room = ready_ && !router.peek(*stream_).empty(),
+                   .room = ready_ && !replied_ && !router.peek(*stream_).empty(),
                    .look = stream_ ? end_.next_look() : deadline_});
 }
 

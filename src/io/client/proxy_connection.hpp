@@ -33,6 +33,7 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   void answer(ByteView bytes);
   void carry();
   void upload();
+  void download();
   void forward_http(client::HttpForwarder& http);
   void await_news();
   void refuse(ByteView reply);
@@ -53,6 +54,8 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   tunnel::StreamEnd end_;
   // How much of the next bytes for the program ask_if_there() has sent already.
   size_t sent_ahead_ = 0;
+  // When CONNECT was answered, for as long as the stream's bytes must wait behind that.
+  std::optional<Instant> replied_;
   bool ready_ = false;
   bool refused_ = false;
   bool malformed_ = false;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
@@ -124,14 +125,19 @@ class Service : private client::Host {
     }
     // The former bundle is about to be forgotten, and then only the notes have what is withdrawn.
     if (const auto learned = former ? core_.poll_learned() : std::nullopt) {
-      state.save(Note::kDecoys, as_text(*learned));
+      const auto save = [this, learned] { state_.save(Note::kDecoys, as_text(*learned)); };
+      try {
+        save();
+      } catch (const Error&) {
+        saver_.save("decoys", save);
+      }
     }
     std::vector<config::Bundle::Decoy> in_use;
     for (const auto& decoy : core_.decoys()) {
       in_use.push_back(decoy->listing());
     }
     for (const Path& profile : state.find_profiles(in_use)) {
-      core_.use_profile(as_bytes(read_file(profile)));
+      core_.use_profile(as_bytes(StateFolder::read_or_do_without(profile)));
     }
   }
 
@@ -353,7 +359,8 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
   }
   if (settings.exit_with_stdin) {
     std::thread([] {
-      while (std::getchar() != EOF) {
+      // Not getchar(), whose lock musl's exit() would wait for.
+      for (char ignored = 0; read(STDIN_FILENO, &ignored, 1) > 0;) {
       }
       std::raise(SIGTERM);
     }).detach();

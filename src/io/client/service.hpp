@@ -32,7 +32,7 @@ struct ClientSettings {
   // Lets Tor end the client, and is on when Tor asks for it. Off otherwise, since a service has no
   // standard input. There is no gain to measure. See journal/review.md.
   bool exit_with_stdin = false;
-  // Flows leave from the one of their family, if there is one.
+  // If there are any, flows leave only from these.
   std::vector<IpAddress> sources;
   // Told the proxy's address once it accepts connections.
   std::function<void(const Endpoint&)> listening;

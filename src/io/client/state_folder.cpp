@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 #include <set>
 
 #include "client/refresh.hpp"
@@ -30,7 +31,7 @@ std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
     return std::nullopt;
   }
-  const std::string text = read_file(path, config::kMaxBundleText);
+  const std::string text = read_file(path, config::kMaxMailedBundle);
   try {
     return config::open_bundle(text);
   } catch (const Error& error) {
@@ -109,6 +110,11 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
       throw Error("{}. If you are sure of this bundle, delete {}", error.what(),
                   (path_ / kGiven).string());
     }
+  } else {
+    // Its sites are those of a publisher whom the user may have found false.
+    const Path decoys = path_ / name_of(Note::kDecoys);
+    std::filesystem::remove(decoys);
+    std::filesystem::remove(spare_of(decoys));
   }
   // The user's own copy stays as it was when a refresh arrives, and must go on working.
   auto choices = with_refreshes(path_, offered);
@@ -126,7 +132,14 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
     }
   }
   if (given != offered) {
-    write_file(path_ / kGiven, text, Access::kPrivate);
+    try {
+      write_file(path_ / kGiven, text, Access::kPrivate);
+    } catch (const Error& error) {
+      if (!given) {
+        throw;
+      }
+      spdlog::warn("{}. The last bundle goes on pinning the publisher", error.what());
+    }
   }
   spdlog::info("publisher {}{}", config::fingerprint(offered.publisher),
                given ? "" : " (first use: from now on only this publisher is accepted)");
@@ -181,10 +194,19 @@ void StateFolder::save_profile(const config::Bundle::Decoy& decoy, ByteView stor
   write_file(profile_path(decoy), as_text(stored), Access::kPrivate);
 }
 
+std::string StateFolder::read_or_do_without(const Path& path) {
+  try {
+    return read_file(path);
+  } catch (const Error& error) {
+    spdlog::warn("{}. It is left out", error.what());
+    return "";
+  }
+}
+
 std::string StateFolder::read(Note note) const {
   const Path own = path_ / name_of(note);
   const Path latest = exists(spare_of(own)) ? spare_of(own) : own;
-  return exists(latest) ? read_file(latest) : "";
+  return exists(latest) ? read_or_do_without(latest) : "";
 }
 
 void StateFolder::save(Note note, std::string_view content) const {
@@ -193,6 +215,10 @@ void StateFolder::save(Note note, std::string_view content) const {
     write_file(own, content, Access::kPrivate);
     std::filesystem::remove(spare_of(own));
   } catch (const std::exception&) {
+    if (note == Note::kSpent) {
+      // One line fits the block that the file has, even on a full disk.
+      std::fstream(own, std::ios::in | std::ios::out) << fmt::format("{:64}", content);
+    }
     write_file(spare_of(own), content, Access::kPrivate);
     throw;
   }

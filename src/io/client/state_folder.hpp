@@ -40,6 +40,9 @@ class StateFolder {
       std::span<const config::Bundle::Decoy> decoys) const;
   void save_profile(const config::Bundle::Decoy& decoy, ByteView stored) const;
 
+  // Empty, with a warning, if it cannot be read.
+  static std::string read_or_do_without(const Path& path);
+
   // What can be lost at little cost. Each is empty until it has been saved.
   enum class Note : uint8_t { kDecoys, kSpent };
   [[nodiscard]] std::string read(Note note) const;
