@@ -86,15 +86,20 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
     // One who is still sending may be blocked in that, and would never read.
     const bool can_wait =
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
-    return !can_wait && now - progressed_ >= patience(parts);
+    const Duration stood = now - progressed_;
+    return !can_wait && stood >= kPatience &&
+           (is_crowded_ || stood >= kLongPatience || may_be_blocked(parts.connection));
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
 }
 
-Duration StreamEnd::patience(const Parts& parts) const {
-  const bool is_seen = std::get<std::optional<size_t>>(progress_).has_value();
-  const bool may_be_blocked = !finished_ && parts.connection.backlog() > kSurelyUnblocked;
-  return is_seen || may_be_blocked || is_crowded_ ? kPatience : kBlindPatience;
+// What it has sent can go nowhere. Left unread, even a little of it can keep its window shut.
+bool StreamEnd::may_be_blocked(Connection& connection) {
+  if (!finished_ && connection.readable() && connection.backlog() <= kSurelyUnblocked) {
+    Bytes room(kSurelyUnblocked);
+    dropped_ += connection.read(room);
+  }
+  return !finished_ && dropped_ + connection.backlog() > kSurelyUnblocked;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

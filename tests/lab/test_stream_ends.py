@@ -20,24 +20,30 @@ from lab.plan import Options
 from lab.runtime import BIN
 
 PORT = 8000
+# Of a second client, which has a `--direct` rule for its own machine.
+DIRECT_PROXY = 1089
 PATIENCE = 120
-# Windows does not show how much a program has read, and QEMU does not pass the question on.
-SEES_PROGRAMS = fleet.CLIENT.parent == BIN
 SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGKILL]
 
 
 @pytest.fixture(scope="module")
-def lab():
+def lab(tmp_path_factory):
     with session.running("ends", Options(taps=1, relays=1, clients=1)) as running:
         with running.inside("client0"):
             # A closed program's socket is forgotten after this many seconds, in place of 60.
             Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text("2")
+        running.spawn("client0", "direct", [
+            *fleet.client(running), "--state", tmp_path_factory.mktemp("state"),
+            "--listen", f"127.0.0.1:{DIRECT_PROXY}", "--direct", "127.0.0.1"])
+        running.wait_for("client0", "direct", lambda: running.listening("client0", DIRECT_PROXY))
         yield running
 
 
 def connect(lab, proxy_port=station.PROXY_PORT, client="client0"):
     """A program's socket and its destination's. With no proxy, they are joined directly."""
-    with lab.inside("origin"):
+    host, name = ("client0", b"\x09127.0.0.1") if proxy_port == DIRECT_PROXY \
+        else ("origin", b"\17blocked.example")
+    with lab.inside(host):
         listener = socket.create_server(("", PORT))
     with listener:
         listener.settimeout(PATIENCE)
@@ -47,7 +53,7 @@ def connect(lab, proxy_port=station.PROXY_PORT, client="client0"):
         else:
             with lab.inside(client):
                 program = socket.create_connection(("127.0.0.1", proxy_port), PATIENCE)
-            program.sendall(b"\5\1\0\5\1\0\3\17blocked.example" + PORT.to_bytes(2))
+            program.sendall(b"\5\1\0\5\1\0\3" + name + PORT.to_bytes(2))
             assert b"".join(program.recv(1) for _ in range(12))[3] == 0
         destination = listener.accept()[0]
     destination.settimeout(PATIENCE)
@@ -73,6 +79,16 @@ def await_acknowledgement(link):
     while struct.unpack("i", fcntl.ioctl(link, termios.TIOCOUTQ, bytes(4)))[0]:
         assert time.monotonic() < deadline
         time.sleep(0.01)
+
+
+def waiting_in_client(lab, program):
+    """Whether the client leaves bytes of that program unread for two seconds."""
+    for _ in range(20):
+        line = lab.output("client0", ["ss", "-Htn", "dport", "=", str(program.getsockname()[1])])
+        if line.split()[1] == "0":
+            return False
+        time.sleep(0.1)
+    return True
 
 
 def flood(link):
@@ -151,16 +167,12 @@ class Story:
                 link.shutdown(socket.SHUT_WR)
             if self.stayer_reads == "never" and self.stayer_speaks == "first":
                 return flood(link)
-            if self.stayer_reads == "never" and not self.program_leaves and SEES_PROGRAMS:
-                return await_error(link)
             if self.stayer_reads == "never":
-                # A relay cannot tell it from a slow reader, so its error waits behind its bytes.
+                # Nobody can tell it from a paused reader, so its error waits behind its bytes.
                 time.sleep(35)
                 return read(link)[1]
             if self.stayer_reads == "after a stall":
-                # An error waits 30 s for a program, and longer for a destination.
-                is_clean = self.leaves_by in ("half-close", "close")
-                time.sleep(35 if is_clean or self.program_leaves else 5)
+                time.sleep(35)
             heard = read(link, pause=0.2 * (self.stayer_reads == "slowly"))
             if self.stayer_speaks == "last":
                 link.sendall(words)
@@ -212,17 +224,25 @@ def test_a_refused_upload_gets_its_status(lab, site, status):
     assert (answer.split()[1], ending) == (status, "end")
 
 
+def in_brief(seen):
+    if isinstance(seen, (list, tuple)):
+        return [in_brief(part) for part in seen]
+    return f"{len(seen)} bytes" if isinstance(seen, bytes) else seen
+
+
 def test_random_streams_end_as_they_do_directly(lab):
     stories = [Story.draw(seed) for seed in range(48)]
-    ways = (None, station.PROXY_PORT)
+    ways = (None, station.PROXY_PORT, DIRECT_PROXY)
     links = [(story, connect(lab, port)) for story in stories for port in ways]
     with ThreadPoolExecutor(2 * len(links)) as pool:
         plays = [(pool.submit(story.leave, ends[not story.program_leaves]),
                   pool.submit(story.stay, ends[story.program_leaves])) for story, ends in links]
     seen = [[end.exception() or end.result() for end in play] for play in plays]
-    assert [story for story, direct, proxied in zip(stories, seen[::2], seen[1::2])
-            if direct != proxied] == []
-    for story, (_, heard) in zip(stories, seen[::2]):
+    plain = seen[::len(ways)]
+    assert [(story, ways[way], in_brief(expected), in_brief(got)) for way in (1, 2)
+            for story, expected, got in zip(stories, plain, seen[way::len(ways)])
+            if got != expected] == []
+    for story, (_, heard) in zip(stories, plain):
         assert heard == "error" or heard[0] == story.words()[0], "the direct one is a sound judge"
 
 
@@ -242,6 +262,21 @@ def test_a_paused_program_gets_the_last_bytes_before_a_reset(lab):
         with program:
             seen[size] = len(read(program)[0])
     assert {size: size - got for size, got in seen.items() if got != size} == {}
+
+
+@pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="a reset hides no FIN on Linux")
+def test_a_close_stays_clean_while_its_last_bytes_wait_in_the_client(lab):
+    program, destination = connect(lab, DIRECT_PROXY)
+    sent = 0
+    with program:
+        while not waiting_in_client(lab, program):
+            program.sendall(bytes(20_000))
+            sent += 20_000
+            await_acknowledgement(program)
+    # Longer than the client would wait before a probe.
+    time.sleep(65)
+    with destination:
+        assert in_brief(read(destination)) == [f"{sent} bytes", "end"]
 
 
 def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):

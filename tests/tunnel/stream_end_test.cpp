@@ -17,12 +17,13 @@ struct Outsider final : Connection {
   [[nodiscard]] bool ended() const override { return saw_fin; }
   [[nodiscard]] bool broken() const override { return sent_reset; }
   [[nodiscard]] size_t undelivered() const override { return queued; }
-  [[nodiscard]] size_t backlog() const override { return unread; }
+  [[nodiscard]] size_t backlog() const override { return shut_behind.value_or(unread); }
   [[nodiscard]] Insight insight() const override { return inside; }
 
   size_t read(MutableBytes room) override {
     saw_fin = unread == 0 && sent_fin;
-    const size_t count = std::min(room.size(), unread);
+    const size_t count = std::min(room.size(), backlog());
+    shut_behind.reset();
     unread -= count;
     return count;
   }
@@ -43,6 +44,8 @@ struct Outsider final : Connection {
   // Bytes for each step of the test.
   size_t appetite = kSendBuffer;
   size_t unread = 0;
+  // Only so much of that has arrived, and the window stays shut until it is read.
+  std::optional<size_t> shut_behind;
   size_t queued = 0;
   size_t got = 0;
   // It is on this machine, unless a test clears this.
@@ -308,6 +311,9 @@ TEST_P(StreamEndTest, WhatIsSentToOneThatWentIsAnError) {
   to_.appetite = 0;
   to_.unread = 1;
   run(StreamEnd::kPatience + 1s);
+  to_.appetite = kMuch;
+  run(20s);
+  EXPECT_EQ(to_.got, kMuch);
   EXPECT_EQ(reader_.ending, Ending::kReset);
   EXPECT_FALSE(to_.got_fin);
 }
@@ -379,7 +385,7 @@ TEST_P(StreamEndTest, AReaderElsewhereThatHasHungHoldsItsStreamOnlySoLong) {
   from_.unread = kMuch;
   from_.sent_reset = true;
   to_.appetite = 0;
-  run(StreamEnd::kBlindPatience - 1s);
+  run(StreamEnd::kLongPatience - 1s);
   EXPECT_EQ(reader_.ending, std::nullopt);
   run(3s);
   EXPECT_EQ(reader_.ending, Ending::kReset);
@@ -393,6 +399,28 @@ TEST_P(StreamEndTest, OneElsewhereThatIsBlockedInWritingGetsItsErrorSoon) {
   run(1min);
   from_.sent_reset = true;
   run(StreamEnd::kPatience + 1s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, SoDoesOneWhoseWindowIsShutBehindAFewBytes) {
+  to_.inside = {};
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(1min);
+  to_.shut_behind = 19'000;
+  from_.sent_reset = true;
+  run(StreamEnd::kPatience + 1s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, AnErrorWaitsForAReaderOnThisMachineThatPauses) {
+  from_.unread = kMuch;
+  from_.sent_reset = true;
+  to_.appetite = 0;
+  run(10min);
+  to_.appetite = kMuch;
+  run(20s);
+  EXPECT_EQ(to_.got, kMuch);
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 

@@ -12,7 +12,7 @@ constexpr size_t kMostDiscarded = 32 << 20;
 }  // namespace
 
 Leftover::Leftover(Stats& stats, tunnel::Tunnel& tunnel, tunnel::StreamId id, Instant now)
-    : give_up_at_(now + tunnel::StreamEnd::kBlindPatience),
+    : give_up_at_(now + tunnel::StreamEnd::kLongPatience),
       stream_(stats.streams),
       buffered_(stats.buffered, 0) {
   for (ByteView more; !(more = tunnel.peek(id)).empty(); tunnel.consume(id, more.size())) {
