@@ -28,3 +28,6 @@ The sleeps that are left are a part of a scenario, a poll's pause, or a time in 
 
 **Commits that are gone.** Two branches that had failed CI were merged as one commit, 25a89be. The journal still names some of their own: 1cacc36, 4782fb5, 4db32b1, 87f84b4, 8c93a75, cb4ab3c and fa2a676.
 All lay between 9f973d2 and 25a89be.
+
+**Wine that does not start.** A client under Wine once ended at its start without a word. Of 8,000 starts with Wine's errors shown, one ended so, with "failed to map the shared user data".
+Debian's `wine64` has no preloader to reserve that fixed address, so a heap that is placed at random can take it. Wine now runs under `setarch -R`. That this was the lab's failure is likely, not proved.

@@ -13,7 +13,7 @@ case $1 in
   windows)
     unzip -q "dist/refract-client_${version}_windows_x86-64.zip" -d "$folder"
     export REFRACT_CLIENT=$PWD/tests/devices/under-wine WINE_TEMPLATE=$folder/wine
-    WINEPREFIX=$WINE_TEMPLATE WINEDEBUG=-all unshare --net sh -c \
+    WINEPREFIX=$WINE_TEMPLATE WINEDEBUG=-all setarch -R unshare --net sh -c \
       'ip link set lo up && /usr/lib/wine/wine64 wineboot --init && wineserver --wait' &>/dev/null
     # A bundle is longer than a command line can be. check_windows.py has the publisher's question.
     chosen+=" and not pasted and not terminal_is_asked"
