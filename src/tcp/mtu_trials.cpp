@@ -29,7 +29,7 @@ std::optional<int> Sender::try_longer_segment() {
   if (sent_ + needed > window_end() || board_.in_flight() + 2 > congestion_.window()) {
     return std::nullopt;
   }
-  while (unsent_.front().length() < *size) {
+  for (size_t left = unsent_.size(); left > 1 && unsent_.front().length() < *size; --left) {
     top_up(*size);
   }
   mtu_search_->trial = {sent_, sent_ + *size};

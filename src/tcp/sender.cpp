@@ -232,7 +232,7 @@ void Sender::review_buffer() {
 
 // Moves bytes from the second unsent burst to the first, until that has `length`.
 void Sender::top_up(int64_t length) {
-  if (kernel_ == Kernel::kLinux6_1 || unsent_.size() < 2 || unsent_[0].length() >= length) {
+  if (unsent_.size() < 2 || unsent_[0].length() >= length) {
     return;
   }
   Burst& first = unsent_[0];
@@ -293,7 +293,9 @@ void Sender::send_queued(Push mode) {
       break;
     }
     const int quota = std::max(std::min({room, congestion_.window() / 2, most_segments}), 1);
-    top_up(int64_t{quota} * mss);
+    if (kernel_ != Kernel::kLinux6_1) {
+      top_up(int64_t{quota} * mss);
+    }
     if (!first_segment_fits(mss)) {
       break;
     }

@@ -98,6 +98,34 @@ TEST_F(ConnectionTest, ResendsAHoleOnceThoughTwoAcksCameAtOneInstant) {
   EXPECT_EQ(copies(), 2);
 }
 
+// An outage shrinks the segments to 1024 bytes. The trial is halfway from there to the 1448 before.
+TEST_F(ConnectionTest, EveryKernelJoinsShortBurstsForAnMtuTrial) {
+  for (const Kernel kernel : {Kernel::kLinux6_18, Kernel::kLinux6_12, Kernel::kLinux6_1}) {
+    for (size_t first = 1000; first < 70'000; first += 1000) {
+      Rig rig;
+      rig.habits = {.kernel = kernel, .probes_mtu = true};
+      rig.take_over().write(first, rig.host.now);
+      rig.connection->write(300'000, rig.host.now);
+      size_t acked = 0;
+      const auto acknowledge_up_to = [&](size_t end) {
+        for (int round = 0; round < 200 && acked < end; ++round) {
+          rig.wait(40ms);
+          acked = std::clamp<size_t>(rig.last_sent().end() - kDecoyBase, acked, end);
+          rig.send(kHello, 0, acked);
+        }
+      };
+      acknowledge_up_to(first);
+      rig.wait(5s);
+      acknowledge_up_to(SIZE_MAX);
+      ASSERT_EQ(acked, kAnswer + first + 300'000);
+      ASSERT_TRUE(std::ranges::all_of(rig.host.sent, is_faithful, &RecordingHost::Sent::packet));
+      ASSERT_TRUE(std::ranges::any_of(rig.host.sent, [](const auto& sent) {
+        return parse_segment(sent.packet)->payload.size() == 1236;
+      }));
+    }
+  }
+}
+
 TEST_F(ConnectionTest, StampsALatePacketWhenItLeaves) {
   take_over().write(100, host.now);
   host.now += 7ms;

@@ -44,6 +44,9 @@ struct Rig {
   // Has seen the hello and the decoy's answer, which is not yet acknowledged.
   Follower follower() {
     Follower made(syn(true), kStart, syn(false), kStart);
+    if (habits.probes_mtu) {
+      made.expect_mtu_probing();
+    }
     Segment hello = segment(true, 0, kHello, 0, kStart + 40ms);
     hello.timestamps->echo = stamp(kStart);
     made.handle_segment(hello, kStart + 40ms);
