@@ -3,6 +3,7 @@
 #include "census/candidates.hpp"
 #include "census/counter.hpp"
 #include "census/hellos.hpp"
+#include "census/step.hpp"
 #include "wire/error.hpp"
 
 // The input is tried as a hello, as frames that may be cut short, and as a stored census.
@@ -12,9 +13,18 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   census::name_asked_for(input);
   census::Counter counter({}, {});
   for (Reader frames(input); !frames.empty();) {
-    const ByteView start = frames.prefixed(1);
+    Bytes start = to_bytes(frames.prefixed(1));
     const uint32_t whole = start.size() + frames.u8();
+    Head head = Head::of(start);
+    head.size = whole;
+    Layout layout;
+    const bool is_clients = census::sender_of(census::step_of(head, layout)) == Side::kClient;
+    // From enough of the client's ports to be reported.
+    const size_t port = layout.transport + (is_clients ? 1 : 3);
     for (size_t i = 0; i < census::Counter::kLeastReported; ++i) {
+      if (port < start.size()) {
+        ++start[port];
+      }
       counter.count(start, whole, {});
     }
   }

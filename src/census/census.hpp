@@ -45,12 +45,11 @@ struct Server {
   uint64_t server_hellos = 0;
   // Of the server's hellos.
   uint64_t tls13 = 0;
-  // Those that clients ask for most, each with a count that is never too high.
+  // Those that clients ask for, each with its connections.
   std::map<std::string, uint64_t> names;
   Sample syns;
   Sample syn_acks;
 
-  [[nodiscard]] uint64_t connections() const { return std::max(client_hellos, server_hellos); }
   bool operator==(const Server&) const = default;
 };
 

@@ -14,19 +14,6 @@ Sample::Sighting sighting_of(uint16_t client_port, uint32_t client_isn, Counter:
           static_cast<uint32_t>(at.time_since_epoch() % Sample::kCycle / 1us)};
 }
 
-// Misra and Gries: a name that finds no room takes one from each of the others. So any that has
-// over a ninth of the hellos stays.
-void count_name(std::map<std::string, uint64_t>& names, const std::string& name) {
-  if (names.size() < Counter::kMostNames || names.contains(name)) {
-    ++names[name];
-    return;
-  }
-  for (auto& [other, count] : names) {
-    --count;
-  }
-  std::erase_if(names, [](const auto& entry) { return entry.second == 0; });
-}
-
 Prefix without_host_bits(Prefix prefix) {
   for (size_t bit = prefix.bits; bit < 128; ++bit) {
     prefix.address.bytes[bit / 8] &= ~(0x80U >> bit % 8);
@@ -35,6 +22,14 @@ Prefix without_host_bits(Prefix prefix) {
 }
 
 }  // namespace
+
+bool Counter::Tally::add(uint16_t client_port) {
+  if (std::ranges::count(ports, client_port) > 0) {
+    return false;
+  }
+  ports[count++ % ports.size()] = client_port;
+  return true;
+}
 
 Counter::Counter(std::span<const Prefix> clients, Time now) : started_(now) {
   std::vector<Prefix> sorted(clients.size());
@@ -64,18 +59,19 @@ void Counter::count(ByteView start, uint32_t size, Time at) {
   }
   const ByteView payload =
       start.first(std::min<size_t>(start.size(), layout.end)).subspan(layout.payload);
-  Server& server = server_at(ends.decoy.address);
+  Entry& server = server_at(ends.decoy.address);
   if (step == Step::kSyn) {
     server.syns.add(sighting_of(ends.client.port, layout.seq, at));
   } else if (step == Step::kSynAck) {
     server.syn_acks.add(sighting_of(ends.client.port, layout.ack - 1, at));
   } else if (step == Step::kServerHello) {
-    ++server.server_hellos;
-    server.tls13 += chooses_tls13(payload) ? 1 : 0;
+    if (server.server_hellos.add(ends.client.port) && chooses_tls13(payload)) {
+      ++server.tls13;
+    }
   } else {
-    ++server.client_hellos;
+    server.client_hellos.add(ends.client.port);
     if (const std::optional<std::string> name = name_asked_for(payload)) {
-      count_name(server.names, *name);
+      name_at(server, *name).add(ends.client.port);
     }
   }
 }
@@ -84,12 +80,22 @@ Census Counter::census(Time now) const {
   using std::chrono::seconds;
   Census census{floor<seconds>(started_), ceil<seconds>(now)};
   for (const IpAddress& address : busiest_first()) {
-    Server server = servers_.at(address);
+    const Entry& server = servers_.at(address);
     if (census.servers.size() == kMostReported || server.connections() < kLeastReported) {
       break;
     }
-    std::erase_if(server.names, [](const auto& entry) { return entry.second < kLeastReported; });
-    census.servers[address] = std::move(server);
+    std::map<std::string, uint64_t> names;
+    for (const auto& [name, tally] : server.names) {
+      if (tally.count >= kLeastReported) {
+        names[name] = tally.count;
+      }
+    }
+    census.servers[address] = {.client_hellos = server.client_hellos.count,
+                               .server_hellos = server.server_hellos.count,
+                               .tls13 = server.tls13,
+                               .names = std::move(names),
+                               .syns = server.syns,
+                               .syn_acks = server.syn_acks};
   }
   return census;
 }
@@ -112,14 +118,42 @@ std::vector<IpAddress> Counter::busiest_first() const {
 }
 
 // A full table forgets its quieter half. A scan sends no hellos, so it displaces no real server.
-Server& Counter::server_at(const IpAddress& address) {
+Counter::Entry& Counter::server_at(const IpAddress& address) {
   if (servers_.size() == kMostServers && !servers_.contains(address)) {
     const std::vector<IpAddress> ranked = busiest_first();
     for (const IpAddress& quiet : std::span(ranked).subspan(kMostServers / 2)) {
+      names_ -= servers_.at(quiet).names.size();
       servers_.erase(quiet);
     }
   }
   return servers_[address];
+}
+
+Counter::Tally& Counter::name_at(Entry& server, const std::string& name) {
+  if (!server.names.contains(name)) {
+    if (names_ == kMostNames) {
+      forget_quiet_names();
+    }
+    ++names_;
+  }
+  return server.names[name];
+}
+
+void Counter::forget_quiet_names() {
+  using Names = decltype(Entry::names);
+  std::vector<std::pair<Names*, Names::iterator>> all;
+  all.reserve(names_);
+  for (auto& [address, server] : servers_) {
+    for (auto name = server.names.begin(); name != server.names.end(); ++name) {
+      all.emplace_back(&server.names, name);
+    }
+  }
+  std::ranges::nth_element(all, all.begin() + kMostNames / 2, std::greater(),
+                           [](const auto& each) { return each.second->second.count; });
+  for (const auto& [names, quiet] : std::span(all).subspan(kMostNames / 2)) {
+    names->erase(quiet);
+  }
+  names_ = kMostNames / 2;
 }
 
 }  // namespace refract::census

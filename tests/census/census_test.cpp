@@ -50,6 +50,7 @@ class Counting : public Test {
     for (size_t i = 0; i < times; ++i) {
       connection_.id.key.decoy = site.server;
       connection_.id.client_isn += 64'000;
+      connection_.id.key.client.port = 40'000 + (connection_.id.key.client.port + 1) % 20'000;
       now_ += 97ms;
       const Counter::Time later = now_ + site.round_trip + (back == out ? 0s : skew_);
       send(out, connection_.syn(), now_);
@@ -154,6 +155,36 @@ TEST_F(Counting, RareServersAndNamesAreNotReported) {
               AllOf(HasSubstr("news.example"), Not(ContainsRegex("mine|rare|198\\.19\\.7\\.7"))));
 }
 
+TEST_F(Counting, HellosThatAreSentAgainMakeNoServerOrNameCommon) {
+  const auto four_stall = [&](const Site& site) {
+    for (uint16_t port = 2000; port < 2004; ++port) {
+      Connection stalled;
+      stalled.id.key.client.port = port;
+      stalled.id.key.decoy = site.server;
+      // The second is as after a HelloRetryRequest.
+      for (const uint32_t offset : {0, 500}) {
+        send(&one_, stalled.up(offset, client_hello(site.name)), now_);
+        send(&one_, stalled.packet(Side::kDecoy, tcp::kAck, offset, 500, hello(2, hex(site.suite))),
+             now_);
+      }
+    }
+  };
+  for (int round = 0; round < 7; ++round) {
+    visit({}, 100, &one_, &one_);
+    four_stall({"mine.example"});
+    four_stall({"rare.example", endpoint("198.19.7.7:443")});
+  }
+  EXPECT_THAT(one_.census(now_).to_text(),
+              AllOf(HasSubstr("news.example"), Not(ContainsRegex("mine|rare|198\\.19\\.7\\.7"))));
+}
+
+TEST_F(Counting, SitesThatShareAnAddressAreAllCountedInFull) {
+  for (int i = 0; i < 30 * 90; ++i) {
+    visit({fmt::format("s{}.example", i % 90)}, 1, &one_, &one_);
+  }
+  EXPECT_THAT(candidates(), AllOf(SizeIs(90), Each(Field(&Candidate::connections, 30))));
+}
+
 TEST_F(Counting, OnlyClientsConnectionsToTheOutsideCount) {
   const std::vector clients{*Prefix::parse("198.18.0.0/24"), *Prefix::parse("198.18.200.9/16")};
   one_ = Counter(clients, kStart);
@@ -166,7 +197,7 @@ TEST_F(Counting, OnlyClientsConnectionsToTheOutsideCount) {
 }
 
 TEST_F(Counting, NeitherAScanNorManyNamesDisplaceASiteOrGrowTheTable) {
-  for (int i = 0; i < 1000; ++i) {
+  for (size_t i = 0; i < 2 * Counter::kMostNames; ++i) {
     visit({i % 4 == 3 ? "news.example" : fmt::format("s{}.example", i)}, 5, &one_, &one_);
   }
   for (size_t i = 0; i < 2 * Counter::kMostServers; ++i) {

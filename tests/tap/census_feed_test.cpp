@@ -27,6 +27,7 @@ TEST(Verifier, ACensusSeesALinkAndItsMirrorAndChangesNoFrame) {
     Bytes server_hello = hello_with({}, 3000);
     server_hello[5] = 2;
     for (uint64_t i = 0; i < census::Counter::kLeastReported; ++i, ++connection.id.client_isn) {
+      ++connection.id.key.client.port;
       for (const auto& [from, packet] :
            {std::pair(near, connection.syn()), std::pair(far, connection.syn_ack()),
             std::pair(near, connection.up(0, hello_with({}))),
