@@ -82,7 +82,6 @@ void print_census(const CensusOptions& options, const io::Path& pin_folder) {
   }
   const census::Census census = counter.census(std::chrono::system_clock::now());
   fmt::print("{}\n", census.to_text());
-  io::checked(std::fflush(stdout), "write the census");
   spdlog::info("saw {} server(s), of which {} were busy enough to report", counter.size(),
                census.servers.size());
 }
