@@ -34,6 +34,16 @@ Bytes shares_held(Decoy& decoy) {
   return body.bytes(as_bytes(decoy.name())).take();
 }
 
+// A user who took such roots could reach no relay, and so no bundle that puts them right.
+bool locks_out(const tls::TrustStore& old_roots, const tls::TrustStore& roots,
+               const config::Bundle& bundle, WallTime now) {
+  std::set<std::optional<bool>> verdicts;
+  for (const config::Bundle::Decoy& decoy : bundle.decoys) {
+    verdicts.insert(old_roots.agrees_with(roots, decoy.name, now));
+  }
+  return verdicts.contains(false) && !verdicts.contains(true);
+}
+
 }  // namespace
 
 Errands::Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows)
@@ -46,8 +56,12 @@ void Errands::adopt(config::Bundle bundle) {
   auto station = std::make_shared<const Station>(Station{
       bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
       tls::TrustStore(bundle.roots.empty() ? host_.system_roots() : bundle.roots)});
+  if (station_ && locks_out(station_->roots, station->roots, bundle, host_.wall_time())) {
+    throw Error("its root certificates prove none of the decoys in use");
+  }
   decoys_.adopt(bundle);
-  flows_.set_station(std::move(station));
+  station_ = std::move(station);
+  flows_.set_station(station_);
   bundle_ = std::move(bundle);
 }
 

@@ -29,6 +29,7 @@ class Errands {
   WorkingSet& decoys_;
   Flows& flows_;
   config::Bundle bundle_;
+  std::shared_ptr<const Station> station_;
   // At first that of no part, not even an empty one: stored listings may have been withdrawn.
   static constexpr uint64_t kUnknownPart = 1;
   uint64_t catalogue_digest_ = kUnknownPart;

@@ -149,6 +149,7 @@ struct TrustStore::Roots {
   // A client meets the same few chains many times a second, and decoding and checking one costs
   // more than the rest of a handshake.
   std::map<crypto::Key, Proof> proofs;
+  std::map<std::string, std::vector<Bytes>> last_chains;
 };
 
 TrustStore::TrustStore(std::string_view pem) : roots_(std::make_unique<Roots>()) {
@@ -171,6 +172,19 @@ TrustStore::~TrustStore() = default;
 
 size_t TrustStore::unlogged_in_a_row() const { return roots_->unlogged; }
 
+std::optional<bool> TrustStore::agrees_with(const TrustStore& other, const std::string& server_name,
+                                            WallTime now) const {
+  const auto last = roots_->last_chains.find(server_name);
+  if (last == roots_->last_chains.end()) {
+    return std::nullopt;
+  }
+  const std::vector<ByteView> chain(last->second.begin(), last->second.end());
+  const auto proves = [&](const TrustStore& store) {
+    return store.verify(chain, server_name, now).verdict == ChainVerdict::kValid;
+  };
+  return proves(*this) ? std::optional(proves(other)) : std::nullopt;
+}
+
 ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view server_name,
                               WallTime now) const {
   Writer question;
@@ -191,6 +205,11 @@ ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view 
   if (verdict == ChainVerdict::kValid) {
     if (roots_->proofs.size() == kMaxRemembered) {
       roots_->proofs.clear();
+      roots_->last_chains.clear();
+    }
+    std::vector<Bytes>& last = roots_->last_chains[std::string(server_name)] = {};
+    for (const ByteView der : chain) {
+      last.push_back(to_bytes(der));
     }
     roots_->proofs[id] = proof;
     roots_->note(proof);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -56,6 +57,10 @@ class TrustStore {
   // Whether `chain` (DER, the server's own first) proves `server_name` at `now`.
   [[nodiscard]] ChainCheck verify(std::span<const ByteView> chain, std::string_view server_name,
                                   WallTime now) const;
+  // Whether the chain that last proved `server_name` here does so under `other` too. Nothing if
+  // there is none, or it has expired.
+  [[nodiscard]] std::optional<bool> agrees_with(const TrustStore& other,
+                                                const std::string& server_name, WallTime now) const;
   // How many of the latest valid chains, in a row, began with a certificate that names no
   // Certificate Transparency log (RFC 6962, section 3.3). Browsers take no such from a public root.
   [[nodiscard]] size_t unlogged_in_a_row() const;

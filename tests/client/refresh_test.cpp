@@ -1,6 +1,8 @@
 // A bundle that comes through the tunnel leaves the user no worse off.
 
 #include "client/echo_client.hpp"
+#include "io/survey/authority.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -44,6 +46,40 @@ TEST_F(RefreshTest, OneThatCannotBeUsedIsNamed) {
   refresh();
   EXPECT_THAT(world_.refreshed, testing::IsEmpty());
   EXPECT_THAT(world_.bundle_refusals, testing::ElementsAre(testing::HasSubstr("lynx")));
+}
+
+TEST_F(RefreshTest, OneWhoseRootsProveNoDecoyIsRefused) {
+  next_.roots = io::Authority("Another root", next_.issued).pem();
+  refresh();
+  EXPECT_THAT(world_.refreshed, testing::IsEmpty());
+  EXPECT_THAT(world_.bundle_refusals, testing::ElementsAre(testing::HasSubstr("root")));
+  EXPECT_TRUE(echoes(open(), std::string(100'000, 'x'), 30s));
+}
+
+TEST(Refresh, ReachesAUserWithShortSessionsOnASlowLink) {
+  const auto arrives = [](double bits_per_second) {
+    World world({site({.download = 30'000, .calls = 1})});
+    world.run(4min);
+    config::Bundle next = world.bundle;
+    ++next.serial;
+    Bytes padding(900'000);
+    crypto::Random(1).fill(padding);
+    next.roots += to_hex(padding);
+    world.newest_bundle = sign_bundle(next, world.publisher);
+    world.down.bits_per_second = bits_per_second;
+    // In this network a packet that the queue drops is repeated at no cost.
+    world.down.queue = 1min;
+    world.destination = [](const auto&, const tunnel::Event&) {};
+    for (int use = 0; use < 4; ++use) {
+      const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+      world.run(5s);
+      world.client().close(id, Ending::kReset, world.now());
+      world.run(4min);
+    }
+    return !world.refreshed.empty();
+  };
+  ASSERT_TRUE(arrives(10e6));
+  KNOWN_BUG(1022, { EXPECT_TRUE(arrives(128e3)); });
 }
 
 TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {

@@ -69,6 +69,24 @@ TEST(WorkingSet, NewClientsFindTheTenthOfDecoysThatWork) {
   EXPECT_GE(served, 19);
 }
 
+TEST(WorkingSet, AUserWhoseOnlyDecoyGoesHasASpareFromBeyondTheBundle) {
+  std::vector<Site> sites = catalogue();
+  sites.resize(52);
+  for (size_t index = 1; index < 48; ++index) {
+    sites[index].route = index < 3 ? Route::kTapped : Route::kBlocked;
+  }
+  World world(sites);
+  ASSERT_TRUE(loads_page(world, 1min, 1min));
+  for (size_t index = 0; index < 51; ++index) {
+    world.sites[index].route = Route::kBlocked;
+  }
+  world.reset_flows();
+  const bool loaded = loads_page(world, 45s) || loads_page(world, 45s);
+  for (const int number : {1030, 1043}) {
+    KNOWN_BUG(number, { EXPECT_TRUE(loaded); });
+  }
+}
+
 TEST(WorkingSet, HostsWhoseVisitsAreSoonOverAreNotOustedByNearerOnesThatLast) {
   const auto kind = [](uint32_t up, uint32_t down, uint32_t milliseconds, uint32_t turns) {
     return kind_of({.up = up, .down = down, .milliseconds = milliseconds, .turns = turns});
