@@ -46,6 +46,7 @@ void Connection::handle_packet(ByteView packet, Instant at) {
 }
 
 void Connection::handle_segment(const Segment& segment, Instant at) {
+  socket().foresee_window(segment);
   arrive(at);
   const int64_t offset = socket().client_offset(segment.seq);
   if (socket().handle_segment({segment, static_cast<uint32_t>(segment.payload.size()), at})) {

@@ -41,6 +41,8 @@ void Sender::establish(Micros round_trip, int64_t window, bool after_loss) {
 
 void Sender::start_at(int64_t offset, bool fin_sent) {
   acked_ = sent_ = written_ = pushed_ = recovery_point_ = offset;
+  // The window is a guess, so any segment is newer.
+  window_from_ = INT64_MIN;
   if (fin_sent) {
     acked_ = sent_ = offset - 1;
     note_sent({{offset - 1, offset}, clock_.micros(), mss_, 1, false, true});

@@ -33,6 +33,8 @@ class Sender {
   void establish(Micros round_trip, int64_t window, bool after_loss);
   // Starts a successor. The dead relay has sent all below `offset`.
   void start_at(int64_t offset, bool fin_sent);
+  // Replaces a successor's guess of the client's window.
+  void end_window_at(int64_t offset) { window_ = std::max<int64_t>(offset - acked_, 0); }
   // The client's first ACK to a successor shows what the dead relay left in flight.
   void inherit(int64_t acked, Micros sent);
   // Accounts for a segment that the real decoy sent.

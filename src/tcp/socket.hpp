@@ -52,6 +52,9 @@ class Socket final : private Transmitter {
   // Whether it would have sent an ACK by now.
   [[nodiscard]] bool holds_back_ack() const { return ack_held_back_; }
 
+  // A successor only guesses the client's window. The first segment to tell it also binds the
+  // writes that fell due before that segment arrives.
+  void foresee_window(const Header& header);
   // True if the segment's bytes were kept. The first of them has the offset client_offset(seq).
   bool handle_segment(const Sighting& segment);
   // As in Sender, but with the options.
@@ -138,6 +141,7 @@ class Socket final : private Transmitter {
   [[nodiscard]] bool is_harmless_duplicate_ack(const Sighting& segment, Range range) const;
   [[nodiscard]] bool is_in_window(Range range) const;
   [[nodiscard]] bool is_exact_reset(int64_t offset) const;
+  [[nodiscard]] bool shows_inheritance(const Header& header) const;
   bool may_answer(const Sighting& segment);
   void answer_unacceptable(const Sighting& segment, Range range);
   bool may_rebuke();

@@ -261,6 +261,27 @@ TEST_F(ConnectionTest, SuccessorsWindowStopsWhereTheDeadRelaysWould) {
   }
 }
 
+TEST_F(ConnectionTest, SuccessorKeepsToTheWindowOfTheFirstAcknowledgement) {
+  for (const Duration write_at : {-10ms, 10ms}) {
+    for (const int in_flight : {0, 6400}) {
+      for (const int room : {0, 3072}) {
+        Rig rig;
+        rig.succeed(50'000);
+        rig.host.now += 20ms;
+        rig.connection->write(20'000, rig.host.now + write_at);
+        Segment first = rig.segment(true, kHello, 0, 50'000 - in_flight, rig.host.now);
+        first.window = (in_flight + room) >> rig.scale;
+        rig.connection->handle_segment(first, rig.host.now);
+        rig.wait(20ms);
+        EXPECT_EQ(rig.host.sent.size(), room / 1448) << in_flight << " " << write_at.count();
+        rig.send(kHello, 0, 50'000);
+        rig.wait(1ms);
+        EXPECT_GE(rig.host.sent.size(), 8);
+      }
+    }
+  }
+}
+
 TEST_F(ConnectionTest, SuccessorOutlivesWhatWasInFlight) {
   succeed(50'000);
   send(kHello, 0, 30'000);
