@@ -31,6 +31,8 @@ constexpr Duration kCallStagger = 40ms;
 constexpr Duration kAnswerWait = 1500ms;
 constexpr Duration kLoneOutlook = 1s;
 constexpr Duration kLoneStagger = 700ms;
+// Long enough to set a call up.
+constexpr Duration kOpening = 15s;
 
 // The most that a usual one has.
 constexpr float kDatagramBytes = 1500;
@@ -107,7 +109,7 @@ void CallPlanner::observe(const tunnel::Tunnel& tunnel, Instant now) {
     awaits_answer_until_ = down_.pending() > 0 ? now + kAnswerWait : now;
   }
   if (up_.observe(tunnel.datagrams_sent(), now) || up_.pending() > 0) {
-    expect_answer(now);
+    awaits_answer_until_ = now + kAnswerWait;
   }
   waiting_ = static_cast<float>(up_.pending());
   if (needs_room(now)) {
@@ -115,7 +117,12 @@ void CallPlanner::observe(const tunnel::Tunnel& tunnel, Instant now) {
   }
 }
 
-void CallPlanner::expect_answer(Instant now) { awaits_answer_until_ = now + kAnswerWait; }
+void CallPlanner::expect_answer(Instant now) {
+  opened_ = now;
+  awaits_answer_until_ = now + kAnswerWait;
+}
+
+bool CallPlanner::can_wait(Instant now) const { return !in_call(now) && opened_ < now - kOpening; }
 
 bool CallPlanner::needs_room(Instant now) const {
   return now < awaits_answer_until_ || in_call(now);

@@ -16,6 +16,8 @@ class CallPlanner {
   // An association has been asked for, and its program waits for the relay's answer.
   void expect_answer(Instant now);
 
+  // Its datagrams are neither a call nor a new association's first, so the idle budget holds.
+  [[nodiscard]] bool can_wait(Instant now) const;
   [[nodiscard]] bool needs_room(Instant now) const;
   // `supply` is the room in the flows that are under way. The visit is taken to be started.
   std::optional<Pick> choose(const Forecast& supply, const Decoys& decoys, Instant now);
@@ -52,6 +54,7 @@ class CallPlanner {
   // What waits to go up, a request for an association included.
   float waiting_ = 0;
   Instant awaits_answer_until_{};
+  Instant opened_ = Instant::min();
   Instant last_chosen_{};
 };
 

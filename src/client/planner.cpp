@@ -332,7 +332,14 @@ std::optional<Pick> Planner::choose(Session& session, Needs needs, Instant now) 
   const Decoys offered = can_wait ? affordable(decoys, now) : decoys;
   session.saves_data = offered.size() < decoys.size() && session.tunnel->unsent() > 0;
   if (!parts_.shortage.is_hopeless()) {
-    if (auto for_datagrams = session.calls.choose(supply.room, decoys, now)) {
+    const bool is_small_talk = can_wait && session.calls.can_wait(now);
+    session.saves_data |=
+        is_small_talk && offered.empty() && !decoys.empty() && session.calls.needs_room(now);
+    if (auto for_datagrams =
+            session.calls.choose(supply.room, is_small_talk ? offered : decoys, now)) {
+      if (is_small_talk && !parts_.flows.is_busy(*for_datagrams->decoy)) {
+        budget_.spend(bytes_of_try(*for_datagrams), now);
+      }
       return for_datagrams;
     }
   }

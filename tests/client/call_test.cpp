@@ -9,7 +9,7 @@ const tunnel::Destination kPeer{"turn.example", 3478};
 // Each datagram holds the time at which it was sent.
 class CallTest : public testing::Test {
  protected:
-  CallTest() {
+  explicit CallTest(Scheduler scheduler = {}) : world_(sites(), 1, scheduler) {
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
       relay_ = tunnel;
       far_id_ = event.stream;
@@ -60,7 +60,7 @@ class CallTest : public testing::Test {
     return std::ranges::count_if(delays, [&](Duration delay) { return delay < path + 150ms; });
   }
 
-  World world_{sites()};
+  World world_;
   Client& client_ = world_.client();
   StreamId id_ = client_.open(tunnel::Destination::association(), world_.now());
   std::shared_ptr<tunnel::Tunnel> relay_;
@@ -132,6 +132,20 @@ TEST_F(CallTest, AnAssociationEndsWithItsRelayAndANewOneWorks) {
   run(5s);
   talk(5s);
   EXPECT_GT(in_time(up_), 150);
+}
+
+struct ThriftyCallTest : CallTest {
+  ThriftyCallTest() : CallTest({.idle_budget = 40e6}) {}
+};
+
+TEST_F(ThriftyCallTest, AHeartbeatKeepsTheIdleBudget) {
+  run(2min);
+  const uint64_t before = world_.up.bytes + world_.down.bytes;
+  for (int beat = 0; beat < 450; ++beat, run(2s)) {
+    send_up();
+  }
+  EXPECT_LT(world_.up.bytes + world_.down.bytes - before, 40e6 / 4);
+  EXPECT_GT(up_.size(), 440);
 }
 
 TEST(DatagramCheck, RefusesQuicsFirstPacketAndWhatIsTooLong) {
