@@ -138,7 +138,8 @@ Without one, after a failure or 2 s of silence, the shard connects to three list
 
 | Trouble | A new stream | New users |
 |---|---|---|
-| No decoy answers for 4 s, or the resolver for no decoy's name | Goes to another relay if its dial fails or takes 2 s | Refused until a decoy or destination answers. `/health` says why |
+| No decoy answers for 4 s | Goes to another relay if its dial fails or takes 2 s | Refused until a decoy or destination answers. `/health` says why |
+| The resolver answers for no decoy's name | To a name, goes to another relay, or [gets SOCKS 1](bug-932-a-dead-resolver-refused-everything.md) | Taps prefer other relays. `/health` says why |
 | Behind a [NAT](../docs/station.md) whose address is not named | Goes to another relay | Refused. `/health` says why |
 | Out of descriptors | SOCKS 1 | Refused from 80%. An eighth of the limit, 384 at most, is kept for orders, metrics and reloads |
 | No port left for one destination | SOCKS 1 | Taps prefer other relays |

@@ -143,6 +143,25 @@ TEST_F(AssociationTest, AFloodIsReadNoFasterThanTheTunnelsRate) {
   EXPECT_LT(port.unread.size(), a_second * 3 / 2);
 }
 
+TEST_F(AssociationTest, AFloodEitherWayLeavesTheOtherItsShare) {
+  config::Fleet fleet = small_fleet();
+  fleet.limits.kilobits_per_second_per_tunnel = 1000;
+  context.settings = settings_of(fleet);
+  send("198.18.0.1");
+  FakeEgress::Port& port = egress.ports.at(0);
+  const Endpoint peer = port.sent.at(0).first;
+  size_t down = 0;
+  for (const Instant end = now + 10s; now < end; now += 4ms) {
+    port.arrive(peer, Bytes(1000), now);
+    send("198.18.0.1", 3478, 1000);
+    for (; client->poll_datagram(); ++down) {
+    }
+  }
+  // Three quarters of the rate are 937 of them.
+  EXPECT_NEAR(port.sent.size(), 500, 50);
+  EXPECT_NEAR(down, 500, 50);
+}
+
 TEST_F(AssociationTest, ItsSocketClosesWithIt) {
   send("198.18.0.1");
   client->close(id, tunnel::Ending::kReset);

@@ -133,6 +133,52 @@ TEST_F(UplinkTest, AnOpenAssociationEndsWithTheWayOut) {
   EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
+TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
+  decoys_answer = true;
+  const auto ask_for_a_name = [&] {
+    id = client->open({"site.example", 443}).value();
+    run_for(7s);
+    return client->ending(id);
+  };
+  ASSERT_EQ(ask_for_a_name(), Ending::kTunnelLost);
+  EXPECT_TRUE(context.uplink.takes_new_users(now));
+  context.stats.outage = context.uplink.outage();
+  EXPECT_GT(misses(), 5);
+
+  // Its client has found no better relay.
+  session = std::make_shared<Session>(context, 2, secret, now);
+  context.sessions.add(session);
+  client = std::make_shared<tunnel::Tunnel>(Role::kClient, secret, tunnel::Limits{});
+  std::destroy_at(&near);
+  std::construct_at(&near, Role::kClient, secret)->attach(client);
+  std::destroy_at(&far);
+  std::construct_at(&far, Role::kRelay, secret)->attach(session->tunnel());
+  offset = 0;
+  EXPECT_EQ(ask_for_a_name(), Ending::kOverLimit);
+  connect();
+  exchange();
+  EXPECT_TRUE(was_confirmed());
+  run_for(2min);
+  EXPECT_EQ(ask_for_a_name(), Ending::kTunnelLost) << "there may be one by now";
+}
+
+TEST_F(UplinkTest, AnAssociationThatNeedsADeadResolverGoesElsewhere) {
+  decoys_answer = true;
+  associate();
+  for (int second = 0; second < 30 && !client->ending(id); ++second) {
+    client->send_datagram(id, {"turn.example", 3478}, Bytes(10), now);
+    run_for(1s);
+    for (const FakeEgress::Query& query : egress.queries) {
+      if (query.listener != nullptr) {
+        query.listener->handle_no_answer(now);
+      }
+    }
+  }
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+  EXPECT_EQ(context.uplink.outage(), Outage::kResolver);
+  EXPECT_EQ(client->poll_message().value().type, tunnel::MessageType::kGoAway);
+}
+
 TEST_F(SessionTest, DialsToADeadSiteLeaveOthersTheirDescriptors) {
   constexpr size_t kDescriptors = 100;
   egress.spare_sockets().set_limit(kDescriptors, 30);

@@ -168,7 +168,7 @@ std::optional<std::string> trouble(const relay::Stats& stats) {
            "other relays";
   }
   if (stats.outage == relay::Outage::kResolver) {
-    return "its resolver answers for no decoy's name; users go to other relays";
+    return "its resolver answers for no decoy's name; users go to other relays, if any is better";
   }
   return std::nullopt;
 }

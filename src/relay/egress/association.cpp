@@ -23,6 +23,7 @@ void Association::Question::handle_addresses(std::span<const IpAddress> found, I
 
 void Association::Question::finish(std::optional<std::span<const IpAddress>> found, Instant now) {
   const auto self = association.questions_.extract(name);
+  association.has_failed_lookup_ |= !found;
   association.peers_.handle_lookup(name, found, now);
 }
 

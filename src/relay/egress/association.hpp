@@ -28,6 +28,8 @@ class Association final : private tunnel::PeerTable::Network {
   void send(const tunnel::Destination& to, ByteView payload, Instant now);
   // Nothing if no datagram waits. The answer is valid until the next call.
   std::optional<Answer> receive(MutableBytes room, Instant now);
+  // Whether a lookup has gone unanswered since the last call.
+  bool take_failed_lookup() { return std::exchange(has_failed_lookup_, false); }
 
  private:
   struct Port final : Socket::Listener {
@@ -67,6 +69,7 @@ class Association final : private tunnel::PeerTable::Network {
   std::map<size_t, Port> ports_;
   size_t last_read_ = 0;
   std::map<std::string, Question> questions_;
+  bool has_failed_lookup_ = false;
 };
 
 }  // namespace refract::relay

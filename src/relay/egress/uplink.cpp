@@ -27,6 +27,7 @@ constexpr size_t kMostWokenAtOnce = 128;
 constexpr Duration kLongestSilence = 40s;
 // After the verdict, a destination has two keep-alives to show that its stream still works.
 constexpr Duration kLastChance = 20s;
+constexpr Duration kMoveAgain = 2min;
 constexpr size_t kSilentDestinations = 3;
 constexpr Duration kLookAtFailure = 20ms;
 constexpr Duration kLookAtSlowDial = 500ms;
@@ -39,7 +40,7 @@ Uplink::Uplink(const std::shared_ptr<const Settings>& settings, Egress& egress, 
       connections_(Check::Of::kConnections, settings, egress, timers),
       names_(Check::Of::kNames, settings, egress, timers) {}
 
-State Uplink::advance(Dialer& dialer, Instant now) {
+State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   const State state = dialer.advance(now);
   names_.note_answer(dialer.resolved_at());
   if (state == State::kOpen || state == State::kRefused) {
@@ -60,7 +61,15 @@ State Uplink::advance(Dialer& dialer, Instant now) {
   if (verdict == Verdict::kWorks) {
     return state;
   }
-  return verdict == Verdict::kDead ? State::kCutOff : State::kDialing;
+  if (verdict == Verdict::kUnknown) {
+    return State::kDialing;
+  }
+  return connections_.is_dead() || should_move(tunnel_began, now) ? State::kCutOff
+                                                                  : State::kOwnFailure;
+}
+
+bool Uplink::should_move(Instant tunnel_began, Instant now) const {
+  return tunnel_began < std::max(names_.dead_since(), now - kMoveAgain);
 }
 
 Instant Uplink::next_look(const Dialer& dialer, Instant now) {
@@ -117,6 +126,16 @@ void Uplink::Dependant::note_life(Instant at) {
   uplink_.bytes_at_ = std::max(uplink_.bytes_at_, at);
 }
 
+void Uplink::Dependant::note_failed_lookup(Instant now) {
+  lookup_failed_at_ = now;
+  wake_(now);
+}
+
+Uplink::Verdict Uplink::Dependant::judge_resolver(Instant now) {
+  const bool needs_it = lookup_failed_at_ > now - kAnswerLife && heard_at_ <= now - kAnswerLife;
+  return needs_it ? uplink_.names_.judge(lookup_failed_at_, now) : Verdict::kWorks;
+}
+
 bool Uplink::Dependant::is_lost(Instant now) const {
   const Check& connections = uplink_.connections_;
   return connections.dead_since() <= now - kLastChance &&
@@ -136,8 +155,7 @@ Outage Uplink::outage() const {
 
 bool Uplink::takes_new_users(Instant now) const {
   return !egress_.is_behind_unnamed_nat() &&
-         (connections_.takes_new_users(now) || connections_.may_be_banned(bytes_at_)) &&
-         names_.takes_new_users(now);
+         (connections_.takes_new_users(now) || connections_.may_be_banned(bytes_at_));
 }
 
 // A firewall or a ban may keep the decoys, and nothing else, from this relay. Then only a user's

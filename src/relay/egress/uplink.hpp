@@ -36,6 +36,9 @@ class Uplink {
 
     // Its destination was heard from then.
     void note_life(Instant at);
+    void note_failed_lookup(Instant now);
+    // On the resolver, if it has failed this one, whose peers are all silent.
+    Verdict judge_resolver(Instant now);
     // Whether it has been woken since the last call.
     bool take_doubt() { return std::exchange(is_doubted_, false); }
     // The way out is dead for it, and has been for longer than a user should wait.
@@ -49,6 +52,7 @@ class Uplink {
     std::list<Dependant*>::iterator place_;
     Instant heard_at_;
     Instant woken_at_;
+    Instant lookup_failed_at_ = Instant::min();
     bool is_doubted_ = false;
   };
 
@@ -57,7 +61,7 @@ class Uplink {
 
   // Advances the dial, and returns its state, but: kDialing for a failure whose cause is being
   // sought, and kCutOff for a dial that failed or is slow while the way out is dead.
-  Dialer::State advance(Dialer& dialer, Instant now);
+  Dialer::State advance(Dialer& dialer, Instant tunnel_began, Instant now);
   // When to call that again for a dial that goes on.
   [[nodiscard]] static Instant next_look(const Dialer& dialer, Instant now);
 
@@ -67,6 +71,10 @@ class Uplink {
   // Call it many times a second. What another shard has found, this one checks at once, or a user
   // who was sent away could try them all in turn.
   void review(Instant now);
+
+  // Whether a tunnel that needs the dead resolver may find a better one elsewhere. Taps choose such
+  // a relay last, so one that has only just come here will not.
+  [[nodiscard]] bool should_move(Instant tunnel_began, Instant now) const;
 
   [[nodiscard]] Outage outage() const;
   [[nodiscard]] bool takes_new_users(Instant now) const;

@@ -108,7 +108,9 @@ uint32_t Admission::rank(const Settings& settings) const {
   // Just enough to lose to a relay with as many misses, since a few users of one destination can
   // make any number.
   const uint32_t portless = std::min(settings.portless_dials().digits(reviewed_at_), 2U);
-  const uint32_t misses = settings.misses().digits(reviewed_at_) + portless;
+  // Enough to lose even to a crowded relay.
+  const uint32_t nameless = stats_.outage == Outage::kResolver ? 7 : 0;
+  const uint32_t misses = settings.misses().digits(reviewed_at_) + portless + nameless;
   // A full backplane does not count. It is most likely full for the other shards too.
   const double share = load(settings);
   const auto step = share > kCrowded ? Load::kCrowded : static_cast<uint32_t>(share * Load::kSteps);

@@ -305,13 +305,13 @@ size_t Session::associations() const {
 
 // Datagrams count toward the tunnel's rate, but do not wait when streams have used it up. A limit
 // of their own leaves streams a quarter.
-void Session::charge_datagram(size_t bytes, Instant now) {
+void Session::charge_datagram(DatagramRate::Way way, size_t bytes, Instant now) {
   const Duration cost = static_cast<int64_t>(std::max(bytes, kLeastDatagramCharge)) *
                         Duration(8ms) /
                         context_.settings->fleet().limits.kilobits_per_second_per_tunnel;
   context_.stats.useful_bytes += bytes;
   rate_.spend(cost, kBurst, now);
-  datagram_rate_.spend(cost * 4 / 3, kBurst, now);
+  datagram_rate_.spend(way, cost * 4 / 3, kBurst, now);
 }
 
 // A tunnel may take an eighth of what is spare each way, so the greedy ones give way first.

@@ -4,6 +4,7 @@
 
 #include "relay/context.hpp"
 #include "relay/tunnels/absence.hpp"
+#include "relay/tunnels/datagram_rate.hpp"
 #include "relay/tunnels/messenger.hpp"
 #include "relay/tunnels/stream.hpp"
 #include "tunnel/tunnel.hpp"
@@ -19,6 +20,7 @@ class Session final : public std::enable_shared_from_this<Session>,
           Place place = Place::kHeld);
 
   [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] Instant started() const { return started_; }
   [[nodiscard]] const std::shared_ptr<tunnel::Tunnel>& tunnel() const { return tunnel_; }
   // It has been dropped, and its flows should leave the tunnel.
   [[nodiscard]] bool ended() const { return !counted_; }
@@ -47,9 +49,11 @@ class Session final : public std::enable_shared_from_this<Session>,
   // left.
   void account();
   [[nodiscard]] size_t associations() const;
-  // No datagram may pass before this, either way.
-  [[nodiscard]] Instant next_datagram() const { return datagram_rate_.paid_until(); }
-  void charge_datagram(size_t bytes, Instant now);
+  // No datagram may pass that way before this.
+  [[nodiscard]] Instant next_datagram(DatagramRate::Way way) const {
+    return datagram_rate_.next(way);
+  }
+  void charge_datagram(DatagramRate::Way way, size_t bytes, Instant now);
   // One turn, for the shard's queue.
   void serve(Instant now);
   // Its streams are reset, as if the relay had restarted.
@@ -91,7 +95,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;
-  RateLimit datagram_rate_;
+  DatagramRate datagram_rate_;
   RateLimit requests_;
 };
 

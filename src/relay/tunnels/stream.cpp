@@ -118,7 +118,7 @@ void Stream::dial(Instant now) {
                                        listener);
     dialer_->dial(to.host, to.port, now);
   }
-  const Dialer::State state = context_.uplink.advance(*dialer_, now);
+  const Dialer::State state = context_.uplink.advance(*dialer_, session_.started(), now);
   if (state == Dialer::State::kOpen) {
     socket_ = dialer_->take_socket();
     dialer_.reset();
@@ -139,6 +139,20 @@ void Stream::tend_association(Instant now) {
     close(Ending::kTunnelLost);
   } else if (!pump_) {
     open_association(now);
+  } else {
+    check_resolver(now);
+  }
+}
+
+// Its program opens another, which must not come to this tunnel.
+void Stream::check_resolver(Instant now) {
+  const Uplink::Verdict verdict = way_out_->judge_resolver(now);
+  if (verdict == Uplink::Verdict::kUnknown) {
+    wake_at(now + kLookAtVerdict);
+  } else if (verdict == Uplink::Verdict::kDead &&
+             context_.uplink.should_move(session_.started(), now)) {
+    session_.send_away();
+    close(Ending::kTunnelLost);
   }
 }
 

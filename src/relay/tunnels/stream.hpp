@@ -38,6 +38,7 @@ class Stream final : private Socket::Listener, private Timed {
   void confirm(Instant now);
   void open_association(Instant now);
   void tend_association(Instant now);
+  void check_resolver(Instant now);
   bool waits_in_vain(Instant now);
   void deliver_leftover(Instant now);
   size_t upload(size_t most);
