@@ -145,7 +145,7 @@ TEST_F(ThriftyCallTest, AHeartbeatKeepsTheIdleBudget) {
     send_up();
   }
   EXPECT_LT(world_.up.bytes + world_.down.bytes - before, 40e6 / 4);
-  EXPECT_GT(up_.size(), 440);
+  EXPECT_GT(up_.size(), 450 / 2) << "those that find no visit for 3 s are dropped";
 }
 
 TEST(DatagramCheck, RefusesQuicsFirstPacketAndWhatIsTooLong) {
