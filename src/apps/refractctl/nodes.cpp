@@ -282,7 +282,7 @@ void add_nodes(CLI::App& app) {
       app.add_subcommand("drain", "Give a node no new work, and wait until it is idle");
   const CLI::Option* draining = drained->add_option("NAME")->required();
   const CLI::Option* wait =
-      drained->add_option("--wait", "Seconds")->check(CLI::Range(0, 86'400))->default_val(600);
+      drained->add_option("--wait", "Seconds")->check(CLI::Range(0, 86'400))->default_val(1200);
   drained->callback([=] {
     drain(fleet_files(*drained), draining->as<std::string>(),
           std::chrono::seconds(wait->as<int>()));
