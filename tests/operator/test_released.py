@@ -15,9 +15,14 @@ from test_refractctl import padded
 RELEASES = {"0.1.0": ("a825-5564-c0ef-688a-9cda-ea93-a56c-d160", 1, 2),
             "0.2.0": ("5ba8-0e81-98a8-9c11-6b78-c71d-95db-30c9", 2, 3),
             "0.3.0": ("d165-2d7a-d8b5-4ab1-7e1c-5c9b-ce38-5e53", 2, 3),
-            "0.4.0": ("eee1-64f1-6023-f1d0-61c5-3fa7-994a-d47b", 2, 3)}
+            "0.4.0": ("eee1-64f1-6023-f1d0-61c5-3fa7-994a-d47b", 2, 3),
+            "0.5.0": ("9b81-8dac-3152-4725-5897-a35e-1975-8f19", 2, 3)}
+# Leases took three taps.
+TAPS = dict.fromkeys(RELEASES, 2) | {"0.5.0": 3}
+CLIENTS_PROFILES = {"0.1.0": 2, "0.2.0": 3, "0.3.0": 3, "0.4.0": 3, "0.5.0": 2}
 STORED_AT = {"0.1.0": "2027-01-05 20:00:00", "0.2.0": "2027-01-05 20:00:00",
-             "0.3.0": "2027-01-06 12:00:00", "0.4.0": "2027-01-08 20:00:00"}
+             "0.3.0": "2027-01-06 12:00:00", "0.4.0": "2027-01-08 20:00:00",
+             "0.5.0": "2027-01-09 12:00:00"}
 
 
 def sealed(release, *command):
@@ -60,15 +65,15 @@ def start_client(bundle, state):
 def test_the_station_opens_unchanged(stored):
     before = contents(stored / "station")
     publisher, relays, decoys = RELEASES[stored.name]
-    assert f"2 taps, {relays} relays, {decoys} decoys" in ctl(stored, "check")
+    assert f"{TAPS[stored.name]} taps, {relays} relays, {decoys} decoys" in ctl(stored, "check")
     assert publisher in ctl(stored, "bundle", "show", "bundle.txt")
-    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == 2 + relays
+    assert len(json.loads(ctl(stored, "status", "--json"))["nodes"]) == TAPS[stored.name] + relays
     ctl(stored, "export", "relay0", stored / "relay0")
     assert contents(stored / "station") == before
 
 
 def test_every_profile_holds_what_it_did(stored):
-    """shown.txt is what the refractctl of 0.4.0 printed: each one's id, and a mean of its draws."""
+    """shown.txt is what 0.4.0 or 0.5.0 printed: each one's id, and a mean of its draws."""
     files = sorted([*stored.glob("station/**/*.profile"), *stored.glob("client/profiles/*")])
     shown = "".join(ctl(stored, "profile", "show", file) for file in files)
     assert shown == (stored / "shown.txt").read_text()
@@ -88,7 +93,7 @@ def test_a_bundle_signed_today_has_the_same_publisher_and_starters(stored):
     ctl(stored, "bundle")
     before = contents(stored / "client/profiles")
     start_client(stored / "station/bundle.txt", stored / "client")
-    assert len(before) == RELEASES[stored.name][2]
+    assert len(before) == CLIENTS_PROFILES[stored.name]
     assert contents(stored / "client/profiles") == before
 
 
@@ -121,7 +126,7 @@ def remembered_by_tap(stored):
             for line in record.read_text().splitlines() if not line.startswith("port")}
 
 
-@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("stored", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_exported_nodes_start_and_take_orders(stored):
     remembered = remembered_by_tap(stored)
     with subprocess.Popen(["unshare", "--net", "--mount", "sh", "-ec", HOST, BIN], cwd=stored,
@@ -139,7 +144,8 @@ def test_exported_nodes_start_and_take_orders(stored):
             return {node["name"] for node in nodes if node["state"] not in ("down", "outdated")}
 
         wait_until(lambda: answering() == {"tap0", "relay0"}, "the nodes")
-        order("tap", "remove", "tap1")
+        for number in range(1, TAPS[stored.name]):
+            order("tap", "remove", f"tap{number}")
         for words in (["relay", "remove", "relay1"], ["stop"], ["start"], ["key", "retire"]):
             done = order(*words)
             assert done.returncode == 0, done.stderr
@@ -148,8 +154,9 @@ def test_exported_nodes_start_and_take_orders(stored):
     assert remembered_by_tap(stored) >= remembered
 
 
-@pytest.mark.parametrize("stored", ["0.4.0"], indirect=True)
-def test_a_change_keeps_the_folders_history_and_its_opt_out(stored):
+@pytest.mark.parametrize("stored, mark", [("0.4.0", "c25c728040d45ba4"),
+                                          ("0.5.0", "b0de52368471f74e")], indirect=["stored"])
+def test_a_change_keeps_the_folders_history_and_its_opt_out(stored, mark: str) -> None:
     def state():
         name, rest = (stored / "station/state.txt").read_text().split("\n", 1)
         return name, json.loads(rest)
@@ -157,12 +164,15 @@ def test_a_change_keeps_the_folders_history_and_its_opt_out(stored):
     for key in stored.glob("station/keys/node-*"):
         key.unlink()
     name, before = state()
+    kept = {path: content for path, content in contents(stored / "station").items()
+            if path.name not in ("state.txt", "bundle.txt")}
     ctl(stored, "bundle")
     after = state()[1]
     assert after["earlier"] == [*before["earlier"], name] and after["serial"] > before["serial"]
     for field in before.keys() - {"earlier", "serial", "files", "sound"}:
         assert after[field] == before[field], field
-    assert "opted out    c25c728040d45ba4" in ctl(stored, "bundle", "show", "bundle.txt")
+    assert f"opted out    {mark}" in ctl(stored, "bundle", "show", "bundle.txt")
+    assert contents(stored / "station").items() >= kept.items()
 
 
 @pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
