@@ -35,6 +35,7 @@ metrics = "{tap.backplane}:{metrics}"
 client_interface = "{west}"
 decoy_interface = "{east}"
 backplane_interface = "backplane"
+source_filter = true
 max_flows = {max_flows}
 checkers = {checkers}
 [[relay]]

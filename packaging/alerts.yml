@@ -6,7 +6,7 @@ groups:
         expr: up{job="refract"} == 0
         for: 1m
         annotations:
-          summary: "{{ $labels.instance }} does not answer. A tap's link still forwards, but starts no handoff."
+          summary: "{{ $labels.instance }} does not answer. A tap then starts no handoff, and its link forwards only if its machine is up."
       - alert: RefractNodeNotReady
         expr: refract_ready == 0
         for: 5m
@@ -46,7 +46,7 @@ groups:
         expr: refract_relay_load > 0.8
         for: 10m
         annotations:
-          summary: "{{ $labels.instance }} is over 80% full, and will soon refuse flows."
+          summary: "{{ $labels.instance }} is over 80% full. It rations its users first, and then refuses flows."
       - alert: RefractClaimsLose
         expr: sum by (instance) (rate(refract_relay_handoffs_total{outcome="lost"}[10m])) > 0.05 * sum by (instance) (rate(refract_relay_handoffs_total[10m]))
         for: 10m

@@ -36,9 +36,9 @@ def test_a_swap_moves_new_streams_and_keeps_old_ones(tmp_path):
         assert "different relays" in running.ctl("relay", "swap", "relay0", "tap0", ok=False)
         assert running.nodes()["relay0"]["state"] == "ready"
 
-        lab.spawn(host, "spare", [BIN / "refract-relay", "--fleet", tmp_path / "spare/fleet.toml",
-                                  "--name", "spare"])
-        wait_until(lambda: "draining" in running.states(), "the spare", 20)
+        # It is still starting when the swap begins.
+        lab.spawn(host, "spare", ["sh", "-c", 'sleep 1; exec "$@"', "sh", BIN / "refract-relay",
+                                  "--fleet", tmp_path / "spare/fleet.toml", "--name", "spare"])
         # As a swap leaves it that is killed before it has told a node.
         fleet = tmp_path / "fleet.toml"
         fleet.write_text(fleet.read_text() + "# saved\n")

@@ -100,6 +100,17 @@ def test_only_decoy_remove_ends_an_opt_out(ctl: Operator) -> None:
     assert "opted out" not in ctl.handed_out()
 
 
+def test_a_site_that_is_removed_by_hand_is_taken_from_the_surveys(ctl: Operator) -> None:
+    record = ctl.folder / "surveys/news.example.json"
+    record.parent.mkdir()
+    record.write_text("{}")
+    ctl("apply")
+    table = r'\[\[decoy\]\]\nname = "news.example"\n(.+\n)+'
+    ctl.fleet.write_text(re.sub(table, "", ctl.fleet.read_text()))
+    ctl("apply")
+    assert "news.example" not in ctl.handed_out() and not record.exists()
+
+
 @pytest.mark.xfail(strict=True, reason="bug 1150")
 def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator) -> None:
     ctl("relay", "add", "spare", "--address", "127.0.0.20")

@@ -63,7 +63,9 @@ int main(int argc, char** argv) {
     }
     io::Daemon daemon(files);
     io::TapService service(files, name, pin_folder, [&] { return daemon.trouble(); });
-    daemon.run(self, [&] { return service.reload(); }, [&] { service.tend(); });
+    daemon.run(
+        self, [&] { return service.reload(); }, [&] { service.tend(); },
+        service.has_table_of_another_size());
     // Its record may have gone since the last look.
     service.tend();
   });

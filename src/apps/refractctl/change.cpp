@@ -231,6 +231,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   check_new_profiles(files, fleet, change.state);
   check_new_addresses(files, fleet, change.last, change.nodes);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
+  forget_removed_sites(change.in_force, fleet, changed);
   revoke_node_keys(files, change.in_force, fleet, changed);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);

@@ -77,6 +77,7 @@ std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& 
   cover::Profile visits = record_batch(examiner, table, record, [&] {
     // An opt-out ends the visits at once.
     const Examiner latest(examiner.files);
+    latest.require_consent(host);
     latest.require_consent(record.embedder);
     listed_decoy(latest.fleet, host);
     require_same_consent(latest.files, host, record);

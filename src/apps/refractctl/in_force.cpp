@@ -163,6 +163,17 @@ void require_safe(const FleetFiles& files, const Change& change, const config::F
   }
 }
 
+void forget_removed_sites(const config::Fleet& in_force, const config::Fleet& proposed,
+                          Contents& changed) {
+  for (const std::vector<config::Decoy>* list : {&in_force.decoys, &in_force.unlisted}) {
+    for (const config::Decoy& site : *list) {
+      if (proposed.find_decoy(site.name) == nullptr) {
+        changed[record_name(site.name)] = std::nullopt;
+      }
+    }
+  }
+}
+
 void revoke_node_keys(const FleetFiles& files, const config::Fleet& in_force,
                       const config::Fleet& proposed, Contents& changed) {
   for (const std::string& name : names_with_node_keys(files)) {

@@ -21,6 +21,11 @@ void hold_new_taps_back(const io::FleetFiles& files, const Change& change, confi
 // Throws Error if `proposed` would cut off a node that is in use, or undo an opt-out.
 void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
 
+// Adds to `changed` the deletion of the record of each site that has lost its table, or the next
+// survey would list it again.
+void forget_removed_sites(const config::Fleet& in_force, const config::Fleet& proposed,
+                          Contents& changed);
+
 // A node key belongs to one machine, which may have been stolen since it was last heard. So a key
 // stays only if both fleets list its node alike, or the node still answers to it. This adds the
 // deletions of the others to `changed`.

@@ -5,6 +5,7 @@
 #include "apps/refractctl/delivery.hpp"
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
+#include "cover/learn/public_targets.hpp"
 #include "io/survey/profile_size.hpp"
 #include "wire/error.hpp"
 
@@ -20,12 +21,28 @@ std::optional<cover::Profile> read_profile(const io::Path& path) try {
   return std::nullopt;
 }
 
-// Why it cannot take the place of `listed`. The same visits may have been stored anew.
+// Whether `profile` is `old` with no more than a probe's changes: what it learned of the server,
+// and a few visits less.
+bool is_probe_of(cover::Profile old, const cover::Profile& profile) try {
+  cover::Targets withheld;
+  std::ranges::set_difference(cover::targets_of(old), cover::targets_of(profile),
+                              std::inserter(withheld, withheld.end()));
+  cover::withhold(old, withheld);
+  old.version = profile.version;
+  old.habits = profile.habits;
+  old.limits = profile.limits;
+  old.vetting.probed = true;
+  return old.store() == profile.store();
+} catch (const Error&) {
+  return false;
+}
+
+// Why it cannot take the place of `listed`. The same visits may have been stored anew, or probed.
 std::optional<std::string> lack_of(const io::Path& path, const io::Path& listed) {
   const auto profile = read_profile(path);
   auto lack = profile ? profile->vetting.lack(path.string()) : std::nullopt;
   const auto old = lack ? read_profile(listed) : std::nullopt;
-  return old && old->id == profile->id ? std::nullopt : lack;
+  return old && (old->id == profile->id || is_probe_of(*old, *profile)) ? std::nullopt : lack;
 }
 
 // By host, the files of the profiles that users may have. Before the folder's first state, a bundle

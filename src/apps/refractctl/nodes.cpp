@@ -187,6 +187,17 @@ void drain(const io::FleetFiles& files, const std::string& name, std::chrono::se
   }
 }
 
+// A relay is ready once it hears any tap, but serves a route group only if it hears all of that.
+std::optional<std::string> why_unready(const NodeStatus& spare, const NodeStatus& old) {
+  if (spare.state != "ready") {
+    return fmt::format("it is {}: {}", spare.state, spare.detail);
+  }
+  if (spare.taps_up < old.taps_up) {
+    return fmt::format("it hears {} tap(s), and {} hears {}", spare.taps_up, old.name, old.taps_up);
+  }
+  return std::nullopt;
+}
+
 // The old one is drained only once the new one serves, so a swap that fails leaves it serving.
 void swap_relays(const io::FleetFiles& files, const std::string& from, const std::string& to) {
   constexpr Duration kLongestStart = 10s;
@@ -194,6 +205,11 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   NodeStatus before = ask_between_changes(files, to);
   if (old.role != "relay" || before.role != "relay" || old.name == before.name) {
     throw Error("a swap needs two different relays");
+  }
+  // It may only just have been restarted.
+  for (const Instant end = io::now() + kLongestStart; before.state == "down" && io::now() < end;) {
+    std::this_thread::sleep_for(250ms);
+    before = ask_between_changes(files, to);
   }
   // As after a swap that was killed.
   if (before.state == "outdated") {
@@ -206,10 +222,10 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   // A node that misses this change is reported with the next.
   set_draining(files, to, false);
   const Instant deadline = io::now() + kLongestStart;
-  for (NodeStatus next; (next = ask_between_changes(files, to)).state != "ready";) {
+  while (const auto cause = why_unready(ask_between_changes(files, to), old)) {
     if (io::now() > deadline) {
       set_draining(files, to, before.state == "draining");
-      throw Error("{} did not take over, since it is {}: {}", to, next.state, next.detail);
+      throw Error("{} did not take over, since {}", to, *cause);
     }
     std::this_thread::sleep_for(250ms);
   }

@@ -77,8 +77,7 @@ void keep_public(cover::Profile& profile, const io::Site& site, const std::strin
     return;
   }
   try {
-    unknown = io::Crawler(site.host, site.address, roots,
-                          std::chrono::duration_cast<Duration>(options.pause * 1s))
+    unknown = io::Crawler(site, roots, std::chrono::duration_cast<Duration>(options.pause * 1s))
                   .unnamed(unknown, kMostFiles);
     if (const size_t count = cover::withhold(profile, unknown); count > 0) {
       fmt::print(

@@ -22,9 +22,22 @@ Examiner::Examiner(io::FleetFiles folder, config::Fleet station)
       roots(pem) {}
 
 void Examiner::require_consent(const std::string& host) const {
-  if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) > 0) {
-    throw Error("{} has opted out", host);
+  for (const std::vector<config::Decoy>& sites : {fleet.opted_out, last_sent(files).opted_out}) {
+    if (std::ranges::count(sites, host, &config::Decoy::name) > 0) {
+      throw Error("{} has opted out", host);
+    }
   }
+}
+
+io::Site Examiner::site(const std::string& host, const Endpoint& address,
+                        const std::string& embedder) const {
+  const auto before_contact = [this, host, embedder] {
+    require_consent(host);
+    if (!embedder.empty()) {
+      require_consent(embedder);
+    }
+  };
+  return {host, address, persona, roots, before_contact};
 }
 
 std::vector<Finding> Examiner::judge(const io::Probe& probe, double relay_ms) const {

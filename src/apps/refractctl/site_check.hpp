@@ -26,13 +26,13 @@ struct Examiner {
   explicit Examiner(const io::FleetFiles& folder);
   Examiner(io::FleetFiles folder, config::Fleet station);
 
-  // Throws Error if the site has opted out.
+  // Throws Error if the site has opted out, even since `fleet` was read.
   void require_consent(const std::string& host) const;
-  [[nodiscard]] io::Site site(const std::string& host, const Endpoint& address) const {
-    return {host, address, persona, roots};
-  }
+  // It is met only until it opts out, or the `embedder` does by whose pages it is visited.
+  [[nodiscard]] io::Site site(const std::string& host, const Endpoint& address,
+                              const std::string& embedder = "") const;
   [[nodiscard]] io::Probe probe(const std::string& host, const Endpoint& address) const {
-    return io::probe_decoy(host, address, persona, roots);
+    return io::probe_decoy(site(host, address));
   }
   // Whether relays so far from the taps could take over connections to it.
   [[nodiscard]] std::vector<Finding> judge(const io::Probe& probe, double relay_ms) const;

@@ -134,7 +134,7 @@ cover::Learner::Result learn_visits(const io::Site& site, const io::Browsing::Ha
 
 io::Crawler crawler_of(const Examiner& examiner, const io::Site& site,
                        const SurveyOptions& options) {
-  return {site.host, site.address, examiner.pem, pause_of(options) / 2};
+  return {site, examiner.pem, pause_of(options) / 2};
 }
 
 // Its paths are public, since only logged-out visitors have asked for them.
@@ -412,7 +412,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     return std::pair(!each.second.may_fragment, each.first);
   });
 
-  const io::Site site = examiner.site(host, {visited, options.port});
+  const io::Site site = examiner.site(host, {visited, options.port}, embedding.site);
   if (sends_otherwise) {
     try {
       survey_content(examiner, site, probe, std::nullopt, embedding, found);
@@ -442,13 +442,13 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
 cover::Profile record_batch(const Examiner& examiner, const config::Decoy& table,
                             const SiteRecord& record, const std::function<void()>& before_each) {
   examiner.require_consent(record.embedder);
-  const io::Site site = reach(examiner, table);
+  io::Site site = reach(examiner, table);
+  site.before_contact = before_each;
   Surveyed found{.record = record};
   std::optional crawler(crawler_of(examiner, site, record));
   io::Browsing::Habits habits = plan_visits(*crawler, embedding_of(record),
                                             Drift(*crawler, record.sizes), false, found.record);
   crawler.reset();
-  habits.before_each = before_each;
   return learn(examiner, site, habits, found);
 }
 

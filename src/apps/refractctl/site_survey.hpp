@@ -81,7 +81,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const Embedding& embedding);
 
 // Learns a listed site again, from as many new visits as `record` says. It makes no probe, so the
-// result has no limits. Throws Error, naming the cause, as `before_each` visit may.
+// result has no limits. Throws Error, naming the cause, as `before_each` request or visit may.
 cover::Profile record_batch(const Examiner& examiner, const config::Decoy& table,
                             const SiteRecord& record, const std::function<void()>& before_each);
 

@@ -25,6 +25,7 @@ void read_metrics(const std::string& page, NodeStatus& status) {
       {"shed_total", &status.shed},
       {"tunnels", &status.tunnels},
       {"streams", &status.streams},
+      {"taps_up", &status.taps_up},
       {"cover_bytes_total", &status.cover_bytes},
       {"useful_bytes_total", &status.useful_bytes}};
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(page, '\n'))) {
@@ -56,15 +57,27 @@ void read_metrics(const std::string& page, NodeStatus& status) {
   }
 }
 
+// A tap that runs, and that another relay hears, is not the one to remove.
 void note_silent_taps(std::vector<NodeStatus>& nodes) {
   for (NodeStatus& tap : nodes) {
-    const auto relay = std::ranges::find_if(
-        nodes, [&](const NodeStatus& each) { return each.silent_taps.contains(tap.name); });
-    if (relay != nodes.end()) {
+    const auto misses = [&](const NodeStatus& each) { return each.silent_taps.contains(tap.name); };
+    const auto hears = [&](const NodeStatus& each) {
+      return each.role == "relay" && each.state != "down" && !misses(each);
+    };
+    const auto deaf = std::ranges::find_if(nodes, misses);
+    if (deaf == nodes.end()) {
+      continue;
+    }
+    tap.detail +=
+        fmt::format("{}{} does not hear it in time, ", tap.detail.empty() ? "" : "; ", deaf->name);
+    if (const auto other = std::ranges::find_if(nodes, hears);
+        other != nodes.end() && tap.state != "down") {
+      tap.detail += fmt::format("but {} does; check {} and its backplane", other->name, deaf->name);
+    } else {
       tap.detail += fmt::format(
-          "{0}{1} does not hear it in time, and leaves its route group plain. If {2} is gone for "
-          "good, route traffic off its link and run `refractctl tap remove {2}`",
-          tap.detail.empty() ? "" : "; ", relay->name, tap.name);
+          "and leaves its route group plain. If {0} is gone for good, route traffic off its link "
+          "and run `refractctl tap remove {0}`",
+          tap.name);
     }
   }
 }

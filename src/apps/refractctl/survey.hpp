@@ -25,6 +25,7 @@ struct NodeStatus {
   // A relay's.
   uint64_t tunnels = 0;
   uint64_t streams = 0;
+  uint64_t taps_up = 0;
   double load = 0;
   uint64_t cover_bytes = 0;
   uint64_t useful_bytes = 0;

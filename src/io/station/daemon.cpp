@@ -236,7 +236,8 @@ Json Daemon::apply(const Json& request) {
 }
 
 void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
-                 const std::function<void()>& tend) {
+                 const std::function<void()>& tend, bool awaits_restart) {
+  awaits_restart_ = awaits_restart;
   reload_ = std::move(reload_node);
   self_ = self;
   note_lacking_key();

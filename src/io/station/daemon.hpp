@@ -23,10 +23,10 @@ class Daemon {
   // and about a second after a change to a file that it runs from; never twice at once. If
   // that throws, the daemon goes on and calls it again every few seconds, so it must read
   // everything before it changes anything. It returns whether a setting waits for a restart.
-  // Between reloads it calls `tend`, twice a second.
+  // Between reloads it calls `tend`, twice a second. `awaits_restart` holds until the first.
   void run(
       const config::Node& self, std::function<bool()> reload_node,
-      const std::function<void()>& tend = [] {});
+      const std::function<void()>& tend = [] {}, bool awaits_restart = false);
 
   // Why the files in the folder are not in force, or not enough. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;

@@ -153,7 +153,7 @@ Browsing::Browsing(const Site& site, const Habits& habits) {
     return;
   }
   for (size_t i = 0; i < habits.visits; ++i) {
-    habits.before_each();
+    site.before_contact();
     run(curl_visit(site, habits, folder_.path, random));
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
   }
@@ -173,7 +173,7 @@ void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& ra
   // A returning reader may make no connection at all, so those come on top.
   for (size_t i = 0; i < habits.visits * 4 / 3; ++i) {
     const Reading reading = draw_reading(habits, i, random);
-    habits.before_each();
+    site.before_contact();
     read(reading);
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
     const Path log = folder_.path / "net.json";

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -28,8 +27,6 @@ class Browsing {
     // If there are any, half of the visits give one of these files to that page.
     std::vector<Path> samples;
     std::string upload_page;
-    // It may throw, to end the visits.
-    std::function<void()> before_each = [] {};
   };
 
   // Another host, from which the pages have made the browser fetch files.

@@ -80,11 +80,11 @@ std::string connect_to_option(const std::string& host, const Endpoint& address) 
   return fmt::format("{}::{}", host, address.to_string());
 }
 
-Crawler::Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
-                 Duration pause)
-    : front_page_(resolve(fmt::format("https://{}:{}/", host, address.port), "/")),
+Crawler::Crawler(const Site& site, const std::string& roots, Duration pause)
+    : front_page_(resolve(fmt::format("https://{}:{}/", site.host, site.address.port), "/")),
       pause_(pause),
-      route_(curl_slist_append(nullptr, connect_to_option(host, address).c_str()),
+      before_contact_(site.before_contact),
+      route_(curl_slist_append(nullptr, connect_to_option(site.host, site.address).c_str()),
              curl_slist_free_all),
       curl_(curl_easy_init(), curl_easy_cleanup) {
   const auto set = [&](CURLoption option, auto value) {
@@ -132,6 +132,7 @@ bool Crawler::is_open(const std::string& url) const {
 
 Crawler::Answer Crawler::get(const std::string& url) {
   std::this_thread::sleep_for(pause_);
+  before_contact_();
   Answer answer;
   curl_easy_setopt(curl_.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &answer.body);

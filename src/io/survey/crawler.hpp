@@ -8,6 +8,7 @@
 
 #include "cover/learn/public_targets.hpp"
 #include "io/survey/robots.hpp"
+#include "io/survey/tls_link.hpp"
 #include "wire/address.hpp"
 #include "wire/time.hpp"
 
@@ -40,8 +41,7 @@ class Crawler {
   };
 
   // `roots` is PEM. Reads robots.txt, and throws Error unless that leaves the front page open.
-  Crawler(const std::string& host, const Endpoint& address, const std::string& roots,
-          Duration pause);
+  Crawler(const Site& site, const std::string& roots, Duration pause);
 
   // These throw Error, naming the cause.
   Crawl find_pages(size_t most);
@@ -64,6 +64,7 @@ class Crawler {
   std::string front_page_;
   Robots robots_;
   Duration pause_;
+  std::function<void()> before_contact_;
   List route_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
 };

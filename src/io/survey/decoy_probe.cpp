@@ -115,13 +115,13 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
   return all;
 }
 
-Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,
-                  const tls::TrustStore& roots) {
+Probe probe_decoy(const Site& site) {
+  const Endpoint& address = site.address;
   Probe probe;
   const Descriptor copies = address.address.is_v4() ? overhear(address) : Descriptor();
   constexpr int kConnections = 5;
   for (int i = 0; i < kConnections && !probe.failure; ++i) {
-    TlsLink link({host, address, persona, roots});
+    TlsLink link(site);
     // The kernel's own sample leaves out how long this process took to wake.
     probe.round_trip = std::min<Duration>(probe.round_trip, link.info().tcpi_rtt * 1us);
     probe.syn_proxy |= link.info().tcpi_snd_wnd == 0;

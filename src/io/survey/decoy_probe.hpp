@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "io/survey/tls_link.hpp"
 #include "tls/client.hpp"
 #include "wire/address.hpp"
 #include "wire/error.hpp"
@@ -38,7 +39,6 @@ Addresses addresses_of(const std::string& host, const std::vector<IpAddress>& li
 std::vector<IpAddress> every_address_of(const std::string& host);
 
 // Throws as TlsLink does if the address takes no connection.
-Probe probe_decoy(const std::string& host, const Endpoint& address, const tls::Persona& persona,
-                  const tls::TrustStore& roots);
+Probe probe_decoy(const Site& site);
 
 }  // namespace refract::io

@@ -229,6 +229,7 @@ struct Opening {
     tls::Client tls(site.persona, site.roots,
                     {site.host, random.key(), random.key(), {}, wall_now()}, random, now());
     const Bytes hello = tls.poll_output();
+    site.before_contact();
     round_trip = caller.connect(hold);
     hold += std::chrono::round<Duration>((delay - 1) * round_trip);
     const auto is_full = [&] {

@@ -12,7 +12,9 @@ namespace {
 
 constexpr std::chrono::seconds kPatience = 5s;
 
-Descriptor connect_to(const Endpoint& endpoint) {
+Descriptor connect_to(const Site& site) {
+  site.before_contact();
+  const Endpoint& endpoint = site.address;
   const auto address = SocketAddress::of(endpoint);
   Descriptor link(
       checked(socket(address.any.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
@@ -38,7 +40,7 @@ tcp_info info_of(const Descriptor& link) {
 
 TlsLink::TlsLink(const Site& site)
     : random_(system_random()),
-      socket_(connect_to(site.address)),
+      socket_(connect_to(site)),
       info_(info_of(socket_)),
       tls_(site.persona, site.roots, {site.host, random_.key(), random_.key(), {}, wall_now()},
            random_, now()) {}

@@ -2,6 +2,8 @@
 
 #include <linux/tcp.h>
 
+#include <functional>
+
 #include "crypto/random.hpp"
 #include "io/station/descriptor.hpp"
 #include "tls/client.hpp"
@@ -16,6 +18,9 @@ struct Site {
   Endpoint address;
   const tls::Persona& persona;
   const tls::TrustStore& roots;
+  // Called before each connection, request of a crawler, and visit. It throws if the site is to be
+  // left alone.
+  std::function<void()> before_contact = [] {};
 };
 
 // One untagged TLS connection, on a socket that blocks.

@@ -128,7 +128,11 @@ bool TapService::reload() {
   running_ = self;
   record_file_.record().list(fleet);
   save_record();
-  return waits;
+  return waits || has_table_of_another_size();
+}
+
+bool TapService::has_table_of_another_size() const {
+  return maps_.shared().flow_buckets != tap::Geometry::for_flows(running_.max_flows).flow_buckets;
 }
 
 // A port and the fleet file may get a new name in either order. Names that other cards bear say

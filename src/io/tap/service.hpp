@@ -19,6 +19,8 @@ class TapService {
   // Throws Error, and changes nothing, if the files are bad. Returns whether a setting waits for a
   // restart.
   bool reload();
+  // Than `max_flows` asks for. A restart keeps the table, unless the tap starts empty.
+  [[nodiscard]] bool has_table_of_another_size() const;
   // Call it now and then, but not during a reload.
   void tend();
 

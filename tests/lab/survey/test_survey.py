@@ -1,14 +1,16 @@
 """From host names to listed decoys, and what a later survey notices."""
 
+import shutil
 import signal
 import subprocess
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from lab import fleet
-from lab.runtime import BIN, wait_until
+from lab.runtime import BIN, ROOT, wait_until
 from surveying import QUICK, Operator, closed_to_robots
 
 pytestmark = pytest.mark.long
@@ -169,3 +171,33 @@ def test_the_recorder_fills_a_pool_and_stops_at_an_opt_out(operator, tmp_path):
     assert (operator.folder / f"pools/{name}/index.txt").read_text().startswith("0 open ")
     assert name in operator.ctl("profile", "show", f"pools/{name}/0.profile")
     assert (operator.folder / "bundle.txt").read_text() == bundle
+
+
+def test_a_survey_stops_at_an_opt_out(operator: Operator, tmp_path: Path) -> None:
+    name, log = operator.names[1], tmp_path / "log"
+    operator.outdate(name)
+    with operator.serving("", log), ThreadPoolExecutor() as beside:
+        survey = beside.submit(operator.ctl, "decoy", "survey", name, "--visits", 20, "--seconds",
+                               1, ok=False)
+        wait_until(log.read_text, "the survey's first request")
+        operator.ctl("decoy", "opt-out", name, ok=False)
+        requests = log.read_text().count("\n")
+        said = survey.result()
+    assert log.read_text().count("\n") <= requests + 1, "one may have been under way"
+    assert f"{name} has opted out" in said
+
+
+def test_a_listed_profile_of_an_earlier_release_can_be_probed(operator: Operator,
+                                                              tmp_path: Path) -> None:
+    stored = ROOT / "tests/operator/released/0.4.0/station"
+    # With no bundle, no date matters.
+    ignore = shutil.ignore_patterns("node-*", "bundle.txt")
+    old = Operator(operator.lab, shutil.copytree(stored, tmp_path / "old", ignore=ignore))
+    for key in old.folder.glob("keys/*"):
+        key.chmod(0o600)
+    name, public = operator.names[0], tmp_path / "public"
+    profile = shutil.copy(old.folder / old.listed()[name]["profile"], old.folder / "own")
+    public.write_text(old.ctl("profile", "show", "--paths", profile))
+    operator.ctl("profile", "probe", profile, "--seconds", 1, "--public", public)
+    old.ctl("set", name, "profile", "own")
+    assert old.listed()[name]["profile"] == "own"
