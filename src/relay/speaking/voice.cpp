@@ -11,7 +11,9 @@ constexpr uint64_t kDeliveryStep = 8 << 10;
 constexpr Duration kLateness = 2s;
 // nginx's patience with a client that does not read.
 constexpr Duration kLongestBlockedWrite = 60s;
-constexpr Duration kLongestClose = 120s;
+// Linux gives a closed socket up by itself at its first timeout after 102 s, which may take 120 s.
+constexpr Duration kLongestClose = 240s;
+constexpr Duration kWaitForFin = 60s;
 constexpr Duration kBetweenCalls = 40us;
 // Between a server's read and its write, unless it loses its core.
 constexpr Duration kLeastWork = 200us;
@@ -254,21 +256,26 @@ const cover::Timeout& Voice::timeout() const {
   return player_->awaits_body() ? cold_.profile->limits.unfinished : cold_.profile->limits.idle;
 }
 
+// How long after its last bytes, or its close, the voice acts.
+Duration Voice::patience() const {
+  if (!has_closed()) {
+    return std::max<Duration>({1ms * timeout().ms, player_->visit().longest_gap() + kLateness,
+                               connection_.unfilled() > 0 ? kLongestBlockedWrite : 0s});
+  }
+  // A successor's socket would count its wait for the client's FIN from the succession.
+  const bool only_waits = connection_.unacknowledged() == 0 && connection_.timeouts() == 0;
+  return inheritance() && only_waits ? kWaitForFin : kLongestClose;
+}
+
 // First it closes. If that does not end the connection either, it resets.
 void Voice::time_out(Instant now) {
-  timers_[kIdle] = now + kLongestClose;
-  if (!is_playing() || player_->done()) {
+  if (const Instant due = active_at_ + patience(); due > now) {
+    timers_[kIdle] = due;
+  } else if (has_closed()) {
     reach(Stage::kClosing);
+    count(0, now);
     connection_.cancel_calls();
     connection_.abort(now);
-    return;
-  }
-  const Instant due =
-      active_at_ +
-      std::max<Duration>({1ms * timeout().ms, player_->visit().longest_gap() + kLateness,
-                          connection_.unfilled() > 0 ? kLongestBlockedWrite : 0s});
-  if (due > now) {
-    timers_[kIdle] = due;
   } else {
     hang_up(timeout().parting, tls::Alert::kCloseNotify, now);
   }
@@ -298,6 +305,7 @@ void Voice::play(Instant until) {
   for (; is_playing() && write_at_ <= until; ask_player()) {
     const cover::Write write = *player_->poll(until);
     if (write.action() == cover::Action::kClose) {
+      count(0, write.at);
       connection_.close(write.at);
     } else if (write.action() == cover::Action::kReset) {
       connection_.abort(write.at);
@@ -374,6 +382,7 @@ void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at)
   play(at);
   const bool has_more_to_say = is_playing() && !player_->done();
   reach(Stage::kClosing);
+  count(0, at);
   if (has_more_to_say) {
     at += cold_.profile->habits.read_delay(context_.random.unit());
     for (const uint16_t size : parting.records) {

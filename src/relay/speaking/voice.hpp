@@ -153,6 +153,7 @@ class Voice final : private tcp::Host {
   // After every call that changes the player. Most packets do not, and so never touch its memory.
   void ask_player() { write_at_ = player_->next_timer(); }
   [[nodiscard]] bool is_playing() const { return stage_ == Stage::kPlaying; }
+  [[nodiscard]] bool has_closed() const { return !is_playing() || player_->done(); }
   [[nodiscard]] bool has_ended() const { return stage_ >= Stage::kEnded; }
   void reach(Stage stage) { stage_ = std::max(stage_, stage); }
   Trouble& trouble();
@@ -167,6 +168,7 @@ class Voice final : private tcp::Host {
   void take_packet(ByteView packet, Instant at);
   void release_held(Instant until);
   [[nodiscard]] const cover::Timeout& timeout() const;
+  [[nodiscard]] Duration patience() const;
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
