@@ -18,16 +18,17 @@ The client worsens the odds: its back-off is common to all its tunnels, so the n
 
 The first guess, that a client stops serving a tunnel once it has another, was wrong.
 
-| Lead, none built | Its cost |
+**Fix.** Silence no longer ends a stream for 15 minutes ([bug 920](bug-920-silence-counted-as-death.md)), so the refusals only delay it. And a relay at `max_flows` has one spare flow for each tunnel that holds a place.
+It follows a flow that asks for one of its tunnels as far as the offer, and takes it if that tunnel has none. The table of flows has room for those, and they leave some of it to ordinary ones.
+
+**Cost.** A full relay works for flows that it then refuses, and may have as many flows as `max_flows` and `max_tunnels` together. Its limits on memory and lag still hold.
+
+| Not built | Why |
 |---|---|
-| Follow flows beyond `max_flows` as far as the offer, and take those of tunnels that have none | A full relay works for flows that it then refuses |
-| A try for a new tunnel names the doubted one, and joins it if it reaches that relay | Today a greeting in answer to such an offer says that the old tunnel is gone |
+| A try for a new tunnel names the doubted one, and joins it if it reaches that relay | A greeting in answer to such an offer says that the old tunnel is gone |
 | Probes do not back off while streams wait | More flows for a relay that is overloaded, and only better odds |
 
-Each changes how a crowd behaves, and needs measuring under overload.
-
-**Test.** `Client.NoStreamIsLostWhileItsCrowdedRelayServesTheSameUsersNewOnes` is the expected failure. It needs no fault of a tap. With 90% of flows refused by lot for two minutes, 2 of 12 users lost a stream; with 95%, 8 did, and 3 of those had a new stream served in their last 45 s.
-Its relay is a stand-in, so a mend in `Admission` would need a test of its own.
+**Tests.** `FullRelay.KeepsOneFlowForATunnelThatHasNone`, and `Client.NoStreamIsLostWhileItsCrowdedRelayServesTheSameUsersNewOnes`, in which 95% of flows are refused by lot for two minutes. Before, 8 of 12 users lost a stream to that.
 
 ## The upload that waited 66 s (776528)
 

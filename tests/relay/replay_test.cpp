@@ -10,6 +10,8 @@ namespace {
 using backplane::Kind;
 
 struct ReplayTest : testing::Test {
+  explicit ReplayTest(const config::Fleet& fleet = small_fleet()) : rig(fleet) {}
+
   // The same hello and request as client `number`'s, from another port if it is a replay.
   bool is_claimed(uint32_t number, uint64_t tunnel, uint16_t port_shift = 0,
                   tunnel::Lane* lane = nullptr,
@@ -47,6 +49,33 @@ struct ReplayTest : testing::Test {
   Rig rig;
   std::deque<Conversation> talks;
 };
+
+struct FullRelay : ReplayTest {
+  static config::Fleet fleet() {
+    config::Fleet fleet = small_fleet();
+    fleet.relays[0].max_flows = 4;
+    return fleet;
+  }
+  FullRelay() : ReplayTest(fleet()) {}
+};
+
+TEST_F(FullRelay, KeepsOneFlowForATunnelThatHasNone) {
+  ASSERT_TRUE(is_claimed(0, 0));
+  const uint64_t tunnel = tunnel_of(talks.back());
+  // Nothing is acknowledged, so the flow leaves its tunnel.
+  rig.wait(20s);
+  for (uint32_t number = 2; rig.stats().flows < 4; number += 2) {
+    Conversation other(rig, number, 1ms);
+    other.offer.tunnel = 77;
+    other.hello();
+    other.answer_watch(Conversation::kGate, true);
+    other.answer_watch(Conversation::kUpTap, false);
+  }
+  EXPECT_FALSE(is_claimed(20, 0));
+  EXPECT_TRUE(is_claimed(22, tunnel));
+  EXPECT_FALSE(is_claimed(24, tunnel));
+  EXPECT_EQ(rig.stats().flows, 5);
+}
 
 TEST_F(ReplayTest, AFirstFlowServesOnce) {
   ASSERT_TRUE(is_claimed(0, 0));

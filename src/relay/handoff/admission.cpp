@@ -120,7 +120,6 @@ uint32_t Admission::rank(const Settings& settings) const {
 std::optional<Outcome> Admission::check_flow(const Settings& settings, const Endpoint& decoy,
                                              bool is_spare) {
   const Catalogue::Decoy* known = settings.catalogue().at(decoy);
-  const size_t max_flows = settings.share(settings.self().max_flows);
   unknown_decoys_ += known == nullptr ? 1 : 0;
   if (!settings.fleet().handoffs || known == nullptr) {
     return Outcome::kStopped;
@@ -128,7 +127,7 @@ std::optional<Outcome> Admission::check_flow(const Settings& settings, const End
   if (lag_ > kHopelessLag) {
     return Outcome::kOverloaded;
   }
-  if (!is_spare && (flows_held() >= max_flows || stats_.entries >= kEntriesPerFlow * max_flows)) {
+  if (!is_spare && (flows(settings) >= 1 || stats_.entries >= most_entries(settings))) {
     return Outcome::kFlowLimit;
   }
   if (memory(settings) >= 1 &&
@@ -202,10 +201,24 @@ std::optional<Outcome> Admission::check_own_room(const Settings& settings,
   return pressure > most && !is_alone ? std::optional(cause) : std::nullopt;
 }
 
-bool Admission::has_spare_flow(const Settings& settings) const {
-  const size_t max_flows = settings.share(settings.self().max_flows);
-  return spare_flows_ * kFlowsPerSpareFlow < max_flows &&
-         stats_.entries < (kEntriesPerFlow + 1) * max_flows;
+// With `kEntriesPerFlow` for each tunnel's spare flow, and one that those must leave to the others.
+size_t Admission::most_entries(const Settings& settings) const {
+  return kEntriesPerFlow * settings.share(settings.self().max_flows) +
+         (kEntriesPerFlow + 1) * places_held();
+}
+
+bool Admission::has_entry_for_dead_relay(const Settings& settings) const {
+  return stats_.entries < most_entries(settings) + settings.share(settings.self().max_flows);
+}
+
+bool Admission::takes_as_spare(const Settings& settings, bool home_is_gone) const {
+  const size_t own = std::min(spare_flows_, places_held());
+  if (home_is_gone) {
+    return (spare_flows_ - own) * kFlowsPerSpareFlow < settings.share(settings.self().max_flows) &&
+           has_entry_for_dead_relay(settings);
+  }
+  return flows(settings) >= 1 && own < places_held() &&
+         stats_.entries + places_held() < most_entries(settings);
 }
 
 bool Admission::has_room_for_slow_handshake(const Settings& settings, const Endpoint& decoy) {
@@ -253,8 +266,7 @@ std::optional<Outcome> Admission::charge_source(const Settings& settings, const 
 }
 
 bool Admission::has_room_for_orphan(const Settings& settings) const {
-  return lag_ <= kTolerableLag &&
-         stats_.entries < (kEntriesPerFlow + 1) * settings.share(settings.self().max_flows);
+  return lag_ <= kTolerableLag && has_entry_for_dead_relay(settings);
 }
 
 size_t& Admission::flows_to(const Settings& settings, const Endpoint& decoy) {

@@ -78,9 +78,10 @@ class Admission {
   // it. Its gate then offers it to another.
   [[nodiscard]] bool has_room_for_orphan(const Settings& settings) const;
 
-  // A dead relay's users all probe for it at once, and wait for minutes unless they are greeted. So
-  // probes have spare flows beyond `max_flows`, where forged ones take none from our own users.
-  [[nodiscard]] bool has_spare_flow(const Settings& settings) const;
+  // Streams wait for minutes if no flow reaches their relay, or none is greeted after its death. So
+  // there are spare flows beyond `max_flows`: one for each of our tunnels, and more for a dead
+  // relay's users. Those take them first, so that forged probes take no other flow.
+  [[nodiscard]] bool takes_as_spare(const Settings& settings, bool home_is_gone) const;
   // Whether to go on following a handshake that is slow. Anyone can make one at the cost of a
   // hello, so they get only a small part of the flows.
   [[nodiscard]] bool has_room_for_slow_handshake(const Settings& settings, const Endpoint& decoy);
@@ -116,6 +117,8 @@ class Admission {
   [[nodiscard]] std::pair<double, Outcome> worst(const Settings& settings) const;
   // A shortage of memory or time alone.
   [[nodiscard]] std::optional<Outcome> check_strain(const Settings& settings) const;
+  [[nodiscard]] size_t most_entries(const Settings& settings) const;
+  [[nodiscard]] bool has_entry_for_dead_relay(const Settings& settings) const;
   [[nodiscard]] size_t flows_held() const { return stats_.flows - spare_flows_; }
   [[nodiscard]] size_t places_held() const { return stats_.tunnels - placeless_tunnels_; }
   // Each is a share of the shard's limit.

@@ -265,7 +265,7 @@ std::optional<Outcome> Handoff::admit(Instant now) {
     return Outcome::kRepeatedTag;
   }
   if (session_) {
-    return session_->admit_flow(now);
+    return session_->admit_flow(is_spare_, now);
   }
   // A token has no point to start a tunnel from.
   if (from_token_) {

@@ -62,11 +62,14 @@ Session::Session(Context& context, uint64_t id, const tunnel::Secret& secret, In
   }
 }
 
-std::optional<Outcome> Session::admit_flow(Instant now) {
+std::optional<Outcome> Session::admit_flow(bool is_spare, Instant now) {
   messenger_.note_flow();
   messenger_.tell_seat();
   if (is_surplus()) {
     return context_.admission.check_shortage(*context_.settings);
+  }
+  if (is_spare && tunnel_->flow_count() > 0) {
+    return Outcome::kFlowLimit;
   }
   if (fits_small_seat(now)) {
     return std::nullopt;

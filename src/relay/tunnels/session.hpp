@@ -33,8 +33,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   // Its streams take up room that further ones may need.
   [[nodiscard]] bool is_crowded() const;
 
-  // The reason to refuse a flow that would join it, or nothing.
-  [[nodiscard]] std::optional<Outcome> admit_flow(Instant now);
+  // The reason to refuse a flow that would join it, or nothing. It may always have one.
+  [[nodiscard]] std::optional<Outcome> admit_flow(bool is_spare, Instant now);
 
   // Tells the client to open its new streams elsewhere.
   void send_away() { messenger_.send_away(); }
