@@ -25,6 +25,15 @@ inline constexpr Duration kLongestStall = 45s;
 
 // One tunnel, and what the client knows of the relay at its far end.
 struct Session {
+  // What a greeting has said of it.
+  enum class News : uint8_t {
+    kNone,
+    // Another relay's: no tap hears its own, which has crashed or is cut off.
+    kOutOfReach,
+    // Its own relay does not know it.
+    kForgotten,
+  };
+
   Session(const tunnel::Greeting& heard, const tunnel::Secret& secret, Instant now)
       : greeting(heard),
         tunnel(std::make_shared<tunnel::Tunnel>(tunnel::Role::kClient, secret, kLimits)),
@@ -48,9 +57,10 @@ struct Session {
 
   // Its greeting is believed once a record has opened under its key, which only a relay can have.
   // A tunnel that was not needed has been dropped by then, and only its flow still hears that.
-  void confirm_greeting() const {
+  void confirm_greeting() {
     if (const auto old = replaces.lock(); old && tunnel->last_heard() >= greeted) {
-      old->forgotten = true;
+      old->news = std::max(old->news, old->home() == home() ? News::kForgotten : News::kOutOfReach);
+      replaces.reset();
     }
   }
   // A short answer has room for a byte of a few dozen held streams, so many need more visits.
@@ -58,7 +68,7 @@ struct Session {
     constexpr int64_t kFew = 64;
     return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
   }
-  [[nodiscard]] bool seems_dead() const { return doubted != kNever || forgotten; }
+  [[nodiscard]] bool seems_dead() const { return doubted != kNever || news != News::kNone; }
   [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
 
   static constexpr tunnel::Limits kLimits{.send_budget = 8 << 20, .receive_budget = 16 << 20};
@@ -99,8 +109,8 @@ struct Session {
   bool draining = false;
   // Its relay has refused a stream for a limit, and Streams::make_room() has yet to act on that.
   bool met_limit = false;
-  // Its relay has said that it does not know it.
-  bool forgotten = false;
+  // Until Sessions::review() has acted on it.
+  News news = News::kNone;
   bool lost = false;
   // Visits that were started only to tell its relay so.
   unsigned farewells = 0;

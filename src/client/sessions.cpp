@@ -133,7 +133,14 @@ void Sessions::review(Instant now) {
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
-    if (unused || session->forgotten || given_up(*session, now)) {
+    // Programs must hear of a crash at once. But a relay that was only cut off can deliver what it
+    // has acknowledged beyond a gap only if that is filled.
+    if (session->news == Session::News::kOutOfReach && session->tunnel->has_gaps()) {
+      session->news = Session::News::kNone;
+      session->draining = true;
+      streams_.cut(*session);
+    }
+    if (unused || session->news != Session::News::kNone || given_up(*session, now)) {
       lose(*session);
     }
   }

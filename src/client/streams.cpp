@@ -29,6 +29,7 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
   Stream& stream = streams_.at(id);
   const tunnel::StreamId within = *session->tunnel->open(stream.destination);
   stream.dials.push_back({session, within});
+  stream.dialled = now;
   stream.patient = true;
   if (session->streams.empty()) {
     session->in_use_since = now;
@@ -42,21 +43,24 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
 }
 
 // A chat needs a connection or two. A page's further ones wait here, where they take none of the
-// relay's memory, and no destination loses patience with them. That wait counts toward no limit.
+// relay's memory, and no destination loses patience with them. But each is dialled while there is
+// still time for an answer.
 void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
   constexpr size_t kStreamsOfAChat = 2;
+  constexpr Duration kLongestHold = kLongestStall / 2;
   absl::btree_map<std::string_view, size_t> dialled;
   for (const auto& [within, id] : session->streams) {
     const Stream& stream = streams_.at(id);
-    dialled[stream.destination.host] += stream.opened >= session->seat.small_since() ? 1 : 0;
+    dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
   }
   for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
     Stream& stream = streams_.at(id);
-    stream.opened = now;
+    stream.patient = true;
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
     } else if (session->tunnel->has_room() &&
-               dialled[stream.destination.host]++ < kStreamsOfAChat) {
+               (dialled[stream.destination.host]++ < kStreamsOfAChat ||
+                now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
     }
@@ -176,7 +180,12 @@ void Streams::handle_loss(Session& session) {
   if (!session.tunnel->settled()) {
     session.tunnel->leave();
   }
-  for (const auto& [within, id] : std::exchange(session.streams, {})) {
+  cut(session);
+  session.streams.clear();
+}
+
+void Streams::cut(const Session& session) {
+  for (const auto& [within, id] : absl::btree_map<tunnel::StreamId, StreamId>(session.streams)) {
     if (const Stream& stream = streams_.at(id); stream.ready) {
       fail(id, stream.failure.value_or(tunnel::Ending::kTunnelLost));
     } else {

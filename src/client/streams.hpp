@@ -61,6 +61,8 @@ class Streams {
   // otherwise find no place.
   void make_room(Session& session, Instant now);
   // Its streams that are ready fail, and the others go on without it.
+  void cut(const Session& session);
+  // The same, and its relay is to be told.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
   void collect_events(Session& session, Instant now);
@@ -80,6 +82,7 @@ class Streams {
     tunnel::Destination destination;
     // Not counting its wait for room in a full tunnel.
     Instant opened;
+    Instant dialled{};
     // At most one in each tunnel, and exactly one once it is ready.
     std::vector<Dial> dials;
     // A relay's answer. It stands once no dial is left that could yet succeed.

@@ -14,6 +14,8 @@ constexpr Duration kQuiet = backplane::kOwnerSilence - kProbingTime;
 static_assert(kQuiet > 3 * backplane::kPingInterval / 2, "a punctual owner must draw no probe");
 // Enough to ask the other taps about a silent shard three times.
 constexpr Duration kTimeToAsk = 600ms;
+// Once a stalled relay has lost its flows.
+constexpr Duration kStallProbeInterval = 200ms;
 
 }  // namespace
 
@@ -39,6 +41,7 @@ void Liveness::handle_timer(Instant now) {
   Instant next = now + kQuiet;
   for (auto& [id, relay] : relays_) {
     if (relay.expected == kNever) {
+      follow_stall(id, relay, now);
       continue;
     }
     const Instant suspect_at = std::max(relay.expected - kProbingTime, relay.heard + kQuiet);
@@ -60,11 +63,20 @@ void Liveness::handle_timer(Instant now) {
   next_timer_ = std::max(next, now + kProbeInterval);
 }
 
+void Liveness::follow_stall(uint16_t id, Relay& relay, Instant now) {
+  if (relay.is_stalled && now - relay.listened < kRelayGone &&
+      now - relay.probed >= kStallProbeInterval) {
+    relay.probed = now;
+    prober_.probe(id, relay.control_port);
+  }
+}
+
 void Liveness::handle_answer(const Answer& answer, Instant now) {
   if (answer.is_listening) {
     Relay& relay = relays_[answer.relay];
     relay.hear(now);
     relay.is_stalled = true;
+    relay.listened = now;
     if (answer.round_trip >= relay.slowest_answer(now)) {
       relay.slowest = answer.round_trip;
       relay.slowest_at = now;
@@ -76,6 +88,7 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
       }
     }
   } else {
+    relays_[answer.relay].listened = {};
     give_up(answer.relay, now);
   }
 }
@@ -109,7 +122,12 @@ void Liveness::count_silences() {
       step > backplane::kSilence ? kRelayGone - std::min(step, kTimeToAsk) : Duration::max();
   for (const uint16_t index : shared_.relays.view()) {
     Peer& shard = shared_.peer(index);
-    const Duration silence = last - std::max(shard.heard, shard.heard_elsewhere);
+    Instant alive = std::max(shard.heard, shard.heard_elsewhere);
+    if (last - alive >= Peer::kLongestStall) {
+      const Relay& relay = relays_[shard.id.node];
+      alive = relay.expected == kNever ? std::max(alive, relay.listened) : alive;
+    }
+    const Duration silence = last - alive;
     const Duration before = std::max(std::min(shard.missed_for, kRelayGone - gap), 0ns);
     shard.missed_for = std::min({before + step, silence, most});
   }

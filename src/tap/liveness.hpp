@@ -9,7 +9,9 @@ namespace refract::tap {
 // Tells a relay that is gone from one that is only slow, which keeps its flows for kLongestStall.
 // When a relay's pings stop, its kernel is asked for a TCP connection to the relay's control port.
 // The kernel accepts for a stalled process and refuses for a dead one; a lost machine says nothing.
-// The answer is not authenticated, so all that it may do is hasten or put off a succession.
+// A stalled relay keeps its tunnels for as long as its kernel answers.
+// The answer is not authenticated, so all that it may do is hasten or put off a succession, and put
+// off another relay's greeting.
 class Liveness {
  public:
   struct Answer {
@@ -46,6 +48,8 @@ class Liveness {
     // since a brief outage of the backplane is likelier than the loss of a machine in mid-stall.
     bool is_stalled = false;
     Instant probed;
+    // When its kernel last accepted a probe.
+    Instant listened;
     // A queue holds up pings and probes alike, but unlike a lost machine it lets the answers
     // through in the end. So the last probe is waited for twice as long as any has lately taken.
     Duration slowest{};
@@ -56,6 +60,7 @@ class Liveness {
   };
 
   void read_shards(Instant now);
+  void follow_stall(uint16_t id, Relay& relay, Instant now);
   void count_silences();
   void give_up(uint16_t relay, Instant now);
 

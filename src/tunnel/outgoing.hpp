@@ -52,6 +52,7 @@ class Outgoing {
   // Held bytes that credit does not cover, and credit that no byte has used.
   [[nodiscard]] size_t uncovered() const { return unsent() - sendable(); }
   [[nodiscard]] size_t spare_credit() const { return credit_ - std::min(credit_, written_); }
+  [[nodiscard]] bool has_gap() const { return acknowledged_.range_count() > (freed_ > 0 ? 1 : 0); }
   [[nodiscard]] uint64_t first_unacknowledged(uint64_t from) const {
     return acknowledged_.first_missing(from);
   }

@@ -7,7 +7,8 @@
 
 namespace refract {
 
-// A relay that is paused or cut off for no longer than this loses no stream.
+// A relay that is cut off for no longer than this loses no stream. One that is only paused is not
+// absent, since its kernel answers the taps.
 inline constexpr Duration kLongestAbsence = 3s;
 // After this long a tap gives the relay's flows to another, whose greeting tells each client.
 inline constexpr Duration kRelayGone = 3300ms;

@@ -104,6 +104,32 @@ TEST_F(ClientTest, ARelayInDoubtIsSoughtByADecoyThatRests) {
   EXPECT_TRUE(echoes(id, "moved"));
 }
 
+TEST_F(ClientTest, ARelayThatWasTakenForDeadStillGetsToDeliverWhatItHadAcknowledged) {
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world_.destination = [&, echo = world_.destination](const auto& tunnel, const auto& event) {
+    relay = relay ? relay : tunnel;
+    echo(tunnel, event);
+  };
+  const StreamId id = open();
+  world_.sites[kFiles].round_trip = world_.sites[kPushes].round_trip = 400ms;
+  client_.write(id, Bytes(2'000'000, 'x'), world_.now());
+  Instant gap_since = kNever;
+  size_t before = 0;
+  ASSERT_TRUE(world_.run(1min, [&] {
+    const bool stands = std::exchange(before, delivered_.size()) == delivered_.size();
+    gap_since = stands && relay->unconsumed(1) > 0 ? std::min(gap_since, world_.now()) : kNever;
+    return gap_since < world_.now() - 100ms;
+  }));
+  const uint64_t received = relay->counters().user_bytes;
+  world_.pause_relay(1min);
+  ASSERT_TRUE(world_.run(5s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
+  client_.close(id, Ending::kReset, world_.now());
+  EXPECT_TRUE(echoes(open(), "elsewhere"));
+  world_.run(2min);
+  EXPECT_GT(delivered_.size(), received);
+  EXPECT_TRUE(relay->settled());
+}
+
 TEST(Client, AtTheDailyCapTheRelayIsToldThoughNoFlowIsUnderWay) {
   World world({site({.download = 600'000})});
   std::shared_ptr<tunnel::Tunnel> relay;

@@ -52,19 +52,29 @@ TEST_F(SeatTest, OnASmallOneLinesPassAndPagesWaitCheaplyAndAreWholeInTheirTurn) 
     pages.push_back(open_page());
   }
   world_.run(10s);
+  EXPECT_FALSE(programs_[pages.back()].ready) << "or it would take the relay's memory";
   const uint64_t before = client_.spent();
   for (int line = 0; line < 30; ++line) {
     EXPECT_TRUE(line_is_echoed(chat_)) << line;
   }
   EXPECT_LT(client_.spent() - before, 150 * 20'000);
   EXPECT_THAT(world_.statuses, testing::ElementsAre(Status::kConnected, Status::kPagesWait));
-  EXPECT_FALSE(programs_[pages.back()].ready) << "or it would take the relay's memory";
 
   tell({Size::kTurn});
   for (const StreamId page : pages) {
     EXPECT_TRUE(world_.run(2min, [&] { return programs_[page].heard.size() == kPage; }));
   }
   EXPECT_EQ(client_.status(), Status::kConnected);
+}
+
+TEST_F(SeatTest, EveryConnectionToOneHostIsAnsweredThoughItsTurnIsFarOff) {
+  tell({Size::kInLine, 3min});
+  std::vector<StreamId> pages(6);
+  std::ranges::generate(pages, [&] { return open_page(); });
+  world_.run(kLongestStall);
+  for (const StreamId page : pages) {
+    EXPECT_TRUE(programs_[page].ready) << page;
+  }
 }
 
 TEST_F(SeatTest, ANewChatGoesAheadOfAPageThatWaits) {

@@ -6,6 +6,7 @@
 #include "io/station/socket_address.hpp"
 #include "io/tap/tcp_prober.hpp"
 #include "tap/fleet_fixture.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::tap::test {
 namespace {
@@ -38,6 +39,13 @@ struct QuietRelay : Fleet {
 
   bool lost_its_flow() { return !received(Kind::kOrphan).empty(); }
 
+  bool lost_its_tunnels() {
+    received(Kind::kTagged);
+    say_hello(tag({kFirstRelay}));
+    run(1ms);
+    return !received(Kind::kTagged).empty();
+  }
+
   std::vector<uint16_t> probed;
   unsigned probes = 0;
 };
@@ -58,6 +66,18 @@ TEST_F(QuietRelay, KeepsItsFlowsForASecondWhileItsKernelAnswers) {
   EXPECT_FALSE(lost_its_flow());
   stay_quiet(100ms, true);
   EXPECT_TRUE(lost_its_flow());
+}
+
+TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledOrLosesPowerInMidStall) {
+  for (const std::optional<bool> answer : {std::optional(false), std::optional<bool>()}) {
+    silent = {kFirstRelay};
+    stay_quiet(3 * kRelayGone, true, 2);
+    EXPECT_FALSE(lost_its_tunnels());
+    stay_quiet(kRelayGone + kSilence, answer);
+    EXPECT_TRUE(lost_its_tunnels());
+    silent = {};
+    run(1s);
+  }
 }
 
 TEST_F(QuietRelay, KeepsThemThoughMostProbesAreLost) {
