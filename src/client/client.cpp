@@ -348,6 +348,12 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
                  : decoys_.is_searching()                            ? kUntriedDecoys
                                                                      : kNone;
   decoys_.record(flow.decoy(), outcome);
+  if (reached_decoy(outcome.progress)) {
+    last_answered_ = std::max(last_answered_, flow.started());
+    if (flow.decoy().bans.note_answer(flow.started()) && planner_.avoid_bursts(now)) {
+      host_.avoids_bursts();
+    }
+  }
   const auto reach = status_of(decoys_.assessment(), met_station_, errands_.bundle(),
                                flows_.station().roots, host_.wall_time());
   if (reach && !decoys_.decoys().empty()) {
@@ -388,6 +394,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
     decoy.last_plain = session ? now : decoy.last_plain;
   }
   if (progress == Progress::kUnreachable) {
+    decoy.bans.note_silence(flow.started(), last_answered_);
     planner_.handle_unreachable(decoy, outcome.verdict == kDown, now);
     if (outcome.verdict != kDown) {
       shortage_.repeat_trial();

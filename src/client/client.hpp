@@ -125,6 +125,8 @@ class Client : private Flow::Listener {
   // When something last waited for the idle budget.
   Instant last_saved_ = Instant::min();
   Instant relay_last_heard_ = Instant::min();
+  // The start of the latest flow that reached its decoy.
+  Instant last_answered_ = Instant::min();
   uint64_t spent_ = 0;
   // It pays for the next bytes, so that spent() never goes back.
   uint64_t overcounted_ = 0;

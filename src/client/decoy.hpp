@@ -5,6 +5,7 @@
 
 #include "client/addresses.hpp"
 #include "client/assessment.hpp"
+#include "client/ban_watch.hpp"
 #include "client/deck.hpp"
 #include "config/bundle.hpp"
 #include "tls/ticket.hpp"
@@ -76,6 +77,7 @@ class Decoy {
   Instant last_heard = Instant::min();
   // When it last answered a tunnel's flow itself.
   Instant last_plain = Instant::min();
+  BanWatch bans;
 
  private:
   static constexpr Duration kGuessedRoundTrip = 90ms;

@@ -64,6 +64,7 @@ void Flows::start(const std::shared_ptr<Decoy>& decoy, Card card, std::shared_pt
                   Instant now) {
   const crypto::Tag tag = tag_for(decoy->endpoint().address, session.get(), now);
   last_started_ = now;
+  decoy->bans.note_start(now);
   if (session) {
     session->last_started = now;
   }

@@ -82,6 +82,8 @@ class Host {
   virtual void status_changed(Status /*status*/) {}
   // Said once, when small talk or pushes first wait for the idle budget.
   virtual void saves_data() {}
+  // The network seems to ban bursts of connections, so flows start further apart from now on.
+  virtual void avoids_bursts() {}
   // What each megabyte of the upload under way takes, if that is a lot.
   virtual void upload_is_costly(double /*megabytes*/) {}
   // With kPagesWait, and whenever the relay changes its estimate.

@@ -135,9 +135,18 @@ void Planner::plan(Instant now) {
   }
 }
 
+bool Planner::avoid_bursts(Instant now) {
+  constexpr Duration kMemory = 6h;
+  return std::exchange(avoids_bursts_until_, now + kMemory) <= now;
+}
+
+Duration Planner::spacing(Instant now) const {
+  return std::max(scheduler_.spacing, now < avoids_bursts_until_ ? BanWatch::kSafeSpacing : 0s);
+}
+
 // If it is too soon, plans again when it is not.
 bool Planner::may_start(Instant now) {
-  const Instant next = parts_.flows.last_started() + scheduler_.spacing;
+  const Instant next = parts_.flows.last_started() + spacing(now);
   if (now < next) {
     replan_by(next);
   }
@@ -186,7 +195,7 @@ void Planner::seek(Instant now) {
           ? std::chrono::round<Duration>(decoy->round_trip() * 6 * hope * hope) + kBusyTick
           : decoy->round_trip() * (4 << pace);
   // Every other turn is left to the tunnels that are in doubt.
-  const Duration turn = parts_.sessions.all().empty() ? 0ns : 2 * scheduler_.spacing;
+  const Duration turn = parts_.sessions.all().empty() ? 0ns : 2 * spacing(now);
   next_seek_ = now + std::max({pause, parts_.decoys.assessment().pause(now), turn}) +
                Duration(parts_.random.below(pause.count() / 4));
 }
@@ -203,6 +212,7 @@ void Planner::seek_afresh(Instant now) {
 
 void Planner::handle_network_change(Instant now) {
   search_budget_.forgive();
+  avoids_bursts_until_ = {};
   seek_by(now);
   replan_by(now);
 }
@@ -316,7 +326,7 @@ void Planner::serve(const std::shared_ptr<Session>& session, Instant now) {
     session->stagger = std::max(pick->decoy->horizon() == UINT64_MAX ? 0s : kBrokenStagger,
                                 session->seat.pause_after(card));
     parts_.flows.start(pick->decoy, std::move(card), session, now);
-    replan_by(now + scheduler_.spacing);
+    replan_by(now + spacing(now));
   }
 }
 

@@ -41,6 +41,8 @@ class Planner {
   void handle_unreachable(const Decoy& decoy, bool is_down, Instant now);
   // A decoy has answered a visit of that many bytes itself.
   void handle_plain_visit(float bytes, Instant now) { search_budget_.spend(bytes, now); }
+  // Until the network changes, or for some hours. False if it did so already.
+  bool avoid_bursts(Instant now);
   void handle_network_change(Instant now);
   // The relay of a tunnel that was given up has spoken, and so takes the client for present.
   void take_leave(const std::shared_ptr<Session>& session, Instant now);
@@ -56,6 +58,7 @@ class Planner {
     bool answer = false;
   };
 
+  [[nodiscard]] Duration spacing(Instant now) const;
   bool may_start(Instant now);
   void seek(Instant now);
   void try_for_room(Instant now);
@@ -82,6 +85,7 @@ class Planner {
   Instant next_plan_;
   Instant next_seek_;
   Instant first_seek_until_;
+  Instant avoids_bursts_until_{};
   // The last try for a tunnel.
   SocketId last_try_ = 0;
   // Whether that, and the one before it, went to a decoy that has served.

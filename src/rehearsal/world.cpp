@@ -23,6 +23,18 @@ constexpr size_t kTagOffset = 11;
 // Taps go on sending hellos to a dead relay for this long.
 constexpr Duration kUnnoticed = 60ms;
 
+bool is_banned(Site& site, Instant now) {
+  if (!site.bans.empty() && now < site.bans.back() + 1min) {
+    return true;
+  }
+  std::erase_if(site.syns, [&](Instant at) { return at < now - 1s; });
+  site.syns.push_back(now);
+  if (site.syns.size() > 3) {
+    site.bans.push_back(now);
+  }
+  return site.syns.size() > 3;
+}
+
 }  // namespace
 
 // What is costly to make of a site, and so is shared between worlds.
@@ -582,6 +594,9 @@ void World::connect(SocketId socket, const Endpoint& decoy) {
                             : sites[site].ipv6 == Site::Ipv6::kNone) {
     agenda.at(now() + (decoy.address.is_v4() ? sites[site].round_trip : 0ms),
               [this, socket] { client_->handle_closed(socket, now()); });
+    return;
+  }
+  if (sites[site].bans_bursts && is_banned(sites[site], now())) {
     return;
   }
   ++sites[site].flows;

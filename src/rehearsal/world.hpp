@@ -44,12 +44,17 @@ struct Site {
   // If not 0, the censor lets each flow bring only so many bytes a second.
   double policed_rate = 0;
 
+  // The censor drops SYNs to it for a minute, from the fourth within a second.
+  bool bans_bursts = false;
+
   // The body of each answer that the decoy itself gives.
   size_t answer_size = 2;
 
   // What has happened to it.
   size_t flows = 0;
   size_t ipv6_dials = 0;
+  std::vector<Instant> syns;
+  std::vector<Instant> bans;
   size_t resumed = 0;
   // What the decoy itself was sent.
   std::string heard;

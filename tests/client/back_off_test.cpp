@@ -111,5 +111,62 @@ TEST_F(BackOffTest, SynsThatWereLostAtTheStartMakeNoDecoySeemFar) {
   EXPECT_LT(load(), 3s);
 }
 
+class Bursts : public BackOffTest {
+ protected:
+  void browse(Duration span) {
+    for (const Instant end = world_.now() + span; world_.now() < end; world_.run(5s)) {
+      load(2min);
+    }
+  }
+
+  [[nodiscard]] size_t bans() const {
+    size_t count = 0;
+    for (const Site& each : world_.sites) {
+      count += each.bans.size();
+    }
+    return count;
+  }
+
+  // Returns as four flows have started within half a second.
+  bool opens_with_a_burst() {
+    const std::vector<Instant>& dials = world_.dial_times;
+    const size_t before = dials.size();
+    for (int count = 0; count < 3; ++count) {
+      client_.open({"blocked.example", 443}, world_.now());
+    }
+    return world_.run(
+        5s, [&] { return dials.size() >= before + 8 && dials.back() - dials.end()[-4] < 500ms; });
+  }
+};
+
+TEST_F(Bursts, AClientThatWasBannedForThemMakesNoMore) {
+  for (Site& each : world_.sites) {
+    each.bans_bursts = true;
+  }
+  browse(3min);
+  const size_t while_learning = bans();
+  for (int page = 0; page < 20; ++page, world_.run(5s)) {
+    EXPECT_LT(load(), 10s);
+  }
+  EXPECT_EQ(bans(), while_learning);
+}
+
+TEST_F(Bursts, TheFirstPageDrawsNoBan) {
+  world_.sites[0].bans_bursts = true;
+  load(10s);
+  KNOWN_BUG(929, { EXPECT_EQ(bans(), 0); });
+}
+
+TEST_F(Bursts, AnOutageOrABlockThatBeginsAtOneIsNoBan) {
+  browse(20s);
+  ASSERT_TRUE(opens_with_a_burst());
+  world_.lose_network(1min, false);
+  world_.run(2min);
+  ASSERT_TRUE(opens_with_a_burst());
+  world_.sites[0].route = Site::Route::kSilent;
+  browse(2min);
+  EXPECT_TRUE(opens_with_a_burst());
+}
+
 }  // namespace
 }  // namespace refract::client

@@ -274,6 +274,13 @@ class Service : private client::Host {
         "may wait up to 40 s. --idle-budget lifts that");
   }
 
+  void avoids_bursts() override {
+    spdlog::info(
+        "avoiding bursts: this network seems to block a site after several connections at once, so "
+        "pages will be slower. On such a network, start with --spacing {}",
+        client::BanWatch::kSafeSpacing / 1ms);
+  }
+
   void upload_is_costly(double megabytes) override {
     spdlog::warn(
         "costly upload: each megabyte that you send now takes about {:.0f} MB of data. "
