@@ -24,6 +24,7 @@ constexpr Duration kLongestFarewell = 1500ms;
 Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Random& random,
                Instant now)
     : host_(host),
+      most_streams_(options.most_streams),
       decoys_(random),
       flows_({host, random, *this}),
       errands_(std::move(bundle), host, decoys_, flows_),
@@ -407,6 +408,7 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {
+  session->tunnel->set_stream_limit(most_streams_);
   sessions_.handle_greeting(flow, std::move(session), now);
   planner_.seek_by(now + kSeekAgain);
   planner_.replan_by(now);

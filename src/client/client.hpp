@@ -13,6 +13,8 @@ struct Options {
   Bytes learned;
   // The bundle of that run, if this one has a newer.
   std::optional<config::Bundle> former;
+  // Further streams wait for room in the tunnel. A relay refuses those beyond its own limit.
+  size_t most_streams = tunnel::Limits{}.streams;
 };
 
 // The client without its sockets and clock: applications' streams in, flows to decoys out.
@@ -107,6 +109,7 @@ class Client : private Flow::Listener {
   void handle_filler(Flow& flow, Instant now) override;
 
   Host& host_;
+  size_t most_streams_;
   WorkingSet decoys_;
   Flows flows_;
   Streams streams_;

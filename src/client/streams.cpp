@@ -157,7 +157,7 @@ void Streams::make_room(Session& session, Instant now) {
   }
   const bool are_to_blame =
       std::exchange(session.met_limit, false) && stalled.size() >= kEnoughToBlame;
-  const size_t most = tunnel::uncrowded(are_to_blame ? live : Session::kLimits.streams);
+  const size_t most = tunnel::uncrowded(are_to_blame ? live : session.tunnel->stream_limit());
   std::ranges::sort(stalled);
   for (auto next = stalled.begin(); next != stalled.end() && live > most; ++next, --live) {
     fail(next->second, tunnel::Ending::kOverLimit);
