@@ -13,4 +13,4 @@ A new key at every export of a silent node would be simpler. It lost because a s
 
 **Cost.** A node that is down while it gets a new id or address takes no orders until it is exported again.
 
-**Test.** `tests/operator/test_in_force.py`: `test_a_replacement_does_not_get_a_stolen_nodes_key`, `test_a_restore_does_not_bring_back_a_node_key_that_was_replaced`. [Bug 1150](bug-1150-a-removed-node-comes-back.md) is what remains.
+**Test.** `tests/operator/test_in_force.py`: `test_a_replacement_does_not_get_a_stolen_nodes_key`, `test_a_restore_does_not_bring_back_a_node_key_that_was_replaced`.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from lab.runtime import wait_until
-from running_station import Operator
+from running_station import Operator, list_anew
 from test_refractctl import files
 
 RELAY = '\n[[relay]]\nname = "spare"\nid = {}\naddress = "127.0.0.{}"\n'
@@ -111,14 +111,46 @@ def test_a_site_that_is_removed_by_hand_is_taken_from_the_surveys(ctl: Operator)
     assert "news.example" not in ctl.handed_out() and not record.exists()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1150")
 def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator) -> None:
     ctl("relay", "add", "spare", "--address", "127.0.0.20")
     in_editor = ctl.fleet.read_text()
     ctl("relay", "remove", "spare")
     ctl.fleet.write_text(in_editor)
-    ctl.run("apply")
+    assert "may be a removed node's" in ctl("apply", ok=False)
     assert "spare" not in (ctl.root / "tap0/peers.txt").read_text()
+    ctl("relay", "remove", "spare")
+
+
+@pytest.mark.parametrize("relay", ["behind", "apart", pytest.param(
+    "apart, as is the folder", marks=pytest.mark.xfail(strict=True, reason="bug 1156"))])
+def test_recover_from_does_not_undo_what_shut_a_thief_out(ctl: Operator, relay: str) -> None:
+    ctl("apply")
+    ctl("stop")
+    ctl("relay", "add", "stolen", "--address", "127.0.0.20")
+    ctl.back_up()
+    with ctl.not_reaching("relay0"):
+        for words in (["relay", "remove", "stolen"], ["key", "replace-backplane"]):
+            ctl(*words, ok=False)
+        list_anew(ctl, ctl.decoys()[0], 1, ok=False)
+    key = (ctl.root / "tap0/keys/backplane.key").read_text()
+    ctl.restore()
+    if relay != "behind":
+        with ctl.not_reaching("tap0"):
+            ctl("set", "limits", "streams_per_tunnel", "77", ok=False)
+    if relay == "apart":
+        ctl.restore()
+    ctl("recover", "--from=relay0")
+    ctl("apply")
+    for node in ("tap0", "relay0"):
+        assert (ctl.root / node / "keys/backplane.key").read_text() == key
+        assert "stolen" not in (ctl.root / node / "peers.txt").read_text()
+
+
+def test_a_relay_that_only_the_other_folder_lists_is_not_given_up_unasked(ctl: Operator) -> None:
+    ctl.give_up_relays_branch(["relay", "add", "theirs", "--address", "127.0.0.20"], ["bundle"])
+    with ctl.not_reaching("relay0"):
+        assert "--give-up theirs" in ctl("apply", ok=False)
+    ctl("apply", "--give-up", "theirs")
 
 
 @pytest.mark.parametrize("command", [["apply"], ["export", "east", "../out"]])

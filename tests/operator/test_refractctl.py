@@ -458,6 +458,20 @@ def test_a_decoy_list_names_the_line_of_what_it_would_lose(ctl, learned, tmp_pat
         assert "list:2: " in said and more in said
 
 
+@pytest.mark.parametrize("first", ["check", "bundle"])
+def test_a_new_persona_needs_new_profiles_of_http_1_too(ctl, learned, first: str) -> None:
+    ctl("decoy", "add", "files.example", "--address=192.0.2.2", "--profile", learned["files"])
+    ctl(first)
+    assert "needs a new profile" in ctl("set", "station", "persona", "chromium", ok=False)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1157")
+def test_curls_visits_in_http_1_are_not_listed_for_chromium(ctl, learned) -> None:
+    ctl("set", "station", "persona", "chromium")
+    ctl("decoy", "add", "files.example", "--address=192.0.2.2", "--profile", learned["files"],
+        ok=False)
+
+
 def test_what_would_expose_users_is_not_signed(ctl, listed, learned, tmp_path):
     ctl("decoy", "remove", "files.example")
     before = files(tmp_path)

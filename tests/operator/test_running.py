@@ -157,3 +157,10 @@ def test_a_folder_that_cannot_be_locked_is_not_written_but_holds_up_no_stop(ctl,
     for node in ("tap0", "relay0"):
         fleet = (ctl.root / node / "fleet.toml").read_text()
         assert ("handoffs = false" in fleet) == (command == "stop")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1051")
+def test_a_node_that_cannot_write_takes_a_stop(ctl: Operator) -> None:
+    ctl("apply")
+    (ctl.root / "tap0").chmod(0o555)
+    assert "tap0 was not stopped" not in ctl.run("stop").stderr

@@ -230,6 +230,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
   check_new_addresses(files, fleet, change.last, change.nodes);
+  require_profiles_of_persona(files, change, fleet, relearned);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
   forget_removed_sites(change.in_force, fleet, changed);
   revoke_node_keys(files, change.in_force, fleet, changed);

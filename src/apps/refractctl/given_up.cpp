@@ -260,7 +260,13 @@ void strike_off_heard(const std::vector<Holding>& nodes, State& state) {
 }  // namespace
 
 void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state) {
-  for (const config::Relay& relay : fleet.relays) {
+  std::vector<config::Relay> relays = fleet.relays;
+  for (const Holding& held : nodes) {
+    if (held.fleet && state.given_up.contains(held.state)) {
+      std::ranges::copy(held.fleet->relays, std::back_inserter(relays));
+    }
+  }
+  for (const config::Relay& relay : relays) {
     state.unheard.try_emplace(relay.name);
   }
   strike_off_heard(nodes, state);

@@ -11,7 +11,8 @@
 
 namespace refract::ctl {
 
-// Notes in `state` which relays of `fleet` hold a state that it has given up, or did not say.
+// Notes in `state` which relays, of `fleet` or of another branch, hold a state that it has given
+// up, or did not say.
 void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes, State& state);
 
 // Adds to `text` and `files` the decoys, addresses, profiles and opt-outs of each relay whose state

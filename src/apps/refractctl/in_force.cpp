@@ -1,6 +1,7 @@
 #include "apps/refractctl/in_force.hpp"
 
 #include "apps/refractctl/decoys.hpp"
+#include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -103,6 +104,23 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
   }
 }
 
+// A peer key follows from a name and an id, so an old id can let a removed node in again.
+void require_new_ids(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
+  const unsigned last = change.last.last_id;
+  // A change that was killed may have counted its own node's id.
+  const config::Fleet& saved =
+      change.last.describes(io::read_text(files.fleet_path())) ? change.fleet : change.in_force;
+  for (const config::Node& node : proposed.nodes()) {
+    if (node.id <= last && last < config::kMaxNodeId && !find_node(saved, node.name) &&
+        !change.last.unheard.contains(node.name)) {
+      throw Error(
+          "{0} is not in the station, and its id {1} may be a removed node's; take it out of {2}, "
+          "or give it id {3} if it is new",
+          node.name, node.id, FleetFiles::kFleetName, last + 1);
+    }
+  }
+}
+
 bool is_same_machine(const FleetFiles& files, const std::optional<config::Node>& was,
                      const config::Node& now) {
   return (was && was->id == now.id && was->address == now.address) ||
@@ -154,11 +172,35 @@ void hold_new_taps_back(const FleetFiles& files, const Change& change, config::F
 
 void require_safe(const FleetFiles& files, const Change& change, const config::Fleet& proposed) {
   require_same_names(files, change, proposed);
+  require_new_ids(files, change, proposed);
   require_drained_to_leave(files, change, proposed);
   require_drained_to_move(files, change, proposed);
   for (const std::string& host : lost_opt_outs(change.in_force, proposed)) {
     if (host != change.removes) {
       throw Error("{0} has opted out, and only `refractctl decoy remove {0}` ends that", host);
+    }
+  }
+}
+
+void require_profiles_of_persona(const FleetFiles& files, const Change& change,
+                                 const config::Fleet& proposed,
+                                 const std::set<std::string>& relearned) {
+  const std::string persona = persona_of(files, proposed);
+  if (io::content_hash(persona) == change.last.persona) {
+    return;
+  }
+  // A captured persona may have been replaced within its file.
+  const std::optional<config::Bundle> bundle = published(files);
+  const tls::Persona* builtin = tls::builtin_persona(change.in_force.persona);
+  const tls::Persona now = tls::load_persona(persona);
+  const tls::Persona was = bundle               ? tls::load_persona(bundle->persona)
+                           : builtin != nullptr ? *builtin
+                                                : now;
+  for (const config::Decoy& site : proposed.decoys) {
+    if (was.is_browser() != now.is_browser() && change.last.profiles.contains(site.name) &&
+        !relearned.contains(site.name)) {
+      throw Error("{} was listed for the persona {}, and needs a new profile for {}", site.name,
+                  was.name, now.name);
     }
   }
 }

@@ -259,6 +259,63 @@ bool outrank_folder(const FleetFiles& files, State& state) {
   return state.serial != before;
 }
 
+// What shuts a thief out is never given up. This repeats in `found` the removals of nodes and the
+// new backplane key that lie between an `earlier` state and a `later` one.
+void keep_revocations(const FleetFiles& files, const Nodes& nodes, const State& earlier,
+                      const State& later, Found& found) {
+  const auto file_of = [&](const State& state, const std::string& name) {
+    const auto content = find_file(files, nodes, name, state.files.at(name));
+    if (!content) {
+      throw Error(
+          "nothing was changed: a {} that may shut a stolen node out is neither here nor on a node "
+          "that answers",
+          name);
+    }
+    return *content;
+  };
+  const auto fleet_of = [&](const State& state) {
+    return config::parse_fleet(file_of(state, FleetFiles::kFleetName), FleetFiles::kFleetName);
+  };
+  const config::Fleet chosen = found.fleet();
+  const std::vector<config::Node> listed = chosen.nodes();
+  const std::vector<config::Node> staying = fleet_of(later).nodes();
+  config::FleetText text(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
+  for (const config::Node& was : fleet_of(earlier).nodes()) {
+    const auto is_it = [&](const config::Node& node) {
+      return node.name == was.name && node.id == was.id;
+    };
+    if (std::ranges::any_of(listed, is_it) && std::ranges::none_of(staying, is_it)) {
+      text.remove(chosen.is_relay(was) ? "relay" : "tap", was.name);
+      found.files[FleetFiles::kFleetName] = text.text();
+      found.state.files[FleetFiles::kFleetName] =
+          io::content_hash(with_handoffs(text.text(), true));
+      fmt::print("{} with id {} stays removed.\n", was.name, was.id);
+    }
+  }
+  if (const std::string key = FleetFiles::key_file("backplane");
+      found.state.files.at(key) == earlier.files.at(key)) {
+    found.files[key] = file_of(later, key);
+    found.state.files[key] = later.files.at(key);
+  }
+}
+
+// Where a branch began is known only if that was the chosen state, or this folder's.
+void keep_revocations(const FleetFiles& files, const Nodes& nodes, const States& states,
+                      Found& found) {
+  std::vector<State> starts{found.state};
+  if (const auto own = own_state(files);
+      own && own->describes(files.read(kSentName).value_or(""))) {
+    starts.push_back(*own);
+  }
+  for (const State& earlier : starts) {
+    for (const auto& [node, later] : states) {
+      if (found.state.given_up.contains(later.id) && later.follows(earlier.id)) {
+        keep_revocations(files, nodes, earlier, later, found);
+      }
+    }
+  }
+}
+
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
 Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& from) {
   const auto is_named = [&](const Holding& held) { return held.node.name == from; };
@@ -286,6 +343,7 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   }
   found.parent = found.state;
   if (imposes) {
+    keep_revocations(files, nodes, states, found);
     note_unheard(found.fleet(), nodes, found.state);
   }
   const bool is_outranked = outrank_folder(files, found.state);
@@ -319,7 +377,8 @@ void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found
   for (const Holding& held : nodes) {
     config::Fleet running = held.fleet.value_or(saved);
     running.handoffs = saved.handoffs;
-    if (held.state != found.parent.id || running == saved) {
+    if (held.state != found.parent.id || running == saved ||
+        found.parent.describes(held.fleet_text)) {
       continue;
     }
     if (running == own) {

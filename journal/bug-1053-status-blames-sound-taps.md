@@ -1,4 +1,4 @@
-# Bug 1153: `status` advised removing a sound tap
+# Bug 1053: `status` advised removing a sound tap
 
 **Found** by a tester (a model), on the programs of 0.5.0.
 
