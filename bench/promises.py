@@ -31,7 +31,7 @@ _FAILED_BEFORE = [
     ("stalls", 335818, 1), ("taps", 335819, 1), ("loss-1", 335820, 1), ("loss-2", 335821, 1),
     ("busy-profiles", 335822, 1), (OVERLAPPING, 335824, 1), ("one-tap", 335830, 1),
     (OVERLAPPING, 335825, 1), ("pairs", 335832, 1), ("changes", 335833, 1), ("skew", 335835, 1),
-    ("taps", 60417, 1), (OVERLAPPING, 60418, 1),
+    *((part, seed, 1) for part in ("taps", OVERLAPPING) for seed in (60417, 60418)),
     # Whole checks, of which it was not recorded which parts failed.
     *((part, seed, 1) for first in (814207, 260553, 947118)
       for seed, part in enumerate(_WHOLE_CHECK, first)),

@@ -25,6 +25,17 @@ Of P1, P3 and handoffs beside a silent tap, any two can hold. Leases gave up P3,
 
 A silent tap stops its group's handoffs until it returns or is removed ([bug 121](bug-121-slow-tap-stops-handoffs.md)), where leases had them back in 2 s. Open streams wait meanwhile, and new ones fail.
 
+One of five taps was cut off in a lab with four clients: two with an open chat, one that kept trying for pages, and an idle one. These are the seconds from the cure to their next answer, in one run each.
+
+| Outage | Cure | Chats | Pages |
+|---|---|---|---|
+| About 20 s, at 4b79ae83 | It returns | 1.4; 1.5 | 2.6; 1.1 |
+| | `tap remove` | 2.4; 1.3 | 2.1; 1.2 |
+| About 100 s, at 99b2ebf8 | It returns | 6.1; 21.7 | 3.8; 1.5 |
+| | `tap remove` | 18.4; 14.9 | 1.7; 1.8 |
+
+The aim was 5 s, which chats miss after a long outage. By reading, that is because a client then keeps its probes within the idle budget.
+
 ## What stayed
 
 - A tap that starts empty still holds back connections that it has not seen begin (bug 33). Its notes fear only earlier connections, so they have lost a field.
@@ -41,3 +52,28 @@ No relay of 0.5.0 can leave out a tap that no longer fences, in whatever order n
 3. Its pongs have zero where 0.5.0 reads "needs a lease", and no old tap gives its word against such a peer.
 
 So an operator who leaves leases on loses service until they are off, and nothing else.
+
+Both were tried on three taps and two relays of 0.5.0 that held leases. After the new `refractctl apply`, the relays and then the taps were replaced in turn. A page loaded after each step, and a chat outlived all three taps' upgrades.
+With `apply` left out and one tap upgraded first, that tap was not ready. Cut off, it was left out by no relay, and no flow was taken over. `apply` then brought service back.
+
+## The promise check without leases
+
+These ran at 99b2ebf8 on a busy machine, with 13 clients. None had a leak on a tapped route, a harmed ordinary flow or a wrong byte.
+
+| Part and seed | Cores | Cases |
+|---|---|---|
+| `taps`, 60417 | 4 | 2 `silent_cut`, 3 `long_wait` |
+| `overlapping`, 60418 | 4 | 1 `long_wait` |
+| `taps`, 60418 | 2 | 4 `long_wait`, not read |
+| `overlapping`, 60417 | 2 | 20 `died_without_cause`, 2 `unwatched`, 28 `lost`, 470 `broken_fallback`, 2,070 `silent_cut`, 21 `long_wait` |
+
+The cases of the first two are bug 314. The `long_wait` were slow uploads of the user with one decoy. The `silent_cut` were downloads of a user whose only working decoy was `photos`, which carried 3 KB of each in 300 s; that client said `no room`.
+
+The last lab was starved, so that faults meant for a second lasted for 5 to 28 s. It has not been run again on enough cores.
+
+| Case | Cause |
+|---|---|
+| `died_without_cause` | In 18, the owner crashed while the gate's daemon was down for 7 s or more, so nobody offered the orphan in time. The clause `no-successor` says so, but the lab's judge grants it only for a cut between one tap and one relay. Two were not read to the end. |
+| `unwatched` | The lab records a cut at the time when it asks for it. The tap's capture shows that this one began 0.55 s later, which was 0.2 s after both tags. Watches are not captured. |
+| `lost` | 13 were read. Each one's relay had been cut off for over 7 s, which a client takes for a crash. |
+| The others | Not traced. 447 of the `broken_fallback` had no packet lost or added. |
