@@ -113,6 +113,8 @@ class alignas(kCacheLine) Flow final : private Timed {
   struct TimeWait {
     std::unique_ptr<Voice> voice;
     Instant deadline;
+    // So long the gate passes the answers of a socket in TIME-WAIT.
+    Instant leased_until;
     // The client may not know of the end.
     bool is_unsure = false;
   };
@@ -160,6 +162,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   void resume(Instant now);
   void give_up(Outcome outcome, Instant now);
   void close(Instant now);
+  bool prolong(TimeWait& wait, Instant now);
   void release(Instant now);
   void disown(Instant now);
   void forget();

@@ -90,6 +90,7 @@ class Connection final : private Socket::Output {
   // After ended(): nothing is left to send and TIME-WAIT is over. From then on the connection
   // answers as a port with no socket does, and can be dropped.
   [[nodiscard]] bool is_gone() const { return socket().is_gone() && !has_waiting_packets(); }
+  [[nodiscard]] Instant time_wait_end() const { return socket().time_wait_end(); }
   [[nodiscard]] Seq next_from_client() const { return socket().next_from_client(); }
   // Past the client's FIN, once that has come.
   [[nodiscard]] std::optional<Seq> client_end() const;

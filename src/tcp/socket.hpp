@@ -90,6 +90,9 @@ class Socket final : private Transmitter {
     return client_seq(receiver_.received() + stub_has_fin_);
   }
   [[nodiscard]] bool is_gone() const { return state_ == State::kClosed; }
+  [[nodiscard]] Instant time_wait_end() const {
+    return state_ == State::kTimeWait ? state_deadline_ : Instant::min();
+  }
   [[nodiscard]] std::optional<Ending> ending() const { return ending_; }
   [[nodiscard]] int64_t client_offset(Seq seq) const {
     return receiver_.received() + (seq - client_seq(receiver_.received()));

@@ -288,6 +288,10 @@ void Socket::handle_at_stub(const Sighting& segment, Range range) {
     } else if (!stale && range.start == next && range.size() == 0) {
       keep_stamp();
     } else {
+      // RFC 9293 section 3.10.7.4: a repeated FIN starts the wait again.
+      if (header.has(kFin) && header.has(kAck) && !header.has(kRst)) {
+        enter(State::kTimeWait);
+      }
       rebuke();
     }
     return;

@@ -39,7 +39,7 @@ constexpr size_t kFlowsPerSpareFlow = 4;
 constexpr size_t kFlowsPerSlowHandshake = 8;
 // A silent tunnel holds its place for over a third of the time for which it is kept.
 constexpr size_t kTunnelsPerPlace = 3;
-// Entries outlast their flows by ten seconds, but are small by then.
+// Entries outlast their flows by ten seconds, or by a TIME-WAIT, but are small by then.
 constexpr size_t kEntriesPerFlow = 3;
 constexpr size_t kSourceBuckets = 1 << 14;
 

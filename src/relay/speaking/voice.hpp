@@ -92,6 +92,8 @@ class Voice final : private tcp::Host {
   [[nodiscard]] backplane::Release::Remains remains_of_client() const;
   [[nodiscard]] std::optional<tcp::Seq> client_end() const { return connection_.client_end(); }
   [[nodiscard]] bool was_reset() const { return ending_ == tcp::Ending::kReset; }
+  // In the past, unless the socket is in TIME-WAIT.
+  [[nodiscard]] Instant time_wait_end() const { return connection_.time_wait_end(); }
   // When the last packet of the connection's close has left; kNever while it is open.
   [[nodiscard]] Instant closed_at() const { return closed_at_; }
 

@@ -86,7 +86,7 @@ inline constexpr Duration kLongestQueue = 200ms;
 inline constexpr Duration kCollectInterval = 1ms;
 inline constexpr Duration kHoldLease = 20ms;
 
-// Closed flows. For so long after its Release, an owner's TCP still answers the client.
+// Closed flows. For so long at least after its Release, an owner's TCP still answers the client.
 inline constexpr Duration kTimeWait = 10s;
 // How long an entry outlives the decoy's last packet, once the decoy has been sent a RST.
 inline constexpr Duration kLinger = 10s;
