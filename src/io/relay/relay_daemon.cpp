@@ -159,7 +159,14 @@ class NatWatch {
   std::optional<std::string> cause_;
 };
 
-std::optional<std::string> trouble(const relay::Stats& stats) {
+std::optional<std::string> trouble(const Shards& shards) {
+  for (size_t index = 0; index < shards.size(); ++index) {
+    // By then the taps have given its flows to others, or ended them.
+    if (const Duration age = shards[index]->age_of_stats(); age > backplane::kOrphanLife) {
+      return fmt::format("shard {} has stood still for {} s; restart the relay", index, age / 1s);
+    }
+  }
+  const relay::Stats stats = total(shards);
   if (stats.is_cut_off) {
     return "no tap answers in time";
   }
@@ -285,7 +292,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
         report(published.load()->catalogue(), metrics);
       },
       [&]() -> std::optional<std::string> {
-        for (const auto& cause : {nat.cause(), daemon.trouble(), trouble(total(shards))}) {
+        for (const auto& cause : {nat.cause(), daemon.trouble(), trouble(shards)}) {
           if (cause) {
             return cause;
           }
