@@ -105,7 +105,8 @@ struct Egress {
 };
 
 struct Limits {
-  unsigned streams_per_tunnel = 512;
+  // What a client in whole-device mode may open.
+  unsigned streams_per_tunnel = 2560;
   unsigned kilobytes_per_tunnel = 16'384;
   unsigned kilobits_per_second_per_tunnel = 1'000'000;
   // Per IPv4 address or IPv6 /64 on one relay. A carrier's NAT puts thousands behind one.

@@ -1,12 +1,13 @@
 """Programs with no proxy setting, through refract-device and a real station."""
 
 import os
+import resource
 import select
 import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 from test_datagrams import carry
@@ -29,7 +30,7 @@ COULD_NOT_CONNECT = 7
 
 @pytest.fixture(scope="module")
 def lab():
-    with session.running("whole", Options(taps=1, relays=1, clients=6)) as running:
+    with session.running("whole", Options(taps=1, relays=1, clients=7)) as running:
         yield running
 
 
@@ -220,6 +221,25 @@ def test_the_block_outlives_a_reload_of_the_firewall_and_a_new_gateway_is_no_dev
         ask_a_link_local_server()
     lab.output(host, [SCRIPT, "down"])
     ask_a_link_local_server()
+
+
+def test_the_device_holds_as_many_connections_as_it_should_and_refuses_the_next(lab, folder):
+    host, site = lab.plan.clients[6], (lab.plan.origin.ipv4, 8002)
+    resource.setrlimit(resource.RLIMIT_NOFILE, [
+        max(limit, 8192) for limit in resource.getrlimit(resource.RLIMIT_NOFILE)])
+    remove_proxy(lab, host)
+    start(lab, host, folder, "crowded")
+    with ExitStack() as held, ThreadPoolExecutor(256) as pool:
+        def dial(_):
+            with lab.inside(host):
+                return held.enter_context(socket.create_connection(site, PATIENCE))
+
+        with lab.inside("origin"):
+            held.enter_context(socket.create_server(site, backlog=4096))
+        assert len(list(pool.map(dial, range(2048)))) == 2048
+        with pytest.raises(ConnectionRefusedError):
+            dial(None)
+    lab.stop(host, "crowded")
 
 
 def test_an_unprivileged_client_is_sent_its_device(lab, folder):

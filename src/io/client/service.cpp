@@ -117,7 +117,9 @@ class Service : private client::Host {
         spending_(state.read(Note::kSpent), settings.daily_cap),
         through_device_(settings.tun ? std::min(kMostThroughDevice, descriptors_for_programs() / 3)
                                      : 0),
-        core_(bundle, {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former},
+        core_(bundle,
+              {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former,
+               tunnel::Limits{}.streams + through_device_},
               *this, random_, now()),
         loop_(io_, core_, settings.direct, *descriptors_) {
     for (const int signal : os::stop_signals()) {
