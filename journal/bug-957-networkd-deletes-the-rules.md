@@ -6,6 +6,6 @@
 
 **Fix.** They have that protocol, and the [keeper](bug-951-down-resets-in-the-clear.md) restores what others delete.
 
-**Cost.** Our rules are now known by their priorities. The keeper runs some 25 short commands at each change of the network, and every 20 s.
+**Cost.** Our rules are now known by their priorities. The keeper runs some 25 short commands at each change of the network, and every 20 s. Idle and with no client, that took 0.3 s of processor time in 42 s.
 
 **Tests.** `test_every_rule_has_the_protocol_that_networkd_spares`, `test_what_another_program_takes_away_is_put_back`.
