@@ -100,6 +100,11 @@ def test_programs_work_and_only_flows_to_decoys_leave(lab, folder, index):
 
     remove_proxy(lab, host)
     (network.ETC / lab.namespace(host) / "hosts").write_text("127.0.0.1 localhost\n")
+    # Late packets of the proxy's flows would draw resets, which the filter drops and counts.
+    lab.output(host, ["sh", "-ec", """
+        echo 10000 29999 >/proc/sys/net/ipv4/ip_local_port_range
+        nft 'table inet former { chain input { type filter hook input priority 0
+             iifname eth0 tcp dport >= 30000 drop; }; }'"""])
     before = settings_of(lab, host)
     client = start(lab, host, folder, "first")
     wire = Recorder(lab, host, folder / "wire.pcap", 128)
