@@ -3,9 +3,20 @@
 #include <algorithm>
 #include <utility>
 
+#include "config/bundle.hpp"
 #include "crypto/key.hpp"
 
 namespace refract::config {
+
+bool BundleRoom::takes(ByteView starter) {
+  // A letter holds five bits. The rest is for the persona, the roots, addresses and opt-outs.
+  constexpr size_t kRoom = kMaxBundleText / 8 * 5 - (256 << 10);
+  // With no decoy it would serve nobody, so signing is left to refuse a first that is too large.
+  const bool fits = asked_ == 0 || (!is_closed() && bytes_ + starter.size() <= kRoom);
+  ++asked_;
+  bytes_ += fits ? starter.size() : 0;
+  return fits;
+}
 
 std::vector<IpAddress> few_of(const std::vector<IpAddress>& addresses) {
   std::vector<IpAddress> kept;

@@ -16,6 +16,18 @@ inline constexpr size_t kMaxStarters = 48;
 inline constexpr size_t kMaxListings = 256;
 inline constexpr size_t kMaxListedAddresses = 8;
 
+// Says which decoys a bundle holds: those of the first that it has room for. The publisher and the
+// relays both ask about the fleet's decoys in their order, so that relays list just the others.
+class BundleRoom {
+ public:
+  [[nodiscard]] bool is_closed() const { return asked_ >= kMaxStarters; }
+  bool takes(ByteView starter);
+
+ private:
+  size_t asked_ = 0;
+  size_t bytes_ = 0;
+};
+
 // Enough to choose a decoy by, and to ask for its profile.
 struct Listing {
   std::string name;

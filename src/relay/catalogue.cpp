@@ -83,7 +83,7 @@ void Catalogue::add_decoy(const config::Decoy& decoy, Bytes stored_profile,
     size_t& known = by_address_.try_emplace({address, decoy.port}, index).first->second;
     known = decoy.max_flows < decoys_[known].listed.max_flows ? index : known;
   }
-  if (index >= config::kMaxStarters) {
+  if (!bundle_.takes(added.script->stored_starter)) {
     const crypto::Key place = crypto::hash(as_bytes(decoy.name));
     ring_[Reader(place).u64()] = listing_of(decoys_.back());
   }

@@ -83,6 +83,7 @@ class Catalogue {
   absl::flat_hash_map<ByteArray<32>, std::shared_ptr<const Script>> scripts_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<const cover::Share>> shares_;
   absl::flat_hash_map<ByteArray<32>, std::shared_ptr<cover::Dealer::Batch>> batches_;
+  config::BundleRoom bundle_;
   absl::btree_map<uint64_t, config::Listing> ring_;
 };
 

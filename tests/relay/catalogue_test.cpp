@@ -44,6 +44,26 @@ TEST(Catalogue, PartsAreBoundedAndTogetherHoldAllButTheStarters) {
   EXPECT_TRUE(catalogue_of(config::kMaxStarters).part(0).empty());
 }
 
+TEST(Catalogue, ItListsTheFirstDecoysThatABundleHasNoRoomFor) {
+  crypto::Random random(1);
+  cover::Profile large = cover::Profile::parse(Rig::stored_profile());
+  for (std::string& text : large.texts) {
+    Bytes noise(400'000 / large.texts.size());
+    random.fill(noise);
+    text += to_hex(noise);
+  }
+  const Bytes stored = large.store();
+  Catalogue catalogue;
+  for (uint32_t i = 0; i < config::kMaxStarters; ++i) {
+    const IpAddress own = IpAddress::from_bytes(Writer().u32(0xc6130000 + i).view());
+    catalogue.add_decoy({.name = std::to_string(i), .addresses = {own}},
+                        i < 47 ? stored : Rig::stored_profile(), nullptr);
+  }
+  const std::set<std::string> names = names_at(catalogue, 0);
+  EXPECT_TRUE(names.contains("46"));
+  EXPECT_FALSE(names.contains("0") || names.contains("47"));
+}
+
 TEST(Catalogue, OneSiteMoreChangesOneListingAtMostAndParsesNothingAgain) {
   const Catalogue before = catalogue_of(600);
   const Catalogue after = catalogue_of(601, &before);

@@ -106,6 +106,7 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
     sound.insert(mark);
     return !known.contains(mark);
   };
+  config::BundleRoom room;
   for (const config::Decoy& decoy : fleet.decoys) {
     for (const std::string& name : decoy.earlier_profiles) {
       if (const Stored earlier = read_profile(files, decoy, name);
@@ -115,17 +116,16 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
     }
     const Stored stored = read_profile(files, decoy, decoy.profile);
     const bool is_unjudged = is_new(mark_of(stored.content, decoy, bundle.persona));
-    const bool is_starter = bundle.decoys.size() < config::kMaxStarters;
-    if (!is_unjudged && !is_starter) {
+    if (!is_unjudged && room.is_closed()) {
       continue;
     }
     const cover::Profile profile = parse_profile(stored, decoy);
     if (const auto flaw = is_unjudged ? flaw_of(profile, persona) : std::nullopt) {
       throw Error("{}: {} cannot be listed: {}", stored.path.string(), decoy.name, *flaw);
     }
-    if (is_starter) {
-      bundle.decoys.push_back(
-          {decoy.name, decoy.addresses, decoy.port, cover::starter_profile(profile)});
+    if (Bytes starter = room.is_closed() ? Bytes() : cover::starter_profile(profile);
+        room.takes(starter)) {
+      bundle.decoys.push_back({decoy.name, decoy.addresses, decoy.port, std::move(starter)});
     }
   }
   return bundle;
