@@ -79,6 +79,7 @@ std::optional<io::Sending> check_addresses(const Examiner& examiner, const Optio
   const std::vector<IpAddress> addresses = addresses_to_check(options);
   size_t without_df = 0;
   std::optional<io::Sending> named;
+  std::vector<std::pair<Endpoint, tcp::Control>> passed;
   for (const IpAddress& address : addresses) {
     const Endpoint server{address, options.port};
     const io::Probe probe = examiner.probe(options.host, server);
@@ -89,9 +90,11 @@ std::optional<io::Sending> check_addresses(const Examiner& examiner, const Optio
     if (std::ranges::all_of(judged, &Finding::fine)) {
       const io::Sending sending = try_address(examiner.files, examiner.site(options.host, server));
       findings.note(sending.kind == io::Sending::Kind::kNamed, server.to_string(), sending.text);
-      if (sending.kind == io::Sending::Kind::kNamed &&
-          std::exchange(named, sending).value_or(sending).control != sending.control) {
-        findings.note(false, options.host, kMixedControls);
+      if (sending.kind == io::Sending::Kind::kNamed) {
+        passed.emplace_back(server, sending.control);
+        if (std::exchange(named, sending).value_or(sending).control != sending.control) {
+          findings.note(false, options.host, kMixedControls);
+        }
       }
     }
     if (probe.may_fragment) {
@@ -101,6 +104,10 @@ std::optional<io::Sending> check_addresses(const Examiner& examiner, const Optio
   }
   if (without_df == addresses.size()) {
     findings.note(false, options.host, "none of these addresses sets the DF bit");
+    return named;
+  }
+  for (const auto& [server, control] : passed) {
+    note_pass(examiner.files, options.host, server, control);
   }
   return named;
 }

@@ -28,6 +28,7 @@ constexpr size_t kSamples = 9;
 constexpr std::chrono::days kLongestLife{30};
 // What looks like a passing state and outlasts a weekend is the site.
 constexpr std::chrono::days kLongestDoubt{3};
+constexpr std::string_view kByPagesOf = "it can be learned only by pages of ";
 
 // What the site serves just now may not be the site.
 struct Passing : Error {
@@ -189,30 +190,6 @@ void probe_into(cover::Profile& profile, const io::Site& site, const io::Sending
   profile.vetting.probed = true;
 }
 
-struct Checked : io::Probe {
-  io::Sending sending;
-};
-
-// Throws Error if the address fails a check, and io::Unfit if its users would stand out.
-Checked check(const Examiner& examiner, const std::string& host, const Endpoint& server,
-              double relay_ms) {
-  const io::Probe probe = examiner.probe(host, server);
-  for (const Finding& finding : examiner.judge(probe, relay_ms)) {
-    if (!finding.fine) {
-      throw Error("at {}, {}", server.address.to_string(), finding.text);
-    }
-  }
-  const io::Sending sending = try_address(examiner.files, examiner.site(host, server));
-  const std::string text = fmt::format("at {}, {}", server.address.to_string(), sending.text);
-  if (sending.kind == io::Sending::Kind::kOther) {
-    throw io::Unfit("{}", text);
-  }
-  if (sending.kind == io::Sending::Kind::kUnknown) {
-    throw Error("{}", text);
-  }
-  return {probe, sending};
-}
-
 using Passed = std::map<IpAddress, Checked>;
 
 // The way from here is not the users' way. So a site that they have needs one address that
@@ -223,7 +200,8 @@ Passed check_all(const Examiner& examiner, const std::string& host,
   Passed passed;
   for (const IpAddress& address : addresses) {
     try {
-      const Checked probe = check(examiner, host, {address, options.port}, options.relay_ms);
+      const Checked probe =
+          check_address(examiner, host, {address, options.port}, options.relay_ms);
       if (!passed.empty() && passed.begin()->second.sending.control != probe.sending.control) {
         throw io::Unfit("{}", kMixedControls);
       }
@@ -244,6 +222,9 @@ Passed check_all(const Examiner& examiner, const std::string& host,
         return each.second.may_fragment;
       }))) {
     throw Error("{}", absl::StrJoin(warnings, "; "));
+  }
+  for (const auto& [address, probe] : passed) {
+    note_pass(examiner.files, host, {address, options.port}, probe.sending.control);
   }
   return passed;
 }
@@ -283,10 +264,50 @@ io::Crawler::Crawl sample(io::Crawler& crawler, const std::set<std::string>& fil
   return crawl;
 }
 
+// The first of its addresses that answers.
+io::Site reach(const Examiner& examiner, const std::string& host,
+               const std::vector<IpAddress>& addresses, uint16_t port) {
+  std::string failure;
+  for (const IpAddress& address : addresses) {
+    try {
+      std::ignore = examiner.probe(host, {address, port});
+      return examiner.site(host, {address, port});
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+  }
+  throw Error("{}", failure);
+}
+
+// Throws io::Unfit if the embedder allows no visit, since an outdated profile then stays so.
+std::vector<io::Crawler::Page> open_pages(const Examiner& examiner, const Embedding& embedding,
+                                          const SurveyOptions& options) try {
+  try {
+    examiner.require_consent(embedding.site);
+  } catch (const Error& error) {
+    throw io::Unfit("{}", error.what());
+  }
+  std::vector<io::Crawler::Page> pages;
+  std::ranges::transform(embedding.pages, std::back_inserter(pages),
+                         [](const std::string& url) { return io::Crawler::Page{url}; });
+  const io::Site site = reach(examiner, embedding.site, io::addresses_of(embedding.site).to_check,
+                              io::port_of(pages.at(0).url));
+  const io::Crawler crawler = crawler_of(examiner, site, options);
+  std::erase_if(pages, [&](const io::Crawler::Page& page) { return !crawler.is_open(page.url); });
+  if (pages.empty()) {
+    throw io::Unfit("its robots.txt closes those pages");
+  }
+  return pages;
+} catch (const io::Unfit& error) {
+  throw io::Unfit("{}{}: {}", kByPagesOf, embedding.site, error.what());
+} catch (const Error& error) {
+  throw Error("{}{}: {}", kByPagesOf, embedding.site, error.what());
+}
+
 // Finds the pages to visit, and notes a sample of the site's files in `record`.
-io::Browsing::Habits plan_visits(io::Crawler& crawler, const Embedding& embedding,
-                                 const std::optional<Drift>& drift, bool has_lasted,
-                                 SiteRecord& record) {
+io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
+                                 const Embedding& embedding, const std::optional<Drift>& drift,
+                                 bool has_lasted, SiteRecord& record) {
   const bool has_pages = embedding.site.empty();
   const io::Crawler::Crawl crawl =
       has_pages ? crawler.find_pages(kPages) : sample(crawler, embedding.files);
@@ -297,12 +318,8 @@ io::Browsing::Habits plan_visits(io::Crawler& crawler, const Embedding& embeddin
   for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
     record.sizes[page.url] = page.size;
   }
-  std::vector<io::Crawler::Page> pages;
-  pages.reserve(embedding.pages.size());
-  for (const std::string& url : embedding.pages) {
-    pages.push_back({url});
-  }
-  io::Browsing::Habits habits{has_pages ? crawl.pages : pages, cookies_for(crawler, record)};
+  io::Browsing::Habits habits{has_pages ? crawl.pages : open_pages(examiner, embedding, record),
+                              cookies_for(crawler, record)};
   if (const Consent& consent = record.consent; consent.posts) {
     habits.may_post_to = crawler.front_page();
     if (!consent.upload_page.empty()) {
@@ -311,20 +328,6 @@ io::Browsing::Habits plan_visits(io::Crawler& crawler, const Embedding& embeddin
     }
   }
   return habits;
-}
-
-// The first of its listed addresses that answers.
-io::Site reach(const Examiner& examiner, const config::Decoy& table) {
-  std::string failure;
-  for (const IpAddress& address : table.addresses) {
-    try {
-      std::ignore = examiner.probe(table.name, {address, table.port});
-      return examiner.site(table.name, {address, table.port});
-    } catch (const Error& error) {
-      failure = error.what();
-    }
-  }
-  throw Error("{}", failure);
 }
 
 // Fills in the record, and the profile unless `listed` still describes the site.
@@ -351,10 +354,12 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
 
   const bool has_lasted =
       listed && listed->doubted != 0 && 1s * (record.learned - listed->doubted) > kLongestDoubt;
-  const io::Browsing::Habits habits = plan_visits(*crawler, embedding, drift, has_lasted, record);
+  const io::Browsing::Habits habits =
+      plan_visits(examiner, *crawler, embedding, drift, has_lasted, record);
   // Its idle connection would count against a site's limit.
   crawler.reset();
-  cover::Profile profile = learn(examiner, site, habits, found);
+  cover::Profile profile =
+      learn(examiner, examiner.site(site.host, site.address, embedding.site), habits, found);
   probe_into(profile, site, checked.sending, record);
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
@@ -388,7 +393,6 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const std::optional<config::Decoy>& table, bool in_use,
                      const Embedding& embedding) {
   examiner.require_consent(host);
-  examiner.require_consent(embedding.site);
   // Nothing tells where a removed site was listed, so its users may need any of its addresses.
   const std::vector<IpAddress> listed_at = table    ? table->addresses
                                            : in_use ? io::every_address_of(host)
@@ -412,7 +416,7 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     return std::pair(!each.second.may_fragment, each.first);
   });
 
-  const io::Site site = examiner.site(host, {visited, options.port}, embedding.site);
+  const io::Site site = examiner.site(host, {visited, options.port});
   if (sends_otherwise) {
     try {
       survey_content(examiner, site, probe, std::nullopt, embedding, found);
@@ -442,11 +446,11 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
 cover::Profile record_batch(const Examiner& examiner, const config::Decoy& table,
                             const SiteRecord& record, const std::function<void()>& before_each) {
   examiner.require_consent(record.embedder);
-  io::Site site = reach(examiner, table);
+  io::Site site = reach(examiner, table.name, table.addresses, table.port);
   site.before_contact = before_each;
   Surveyed found{.record = record};
   std::optional crawler(crawler_of(examiner, site, record));
-  io::Browsing::Habits habits = plan_visits(*crawler, embedding_of(record),
+  io::Browsing::Habits habits = plan_visits(examiner, *crawler, embedding_of(record),
                                             Drift(*crawler, record.sizes), false, found.record);
   crawler.reset();
   return learn(examiner, site, habits, found);

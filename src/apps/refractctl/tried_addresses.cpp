@@ -2,7 +2,8 @@
 
 #include "apps/refractctl/profile_history.hpp"
 #include "apps/refractctl/publish.hpp"
-#include "apps/refractctl/site_check.hpp"
+#include "apps/refractctl/site_survey.hpp"
+#include "io/survey/verdict.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -56,17 +57,19 @@ bool changes_control(const FleetFiles& files, const config::Decoy& decoy, const 
                                      control_of(files, old).value_or(tcp::Control::kCubic);
 }
 
-void require_pass(const FleetFiles& files, const io::Site& site, tcp::Control control) try {
-  if (const io::Sending sending = try_address(files, site);
-      sending.kind != io::Sending::Kind::kNamed || sending.control != control) {
-    throw Error("its profile is for {}, and {}", name_of(control), sending.text);
+Checked require_pass(const Examiner& examiner, const std::string& host, const Endpoint& server,
+                     tcp::Control control) try {
+  Checked checked = check_address(examiner, host, server, SurveyOptions().relay_ms);
+  if (checked.sending.control != control) {
+    throw Error("its profile is for {}, and {}", name_of(control), checked.sending.text);
   }
+  return checked;
 } catch (const Error& error) {
   throw Error(
-      "{0} has not shown at {1} that a relay can pass for its TCP: {2}. `refractctl decoy check "
+      "{0} has not shown at {1} that a relay can take its connections over: {2}. `refractctl decoy "
+      "check "
       "{0} --address {3} --port {4}` must pass first",
-      site.host, site.address.to_string(), error.what(), site.address.address.to_string(),
-      site.address.port);
+      host, server.to_string(), error.what(), server.address.to_string(), server.port);
 }
 
 }  // namespace
@@ -82,10 +85,33 @@ io::Sending try_address(const FleetFiles& files, const io::Site& site) {
       (named && exists(note) && !has_passed(files, site.host, site.address, sending.control))) {
     remove_all(note.parent_path());
   }
-  if (named && !exists(note)) {
-    io::write_file(note, name_of(sending.control));
-  }
   return sending;
+}
+
+Checked check_address(const Examiner& examiner, const std::string& host, const Endpoint& server,
+                      double relay_ms) {
+  const io::Probe probe = examiner.probe(host, server);
+  for (const Finding& finding : examiner.judge(probe, relay_ms)) {
+    if (!finding.fine) {
+      throw Error("at {}, {}", server.address.to_string(), finding.text);
+    }
+  }
+  const io::Sending sending = try_address(examiner.files, examiner.site(host, server));
+  const std::string text = fmt::format("at {}, {}", server.address.to_string(), sending.text);
+  if (sending.kind == io::Sending::Kind::kOther) {
+    throw io::Unfit("{}", text);
+  }
+  if (sending.kind == io::Sending::Kind::kUnknown) {
+    throw Error("{}", text);
+  }
+  return {probe, sending};
+}
+
+void note_pass(const FleetFiles& files, const std::string& host, const Endpoint& address,
+               tcp::Control control) {
+  if (exists(files.fleet_path()) && !has_passed(files, host, address, control)) {
+    io::write_file(note_of(files, host, address), name_of(control));
+  }
 }
 
 bool has_passed(const FleetFiles& files, const std::string& host, const Endpoint& address,
@@ -112,6 +138,7 @@ void check_new_addresses(const FleetFiles& files, const config::Fleet& fleet, co
       });
     }
     const auto control = added.empty() ? std::nullopt : control_of(files, decoy.profile);
+    size_t without_df = 0;
     for (const IpAddress& address : added) {
       if (has_passed(files, decoy.name, {address, decoy.port}, control.value())) {
         continue;
@@ -119,7 +146,15 @@ void check_new_addresses(const FleetFiles& files, const config::Fleet& fleet, co
       if (!examiner) {
         examiner.emplace(files, fleet);
       }
-      require_pass(files, examiner->site(decoy.name, {address, decoy.port}), *control);
+      if (require_pass(*examiner, decoy.name, {address, decoy.port}, *control).may_fragment) {
+        ++without_df;
+      }
+    }
+    if (without_df == decoy.addresses.size()) {
+      throw Error("{} cannot be listed: at each of its addresses, {}", decoy.name, kMayFragment);
+    }
+    for (const IpAddress& address : added) {
+      note_pass(files, decoy.name, {address, decoy.port}, control.value());
     }
   }
 }

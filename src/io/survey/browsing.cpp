@@ -161,6 +161,7 @@ Browsing::Browsing(const Site& site, const Habits& habits) {
 
 void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& random) {
   const auto read = [&](const Reading& reading) {
+    site.before_contact();
     const Folder extension;
     Extension{habits.may_post_to, reading.upload}.write_to(extension.path);
     extension.hand_over();
@@ -173,7 +174,6 @@ void Browsing::browse(const Site& site, const Habits& habits, crypto::Random& ra
   // A returning reader may make no connection at all, so those come on top.
   for (size_t i = 0; i < habits.visits * 4 / 3; ++i) {
     const Reading reading = draw_reading(habits, i, random);
-    site.before_contact();
     read(reading);
     std::this_thread::sleep_for(std::max(habits.pause, kLastPackets));
     const Path log = folder_.path / "net.json";

@@ -76,6 +76,16 @@ std::string target_of(const std::string& url) {
   return url.substr(url.find('/', std::string_view("https://").size()));
 }
 
+uint16_t port_of(const std::string& url) {
+  const auto parsed = owned(curl_url(), curl_url_cleanup);
+  char* port = nullptr;
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK ||
+      curl_url_get(parsed.get(), CURLUPART_PORT, &port, CURLU_DEFAULT_PORT) != CURLUE_OK) {
+    throw Error("\"{}\" is not a URL", url);
+  }
+  return static_cast<uint16_t>(std::stoi(owned(port, curl_free).get()));
+}
+
 std::string connect_to_option(const std::string& host, const Endpoint& address) {
   return fmt::format("{}::{}", host, address.to_string());
 }

@@ -71,6 +71,8 @@ class Crawler {
 
 // A URL's path and query.
 std::string target_of(const std::string& url);
+// Throws Error if it is no URL.
+uint16_t port_of(const std::string& url);
 
 // curl's words for visiting `host` at `address`, whatever DNS says.
 std::string connect_to_option(const std::string& host, const Endpoint& address);

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import zlib
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -202,6 +203,22 @@ def test_an_address_is_tried_when_it_is_listed_by_hand(operator):
         assert "keeps 5 segments of 10" in operator.ctl(*add, *site.addresses, ok=False)
         operator.ctl(*add, site.ipv6)
     assert operator.listed()[name]["addresses"] == [site.ipv6]
+
+
+def test_no_way_lists_a_site_that_sets_df_at_no_address(operator: Operator, tmp_path: Path) -> None:
+    fresh, site, name = Operator(operator.lab, tmp_path), operator.lab.plan.sites[0], "docs.example"
+    profile = shutil.copy(operator.folder / operator.listed()[name]["profile"], tmp_path / "new")
+    add = ("decoy", "add", name, "--profile", profile, "--address")
+    fresh.start()
+    fresh.resolve(name, site.ipv4)
+    # Linux sets no DF on a route whose MTU is locked.
+    with congestion_control(fresh.lab, "cubic", "mtu", "lock", 1500):
+        assert "DF bit" in fresh.ctl(*add, site.ipv4, ok=False)
+        fresh.ctl("decoy", "check", name, ok=False)
+        fresh.ctl("decoy", "survey", name, *QUICK, ok=False)
+        fresh.ctl("profile", "probe", profile, "--seconds", 1)
+        assert "DF bit" in fresh.ctl(*add, site.ipv4, ok=False), "none of those was a pass"
+        fresh.ctl(*add, *site.addresses)
 
 
 @pytest.mark.parametrize("reordering", [4, 12])
