@@ -1,11 +1,14 @@
-# Bug 1046: a survey went on uploading to a site that had opted out
+# Bug 1046: a survey went on visiting a site that had opted out
 
 **Found** by a tester (a model), on the programs of 0.5.0.
 
-**Showed** as 11 further uploads of 200 KB, when `decoy opt-out` was run during `decoy survey --consent --upload-page`.
+**Showed** as 11 requests after the opt-out, and with `--upload-page` as 11 uploads of 200 KB. A site that was due to be learned would have got all its visits.
 
-**Cause.** That of [bug 1151](bug-1151-survey-visits-after-an-opt-out.md): a survey read the opt-outs only at its start.
+**Cause.** A survey read the opt-outs once, at its start. Only the recorder looked again, and only before each visit.
 
-**Fix.** That of bug 1151, since an upload is part of a visit. The browser's first visit, which only fetches cookies, now looks at the opt-outs too.
+**Fix.** Every connection, request of the crawler and visit first looks at the opt-outs that were last saved, for the site and for the one that embeds it. That covers `decoy check` and `profile probe` too.
+A browser that visits another site still fetches whatever that one embeds.
 
-**Test.** `tests/lab/survey/test_survey.py`: `test_a_survey_stops_at_an_opt_out`. It visits with curl; only the tester's script tried uploads.
+**Cost.** The fleet file is parsed once for each contact.
+
+**Test.** `tests/lab/survey/test_survey.py`: `test_a_survey_stops_at_an_opt_out`.
