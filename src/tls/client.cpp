@@ -1,14 +1,13 @@
 #include "tls/client.hpp"
 
 #include "crypto/random.hpp"
-#include "tls/handshake.hpp"
+#include "tls/clear_records.hpp"
 
 namespace refract::tls {
 namespace {
 
 using enum Alert;
 
-constexpr Failure kUnexpectedRecord{kUnexpectedMessage, "a record of the wrong type came"};
 constexpr Failure kLongRecord{kRecordOverflow, "a record is too long"};
 
 }  // namespace
@@ -26,8 +25,8 @@ class Client::Connection {
       return {};
     }
     Plaintext plain;
-    Fault fault = open(record, plain);
-    if (!fault) {
+    auto [fault, is_skipped] = open(record, plain);
+    if (!fault && !is_skipped) {
       fault = dispatch(plain, now);
     }
     if (fault) {
@@ -72,34 +71,40 @@ class Client::Connection {
   size_t handshake_records = 0;
 
  private:
-  Fault open(ByteView record, Plaintext& plain) {
+  ClearRecords::Verdict open(ByteView record, Plaintext& plain) {
     const auto header = RecordHeader::parse(record);
     if (!header || header->version >> 8 != 3) {
-      return Failure{kProtocolVersion, "the server does not speak TLS"};
+      said_last_word_ |= !clear_.objects_to_other_protocols();
+      return {Failure{kProtocolVersion, "the server does not speak TLS"}};
     }
     if (header->length > kMaxRecordBody) {
-      return kLongRecord;
+      return {kLongRecord};
     }
     auto& reader = handshake.reader();
     if (header->type == ContentType::kApplicationData && reader) {
       const auto opened = reader->open(record, buffer_);
       if (!opened) {
-        return Failure{kBadRecordMac, "a record does not decrypt"};
+        return {Failure{kBadRecordMac, "a record does not decrypt"}};
       }
       if (opened->type == ContentType::kChangeCipherSpec) {
-        return kUnexpectedRecord;
+        return {kUnexpectedRecord};
       }
       plain = *opened;
       handshake_records += handshake.done() ? 0 : 1;
-    } else if (handshake.done() || (reader && header->type == ContentType::kHandshake)) {
-      return kUnexpectedRecord;
+    } else if (handshake.done()) {
+      return {kUnexpectedRecord};
     } else {
       plain = {header->type, record.subspan(kHeaderSize)};
-      if (Fault fault = handshake.check_record(plain)) {
-        return fault;
+      if (!handshake.downgrade() || !handshake.downgrade()->opens_records()) {
+        if (const auto verdict = clear_.judge(plain); verdict.fault || verdict.is_skipped) {
+          return verdict;
+        }
+      }
+      if (const Fault fault = handshake.check_record(plain)) {
+        return {fault};
       }
     }
-    return plain.content.size() > kMaxPlaintext ? Fault(kLongRecord) : std::nullopt;
+    return {plain.content.size() > kMaxPlaintext ? Fault(kLongRecord) : std::nullopt};
   }
 
   Fault dispatch(const Plaintext& plain, Instant now) {
@@ -114,7 +119,7 @@ class Client::Connection {
       case ContentType::kApplicationData:
         return handshake.done() ? Fault() : kUnexpectedRecord;
       case ContentType::kChangeCipherSpec:
-        return std::ranges::equal(plain.content, ByteArray<1>{1}) ? Fault() : kUnexpectedRecord;
+        return std::nullopt;
     }
     return kUnexpectedRecord;
   }
@@ -124,10 +129,18 @@ class Client::Connection {
       return kUnexpectedRecord;
     }
     if (!messages_.add(content)) {
-      return Failure{kIllegalParameter, "a handshake message is too long"};
+      return clear_.judge_message(messages_.rest()).fault.value_or(kLongMessage);
     }
-    while (const auto message = messages_.next()) {
-      if (Fault fault = handshake.handle(*message, messages_.empty(), now)) {
+    while (!messages_.empty()) {
+      const auto [objection, is_skipped] = clear_.judge_message(messages_.rest());
+      if (objection) {
+        return objection;
+      }
+      const auto message = messages_.next();
+      if (!message) {
+        break;
+      }
+      if (Fault fault = is_skipped ? Fault() : handshake.handle(*message, messages_.empty(), now)) {
         return fault;
       }
     }
@@ -143,9 +156,7 @@ class Client::Connection {
       return Failure{kDecodeError, "an alert is malformed"};
     }
     const auto alert = static_cast<Alert>(content[1]);
-    // Before TLS 1.3 any alert may be a mere warning.
-    const bool warning = alert == kUserCanceled ||
-                         (handshake.downgrade() && content[0] == 1 && alert != kCloseNotify);
+    const bool warning = alert == kUserCanceled && handshake.reader();
     if (alert == kCloseNotify && handshake.done()) {
       state = State::kClosed;
     } else if (!warning) {
@@ -162,6 +173,7 @@ class Client::Connection {
   }
 
   const Persona& persona_;
+  ClearRecords clear_{persona_, handshake};
   MessageSplitter messages_;
   Bytes buffer_;
   bool said_last_word_ = false;

@@ -21,7 +21,7 @@ Downgrade::Downgrade(const Persona& persona, const TrustStore& roots, const Clie
       transcript_(std::move(transcript)),
       entropy_(entropy),
       outbox_(outbox),
-      boring_(std::ranges::any_of(hello.layout().cipher_suites, is_grease)),
+      boring_(persona.is_boringssl()),
       terms_{.version = persona.hello_record_version, .client_random = options.random} {}
 
 std::optional<Alert> Downgrade::handle_record(Plaintext& record) {

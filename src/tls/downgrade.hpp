@@ -20,6 +20,7 @@ class Downgrade {
   std::optional<Alert> handle_record(Plaintext& record);
   std::optional<Alert> handle(const Message& message);
 
+  [[nodiscard]] bool opens_records() const { return expected_ == Expected::kFinished; }
   [[nodiscard]] bool finished() const { return expected_ == Expected::kNothing; }
   void send_alert(ByteView alert);
 

@@ -87,16 +87,14 @@ Fault Handshake::handle(const Message& message, bool ends_record, Instant now) {
 
 // Sections 4.1.3 and 4.1.4: what a ServerHello and a HelloRetryRequest have in common.
 Fault Handshake::check_choices(const ServerHello& hello) const {
-  if (hello.version != kTls13) {
-    return Failure{kProtocolVersion, kLacksTls13};
-  }
   const auto suite = cipher_suite(hello.cipher_suite);
   if (!suite || std::ranges::count(hello_.layout().cipher_suites, hello.cipher_suite) == 0 ||
       (session_.retried && *suite != session_.suite)) {
     return Failure{kIllegalParameter, "the server chose a cipher suite that it may not"};
   }
   if (!std::ranges::equal(hello.session_id, hello_.session_id())) {
-    return Failure{kIllegalParameter, "the server did not echo the session id"};
+    return Failure{persona_.is_boringssl() ? kDecodeError : kIllegalParameter,
+                   "the server did not echo the session id"};
   }
   for (const auto& [type, body] : hello.extensions.list) {
     const bool allowed =
@@ -108,6 +106,10 @@ Fault Handshake::check_choices(const ServerHello& hello) const {
     if (!allowed) {
       return kUnoffered;
     }
+    if (Reader in(body); type == ExtensionType::kCookie &&
+                         ((in.prefixed(2).empty() && persona_.is_boringssl()) || !in.done())) {
+      return kMalformed;
+    }
   }
   return std::nullopt;
 }
@@ -117,28 +119,44 @@ Fault Handshake::on_server_hello(const Message& message, Instant now) {
   if (!hello) {
     return kMalformed;
   }
-  if (Fault fault = check_choices(*hello)) {
+  if (hello->version != kTls13) {
+    return Failure{kProtocolVersion, kLacksTls13};
+  }
+  if (Reader(message.body).u16() != kTls12) {
+    return Failure{persona_.is_boringssl() ? kProtocolVersion : kIllegalParameter,
+                   kMalformed.reason};
+  }
+  const Fault fault = take_choices(message, *hello, now);
+  // BoringSSL has queued this on learning the version.
+  if (fault && persona_.is_boringssl() && !hello_.session_id().empty()) {
+    outbox_.send_change_cipher_spec();
+  }
+  return fault;
+}
+
+Fault Handshake::take_choices(const Message& message, const ServerHello& hello, Instant now) {
+  if (Fault fault = check_choices(hello)) {
     return fault;
   }
-  session_.suite = *cipher_suite(hello->cipher_suite);
-  if (hello->is_retry()) {
-    return session_.retried ? kOutOfOrder : on_retry(message, *hello, now);
+  session_.suite = *cipher_suite(hello.cipher_suite);
+  if (hello.is_retry()) {
+    return session_.retried ? kOutOfOrder : on_retry(message, hello, now);
   }
-  if (!hello->group) {
+  if (!hello.group) {
     return Failure{kMissingExtension, "the server sent no key share"};
   }
-  const KeyShare* share = hello_.share(*hello->group);
-  const auto shared = share ? share->finish(hello->key_share) : std::nullopt;
+  const KeyShare* share = hello_.share(*hello.group);
+  const auto shared = share ? share->finish(hello.key_share) : std::nullopt;
   if (!shared) {
     return Failure{kIllegalParameter, "the server's key share is invalid"};
   }
-  session_.resumed = hello->ticket_index.has_value();
-  if (session_.resumed && (hello->ticket_index != 0 ||
-                           hash_size(options_.ticket->suite) != hash_size(session_.suite))) {
+  session_.resumed = hello.ticket_index.has_value();
+  if (session_.resumed &&
+      (hello.ticket_index != 0 || hash_size(options_.ticket->suite) != hash_size(session_.suite))) {
     return Failure{kIllegalParameter, "the server resumed a session that it may not"};
   }
-  session_.group = *hello->group;
-  session_.server_random = hello->random;
+  session_.group = *hello.group;
+  session_.server_random = hello.random;
 
   transcript_.add(message.whole);
   schedule_.emplace(session_.suite, session_.resumed ? options_.ticket->key.view() : ByteView());

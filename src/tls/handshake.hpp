@@ -55,6 +55,7 @@ class Handshake {
   };
 
   Fault on_server_hello(const Message& message, Instant now);
+  Fault take_choices(const Message& message, const ServerHello& hello, Instant now);
   Fault on_retry(const Message& message, const ServerHello& request, Instant now);
   Fault on_encrypted_extensions(const Message& message);
   Fault on_certificate_request(const Message& message);

@@ -5,8 +5,8 @@ namespace {
 
 using enum ExtensionType;
 
-// Leaves room in one record for the rest of the hello and a ticket.
-constexpr size_t kMaxCookie = 4096;
+// Leaves room among a hello's 64 KB of extensions for the others and a ticket.
+constexpr size_t kMaxCookie = 48 << 10;
 
 bool greased(const Extension& extension) {
   return is_grease(static_cast<uint16_t>(extension.type));

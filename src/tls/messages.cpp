@@ -76,7 +76,7 @@ bool MessageSplitter::add(ByteView content) {
 }
 
 std::optional<Message> MessageSplitter::next() {
-  const auto message = Message::parse(ByteView(held_).subspan(taken_));
+  const auto message = Message::parse(rest());
   if (message) {
     taken_ += message->whole.size();
   }

@@ -32,6 +32,7 @@ class MessageSplitter {
   [[nodiscard]] bool add(ByteView content);
   // Valid until the next add().
   std::optional<Message> next();
+  [[nodiscard]] ByteView rest() const { return ByteView(held_).subspan(taken_); }
   [[nodiscard]] bool empty() const { return taken_ == held_.size(); }
 
  private:

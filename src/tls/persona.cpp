@@ -114,11 +114,15 @@ std::optional<Alert> Persona::alert_for(ChainVerdict verdict) const {
   }
 }
 
+bool Persona::is_boringssl() const {
+  const auto parsed = ClientHello::parse(hello);
+  return parsed && std::ranges::any_of(parsed->cipher_suites, is_grease);
+}
+
 void Persona::infer_socket_habits() {
   constexpr uint16_t kChromiumRead = 17 << 10;
   constexpr uint16_t kRecordsInLibcurlBuffer = 4;
-  const auto parsed = ClientHello::parse(hello);
-  const bool boringssl = parsed && std::ranges::any_of(parsed->cipher_suites, is_grease);
+  const bool boringssl = is_boringssl();
   read_buffer = boringssl ? kChromiumRead : 0;
   upload_records = boringssl ? 0 : kRecordsInLibcurlBuffer;
 }

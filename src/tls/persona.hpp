@@ -47,6 +47,8 @@ struct Persona {
   // them directly.
   void infer_socket_habits();
 
+  // Or else it is taken to be built on OpenSSL.
+  [[nodiscard]] bool is_boringssl() const;
   [[nodiscard]] bool is_browser() const { return read_buffer > 0; }
   // Nothing if it goes on with the handshake.
   [[nodiscard]] std::optional<Alert> alert_for(ChainVerdict verdict) const;

@@ -92,7 +92,7 @@ TEST(MisbehavingServer, GetsTheRightAlert) {
       {"SSL 3", Type::kServerHello, put(kVersionAt, "0300"), kProtocolVersion},
       {"a TLS 1.2 suite", Type::kServerHello, put(kSuiteAt, "c02f"), kIllegalParameter},
       {"compression", Type::kServerHello, put(kSuiteAt + 2, "01"), kDecodeError},
-      {"another session id", Type::kServerHello, put(kSessionIdAt, "0000"), kIllegalParameter},
+      {"another session id", Type::kServerHello, put(kSessionIdAt, "0000"), kDecodeError},
       {"a group with no share", Type::kServerHello, put(kGroupAt, "0017"), kIllegalParameter},
       {"a low-order point", Type::kServerHello,
        [](Bytes& message) { std::fill(message.end() - 32, message.end(), 0); }, kIllegalParameter},

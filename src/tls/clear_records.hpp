@@ -1,0 +1,44 @@
+#pragma once
+
+#include "tls/handshake.hpp"
+
+namespace refract::tls {
+
+inline constexpr Failure kUnexpectedRecord{Alert::kUnexpectedMessage,
+                                           "a record of the wrong type came"};
+inline constexpr Failure kLongMessage{Alert::kIllegalParameter, "a handshake message is too long"};
+
+// Anyone on the path can forge a record that no key protects, and watch the answer. So such records
+// are judged as the persona's library does it, and not by the RFCs.
+class ClearRecords {
+ public:
+  struct Verdict {
+    Fault fault;
+    bool is_skipped = false;
+  };
+
+  ClearRecords(const Persona& persona, Handshake& handshake)
+      : handshake_(handshake), boring_(persona.is_boringssl()) {}
+
+  Verdict judge(const Plaintext& record);
+  // For a handshake message of which only the start may have come.
+  [[nodiscard]] Verdict judge_message(ByteView start) const;
+  // Whether an answer that is not TLS draws an alert.
+  [[nodiscard]] bool objects_to_other_protocols() const { return boring_ || !awaits_hello(); }
+
+ private:
+  [[nodiscard]] bool awaits_hello() const {
+    return !handshake_.reader() && !handshake_.downgrade();
+  }
+  Verdict judge_change_of_cipher(ByteView content);
+  Verdict judge_alert(ByteView content);
+  Verdict skip_empty();
+
+  Handshake& handshake_;
+  bool boring_;
+  // Each in a row.
+  int empty_records_ = 0;
+  int warnings_ = 0;
+};
+
+}  // namespace refract::tls
