@@ -154,6 +154,47 @@ TEST_F(VoiceTest, ASuccessorAcknowledgesNoByteThatPassedNoTap) {
   EXPECT_EQ(answer.sack, (tcp::SackBlocks{{run}, 1}));
 }
 
+TEST_F(VoiceTest, ASuccessorKeepsTheBytesThatTheDeadRelayHadSacked) {
+  listen(20ms);
+  const Bytes lost = talk.client_packet(tcp::kAck, Bytes(1000));
+  talk.from_client(Bytes(1000), tcp::kAck, Kind::kDiverted);
+  Rig heir(small_fleet(), 2);
+  die_after(1, heir);
+  ASSERT_EQ(last.sack.count, 1);
+  // A second gap has followed.
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = heir.now,
+                                                       .seq_end = (last.ack + 4000).value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .window = 60'000,
+                                                       .run_start = (last.ack + 3000).value}});
+  heir.send(Conversation::kUpTap, Kind::kDiverted, lost);
+  heir.wait(60ms);
+  const tcp::Seq acked = tcp::parse_segment(talk.hear(heir).back()).value().ack;
+  KNOWN_BUG(1007, { EXPECT_EQ(acked - last.ack, 2000); });
+}
+
+TEST_F(VoiceTest, ASuccessorGoesOnWithTheDeadRelaysBackOff) {
+  rig.wait(6s);
+  rig.take(Kind::kEmit);
+  while (rig.peek(Kind::kEmit).empty()) {
+    rig.wait(10ms);
+  }
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 0ms);
+  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
+                                                      {.advanced = rig.now - 6s,
+                                                       .seq_end = last.ack.value,
+                                                       .ack = last.seq.value,
+                                                       .known = 1,
+                                                       .window = 60'000}});
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(2s);
+  KNOWN_BUG(1006, { EXPECT_TRUE(heir.take(Kind::kEmit).empty()) << "no new data"; });
+  KNOWN_BUG(1006, { EXPECT_TRUE(heir.take(Kind::kRecall).empty()) << "no early repeat"; });
+}
+
 TEST_F(VoiceTest, ALateSuccessorDoesNotMakeUpForEveryTimeoutSince) {
   Rig heir(small_fleet(), 2);
   inherit_after(1, heir, 10s);
