@@ -8,7 +8,7 @@
 
 **Fix.** When such a program has finished sending before its stream is ready, the proxy sends it the first byte of its answer, and the second when the stream is ready. Every answer begins with `HTTP`. A closed socket answers with a reset, and the request is dropped.
 
-`sock_diag` would tell the two apart as well, but only on Linux and on one machine. For a program on another machine two gaps remain: one that gives up within a second of the stream's opening, and one whose FIN waits behind a large upload.
+`sock_diag` would tell the two apart as well, but only on Linux and on one machine. The first version missed [large bodies](bug-1202-given-up-upload-goes-out.md).
 
 **Cost.** A program that sends an `http://` request and closes at once, wanting no answer, is taken to have given up.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A writer counted as blocked once 32 KB of its bytes were unread. But `ss` showed a shut window behind only 19 KB: the rest of a large segment, which still took 96 KB of the socket's memory.
 
-**Fix.** When 30 s have passed, such a rest is read and counted, since it can go nowhere. A writer that was blocked then sends more at once.
+**Fix.** When 30 s have passed, such a rest is read and dropped, since it can go nowhere. A writer that was blocked then sends more at once.
 
 **Test.** `StreamEndTest.SoDoesOneWhoseWindowIsShutBehindAFewBytes`, and story 41 of `test_random_streams_end_as_they_do_directly`.

@@ -6,8 +6,8 @@
 
 **Cause.** Since [bug 57](bug-057-reset-overtakes-bytes.md) a reader on the same machine was given up after 30 s without progress. That it can be seen to read nothing does not show that it never will.
 
-**Fix.** Every reader gets 15 minutes, unless it may be blocked in writing.
+**Fix.** Every reader gets 15 minutes, unless it [goes on writing](bug-1201-slow-writer-gets-no-error.md).
 
-**Cost.** A program that neither reads nor writes much meets its error behind its bytes, or after 15 minutes. Two tests expected it unread after 30 s. They now read, and must then meet it: a reset cannot come sooner without destroying those bytes.
+**Cost.** A program that neither reads nor writes meets its error behind its bytes, or after 15 minutes. Two tests expected it unread after 30 s. They now read, and must then meet it: a reset cannot come sooner without destroying those bytes.
 
 **Test.** `StreamEndTest.AnErrorWaitsForAReaderOnThisMachineThatPauses`. In the lab's stories a program now stalls for 35 s before a reset, in place of 5.

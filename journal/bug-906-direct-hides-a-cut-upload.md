@@ -10,6 +10,6 @@
 
 An interface between `StreamEnd` and the tunnel would have saved the copies. It was not built, since direct streams would then have needed their own receipts and notices of failure, which is the second rule again.
 
-**Cost.** Three more copies of each byte, and up to 256 KB held for a reader that pauses, as through a relay.
+**Cost.** Three more copies of each byte, and up to 256 KB held for a reader that pauses, as through a relay. A gigabyte over loopback took 1.85, 2.17 and 2.05 s, against 1.94, 1.81 and 2.39 s for 0.5.0, in turn.
 
 **Test.** `test_an_early_answer_hides_no_cut_upload`. `test_random_streams_end_as_they_do_directly` now plays each story by `--direct` too.

@@ -1,4 +1,4 @@
-# The `http://` proxy keeps its connection
+# The `http://` proxy kept its connection, and no longer does
 
 **Problem.** Since [bug 60](bug-060-one-site-answers-for-another.md) the proxy closed after each answer, so each request paid for a new stream. apt took 32 s for 30 files that SOCKS fetched in 2.6.
 
@@ -14,3 +14,17 @@ So a connection is kept only after HTTP/1.1 with one plain length under 2^31, or
 An upload gets a new stream, which no close can be racing. It is the last request on its connection, since the close is what tells a program that all of it arrived ([bug 373](bug-373-early-answer-hid-a-cut-upload.md)).
 
 **A mistake.** The first version answered 502 when a site closed a kept connection before its next answer. Programs expect that race, and ask again only if they get no answer at all.
+
+## Why it was undone
+
+Its safety rested on a list of answers that no program can misread, and on guesses about what programs repeat. Testers (models) broke both, in bugs 900 to 905. The last commit with it is f41f8b92.
+Now a connection carries one request and one answer. So none carries two sites' bytes, and no request goes out whose answer would be dropped.
+
+Seconds for 20 files of 20 to 280 KB in a lab of one client, with every byte checked. The versions ran in turn on an idle 32-core AMD EPYC.
+
+| | Kept (f41f8b92) | One request each (1df06e8f) |
+|---|---|---|
+| apt | 2.7, 2.4, 2.7 | 23.1, 25.1, 22.1 |
+| wget | 11.7, 12.0, 10.1 | 23.4, 23.4, 23.7 |
+
+apt keeps its speed by `socks5h://`.

@@ -15,12 +15,18 @@ constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kPasswordNeeded = 407;
 constexpr unsigned kBadGateway = 502;
 constexpr std::string_view kCloses = "Connection: close\r\n";
+constexpr std::string_view kStays = "Connection: keep-alive\r\n";
 constexpr std::string_view kUpgrades = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
 
 // A program would take any other protocol, such as h2c, for the proxy's, and use it for all sites.
 bool is_for_websocket(const Http1Head& head) {
   return head.upgrade &&
          absl::EqualsIgnoreCase(std::string(head.find("upgrade").value_or("")), "websocket");
+}
+
+// A site that is told to close may do so at its answer, though it would have read the body later.
+bool may_cut_upload(const Http1Head& request) {
+  return request.keep_alive && (request.chunked || request.content_length > 0);
 }
 
 // RFC 9110 section 7.6.1. A body passes as it came, so its framing must too, whoever names it.
@@ -85,7 +91,10 @@ HttpForwarder::HttpForwarder(Http1Parser request, std::string_view authority, st
   request_head_ =
       with_fields(fmt::format("{} {}{} HTTP/1.{}\r\nHost: {}\r\n", head.method,
                               path.starts_with('/') ? "" : "/", path, head.version % 10, authority),
-                  head, is_for_websocket(head) ? kUpgrades : kCloses);
+                  head,
+                  is_for_websocket(head) ? kUpgrades
+                  : may_cut_upload(head) ? kStays
+                                         : kCloses);
 }
 
 ByteView HttpForwarder::own_part(ByteView from_program) {
@@ -144,10 +153,10 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
     stage_ = Stage::kBody;
     return answer_head(head, kCloses);
   }
-  // Some programs take an interim answer that they did not ask for as the final one, and would
-  // then take the final one as the next site's.
+  // Some programs take an interim answer that they did not ask for as the final one. If they kept
+  // the connection, they would take the final one as the next site's.
   const bool is_awaited = head.status == kContinue && request_.head().find("expect");
-  Bytes interim = is_awaited ? answer_head(head, "") : Bytes();
+  Bytes interim = answer_head(head, is_awaited ? "" : kCloses);
   answer_.restart();
   return interim;
 }

@@ -12,7 +12,7 @@ Bytes http_refusal(unsigned status, std::string_view why);
 
 // Carries one `http://` request that a program has sent to the proxy, and one answer (RFC 9110
 // section 7.6). The program's next request may be for another site and has the proxy's password,
-// so nothing passes beyond the end of either message, and both ends are told that the connection
+// so nothing passes beyond the end of either message, and the program is told that the connection
 // closes. Only a WebSocket goes on, once the site has agreed to it.
 //
 // No connection is kept, whatever the answer: programs differ over where one ends, and repeat

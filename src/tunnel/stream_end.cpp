@@ -88,18 +88,19 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
     const Duration stood = now - progressed_;
     return !can_wait && stood >= kPatience &&
-           (is_crowded_ || stood >= kLongPatience || may_be_blocked(parts.connection));
+           (is_crowded_ || stood >= kLongPatience ||
+            (!finished_ && goes_on_writing(parts.connection)));
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
 }
 
-// What it has sent can go nowhere. Left unread, even a little of it can keep its window shut.
-bool StreamEnd::may_be_blocked(Connection& connection) {
-  if (!finished_ && connection.readable() && connection.backlog() <= kSurelyUnblocked) {
+// What it has sent so far can go nowhere. Left unread, even a little can keep its window shut.
+bool StreamEnd::goes_on_writing(Connection& connection) {
+  if (std::exchange(drained_for_, progressed_) != progressed_ && connection.readable()) {
     Bytes room(kSurelyUnblocked);
-    dropped_ += connection.read(room);
+    connection.read(room);
   }
-  return !finished_ && dropped_ + connection.backlog() > kSurelyUnblocked;
+  return connection.backlog() > 0;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

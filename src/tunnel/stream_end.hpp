@@ -13,8 +13,8 @@ namespace refract::tunnel {
 // - A clean end waits for its reader without limit. One who has finished sending gets it only once
 //   what it sent has been delivered.
 // - An error follows the bytes before it, for as long as their reader takes some every
-//   kLongPatience. It gets only kPatience if it may be blocked in writing, and so would never read,
-//   or if the stream's place is needed.
+//   kLongPatience. It gets only kPatience if it goes on writing, and so may never read, or if the
+//   stream's place is needed.
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
@@ -54,7 +54,7 @@ class StreamEnd {
   bool pass_peers_error(const Parts& parts, Instant now);
   bool pass_clean_end(const Parts& parts, Instant now);
   bool pass_departure(const Parts& parts, Instant now);
-  bool may_be_blocked(Connection& connection);
+  bool goes_on_writing(Connection& connection);
   // Notes any progress, and whether the reader has bytes left to take.
   bool awaits_reader(const Parts& parts, Instant now);
 
@@ -67,8 +67,8 @@ class StreamEnd {
   uint64_t consumed_at_departure_ = 0;
   // The connection's other side is known to send no more.
   bool finished_ = false;
-  // What it has sent that an error leaves no way for.
-  size_t dropped_ = 0;
+  // The `progressed_` since which its bytes were last dropped.
+  Instant drained_for_ = kNever;
   bool passed_fin_ = false;
   bool complete_ = false;
   // What had been taken from the tunnel, not been delivered, and not been read, at `progressed_`.

@@ -70,6 +70,7 @@ class Beast final : public Http1Parser::Engine, private http::basic_parser<kRequ
     }
     head.chunked = this->chunked();
     head.upgrade = this->upgrade();
+    head.keep_alive = this->keep_alive();
   }
 
   size_t on_body_impl(Text body, error_code& /*error*/) override {

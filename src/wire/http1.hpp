@@ -29,6 +29,8 @@ struct Http1Head {
   std::optional<uint64_t> content_length;
   bool chunked = false;
   bool upgrade = false;
+  // Its sender means to keep the connection.
+  bool keep_alive = false;
 
   // The first field of that name, in any letter case.
   [[nodiscard]] std::optional<std::string_view> find(std::string_view name) const;

@@ -94,13 +94,14 @@ TEST_P(Forwarder, AnswersForASiteWhoseHeadItCannotRead) {
   EXPECT_THAT(std::string(as_text(http().read_end())), StartsWith("HTTP/1.1 502 "));
 }
 
-TEST_P(Forwarder, PassesOnlyAnInterimAnswerThatWasAskedFor) {
+TEST_P(Forwarder, PassesInterimAnswersWithACloseUnlessAskedFor) {
   const std::string go_on = "HTTP/1.1 100 Continue\r\n\r\n";
   const std::string both = "HTTP/1.1 103 Early Hints\r\n\r\n" + go_on;
+  const std::string hints = "HTTP/1.1 103 Early Hints\r\nConnection: close\r\n\r\n";
   ask(kGet);
-  EXPECT_EQ(answer(both), "");
+  EXPECT_EQ(answer(both), hints + "HTTP/1.1 100 Continue\r\nConnection: close\r\n\r\n");
   ask("PUT http://a/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
-  EXPECT_EQ(answer(both), go_on);
+  EXPECT_EQ(answer(both), hints + go_on);
   EXPECT_FALSE(http().has_answered());
 }
 
@@ -147,6 +148,14 @@ TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   }
 }
 
+TEST_P(Forwarder, TellsNoSiteToCloseThatHasAnUploadToRead) {
+  for (const std::string framing : {"Content-Length: 9", "Transfer-Encoding: chunked"}) {
+    EXPECT_THAT(ask("POST http://a/ HTTP/1.1\r\n" + framing + "\r\n\r\n"), Not(HasSubstr("close")));
+    EXPECT_THAT(answer("HTTP/1.1 204 Taken\r\n\r\n"), EndsWith("Connection: close\r\n\r\n"));
+    EXPECT_TRUE(http().has_answered());
+  }
+}
+
 TEST_P(Forwarder, PassesHeadsOf300Kilobytes) {
   const std::string field = "A: " + std::string(300'000, 'a') + "\r\n";
   EXPECT_NE(ask("GET http://a/ HTTP/1.1\r\n" + field + "\r\n").find(field), std::string::npos);
@@ -167,7 +176,8 @@ TEST_P(Forwarder, KeepsNoConnectionThoughBothEndsWouldLikeTo) {
 
 TEST_P(Forwarder, PassesNoFieldThatConnectionNamesButTheBodysFraming) {
   const std::string fields =
-      "A: 1\r\nConnection: a , Content-Length\r\nb: 2\r\nC: 3\r\nconnection: B\r\nContent-Length: "
+      "A: 1\r\nConnection: a , Content-Length\r\nb: 2\r\nC: 3\r\nconnection: "
+      "B,close\r\nContent-Length: "
       "2\r\n\r\nok";
   const std::string passed = "C: 3\r\nContent-Length: 2\r\nConnection: close\r\n\r\nok";
   EXPECT_EQ(ask("PUT http://a/ HTTP/1.1\r\n" + fields), "PUT / HTTP/1.1\r\nHost: a\r\n" + passed);

@@ -131,14 +131,15 @@ def test_a_connection_carries_one_request_and_one_answer(lab: Lab) -> None:
         assert read_all(site) == b""
 
 
-def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server) -> None:
-    request = b"POST http://blocked.example:%d/%%s HTTP/1.1\r\n\r\n" % PORT
+@pytest.mark.parametrize("size", [0, 200_000])
+def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size) -> None:
+    request = b"POST http://blocked.example:%d/%%s HTTP/1.1\r\nContent-Length: %%d\r\n\r\n" % PORT
     answer = b"HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n"
     faults.inject(lab, "pause", "client0")
     with dial(lab) as impatient:
-        impatient.sendall(request % b"given-up")
+        impatient.sendall(request % (b"given-up", size) + bytes(size))
     with dial(lab) as patient:
-        patient.sendall(request % b"awaited")
+        patient.sendall(request % (b"awaited", 0))
         patient.shutdown(socket.SHUT_WR)
         faults.inject(lab, "resume", "client0")
         lines = []
@@ -219,7 +220,9 @@ def test_no_flow_leaves_from_another_address_than_tors(lab: Lab, tmp_path: Path)
 
 
 def test_tors_transport_stops_though_its_input_is_open(lab: Lab, tmp_path: Path) -> None:
-    with as_tors_transport(lab, tmp_path):
+    bound = f"TOR_PT_OUTBOUND_BIND_ADDRESS_V4={lab.plan.clients[0].ipv4}"
+    with as_tors_transport(lab, tmp_path, bound):
+        assert "connected" in lab.log("client0", tmp_path.name).read_text()
         os.kill(lab.pid("client0", tmp_path.name), signal.SIGTERM)
         wait_until(lambda: lab.pid("client0", tmp_path.name) is None, "the client's end", 60)
 

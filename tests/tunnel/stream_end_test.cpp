@@ -413,6 +413,17 @@ TEST_P(StreamEndTest, SoDoesOneWhoseWindowIsShutBehindAFewBytes) {
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 
+TEST_P(StreamEndTest, SoDoesOneThatWritesALineASecondAndNeverReads) {
+  from_.unread = kMuch;
+  from_.sent_reset = true;
+  to_.appetite = 0;
+  for (Duration passed{}; passed < StreamEnd::kPatience + 2s; passed += 1s) {
+    to_.unread += 10;
+    run(1s);
+  }
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
 TEST_P(StreamEndTest, AnErrorWaitsForAReaderOnThisMachineThatPauses) {
   from_.unread = kMuch;
   from_.sent_reset = true;

@@ -17,7 +17,7 @@ constexpr Duration kHandshakeTimeout = 30s;
 // A refused program may want to send its whole request before it reads the reply.
 constexpr Duration kRefusalTimeout = 30s;
 constexpr size_t kHandshakeRead = 4096;
-// For a program to read the reply to CONNECT: if that cannot be seen, and at the most.
+// For a program to react to a reply: if that cannot be seen, and at the most.
 constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
 constexpr Duration kReplyLookInterval = 5ms;
 
@@ -50,8 +50,8 @@ void ProxyConnection::take_over(client::StreamId stream, const Endpoint& program
 }
 
 void ProxyConnection::handle_event(Kind kind) {
-  ready_ |= kind == Kind::kReady;
   if (kind == Kind::kReady && port_) {
+    ready_ = true;
     program_.queue(client::ProxyHandshake::association_reply(port_->endpoint()));
     port_->start(*stream_, [weak = std::weak_ptr(shared(this))] {
       if (const auto self = weak.lock()) {
@@ -62,12 +62,14 @@ void ProxyConnection::handle_event(Kind kind) {
     program_.queue(handshake_.reply(std::nullopt));
     replied_ = handshake_.is_http_connect() ? std::optional(now()) : std::nullopt;
     program_.refresh();
-    ask_if_there();
-    if (program_.broken()) {
-      end(Ending::kReset);
-      return;
+    const bool is_seen = program_.insight().unread.has_value();
+    // Where it cannot be seen, its FIN may wait behind its body.
+    const bool asks = handshake_.forwarder() != nullptr &&
+                      (has_finished() || (!is_seen && program_.backlog() > 0));
+    if (asks) {
+      ask_if_there();
     }
-    loop_.router().write(*stream_, handshake_.take_early_data(), now());
+    doubted_until_ = now() + (asks && !is_seen ? kTimeForReply : 0s);
   }
   turn();
 }
@@ -124,24 +126,33 @@ void ProxyConnection::shake_hands() {
 }
 
 void ProxyConnection::await_stream() {
-  if (sent_ahead_ == 0) {
+  if (sent_ahead_ == 0 && handshake_.forwarder() != nullptr && has_finished()) {
     ask_if_there();
   }
-  if (const auto failure = loop_.router().ending(*stream_)) {
-    refuse(handshake_.reply(failure));
-  } else if (program_.broken()) {
+  if (program_.broken()) {
     end(Ending::kReset);
+  } else if (doubted_until_) {
+    now() < *doubted_until_ ? wake_by(*doubted_until_) : begin();
+  } else if (const auto failure = loop_.router().ending(*stream_)) {
+    refuse(handshake_.reply(failure));
   }
+}
+
+bool ProxyConnection::has_finished() const {
+  return program_.has_finished() || program_.insight().finished;
 }
 
 // A program that has given up may have asked again, so its request must not go out late. Its close
 // looks like a half-close, but answers any byte with a reset. Every answer begins with these.
 void ProxyConnection::ask_if_there() {
-  if (handshake_.forwarder() != nullptr &&
-      (program_.has_finished() || program_.insight().finished)) {
-    program_.queue(as_bytes("HTTP").subspan(sent_ahead_++, 1));
-    program_.refresh();
-  }
+  program_.queue(as_bytes("HTTP").subspan(sent_ahead_++, 1));
+  program_.refresh();
+}
+
+void ProxyConnection::begin() {
+  ready_ = true;
+  loop_.router().write(*stream_, handshake_.take_early_data(), now());
+  carry();
 }
 
 void ProxyConnection::answer(ByteView bytes) {
@@ -234,7 +245,7 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
 
 void ProxyConnection::await_news() {
   Router& router = loop_.router();
-  await(program_, {.input = !stream_ || router.writable(*stream_) > 0,
+  await(program_, {.input = !stream_ || (ready_ && router.writable(*stream_) > 0),
                    .room = ready_ && !replied_ && !router.peek(*stream_).empty(),
                    .look = stream_ ? end_.next_look() : deadline_});
 }

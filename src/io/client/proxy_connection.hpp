@@ -29,7 +29,9 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   bool open_port();
   void tend_association();
   void await_stream();
+  [[nodiscard]] bool has_finished() const;
   void ask_if_there();
+  void begin();
   void answer(ByteView bytes);
   void carry();
   void upload();
@@ -54,6 +56,8 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   tunnel::StreamEnd end_;
   // How much of the next bytes for the program ask_if_there() has sent already.
   size_t sent_ahead_ = 0;
+  // The stream is open, but until then the program may turn out to have gone.
+  std::optional<Instant> doubted_until_;
   // When CONNECT was answered, for as long as the stream's bytes must wait behind that.
   std::optional<Instant> replied_;
   bool ready_ = false;
