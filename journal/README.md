@@ -23,6 +23,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [tap-delay](tap-delay.md): Where the added delay came from
 - [tap-cost](tap-cost.md): What a page costs the taps
 - [tap-leases](tap-leases.md): Going on without a silent tap
+- [no-leases](no-leases.md): Why a silent tap is waited for
 - [tap-corner-cases](tap-corner-cases.md): The tap's small rules
 - [tap-past-runs](tap-past-runs.md): Its benchmark before 0.5.0
 
@@ -101,7 +102,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [blame](blame.md): What a failed flow counts against
 - [decoy-rates](decoy-rates.md): Avoiding a throttled decoy
 - [idle-budget](idle-budget.md): Limiting what idling and chats cost
-- [kept-http-connections](kept-http-connections.md): Keeping `http://` connections open
+- [kept-http-connections](kept-http-connections.md): Keeping `http://` connections open, and why that was undone
 - [real-networks](real-networks.md): Networks on which the client failed
 - [nat64](nat64.md): Networks with only IPv6
 - [portable-client](portable-client.md): Windows and ARM
