@@ -6,8 +6,8 @@
 
 **Cause.** The first fix of [bug 1163](bug-1163-paused-program-loses-bytes.md) waited 15 minutes for anyone who had written under 32 KB.
 
-**Fix.** After 30 s without reading, what it has sent is dropped once. Any further byte brings the error, as a write does on plain TCP.
+**Fix.** After 30 s without reading, what it has sent is dropped once. Any further byte brings the error, as a write does on plain TCP. A first try looked only at the socket, and missed the bytes that a lost tunnel still takes.
 
 To give the error for any byte at all would cost a paused HTTP/2 reader its data, for one frame that it had sent.
 
-**Test.** `StreamEndTest.SoDoesOneThatWritesALineASecondAndNeverReads`.
+**Test.** `StreamEndTest.SoDoesOneThatWritesALineASecondAndNeverReads` and `.SoDoesOneWhoseLinesALostTunnelStillTakes`.

@@ -7,6 +7,7 @@
 **Cause.** The client's own keep-alive probe met a socket that the kernel had forgotten. Linux tells that the reset came behind a FIN. Windows does not, and is said to destroy the unread bytes too.
 
 **Fix.** On Windows the client does not probe a socket that it has stopped reading before its end. A first try put the probes off by a week, which changed nothing under Wine: Linux takes no more than nine hours.
+The second began them again as soon as reading did, and failed one run in three, most likely since the overdue probe raced the reading of the FIN. They now wait until nothing is left to read.
 
 **Cost.** There, another machine that vanishes in mid-upload is noticed only once the upload moves again.
 

@@ -88,19 +88,21 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
     const Duration stood = now - progressed_;
     return !can_wait && stood >= kPatience &&
-           (is_crowded_ || stood >= kLongPatience ||
-            (!finished_ && goes_on_writing(parts.connection)));
+           (is_crowded_ || stood >= kLongPatience || (!finished_ && goes_on_writing(parts)));
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
 }
 
 // What it has sent so far can go nowhere. Left unread, even a little can keep its window shut.
-bool StreamEnd::goes_on_writing(Connection& connection) {
-  if (std::exchange(drained_for_, progressed_) != progressed_ && connection.readable()) {
-    Bytes room(kSurelyUnblocked);
-    connection.read(room);
+bool StreamEnd::goes_on_writing(const Parts& parts) {
+  auto& [tunnel, id, connection, answered] = parts;
+  if (std::exchange(drained_for_, progressed_) != progressed_) {
+    held_when_drained_ = tunnel.unacknowledged(id);
+    if (Bytes room(kSurelyUnblocked); connection.readable()) {
+      connection.read(room);
+    }
   }
-  return connection.backlog() > 0;
+  return connection.backlog() > 0 || tunnel.unacknowledged(id) > held_when_drained_;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

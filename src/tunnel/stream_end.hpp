@@ -54,7 +54,7 @@ class StreamEnd {
   bool pass_peers_error(const Parts& parts, Instant now);
   bool pass_clean_end(const Parts& parts, Instant now);
   bool pass_departure(const Parts& parts, Instant now);
-  bool goes_on_writing(Connection& connection);
+  bool goes_on_writing(const Parts& parts);
   // Notes any progress, and whether the reader has bytes left to take.
   bool awaits_reader(const Parts& parts, Instant now);
 
@@ -67,8 +67,9 @@ class StreamEnd {
   uint64_t consumed_at_departure_ = 0;
   // The connection's other side is known to send no more.
   bool finished_ = false;
-  // The `progressed_` since which its bytes were last dropped.
+  // The `progressed_` since which its bytes were last dropped, and those in the tunnel then.
   Instant drained_for_ = kNever;
+  size_t held_when_drained_ = 0;
   bool passed_fin_ = false;
   bool complete_ = false;
   // What had been taken from the tunnel, not been delivered, and not been read, at `progressed_`.

@@ -107,6 +107,12 @@ class StreamEndTest : public testing::TestWithParam<Role> {
     }
   }
 
+  void write_lines(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; run(1s)) {
+      to_.unread += 10;
+    }
+  }
+
   [[nodiscard]] bool settled() const { return pair_.client->settled() && pair_.relay->settled(); }
 
   Instant now_{1s};
@@ -417,10 +423,16 @@ TEST_P(StreamEndTest, SoDoesOneThatWritesALineASecondAndNeverReads) {
   from_.unread = kMuch;
   from_.sent_reset = true;
   to_.appetite = 0;
-  for (Duration passed{}; passed < StreamEnd::kPatience + 2s; passed += 1s) {
-    to_.unread += 10;
-    run(1s);
-  }
+  write_lines(StreamEnd::kPatience + 2s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(StreamEndTest, SoDoesOneWhoseLinesALostTunnelStillTakes) {
+  from_.unread = kLittle;
+  to_.appetite = 0;
+  run(5s);
+  reader_.lost = true;
+  write_lines(StreamEnd::kPatience + 2s);
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 

@@ -23,7 +23,9 @@ void ProgramSocket::refresh() {
 }
 
 void ProgramSocket::keep_alive(bool is_read) {
-  const bool risks_bytes = os::kResetDestroysInput && !is_read && !ended();
+  // A probe that is overdue goes at once, so they begin again only when all has been read.
+  const bool lags = !is_read || (quiet_ == 0s && (os::readiness(fd()) & os::kReadable) != 0);
+  const bool risks_bytes = os::kResetDestroysInput && lags && !ended();
   const auto quiet = risks_bytes ? 0s : has_finished() ? kQuietAfterFin : kQuietBeforeProbes;
   if (std::exchange(quiet_, quiet) != quiet) {
     os::keep_alive(fd(), quiet);
