@@ -15,7 +15,7 @@ The same root gave two known faults: `up` checked its bundle before it blocked, 
 |---|---|
 | A rule for all that goes to 240.0.0.0/5 | Answers to a neighbour who uses such an address would stop, which is bug 952 again. It also misses a socket that is bound to an interface |
 | A table that a process owns | No saved ruleset would load until the next restart |
-| **A rule for unbound sockets, and a plain table that spares answers** | Chosen. It leaves [bug 1121](bug-1121-a-bound-socket-reaches-a-retired-address.md) |
+| **A rule for unbound sockets, and a plain table that spares answers** | Chosen. It leaves [bug 1121](bug-1121-a-bound-socket-reaches-a-retired-address.md), and its first form caused [bug 1204](bug-1204-one-packet-shows-the-client-after-down.md) |
 
 **Cost.** A slip in typing cuts the network until `down`. `down` no longer undoes everything, and its table turns connection tracking on.
 

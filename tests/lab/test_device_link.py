@@ -2,15 +2,17 @@
 
 import os
 import select
+import shutil
 import socket
 import struct
 from contextlib import suppress
+from pathlib import Path
 from typing import Iterator
 
 import pytest
 from test_device_block import SECRET, block, shell
 
-from lab.device import OWN, OWN6, SCRIPT
+from lab.device import OWN, OWN6, SCRIPT, attached
 from lab.runtime import run, sealed, wait_until
 
 ROUTER, USER = "198.18.200.1", "198.18.200.2"
@@ -74,11 +76,21 @@ def solicitation(sender: str, target: str) -> bytes:
                  checksum(source + user + bytes.fromhex("0020 003a 8700") + body), body)
 
 
-def datagram(source_port: int, port: int) -> bytes:
-    head = bytes.fromhex("4500 001c 0000 0000 4011")
-    ends = socket.inet_aton(ROUTER) + socket.inet_aton(USER)
-    return frame("0800", head, checksum(head + ends), ends,
-                 struct.pack("!4H", source_port, port, 8, 0))
+def packet(sender: str, protocol: int, body: bytes) -> bytes:
+    head = struct.pack("!HHIBB", 0x4500, 20 + len(body), 0, 64, protocol)
+    ends = socket.inet_aton(sender) + socket.inet_aton(USER)
+    return frame("0800", head, checksum(head + ends), ends, body)
+
+
+def datagram(source_port: int, port: int, sender: str = ROUTER, text: bytes = b"") -> bytes:
+    head = struct.pack("!4H", source_port, port, 8 + len(text), 0)
+    return packet(sender, socket.IPPROTO_UDP, head + text)
+
+
+def segment(sender: str, flags: int) -> bytes:
+    head = struct.pack("!HHIIBBH", 20000 + flags, 9, 1, 1, 0x50, flags, 999)
+    covered = socket.inet_aton(sender) + socket.inet_aton(USER) + bytes.fromhex("0006 0014")
+    return packet(sender, socket.IPPROTO_TCP, head + checksum(covered + head) + bytes(2))
 
 
 def exchange(wire: socket.socket, *frames: bytes) -> list[bytes]:
@@ -127,6 +139,32 @@ def test_a_neighbour_gets_the_same_answers_before_during_and_after(
     assert answers_to_probes(wire) == before
 
 
+def test_a_kernel_with_no_arp_filter_blocks_and_hides_the_device_too(
+        wire: socket.socket, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    # Whatever names the family fails as a whole, as it does on such a kernel.
+    (tmp_path / "nft").write_text(f"""#!/bin/bash
+        [[ $* != *-f\\ -* ]] || exec <<<"$(sed 's/table arp/table no such/g')"
+        exec {shutil.which("nft")} "${{@//arp/no such}}"
+        """)
+    (tmp_path / "nft").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    setting = "cat /proc/sys/net/ipv4/conf/all/arp_ignore"
+    before = answers_to_probes(wire), shell(setting)
+    block()
+    assert f"src {OWN} " in shell("ip route get 198.19.0.1 ipproto 6")
+    assert answers_to_probes(wire) == before[0]
+    tables = shell("nft --handle --stateless list ruleset")
+    block()
+    assert shell("nft --handle --stateless list ruleset") == tables and "arp" not in tables
+    shell("nft flush ruleset")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        program.bind((USER, 0))
+        assert not leaves(wire, program, ROUTER, 9)
+        run([SCRIPT, "down"])
+        assert leaves(wire, program, ROUTER, 9)
+    assert (answers_to_probes(wire), shell(setting)) == before
+
+
 @pytest.mark.parametrize("family, server, port, server_port", [
     (socket.AF_INET, ROUTER, 68, 67), (socket.AF_INET, "10.1.1.1", 68, 67),
     (socket.AF_INET6, ROUTER6, 546, 547)])
@@ -145,6 +183,24 @@ def test_a_raw_socket_can_renew_a_lease_and_no_more(wire: socket.socket) -> None
         for port in (67, 53):
             head = struct.pack("!4H", 68, port, 8 + len(SECRET), 0)
             assert leaves(wire, program, ROUTER, 0, head=head) == (port == 67)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1129: nothing reads the lease")
+def test_a_server_that_a_lease_names_is_kept_out_of_the_tunnel(wire: socket.socket) -> None:
+    server = "198.19.0.123"
+    # An acknowledgement, whose option 42 names a time server.
+    lease = struct.pack("!3B13x4s8x208s", 2, 1, 6, socket.inet_aton(USER), mac(USER_MAC))
+    lease += bytes.fromhex("63825363 350105 2a04") + socket.inet_aton(server) + b"\xff"
+    block()
+    with attached() as tun, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        exchange(wire, datagram(67, 68, text=lease))
+        carried = b""
+        for _ in range(50):
+            with suppress(OSError):
+                program.sendto(SECRET, (server, 123))
+            while select.select([tun], [], [], 0.1)[0]:
+                carried += tun.read(9000)
+            assert SECRET not in carried
 
 
 @pytest.mark.xfail(strict=True, reason="bug 1122: the filter sees only the IP layer")
@@ -188,6 +244,52 @@ def test_a_bound_socket_reaches_no_made_up_address_after_down(
         program.bind((USER, 0))
         assert leaves(wire, program, "198.19.0.1", 9)
         assert not leaves(wire, program, "241.2.3.4", 9)
+
+
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
+def test_the_kernel_answers_a_neighbour_with_a_made_up_address_after_down(
+        wire: socket.socket, event: str) -> None:
+    def answered(sender: str) -> list[bool]:
+        # Every mix of TCP's flags, a closed port, and protocols whose header is cut short.
+        probes = [*(segment(sender, flags) for flags in range(64)), datagram(9, 9, sender),
+                  *(packet(sender, protocol, b"") for protocol in (33, 47, 132, 253))]
+        exchange(wire, arp_request(ROUTER, USER))
+        return [any(each[30:34] == socket.inet_aton(sender) for each in exchange(wire, probe))
+                for probe in probes]
+
+    shell("echo 0 >/proc/sys/net/ipv4/icmp_ratemask")
+    before = list(map(answered, SUSPECTS))
+    assert all(map(any, before))
+    block()
+    run([SCRIPT, "down"])
+    shell(event)
+    assert list(map(answered, SUSPECTS)) == before
+
+
+@pytest.mark.parametrize("event", ["true", pytest.param("nft flush ruleset", marks=(
+    pytest.mark.xfail(strict=True, reason="bug 1123: only the filter knows an answer")))])
+def test_a_service_answers_a_neighbour_with_a_made_up_address_after_down(
+        wire: socket.socket, event: str) -> None:
+    block()
+    run([SCRIPT, "down"])
+    shell(event)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
+        service.bind(("", 7))
+        for sender in SUSPECTS:
+            exchange(wire, datagram(2000, 7, sender))
+            assert leaves(wire, service, sender, 2000)
+            assert not leaves(wire, service, sender, 2001)
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_DGRAM, socket.SOCK_STREAM])
+def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
+        wire: socket.socket, kind: int) -> None:
+    block()
+    run([SCRIPT, "down"])
+    shell("nft flush ruleset; echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet")
+    with socket.socket(socket.AF_INET, kind) as program, pytest.raises(OSError, match="unreach"):
+        program.settimeout(5)
+        program.connect(("241.2.3.4", 9))
 
 
 def test_the_client_uses_the_links_address_though_that_is_deprecated(wire: socket.socket) -> None:
