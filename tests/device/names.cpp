@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "device/bench.hpp"
+#include "known_bug.hpp"
 #include "wire/error.hpp"
 
 namespace refract::device {
@@ -30,6 +31,16 @@ TEST(Names, GivesNoneThatIsNotStoredOrIsBeyondTheRange) {
   }
   EXPECT_FALSE(names.assign("last"));
   EXPECT_TRUE(names.assign("0"));
+}
+
+TEST(Names, APageCannotUseUpTheAddresses) {
+  constexpr uint32_t kLeft = 2 * Names::kMost;
+  Names names(kEndOfNames - kLeft, [](uint32_t) { return true; });
+  ASSERT_TRUE(names.assign("page.example"));
+  for (uint32_t name = 0; name < kLeft; ++name) {
+    names.assign(std::to_string(name) + ".page.example");
+  }
+  KNOWN_BUG(1128, { EXPECT_TRUE(names.assign("news.example")); });
 }
 
 TEST(Names, ForgetsTheLongestUnused) {

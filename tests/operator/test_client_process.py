@@ -1,7 +1,9 @@
 """The client as a process, on a network where one socket answers for every decoy."""
 
+import os
 import re
 import select
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,7 +14,7 @@ import pytest
 from lab import device, profiles
 from lab.fleet import note_passed
 from lab.plan import Options
-from lab.runtime import BIN, SEALED, lab_name, run, sealed
+from lab.runtime import BIN, SEALED, lab_name, run, sealed, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -112,11 +114,22 @@ def test_the_client_ends_with_its_device_though_it_wakes_during_the_removal(comm
             assert process.wait(30) == 0
 
 
+def ask_proxy(request):
+    wait_until(lambda: run("ss -Hltn sport = 1080".split()), "the proxy")
+    program = socket.create_connection(("127.0.0.1", 1080))
+    program.sendall(request + b"\r\n\r\n")
+    return program
+
+
+def with_resolver(folder, name_server):
+    (folder / "resolv.conf").write_text(f"nameserver {name_server}\n")
+    return ["unshare", "--mount", "sh", "-c",
+            'mount --bind "$0" /etc/resolv.conf && exec "$@"', folder / "resolv.conf"]
+
+
 @pytest.mark.parametrize("ipv4", [None, "169.254.84.69"])
 def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, tmp_path, ipv4):
-    (tmp_path / "resolv.conf").write_text("nameserver ::1\n")
-    own_resolver = ["unshare", "--mount", "sh", "-c",
-                    'mount --bind "$0" /etc/resolv.conf && exec "$@"', tmp_path / "resolv.conf"]
+    own_resolver = with_resolver(tmp_path, "::1")
     translated = "2001:db8:64::192.0.2.1"
     dns64 = ["timeout", "60", "dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv",
              "--host-record=ipv4only.arpa,2001:db8:64::192.0.0.170"]
@@ -133,3 +146,59 @@ def test_with_only_nat64_a_decoy_is_reached_by_its_translated_address(command, t
                 await_hello(process, decoy)
         finally:
             resolver.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125: it asks again")
+def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tmp_path):
+    with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
+        run("ip address add 2001:db8::2 dev lo nodad".split())
+        resolver.bind(("::1", 53))
+        resolver.settimeout(60)
+        with client(command, tmp_path, *with_resolver(tmp_path, "::1")):
+            query, asker = resolver.recvfrom(512)
+            no_such_record = query[:2] + b"\x81\x80" + query[4:]
+            resolver.sendto(no_such_record, asker)
+            for _ in range(90):
+                with ask_proxy(b"CONNECT blocked.example:443 HTTP/1.1"):
+                    assert not select.select([resolver], [], [], 1)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: only the site counts")
+def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path):
+    with sealed(), socket.create_server(("127.0.0.1", 8000)) as site, \
+            client([*command, "--direct", "127.0.0.1"], tmp_path):
+        with ask_proxy(b"GET http://127.0.0.1:8000/visitor-7.png HTTP/1.1\r\n"
+                       b"Referer: http://blocked.example/\r\nSec-Fetch-Dest: image\r\n"
+                       b"Sec-Fetch-Site: cross-site") as browser:
+            assert site not in select.select([site, browser], [], [], 60)[0]
+
+
+@pytest.mark.parametrize("name_server", ["203.0.113.1", pytest.param("127.0.0.1", marks=(
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1127: it asks the device")))])
+def test_the_device_reaches_a_direct_site_by_name(command, name_server):
+    def serve(mark, *words):
+        process = stack.enter_context(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+        stack.callback(process.terminate)
+        next(line for line in process.stderr if mark in line)
+
+    dnsmasq = "timeout 120 dnsmasq --no-daemon --conf-file=/dev/null --no-resolv".split()
+    router = "203.0.113.1"
+    with device.folder() as home, sealed(), open("/proc/thread-self/ns/net") as user, \
+            ExitStack() as stack:
+        with sealed():
+            run(["sh", "-ec", "ip link add lan type veth peer wan; ip link set lan up; "
+                              f"ip link set wan netns /proc/{os.getpid()}/fd/{user.fileno()}; "
+                              f"ip address add {router}/24 dev lan"])
+            stack.enter_context(socket.create_server((router, 8000)))
+            serve("started", *dnsmasq, f"--host-record=bank.example,{router}")
+        run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan"])
+        serve("started", *dnsmasq, f"--server={router}")
+        own_resolver = with_resolver(home, name_server)
+        stack.callback(run, [device.SCRIPT, "down"])
+        # What an earlier `down` has left must not be in the way.
+        for word in ("block", "down"):
+            run(["env", "REFRACT_ACCOUNT=nobody", device.SCRIPT, word])
+        serve("serving the whole", *own_resolver, "env", "REFRACT_ACCOUNT=nobody",
+              f"REFRACT_STATE={home}/state", f"REFRACT_CLIENT={shutil.copy(command[0], home)}",
+              device.SCRIPT, "up", *command[1:], "--direct", "bank.example")
+        assert subprocess.call([*own_resolver, "nc", "-4zw", "60", "bank.example.", "8000"]) == 0
