@@ -147,6 +147,7 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [second-fault-record-of-050](second-fault-record-of-050.md): A later and larger such record
 - [third-fault-record-of-050](third-fault-record-of-050.md): One on the finished data path, with the upgrade from 0.4.0
 - [final-check-of-050](final-check-of-050.md): Every check and timing on the finished 0.5.0
+- [leads-after-050](leads-after-050.md): A record of 0.5.0, and suspicions that nobody has tried
 - [review](review.md): A model's trial of the guides, and review of the code
 - [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
 - [whole-device-trial](whole-device-trial.md): A second model's search for leaks from the whole device

@@ -1,0 +1,30 @@
+# A record of 0.5.0, and leads
+
+A tester (a model) recorded f41f8b92 under 348 faults, in eight runs that shared six cores: 3,884 streams, 2,343 `http://` requests, 26,281 datagrams and 12,767 handoffs.
+No byte was wrong or repeated, no cut looked clean to its receiver, no handoff had a gap, and no ordinary packet was lost outside bugs 31 and 33. Bugs 11, 18, 191 and 540 showed too.
+
+## Seed 60417 without leases
+
+`taps` 60417 and `overlapping` 60418 of the promise check showed only bug 314. `overlapping` 60417 ran starved, on two cores, and wants another run. It had no leak, harmed ordinary flow or wrong byte.
+
+| Cases | Cause |
+|---|---|
+| 20 `died_without_cause` | In 18 the owner crashed while the gate's daemon was down. That is `no-successor`, which the lab's judge grants only for a cut. Two are not traced |
+| 2 `unwatched` | The lab logged the cut 0.55 s before it took effect |
+| 28 `lost` | The 13 that were read each followed a relay's cut of over 7 s |
+| 470 `broken_fallback`, 2,070 `silent_cut`, 21 `long_wait` | Not traced |
+
+## Leads
+
+Testers and developers (models) suspected these by reading. None has been shown.
+
+- **Relay.** `Recall::fetch` may ask for ever if one archived piece lies inside another. One handshake may mark a decoy as probing its MTU for all users. A will lacks an MSS that ICMP lowered after the handoff.
+  TIME-WAIT of 60 s may fill the table of entries at the design load. The lab's profiles all have nginx's timers, since it probes for only 1 s.
+- **Tells.** The client gives up a silent flow after exactly 30 s. A replayed HTTP/2 PRIORITY frame may name its own stream. After a change of persona, stored decoys of the catalogue may play the old persona's visits.
+- **Client.** `TrustStore` drops the roots behind a damaged PEM block. `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.
+  An upload that was given up on an open stream can arrive 15 minutes later, beside its retry. Each direct lookup may hold three sockets for one permit.
+- **Whole device.** dhcpcd may manage `refract0`. `ip route get` names the real link under the block. Rules that are added with no priority, as wg-quick's are, apply in the opposite order.
+  `RES_OPTIONS` does nothing for a browser behind nscd or nss-resolve. A burst may break a tunnel under a very low `streams_per_tunnel`.
+- **Tap.** At the smallest table, handoffs fell from 15 a second to 3 after 200 s, perhaps since the remnants were full.
+- **Operator.** A survey lists a site again that was set `unlisted`. A failed survey without `--consent` leaves the consent in force. An opted-out host is still loaded through the site that embeds it.
+  The guide's spare lacks the old relay's `egress_addresses`. `recover` overwrites a profile that was learned again in place.
