@@ -64,8 +64,11 @@ void Liveness::handle_timer(Instant now) {
 }
 
 void Liveness::follow_stall(uint16_t id, Relay& relay, Instant now) {
-  if (relay.is_stalled && now - relay.listened < kRelayGone &&
-      now - relay.probed >= kStallProbeInterval) {
+  // One that this daemon has never heard may have stalled before it started.
+  const bool may_listen = relay.is_stalled
+                              ? now - relay.listened < kRelayGone
+                              : relay.heard == Instant{} && now - started_ < kRelayGone;
+  if (may_listen && now - std::max(relay.probed, started_) >= kStallProbeInterval) {
     relay.probed = now;
     prober_.probe(id, relay.control_port);
   }
@@ -99,10 +102,10 @@ void Liveness::read_shards(Instant now) {
   }
   for (const uint16_t index : shared_.relays.view()) {
     const Peer& shard = shared_.peer(index);
+    Relay& relay = relays_[shard.id.node];
+    relay.control_port = shard.endpoint();
+    relay.control_port.port -= shard.id.shard;
     if (shard.is_live(now)) {
-      Relay& relay = relays_[shard.id.node];
-      relay.control_port = shard.endpoint();
-      relay.control_port.port -= shard.id.shard;
       relay.expected = std::min(relay.expected, shard.heard + shard.patience);
       relay.hear(shard.heard);
     }

@@ -28,7 +28,7 @@ class Liveness {
   };
 
   Liveness(Shared& shared, Prober& prober, Instant now)
-      : shared_(shared), prober_(prober), next_timer_(now) {}
+      : shared_(shared), prober_(prober), started_(now), next_timer_(now) {}
 
   // Either may change what Peer::is_live says.
   void handle_timer(Instant now);
@@ -67,6 +67,7 @@ class Liveness {
   Shared& shared_;
   Prober& prober_;
   std::map<uint16_t, Relay> relays_;
+  Instant started_;
   Instant next_timer_;
   // Shared::shards_heard, when silences were last counted.
   Instant counted_to_;

@@ -80,6 +80,19 @@ TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledOrLosesPowerInMidStall) {
   }
 }
 
+TEST_F(QuietRelay, KeepsItsTunnelsThoughATapsDaemonStartsInMidStall) {
+  stay_quiet(2s, true);
+  for (auto& [id, tap] : taps) {
+    tap->kill_daemon();
+    tap->start_daemon(now);
+  }
+  probed.clear();
+  stay_quiet(2 * kRelayGone, true);
+  EXPECT_FALSE(lost_its_tunnels());
+  stay_quiet(kRelayGone + kSilence, false);
+  EXPECT_TRUE(lost_its_tunnels());
+}
+
 TEST_F(QuietRelay, KeepsThemThoughMostProbesAreLost) {
   stay_quiet(950ms, true, 4);
   EXPECT_FALSE(lost_its_flow());
