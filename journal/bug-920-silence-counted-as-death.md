@@ -21,7 +21,7 @@ Only the lightest decoy: that is [bug 922](bug-922-resting-decoys-not-probed.md)
 **Cost.**
 
 - While no flow reaches the relay, a program waits where it used to get a reset. So it does after a crash that no relay can report: at a station whose only relay stays down, and in [bug 277](bug-277-late-errors-after-a-power-loss.md).
-- The destinations of a client that was stopped, killed or cut off for good are reset after 920 s, not 58. Their sockets and buffers stay as long, and so does a drain, whose default wait is now 1,200 s.
+- The destinations of a client that was killed or cut off for good are reset after 920 s, not 58. Their sockets and buffers stay as long, and so does a drain, whose default wait is now 1,200 s.
 - A client in an outage goes on probing for 15 minutes, within 25 MB by default, even if its programs have left.
 - Probes that keep to the budget find the end of an outage late. After a tap had been silent for 100 s, new streams worked within 4 s, and four open chats went on after 6 to 22 s.
 - A client of 0.5.0 still gives up after 45 s, though its streams now outlive a sleep in which its clock stands.

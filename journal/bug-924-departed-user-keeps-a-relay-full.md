@@ -11,4 +11,4 @@ That is before it refuses anyone. Tunnels that hold no byte for a destination go
 
 **Cost.** Under that shortage a user who was only cut off loses the streams, with an error at both ends. As a last resort acknowledged bytes go with them: those behind a gap, or for a server that has stalled.
 
-**Tests.** `AbsenceTest.*`, and `test_a_stopped_client_is_an_error_for_the_destination_once_its_room_is_needed` in `tests/lab/test_stream_ends.py`.
+**Tests.** `AbsenceTest.*`, and `test_a_stopped_client_is_an_error_for_the_destination_once_it_is_known_or_shed` in `tests/lab/test_stream_ends.py`.

@@ -289,9 +289,17 @@ void find_reach(const Entries& log, const Blame& blame, Assessment& result) {
   }
   Furthest furthest;
   unsigned failures = 0;
+  Instant unreachable_since = kNever;
   for (size_t place = first; place < log.size(); ++place) {
     const auto* flow = std::get_if<FlowOutcome>(&log[place]);
     if (flow == nullptr) {
+      continue;
+    }
+    if (flow->progress == Progress::kUnreachable) {
+      unreachable_since = std::min(unreachable_since, flow->started);
+    } else if (result.reach == Progress::kUnreachable && flow->started < unreachable_since &&
+               flow->longest_wait <= Assessment::kLeastPatience) {
+      // It got so far before the network went, and has only now timed out.
       continue;
     }
     // Otherwise it only ended a round in which another of the decoy's addresses had answered.

@@ -90,6 +90,16 @@ void Client::set_allowance(uint64_t bytes, Instant now) {
   }
 }
 
+void Client::leave(Instant now) {
+  allowance_ = std::min(allowance_, spent_);
+  plan(now);
+}
+
+bool Client::owes_farewell() const {
+  return std::ranges::any_of(sessions_.all(),
+                             [](const auto& session) { return session->tunnel->owes_farewell(); });
+}
+
 void Client::handle_answer(Instant now) {
   if (!decoys_.assessment().awaits_answer) {
     return;

@@ -88,6 +88,10 @@ class Client : private Flow::Listener {
   // Once spent() has come to this, streams fail and no flow starts. Those under way play to their
   // end, unless that takes it 2 MB further.
   void set_allowance(uint64_t bytes, Instant now);
+  // Ends the allowance now, which has the relays told that their streams' client has gone.
+  void leave(Instant now);
+  // A relay that has streams has yet to acknowledge that.
+  [[nodiscard]] bool owes_farewell() const;
 
   [[nodiscard]] Status status() const { return status_; }
   [[nodiscard]] bool has_small_seat() const;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -82,6 +83,17 @@ TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
   const StreamId id = client_.open({"blocked.example", 443}, world_.now());
   world_.run(kLongestStall + 1s);
   EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
+}
+
+TEST_F(ClientTest, TheWaitForRoomEndsInAMinuteThoughTheLineMoves) {
+  std::vector<StreamId> ids(Session::kLimits.streams + 20);
+  std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
+  for (const StreamId id : std::span(ids).first(6)) {
+    world_.run(10s);
+    client_.close(id, Ending::kReset, world_.now());
+  }
+  EXPECT_TRUE(programs_[ids[Session::kLimits.streams + 3]].ready);
+  KNOWN_BUG(1104, { EXPECT_TRUE(programs_[ids.back()].ready || programs_[ids.back()].ending); });
 }
 
 TEST_F(ClientTest, KeepsATunnelWhoseRelayHasNoRoomYetForAClosedStream) {

@@ -1,6 +1,7 @@
 // No flow reaches a relay that lives.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -128,6 +129,90 @@ TEST_F(ClientTest, ARelayThatWasTakenForDeadStillGetsToDeliverWhatItHadAcknowled
   world_.run(2min);
   EXPECT_GT(delivered_.size(), received);
   EXPECT_TRUE(relay->settled());
+}
+
+struct NoLightDecoy : ClientTest {
+  NoLightDecoy()
+      : ClientTest({}, {site({.host = "files.example"}),
+                        site({.host = "news.example", .download = 150'000})}) {}
+};
+
+TEST_F(NoLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {
+  const StreamId id = open();
+  Duration longest{};
+  for (Duration span = 100s; span < 110s; span += 1s) {
+    route_all(Route::kUntapped);
+    world_.lose_network(0s, false);
+    world_.run(span);
+    route_all(Route::kTapped);
+    const Instant back = world_.now();
+    ASSERT_TRUE(echoes(id, "there?", 1min));
+    longest = std::max(longest, world_.now() - back);
+  }
+  KNOWN_BUG(1101, { EXPECT_LE(longest / 1ms, 5000); });
+}
+
+TEST_F(ClientTest, AStreamOutlivesARelayThatWasOnlyCutOff) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.pause_relay(8s);
+  world_.run(20s);
+  KNOWN_BUG(1102, { EXPECT_EQ(programs_[id].ending, std::nullopt); });
+}
+
+TEST_F(ClientTest, ACrashThatNoRelayCanReportShowsWithinAMinute) {
+  const StreamId id = open();
+  ASSERT_TRUE(echoes(id, "before"));
+  world_.kill_relay();
+  // With no relay left, every flow stays plain.
+  route_all(Route::kUntapped);
+  world_.run(1min);
+  KNOWN_BUG(1107, { EXPECT_EQ(programs_[id].ending, Ending::kTunnelLost); });
+}
+
+TEST(Client, AFlowThatWentWithTheNetworkDoesNotSpeakForItLater) {
+  for (const bool route_is_gone : {true, false}) {
+    for (Duration lead = 50ms; lead < 350ms; lead += 50ms) {
+      World world(sites());
+      world.destination = [](const auto& /*tunnel*/, const tunnel::Event& /*event*/) {};
+      Client& client = world.client();
+      const StreamId id = client.open({"blocked.example", 443}, world.now());
+      world.run(20s);
+      client.write(id, Bytes(60'000), world.now());
+      world.run(lead);
+      world.lose_network(1h, route_is_gone);
+      ASSERT_TRUE(world.run(20s, [&] { return client.status() == Status::kNoNetwork; }));
+      EXPECT_FALSE(world.run(2min, [&] { return client.status() != Status::kNoNetwork; }))
+          << lead / 1ms;
+    }
+  }
+}
+
+TEST(Client, OneThatLeavesSoonHasItsRelayTold) {
+  for (const size_t load : {0, 1'000'000}) {
+    for (Duration lead = 0s; lead < 3s; lead += 500ms) {
+      World world(sites());
+      std::shared_ptr<tunnel::Tunnel> relay;
+      world.destination = [&](const auto& tunnel, const auto& /*event*/) { relay = tunnel; };
+      Client& client = world.client();
+      const StreamId id = client.open({"blocked.example", 443}, world.now());
+      world.run(20s);
+      relay->write(1, Bytes(std::min(load, relay->writable(1))));
+      world.run(lead);
+      client.leave(world.now());
+      ASSERT_TRUE(client.owes_farewell());
+      EXPECT_TRUE(!client.peek(id).empty() || client.ending(id) == Ending::kOverLimit);
+      EXPECT_TRUE(world.run(3s, [&] { return relay->peer_has_left(); }))
+          << load << " " << lead / 1ms;
+    }
+  }
+}
+
+TEST_F(ClientTest, OneWithNoStreamLeavesAtOnce) {
+  client_.close(open(), Ending::kReset, world_.now());
+  world_.run(10s);
+  client_.leave(world_.now());
+  EXPECT_FALSE(client_.owes_farewell());
 }
 
 TEST(Client, AtTheDailyCapTheRelayIsToldThoughNoFlowIsUnderWay) {

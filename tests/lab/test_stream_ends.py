@@ -288,9 +288,11 @@ def test_a_stream_goes_with_its_program_though_its_destination_hangs(lab):
         assert await_error(destination) == "error"
 
 
-def test_a_stopped_client_is_an_error_for_the_destination_once_its_room_is_needed(lab, stopped):
+def test_a_stopped_client_is_an_error_for_the_destination_once_it_is_known_or_shed(lab, stopped):
     destinations = [destination for _, destination in stopped.values()]
-    assert select.select(destinations, [], [], 0)[0] == [], "it may only be cut off"
+    killed = [stopped[how][1] for how in (signal.SIGQUIT, signal.SIGKILL)]
+    assert select.select(destinations, [], [], PATIENCE)[0], "no client has said farewell"
+    assert select.select(killed, [], [], 0)[0] == [], "it may only be cut off"
     with ExitStack() as stack:
         for _ in range(12):
             program, destination = map(stack.enter_context, connect(lab))

@@ -35,6 +35,9 @@ using Note = StateFolder::Note;
 constexpr Duration kSleep = 10s;
 constexpr Duration kNoteInterval = 5s;
 constexpr Duration kAcceptRetry = 100ms;
+// Enough to start a visit that tells the relay, if none under way has room.
+constexpr Duration kLongestStop = 3s;
+constexpr Duration kStopInterval = 20ms;
 constexpr size_t kMostThroughDevice = 2048;
 
 std::string_view describe(Status status) {
@@ -173,7 +176,7 @@ class Service : private client::Host {
   }
 
   void run() {
-    signals_.async_wait([this](std::error_code, int) { io_.stop(); });
+    signals_.async_wait([this](std::error_code, int) { take_leave(); });
     status_changed(core_.status());
     keep_notes();
     io_.run();
@@ -182,7 +185,28 @@ class Service : private client::Host {
   }
 
  private:
+  // A relay that is not told takes this for an outage, and keeps the destinations waiting.
+  void take_leave() {
+    signals_.async_wait([this](std::error_code, int) { io_.stop(); });
+    stop_by_ = now() + kLongestStop;
+    core_.leave(now());
+    loop_.settle();
+    await_farewell();
+  }
+
+  void await_farewell() {
+    if (!core_.owes_farewell() || now() >= stop_by_) {
+      io_.stop();
+      return;
+    }
+    stop_due_.expires_after(kStopInterval);
+    stop_due_.async_wait([this](std::error_code) { await_farewell(); });
+  }
+
   void keep_notes() {
+    if (stop_by_ != kNever) {
+      return;
+    }
     take_notes();
     core_.set_allowance(spending_.allowance(), now());
     loop_.settle();
@@ -337,6 +361,8 @@ class Service : private client::Host {
   asio::ip::tcp::acceptor acceptor_{io_};
   asio::steady_timer accept_retry_{io_};
   asio::steady_timer notes_due_{io_};
+  asio::steady_timer stop_due_{io_};
+  Instant stop_by_ = kNever;
   absl::btree_map<client::SocketId, std::shared_ptr<DecoySocket>> sockets_;
   std::ofstream flow_log_;
   Yardstick yardstick_;
