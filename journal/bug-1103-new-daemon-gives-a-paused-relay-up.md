@@ -6,8 +6,8 @@
 
 **Cause.** A daemon asked a relay's kernel only if it had itself seen that relay fall silent.
 
-**Fix.** In its first 3.3 s a daemon also asks, five times a second, each relay that it has yet to hear. Once the kernel accepts, the relay counts as stalled like any other.
+**Fix.** A daemon asks every silent relay that it has not yet counted as gone, by the rule of [bug 1110](bug-1110-paused-tap-gives-a-paused-relay-up.md).
 
-**Cost.** Up to 16 more SYNs on the backplane for each silent relay, at each start.
+**Cost.** As there.
 
 **Test.** `QuietRelay.KeepsItsTunnelsThoughATapsDaemonStartsInMidStall`.

@@ -380,7 +380,9 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
     } else {
       stop_waiting(id);
       stream.refusal = refusal;
-      session.met_limit |= refusal == tunnel::Ending::kOverLimit;
+      // Associations have a limit of their own, which no upload counts toward.
+      session.met_limit |=
+          refusal == tunnel::Ending::kOverLimit && !stream.destination.is_association();
     }
     go_on_without(id, session);
   }

@@ -23,7 +23,7 @@ void Liveness::Relay::hear(Instant time) {
   if (time > heard) {
     heard = time;
     unanswered = 0;
-    is_stalled = false;
+    is_stalled = has_refused = false;
   }
 }
 
@@ -63,12 +63,13 @@ void Liveness::handle_timer(Instant now) {
   next_timer_ = std::max(next, now + kProbeInterval);
 }
 
+// Its kernel is asked for as long as its silence counts against it, even if the stall began while
+// this daemon was away.
 void Liveness::follow_stall(uint16_t id, Relay& relay, Instant now) {
-  // One that this daemon has never heard may have stalled before it started.
-  const bool may_listen = relay.is_stalled
-                              ? now - relay.listened < kRelayGone
-                              : relay.heard == Instant{} && now - started_ < kRelayGone;
-  if (may_listen && now - std::max(relay.probed, started_) >= kStallProbeInterval) {
+  const bool is_missed = relay.missed_for >= kStallProbeInterval && relay.missed_for < kRelayGone;
+  if (is_missed && !relay.has_refused &&
+      (relay.is_stalled || now - relay.heard >= Peer::kLongestStall) &&
+      now - relay.probed >= kStallProbeInterval) {
     relay.probed = now;
     prober_.probe(id, relay.control_port);
   }
@@ -92,6 +93,7 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
     }
   } else {
     relays_[answer.relay].listened = {};
+    relays_[answer.relay].has_refused = true;
     give_up(answer.relay, now);
   }
 }
@@ -99,12 +101,14 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
 void Liveness::read_shards(Instant now) {
   for (auto& [id, relay] : relays_) {
     relay.expected = kNever;
+    relay.missed_for = Duration::max();
   }
   for (const uint16_t index : shared_.relays.view()) {
     const Peer& shard = shared_.peer(index);
     Relay& relay = relays_[shard.id.node];
     relay.control_port = shard.endpoint();
     relay.control_port.port -= shard.id.shard;
+    relay.missed_for = std::min(relay.missed_for, shard.missed_for);
     if (shard.is_live(now)) {
       relay.expected = std::min(relay.expected, shard.heard + shard.patience);
       relay.hear(shard.heard);

@@ -28,7 +28,7 @@ class Liveness {
   };
 
   Liveness(Shared& shared, Prober& prober, Instant now)
-      : shared_(shared), prober_(prober), started_(now), next_timer_(now) {}
+      : shared_(shared), prober_(prober), next_timer_(now) {}
 
   // Either may change what Peer::is_live says.
   void handle_timer(Instant now);
@@ -47,6 +47,9 @@ class Liveness {
     // Its kernel has answered since its shards last spoke. Then only a refusal ends the wait early,
     // since a brief outage of the backplane is likelier than the loss of a machine in mid-stall.
     bool is_stalled = false;
+    bool has_refused = false;
+    // The least of its shards'.
+    Duration missed_for{};
     Instant probed;
     // When its kernel last accepted a probe.
     Instant listened;
@@ -67,7 +70,6 @@ class Liveness {
   Shared& shared_;
   Prober& prober_;
   std::map<uint16_t, Relay> relays_;
-  Instant started_;
   Instant next_timer_;
   // Shared::shards_heard, when silences were last counted.
   Instant counted_to_;

@@ -9,6 +9,8 @@ namespace {
 
 // A name that has been sent to in vain for this long is looked up again.
 constexpr Duration kAskAgain = 10s;
+// Many datagrams ask for no answer, so no more of the pause after each counts toward that.
+constexpr Duration kLongestAwaited = 3s;
 constexpr size_t kMostHeld = 2 * PeerTable::kMostNames;
 constexpr size_t kMostHeldBytes = 6 * kLongestDatagram;
 constexpr Duration kLongestHold = DatagramSender::kLongestWait;
@@ -39,13 +41,16 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
   }
   std::erase_if(names_, [&](const auto& entry) { return entry.second.used + kPeerLife <= now; });
   const auto found = names_.find(to.host);
+  const bool has_address = found != names_.end() && !found->second.addresses.empty();
+  if (has_address) {
+    Name& name = found->second;
+    const Duration unawaited = std::max(now - std::exchange(name.used, now) - kLongestAwaited, 0ns);
+    name.in_vain_since = std::min(name.in_vain_since, now - unawaited) + unawaited;
+  }
   const bool is_due = found == names_.end() || found->second.in_vain_since <= now - kAskAgain;
   const bool is_asking = is_due && look_up(to.host);
-  if (found != names_.end() && !found->second.addresses.empty()) {
-    Name& name = found->second;
-    name.used = now;
-    name.in_vain_since = std::min(name.in_vain_since, now);
-    send_to_any(name.addresses, to, payload, now);
+  if (has_address) {
+    send_to_any(found->second.addresses, to, payload, now);
   } else if (is_asking) {
     hold(to, payload, now);
   }

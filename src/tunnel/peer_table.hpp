@@ -59,7 +59,7 @@ class PeerTable {
     // At most one of each family.
     std::vector<IpAddress> addresses;
     Instant used;
-    // Since when it has been sent to with neither an answer nor a lookup.
+    // Since when it has been sent to with neither an answer nor a lookup, less long pauses.
     Instant in_vain_since = kNever;
   };
 

@@ -77,6 +77,16 @@ TEST_F(AbandonedUploads, TheOldestGiveWayInAFullTunnel) {
   EXPECT_EQ(uploads_.size() + 1, tunnel::uncrowded(Session::kLimits.streams));
 }
 
+TEST_F(AbandonedUploads, NoneGivesWayToARefusedAssociation) {
+  relays_limit_ = 16;
+  upload(16, true);
+  world_.run(1min);
+  const StreamId id = client_.open(tunnel::Destination::association(), world_.now());
+  world_.run(15s);
+  EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
+  EXPECT_EQ(uploads_.size(), 16);
+}
+
 TEST_F(AbandonedUploads, SoTheyDoAtALowerLimitOfTheRelays) {
   relays_limit_ = 16;
   upload(16, true);

@@ -152,6 +152,34 @@ TEST_F(NoLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {
   KNOWN_BUG(1101, { EXPECT_LE(longest / 1ms, 5000); });
 }
 
+TEST_F(NoLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
+  Duration longest{};
+  for (Duration span = 75s; span < 85s; span += 2s) {
+    const StreamId id = open();
+    ASSERT_TRUE(programs_[id].ready);
+    // While it hangs, its flows stay plain.
+    route_all(Route::kUntapped);
+    world_.kill_relay();
+    world_.run(span);
+    route_all(Route::kTapped);
+    const Instant died = world_.now();
+    ASSERT_TRUE(world_.run(1min, [&] { return programs_[id].ending.has_value(); }));
+    longest = std::max(longest, world_.now() - died);
+  }
+  KNOWN_BUG(1111, { EXPECT_LE(longest / 1ms, 5000); });
+}
+
+TEST_F(ClientTest, ARelayThatWasTakenForDeadIsToldSoWhenItReturns) {
+  std::shared_ptr<tunnel::Tunnel> relay;
+  world_.destination = [&](const auto& tunnel, const auto& /*event*/) { relay = tunnel; };
+  const StreamId id = open();
+  world_.pause_relay(8s);
+  ASSERT_TRUE(world_.run(8s, [&] { return programs_[id].ending.has_value(); }));
+  client_.close(id, Ending::kReset, world_.now());
+  world_.run(1min);
+  KNOWN_BUG(1109, { EXPECT_TRUE(relay->peer_has_left() || relay->settled()); });
+}
+
 TEST_F(ClientTest, AStreamOutlivesARelayThatWasOnlyCutOff) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, "before"));

@@ -59,6 +59,15 @@ TEST_F(TcpSocketTest, ReportsARefusal) {
   EXPECT_EQ(ours->state(), State::kRefused);
 }
 
+TEST_F(TcpSocketTest, ADestinationThatDoesNotReadIsSeldomAsked) {
+  establish();
+  EXPECT_FALSE(ours->is_seldom_asked());
+  for (const Instant end = now() + 30s; !ours->is_seldom_asked() && now() < end; usleep(1000)) {
+    ours->write(Bytes(65'536));
+  }
+  EXPECT_TRUE(ours->is_seldom_asked());
+}
+
 TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {
   establish();
   ours->ask_for_life(now());

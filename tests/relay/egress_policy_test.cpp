@@ -63,6 +63,20 @@ TEST_F(TranslatorTest, OrdinaryAddressesStayOpen) {
   }
 }
 
+TEST_F(TranslatorTest, SoDoThoseThatEndInZerosOrReadAsUnassigned) {
+  for (const char* text : {"3ffe:1901:0:38f7::", "3ffe:1901:0:380a::", "3ffe:41d0:a:2b29::",
+                           "3ffe:127:f00f:5::", "3ffe:4f8:1::face:b00c"}) {
+    egress.source = address("3ffe:61::2");
+    EXPECT_TRUE(permits(text)) << text;
+    egress.source = address(text);
+    EXPECT_FALSE(permits(text)) << text;
+  }
+}
+
+TEST_F(TranslatorTest, SoDoesOneThatOnlyLooksTranslated) {
+  KNOWN_BUG(1114, { EXPECT_TRUE(permits("3ffe:4f8:1::a01:1")); });
+}
+
 // By the processor's time, which other work on the machine does not add to.
 TEST(EgressPolicy, AListAThousandTimesAsLongIsHardlyDearer) {
   const auto cost_with = [](uint32_t count) {

@@ -25,6 +25,7 @@ class FakeEgress final : public Egress {
     bool got_fin = false;
     bool closed_cleanly = false;
     bool answers_keep_alives = false;
+    bool is_seldom_asked = false;
 
     [[nodiscard]] bool got_reset() const { return listener == nullptr && !closed_cleanly; }
     void become(Socket::State next, Instant now) {
@@ -82,12 +83,15 @@ class FakeEgress final : public Egress {
     return source;
   }
   [[nodiscard]] bool is_behind_unnamed_nat() const override { return has_unnamed_nat; }
-  [[nodiscard]] bool can_probe(const IpAddress& address) const override { return address.is_v4(); }
+  [[nodiscard]] bool can_probe(const IpAddress& address) const override {
+    return address.is_v4() || has_ipv6;
+  }
 
   IpAddress own;
   std::optional<IpAddress> source;
   IpAddress unstartable;
   bool has_unnamed_nat = false;
+  bool has_ipv6 = false;
   bool throws = false;
   std::deque<Peer> peers;
   std::deque<Port> ports;
@@ -136,6 +140,7 @@ class FakeEgress final : public Egress {
     [[nodiscard]] size_t undelivered() const override { return peer.undelivered; }
     [[nodiscard]] size_t backlog() const override { return peer.unread.size(); }
 
+    [[nodiscard]] bool is_seldom_asked() const override { return peer.is_seldom_asked; }
     std::optional<Instant> ask_for_life(Instant now) override {
       return peer.answers_keep_alives ? std::optional(now) : std::nullopt;
     }

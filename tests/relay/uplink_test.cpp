@@ -1,5 +1,6 @@
 #include "relay/egress/uplink.hpp"
 
+#include "known_bug.hpp"
 #include "relay/session_fixture.hpp"
 
 namespace refract::relay {
@@ -111,6 +112,32 @@ TEST_F(UplinkTest, AQuietStreamThatWorksTroublesNoDecoyAndOutlivesAFirewall) {
   run_for(2min);
   EXPECT_EQ(context.uplink.outage(), Outage::kUplink);
   EXPECT_FALSE(peer.got_reset());
+}
+
+TEST_F(UplinkTest, ADestinationWhoseWindowIsShutIsNotSilentUntilItIsAsked) {
+  FakeEgress::Peer& peer = connect();
+  peer.is_seldom_asked = true;
+  run_for(2min);
+  EXPECT_EQ(client->ending(id), std::nullopt);
+  peer.is_seldom_asked = false;
+  run_for(5s);
+  EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
+}
+
+TEST_F(UplinkTest, AStreamHearsThatItsOwnFamilyIsCutOff) {
+  config::Fleet fleet = small_fleet();
+  fleet.decoys.at(0).addresses.push_back(address("2001:db8:4::1"));
+  context.settings = settings_of(fleet);
+  egress.has_ipv6 = true;
+  ASSERT_TRUE(connect().endpoint.address.is_v4());
+  for (const Instant end = now + 1min; now < end; run_for(500ms)) {
+    for (FakeEgress::Peer& peer : egress.peers) {
+      if (!peer.endpoint.address.is_v4() && peer.listener != nullptr) {
+        peer.become(Socket::State::kOpen, now);
+      }
+    }
+  }
+  KNOWN_BUG(1113, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
 }
 
 TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {

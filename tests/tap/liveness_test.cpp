@@ -37,6 +37,15 @@ struct QuietRelay : Fleet {
     deliver();
   }
 
+  void pause_daemons(Duration time) {
+    for (const Instant end = now + time; now < end; now += kPingInterval) {
+      relays[kFirstRelay + 1]->port.ping_due(0, true, now);
+      relays[kFirstRelay + 2]->port.ping_due(0, true, now);
+      deliver();
+    }
+    probed.clear();
+  }
+
   bool lost_its_flow() { return !received(Kind::kOrphan).empty(); }
 
   bool lost_its_tunnels() {
@@ -93,6 +102,27 @@ TEST_F(QuietRelay, KeepsItsTunnelsThoughATapsDaemonStartsInMidStall) {
   EXPECT_TRUE(lost_its_tunnels());
 }
 
+TEST_F(QuietRelay, KeepsItsTunnelsThoughTheTapsAreCutOffInMidStall) {
+  stay_quiet(2s, true);
+  silent = {kFirstRelay, kFirstRelay + 1, kFirstRelay + 2};
+  stay_quiet(4s, std::nullopt);
+  silent = {kFirstRelay};
+  stay_quiet(2 * kRelayGone, true);
+  EXPECT_FALSE(lost_its_tunnels());
+}
+
+TEST_F(QuietRelay, KeepsItsTunnelsThoughTheDaemonsPauseToo) {
+  for (const Duration head_start : {2s, 0s}) {
+    silent = {kFirstRelay};
+    stay_quiet(head_start, true);
+    pause_daemons(4s);
+    stay_quiet(2 * kRelayGone, true);
+    EXPECT_FALSE(lost_its_tunnels());
+    silent = {};
+    run(1s);
+  }
+}
+
 TEST_F(QuietRelay, KeepsThemThoughMostProbesAreLost) {
   stay_quiet(950ms, true, 4);
   EXPECT_FALSE(lost_its_flow());
@@ -127,12 +157,7 @@ TEST_F(QuietRelay, KeepsThemIfProbesAreLostInMidStallButNotIfItIsKilled) {
 }
 
 TEST_F(QuietRelay, IsNotConvictedByAStallOfTheTapsDaemon) {
-  const Instant end = now + 250ms;
-  for (; now < end; now += kPingInterval) {
-    relays[kFirstRelay + 1]->port.ping_due(0, true, now);
-    relays[kFirstRelay + 2]->port.ping_due(0, true, now);
-    deliver();
-  }
+  pause_daemons(250ms);
   stay_quiet(100ms, true);
   EXPECT_FALSE(lost_its_flow());
 }

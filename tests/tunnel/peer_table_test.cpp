@@ -81,6 +81,24 @@ TEST_F(PeerTableTest, ItFollowsANameThatHasMovedAndFallenSilent) {
   EXPECT_EQ(last_address(), "198.18.0.2");
 }
 
+TEST_F(PeerTableTest, APauseAfterAnUnansweredDatagramMovesNobody) {
+  reach("vpn");
+  for (int round = 0; round < 10; ++round, now += 1min) {
+    send("vpn");
+    EXPECT_EQ(answerer(sent.back()), "vpn");
+    send("vpn");
+  }
+  EXPECT_EQ(lookups, 1);
+}
+
+TEST_F(PeerTableTest, OneThatSeldomTriesFollowsItsNameToo) {
+  EXPECT_EQ(answerer(reach("vpn")), "vpn");
+  for (int tries = 0; tries < 5; ++tries, now += 25s) {
+    send("vpn");
+  }
+  EXPECT_EQ(lookups, 2);
+}
+
 TEST_F(PeerTableTest, ACallStaysWithAServerThatAnswersOrIsStillListed) {
   reach("call");
   for (int beat = 0; beat < 30; ++beat, now += 25s) {

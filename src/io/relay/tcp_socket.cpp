@@ -43,9 +43,7 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
       setsockopt(fd(), IPPROTO_TCP, TCP_KEEPCNT, &kProbes, sizeof(int));
       setsockopt(fd(), IPPROTO_TCP, TCP_KEEPIDLE, &kSecondsBeforeProbes, sizeof(int));
     }
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = read_info();
     const bool any_came = std::exchange(segments_, info.tcpi_segs_in) != info.tcpi_segs_in;
     const bool data_came =
         std::exchange(data_segments_, info.tcpi_data_segs_in) != info.tcpi_data_segs_in;
@@ -53,7 +51,19 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
                                   : std::nullopt;
   }
 
+  [[nodiscard]] bool is_seldom_asked() const override {
+    const tcp_info info = read_info();
+    return info.tcpi_backoff > 0 && info.tcpi_unacked == 0 && info.tcpi_probes < 2;
+  }
+
  private:
+  [[nodiscard]] tcp_info read_info() const {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+  }
+
   void handle_events(int /*fd*/, uint32_t events, Instant now) override {
     const int error = note_events(events);
     if (state_ == State::kConnecting) {

@@ -15,7 +15,8 @@ EmbeddedIpv4 after_prefix(const ByteArray<16>& bytes, size_t at) {
     byte = bytes[at++];
   }
   const bool has_suffix = std::ranges::any_of(ByteView(bytes).subspan(at), std::identity());
-  return {IpAddress::from_bytes(v4), has_suffix || bytes[kReservedByte] != 0};
+  const bool is_unlikely_host = v4.front() >= 240 || v4.back() == 0;
+  return {IpAddress::from_bytes(v4), is_unlikely_host || has_suffix || bytes[kReservedByte] != 0};
 }
 
 // No router passes a packet on to 0.0.0.0/8, and these forms carry no multicast.

@@ -9,8 +9,8 @@ namespace refract::relay {
 // Where a packet to an IPv6 address ends up, if a translator or a tunnel serves that address.
 struct EmbeddedIpv4 {
   IpAddress address;
-  // Bits that should be zero in this form are not. A translator may ignore that, but most ordinary
-  // addresses can be read in this way too.
+  // Bits that should be zero in this form are not, or the address ends in .0 or is in 240.0.0.0/4.
+  // A translator may ignore that, but many ordinary addresses can be read in this way too.
   bool is_irregular = false;
 };
 

@@ -92,6 +92,7 @@ bool Stream::waits_in_vain(Instant now) {
     way_out_->note_life(*heard);
   }
   return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
+         !socket_->is_seldom_asked() &&
          (!socket_->has_finished() || socket_->undelivered() > 0 || !tunnel_.peek(id_).empty());
 }
 
