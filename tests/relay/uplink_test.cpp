@@ -160,6 +160,17 @@ TEST_F(UplinkTest, AnOpenAssociationEndsWithTheWayOut) {
   EXPECT_EQ(client->ending(id), Ending::kTunnelLost);
 }
 
+TEST_F(UplinkTest, ALookupThatWasLostInABlipIsNotBlamedOnTheSite) {
+  id = client->open({"site.example", 443}).value();
+  run_for(4s);
+  egress.queries.at(0).listener->handle_no_answer(now);
+  run_for(1s);
+  decoys_answer = true;
+  egress.queries.at(1).answer({"198.18.4.1"}, now);
+  run_for(1s);
+  KNOWN_BUG(1116, { EXPECT_NE(client->ending(id), Ending::kUnknownHost); });
+}
+
 TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
   decoys_answer = true;
   const auto ask_for_a_name = [&] {
