@@ -150,7 +150,7 @@ TEST(ProxyHandshake, ForwardsOnePlainRequestAndNothingOfTheProxys) {
   EXPECT_EQ(handshake.reply(std::nullopt), Bytes());
   EXPECT_EQ(as_text(handshake.take_early_data()),
             "POST /?q HTTP/1.1\r\nHost: A.example:8080\r\nTransfer-Encoding: "
-            "chunked\r\nConnection: close\r\n\r\n2\r\na");
+            "chunked\r\nConnection: keep-alive\r\n\r\n2\r\na");
   HttpForwarder& http = *handshake.forwarder();
   EXPECT_EQ(as_text(http.own_part(as_bytes("b\r\n0\r\n\r\nGET http://other/"))), "b\r\n0\r\n\r\n");
   EXPECT_EQ(http.read_answer(as_bytes("HTTP/1.1 200\nConnection: keep-alive\n\nbody")),
