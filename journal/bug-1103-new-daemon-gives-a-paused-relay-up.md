@@ -6,7 +6,7 @@
 
 **Cause.** A daemon asked a relay's kernel only if it had itself seen that relay fall silent.
 
-**Fix.** A daemon asks every silent relay that it has not yet counted as gone, by the rule of [bug 1110](bug-1110-paused-tap-gives-a-paused-relay-up.md).
+**Fix.** A daemon asks every silent relay that it has not yet counted as gone, by the rule of [bug 1226](bug-1226-paused-tap-gives-a-paused-relay-up.md).
 
 **Cost.** As there.
 

@@ -17,7 +17,7 @@ A form counts if its reserved bits are zero. A translator may ignore those bits,
 | Testing a prefix with a decoy's address in it | One lost SYN would open it |
 
 **Cost.** An ordinary IPv6 address that happens to read as a closed IPv4 one is refused, unless `egress.allow` lists that single address. By arithmetic that is 3 in 10,000 random ones, and a third of those in the relay's own /29.
-[Bug 1114](bug-1114-ordinary-ipv6-sites-are-refused.md) has since narrowed that elsewhere. A name's other addresses still serve. Each IPv6 dial or datagram takes up to seven more route lookups, and usually one.
+[Bug 1224](bug-1224-ordinary-ipv6-sites-are-refused.md) has since narrowed that elsewhere. A name's other addresses still serve. Each IPv6 dial or datagram takes up to seven more route lookups, and usually one.
 
 **Left.** A translator outside the relay's /29 that both reaches private hosts and accepts nonzero reserved bits. The address alone cannot tell it from an ordinary host. Its prefix in `egress.deny` closes it.
 

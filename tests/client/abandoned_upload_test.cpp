@@ -1,6 +1,7 @@
 // Uploads to a server that hangs, which their programs have given up.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -85,6 +86,16 @@ TEST_F(AbandonedUploads, NoneGivesWayToARefusedAssociation) {
   world_.run(15s);
   EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
   EXPECT_EQ(uploads_.size(), 16);
+}
+
+TEST_F(AbandonedUploads, NoneGivesWayToARelaysPassingLackOfPorts) {
+  upload(16, true);
+  world_.run(1min);
+  relays_limit_ = 0;
+  EXPECT_EQ(programs_[open()].ending, Ending::kOverLimit);
+  relays_limit_ = SIZE_MAX;
+  world_.run(5s);
+  KNOWN_BUG(1221, { EXPECT_EQ(uploads_.size(), 16); });
 }
 
 TEST_F(AbandonedUploads, SoTheyDoAtALowerLimitOfTheRelays) {

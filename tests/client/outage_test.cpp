@@ -166,7 +166,7 @@ TEST_F(NoLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
     ASSERT_TRUE(world_.run(1min, [&] { return programs_[id].ending.has_value(); }));
     longest = std::max(longest, world_.now() - died);
   }
-  KNOWN_BUG(1111, { EXPECT_LE(longest / 1ms, 5000); });
+  KNOWN_BUG(1229, { EXPECT_LE(longest / 1ms, 5000); });
 }
 
 TEST_F(ClientTest, ARelayThatWasTakenForDeadIsToldSoWhenItReturns) {
@@ -177,7 +177,7 @@ TEST_F(ClientTest, ARelayThatWasTakenForDeadIsToldSoWhenItReturns) {
   ASSERT_TRUE(world_.run(8s, [&] { return programs_[id].ending.has_value(); }));
   client_.close(id, Ending::kReset, world_.now());
   world_.run(1min);
-  KNOWN_BUG(1109, { EXPECT_TRUE(relay->peer_has_left() || relay->settled()); });
+  KNOWN_BUG(1220, { EXPECT_TRUE(relay->peer_has_left() || relay->settled()); });
 }
 
 TEST_F(ClientTest, AStreamOutlivesARelayThatWasOnlyCutOff) {

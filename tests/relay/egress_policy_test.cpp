@@ -74,7 +74,7 @@ TEST_F(TranslatorTest, SoDoThoseThatEndInZerosOrReadAsUnassigned) {
 }
 
 TEST_F(TranslatorTest, SoDoesOneThatOnlyLooksTranslated) {
-  KNOWN_BUG(1114, { EXPECT_TRUE(permits("3ffe:4f8:1::a01:1")); });
+  KNOWN_BUG(1224, { EXPECT_TRUE(permits("3ffe:4f8:1::a01:1")); });
 }
 
 // By the processor's time, which other work on the machine does not add to.

@@ -79,6 +79,35 @@ TEST_F(UplinkTest, WhatWasAcknowledgedIsDeliveredAfterTheError) {
   EXPECT_EQ(context.stats.streams, 0);
 }
 
+struct BlockedUpload : UplinkTest {
+  BlockedUpload() {
+    peer.room = 100;
+    exchange();
+    upload = noise(client->writable(id));
+    client->write(id, upload);
+  }
+
+  FakeEgress::Peer& peer = connect();
+  Bytes upload;
+};
+
+TEST_F(BlockedUpload, WhatTheClientStillHoldsArrivesAfterALongOutage) {
+  client->finish(id);
+  run_for(2min);
+  peer.room = SIZE_MAX;
+  decoys_answer = true;
+  ASSERT_FALSE(peer.got_reset());
+  peer.become(Socket::State::kOpen, now);
+  run_for(30s);
+  EXPECT_TRUE(peer.received == upload) << peer.received.size() << " of " << upload.size();
+  EXPECT_TRUE(peer.got_fin);
+}
+
+TEST_F(BlockedUpload, AProgramThatStillWaitsHearsOfTheOutageWithinAMinute) {
+  run_for(1min);
+  KNOWN_BUG(1108, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
+}
+
 TEST_F(UplinkTest, ASlowReaderGetsWhatHasArrivedAndExcusesNothing) {
   connect();
   const tunnel::StreamId chat = id;
@@ -137,7 +166,7 @@ TEST_F(UplinkTest, AStreamHearsThatItsOwnFamilyIsCutOff) {
       }
     }
   }
-  KNOWN_BUG(1113, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
+  KNOWN_BUG(1227, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
 }
 
 TEST_F(UplinkTest, ANewAssociationGoesElsewhereThoughNobodyHasDialled) {
@@ -168,7 +197,7 @@ TEST_F(UplinkTest, ALookupThatWasLostInABlipIsNotBlamedOnTheSite) {
   decoys_answer = true;
   egress.queries.at(1).answer({"198.18.4.1"}, now);
   run_for(1s);
-  KNOWN_BUG(1116, { EXPECT_NE(client->ending(id), Ending::kUnknownHost); });
+  KNOWN_BUG(1228, { EXPECT_NE(client->ending(id), Ending::kUnknownHost); });
 }
 
 TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {

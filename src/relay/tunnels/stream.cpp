@@ -87,12 +87,14 @@ size_t Stream::move(size_t most, Instant now) {
 }
 
 // A user who has gone, has bytes left to read, or is done with the destination, does not wait.
+// Of an upload that is backed up, an error would drop the rest, and its program may have gone.
 bool Stream::waits_in_vain(Instant now) {
   if (const auto heard = socket_->ask_for_life(now)) {
     way_out_->note_life(*heard);
   }
-  return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
-         !socket_->is_seldom_asked() &&
+  const bool is_backed_up = !tunnel_.peek(id_).empty() && !tunnel_.received_whole(id_);
+  return way_out_->is_lost(now) && !is_backed_up && !session_.deserted(now) &&
+         !socket_->readable() && !socket_->is_seldom_asked() &&
          (!socket_->has_finished() || socket_->undelivered() > 0 || !tunnel_.peek(id_).empty());
 }
 

@@ -1,4 +1,4 @@
-# Bug 1112: a relay that the decoys ignored reset a sound upload
+# Bug 1223: a relay that the decoys ignored reset a sound upload
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 930.
 

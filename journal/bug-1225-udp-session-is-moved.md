@@ -1,4 +1,4 @@
-# Bug 1115: a working UDP session was moved to another server
+# Bug 1225: a working UDP session was moved to another server
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 939.
 

@@ -1,4 +1,4 @@
-# Bug 1110: a tap that paused gave a paused relay up
+# Bug 1226: a tap that paused gave a paused relay up
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 1100.
 

@@ -1,4 +1,4 @@
-# Bug 1116: a short outage of the relay's uplink is blamed on the site
+# Bug 1228: a short outage of the relay's uplink is blamed on the site
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 933.
 

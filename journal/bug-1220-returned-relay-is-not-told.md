@@ -1,4 +1,4 @@
-# Bug 1109: a relay that was taken for dead keeps its destinations waiting
+# Bug 1220: a relay that was taken for dead keeps its destinations waiting
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 920.
 

@@ -1,4 +1,4 @@
-# Bug 1113: a relay does not notice that one family of its uplink is dead
+# Bug 1227: a relay does not notice that one family of its uplink is dead
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 930.
 

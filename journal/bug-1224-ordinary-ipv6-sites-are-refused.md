@@ -1,4 +1,4 @@
-# Bug 1114: ordinary IPv6 sites were refused as if a NAT64 served them
+# Bug 1224: ordinary IPv6 sites were refused as if a NAT64 served them
 
 **Found by** a tester (a model), on the running programs, while trying to break the fix of bug 935.
 
