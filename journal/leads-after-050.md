@@ -3,6 +3,16 @@
 A tester (a model) recorded f41f8b92 under 348 faults, in eight runs that shared six cores: 3,884 streams, 2,343 `http://` requests, 26,281 datagrams and 12,767 handoffs.
 No byte was wrong or repeated, no cut looked clean to its receiver, no handoff had a gap, and no ordinary packet was lost outside bugs 31 and 33. Bugs 11, 18, 191 and 540 showed too.
 
+## After the first fixes
+
+Another tester (a model) recorded f2e53176 in three runs of 596 streams, with no wrong or repeated byte, and no decoy heard. Outages of 2, 5 and 14 minutes lost nothing.
+The run with overlapping faults had 8 streams and 3 associations lost, 10 long waits and 5 wrong codes. Those that were read fit bugs 1102, 1220 and 1228 and the injected outages; not all were read.
+At a relay just under three quarters of its memory, one of three users was shed after a common outage of 75 s.
+
+`./run bench relay --seed 9107 --only connections --seconds 3` ran in turn on an idle 32-core AMD EPYC. f41f8b92 made 844, 786 and 885 connections a second on a core, and 98dc3047 made 842, 748 and 808.
+
+Two checks are looser than they were. The judge accepts a deserted destination's reset at any time before the horizon, as shedding needs. The lab's test of a stopped client forces that reset by a shortage, and leaves the horizon to unit tests.
+
 ## Seed 60417 without leases
 
 `taps` 60417 and `overlapping` 60418 of the promise check showed only bug 314. `overlapping` 60417 ran starved, on two cores, and wants another run. It had no leak, harmed ordinary flow or wrong byte.
@@ -20,6 +30,7 @@ Testers and developers (models) suspected these by reading. None has been shown.
 
 - **Relay.** `Recall::fetch` may ask for ever if one archived piece lies inside another. One handshake may mark a decoy as probing its MTU for all users. A will lacks an MSS that ICMP lowered after the handoff.
   TIME-WAIT of 60 s may fill the table of entries at the design load. The lab's profiles all have nginx's timers, since it probes for only 1 s.
+  A frozen flow may deny its tunnel the spare one. A repeated lookup that is empty, or has only AAAA, may drop a working UDP address.
 - **Tells.** The client gives up a silent flow after exactly 30 s. A replayed HTTP/2 PRIORITY frame may name its own stream. After a change of persona, stored decoys of the catalogue may play the old persona's visits.
 - **Client.** `TrustStore` drops the roots behind a damaged PEM block. `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.
   An upload that was given up on an open stream can arrive 15 minutes later, beside its retry. Each direct lookup may hold three sockets for one permit.

@@ -59,8 +59,10 @@ def _without_desertion(app: Row, origin: Row, kills: list[Fault]) -> Row:
     """A relay cannot tell a killed proxy from one that is cut off. So the origin's wait after a
     kill does not count, provided that a reset ended it in time."""
     reset = {"error": origin["end_ns"], "timeout": origin.get("late_reset_ns")}.get(origin["end"])
+    # A stream that had failed before was not deserted.
+    until = min(origin["end_ns"], app["end_ns"]) if app["end"] == "error" else origin["end_ns"]
     killed = min((kill.start_ns for kill in kills
-                  if app["start_ns"] < kill.end_ns and kill.start_ns < origin["end_ns"]), default=0)
+                  if app["start_ns"] < kill.end_ns and kill.start_ns < until), default=0)
     since = max(killed, origin["last_byte_ns"], origin["start_ns"])
     if killed and reset and reset < since + LATEST_RESET_SECONDS * SECOND:
         return {**origin, "end": "error", "end_ns": since + 1}

@@ -71,7 +71,9 @@ TEST_F(SeatTest, EveryConnectionToOneHostIsAnsweredThoughItsTurnIsFarOff) {
   tell({Size::kInLine, 3min});
   std::vector<StreamId> pages(6);
   std::ranges::generate(pages, [&] { return open_page(); });
-  world_.run(kLongestStall);
+  world_.run(22s);
+  EXPECT_FALSE(programs_[pages.back()].ready);
+  world_.run(kLongestStall - 22s);
   for (const StreamId page : pages) {
     EXPECT_TRUE(programs_[page].ready) << page;
   }

@@ -70,6 +70,7 @@ def stream_violations(app, origin, faults=()):
     ("kill", "client0", 14, {**WAITED, "late_reset_ns": 934 * S}, []),
     ("kill", "client0", 14, {**WAITED, "late_reset_ns": 937 * S}, ["silent_cut"]),
     ("kill", "client0", 14, {**WAITED, "late_reset_ns": 0}, ["silent_cut"]),
+    ("kill", "client0", 40, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
     ("kill", "client0", 80, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
     ("kill", "client1", 14, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
     ("pause", "client0", 14, {**WAITED, "late_reset_ns": 934 * S}, ["silent_cut"]),
