@@ -80,6 +80,15 @@ void FleetText::add(std::string_view kind, const std::vector<Setting>& settings)
   }
 }
 
+void FleetText::copy(std::string_view kind, std::string_view name, const FleetText& other) {
+  const toml::table top = parse_toml(other.text(), other.file_);
+  if (const toml::table* table = entry(top, kind, name)) {
+    lines_.emplace_back();
+    lines_.insert(lines_.end(), other.lines_.begin() + table->source().begin.line - 1,
+                  other.lines_.begin() + last_line(*table, other.file_));
+  }
+}
+
 void FleetText::remove(std::string_view kind, std::string_view name) {
   const toml::table top = parse_toml(text(), file_);
   const toml::table* table = entry(top, kind, name);

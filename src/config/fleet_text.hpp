@@ -19,6 +19,8 @@ class FleetText {
 
   // Appends [[kind]].
   void add(std::string_view kind, const std::vector<Setting>& settings);
+  // Appends the [[kind]] of that name as `other` has it, if it does.
+  void copy(std::string_view kind, std::string_view name, const FleetText& other);
   // Throws Error if no [[kind]] has that name.
   void remove(std::string_view kind, std::string_view name);
   // `target` is station, egress, limits, or the name of a tap, relay or decoy.

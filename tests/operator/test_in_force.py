@@ -47,6 +47,18 @@ def test_an_edit_does_not_drop_a_node_that_is_in_use(ctl: Operator) -> None:
     assert not (ctl.folder / "keys/node-relay0.key").exists()
 
 
+def test_an_edit_does_not_drop_a_tap_whose_daemon_is_silent(ctl: Operator) -> None:
+    ctl("apply")
+    held = ctl.on_nodes()
+    ctl.fleet.write_text(re.sub(r"\[\[tap\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
+    with ctl.not_reaching("tap0"):
+        assert "tap0 is in use" in ctl("apply", ok=False)
+        (ctl.folder / "keys/node-tap0.key").unlink()
+        assert "tap0 is in use" in ctl("apply", ok=False)
+        assert ctl.on_nodes() == held
+        ctl("tap", "remove", "tap0")
+
+
 @pytest.mark.parametrize("way", ["two edits", "one edit", "a new address", "a restore"])
 def test_a_replacement_does_not_get_a_stolen_nodes_key(ctl: Operator, way: str) -> None:
     ctl("apply")
@@ -119,6 +131,58 @@ def test_an_editors_older_copy_does_not_list_a_removed_node_again(ctl: Operator)
     assert "may be a removed node's" in ctl("apply", ok=False)
     assert "spare" not in (ctl.root / "tap0/peers.txt").read_text()
     ctl("relay", "remove", "spare")
+
+
+def test_an_older_copy_does_not_give_a_replacement_the_removed_nodes_id(ctl: Operator) -> None:
+    ctl("relay", "add", "spare", "--address", "127.0.0.20")
+    in_editor = ctl.fleet.read_text()
+    ctl("relay", "remove", "spare")
+    ctl("relay", "add", "spare", "--address", "127.0.0.21")
+    held = ctl.on_nodes()
+    ctl.fleet.write_text(in_editor)
+    assert "may be a removed node's" in ctl("apply", ok=False)
+    assert ctl.on_nodes() == held
+
+
+def test_recover_from_keeps_a_relays_key_until_that_is_given_up(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("tap0"):
+        ctl("bundle", ok=False)
+    ctl.restore()
+    with ctl.not_reaching("relay0"):
+        ctl("relay", "add", "spare", "--address", "127.0.0.20", ok=False)
+        exported = exported_key(ctl, "spare")
+    ctl("recover", "--from=relay0")
+    key = ctl.folder / "keys/node-spare.key"
+    assert key.read_text() == exported
+    ctl("apply", "--give-up", "spare")
+    assert not key.exists()
+
+
+@pytest.mark.parametrize("theirs", [pytest.param("", id="no node"), pytest.param(
+    RELAY.format(31, 31), id="a node", marks=pytest.mark.xfail(strict=True, reason="bug 1243"))])
+def test_recover_from_drops_no_tap_that_may_be_in_use(ctl: Operator, theirs: str) -> None:
+    ctl("apply")
+    ctl.back_up()
+    ctl.fleet.write_text(ctl.fleet.read_text() + theirs)
+    with ctl.not_reaching("tap0"):
+        ctl("bundle", ok=False)
+    ctl.restore()
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP + "source_filter = true\n")
+    with ctl.not_reaching("relay0"):
+        ctl("apply", ok=False)
+        exported_key(ctl, "east")
+    ctl.run("recover", "--from=relay0")
+    ctl.run("apply")
+    assert "127.0.0.30" in (ctl.root / "tap0/fleet.toml").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1241")
+def test_apply_does_not_succeed_and_leave_leases_as_they_are(ctl: Operator) -> None:
+    ctl("relay", "add", "spare", "--address", "127.0.0.20")
+    ctl.edit("[[tap]]", '[[tap]]\nnot_in_series = true\nlease = "leaving_out"')
+    assert ctl.run("apply").returncode != 0 or "leaving_out" not in ctl.fleet.read_text()
 
 
 @pytest.mark.parametrize("relay", ["behind", "apart", pytest.param(

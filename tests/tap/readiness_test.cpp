@@ -241,6 +241,15 @@ TEST_F(Readiness, ATapThatStartsFromAnOldDiskWaitsForARelayThatItDoesNotList) {
   EXPECT_TRUE(taps[1]->ready());
 }
 
+TEST_F(Readiness, AShardThatSendsNoDigestOfTheRelaysStillVouches) {
+  keep_taps(1);
+  relays[kFirstRelay]->port.set_relays({});
+  taps.clear();
+  wipe(1);
+  run(2s);
+  EXPECT_TRUE(taps[1]->ready());
+}
+
 TEST_F(Readiness, AWitnessTellsAnEmptyTapTheFlowsOfARelayThatItDoesNotList) {
   tell(kFirstRelay + 2, {1, 2, 3}, Own{.flow = flow.id, .gate = 9});
   fleet.relays.pop_back();

@@ -69,6 +69,11 @@ void require_drained_to_move(const FleetFiles& files, const Change& change,
   }
 }
 
+// One that takes no orders has no node key.
+bool may_run(const FleetFiles& files, const config::Node& node) {
+  return files.exported(node) || exists(files.bundle_path());
+}
+
 // A peer key depends on its node's name. Under a new one, relays would wait for a tap that they
 // cannot hear, drained or not.
 void require_same_names(const FleetFiles& files, const Change& change,
@@ -76,8 +81,7 @@ void require_same_names(const FleetFiles& files, const Change& change,
   const std::vector<config::Node> nodes = proposed.nodes();
   for (const config::Node& was : change.in_force.nodes()) {
     const auto now = std::ranges::find(nodes, was.id, &config::Node::id);
-    const bool may_run = files.exported(was) || exists(files.bundle_path());
-    if (now != nodes.end() && now->name != was.name && may_run) {
+    if (now != nodes.end() && now->name != was.name && may_run(files, was)) {
       throw Error(
           "{0} cannot become {1}, since its keys depend on its name; drain and remove {0}, and add "
           "{1} as a new node, with another id",
@@ -94,12 +98,14 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
     return was.name == change.removes || find_node(proposed, was.name);
   });
   for (const Holding& held : visit(files, gone)) {
-    if (!held.failure && !held.node.draining) {
+    const bool is_relay = change.in_force.is_relay(held.node);
+    // A tap forwards without its daemon.
+    const bool may_serve = !held.failure || (!is_relay && may_run(files, held.node));
+    if (may_serve && !held.node.draining) {
       throw Error(
           "{0} is in use, and {1} no longer lists it; list it again as {2} does, or run "
           "`refractctl {3} remove {0}`",
-          held.node.name, FleetFiles::kFleetName, kSentName,
-          change.in_force.is_relay(held.node) ? "relay" : "tap");
+          held.node.name, FleetFiles::kFleetName, kSentName, is_relay ? "relay" : "tap");
     }
   }
 }
@@ -111,12 +117,21 @@ void require_new_ids(const FleetFiles& files, const Change& change, const config
   const config::Fleet& saved =
       change.last.describes(io::read_text(files.fleet_path())) ? change.fleet : change.in_force;
   for (const config::Node& node : proposed.nodes()) {
-    if (node.id <= last && last < config::kMaxNodeId && !find_node(saved, node.name) &&
+    const auto is_in = [&](const config::Fleet& fleet) {
+      const std::optional<config::Node> was = find_node(fleet, node.name);
+      return was && was->id == node.id;
+    };
+    const auto runs_so = [&](const Holding& held) {
+      return held.node.name == node.name && held.fleet && is_in(*held.fleet);
+    };
+    const bool is_known =
+        is_in(saved) || (find_node(saved, node.name) && std::ranges::any_of(change.nodes, runs_so));
+    if (node.id <= last && last < config::kMaxNodeId && !is_known &&
         !change.last.unheard.contains(node.name)) {
       throw Error(
-          "{0} is not in the station, and its id {1} may be a removed node's; take it out of {2}, "
-          "or give it id {3} if it is new",
-          node.name, node.id, FleetFiles::kFleetName, last + 1);
+          "the station has no {0} with id {1}, and that id may be a removed node's; make {2} agree "
+          "with {4}, or give it id {3} if it is new",
+          node.name, node.id, FleetFiles::kFleetName, last + 1, kSentName);
     }
   }
 }

@@ -162,6 +162,11 @@ struct Found {
   [[nodiscard]] config::Fleet fleet() const {
     return config::parse_fleet(files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
   }
+
+  void set_fleet(const std::string& text) {
+    files[FleetFiles::kFleetName] = text;
+    state.files[FleetFiles::kFleetName] = io::content_hash(with_handoffs(text, true));
+  }
 };
 
 // Of whatever age: the folder's, and each relay's.
@@ -259,6 +264,31 @@ bool outrank_folder(const FleetFiles& files, State& state) {
   return state.serial != before;
 }
 
+// A tap that this folder has added may be in line, and would let decoys be heard if relays did not
+// list it. The chosen branch cannot have removed one whose id it has never reached.
+void keep_added_taps(const FleetFiles& files, const States& states, Found& found) {
+  const std::optional<State> own = own_state(files);
+  const std::string sent = files.read(kSentName).value_or("");
+  const auto chosen =
+      std::ranges::find_if(states, [&](const auto& at) { return at.second.id == found.state.id; });
+  if (!own || !own->describes(sent) || chosen == states.end() || chosen->second.follows(own->id)) {
+    return;
+  }
+  const std::vector<config::Node> listed = found.fleet().nodes();
+  config::FleetText text(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
+  for (const config::Tap& tap : last_sent(files).taps) {
+    const auto clashes = [&](const config::Node& node) {
+      return node.name == tap.name || node.id == tap.id || node.address == tap.address;
+    };
+    if (tap.id > chosen->second.last_id && std::ranges::none_of(listed, clashes)) {
+      text.copy("tap", tap.name, config::FleetText(sent, kSentName));
+      found.set_fleet(text.text());
+      found.state.last_id = std::max<unsigned>(found.state.last_id, tap.id);
+      fmt::print("{} stays listed.\n", tap.name);
+    }
+  }
+}
+
 // What shuts a thief out is never given up. This repeats in `found` the removals of nodes and the
 // new backplane key that lie between an `earlier` state and a `later` one.
 void keep_revocations(const FleetFiles& files, const Nodes& nodes, const State& earlier,
@@ -286,9 +316,7 @@ void keep_revocations(const FleetFiles& files, const Nodes& nodes, const State& 
     };
     if (std::ranges::any_of(listed, is_it) && std::ranges::none_of(staying, is_it)) {
       text.remove(chosen.is_relay(was) ? "relay" : "tap", was.name);
-      found.files[FleetFiles::kFleetName] = text.text();
-      found.state.files[FleetFiles::kFleetName] =
-          io::content_hash(with_handoffs(text.text(), true));
+      found.set_fleet(text.text());
       fmt::print("{} with id {} stays removed.\n", was.name, was.id);
     }
   }
@@ -343,6 +371,7 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   }
   found.parent = found.state;
   if (imposes) {
+    keep_added_taps(files, states, found);
     keep_revocations(files, nodes, states, found);
     note_unheard(found.fleet(), nodes, found.state);
   }
@@ -395,9 +424,16 @@ void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found
 
 // What an older folder has, and would bring back: a removed node's key, which its thief has too,
 // and the record of a site that the surveys no longer look after.
-void add_removals(const FleetFiles& files, const config::Fleet& fleet, Contents& wanted) {
+void add_removals(const FleetFiles& files, const config::Fleet& fleet, const State& state,
+                  Contents& wanted) {
   const config::Fleet sent = last_sent(files);
   revoke_node_keys(files, sent != config::Fleet() ? sent : own_fleet(files), fleet, wanted);
+  // These must yet be asked what they gave users. The change that gives one up deletes its key.
+  for (const auto& [relay, id] : state.unheard) {
+    if (std::ranges::count(fleet.nodes(), relay, &config::Node::name) == 0) {
+      wanted.erase(FleetFiles::key_file(FleetFiles::node_key({relay})));
+    }
+  }
   for (const std::string& host : surveyed_hosts(files)) {
     wanted.try_emplace(record_name(host));
   }
@@ -454,7 +490,7 @@ void recover(const FleetFiles& files, const std::string& from) {
   const config::Fleet fleet = found.fleet();
   keep_running_edit(files, nodes, found);
   const config::Fleet edited = found.fleet();
-  add_removals(files, edited, wanted);
+  add_removals(files, edited, state, wanted);
 
   const std::vector<config::Node> listed = edited.nodes();
   std::erase_if(nodes, [&](const Holding& held) {
