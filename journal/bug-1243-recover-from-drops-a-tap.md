@@ -7,6 +7,7 @@
 **Cause.** `recover` puts the chosen fleet in force, so no later change sees the tap go.
 
 **Fixed in part.** A tap of this folder stays listed if its id is above any that the chosen branch has had, since that branch cannot have removed it.
+In four runs of the tester's case the tap stayed. Its checker flagged 1 of 125 flows in the first, which was not traced, and none of 358 in the others.
 
 **Cost.** Such a tap needs `tap remove` if it is not wanted.
 
