@@ -9,9 +9,13 @@ Another tester (a model) recorded f2e53176 in three runs of 596 streams, with no
 The run with overlapping faults had 8 streams and 3 associations lost, 10 long waits and 5 wrong codes. Those that were read fit bugs 1102, 1220 and 1228 and the injected outages; not all were read.
 At a relay just under three quarters of its memory, one of three users was shed after a common outage of 75 s.
 
+A third ran 88 faults of taps with moving routes, also with nodes of 0.5.0 among them. All 9,360 ordinary requests were answered. Two things were seen and not traced.
+After the fix of bug 1003, in one run of four, refracted flows had a last packet 223 to 245 s after an unanswered FIN, and ordinary ones by 101 s. After that of 1004, 4 of 84 refracted flows ended in a RST, and none of 166 ordinary ones.
+
 `./run bench relay --seed 9107 --only connections --seconds 3` ran in turn on an idle 32-core AMD EPYC. f41f8b92 made 844, 786 and 885 connections a second on a core, and 98dc3047 made 842, 748 and 808.
 
 Two checks are looser than they were. The judge accepts a deserted destination's reset at any time before the horizon, as shedding needs. The lab's test of a stopped client forces that reset by a shortage, and leaves the horizon to unit tests.
+With the leases went the only test of the simulator whose clocks drift.
 
 ## Seed 60417 without leases
 
