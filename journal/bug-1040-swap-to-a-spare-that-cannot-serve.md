@@ -1,4 +1,4 @@
-# Bug 1040: `relay swap` drains a sound relay for a spare that cannot serve (partly open)
+# Bug 1040: `relay swap` drains a sound relay for a spare that cannot serve
 
 **Found** by a tester (a model), on the programs of 0.5.0.
 
@@ -8,6 +8,8 @@
 
 **Fix.** The old relay is drained only once the spare hears as many taps.
 
-**Open.** The dead uplink. The relay would have to try it on an order, which is a new message of the control channel. That was not tried. `refractctl resume OLD` undoes the swap.
+Before the spare gets any user, the swap orders it to try its uplink and resolver on the decoys, with the check that its shards have anyway. If the old relay fails that too, as under a ban of their host, the swap goes on.
 
-**Test.** `tests/lab/test_status_advice.py`: `test_a_spare_that_misses_a_tap_takes_nothing_over_and_the_tap_is_not_blamed`, and `test_a_spare_whose_uplink_is_dead_takes_nothing_over`, which is expected to fail.
+**Cost.** Each of the spare's shards connects to up to three decoys. A dead uplink takes 6 s to refuse. A spare of 0.5.0 is not tried.
+
+**Tests.** `tests/lab/test_status_advice.py`: `test_a_spare_that_misses_a_tap_takes_nothing_over_and_the_tap_is_not_blamed`, `test_a_spare_whose_uplink_is_dead_takes_nothing_over`.

@@ -6,6 +6,11 @@
 
 **Cause.** `end_leases` waits for the fleet text of nodes that are never asked. The new relays' roster then differs from the old taps'.
 
-**Open.** No fix has been tried. The changelog has the steps by hand. No tap may stop fencing while a relay leaves it out, and `apply` cannot tell a node that never ran from one that takes no orders. A fix needs the operator's word, as `key rotate --copied` has.
+**Fix.** The rule asked too much. To stop leaving taps out is always safe, so that step waits for nobody. To leave one out takes a relay and the word of at least two taps, so fences can end once every relay, or all taps but one, have that step.
+Otherwise `apply` exits with 1, names the nodes, and goes on after `apply --copied`. It now also waits a second between the steps, for which a tap's word holds.
 
-**Test.** `tests/operator/test_in_force.py`: `test_apply_does_not_succeed_and_leave_leases_as_they_are`, which is expected to fail.
+**What lost,** on paper. New relays could put the lease into their roster as 0.5.0 does. That is code for old programs alone, and would leave old taps fencing.
+
+**Cost.** A second, once.
+
+**Tests.** `tests/operator/test_in_force.py`: `test_a_node_that_takes_no_orders_keeps_no_lease_on`, `test_apply_does_not_succeed_and_leave_leases_as_they_are`.

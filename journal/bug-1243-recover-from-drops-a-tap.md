@@ -6,11 +6,11 @@
 
 **Cause.** `recover` puts the chosen fleet in force, so no later change sees the tap go.
 
-**Fixed in part.** A tap of this folder stays listed if its id is above any that the chosen branch has had, since that branch cannot have removed it.
-In four runs of the tester's case the tap stayed. Its checker flagged 1 of 125 flows in the first, which was not traced, and none of 358 in the others.
+**What failed.** To keep only this folder's taps with ids that the chosen branch had never reached. That missed another folder's tap, and one whose id both branches had reached.
 
-**Cost.** Such a tap needs `tap remove` if it is not wanted.
+**Fix.** The state now names removed nodes ([bug 1156](bug-1156-two-branches-undo-a-removal.md)), so an added tap can be told from a stolen one. `recover` lists the taps of all branches, less those that any has removed.
+The folder's own unsent changes are a branch too, with or without `--from`. A tap whose id has gone to another node gets a new one, and its group stays plain until it has started anew.
 
-**Open** where the chosen branch has reached that id too, or only the other folder lists the tap. To tell an added tap from a stolen one there, the state must name removed nodes, as for [bug 1156](bug-1156-two-branches-undo-a-removal.md).
+**Cost.** Such a tap needs `tap remove` if it is not wanted. Two machines that were given one name in two folders cannot both be listed, and look like one that moved. `recover` names the other address.
 
-**Test.** `tests/operator/test_in_force.py`: `test_recover_from_drops_no_tap_that_may_be_in_use`. Its second case is expected to fail.
+**Tests.** `tests/operator/test_in_force.py`: `test_recover_from_drops_no_tap_that_may_be_in_use`, `test_recover_keeps_a_tap_out_that_either_folder_removed`.

@@ -378,8 +378,9 @@ void note_hung_visitors(Profile& profile) {
   }
 }
 
-// What version 5 has gained is stored as notes: last texts, which no request refers to. So a client
-// of any version passes over them. No request line, field or frame starts as they do.
+// The optional fields of versions 5 and 6 are notes: last texts, which no request refers to. No
+// request line, field or frame starts as they do. A profile's id and the marks of opt-outs are
+// hashes of this layout, so another needs a new version, which users' clients must learn first.
 constexpr std::string_view kBursts = "# bursts: ";
 constexpr std::string_view kHabits = "# habits: ";
 constexpr std::string_view kLearned = "# learned: ";

@@ -54,13 +54,12 @@ def test_a_new_size_of_table_still_waits_after_a_restart_that_kept_the_table(lab
     assert "a change waits" not in status_of(lab, "tap0")["detail"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1040")
 def test_a_spare_whose_uplink_is_dead_takes_nothing_over(lab: Lab) -> None:
     ctl(lab, "set", "relay1", "draining", "true")
     chain = 'type filter hook output priority 0; oifname != { "lo", "backplane" } drop;'
     lab.output("relay1", ["nft", "-f", "-"], f"table inet dead {{ chain out {{ {chain} }}; }}")
     try:
-        assert "relay1 serves" not in ctl(lab, "relay", "swap", "relay0", "relay1")
+        assert "it reaches no decoy" in ctl(lab, "relay", "swap", "relay0", "relay1")
     finally:
         lab.output("relay1", "nft delete table inet dead".split())
         ctl(lab, "resume", "relay0")

@@ -111,7 +111,8 @@ def test_a_given_up_relay_is_neither_removed_nor_exported_unheard(ctl, comes_bac
     assert (name in fleet.read_text()) == comes_back
 
 
-def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl):
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl, is_overwritten: bool) -> None:
     name = ctl.decoys()[0]["name"]
     ctl("apply")
     ctl.back_up()
@@ -121,6 +122,8 @@ def test_an_opt_out_that_reached_only_a_tap_outlives_its_branch(ctl):
     with ctl.not_reaching("tap0"):
         ctl("bundle", ok=False)
     ctl("recover", "--from=relay0")
+    if is_overwritten:
+        (ctl.root / "tap0/state.txt").unlink()
     ctl("apply")
     assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
 
@@ -134,7 +137,7 @@ def test_a_decoy_that_only_a_given_up_relay_has_can_be_removed_at_once(ctl):
     assert name not in ctl.handed_out()
 
 
-def test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained(ctl):
+def test_a_relay_that_has_another_id_in_a_given_up_branch_keeps_that(ctl):
     name = ctl.decoys()[0]["name"]
     ctl("apply")
     ctl.back_up()
@@ -145,7 +148,7 @@ def test_a_relay_that_has_another_id_in_a_given_up_branch_can_be_drained(ctl):
     with ctl.not_reaching("relay0"):
         ctl("decoy", "remove", name, ok=False)
     ctl("recover", "--from=tap0")
-    assert "with id 70" in ctl("apply", ok=False)
     ctl("drain", "relay0", "--wait=5")
-    assert "id = 70" not in (ctl.root / "relay0/fleet.toml").read_text()
+    for node in ("tap0", "relay0"):
+        assert "id = 70" in (ctl.root / node / "fleet.toml").read_text()
     assert name in ctl.handed_out()

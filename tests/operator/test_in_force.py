@@ -160,33 +160,79 @@ def test_recover_from_keeps_a_relays_key_until_that_is_given_up(ctl: Operator) -
     assert not key.exists()
 
 
-@pytest.mark.parametrize("theirs", [pytest.param("", id="no node"), pytest.param(
-    RELAY.format(31, 31), id="a node", marks=pytest.mark.xfail(strict=True, reason="bug 1243"))])
-def test_recover_from_drops_no_tap_that_may_be_in_use(ctl: Operator, theirs: str) -> None:
+def part_ways(ctl: Operator, on_relay: str, on_tap: str) -> None:
+    """Two folders add those tables, and each reaches one node. The second folder stays."""
     ctl("apply")
     ctl.back_up()
-    ctl.fleet.write_text(ctl.fleet.read_text() + theirs)
-    with ctl.not_reaching("tap0"):
-        ctl("bundle", ok=False)
+    for tables, missed in ((on_relay, "tap0"), (on_tap, "relay0")):
+        ctl.restore()
+        ctl.fleet.write_text(ctl.fleet.read_text() + tables + f"# without {missed}\n")
+        with ctl.not_reaching(missed):
+            ctl("apply", ok=False)
+
+
+@pytest.mark.parametrize("adder", ["this folder", "another"])
+@pytest.mark.parametrize("theirs", ["", RELAY.format(31, 31), RELAY.format(30, 31)],
+                         ids=["no node", "a node", "a node with its id"])
+def test_recover_from_drops_no_tap_that_may_be_in_use(ctl: Operator, theirs: str,
+                                                      adder: str) -> None:
+    part_ways(ctl, theirs, TAP + "source_filter = true\n")
+    if adder == "another":
+        ctl.restore()
+    assert "east stays listed" in ctl("recover", "--from=relay0")
+    ctl("apply")
+    for node in ("tap0", "relay0"):
+        east = tomllib.loads((ctl.root / node / "fleet.toml").read_text())["tap"][1]
+        assert (east["address"], east["source_filter"]) == ("127.0.0.30", True)
+
+
+@pytest.mark.parametrize("remover", ["the nodes' folder", "this folder"])
+def test_recover_keeps_a_tap_out_that_either_folder_removed(ctl: Operator, remover: str) -> None:
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
+    ctl("apply")
+    ctl.back_up()
+    changes = [["tap", "remove", "east"], ["bundle"]]
+    theirs, ours = reversed(changes) if remover == "this folder" else changes
+    ctl(*theirs)
     ctl.restore()
-    ctl.fleet.write_text(ctl.fleet.read_text() + TAP + "source_filter = true\n")
-    with ctl.not_reaching("relay0"):
-        ctl("apply", ok=False)
-        exported_key(ctl, "east")
-    ctl.run("recover", "--from=relay0")
-    ctl.run("apply")
-    assert "127.0.0.30" in (ctl.root / "tap0/fleet.toml").read_text()
+    with ctl.not_reaching("tap0", "relay0"):
+        ctl(*ours, ok=False)
+    ctl("recover")
+    ctl("apply")
+    assert "east" not in (ctl.root / "relay0/peers.txt").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1241")
+def test_a_backplane_key_that_both_branches_replaced_is_replaced_again(ctl: Operator) -> None:
+    ctl("apply")
+    ctl("stop")
+    ctl.give_up_relays_branch(["key", "replace-backplane"], ["key", "replace-backplane"])
+    keys = [ctl.root / node / "keys/backplane.key" for node in ("tap0", "relay0")]
+    old = {key.read_text() for key in keys}
+    ctl("apply")
+    assert keys[0].read_text() == keys[1].read_text() not in old
+
+
+LEASE = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
+
+
+@pytest.mark.parametrize("keyless", [RELAY.format(31, 31), TAP], ids=["a relay", "a tap"])
+def test_a_node_that_takes_no_orders_keeps_no_lease_on(ctl: Operator, keyless: str) -> None:
+    ctl.fleet.write_text((ctl.fleet.read_text() + keyless).replace("[[tap]]", LEASE))
+    ctl("apply")
+    assert 'not_in_series = false\nlease = "none"' in (ctl.root / "tap0/fleet.toml").read_text()
+
+
 def test_apply_does_not_succeed_and_leave_leases_as_they_are(ctl: Operator) -> None:
-    ctl("relay", "add", "spare", "--address", "127.0.0.20")
-    ctl.edit("[[tap]]", '[[tap]]\nnot_in_series = true\nlease = "leaving_out"')
-    assert ctl.run("apply").returncode != 0 or "leaving_out" not in ctl.fleet.read_text()
+    keyless = RELAY.format(31, 31) + TAP + TAP.replace("east", "west").replace("30", "32")
+    ctl.fleet.write_text((ctl.fleet.read_text() + keyless).replace("[[tap]]", LEASE))
+    for words in (["--copied"], []):
+        assert "east, west and spare" in ctl("apply", *words, ok=False)
+        assert ctl.fleet.read_text().count('lease = "fencing"') == 3
+    ctl("apply", "--copied")
+    assert ctl.fleet.read_text().count('not_in_series = false\nlease = "none"') == 3
 
 
-@pytest.mark.parametrize("relay", ["behind", "apart", pytest.param(
-    "apart, as is the folder", marks=pytest.mark.xfail(strict=True, reason="bug 1156"))])
+@pytest.mark.parametrize("relay", ["behind", "apart", "apart, as is the folder"])
 def test_recover_from_does_not_undo_what_shut_a_thief_out(ctl: Operator, relay: str) -> None:
     ctl("apply")
     ctl("stop")

@@ -1,12 +1,11 @@
 """How `recover` mends an old or damaged folder from the running nodes."""
 
+import itertools
 import json
 import shutil
-import zlib
 
 import pytest
 
-from lab.fleet import note_passed
 from running_station import list_anew
 from test_earlier_profiles import earlier_on_relay
 
@@ -81,24 +80,26 @@ def test_a_bundle_that_the_restored_folder_signed_is_replaced_before_its_key_goe
     ctl("key", "retire")
 
 
-def earlier_after_an_old_survey(ctl, decoy, recovers):
-    """A survey of 0.3.0 that outlives the upgrade writes all but the state. Returns its profile,
-    and the earlier ones that the relay has in the end."""
-    state = ctl.folder / "state.txt"
-    ctl("bundle")
-    before = state.read_text()
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_recover_keeps_the_profiles_of_a_bundle_that_no_node_got(ctl, is_killed: bool) -> None:
+    decoy, sent = ctl.decoys()[0], ctl.folder / ".fleet.sent"
+    ctl("apply")
+    backup = ctl.back_up()
+    ctl("set", "limits", "streams_per_tunnel", "77")
+    ctl.restore()
     with ctl.not_reaching("tap0", "relay0"):
         given = list_anew(ctl, decoy, 1, ok=False)
-    state.write_text(before)
-    for _ in range(recovers):
-        ctl("recover")
+    shutil.rmtree(backup)
+    ctl.back_up()
+    for step in itertools.count(1):
+        if not is_killed or "streams_per_tunnel" in sent.read_text():
+            break
+        ctl.restore()
+        assert ctl.killed(step, "recover")
+    ctl("recover")
+    ctl("recover")
     ctl("apply")
-    return given, earlier_on_relay(ctl, decoy["name"])
-
-
-def test_recover_keeps_the_profiles_of_a_bundle_that_an_old_survey_signed(ctl):
-    given, earlier = earlier_after_an_old_survey(ctl, ctl.decoys()[0], recovers=2)
-    assert given in earlier
+    assert given in earlier_on_relay(ctl, decoy["name"])
 
 
 def test_an_old_backups_profile_displaces_none_of_a_removed_sites_last_three(ctl):
@@ -115,28 +116,6 @@ def test_an_old_backups_profile_displaces_none_of_a_removed_sites_last_three(ctl
     ctl("apply")
     list_anew(ctl, decoy, 4)
     assert earlier_on_relay(ctl, decoy["name"]) == had[::-1]
-
-
-def list_copies_first(ctl, decoy, count):
-    """Each copy's name is as long as the decoy's. A profile's packed body starts at byte 21."""
-    stored, fleet = (ctl.folder / decoy["profile"]).read_bytes(), ctl.folder / "fleet.toml"
-    tables = ""
-    for number in range(count):
-        name = f"{number:02}{decoy['name'][2:]}"
-        body = zlib.decompress(stored[21:]).replace(decoy["name"].encode(), name.encode())
-        (ctl.folder / f"{name}.profile").write_bytes(stored[:21] + zlib.compress(body))
-        note_passed(ctl.folder, name, f"198.19.6.{number + 1}")
-        tables += (f'[[decoy]]\nname = "{name}"\naddresses = ["198.19.6.{number + 1}"]\n'
-                   f'profile = "{name}.profile"\n\n')
-    fleet.write_text(fleet.read_text().replace("[[decoy]]", tables + "[[decoy]]", 1))
-
-
-def test_recover_keeps_the_profile_of_a_catalogue_site_that_an_old_survey_relearned(ctl):
-    """The bundle holds the first 48 sites."""
-    decoy = ctl.decoys()[0]
-    list_copies_first(ctl, decoy, 48)
-    given, earlier = earlier_after_an_old_survey(ctl, decoy, recovers=1)
-    assert given in earlier
 
 
 def test_recover_keeps_the_record_of_a_site_that_has_no_table(ctl):
@@ -213,6 +192,18 @@ def test_recover_keeps_such_an_opt_out_though_the_folder_has_lost_its_state(ctl)
     with ctl.not_reaching("tap0", "relay0"):
         ctl("decoy", "opt-out", name, ok=False)
     (ctl.folder / "state.txt").unlink()
+    ctl("recover")
+    ctl("apply")
+    assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()
+
+
+def test_recover_keeps_an_unsent_opt_out_of_a_backup_of_030(ctl) -> None:
+    name = ctl.decoys()[0]["name"]
+    backup = ctl.back_up()
+    for file in (backup / "fleet.toml", backup / ".fleet.sent"):
+        file.write_text(file.read_text().replace(f'"{name}"\n', f'"{name}"\nopted_out = true\n'))
+    ctl("apply")
+    ctl.restore()
     ctl("recover")
     ctl("apply")
     assert name not in ctl.handed_out() and "opted out" in ctl.handed_out()

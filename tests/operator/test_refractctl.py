@@ -465,10 +465,10 @@ def test_a_new_persona_needs_new_profiles_of_http_1_too(ctl, learned, first: str
     assert "needs a new profile" in ctl("set", "station", "persona", "chromium", ok=False)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1157")
 def test_curls_visits_in_http_1_are_not_listed_for_chromium(ctl, learned) -> None:
     ctl("set", "station", "persona", "chromium")
-    ctl("decoy", "add", "files.example", "--address=192.0.2.2", "--profile", learned["files"],
+    assert "not those of the persona chromium" in ctl(
+        "decoy", "add", "files.example", "--address=192.0.2.2", "--profile", learned["files"],
         ok=False)
 
 
@@ -593,6 +593,6 @@ def test_stored_leases_hold_up_no_removal(ctl, tmp_path: Path) -> None:
     fleet = tmp_path / "fleet.toml"
     stored = '[[tap]]\nnot_in_series = true\nlease = "leaving_out"'
     fleet.write_text(fleet.read_text().replace("[[tap]]", stored))
-    ctl("apply")
+    ctl("set", "limits", "streams_per_tunnel", "77")
     ctl("tap", "remove", "tap2")
     assert fleet.read_text().count(stored) == 2

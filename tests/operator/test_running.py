@@ -159,8 +159,20 @@ def test_a_folder_that_cannot_be_locked_is_not_written_but_holds_up_no_stop(ctl,
         assert ("handoffs = false" in fleet) == (command == "stop")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1051")
-def test_a_node_that_cannot_write_takes_a_stop(ctl: Operator) -> None:
+@pytest.mark.parametrize("node", ["tap0", "relay0"])
+@pytest.mark.parametrize("order, state, setting", [("stop", "stopped", "handoffs = false"),
+                                                   ("drain {}", "draining", "draining = true")])
+def test_a_node_that_cannot_write_takes_a_stop(ctl: Operator, node: str, order: str, state: str,
+                                               setting: str) -> None:
+    def status() -> dict[str, str]:
+        nodes = json.loads(ctl("status", "--json"))["nodes"]
+        return next(each for each in nodes if each["name"] == node)
+
     ctl("apply")
-    (ctl.root / "tap0").chmod(0o555)
-    assert "tap0 was not stopped" not in ctl.run("stop").stderr
+    (ctl.root / node).chmod(0o555)
+    assert f"{node} has not stored the order" in ctl(*order.format(node).split(), ok=False)
+    assert status()["state"] in (state, "starting"), "it runs another fleet file"
+    assert setting not in (ctl.root / node / "fleet.toml").read_text()
+    (ctl.root / node).chmod(0o755)
+    wait_until(lambda: setting in (ctl.root / node / "fleet.toml").read_text(), "the stored order")
+    ctl("apply")

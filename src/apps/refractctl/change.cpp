@@ -71,6 +71,23 @@ void note_keys(const FleetFiles& files, const Change& change, Release& release) 
   }
 }
 
+void note_revoked(const Change& change, const config::Fleet& fleet, State& state) {
+  Revoked& revoked = state.revoked;
+  for (const config::Node& node : change.in_force.nodes()) {
+    revoked.nodes.emplace(node.name, node.id);
+    if (change.last.id.empty()) {
+      revoked.last_unnoted_id = std::max<unsigned>(revoked.last_unnoted_id, node.id);
+    }
+  }
+  for (const config::Node& node : fleet.nodes()) {
+    revoked.nodes.erase({node.name, node.id});
+  }
+  const auto old = change.last.files.find(FleetFiles::key_file("backplane"));
+  if (old != change.last.files.end() && old->second != state.files.at(old->first)) {
+    revoked.backplane_keys.insert(old->second);
+  }
+}
+
 // Deletions go with the fleet file that calls for them: a site's record that stayed would have a
 // survey undo the change. So they are noted first, under the hash of the file that is replaced.
 // That file may be edited by hand before the next command, so each also has a mark of what the new
@@ -230,7 +247,6 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   station.opt_outs = opt_outs_of(fleet, state);
   check_new_profiles(files, fleet, change.state);
   check_new_addresses(files, fleet, change.last, change.nodes);
-  require_profiles_of_persona(files, change, fleet, relearned);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
   forget_removed_sites(change.in_force, fleet, changed);
   revoke_node_keys(files, change.in_force, fleet, changed);
@@ -262,6 +278,7 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
     }
   }
   note_keys(files, change, release);
+  note_revoked(change, fleet, state);
   for (const config::Fleet* listing : {&change.fleet, &std::as_const(fleet)}) {
     for (const config::Node& node : listing->nodes()) {
       state.last_id = std::max<unsigned>(state.last_id, node.id);

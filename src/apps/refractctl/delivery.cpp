@@ -55,7 +55,12 @@ std::set<std::string> offer(const FleetFiles& files, const Holding& held,
       request["files"].back()["content"] = Json::binary(to_bytes(as_bytes(file->content)));
     }
   }
-  return ask(files, held.node, request).at("needed");
+  const Json reply = ask(files, held.node, request);
+  if (const std::string cause = reply.value("unsaved", "");
+      !cause.empty() && reply.at("needed").empty()) {
+    throw Error("{}: {}", kOnlyInMemory, cause);
+  }
+  return reply.at("needed");
 }
 
 // Only `start` undoes a stop, also one that was made in the node's own file.
@@ -198,7 +203,7 @@ bool report_failures(const FleetFiles& files, const std::vector<Holding>& nodes,
   std::vector<std::string> keyless;
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (counts[i].get()) {
-      fmt::print(stderr, "{} {}: {}\n", nodes[i].node.name, verdict, nodes[i].failure.value_or(""));
+      nodes[i].report_failure(verdict);
       all = false;
     } else if (nodes[i].failure) {
       keyless.push_back(nodes[i].node.name);

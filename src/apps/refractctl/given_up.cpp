@@ -267,7 +267,9 @@ void note_unheard(const config::Fleet& fleet, const std::vector<Holding>& nodes,
     }
   }
   for (const config::Relay& relay : relays) {
-    state.unheard.try_emplace(relay.name);
+    if (!state.revoked.has(relay)) {
+      state.unheard.try_emplace(relay.name);
+    }
   }
   strike_off_heard(nodes, state);
 }

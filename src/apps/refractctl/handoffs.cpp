@@ -42,14 +42,15 @@ void stop_handoffs(const FleetFiles& files) {
   size_t missed = 0;
   for (const Holding& held : nodes) {
     if (held.failure) {
-      fmt::print(stderr, "{} was not stopped: {}\n", held.node.name, *held.failure);
+      held.report_failure("was not stopped");
       ++missed;
     }
   }
   note(files, order, nodes, missed == 0);
   if (missed > 0) {
     throw Error(
-        "{} of {} nodes were not stopped; run `refractctl stop` again when they are back, and copy "
+        "{} of {} nodes were not stopped for good; run `refractctl stop` again when they are back, "
+        "and copy "
         "{} to any that take no orders",
         missed, nodes.size(), files.fleet_path().string());
   }

@@ -34,6 +34,12 @@ std::string fetch(const FleetFiles& files, const config::Node& node, const std::
   return io::content_of(ask(files, node, {{"fetch", name}}));
 }
 
+void Holding::report_failure(std::string_view verdict) const {
+  const std::string cause = failure.value_or("");
+  fmt::print(stderr, "{} {}: {}\n", node.name,
+             cause.starts_with(kOnlyInMemory) ? "has not stored the order" : verdict, cause);
+}
+
 Holding look_at(const FleetFiles& files, const config::Node& node) {
   // The challenge first, so that it is no newer than the text.
   const Json reply = ask(files, node, Json::object());

@@ -16,6 +16,10 @@ io::Json ask(const io::FleetFiles& files, const config::Node& node, const io::Js
 // One of the node's files. Throws as ask() does.
 std::string fetch(const io::FleetFiles& files, const config::Node& node, const std::string& name);
 
+// How the failure of a node begins that obeys an order, but could not store it.
+inline constexpr std::string_view kOnlyInMemory =
+    "it obeys, but would forget that at a restart until it can write";
+
 struct Holding {
   config::Node node;
   // Why it did not answer. The rest is then empty.
@@ -28,6 +32,9 @@ struct Holding {
   std::string fleet_text;
   // Nothing if that text is damaged.
   std::optional<config::Fleet> fleet;
+
+  // On standard error.
+  void report_failure(std::string_view verdict) const;
 };
 
 // Throws as ask() does.

@@ -1,7 +1,6 @@
 #include "apps/refractctl/in_force.hpp"
 
 #include "apps/refractctl/decoys.hpp"
-#include "apps/refractctl/publish.hpp"
 #include "wire/error.hpp"
 
 namespace refract::ctl {
@@ -126,8 +125,9 @@ void require_new_ids(const FleetFiles& files, const Change& change, const config
     };
     const bool is_known =
         is_in(saved) || (find_node(saved, node.name) && std::ranges::any_of(change.nodes, runs_so));
-    if (node.id <= last && last < config::kMaxNodeId && !is_known &&
-        !change.last.unheard.contains(node.name)) {
+    const bool is_awaited =
+        change.last.unheard.contains(node.name) && !change.last.revoked.has(node);
+    if (node.id <= last && last < config::kMaxNodeId && !is_known && !is_awaited) {
       throw Error(
           "the station has no {0} with id {1}, and that id may be a removed node's; make {2} agree "
           "with {4}, or give it id {3} if it is new",
@@ -193,29 +193,6 @@ void require_safe(const FleetFiles& files, const Change& change, const config::F
   for (const std::string& host : lost_opt_outs(change.in_force, proposed)) {
     if (host != change.removes) {
       throw Error("{0} has opted out, and only `refractctl decoy remove {0}` ends that", host);
-    }
-  }
-}
-
-void require_profiles_of_persona(const FleetFiles& files, const Change& change,
-                                 const config::Fleet& proposed,
-                                 const std::set<std::string>& relearned) {
-  const std::string persona = persona_of(files, proposed);
-  if (io::content_hash(persona) == change.last.persona) {
-    return;
-  }
-  // A captured persona may have been replaced within its file.
-  const std::optional<config::Bundle> bundle = published(files);
-  const tls::Persona* builtin = tls::builtin_persona(change.in_force.persona);
-  const tls::Persona now = tls::load_persona(persona);
-  const tls::Persona was = bundle               ? tls::load_persona(bundle->persona)
-                           : builtin != nullptr ? *builtin
-                                                : now;
-  for (const config::Decoy& site : proposed.decoys) {
-    if (was.is_browser() != now.is_browser() && change.last.profiles.contains(site.name) &&
-        !relearned.contains(site.name)) {
-      throw Error("{} was listed for the persona {}, and needs a new profile for {}", site.name,
-                  was.name, now.name);
     }
   }
 }

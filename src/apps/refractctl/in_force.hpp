@@ -21,12 +21,6 @@ void hold_new_taps_back(const io::FleetFiles& files, const Change& change, confi
 // Throws Error if `proposed` would cut off a node that is in use, or undo a removal or an opt-out.
 void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
 
-// Throws Error if the persona goes from a browser to another program, or back, while a site is not
-// `relearned`. A profile of HTTP/1.1 does not say which program made its visits.
-void require_profiles_of_persona(const io::FleetFiles& files, const Change& change,
-                                 const config::Fleet& proposed,
-                                 const std::set<std::string>& relearned);
-
 // Adds to `changed` the deletion of the record of each site that has lost its table, or the next
 // survey would list it again.
 void forget_removed_sites(const config::Fleet& in_force, const config::Fleet& proposed,

@@ -198,6 +198,11 @@ std::optional<std::string> why_unready(const NodeStatus& spare, const NodeStatus
   return std::nullopt;
 }
 
+// A relay that does not know the order answers with its status.
+bool has_uplink(const io::FleetFiles& files, const std::string& name) {
+  return ask(files, files.fleet().node(name), {{"try", "uplink"}}).value("works", true);
+}
+
 // The old one is drained only once the new one serves, so a swap that fails leaves it serving.
 void swap_relays(const io::FleetFiles& files, const std::string& from, const std::string& to) {
   constexpr Duration kLongestStart = 10s;
@@ -218,6 +223,10 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   }
   if (before.state != "draining" && before.state != "ready") {
     throw Error("{} cannot take over, since it is {}: {}", to, before.state, before.detail);
+  }
+  // If the decoys have banned the host, neither reaches one, and the swap does no harm.
+  if (!has_uplink(files, to) && (old.state == "down" || has_uplink(files, from))) {
+    throw Error("{} cannot take over, since it reaches no decoy, or its resolver is dead", to);
   }
   // A node that misses this change is reported with the next.
   set_draining(files, to, false);

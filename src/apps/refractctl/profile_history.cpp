@@ -174,8 +174,8 @@ void require_not_archive(const io::Path& path) {
   }
 }
 
-void note_sent_profiles(const FleetFiles& folder, State& state, Contents& files) {
-  const config::Fleet sent = last_sent(folder);
+void note_sent_profiles(const FleetFiles& folder, const config::Fleet& sent, State& state,
+                        Contents& files) {
   for (const config::Decoy& decoy : sent.decoys) {
     try {
       const std::string content = io::read_file(folder.resolve(decoy.profile));

@@ -24,7 +24,8 @@ std::vector<std::string> interleaved(std::vector<std::string> ours,
 
 // For a folder whose last change is given up: notes among the former profiles of `state` those that
 // it last listed, so that the next change keeps them. Adds their copies to `files`.
-void note_sent_profiles(const io::FleetFiles& folder, State& state, Contents& files);
+void note_sent_profiles(const io::FleetFiles& folder, const config::Fleet& sent, State& state,
+                        Contents& files);
 
 // However a decoy's profile has been replaced since `state`, even within its file, this lists the
 // old one in `text` as an earlier one, also if the site had no table in between. It notes the

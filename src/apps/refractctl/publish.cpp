@@ -36,6 +36,14 @@ cover::Profile parse_profile(const Stored& stored, const config::Decoy& decoy) t
   throw Error("{}: {}", stored.path.string(), error.what());
 }
 
+// A profile keeps the public fields of its requests. Their User-Agent says nothing, since surveys
+// give curl a browser's, but a browser also states the mode of each fetch.
+bool has_browsers_requests(const cover::Profile& profile) {
+  return std::ranges::any_of(profile.texts, [](const std::string& text) {
+    return text.find("\nSec-Fetch-Mode: ") != std::string::npos;
+  });
+}
+
 crypto::Key public_half(const config::NodeKeys& keys, uint8_t id) {
   return crypto::public_key(
       std::ranges::find(keys.station, id, &config::StationKey::id)->private_key);
@@ -74,6 +82,12 @@ std::optional<std::string> flaw_of(const cover::Profile& profile, const tls::Per
         return !settings.empty() && text.find(settings) != std::string::npos;
       })) {
     return fmt::format("its visits' HTTP/2 settings are not those of the persona {}", persona.name);
+  }
+  if (profile.protocol == cover::Protocol::kHttp1 &&
+      has_browsers_requests(profile) != persona.is_browser()) {
+    return fmt::format(
+        "its visits' requests are not those of the persona {}, so it needs a new profile",
+        persona.name);
   }
   return std::nullopt;
 }

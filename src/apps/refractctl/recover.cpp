@@ -1,5 +1,6 @@
 // refractctl recover
 
+#include "apps/refractctl/branches.hpp"
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
@@ -124,51 +125,6 @@ State impose_state(const FleetFiles& files, const Nodes& nodes, const States& st
   return chosen;
 }
 
-// A file of the state, from the folder if it is right there, or else from any node that has it.
-std::optional<std::string> find_file(const FleetFiles& files, const Nodes& nodes,
-                                     const std::string& name, const std::string& hash) {
-  std::optional<std::string> found;
-  const auto consider = [&](const std::function<std::string()>& read) {
-    try {
-      std::string content = read();
-      const bool is_fleet = name == FleetFiles::kFleetName;
-      if (io::content_hash(is_fleet ? with_handoffs(content, true) : content) == hash) {
-        found = std::move(content);
-      }
-    } catch (const Error&) {
-      found.reset();
-    }
-  };
-  consider([&] { return files.read(name).value_or(""); });
-  if (!found && name == FleetFiles::kFleetName) {
-    consider([&] { return files.read(kSentName).value_or(""); });
-  }
-  for (const Holding& held : nodes) {
-    if (!found && !held.failure) {
-      consider([&] { return fetch(files, held.node, name); });
-    }
-  }
-  return found;
-}
-
-struct Found {
-  State state;
-  Contents files;
-  // A file that the state cannot do without.
-  std::optional<std::string> lacking;
-  // The state as it was found, before `recover` made a child of it.
-  State parent;
-
-  [[nodiscard]] config::Fleet fleet() const {
-    return config::parse_fleet(files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
-  }
-
-  void set_fleet(const std::string& text) {
-    files[FleetFiles::kFleetName] = text;
-    state.files[FleetFiles::kFleetName] = io::content_hash(with_handoffs(text, true));
-  }
-};
-
 // Of whatever age: the folder's, and each relay's.
 std::vector<config::Bundle> all_bundles(const FleetFiles& files, const Nodes& nodes) {
   std::vector<config::Bundle> bundles;
@@ -264,84 +220,44 @@ bool outrank_folder(const FleetFiles& files, State& state) {
   return state.serial != before;
 }
 
-// A tap that this folder has added may be in line, and would let decoys be heard if relays did not
-// list it. The chosen branch cannot have removed one whose id it has never reached.
-void keep_added_taps(const FleetFiles& files, const States& states, Found& found) {
-  const std::optional<State> own = own_state(files);
-  const std::string sent = files.read(kSentName).value_or("");
-  const auto chosen =
-      std::ranges::find_if(states, [&](const auto& at) { return at.second.id == found.state.id; });
-  if (!own || !own->describes(sent) || chosen == states.end() || chosen->second.follows(own->id)) {
-    return;
-  }
-  const std::vector<config::Node> listed = found.fleet().nodes();
-  config::FleetText text(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
-  for (const config::Tap& tap : last_sent(files).taps) {
-    const auto clashes = [&](const config::Node& node) {
-      return node.name == tap.name || node.id == tap.id || node.address == tap.address;
-    };
-    if (tap.id > chosen->second.last_id && std::ranges::none_of(listed, clashes)) {
-      text.copy("tap", tap.name, config::FleetText(sent, kSentName));
-      found.set_fleet(text.text());
-      found.state.last_id = std::max<unsigned>(found.state.last_id, tap.id);
-      fmt::print("{} stays listed.\n", tap.name);
-    }
-  }
+bool includes(const State& state, const std::string& id) {
+  return state.follows(id) && !state.given_up.contains(id);
 }
 
-// What shuts a thief out is never given up. This repeats in `found` the removals of nodes and the
-// new backplane key that lie between an `earlier` state and a `later` one.
-void keep_revocations(const FleetFiles& files, const Nodes& nodes, const State& earlier,
-                      const State& later, Found& found) {
-  const auto file_of = [&](const State& state, const std::string& name) {
-    const auto content = find_file(files, nodes, name, state.files.at(name));
-    if (!content) {
+// The nodes' branches that the chosen state has only now given up. Notes their opt-outs, since such
+// a node may not answer again before it is overwritten.
+std::vector<OtherBranch> given_up_branches(const FleetFiles& files, const Nodes& nodes,
+                                           const States& states, Found& found) {
+  std::vector<OtherBranch> branches;
+  for (const auto& [node, state] : states) {
+    if (!found.state.given_up.contains(state.id)) {
+      continue;
+    }
+    const auto text =
+        find_file(files, nodes, FleetFiles::kFleetName, state.files.at(FleetFiles::kFleetName));
+    if (!text) {
       throw Error(
-          "nothing was changed: a {} that may shut a stolen node out is neither here nor on a node "
-          "that answers",
-          name);
+          "nothing was changed: the {} of {} may list a tap or an opt-out, but is neither here nor "
+          "on a node that answers",
+          FleetFiles::kFleetName, node);
     }
-    return *content;
-  };
-  const auto fleet_of = [&](const State& state) {
-    return config::parse_fleet(file_of(state, FleetFiles::kFleetName), FleetFiles::kFleetName);
-  };
-  const config::Fleet chosen = found.fleet();
-  const std::vector<config::Node> listed = chosen.nodes();
-  const std::vector<config::Node> staying = fleet_of(later).nodes();
-  config::FleetText text(found.files.at(FleetFiles::kFleetName).value(), FleetFiles::kFleetName);
-  for (const config::Node& was : fleet_of(earlier).nodes()) {
-    const auto is_it = [&](const config::Node& node) {
-      return node.name == was.name && node.id == was.id;
-    };
-    if (std::ranges::any_of(listed, is_it) && std::ranges::none_of(staying, is_it)) {
-      text.remove(chosen.is_relay(was) ? "relay" : "tap", was.name);
-      found.set_fleet(text.text());
-      fmt::print("{} with id {} stays removed.\n", was.name, was.id);
+    branches.push_back({state, *text});
+    const config::Fleet fleet = branches.back().fleet();
+    for (const config::Decoy& site : fleet.opted_out) {
+      found.opt_outs.insert(site.name);
     }
   }
-  if (const std::string key = FleetFiles::key_file("backplane");
-      found.state.files.at(key) == earlier.files.at(key)) {
-    found.files[key] = file_of(later, key);
-    found.state.files[key] = later.files.at(key);
-  }
+  return branches;
 }
 
-// Where a branch began is known only if that was the chosen state, or this folder's.
-void keep_revocations(const FleetFiles& files, const Nodes& nodes, const States& states,
-                      Found& found) {
-  std::vector<State> starts{found.state};
-  if (const auto own = own_state(files);
-      own && own->describes(files.read(kSentName).value_or(""))) {
-    starts.push_back(*own);
+// The folder is a branch too, if it has made changes that no node holds.
+std::optional<OtherBranch> own_branch(const FleetFiles& files, const State& chosen) {
+  const std::optional<State> own = own_state(files);
+  if (!own || includes(chosen, own->id)) {
+    return std::nullopt;
   }
-  for (const State& earlier : starts) {
-    for (const auto& [node, later] : states) {
-      if (found.state.given_up.contains(later.id) && later.follows(earlier.id)) {
-        keep_revocations(files, nodes, earlier, later, found);
-      }
-    }
-  }
+  const std::string& hash = own->files.at(FleetFiles::kFleetName);
+  return OtherBranch{*own, find_file(files, {}, FleetFiles::kFleetName, hash).value_or("")};
 }
 
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
@@ -370,19 +286,20 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
         *found.lacking);
   }
   found.parent = found.state;
+  std::vector<OtherBranch> others =
+      imposes ? given_up_branches(files, nodes, states, found) : std::vector<OtherBranch>();
+  const std::optional<OtherBranch> own = own_branch(files, found.state);
+  if (own) {
+    others.insert(others.begin(), *own);
+  }
+  merge_branches(files, nodes, others, found);
   if (imposes) {
-    keep_added_taps(files, states, found);
-    keep_revocations(files, nodes, states, found);
     note_unheard(found.fleet(), nodes, found.state);
   }
-  const bool is_outranked = outrank_folder(files, found.state);
-  if (is_outranked) {
+  if (outrank_folder(files, found.state)) {
     fmt::print(
         "Users may hold a later bundle from this folder; run `refractctl apply` to replace it.\n");
-  }
-  // A program that keeps no state, as a survey of 0.3.0, may have sent profiles from this folder.
-  if (is_outranked || (own_state(files) && read_unchecked_state(files).id.empty())) {
-    note_sent_profiles(files, found.state, found.files);
+    note_sent_profiles(files, own ? own->fleet() : last_sent(files), found.state, found.files);
   }
   if (imposes || found.state != found.parent) {
     found.state.advance(files);
@@ -439,12 +356,18 @@ void add_removals(const FleetFiles& files, const config::Fleet& fleet, const Sta
   }
 }
 
-bool includes(const State& state, const std::string& id) {
-  return state.follows(id) && !state.given_up.contains(id);
+// Whether the site may have been listed again since it had this table. A state notes the starter of
+// each site that has opted out, and `decoy add` gives a new date.
+bool may_be_relisted(const config::Decoy& opted_out, const Found& found) {
+  const config::Fleet fleet = found.fleet();
+  const config::Decoy* now = fleet.find_decoy(opted_out.name);
+  return now != nullptr && (found.state.starters.contains(now->name) ||
+                            now->learned != opted_out.learned || now->profile != opted_out.profile);
 }
 
 // The folder's opt-outs that the state may never have had. Any other that it lacks was taken back.
-std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& state) {
+std::set<std::string> unsent_opt_outs(const FleetFiles& files, const Found& found) {
+  const State& state = found.state;
   const config::Fleet sent = last_sent(files);
   const config::Fleet own = own_fleet(files);
   std::set<std::string> hosts;
@@ -455,9 +378,10 @@ std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& stat
   const std::map<std::string, std::string> noted = states_of_opt_outs(files);
   for (const config::Decoy& decoy : sent.opted_out) {
     const auto first = noted.find(decoy.name);
-    // With neither a note nor a state there is no telling, and to revive one can lock users out.
+    // With neither a note nor a state only the tables tell, and to revive one can lock users out.
     if ((last && includes(state, last->id)) ||
-        (first != noted.end() ? includes(state, first->second) : !last)) {
+        (first != noted.end() ? includes(state, first->second)
+                              : !last && may_be_relisted(decoy, found))) {
       hosts.erase(decoy.name);
     }
   }
@@ -467,7 +391,8 @@ std::set<std::string> unsent_opt_outs(const FleetFiles& files, const State& stat
 // They stay as an edit of the fleet file, which the next change sends.
 void keep_opt_outs(const FleetFiles& files, Found& found) {
   const config::Fleet fleet = found.fleet();
-  for (const std::string& host : unsent_opt_outs(files, found.state)) {
+  found.opt_outs.merge(unsent_opt_outs(files, found));
+  for (const std::string& host : found.opt_outs) {
     if (std::ranges::count(fleet.opted_out, host, &config::Decoy::name) == 0) {
       std::optional<std::string>& content = found.files.at(FleetFiles::kFleetName);
       config::FleetText text(content.value(), FleetFiles::kFleetName);
@@ -520,6 +445,10 @@ void recover(const FleetFiles& files, const std::string& from) {
   }
   std::ranges::move(keep_copies(files, peer_files(files, edited, wanted)),
                     std::back_inserter(writes));
+  if (const auto sent = files.read(kSentName);
+      sent && own_state(files).value_or(State()).describes(*sent)) {
+    writes.push_back(files.to_write(kGivenUpName, sent));
+  }
   // After the fleet file, or a kill would make that one's old opt-outs look unsent.
   writes.push_back(files.to_write(kSentName, text));
   if (const auto note = note_opt_outs(files, fleet, found.parent, state);
@@ -528,6 +457,7 @@ void recover(const FleetFiles& files, const std::string& from) {
   }
   // Last, so that the folder stays behind, and sends nothing, until it has the rest.
   writes.push_back(files.to_write(FleetFiles::kStateName, state.text()));
+  writes.push_back(files.to_write(kGivenUpName, std::nullopt));
   io::write_files(writes);
   for (const uint8_t id : state.retired) {
     files.remove_station_key(id);

@@ -19,10 +19,27 @@ std::string id_of(const crypto::Key& publisher, std::string_view body) {
       .substr(0, FleetFiles::kStateIdSize);
 }
 
-std::string body_of(const State& state) { return nlohmann::json(state).dump(1) + "\n"; }
+// A state that has no use for the later fields keeps the text, and so the id, that it had before.
+std::string body_of(const State& state) {
+  nlohmann::json body = state;
+  if (!state.revoked.nodes.empty()) {
+    body["removed"] = state.revoked.nodes;
+  }
+  if (state.revoked.last_unnoted_id != state.last_id) {
+    body["last_unnoted_id"] = state.revoked.last_unnoted_id;
+  }
+  if (!state.revoked.backplane_keys.empty()) {
+    body["replaced"] = state.revoked.backplane_keys;
+  }
+  return body.dump(1) + "\n";
+}
 
 State decode(std::string_view text) try {
-  auto state = nlohmann::json::parse(text.substr(FleetFiles::kStateIdSize)).get<State>();
+  const auto body = nlohmann::json::parse(text.substr(FleetFiles::kStateIdSize));
+  auto state = body.get<State>();
+  state.revoked = {body.value("removed", state.revoked.nodes),
+                   body.value("last_unnoted_id", state.last_id),
+                   body.value("replaced", state.revoked.backplane_keys)};
   state.id = text.substr(0, FleetFiles::kStateIdSize);
   return state;
 } catch (const std::exception&) {

@@ -17,6 +17,21 @@ inline constexpr const char* kReplacedName = ".fleet.replaced";
 // What that copy says, or nothing if it is missing or damaged, which holds up no change.
 config::Fleet last_sent(const io::FleetFiles& files);
 
+// What shuts a thief out. It only grows, so where two folders have parted, their union holds.
+struct Revoked {
+  // Each name and id that was listed and is no more. A peer key follows from the two.
+  std::set<std::pair<std::string, unsigned>> nodes;
+  // Removals up to this id may be missing there, since 0.5.0 and earlier noted none.
+  unsigned last_unnoted_id = 0;
+  // Hashes of the backplane keys that were replaced.
+  std::set<std::string> backplane_keys;
+
+  [[nodiscard]] bool has(const config::Node& node) const {
+    return nodes.contains({node.name, node.id});
+  }
+  bool operator==(const Revoked&) const = default;
+};
+
 // Everything that was checked and sent at one time. A node takes only a state that follows its own.
 // A counter would not do, since a restored folder overtakes it.
 struct State {
@@ -50,6 +65,7 @@ struct State {
   unsigned last_id = 0;
   // Marks of the profiles that have passed their checks.
   std::set<std::string> sound;
+  Revoked revoked;
 
   // Whether it is that state, or descends from it. Every state descends from none.
   [[nodiscard]] bool follows(std::string_view other) const;

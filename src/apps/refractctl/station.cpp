@@ -3,6 +3,7 @@
 #include "apps/refractctl/change.hpp"
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/handoffs.hpp"
+#include "apps/refractctl/leases.hpp"
 #include "apps/refractctl/new_profiles.hpp"
 #include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/tried_addresses.hpp"
@@ -50,40 +51,8 @@ void check(const io::FleetFiles& files) {
   report_valid(files, fleet);
 }
 
-// Nodes of 0.5.0 work with later ones only once their leases are off. This takes one step towards
-// that, and returns whether there was one. No tap may stop fencing while a relay leaves it out.
-bool lower_leases(const config::Fleet& fleet, config::FleetText& text) {
-  const auto replace = [&](const char* key, const char* value, const char* next) {
-    return std::ranges::count_if(fleet.taps, [&](const config::Tap& tap) {
-      const bool has_it = text.get("tap", tap.name, key) == value;
-      if (has_it) {
-        text.set(tap.name, {key, next});
-      }
-      return has_it;
-    });
-  };
-  return replace("lease", R"("leaving_out")", R"("fencing")") > 0 ||
-         replace("lease", R"("fencing")", R"("none")") + replace("not_in_series", "true", "false") >
-             0;
-}
-
-// Each step waits until every node has the one before.
-void end_leases(const io::FleetFiles& files) {
-  config::FleetText text(io::read_text(files.fleet_path()), files.fleet_path().string());
-  for (bool goes_on = lower_leases(files.fleet(), text); goes_on;) {
-    change_fleet(files, [&](Change& change) {
-      const bool is_everywhere = std::ranges::all_of(change.nodes, [&](const Holding& held) {
-        return change.last.describes(held.fleet_text);
-      });
-      if (!is_everywhere) {
-        fmt::print("The leases of 0.5.0 stay as they are until every node takes this change.\n");
-      }
-      goes_on = is_everywhere && lower_leases(change.fleet, change.text);
-    });
-  }
-}
-
-void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up) {
+void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& given_up,
+                  bool copied) {
   std::set<std::string> forgone;
   std::ranges::transform(given_up, std::inserter(forgone, forgone.end()), config::tidy);
   const auto edit = [&](Change& change) {
@@ -92,7 +61,7 @@ void apply_folder(const io::FleetFiles& files, const std::vector<std::string>& g
     report_valid(files, change.fleet);
   };
   require_delivered(try_change(files, edit, "", forgone));
-  end_leases(files);
+  end_leases(files, copied);
 }
 
 void set_value(const io::FleetFiles& files, const std::string& target, const std::string& key,
@@ -126,7 +95,14 @@ void add_station(CLI::App& app) {
           ->type_name("RELAY")
           ->expected(1, 1024)
           ->take_all();
-  applying->callback([=] { apply_folder(fleet_files(*applying), forgone->results()); });
+  // Lets a station with such nodes end its leases; there is no gain to measure. Off, since a wrong
+  // word can let decoys be heard. Give it when `apply` asks for it. See
+  // journal/bug-1241-leases-outlast-apply.md.
+  const CLI::Option* copied =
+      applying->add_flag("--copied")
+          ->description("The nodes that take no orders have the fleet file, so leases can end");
+  applying->callback(
+      [=] { apply_folder(fleet_files(*applying), forgone->results(), copied->count() > 0); });
   add_command(app, "stop", "Stop new handoffs everywhere", stop_handoffs);
   add_command(app, "start", "Allow handoffs again", start_handoffs);
 

@@ -158,6 +158,10 @@ NodeStatus ask_status(const io::FleetFiles& files, const Standard& standard,
     } else {
       status.state = !relay && fleet.tap(node.name).only_observes() ? "observing" : "ready";
     }
+    if (const std::string cause = reply.value("unsaved", "");
+        status.detail.empty() && !cause.empty()) {
+      status.detail = fmt::format("{}: {}", kOnlyInMemory, cause);
+    }
     if (status.detail.empty() && reply.value("awaits_restart", false)) {
       status.detail = "a change waits for its restart";
     }

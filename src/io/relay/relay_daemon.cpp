@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "config/bundle.hpp"
 #include "io/relay/heap.hpp"
 #include "io/relay/preflight.hpp"
@@ -180,6 +182,21 @@ std::optional<std::string> trouble(const Shards& shards) {
   return std::nullopt;
 }
 
+// An idle relay has no other cause to find out.
+bool try_uplink(const std::atomic<std::shared_ptr<const relay::Settings>>& published) {
+  // A round of probes, and the wait before it.
+  constexpr Duration kLongestTrial = 6s;
+  for (const Instant began = now(); now() < began + kLongestTrial;) {
+    const std::shared_ptr<const relay::Settings> settings = published;
+    settings->last_outage() = std::max<Instant>(settings->last_outage(), began);
+    std::this_thread::sleep_for(50ms);
+    if (settings->last_success().load() >= began) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void report(const relay::Stats& stats, Metrics& metrics) {
   for (size_t i = 0; i < stats.outcomes.size(); ++i) {
     const auto [outcome, reason] = relay::kOutcomeNames[i];
@@ -307,6 +324,7 @@ void run_relay(const FleetFiles& files, const RelayOptions& options) {
   const auto look_for_nat = [&] {
     std::ignore = completes([&] { nat.look(settings->self(), shards); });
   };
+  daemon.on_uplink_trial([&] { return try_uplink(published); });
   daemon.run(
       self,
       [&] {

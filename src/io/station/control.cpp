@@ -66,7 +66,7 @@ Json ask_node(const config::Node& node, const Key& key, const Json& request) {
   }
   httplib::Client client(node.address.to_string(), node.port);
   client.set_connection_timeout(2s);
-  client.set_read_timeout(request.contains("files") || request.contains("fetch") ? 30s : 2s);
+  client.set_read_timeout(request.empty() || request.contains("show") ? 2s : 30s);
   const httplib::Result result =
       client.Post("/control", {{kProof, length_proof(key, sealed.size())}}, sealed, kType);
   if (!result) {

@@ -153,10 +153,13 @@ std::optional<std::string> Daemon::trouble() const {
 
 Json Daemon::answer(const config::Node& self, const Json& request) {
   if (request.contains("show")) {
-    return {{"text", read_text(files_.fleet_path())}};
+    return {{"text", files_.fleet_text()}};
   }
   if (request.contains("fetch")) {
     return fetch(request.at("fetch"));
+  }
+  if (request.contains("try") && try_uplink_) {
+    return {{"works", try_uplink_()}};
   }
   return request.contains("files") ? apply(request) : status(self);
 }
@@ -186,10 +189,55 @@ Json Daemon::status(const config::Node& self) {
   reply["fleet"] = applied_[FleetFiles::kFleetName];
   reply["in_force"] = applied_;
   reply["awaits_restart"] = awaits_restart_;
+  reply["unsaved"] = why_unsaved_;
   reply["state"] = files_.state_id();
   reply["switch"] = files_.read(FleetFiles::kSwitchName).value_or("");
   reply["challenge"] = challenge_;
   return reply;
+}
+
+// No fault of the disk may hold up a stop or a drain, so their files can wait in memory.
+void Daemon::store(const Contents& contents) {
+  // In the order in which refractctl sends them.
+  constexpr std::array<std::string_view, 3> kCanWait{
+      FleetFiles::kStateName, FleetFiles::kSwitchName, FleetFiles::kFleetName};
+  FleetFiles::Unsaved unsaved = *files_.unsaved();
+  std::vector<FileWrite> writes;
+  for (const std::string_view name : kCanWait) {
+    if (unsaved.contains(name)) {
+      writes.push_back(files_.to_write(name, files_.read(name)));
+    }
+  }
+  for (const auto& [name, content] : contents) {
+    writes.push_back(files_.to_write(name, content));
+  }
+  try {
+    write_files(writes);
+    unsaved.clear();
+    why_unsaved_.clear();
+  } catch (const std::exception& error) {
+    for (const auto& [name, content] : contents) {
+      if (!content || std::ranges::count(kCanWait, name) == 0) {
+        throw;
+      }
+      unsaved[name] = *content;
+    }
+    if (std::exchange(why_unsaved_, error.what()).empty()) {
+      spdlog::error("a change is only in memory: {}", why_unsaved_);
+    }
+    stored_at_ = stamps().at(files_.fleet_path());
+  }
+  files_.set_unsaved(std::move(unsaved));
+}
+
+// A fleet file that has been copied here since is the later word.
+void Daemon::store_unsaved() {
+  if (!why_unsaved_.empty()) {
+    if (stamps().at(files_.fleet_path()) != stored_at_) {
+      files_.set_unsaved({});
+    }
+    store({});
+  }
 }
 
 Json Daemon::apply(const Json& request) {
@@ -202,8 +250,8 @@ Json Daemon::apply(const Json& request) {
       !own.empty() && std::find(earlier.begin(), earlier.end(), own) == earlier.end()) {
     throw Error("it holds a change that this folder has not seen; run `refractctl recover`");
   }
-  std::vector<FileWrite> before;
-  std::vector<FileWrite> after;
+  Contents before;
+  Contents after;
   Json needed = Json::array();
   for (const Json& file : request.at("files")) {
     const std::string name = file.at("name");
@@ -215,24 +263,27 @@ Json Daemon::apply(const Json& request) {
       continue;
     }
     if (file.contains("content")) {
-      before.insert(before.begin(), files_.to_write(name, held));
-      after.push_back(files_.to_write(name, std::string(as_text(file.at("content").get_binary()))));
+      before.insert(before.begin(), {name, held});
+      after.emplace_back(name, as_text(file.at("content").get_binary()));
     } else {
       needed.push_back(name);
     }
   }
   if (needed.empty()) {
     challenge_ = to_hex(system_random().key());
-    write_files(after);
+    store(after);
     try {
       reload();
     } catch (const std::exception&) {
-      write_files(before);
+      store(before);
       throw;
     }
-    files_.remove_retired_keys(files_.fleet());
+    // The fleet file on disk may still name them.
+    if (why_unsaved_.empty()) {
+      files_.remove_retired_keys(files_.fleet());
+    }
   }
-  return {{"needed", needed}};
+  return {{"needed", needed}, {"unsaved", why_unsaved_}};
 }
 
 void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
@@ -255,8 +306,9 @@ void Daemon::run(const config::Node& self, std::function<bool()> reload_node,
     }
     // Not under the mutex, for which an order that the old port is serving may wait.
     orders.follow_key();
-    // A file that is being copied can be valid and yet lack nodes, so it has to hold still first.
     const std::scoped_lock lock(mutex_);
+    store_unsaved();
+    // A file that is being copied can be valid and yet lack nodes, so it has to hold still first.
     const Stamps before = std::exchange(latest, stamps());
     const bool is_due = latest != seen_ || (failure_.load() && now() >= retry);
     if (signal == SIGHUP || (is_due && latest == before)) {

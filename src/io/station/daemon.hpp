@@ -28,11 +28,16 @@ class Daemon {
       const config::Node& self, std::function<bool()> reload_node,
       const std::function<void()>& tend = [] {}, bool awaits_restart = false);
 
+  // Gives a relay's answer to the order to try its uplink. Call it before run().
+  void on_uplink_trial(std::function<bool()> trial) { try_uplink_ = std::move(trial); }
+
   // Why the files in the folder are not in force, or not enough. Any thread may ask.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   using Stamps = std::map<std::string, std::filesystem::file_time_type>;
+  // Names, in order. Nothing stands for a file that is deleted.
+  using Contents = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
   [[nodiscard]] Stamps stamps() const;
   void reload();
@@ -41,18 +46,24 @@ class Daemon {
   Json answer(const config::Node& self, const Json& request);
   Json status(const config::Node& self);
   [[nodiscard]] Json fetch(const std::string& name) const;
+  void store(const Contents& contents);
+  void store_unsaved();
   Json apply(const Json& request);
 
   FleetFiles files_;
   Keyless keyless_;
   config::Node self_;
   std::function<bool()> reload_;
+  std::function<bool()> try_uplink_;
   std::mutex mutex_;
   std::vector<Path> profiles_;
   Stamps seen_;
   // The files in force.
   Hashes applied_;
   bool awaits_restart_ = false;
+  // Empty unless files wait in memory. The fleet file on disk then had that time.
+  std::string why_unsaved_;
+  std::filesystem::file_time_type stored_at_;
   // Null unless the last reload failed. Not under the mutex, which a reload holds for long.
   std::atomic<std::shared_ptr<const std::string>> failure_;
   std::atomic<std::shared_ptr<const std::string>> lacking_key_;

@@ -24,8 +24,13 @@ std::string content_hash(std::string_view content) {
   return to_hex(crypto::hash(as_bytes(content)));
 }
 
+std::string FleetFiles::fleet_text() const {
+  const auto held = unsaved();
+  return held->contains(kFleetName) ? held->at(kFleetName) : read_text(fleet_file_);
+}
+
 config::Fleet FleetFiles::fleet() const {
-  return config::parse_fleet(read_text(fleet_file_), fleet_file_.string());
+  return config::parse_fleet(fleet_text(), fleet_file_.string());
 }
 
 config::NodeKeys FleetFiles::tap_keys(const config::Fleet& fleet) const {
@@ -147,6 +152,9 @@ Hashes FleetFiles::hashes() const {
 }
 
 std::optional<std::string> FleetFiles::read(std::string_view name) const {
+  if (const auto held = unsaved(); held->contains(name)) {
+    return held->find(name)->second;
+  }
   return exists(path_of(name)) ? std::optional(read_file(path_of(name))) : std::nullopt;
 }
 

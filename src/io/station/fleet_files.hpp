@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "config/fleet.hpp"
 #include "config/keys.hpp"
@@ -31,6 +33,7 @@ class FleetFiles {
 
   explicit FleetFiles(Path fleet_file) : fleet_file_(std::move(fleet_file)) {}
 
+  [[nodiscard]] std::string fleet_text() const;
   [[nodiscard]] config::Fleet fleet() const;
   // Only the backplane key, and those halves of the station keys.
   [[nodiscard]] config::NodeKeys tap_keys(const config::Fleet& fleet) const;
@@ -72,6 +75,12 @@ class FleetFiles {
   [[nodiscard]] std::optional<std::string> read(std::string_view name) const;
   [[nodiscard]] FileWrite to_write(std::string_view name, std::optional<std::string> content) const;
 
+  // Files that a node has taken and could not store, by name. They stand in for the folder's, for
+  // every copy of this object.
+  using Unsaved = std::map<std::string, std::string, std::less<>>;
+  [[nodiscard]] std::shared_ptr<const Unsaved> unsaved() const { return unsaved_->load(); }
+  void set_unsaved(Unsaved files) { *unsaved_ = std::make_shared<const Unsaved>(std::move(files)); }
+
   [[nodiscard]] const Path& fleet_path() const { return fleet_file_; }
   // The newest bundle, which relays hand to their clients. It may not exist yet.
   [[nodiscard]] Path bundle_path() const { return resolve(kBundleName); }
@@ -92,7 +101,11 @@ class FleetFiles {
                                                 const config::Node& node) const;
   void remove_station_keys(const std::function<bool(unsigned)>& is_retired) const;
 
+  using SharedUnsaved = std::atomic<std::shared_ptr<const Unsaved>>;
+
   Path fleet_file_;
+  std::shared_ptr<SharedUnsaved> unsaved_ =
+      std::make_shared<SharedUnsaved>(std::make_shared<const Unsaved>());
 };
 
 }  // namespace refract::io

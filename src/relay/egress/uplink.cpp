@@ -85,6 +85,8 @@ void Uplink::review(Instant now) {
   const Instant since = settings_->last_outage();
   connections_.judge(since, now);
   names_.judge(since, now);
+  settings_->last_success() = std::max<Instant>(
+      settings_->last_success(), std::min(connections_.answered_at(), names_.answered_at()));
   review_dependants(now);
 }
 

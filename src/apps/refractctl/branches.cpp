@@ -1,0 +1,138 @@
+#include "apps/refractctl/branches.hpp"
+
+#include "config/fleet_text.hpp"
+
+namespace refract::ctl {
+namespace {
+
+using config::FleetText;
+using config::Node;
+using io::FleetFiles;
+
+// Of the time before removals were noted, there is only the gap that one left among the ids.
+bool has_removed(const State& state, const config::Fleet& fleet, const Node& node) {
+  const auto has_its_id = [&](const auto& other) { return other.second == node.id; };
+  return state.revoked.has(node) ||
+         (fleet != config::Fleet() && node.id <= state.revoked.last_unnoted_id &&
+          std::ranges::count(fleet.nodes(), node.id, &Node::id) == 0 &&
+          std::ranges::none_of(state.revoked.nodes, has_its_id));
+}
+
+const char* kind_of(const config::Fleet& fleet, const Node& node) {
+  return fleet.is_relay(node) ? "relay" : "tap";
+}
+
+void note_removals(const std::vector<OtherBranch>& all, State& state) {
+  std::vector<Node> listed;
+  for (const OtherBranch& branch : all) {
+    std::ranges::copy(branch.fleet().nodes(), std::back_inserter(listed));
+  }
+  for (const OtherBranch& branch : all) {
+    state.last_id = std::max(state.last_id, branch.state.last_id);
+    state.revoked.nodes.insert(branch.state.revoked.nodes.begin(),
+                               branch.state.revoked.nodes.end());
+    const config::Fleet fleet = branch.fleet();
+    for (const Node& node : listed) {
+      if (has_removed(branch.state, fleet, node)) {
+        state.revoked.nodes.emplace(node.name, node.id);
+      }
+    }
+  }
+}
+
+// A tap that relays did not list would let decoys be heard. One that they cannot hear only stops
+// its group's handoffs, so it is listed even if its id has gone to another node.
+void take_node(const OtherBranch& branch, const char* kind, const Node& node, FleetText& text,
+               State& state) {
+  const std::vector<Node> listed = config::parse_fleet(text.text(), FleetFiles::kFleetName).nodes();
+  const auto is_there = [&](const Node& each) {
+    return each.address == node.address && each.port == node.port;
+  };
+  if (std::ranges::any_of(listed, is_there)) {
+    return;
+  }
+  if (std::ranges::count(listed, node.name, &Node::name) > 0) {
+    fmt::print(stderr,
+               "warning: the other folder has {} at {}; if a second one runs there, add it under "
+               "another name before you apply.\n",
+               node.name, node.address.to_string());
+    return;
+  }
+  text.copy(kind, node.name, FleetText(branch.fleet_text, FleetFiles::kFleetName));
+  fmt::print("{} stays listed.\n", node.name);
+  if (std::ranges::count(listed, node.id, &Node::id) > 0) {
+    text.set(node.name, {"id", std::to_string(++state.last_id)});
+    fmt::print("Another node has its id, so it gets id {}, and needs an empty start.\n",
+               state.last_id);
+  }
+}
+
+void merge_nodes(const std::vector<OtherBranch>& others, Found& found) {
+  const config::Fleet chosen = found.fleet();
+  FleetText text(found.fleet_text(), FleetFiles::kFleetName);
+  const std::string before = text.text();
+  for (const Node& node : chosen.nodes()) {
+    if (found.state.revoked.has(node)) {
+      text.remove(kind_of(chosen, node), node.name);
+      fmt::print("{} with id {} stays removed.\n", node.name, node.id);
+    }
+  }
+  for (const OtherBranch& branch : others) {
+    const config::Fleet fleet = branch.fleet();
+    for (const Node& node : fleet.nodes()) {
+      const auto is_replaced = [&](const Node& was) {
+        return was.name == node.name && found.state.revoked.has(was);
+      };
+      if (!found.state.revoked.has(node) &&
+          (!fleet.is_relay(node) || std::ranges::any_of(chosen.relays, is_replaced))) {
+        take_node(branch, kind_of(fleet, node), node, text, found.state);
+      }
+    }
+  }
+  if (text.text() != before) {
+    found.set_fleet(text.text());
+  }
+}
+
+void merge_backplane_keys(const FleetFiles& files, const std::vector<Holding>& nodes,
+                          const std::vector<OtherBranch>& all, Found& found) {
+  const std::string name = FleetFiles::key_file("backplane");
+  std::set<std::string>& replaced = found.state.revoked.backplane_keys;
+  std::set<std::string> live;
+  for (const OtherBranch& branch : all) {
+    const State& state = branch.state;
+    replaced.insert(state.revoked.backplane_keys.begin(), state.revoked.backplane_keys.end());
+    live.insert(state.files.at(name));
+  }
+  std::erase_if(live, [&](const std::string& hash) { return replaced.contains(hash); });
+  std::optional<std::string> key =
+      live.size() == 1 ? find_file(files, nodes, name, *live.begin()) : std::nullopt;
+  // Each branch may have sent its key to the node that another has shut out.
+  if (!key) {
+    replaced.merge(live);
+    key = FleetFiles::new_key();
+  }
+  if (key != found.files.at(name)) {
+    found.state.files[name] = io::content_hash(*key);
+    found.files[name] = key;
+    fmt::print("The backplane key stays replaced. After `refractctl apply`, restart each node.\n");
+  }
+}
+
+}  // namespace
+
+config::Fleet OtherBranch::fleet() const {
+  return fleet_text.empty() ? config::Fleet()
+                            : config::parse_fleet(fleet_text, FleetFiles::kFleetName);
+}
+
+void merge_branches(const FleetFiles& files, const std::vector<Holding>& nodes,
+                    const std::vector<OtherBranch>& others, Found& found) {
+  std::vector<OtherBranch> all = others;
+  all.push_back({found.state, found.fleet_text()});
+  note_removals(all, found.state);
+  merge_nodes(others, found);
+  merge_backplane_keys(files, nodes, all, found);
+}
+
+}  // namespace refract::ctl
