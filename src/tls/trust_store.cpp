@@ -6,6 +6,7 @@
 
 #include <ctime>
 #include <map>
+#include <mutex>
 #include <vector>
 
 #include "crypto/key.hpp"
@@ -144,8 +145,17 @@ struct TrustStore::Roots {
 
   void note(const Proof& proof) { unlogged = proof.is_logged ? 0 : unlogged + 1; }
 
-  size_t unlogged = 0;
+  std::vector<Bytes> last_chain(const std::string& server_name) {
+    const std::lock_guard lock(mutex);
+    const auto last = last_chains.find(server_name);
+    return last == last_chains.end() ? std::vector<Bytes>() : last->second;
+  }
+
   Owned<X509_STORE, X509_STORE_free> store{X509_STORE_new()};
+  std::optional<size_t> first_damaged;
+  // Guards what follows.
+  std::mutex mutex;
+  size_t unlogged = 0;
   // A client meets the same few chains many times a second, and decoding and checking one costs
   // more than the rest of a handshake.
   std::map<crypto::Key, Proof> proofs;
@@ -153,12 +163,19 @@ struct TrustStore::Roots {
 };
 
 TrustStore::TrustStore(std::string_view pem) : roots_(std::make_unique<Roots>()) {
-  const Owned<BIO, BIO_free> input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  constexpr std::string_view kBegin = "-----BEGIN CERTIFICATE-----";
   size_t count = 0;
-  while (const Certificate root{input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)
-                                      : nullptr}) {
-    require(X509_STORE_add_cert(roots_->store.get(), root.get()) == 1);
-    ++count;
+  // Each is read by itself, since libcrypto stops at a damaged one, or takes the next for its rest.
+  for (size_t at = pem.find(kBegin), next = 0; at != std::string_view::npos; at = next) {
+    next = pem.find(kBegin, at + 1);
+    const std::string_view block = pem.substr(at, next - at);
+    const Owned<BIO, BIO_free> input(BIO_new_mem_buf(block.data(), static_cast<int>(block.size())));
+    if (const Certificate root{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)}) {
+      require(X509_STORE_add_cert(roots_->store.get(), root.get()) == 1);
+      ++count;
+    } else if (!roots_->first_damaged) {
+      roots_->first_damaged = count + 1;
+    }
   }
   ERR_clear_error();
   if (count == 0) {
@@ -170,15 +187,17 @@ TrustStore::TrustStore(TrustStore&&) noexcept = default;
 TrustStore& TrustStore::operator=(TrustStore&&) noexcept = default;
 TrustStore::~TrustStore() = default;
 
-size_t TrustStore::unlogged_in_a_row() const { return roots_->unlogged; }
+std::optional<size_t> TrustStore::first_damaged() const { return roots_->first_damaged; }
+
+size_t TrustStore::unlogged_in_a_row() const {
+  const std::lock_guard lock(roots_->mutex);
+  return roots_->unlogged;
+}
 
 std::optional<bool> TrustStore::agrees_with(const TrustStore& other, const std::string& server_name,
                                             WallTime now) const {
-  const auto last = roots_->last_chains.find(server_name);
-  if (last == roots_->last_chains.end()) {
-    return std::nullopt;
-  }
-  const std::vector<ByteView> chain(last->second.begin(), last->second.end());
+  const std::vector<Bytes> last = roots_->last_chain(server_name);
+  const std::vector<ByteView> chain(last.begin(), last.end());
   const auto proves = [&](const TrustStore& store) {
     return store.verify(chain, server_name, now).verdict == ChainVerdict::kValid;
   };
@@ -193,6 +212,7 @@ ChainCheck TrustStore::verify(std::span<const ByteView> chain, std::string_view 
     question.prefixed(4, der);
   }
   const crypto::Key id = crypto::hash(question.view());
+  const std::lock_guard lock(roots_->mutex);
   const auto known = roots_->proofs.find(id);
   if (known != roots_->proofs.end() && known->second.from <= now && now < known->second.until) {
     roots_->note(known->second);

@@ -45,15 +45,17 @@ struct ChainCheck {
   ServerKey key;
 };
 
-// Root certificates. Use it from one thread at a time.
+// Root certificates. Threads may share it.
 class TrustStore {
  public:
-  // Throws Error if `pem` holds no certificate.
+  // Leaves damaged certificates out, and throws Error if `pem` holds no other.
   explicit TrustStore(std::string_view pem);
   TrustStore(TrustStore&&) noexcept;
   TrustStore& operator=(TrustStore&&) noexcept;
   ~TrustStore();
 
+  // Its place among the certificates, from 1.
+  [[nodiscard]] std::optional<size_t> first_damaged() const;
   // Whether `chain` (DER, the server's own first) proves `server_name` at `now`.
   [[nodiscard]] ChainCheck verify(std::span<const ByteView> chain, std::string_view server_name,
                                   WallTime now) const;

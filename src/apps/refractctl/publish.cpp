@@ -110,7 +110,9 @@ config::Bundle check_fleet(const io::FleetFiles& files, const config::Fleet& fle
       if (pem.find("PRIVATE KEY") != std::string::npos) {
         throw Error("it holds a private key, and a bundle is public");
       }
-      std::ignore = tls::TrustStore(pem);
+      if (const auto damaged = tls::TrustStore(pem).first_damaged()) {
+        throw Error("its certificate {} is damaged", *damaged);
+      }
       return pem;
     });
   }
