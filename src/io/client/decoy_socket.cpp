@@ -11,6 +11,10 @@ namespace {
 
 // Older than this, a timestamp more likely shows a step of the calendar clock.
 constexpr Duration kOldestArrival = 100ms;
+// Taps keep the flow of a client that has fallen silent for over twice as long.
+constexpr Duration kLongestSleep = 1min;
+// Sooner than a network comes back after a sleep, and so before the kernel can try again.
+constexpr Duration kSleepWatch = 500ms;
 
 // Also says when the bytes reached the kernel. A visit's gaps count from there, and already hold
 // the time that a program takes to wake up and work through earlier records.
@@ -47,7 +51,13 @@ bool bind_address(Socket& socket, const IpAddress& address) {
 
 DecoySocket::DecoySocket(asio::io_context& io, Loop& loop, client::SocketId id,
                          const Endpoint& decoy)
-    : loop_(loop), id_(id), socket_(io), pause_(io), decoy_(decoy) {}
+    : loop_(loop),
+      id_(id),
+      socket_(io),
+      pause_(io),
+      sleep_watch_(io),
+      awake_at_(os::time_since_boot()),
+      decoy_(decoy) {}
 
 void DecoySocket::connect(std::span<const IpAddress> sources,
                           std::function<void(const IpAddress&)> connected) {
@@ -85,6 +95,30 @@ void DecoySocket::connect(std::span<const IpAddress> sources,
     loop_.settle();
   });
   asked_ = now();
+  watch_for_sleep();
+}
+
+// All sockets look at the same instants, so the program wakes only once for them.
+void DecoySocket::watch_for_sleep() {
+  sleep_watch_.expires_at(Instant((now().time_since_epoch() / kSleepWatch + 1) * kSleepWatch));
+  sleep_watch_.async_wait([this, alive = weak_from_this()](std::error_code) {
+    if (!alive.expired()) {
+      drop_if_slept();
+      watch_for_sleep();
+    }
+  });
+}
+
+// The taps may have forgotten the flow, and any segment but a reset would then draw the decoy's
+// answer (P1). The core hears of it by way of read().
+void DecoySocket::drop_if_slept() {
+  const Duration before = std::exchange(awake_at_, os::time_since_boot());
+  if (awake_at_ - before > kLongestSleep && socket_.is_open()) {
+    std::error_code ignored;
+    os::mute(handle_of(socket_));
+    socket_.set_option(Socket::linger(true, 0), ignored);
+    socket_.close(ignored);
+  }
 }
 
 void DecoySocket::await_data() {
@@ -113,6 +147,7 @@ void DecoySocket::pause_reading(Instant until) {
 void DecoySocket::read() {
   // A few records a turn, so that no other flow's timer waits long.
   constexpr int kReadsPerTurn = 8;
+  drop_if_slept();
   client::Client& core = loop_.core();
   std::error_code error;
   for (int reads = 0; reads < kReadsPerTurn && !error && !closing_; ++reads) {
@@ -138,6 +173,7 @@ void DecoySocket::read() {
 
 // A connection that has failed stays full; the failure reaches the core by way of read().
 bool DecoySocket::send(ByteView bytes) {
+  drop_if_slept();
   if (queued_.empty()) {
     std::error_code error;
     bytes = bytes.subspan(socket_.write_some(asio::buffer(bytes.data(), bytes.size()), error));
@@ -172,6 +208,7 @@ void DecoySocket::await_room() {
 }
 
 void DecoySocket::close(bool reset) {
+  drop_if_slept();
   closing_ = true;
   std::error_code ignored;
   if (reset) {

@@ -25,6 +25,8 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   [[nodiscard]] std::chrono::system_clock::time_point started() const { return started_; }
 
  private:
+  void watch_for_sleep();
+  void drop_if_slept();
   void await_data();
   void pause_reading(Instant until);
   void read();
@@ -34,6 +36,8 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   client::SocketId id_;
   Socket socket_;
   asio::steady_timer pause_;
+  asio::steady_timer sleep_watch_;
+  Duration awake_at_;
   Endpoint decoy_;
   Instant asked_;
   std::optional<Endpoint> local_;

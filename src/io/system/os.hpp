@@ -46,6 +46,8 @@ size_t raise_descriptor_limit();
 std::vector<int> stop_signals();
 // Whether a question on standard error would be seen, and could be answered.
 bool has_terminal();
+// By a clock that goes on while the machine sleeps, and that nobody sets.
+Duration time_since_boot();
 
 // TCP sockets.
 
@@ -95,5 +97,7 @@ void stamp_arrivals(int socket);
 // As receive(). Also says for how long the bytes have been in the kernel.
 ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age);
 size_t unsent_bytes(int socket);
+// Nothing more of the connection leaves the machine, if the system has a way.
+void mute(int socket);
 
 }  // namespace refract::io::os

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 
 #include "io/system/os.hpp"
 
@@ -33,6 +34,12 @@ std::vector<int> stop_signals() {
   sigaction(SIGHUP, nullptr, &hang_up);
   const bool under_nohup = hang_up.sa_handler == SIG_IGN;
   return under_nohup ? std::vector{SIGINT, SIGTERM} : std::vector{SIGINT, SIGTERM, SIGHUP};
+}
+
+Duration time_since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 // A job in the background would be stopped if it read.

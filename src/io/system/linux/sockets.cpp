@@ -111,6 +111,8 @@ std::optional<Duration> handshake_round_trip(int socket) {
   return measured ? std::optional<Duration>(info.tcpi_rtt * 1us) : std::nullopt;
 }
 
+void mute(int socket) { set_option(socket, SOL_SOCKET, SO_BINDTODEVICE, "lo"); }
+
 void stamp_arrivals(int socket) { set_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1); }
 
 ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age) {

@@ -32,6 +32,8 @@ void prepare_process() {
   }
 }
 
+Duration time_since_boot() { return std::chrono::milliseconds(GetTickCount64()); }
+
 void keep_message_visible() {
   if (has_own_window()) {
     std::fputs("Press Enter to close this window.", stderr);

@@ -135,6 +135,8 @@ void leave_port_to_connect(int /*socket*/) {}
 
 std::optional<Duration> handshake_round_trip(int /*socket*/) { return std::nullopt; }
 
+void mute(int /*socket*/) {}
+
 void stamp_arrivals(int /*socket*/) {}
 
 ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& /*age*/) {
