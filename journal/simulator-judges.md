@@ -11,7 +11,7 @@ The model has no clock, so it assumes what the leases are chosen to give:
 - A closed entry outlasts the requests in flight, and two tries of a decoy that is still alive.
 - A successor hears every tap that has closed the flow before it speaks, and a gate knows when another tap may have ended an orphan.
 - A closed entry outlasts one try of a client that missed the end.
-- A watch that a tap took before its wipe reaches the witness before that tells the tap, or else its answer is void. The code has no such safeguard, and without the assumption (`WATCH_SPREAD`) the search fails.
+- A relay knows when each tap stored a watch to within 40 ms ([bug 1380](bug-1380-watch-behind-a-wipe.md)).
 - A wiped tap passes nothing until it has caught up. A real one passes connections that it has seen begin, and takes part in their handoffs.
 
 A flow is held to P1 from its grant. It is plain again only if the gate is wiped, or as a lone tap takes the grant back, before any tap has acted on a notice or packet of an owner's.

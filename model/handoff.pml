@@ -36,6 +36,7 @@
 inline move_on(next) {
   relay = next;
   claim_answer = 0;
+  spread_is_over = false;
   watch_answer[0] = 0; watch_answer[1] = 0; watch_answer[2] = 0;
   gate_answer[0] = false; gate_answer[1] = false; gate_answer[2] = false
 }

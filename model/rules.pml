@@ -43,6 +43,7 @@
 #define ONLY_RISES 242     /* no copy or notice lowers a phase or an epoch */
 #define READY_WITNESS 250  /* only a tap that is ready stands for those that are missing */
 #define TENURE 251         /* with no witness, the word of a relay that has restarted is not enough */
-#define WATCH_SPREAD 252   /* assumed: a watch reaches the witness before that tells a wiped tap */
+#define WATCH_SPREAD 252   /* no claim unless all taps stored the watch within kWatchSpread */
+#define WITNESS_WAITS 253  /* and a witness waits for longer before it tells a wiped tap */
 
 #include "switch.pml"

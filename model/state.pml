@@ -47,6 +47,7 @@ bool claims_over; /* the first half of the gate's lease has passed */
 byte watch_answer[TAPS];
 bool gate_answer[TAPS];
 byte claim_answer;
+bool spread_is_over; /* kWatchSpread has surely passed since a tap stored the watch */
 
 /* The first relay. */
 #define FOLLOWING 0

@@ -74,7 +74,7 @@ inline handle_watch(t) {
     taps[t].is_gate = taps[t].saw_syn_ack;
     if
     :: relay == FOLLOWING ->
-      watch_answer[t] = (finished -> LATE : EARLY);
+      watch_answer[t] = (finished || (spread_is_over && with(WATCH_SPREAD)) -> LATE : EARLY);
       gate_answer[t] = taps[t].is_gate
     :: else
     fi
@@ -149,11 +149,12 @@ inline take_copies(t) {
 
 /* The other tap and the relays may be missing. */
 inline trust_witness(t, witness) {
+  spread_is_over =
+    spread_is_over || (watch_answer[t] != 0 && taps[t].phase == NONE && with(WITNESS_WAITS));
   if
   :: with(CATCH_UP) -> take_copy(t, witness)
   :: else
   fi;
-  watch_answer[t] = (taps[t].phase == NONE && with(WATCH_SPREAD) -> 0 : watch_answer[t]);
   taps[t].wiped = false
 }
 

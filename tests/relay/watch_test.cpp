@@ -6,11 +6,32 @@
 namespace refract::relay {
 namespace {
 
+// A slow handshake does not give the route's distance.
+void learn_distance(Rig& rig) {
+  Conversation earlier(rig, 1);
+  earlier.offer_in_time();
+  earlier.answer_claim(Status::kTaken);
+  rig.take<Claim>();
+}
+
 TEST_F(HandoffTest, Rule1AWatchTakenAfterTheFinishedIsTooLate) {
   watch_from({1, 2});
   talk.handshake();
   talk.from_client(talk.request());
   talk.answer_watch(3, false);
+  expect_plain(Outcome::kWatchLate);
+}
+
+// The first may have been wiped meanwhile, and have caught up from the last.
+TEST_F(HandoffTest, Rule1SoIsOneTakenLongAfterAnotherTaps) {
+  learn_distance(rig);
+  talk.uplink_queue = 2 * backplane::kWatchSpread;
+  watch_from({1, 2});
+  rig.wait(backplane::kWatchSpread + 1ms);
+  talk.answer_watch(3, false);
+  rig.wait(1ms);
+  talk.handshake();
+  talk.from_client(talk.request());
   expect_plain(Outcome::kWatchLate);
 }
 
@@ -219,11 +240,7 @@ TEST_F(HandoffTest, Rule7AFlightThatPassedBeforeTheWatchIsGivenUpAtOnce) {
 }
 
 TEST_F(HandoffTest, Rule1AFinishedThatComesLateMayHavePassedBefore) {
-  // The route's distance, which so slow a handshake does not give.
-  Conversation earlier(rig, 1);
-  earlier.offer_in_time();
-  earlier.answer_claim(Status::kTaken);
-  rig.take<Claim>();
+  learn_distance(rig);
   watch_from({1, 2});
   rig.wait(50ms);
   talk.answer_watch(3, false);
