@@ -1,4 +1,4 @@
-# Bug 35: the decoy's RST was lost where MPLS labels differ by direction (narrowed)
+# Bug 35: the decoy's RST was lost where MPLS labels differ by direction
 
 **Found by** reading.
 
@@ -11,6 +11,11 @@ That needs no room in the entry and no message, which an earlier plan had taken 
 
 **Cost.** 640 KB at each tap, and three hashes for each SYN to a listed decoy. The table is written only when a header changes.
 
-**What is left.** A link that carries the decoy's packets, and never a SYN to it, gives its tap no label. That router may have no way to the decoy at all. The RST would have to go to the up tap in a new message, which is not built.
+**A second fix.** A link that carries the decoy's packets, and never a SYN to it, gives its tap no label. That router may have no way to the decoy at all. The tap now sends no RST under the client's labels.
+Its daemon hands the RST to the other taps, as a Reset. The one that the client's packets crossed has kept their link header in the entry, and passes it on. It does so only for a flow that was taken over. A tap of 0.5.0 drops such a message.
 
-**Test.** `DecoyLinks.*`. `NoResetHasTheClientsLabelThoughNoSynHasCrossedTheLink` is expected to fail.
+To have the up tap reset every decoy by itself lost on paper: it does not know which of the client's bytes arrived, and Linux takes a RST only at the exact number.
+
+**Its cost.** On such a link the decoy is reset only while the gate's daemon runs and reaches that tap, even if one label serves both directions. It is silenced either way.
+
+**Test.** `DecoyLinks.*` and `SplitLinks.*`. The lab has no MPLS.

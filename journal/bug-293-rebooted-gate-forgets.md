@@ -20,6 +20,6 @@ An expired entry's place can be given away while the daemon reads it, so a copy 
 **Cost.** A tap that catches up is sent up to 270 s of its group's handoffs, not 10 s and the open flows. Each other tap sends at most 32,000 to 512,000 a second, by the size of the fleet. So at 1,000 handoffs a second it is
 ready after 0.5 to 8 s at best, by that sum. Until then its link stays down, or it holds back older connections to listed decoys. The data path of a frame is unchanged.
 
-**What is left** is part of [bug 32](bug-032-decoy-outlives-entry.md): the flow is over 270 s old, the other taps have only remnants of it, or there is no other tap.
+**What is left** is part of [bug 32](bug-032-decoy-outlives-entry.md), whose later fix copies entries for 20 minutes.
 
-**Test.** `ExpiredCopies.*`. `NorIsADecoyHeardThatHasTriedForLonger` is expected to fail.
+**Test.** `ExpiredCopies.*`.

@@ -16,7 +16,16 @@ On paper, a watching tap could keep one byte of the upload from the decoy. That 
 **Cost.** A later connection whose client starts up to 576 KiB on is taken for the old one if the decoy's number fits too, or if the tap does not know that number. By Linux's clock that is 38 ms after the old SYN, where it was 8.
 With random initial numbers it is at most one reuse of the ports in 7,000, where it was one in 33,000. The layout of the tap's state changes.
 
-**What is left.** A decoy that reads on after a record that it cannot open may hear more. It is then heard if its way back moves to another tap, or its flow has only a remnant.
-By reading, so it is at the gate if it gets over 512 KiB ahead of the owner. No RST need be lost for this if [the upload is paced](bug-351-paced-upload-outran-the-resets.md).
+**A second fix,** for a decoy that reads on after a record that it cannot open. No RST need be lost for that if [the upload is paced](bug-351-paced-upload-outran-the-resets.md). Each tap now goes by what it knows:
 
-**Test.** `OldSocket.OneThatHasHeardAnUpload*` and those after it. `AnotherTapKnowsOneThatHasHeardALongUpload` is expected to fail.
+| The tap | Silences an acknowledgement |
+|---|---|
+| The gate | Up to twice the owner's, and 512 KiB. A flight grows by no more than has been acknowledged. |
+| One with the owner's notice, or a remnant | Up to 256 MiB, if the decoy's own number is within 256 KiB of the flow's. A later connection moves both. |
+| One with only the watch, which let the upload through | Up to the last byte that it let through |
+
+None of those holds once a tap has seen [another connection's SYN-ACK](bug-1382-reused-ports-at-another-tap.md). If none has, one such connection in 130,000 more is taken for the old one. No server that was tried reads so far, so this is tested only on single taps.
+
+**What is left.** The way back moves onto a third tap, which has missed the owner's notice too. It knows neither number, so the packet is to it that of any later connection. To hold all of those back would break P3 at every tap that is cut off behind a watch.
+
+**Test.** `OldSocket.OneThatHasHeardAnUpload*` and those after it. `SoDoesAThirdTapThatHasOnlyTheWatchToo` is expected to fail.

@@ -13,6 +13,6 @@ since a host with no socket answers a forged segment with one. The old socket is
 
 **Cost.** Two comparisons for each packet that passes an entry in this way. Untagged traffic shows [none](cost-of-fixes.md#the-fixes-of-bugs-391-395-411-412-416-and-417).
 
-**Open:** the RST is the first that the decoy sends by the new route, or follows only bare ACKs. To pass it by its number would let a reset decoy be heard after a long download.
+**Open,** where no other tap can [tell of the handshake](bug-1382-reused-ports-at-another-tap.md): the RST is the first that the decoy sends by the new route, or follows only bare ACKs. To pass it by its number would let a reset decoy be heard after a long download.
 
 **Tests.** `OldSocket.ItsResetPassesWhileTheEntryLivesIfItsDataHas`. `ItsResetPassesThoughNoDataHas` is expected to fail. `NoAnswerWithoutDataShowsALaterConnection` and `NorDoesDataWhileTheFlowIsOwned` guard P1, and passed before too.

@@ -21,6 +21,6 @@ The entry had no spare byte. The echo is kept in 16 bits, in quarters of a secon
 | The gate replaces the decoy's RST with a relay's | It would send the very same bytes a little later. |
 | The client aborts its sockets when it wakes | The kernel sends first, and no browser does that. |
 
-**What is left** is bug 32: a flow without timestamps, as Windows opens by default; an entry that has lost its place; and a client that wakes behind a tap that has not seen its last segments.
+**What is left** is bug 32, whose later fix took the last of those options after all.
 
-**Tests.** `OldSocket.AClientThatHasSlept*`, and beside it two that guard later and plain connections. `OldSocket.OneWithoutTimestampsThatHasSlept*` is expected to fail.
+**Tests.** `OldSocket.AClientThatHasSlept*`, and beside it two that guard later and plain connections.

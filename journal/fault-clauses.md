@@ -12,7 +12,7 @@ These are the exact conditions and reasons of the clauses in [fault-model.md](..
 | `forged-syn` † | A SYN on an owned flow's ports crosses a tap that lacks the owner's notice, is catching up, or has not heard the owner for 0.5 s. The decoy accepts it. | To that tap it is a new connection's SYN, which may not be held back for long. |
 | `stopped-clock` † | A tap that may be left out is paused together with its clock, and a decoy's packet then reaches it before any shard's ping. | It wakes with a lease that has run out, and nothing on its machine shows that. |
 | `same-numbers` † | A route moves a flow onto a tap that was left out of it, and that has noted another connection on the same ports with the very same sequence number, or a near one in the last 17 s. | A tap knows connections only by those. Linux keeps a later connection's numbers far enough apart, but for a coincidence after a fast transfer or a wrap. |
-| `outlived-entry` † | A client speaks again after its flow's entry has expired, and draws the decoy's RST, if the tap cannot know its socket: it has no TCP timestamps, the entry has lost its place in the table, or the client's last segments did not cross this tap since it started. Or a decoy that missed every reset does, and the tap cannot know its socket: the flow is over 270 s old and has no TCP timestamps or has lost its place in the table. Or the tap has started empty, and no other had the flow's entry: a live one, or an expired one under 270 s old. | Nothing confirms a reset, and a table is finite. Linux's initial sequence numbers wrap at 275 s, so by those alone a tap would take a new connection for the old one. |
+| `outlived-entry` † | A client speaks again after its flow's entry has expired, and draws the decoy's RST, if the tap cannot know its socket: the entry has lost its place in the table, or the client's last segments did not cross this tap since it started. Or a decoy that missed every reset does, and even the flow's remnant has gone. Or the tap has started empty, and no other had the flow's entry: a live one, or an expired one under 20 minutes old. | Nothing confirms a reset, and a table is finite. Linux's initial sequence numbers wrap at 275 s, so by those alone a tap would take a new connection for the old one. |
 
 ## Where a refracted flow dies
 

@@ -41,7 +41,7 @@ groups:
         expr: rate(refract_tap_link_drops_total[5m]) > 0
         for: 10m
         annotations:
-          summary: "{{ $labels.instance }} loses frames of its link. Check its ports' MTU and counters."
+          summary: "{{ $labels.instance }} loses frames of its link. Check its ports' MTU, counters and cabling."
       - alert: RefractRelayNearCapacity
         expr: refract_relay_load > 0.8
         for: 10m

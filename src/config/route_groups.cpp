@@ -49,17 +49,18 @@ std::map<std::string, size_t> regions(std::span<const Tap> taps) {
   return by_name;
 }
 
-uint16_t roster_part(const Tap& tap) {
+uint32_t roster_part(const Tap& tap) {
   Writer text;
   text.u16(tap.id).bytes(tap.address.bytes);
   for (const Prefix& prefix : tap.clients) {
     text.bytes(prefix.address.bytes).u8(prefix.bits);
   }
   const auto digest = [](Writer& of) {
-    return Reader(crypto::derive({}, "roster", {of.take()})).u16();
+    return Reader(crypto::derive({}, "roster", {of.take()})).u32();
   };
   // Both rounds belong to this version of the backplane.
-  return digest(Writer().u16(digest(text)).u16(0));
+  const uint32_t first = digest(text);
+  return first << 16 | digest(Writer().u16(first >> 16).u16(0)) >> 16;
 }
 
 uint16_t relays_digest(const Fleet& fleet) {

@@ -20,7 +20,7 @@ std::map<std::string, size_t> regions(std::span<const Tap> taps);
 // A digest of a tap's id, address and clients. A node's *roster* for a region is the sum over the
 // taps there that it counts on, so two nodes with the same roster ask the same machines about each
 // flow.
-uint16_t roster_part(const Tap& tap);
+uint32_t roster_part(const Tap& tap);
 
 // Of the relays' ids, in any order.
 uint16_t relays_digest(const Fleet& fleet);

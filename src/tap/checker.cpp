@@ -62,10 +62,31 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
     }
     return;
   }
-  if (copy.part == HelloCopy::Part::kFirst) {
+  if (copy.part == HelloCopy::Part::kReuse) {
+    tell_of_reuse(copy.flow, now);
+  } else if (copy.part == HelloCopy::Part::kReset) {
+    tell_taps(backplane::Kind::kReset, copy.view(), now);
+  } else if (copy.part == HelloCopy::Part::kFirst) {
     handle_hello(copy, now, wall);
   } else {
     handle_segment(copy, now, wall);
+  }
+}
+
+// Nothing answers it. A tap that is away hears of it when it is back (copies.hpp).
+void Checker::tell_of_reuse(const FlowId& flow, Instant now) {
+  constexpr int kRepeats = 3;
+  const backplane::Inquiry news{.flow = flow, .answer = backplane::Inquiry::Answer::kReused};
+  for (int repeat = 0; repeat < kRepeats; ++repeat) {
+    tell_taps(backplane::Kind::kInquiryReply, backplane::bytes_of(news), now);
+  }
+}
+
+void Checker::tell_taps(backplane::Kind kind, ByteView body, Instant now) {
+  for (const uint16_t place : shared_.taps.view()) {
+    if (Peer& tap = shared_.peer(place); tap.overlaps) {
+      courier_.send(tap, kind, now, body);
+    }
   }
 }
 

@@ -55,6 +55,8 @@ class Checker {
     Peer* relay = nullptr;
   };
 
+  void tell_of_reuse(const FlowId& flow, Instant now);
+  void tell_taps(backplane::Kind kind, ByteView body, Instant now);
   void handle_hello(const HelloCopy& copy, Instant now, WallTime wall);
   void handle_segment(const HelloCopy& copy, Instant now, WallTime wall);
   void hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, Instant now);

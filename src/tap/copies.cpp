@@ -13,7 +13,8 @@ constexpr Duration kMostPatience = 500ms;
 // Only the tap that hears a decoy try keeps its entry alive, and that may be the one that has lost
 // it. So expired entries count too.
 bool is_worth_a_copy(const Entry& entry, Instant now) {
-  return entry.is_live(now) ? entry.state().phase != Phase::kReleased : needs_remnant(entry, now);
+  return entry.is_live(now) ? entry.state().phase != Phase::kReleased
+                            : entry.was_taken() && now - entry.born < backplane::kLastRetry;
 }
 
 // The data path may be giving the place to another flow, and half of each must not be sent.
@@ -47,7 +48,7 @@ bool Copies::review_taps(Instant now) {
                   .told = receiver.told,
                   .in_touch = in_touch,
                   .list_at = receiver.boot == tap.channel.boot ? receiver.list_at
-                                                               : now + backplane::kWatchSpread,
+                                                               : now + backplane::kWitnessWait,
                   .away_since = std::min(receiver.away_since, away_since)};
     }
   }
@@ -90,14 +91,16 @@ bool Copies::list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, I
     return each.id == tap.id.node && roster_part(each) == tap.roster_part;
   });
   return sweep(tables_, receiver.listed_to, [&](const Entry& entry) {
-    if (!(lacks_all ? is_worth_a_copy(entry, now) : entry.is_live(now)) ||
+    if (!is_worth_a_copy(entry, now) ||
         (found != listed->end() && !found->carries(entry.flow.key.client.address))) {
       return;
     }
     const bool may_be_news =
         entry.state().phase == Phase::kOwned ||
         (entry.state().silences() && entry.born + backplane::kClaimWindow > receiver.away_since);
-    if (lacks_all || (may_be_news && has_lost_its_relay(*tables_.shared, entry, now))) {
+    const bool was_reused = entry.reused && entry.was_taken() && has_ended(entry, now);
+    if (lacks_all || was_reused ||
+        (may_be_news && entry.is_live(now) && has_lost_its_relay(*tables_.shared, entry, now))) {
       receiver.untold.push_back(&entry);
     }
   });

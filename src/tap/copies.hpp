@@ -11,14 +11,14 @@
 namespace refract::tap {
 
 // Gives a tap that is not ready all our entries, and one that was away those which no relay is
-// left to tell it (rule D). Each answer makes room for the next entry, so a slow backplane slows it
-// down, and gets no more to carry.
+// left to tell it (rule D), or whose ports have been reused. Each answer makes room for the next
+// entry, so a slow backplane slows it down, and gets no more to carry.
 class Copies {
  public:
   // What a tap has been given, as our pings say it.
   struct Told {
     uint64_t mark = 0;
-    uint16_t roster = 0;
+    uint32_t roster = 0;
     // We knew every live flow when we began.
     bool is_whole = false;
 

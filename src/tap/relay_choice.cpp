@@ -43,7 +43,7 @@ uint32_t unfitness(const Shared& shared, const Peer& shard) {
   // A shard reports full load only while it cannot reach a tap of our clients.
   return load.misses + (load.step == Load::kCrowded ? kIsCrowded : 0) +
          (load.step == Load::kSteps ? kLacksATap : 0) +
-         (shard.roster != shared.roster ? kHasOtherTaps : 0);
+         (shard.has_roster(shared.roster) ? 0 : kHasOtherTaps);
 }
 
 // Draws at random, so that the neighbours of dead shards get no more than their share. Only when

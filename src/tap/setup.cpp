@@ -47,6 +47,16 @@ unsigned running_shards(Shared& shared, const config::Relay& relay) {
   return std::max(relay.shards, first == Shared::kNoPeer ? 0U : shared.peer(first).last_shard + 1U);
 }
 
+// Whether a data path answers at the tap's address under another id, with no daemon to tell it of
+// the new one. It takes itself for ready, so no flow may be taken over without it.
+bool runs_under_old_id(Shared& shared, const Peer& tap) {
+  return std::ranges::any_of(shared.taps.view(), [&](uint16_t place) {
+    const Peer& old = shared.peer(place);
+    return old.address == tap.address && old.port == tap.port &&
+           old.answered > old.heard + old.patience;
+  });
+}
+
 void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& self) {
   std::bitset<kMaxPeers> listed;
   std::vector<uint16_t> taps;
@@ -60,7 +70,7 @@ void list_peers(Shared& shared, const config::Fleet& fleet, const config::Tap& s
       peer.covers = covers(tap, self);
       peer.roster_part = regions.at(tap.name) == regions.at(self.name) ? roster_part(tap) : 0;
       if (!peer.listed) {
-        peer.is_newcomer = shared.generation != 0;
+        peer.is_newcomer = shared.generation != 0 && !runs_under_old_id(shared, peer);
       }
     }
   }
@@ -155,7 +165,7 @@ void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config:
   // Only now that the roll call would miss a relay that is new to us.
   raw::fence();
   raw::poke(shared.relays_digest, relays_digest(fleet));
-  const uint16_t part = roster_part(self);
+  const uint32_t part = roster_part(self);
   const bool has_new_clients =
       std::exchange(shared.roster_part, part) != part || shared.generation == 0;
   review_roster(shared);
@@ -184,7 +194,7 @@ void list_running_shards(Shared& shared, const config::Fleet& fleet, const confi
 }
 
 void review_roster(Shared& shared) {
-  uint16_t roster = shared.roster_part;
+  uint32_t roster = shared.roster_part;
   for (const uint16_t place : shared.taps.view()) {
     const Peer& tap = shared.peer(place);
     roster += raw::peek(tap.is_newcomer) ? 0 : tap.roster_part;

@@ -1,6 +1,6 @@
 // The link header behind which a tap's RST goes to the decoy.
 
-#include "known_bug.hpp"
+#include "tap/fleet_fixture.hpp"
 #include "tap/path_fixture.hpp"
 
 namespace refract::tap::test {
@@ -63,8 +63,57 @@ TEST_P(DecoyLinks, ThoseOfAnotherDecoyOrVlanAreNotTaken) {
 }
 
 TEST_P(DecoyLinks, NoResetHasTheClientsLabelThoughNoSynHasCrossedTheLink) {
-  const Bytes link = reset_behind("8847 00009140");
-  KNOWN_BUG(35, { EXPECT_NE(link, upward("8847 00009140")); });
+  flow.shim = hex("8847 00009140");
+  ask(relay, Own{flow.id, 1, 2});
+  const Effects effects = from_decoy(flow.down(0, 100));
+  EXPECT_THAT(effects.to_client, IsEmpty());
+  EXPECT_THAT(effects.to_decoy, IsEmpty());
+  ASSERT_EQ(effects.hellos.size(), 1);
+  EXPECT_EQ(tcp::parse_segment(effects.hellos[0].view()).value().flags, tcp::kRst);
+}
+
+TEST_P(DecoyLinks, TheFlowsOwnSynShowsTheWayByAnotherVlan) {
+  flow.shim = hex("8100 0007 8847 00007140");
+  from_client(flow.syn());
+  EXPECT_EQ(reset_behind("8100 0008 8847 00009140"), upward("8100 0007 8847 00007140"));
+}
+
+TEST_P(DecoyLinks, TheClientsTapPassesAnotherTapsResetOnlyOnAFlowThatWasTakenOver) {
+  for (const Connection& each : {Connection(), Connection::ipv6()}) {
+    flow = each;
+    flow.shim = hex("8847 00007140");
+    const Bytes reset = flow.packet(Side::kClient, tcp::kRst, 600, 0);
+    ask<WatchReply>(relay, Watch{flow.id});
+    from_client(flow.up(0, Bytes(600)));
+    EXPECT_THAT(tell(neighbour(), Kind::kReset, 0, reset).to_decoy, IsEmpty());
+    ask(relay, Own{flow.id, 1, 3});
+    EXPECT_THAT(tell(relay, Kind::kReset, 0, reset).to_decoy, IsEmpty());
+    EXPECT_THAT(tell(tap3, Kind::kReset, 0, flow.up(600, Bytes(10))).to_decoy, IsEmpty());
+    expect_reset(flow, tell(tap3, Kind::kReset, 0, reset));
+  }
+}
+
+class SplitLinks : public Fleet {
+ protected:
+  void frame(Side toward, ByteView frame) override {
+    (toward == Side::kDecoy ? effects.to_decoy : effects.to_client).push_back(to_bytes(frame));
+  }
+
+  Effects effects;
+};
+
+TEST_F(SplitLinks, AGateThatKnowsNoLabelResetsTheDecoyThroughTheClientsTap) {
+  const Bytes up = hex("8847 00007140"), down = hex("8847 00009140");
+  tell(kFirstRelay, {1}, Watch{flow.id});
+  flow.shim = up;
+  pass(1, Side::kClient, flow.up(0, Bytes(600)));
+  flow.shim = down;
+  hand_off();
+  effects = {};
+  pass(2, Side::kDecoy, flow.down(0, 100));
+  run(1ms);
+  flow.shim = up;
+  expect_reset(flow, effects);
 }
 
 }  // namespace

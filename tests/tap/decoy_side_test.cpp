@@ -101,6 +101,16 @@ TEST_P(DecoySide, NorIsOneAboutTheResetOfADecoyThatHasHeardAnUpload) {
   expect_error(false, kPathErrors, draw_reset(500'000));
 }
 
+TEST_P(DecoySide, NoRefusalIsHeardAtATapWhoseSidesAreSwapped) {
+  for (const Connection& each : families) {
+    flow = each;
+    const Bytes refusal = error_about(flow, kRefusals[5], flow.up(600, {}));
+    EXPECT_TRUE(passes(Side::kClient, refusal));
+    ask(relay, Own{flow.id, 1, 2});
+    EXPECT_FALSE(passes(Side::kClient, refusal));
+  }
+}
+
 TEST_P(DecoySide, ATapThatHasOnlyTheWatchSilencesThoseErrorsToo) {
   for (const Connection& each : families) {
     flow = each;

@@ -1,6 +1,5 @@
 // A tap that starts empty also learns the flows that have ended, since their decoys may be trying.
 
-#include "known_bug.hpp"
 #include "tap/entries.hpp"
 #include "tap/fleet_fixture.hpp"
 
@@ -107,14 +106,15 @@ TEST_F(ExpiredCopies, TheyTakeNoRoomFromNewFlows) {
 }
 
 TEST_F(ExpiredCopies, NorIsADecoyHeardThatHasTriedForLonger) {
+  flow.has_timestamps = false;
   take_and_close();
-  for (Duration age = 0s; age < kLongLinger + kLinger; age += kLinger / 2) {
+  for (Duration age = 0s; age < kLastRetry - kLinger; age += kLinger / 2) {
     now += kLinger / 2;
     ASSERT_FALSE(is_heard_at(2));
   }
   run(kRollCall);
   reboot(2);
-  KNOWN_BUG(32, { EXPECT_FALSE(is_heard_at(2)); });
+  EXPECT_FALSE(is_heard_at(2));
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ struct Connection {
   FlowId id{{endpoint("198.18.1.1:40000"), endpoint("198.18.9.9:443")}, 1000};
   // VLAN tags or MPLS labels, with the last EtherType; empty for none.
   Bytes shim;
+  bool has_timestamps = true;
 
   static Connection ipv6() {
     return {{{endpoint("[2001:db8:1::1]:40000"), endpoint("[2001:db8:9::9]:443")}, 1000}};
@@ -66,7 +67,9 @@ struct Connection {
     segment.seq = tcp::Seq{client ? id.client_isn : kDecoyIsn} + 1 + sent;
     segment.ack = tcp::Seq{client ? kDecoyIsn : id.client_isn} + 1 + acked;
     segment.flags = flags;
-    segment.timestamps = {7, 8};
+    if (has_timestamps) {
+      segment.timestamps = {7, 8};
+    }
     segment.payload = payload;
     return tcp::to_packet(segment);
   }

@@ -115,11 +115,33 @@ TEST_P(OldSocket, NorIsOneWhoseFlowNobodyReleased) {
 }
 
 TEST_P(OldSocket, OneWithoutTimestampsIsNotHeardEither) {
+  flow.has_timestamps = false;
   take_and_close(0);
   age(kLongLinger - 5s);
   EXPECT_TRUE(draws_reset(flow.down(1000, 100)));
   age(10min);
-  KNOWN_BUG(32, { EXPECT_TRUE(draws_reset(flow.down(1000, 100))); });
+  EXPECT_TRUE(draws_reset(flow.down(1000, 100)));
+  age(10min);
+  watch_many();
+  EXPECT_TRUE(draws_reset(flow.down(1000, 100))) << "by its remnant";
+}
+
+TEST_P(OldSocket, ARemnantKnowsItUntilItsPlaceIsNeeded) {
+  take_and_close();
+  age(2 * kLinger);
+  watch_many();
+  age(kLastRetry);
+  EXPECT_TRUE(draws_reset(echoing(300ms)));
+  EXPECT_TRUE(passes(Side::kDecoy, echoing(kSequenceWrap))) << "with both of the old numbers";
+}
+
+TEST_P(OldSocket, NorIsItHeardOnceItsRemnantHasGone) {
+  take_and_close();
+  for (int round = 0; round < 30; ++round) {
+    age(kLongLinger);
+    take_and_close_crowd(300);
+  }
+  KNOWN_BUG(32, { EXPECT_TRUE(draws_reset(echoing(300ms))); });
 }
 
 TEST_P(OldSocket, AClientThatHasSleptIsResetByARelayAndNotByTheDecoy) {
@@ -133,11 +155,26 @@ TEST_P(OldSocket, AClientThatHasSleptIsResetByARelayAndNotByTheDecoy) {
 }
 
 TEST_P(OldSocket, OneWithoutTimestampsThatHasSleptDrawsNoResetFromTheDecoy) {
-  const Bytes model = client_echoing(0s);
-  tcp::Segment segment = tcp::parse_segment(model).value();
-  segment.timestamps.reset();
-  sleep_after(to_packet(segment), 290s);
-  KNOWN_BUG(32, { EXPECT_FALSE(passes(Side::kClient, to_packet(segment))); });
+  flow.has_timestamps = false;
+  sleep_after(flow.up(600, {}), 330s);
+  expect_client_reset(flow.up(600, Bytes(10)));
+  age(8h);
+  expect_client_reset(flow.packet(Side::kClient, tcp::kFin | tcp::kAck, 610, 50'000));
+}
+
+TEST_P(OldSocket, ALaterConnectionWithoutTimestampsPassesByItsNumbersOrItsSyn) {
+  flow.has_timestamps = false;
+  sleep_after(flow.up(600, {}), kSequenceWrap);
+  EXPECT_TRUE(passes(Side::kClient, flow.up(kLater, Bytes(10))));
+  flow.id.client_isn += 100;
+  EXPECT_TRUE(passes(Side::kClient, flow.syn()));
+  EXPECT_TRUE(passes(Side::kClient, flow.up(0, Bytes(10))));
+}
+
+TEST_P(OldSocket, ASleeperWhoseEntryHasLostItsPlaceDrawsNoResetFromTheDecoy) {
+  sleep_after(client_echoing(0s), 330s);
+  watch_many();
+  KNOWN_BUG(32, { EXPECT_FALSE(passes(Side::kClient, client_echoing(0s))); });
 }
 
 TEST_P(OldSocket, ALaterConnectionPassesOnTheSleepingClientsPorts) {
@@ -247,7 +284,38 @@ TEST_P(OldSocket, OneThatOutrunsEachResetIsNeverHeardAtItsGate) {
 TEST_P(OldSocket, AnotherTapKnowsOneThatHasHeardALongUpload) {
   ask(relay, Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 1001});
   const Bytes acknowledgement = flow.packet(Side::kDecoy, tcp::kAck, 1000, 1'000'000);
-  KNOWN_BUG(338, { EXPECT_TRUE(draws_reset(acknowledgement)); });
+  EXPECT_TRUE(draws_reset(acknowledgement));
+  const Bytes last = flow.packet(Side::kDecoy, tcp::kFin | tcp::kAck, 1024, 200'000'000);
+  const Bytes later = flow.packet(Side::kDecoy, tcp::kAck, 1'000'000, 1'000'000);
+  EXPECT_TRUE(draws_reset(last));
+  EXPECT_TRUE(passes(Side::kDecoy, later));
+  ask(relay, Release{flow.id, 1});
+  age(kLongestBackoff);
+  watch_many();
+  EXPECT_TRUE(draws_reset(last)) << "by its remnant";
+  EXPECT_TRUE(passes(Side::kDecoy, later));
+}
+
+TEST_P(OldSocket, SoDoesTheTapThatLetTheUploadThrough) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  for (int64_t sent = 0; sent <= 10'000'000; sent += 100'000) {
+    ASSERT_TRUE(passes(Side::kClient, flow.up(sent, Bytes(10))));
+  }
+  EXPECT_THAT(from_decoy(flow.packet(Side::kDecoy, tcp::kAck, 1000, 10'000'010)).to_client,
+              IsEmpty());
+  EXPECT_TRUE(passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kAck, 1000, 11'000'000)));
+}
+
+TEST_P(OldSocket, SoDoesAThirdTapThatHasOnlyTheWatchToo) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  const Bytes acknowledgement = flow.packet(Side::kDecoy, tcp::kAck, 1000, 1'000'000);
+  KNOWN_BUG(338, { EXPECT_FALSE(passes(Side::kDecoy, acknowledgement)); });
+}
+
+TEST_P(OldSocket, ItsGateKnowsOneThatIsAWholeFlightAheadOfTheOwner) {
+  own_at_gate();
+  emit(relay, 1, flow.packet(Side::kDecoy, tcp::kAck, 1000, 3'000'000));
+  EXPECT_TRUE(draws_reset(flow.packet(Side::kDecoy, tcp::kAck, 1000, 6'000'000)));
 }
 
 // With SYN cookies, the decoy's new numbers may lie anywhere.
@@ -310,7 +378,10 @@ TEST_P(OldSocket, NorIsAnErrorHeardThatItsResetDrawsThen) {
   append(refusal, ByteView(reset.to_decoy[0]).last(40));
   EXPECT_THAT(from_decoy(refusal).to_client, testing::IsEmpty());
   age(kLongLinger);
-  EXPECT_THAT(from_decoy(refusal).to_client, testing::SizeIs(1));
+  EXPECT_THAT(from_decoy(refusal).to_client, testing::IsEmpty());
+  flow.id.client_isn += 100;
+  from_decoy(flow.syn_ack());
+  EXPECT_THAT(from_decoy(refusal).to_client, testing::SizeIs(1)) << "a later connection's";
 }
 
 TEST_P(OldSocket, FlowsThatEndedLongAgoTakeNoRoomFromNewOnes) {

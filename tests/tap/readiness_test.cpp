@@ -138,6 +138,40 @@ TEST_F(Readiness, ARelayThatHasMissedANewTapIsRefusedOnceThatRuns) {
   EXPECT_EQ(watch(1), Status::kOk);
 }
 
+TEST_F(Readiness, SoIsOneThatHasMissedAChangeWhichSixteenBitsWouldNotShow) {
+  config::Tap& tap = fleet.taps[2];
+  const auto before = static_cast<uint16_t>(roster_part(tap));
+  tap.clients = {*Prefix::parse("198.18.1.0/24"), *Prefix::parse("10.0.0.0/32")};
+  for (uint32_t host = 0; static_cast<uint16_t>(roster_part(tap)) != before; ++host) {
+    raw::store_be32(&tap.clients[1].address.bytes[12], 10 << 24 | host);
+  }
+  reload_taps();
+  run(kRollCall);
+  EXPECT_EQ(watch(1), Status::kOutdated);
+}
+
+TEST_F(Readiness, ARelayOfVersion050HasTheLowHalfOfTheRoster) {
+  constexpr uint16_t kRosterOfTheSmallFleet = 0xace7;
+  Shared& shared = *taps[1]->tables().shared;
+  shared.peer(shared.find_peer({kFirstRelay})).roster = kRosterOfTheSmallFleet;
+  EXPECT_EQ(watch(1), Status::kOk);
+}
+
+TEST_F(Readiness, NoFlowIsTakenOverWithoutATapWhoseIdChangedWhileItHadNoDaemon) {
+  daemonless = 3;
+  run(1s);
+  fleet.taps[2].id = 77;
+  taps[1]->set_fleet(fleet);
+  taps[2]->set_fleet(fleet);
+  reload_relays();
+  run(1s);
+  EXPECT_EQ(watch(1), Status::kOutdated);
+  daemonless = 0;
+  wipe(3);
+  run(2 * kRollCall);
+  EXPECT_EQ(watch(1), Status::kOk);
+}
+
 TEST_F(Readiness, ATapThatIsGivenANewIdHoldsBackUntilItHasCaughtUpAgain) {
   fleet.taps[2].id = 77;
   reload();
@@ -387,7 +421,9 @@ TEST_F(Readiness, AWitnessPassesOnAWatchThatWasStillOnItsWay) {
   tell(kFirstRelay, {3}, Watch{flow.id});
   silent = {kFirstRelay};
   wipe(3);
-  run(kWatchSpread - kPingInterval);
+  // The longest that can pass for kWatchSpread, if each tap's clock is misjudged by half a round
+  // trip.
+  run(kWatchSpread + kSilence - 1ms);
   tell(kFirstRelay, {1, 2}, Watch{flow.id});
   run(kRollCall);
   EXPECT_TRUE(taps[3]->ready());

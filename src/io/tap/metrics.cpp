@@ -46,6 +46,7 @@ constexpr std::array<Row, static_cast<size_t>(Count::kCounts)> kRows{{
     {Count::kTableFull, kShed, "table_full"},
     {Count::kTooLong, kShed, "too_long"},
     {Count::kOverMtu, kLinkDrops, "over_mtu"},
+    {Count::kReversed, kLinkDrops, "reversed"},
     {Count::kNotReady, kUnready},
     {Count::kMirrored, kActions, "mirrored"},
     {Count::kDiverted, kActions, "diverted"},

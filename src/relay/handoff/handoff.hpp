@@ -81,7 +81,7 @@ class Handoff {
   Route route_;
   std::optional<Outcome> failure_;
   // Under which the watch was sent.
-  uint16_t roster_ = context_.port.roster();
+  uint32_t roster_ = context_.port.roster();
   // When the first and the last tap took the watch.
   Instant first_watched_at_ = kNever;
   Instant watched_at_ = Instant::min();

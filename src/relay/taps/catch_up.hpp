@@ -25,7 +25,7 @@ class CatchUp {
  private:
   uint64_t boot_ = 0;
   // The tap's mark, and our roster.
-  std::pair<uint64_t, uint16_t> asked_;
+  std::pair<uint64_t, uint32_t> asked_;
   bool behind_ = true;
   // From when this tap, which is silent or has no link, is away.
   Instant away_at_ = kNever;

@@ -68,10 +68,10 @@ void Port::set_taps(std::span<const Listed> taps, size_t shards) {
 
 // What a tap was told under another roster may lack flows.
 void Port::review_roster() {
-  uint16_t roster = 0;
-  std::map<size_t, uint16_t> by_region;
+  uint32_t roster = 0;
+  std::map<size_t, uint32_t> by_region;
   for (const auto& [id, tap] : taps_) {
-    const uint16_t part = tap.is_new() ? 0 : tap.roster_part;
+    const uint32_t part = tap.is_new() ? 0 : tap.roster_part;
     roster += part;
     by_region[tap.region] += part;
   }
@@ -190,9 +190,9 @@ void Port::ping(Tap& tap, Instant now, Instant due) {
             .unheard = static_cast<uint8_t>(!tap.is_live(now)),
             .memory = tenure_.describe(tap.id, now),
             .last_shard = last_shard_,
-            .roster = tap.roster,
             .patience_ms = tap.pings.note_ping(claims_[tap.id] > 0, turn_, now),
             .relays = relays_};
+  ping.set_roster(tap.roster);
   tap.losses.note_ping(now);
   tap.ping_leaves = std::max(tap.ping_leaves, due);
   const MutableBytes room = prepare(tap, sizeof ping, tap.ping_leaves);

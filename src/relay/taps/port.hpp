@@ -17,7 +17,7 @@ class Port {
   struct Listed {
     uint16_t id = 0;
     Endpoint endpoint;
-    uint16_t roster_part = 0;
+    uint32_t roster_part = 0;
     size_t region = 0;
 
     static std::vector<Listed> of(std::span<const config::Tap> taps);
@@ -35,7 +35,7 @@ class Port {
   [[nodiscard]] std::map<uint16_t, Tap>& taps() { return taps_; }
   [[nodiscard]] Tap* find(uint16_t id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
   // Over all regions.
-  [[nodiscard]] uint16_t roster() const { return roster_; }
+  [[nodiscard]] uint32_t roster() const { return roster_; }
 
   void set_relays(const config::Fleet& fleet) { relays_ = relays_digest(fleet); }
   void note_unlisted_relay() { tenure_.note_unlisted_relay(); }
@@ -96,7 +96,7 @@ class Port {
   std::map<uint16_t, size_t> claims_;
   Instant next_sounding_;
   Duration turn_ = backplane::kPingInterval;
-  uint16_t roster_ = 0;
+  uint32_t roster_ = 0;
   uint16_t relays_ = 0;
   Tenure tenure_;
   uint32_t load_ = 0;

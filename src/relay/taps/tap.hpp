@@ -42,10 +42,10 @@ struct Tap {
   Duration round_trip{};
   Duration clock_ahead{};
   uint32_t generation = 0;
-  uint16_t roster_part = 0;
+  uint32_t roster_part = 0;
   size_t region = 0;
   // Ours, for its region.
-  uint16_t roster = 0;
+  uint32_t roster = 0;
   // It was listed while we ran.
   bool was_added = false;
   // Some of its clients can cross a tap that no watch reaches in time. The shard sets it.

@@ -12,7 +12,7 @@ namespace refract::relay {
 class Tenure {
  public:
   struct Place {
-    uint16_t roster_part = 0;
+    uint32_t roster_part = 0;
     size_t region = 0;
 
     bool operator==(const Place&) const = default;

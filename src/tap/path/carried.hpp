@@ -9,9 +9,7 @@ namespace refract::tap {
 
 // Leaves the carried packet behind the link header that reaches the client.
 inline bool unwrap(Host& host, const Entry& entry) {
-  const uint32_t link_size = entry.link.size;
-  return host.move_front(static_cast<int32_t>(kBodyOffset - link_size)) &&
-         host.store<LinkHeader::kMaxSize>(0, &entry.link, link_size);
+  return replace_front(host, kBodyOffset, entry.link);
 }
 
 // Other taps may hold a watch for longer than its gate. Until its place is used again, an expired
@@ -102,6 +100,25 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
   return unwrap(exchange.host, entry) ? Verdict::kToClient : Verdict::kDrop;
 }
 
+// Another tap's RST for a decoy. The flow's client has shown this one the way.
+inline Verdict pass_reset_to_decoy(Exchange& exchange) {
+  Host& host = exchange.host;
+  const Layout& layout = exchange.scratch.layout;
+  if (!exchange.peer().is_tap || !locate_carried(host, kBodyOffset, Side::kClient) ||
+      layout.flags != Layout::kRst) {
+    return Verdict::kDrop;
+  }
+  const Entry* entry = find_entry(host, layout.flow, hash_of(host, layout.flow));
+  if (entry == nullptr || !entry->was_taken() || entry->superseded || entry->link.size == 0 ||
+      exchange.is_gate_of(*entry)) {
+    return Verdict::kDrop;
+  }
+  auto& link = *reinterpret_cast<LinkHeader*>(&host.scratch.outer);
+  raw::assign(link, entry->link);
+  reverse_ethernet(link.bytes.data(), entry->link.bytes.data());
+  return replace_front(host, kBodyOffset, link) ? Verdict::kToDecoy : Verdict::kDrop;
+}
+
 inline Verdict answer_recall(Host& host, const Entry& entry, bool is_gate) {
   Scratch& scratch = host.scratch;
   backplane::Header& header = scratch.header;
@@ -143,7 +160,7 @@ inline Verdict handle_carried(Exchange& exchange) {
                  ? answer_recall(host, *entry, is_gate)
                  : Verdict::kDrop;
     case Kind::kReset:
-      return entry != nullptr ? pass_reset(exchange, *entry) : Verdict::kDrop;
+      return entry != nullptr ? pass_reset(exchange, *entry) : pass_reset_to_decoy(exchange);
     case Kind::kStraggler:
       // Another tap has closed the flow, and its client is about to be reset.
       if (is_gate && is_live && belongs(*entry, layout, exchange.now)) {

@@ -12,6 +12,8 @@ namespace refract::tap {
 // How far a client's number may have moved on by another link.
 inline constexpr uint32_t kMostElsewhere = 1 << 26;
 
+inline bool is_near(uint32_t a, uint32_t b) { return a - b + (1U << 18) < 1U << 19; }
+
 inline bool ack_follows(const backplane::ClientProgress& client, const Layout& layout) {
   return !layout.has(Layout::kAck) || layout.ack - client.ack + (1U << 18) < kMostElsewhere;
 }
@@ -19,8 +21,7 @@ inline bool ack_follows(const backplane::ClientProgress& client, const Layout& l
 // Whether both of the segment's numbers are near those of the client's last one here. It may have
 // acknowledged much more by another link.
 inline bool follows(const backplane::ClientProgress& client, const Layout& layout) {
-  const auto near = [](uint32_t a, uint32_t b) { return a - b + (1U << 18) < 1U << 19; };
-  return client.known != 0 && near(layout.seq, client.seq_end) && ack_follows(client, layout);
+  return client.known != 0 && is_near(layout.seq, client.seq_end) && ack_follows(client, layout);
 }
 
 // Whether this tap has not seen what the client sent before the segment: it has seen nothing, or
@@ -48,11 +49,11 @@ inline bool belongs(const Entry& entry, const Layout& layout, Instant now) {
   constexpr uint32_t kMostUnseen = 4 << 20;
   const bool may_guess =
       entry.state().phase != Phase::kClosed || is_new_here(entry.client, layout, now);
-  const bool is_near = layout.seq - entry.flow.client_isn < kMostUnseen ||
-                       (entry.next_seq != 0 && layout.has(Layout::kAck) &&
-                        layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
+  const bool one_fits = layout.seq - entry.flow.client_isn < kMostUnseen ||
+                        (entry.next_seq != 0 && layout.has(Layout::kAck) &&
+                         layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
   return !layout.has(Layout::kSyn) && !entry.superseded && !is_past_end(entry, layout.seq) &&
-         (follows(entry.client, layout) || (may_guess && is_near));
+         (follows(entry.client, layout) || (may_guess && one_fits));
 }
 
 // Whether a TCP header's options start as RFC 7323, appendix A, has them.
@@ -146,12 +147,17 @@ inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   }
 }
 
+// Away from the gate, an entry's link header is that of a client's frame, turned round.
+inline void note_client_link(Host& host, Entry& entry) {
+  raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
+  reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
+  entry.link.size = host.scratch.layout.ip;
+}
+
 // For a relay's reset in answer to the client's frame in scratch. Its labels may lead only onward.
 inline void note_way_back(Host& host, Entry& entry) {
   if (entry.gate != host.shared.self.id.node) {
-    raw::copy<sizeof entry.link>(&entry.link, &host.scratch.head);
-    reverse_ethernet(entry.link.bytes.data(), host.scratch.head.bytes.data());
-    entry.link.size = host.scratch.layout.ip;
+    note_client_link(host, entry);
     if (has_labels(entry.link)) {
       want_next_hop(host, entry);
     }
@@ -177,11 +183,18 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   return Verdict::kToBackplane;
 }
 
+// For a flow that has ended.
+inline void note_other_syn(Entry& entry, const Layout& layout) {
+  if (layout.has(Layout::kSyn) && layout.seq != entry.flow.client_isn) {
+    entry.superseded = true;
+  }
+}
+
 // The decoy would answer a straggler with a RST, so the entry stays for as long as more may come. A
 // tap can hold no packet back, and so leaves it to a relay to answer at the decoy's time.
 inline Verdict divert_straggler(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
-  entry.superseded |= layout.has(Layout::kSyn) && layout.seq != entry.flow.client_isn;
+  note_other_syn(entry, layout);
   if (layout.is_icmp || !belongs(entry, layout, now)) {
     return Verdict::kToDecoy;
   }
@@ -217,6 +230,9 @@ inline Verdict from_client(Host& host, Entry& entry, Instant now) {
     case Phase::kWatched:
       // The owner acknowledges these bytes too, so a successor must know of them.
       if (belongs(entry, host.scratch.layout, now)) {
+        if (entry.link.size == 0) {
+          note_client_link(host, entry);
+        }
         record_client(host.scratch, entry, now);
       }
       host.scratch.counters.add(Count::kMirrored);

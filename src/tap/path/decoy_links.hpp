@@ -47,15 +47,23 @@ inline void note_decoy_link(Host& host) {
   }
 }
 
-// Gives a decoy's frame that has been turned around the header that leads there, if one is known.
-inline bool relabel(Host& host) {
+// Puts the header in the place of the frame's first `size` bytes.
+inline bool replace_front(Host& host, uint32_t size, const LinkHeader& link) {
+  const uint32_t link_size = link.size;
+  return host.move_front(static_cast<int32_t>(size - link_size)) &&
+         host.store<LinkHeader::kMaxSize>(0, &link, link_size);
+}
+
+// The header that leads back to the sender of the decoy's frame in scratch, or null.
+inline const LinkHeader* find_decoy_link(Host& host) {
   const uint64_t way = hash_of_way(host);
-  const DecoyLink& known = decoy_link_of(host, way);
-  auto& link = *reinterpret_cast<LinkHeader*>(&host.scratch.outer);
-  raw::assign(link, known.link);
-  return known.way != way ||
-         (host.move_front(static_cast<int32_t>(host.scratch.layout.ip - link.size)) &&
-          host.store<LinkHeader::kMaxSize>(0, &link, link.size));
+  if (const DecoyLink& known = decoy_link_of(host, way); known.way == way) {
+    return &known.link;
+  }
+  // The two directions may have a VLAN each.
+  const FlowId& flow = host.scratch.layout.flow;
+  const Handshake* syn = find_handshake(host, flow, hash_of(host, flow), Side::kClient);
+  return syn != nullptr ? &syn->link : nullptr;
 }
 
 }  // namespace refract::tap

@@ -10,13 +10,14 @@
 namespace refract::tap {
 
 // Whether the entry's old socket could acknowledge that. A gate sees how far the owner has
-// acknowledged an upload, and the decoy can be only a flight ahead.
+// acknowledged an upload, and the decoy can be only a flight ahead, which grows by no more than has
+// been acknowledged.
 inline bool may_have_heard(const Entry& entry, uint32_t number) {
   constexpr uint32_t kMostAhead = 512 << 10;
   const uint32_t first = entry.flow.client_isn;
   return Remnant::of(entry).may_have_heard(number) ||
          (entry.acknowledged != 0 && !is_past_end(entry, number) &&
-          number - first <= entry.acknowledged - first + kMostAhead);
+          number - first <= (entry.acknowledged - first) * (entry.reused ? 1 : 2) + kMostAhead);
 }
 
 // Whether an ICMP error is one that the packet drew on its way, whatever the decoy's sockets: it
@@ -74,7 +75,10 @@ inline Verdict forward_error(Host& host) {
   const Instant now = host.now();
   const Hash hash = hash_of(host, layout.flow);
   Entry* entry = find_entry(host, layout.flow, hash);
-  const auto drew_it = [&](const Remnant& each) { return each.may_have_heard(layout.seq); };
+  const auto drew_it = [&](const Remnant& each) {
+    return each.may_have_read_on(layout.seq) ||
+           (each.may_have_heard(layout.seq) && (each.is_needed(now) || !each.reused));
+  };
   if (entry == nullptr && layout.flags == Layout::kRst && has_remnant(host, hash, drew_it)) {
     host.scratch.counters.add(Count::kSilenced);
     return Verdict::kDrop;

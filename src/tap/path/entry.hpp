@@ -91,7 +91,9 @@ struct alignas(64) Entry {
   Instant born;
   // The client has opened a new connection on these ports. Even once the entry has expired, no
   // notice brings the old one back.
-  bool superseded = false;
+  bool superseded : 1 = false;
+  // Some tap has seen the decoy accept another connection on these ports (reuse.hpp).
+  bool reused : 1 = false;
   // This tap granted the claim, and its owner may still be heard through it.
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
@@ -184,19 +186,25 @@ struct alignas(64) Bucket {
   }
 };
 
-// What is kept of a flow that was taken over, if its entry's place is needed before the flow is
-// kLongLinger old: enough to know its decoy's old socket until then.
+// What is kept of a flow that was taken over, once its entry's place is needed: enough to know its
+// decoy's old socket. It stays until the flow is kLongLinger old, and then until its turn comes.
 struct Remnant {
   static constexpr uint32_t kByteUnit = 8;
 
   uint32_t client_isn = 0;
   uint32_t next_seq = 0;
+  uint32_t syn_timestamp = 0;
   // From the client's SYN to its FIN, in those units, or else the most that fits: 512 KiB.
   uint16_t client_sent = 0;
-  uint16_t check = 0;  // more of the hash than its mark has
-  int32_t until = 0;   // in the units of pauses
+  uint16_t check = 0;      // more of the hash than its mark has
+  int32_t until : 31 = 0;  // in the units of pauses
+  bool reused : 1 = false;
 
-  static Remnant of(const Entry& entry) { return of(entry, entry.born); }
+  static Remnant of(const Entry& entry) {
+    Remnant remnant = of(entry, entry.born);
+    remnant.reused |= entry.superseded;
+    return remnant;
+  }
 
   // Of an entry, or a notice.
   template <typename Known>
@@ -205,8 +213,10 @@ struct Remnant {
         known.client_end == 0 ? UINT32_MAX : known.client_end - known.flow.client_isn;
     return {.client_isn = known.flow.client_isn,
             .next_seq = known.next_seq,
+            .syn_timestamp = known.syn_timestamp,
             .client_sent = static_cast<uint16_t>(std::min<uint32_t>(sent / kByteUnit, UINT16_MAX)),
-            .until = units_of(born + backplane::kLongLinger)};
+            .until = units_of(born + backplane::kLongLinger),
+            .reused = known.reused};
   }
 
   [[nodiscard]] bool is_needed(Instant now) const { return units_of(now) < until; }
@@ -214,6 +224,11 @@ struct Remnant {
   // an upload. A connection that takes the ports out of TIME-WAIT starts a window beyond the FIN.
   [[nodiscard]] bool may_have_heard(uint32_t number) const {
     return number - client_isn <= client_sent * kByteUnit + UINT16_MAX;
+  }
+  // Whether it could if it has read on through a long upload that it cannot decrypt.
+  [[nodiscard]] bool may_have_read_on(uint32_t number) const {
+    constexpr uint32_t kLongestUpload = 256 << 20;
+    return !reused && client_sent == UINT16_MAX && number - client_isn < kLongestUpload;
   }
 
  private:
@@ -253,7 +268,8 @@ struct alignas(64) Notes {
 };
 
 // On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched
-// flow's packet whose first copy may be lost, or the headers of a sampled flow.
+// flow's packet whose first copy may be lost, another connection's SYN-ACK on a flow's ports, a RST
+// for a decoy to which no way is known, or the headers of a sampled flow.
 struct HelloCopy {
   // kEarly overtook the first.
   // A sample has its headers in `syn`, its payload's size in `payload`, and its round in `number`.
@@ -263,6 +279,8 @@ struct HelloCopy {
     kEarly,
     kFragment,
     kMirrored,
+    kReuse,
+    kReset,
     kClientSample,
     kDecoySample,
   };

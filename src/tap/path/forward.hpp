@@ -7,6 +7,8 @@
 #include "tap/path/decoy_side.hpp"
 #include "tap/path/holes.hpp"
 #include "tap/path/old_socket.hpp"
+#include "tap/path/reuse.hpp"
+#include "tap/path/reversed.hpp"
 #include "tap/path/sampling.hpp"
 #include "tap/path/unlocated.hpp"
 
@@ -80,6 +82,25 @@ inline void record_sent(const Scratch& scratch, Entry& entry, Instant now) {
   }
 }
 
+// Gives the RST that a decoy's frame has become a header that leads there, and says whether it has
+// one. The frame's own labels may lead to the client, so the daemon then hands it to the other
+// taps.
+inline bool relabel(Host& host) {
+  Layout& layout = host.scratch.layout;
+  auto& link = *reinterpret_cast<LinkHeader*>(&host.scratch.outer);
+  if (const LinkHeader* known = find_decoy_link(host)) {
+    raw::assign(link, *known);
+    return replace_front(host, layout.ip, link);
+  }
+  read_link_header(host.scratch, link);
+  if (!has_labels(link)) {
+    return true;
+  }
+  layout.end = host.size();
+  copy_to_checker(host, hash_of(host, layout.flow), HelloCopy::Part::kReset);
+  return false;
+}
+
 REFRACT_VERIFIED_ONCE uint32_t turn_against_decoy(Context context) {
   return with_host(context, [](Host& host) {
     host.scratch.counters.add(Count::kResets);
@@ -142,7 +163,10 @@ inline Verdict from_decoy(Host& host, Entry& entry, Instant now) {
   }
   if (state.phase == Phase::kReleased || !could_be_of(host.scratch, entry, now)) {
     // Only a socket sends data, so this shows a later connection as well as its SYN-ACK would.
-    entry.superseded |= state.phase == Phase::kClosed && host.scratch.layout.payload_size() > 0;
+    if (state.phase == Phase::kClosed && host.scratch.layout.payload_size() > 0 &&
+        !entry.superseded) {
+      entry.superseded = true;
+    }
     return Verdict::kToClient;
   }
   if (state.silences()) {
@@ -205,6 +229,10 @@ inline Verdict forward_located(Host& host, Side side) {
     host.scratch.counters.add(Count::kSilenced);
     return layout.has(Layout::kRst) ? Verdict::kDrop : reset_decoy(host);
   }
+  if (side == Side::kDecoy && layout.has(Layout::kSyn) && layout.has(Layout::kAck) &&
+      host.shared.decoys_used.contains(layout.flow.key.decoy)) {
+    look_for_reuse(host, hash.value);
+  }
   copy_if_sampled(host, hash, side);
   if (side == Side::kDecoy && holds_back(host)) {
     return Verdict::kDrop;
@@ -232,8 +260,10 @@ inline bool locate_whole_frame(Host& host, Side side) {
 }
 
 inline Verdict forward_from_client(Host& host) {
-  return locate_whole_frame(host, Side::kClient) ? forward_located(host, Side::kClient)
-                                                 : forward_unlocated(host);
+  if (!locate_whole_frame(host, Side::kClient)) {
+    return forward_unlocated(host);
+  }
+  return is_from_silenced_decoy(host) ? Verdict::kDrop : forward_located(host, Side::kClient);
 }
 
 // A decoy's frame that is anything but a whole segment with short headers.

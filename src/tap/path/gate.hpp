@@ -57,8 +57,8 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.born = notice.age.born(now);
   entry.state_word = notice.state.word();
   entry.gate = 0;
-  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.emits = entry.used =
-      entry.continued = entry.gate_had_its_turn = false;
+  entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.reused = entry.emits =
+      entry.used = entry.continued = entry.gate_had_its_turn = false;
   entry.next_seq = entry.acknowledged = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = entry.orphaned = entry.unkept = entry.offered = 0;
@@ -166,7 +166,7 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
   entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
   host.shared.decoys_used.add(notice.flow.key.decoy);
   if (entry == nullptr && is_of_expired_entry(notice)) {
-    leave_remnant(host, hash, Remnant::of(notice, notice.age.born(now)));
+    leave_remnant(host, hash, Remnant::of(notice, notice.age.born(now)), now);
     return {};
   }
   if (entry == nullptr) {
@@ -193,6 +193,9 @@ inline void merge_facts(Entry& entry, const Notice& notice, bool was_closed) {
   learn(entry.client_end, notice.client_end);
   learn(entry.syn_timestamp, notice.syn_timestamp);
   entry.path = notice.path;
+  if (notice.reused) {
+    entry.reused = entry.superseded = true;
+  }
   // A successor only asks. If it has reached no other tap, they will take the first relay's word.
   entry.used |= !entry.emits || notice.is_copy || notice.state.epoch == 1 ||
                 notice.state.phase == Phase::kClosed;
@@ -321,7 +324,7 @@ inline void describe_entry(Shared& shared, const Entry& entry, backplane::Restor
   to.owner = shared.peer(state.owner).id;
   to.epoch = entry.is_tentative() ? 0 : state.epoch;
   to.gate = entry.gate;
-  to.closed = static_cast<uint8_t>(state.phase == Phase::kClosed || !entry.is_live(now));
+  to.closed = !has_ended(entry, now) ? 0 : entry.reused ? backplane::Restore::kReused : 1;
   to.orphaned = entry.orphaned;
   to.age = backplane::Age::of(entry.born, now);
   to.path = entry.path;

@@ -13,13 +13,16 @@ inline bool is_far_from_decoy(uint32_t next_seq, const Layout& layout) {
   return next_seq != 0 && next_seq + kMostAhead - layout.seq > kMostAhead + kMostBehind;
 }
 
-// The old socket last heard its client near the handoff, so it echoes a time soon after the SYN's.
-// A connection that has its sequence numbers because they have wrapped echoes a far later one.
-inline bool echoes_old_time(const Scratch& scratch, const Entry& entry) {
+// Whether the decoy's packet in scratch is not of a connection that has the flow's sequence numbers
+// because they have wrapped. The old socket last heard its client near the handoff, so it echoes a
+// time soon after the SYN's. Without timestamps, only its handshake shows such a connection.
+inline bool rules_out_wrap(const Scratch& scratch, const Remnant& flow) {
   constexpr uint32_t kMostTicks = backplane::kLongestBackoff / 1ms;
   const uint8_t* tcp = frame::at(scratch.head, scratch.layout.transport);
-  return entry.syn_timestamp != 0 && has_timestamps(tcp) &&
-         raw::load_be32(tcp + 28) - entry.syn_timestamp < kMostTicks;
+  if (!has_timestamps(tcp)) {
+    return !flow.reused;
+  }
+  return flow.syn_timestamp != 0 && raw::load_be32(tcp + 28) - flow.syn_timestamp < kMostTicks;
 }
 
 // Whether the packet goes on from the decoy's own numbers on the flow.
@@ -28,11 +31,31 @@ inline bool continues_decoy(uint32_t next_seq, const Layout& layout) {
          !is_far_from_decoy(next_seq, layout);
 }
 
+// An upload takes the acknowledgement far, but leaves the decoy's own number where it was. In a
+// later connection both have moved.
+inline bool acknowledges_upload(const Remnant& flow, const Layout& layout) {
+  return flow.may_have_read_on(layout.ack) && flow.next_seq != 0 &&
+         is_near(layout.seq, flow.next_seq);
+}
+
+// Only the gate knows how far the owner has come. A tap that lacks the owner's notice lacks the
+// decoy's number too, but knows how much it has let through.
+inline bool acknowledges_upload(const Entry& entry, const Layout& layout) {
+  const Remnant flow = Remnant::of(entry);
+  if (entry.acknowledged != 0 || is_past_end(entry, layout.ack)) {
+    return false;
+  }
+  return entry.next_seq != 0 ? acknowledges_upload(flow, layout)
+                             : flow.may_have_read_on(layout.ack) && entry.client.known != 0 &&
+                                   !seq_before(entry.client.seq_end, layout.ack);
+}
+
 // Whether the decoy's packet in scratch is beyond doubt of the entry's connection.
 inline bool is_surely_of(const Scratch& scratch, const Entry& entry, Instant now) {
-  return continues_decoy(entry.next_seq, scratch.layout) &&
-         may_have_heard(entry, scratch.layout.ack) &&
-         (now - entry.born < backplane::kLongLinger || echoes_old_time(scratch, entry));
+  const Layout& layout = scratch.layout;
+  return continues_decoy(entry.next_seq, layout) &&
+         (may_have_heard(entry, layout.ack) || acknowledges_upload(entry, layout)) &&
+         (now - entry.born < backplane::kLongLinger || rules_out_wrap(scratch, Remnant::of(entry)));
 }
 
 // Whether it could be. An acknowledgement of the flow's first bytes is enough, since initial
@@ -53,14 +76,20 @@ inline bool could_be_of(const Scratch& scratch, const Entry& entry, Instant now)
 
 // Whether the client's packet in scratch goes on from the last that this tap saw of the flow. The
 // old socket has heard little since. A connection that has its numbers because they have wrapped
-// echoes a time that is minutes later.
+// echoes a time that is minutes later, or else has shown its handshake.
 inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
   constexpr uint16_t kMostUnechoed = 40;  // 10 s
   const Layout& layout = scratch.layout;
   const uint8_t* tcp = frame::at(scratch.head, layout.transport);
-  return !layout.is_icmp && !entry.superseded && follows(entry.client, layout) &&
-         (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) == Layout::kAck &&
-         !is_past_end(entry, layout.seq) && entry.client.timestamp != 0 && has_timestamps(tcp) &&
+  if (layout.is_icmp || entry.superseded || !follows(entry.client, layout) ||
+      (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) != Layout::kAck ||
+      is_past_end(entry, layout.seq)) {
+    return false;
+  }
+  if (entry.client.timestamp == 0) {
+    return !has_timestamps(tcp) && !entry.reused;
+  }
+  return has_timestamps(tcp) &&
          static_cast<uint16_t>(echo_of(tcp) - entry.client_echo) < kMostUnechoed;
 }
 
@@ -68,6 +97,9 @@ inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
 // computer may have slept, and would draw the decoy's RST. If the packet in scratch is of either
 // old socket, the expired entry lives again, as a closed one.
 inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Side side, Instant now) {
+  if (entry.was_taken() && side == Side::kClient) {
+    note_other_syn(entry, scratch.layout);
+  }
   if (!entry.was_taken() || !(side == Side::kDecoy ? is_surely_of(scratch, entry, now)
                                                    : is_of_old_client(scratch, entry))) {
     return;
@@ -82,7 +114,9 @@ inline bool is_of_remnant(Host& host, Hash hash) {
   const Layout& layout = host.scratch.layout;
   return host.shared.decoys_used.contains(layout.flow.key.decoy) &&
          has_remnant(host, hash, [&](const Remnant& each) {
-           return continues_decoy(each.next_seq, layout) && each.may_have_heard(layout.ack);
+           return continues_decoy(each.next_seq, layout) &&
+                  (each.may_have_heard(layout.ack) || acknowledges_upload(each, layout)) &&
+                  (each.is_needed(host.now()) || rules_out_wrap(host.scratch, each));
          });
 }
 

@@ -37,7 +37,7 @@ inline void answer_ping(Exchange& exchange, bool fresh) {
     raw::fence();
     from.memory = ping.memory;
     from.last_shard = ping.last_shard;
-    from.roster = ping.roster;
+    from.roster = ping.whole_roster();
     // The daemon does this sum afresh at every tick, but may be away.
     if (from.is_newcomer) {
       from.is_newcomer = false;

@@ -62,6 +62,7 @@ inline void read_copy(Shared& shared, const backplane::Restore& copy, Notice& no
   notice.client_end = copy.client_end;
   notice.orphaned = copy.orphaned;
   notice.is_copy = true;
+  notice.reused = copy.closed == backplane::Restore::kReused;
 }
 
 inline void reply_to_watch(Exchange& exchange, Outcome outcome) {
@@ -106,7 +107,8 @@ inline bool apply_and_reply(Exchange exchange, Hash hash, bool declines) {
   // Rule 1. One of the two may not know of a tap that the flow could cross. And if this tap
   // were wiped, it would not hold back a decoy that it has never listed.
   if (outcome.status == Status::kOk && kind == Kind::kWatch &&
-      (exchange.peer().roster != shared.roster || !shared.decoys.contains(notice.flow.key.decoy))) {
+      (!exchange.peer().has_roster(shared.roster) ||
+       !shared.decoys.contains(notice.flow.key.decoy))) {
     outcome.status = Status::kOutdated;
   }
   // Rule 2. The SYN-ACK may have passed here before this tap was wiped.
@@ -261,6 +263,11 @@ inline bool handle_request(Exchange& exchange) {
   const Hash hash = hash_of(exchange.host, flow);
   if (kind != Kind::kClaim && kind < Kind::kRestoreReply) {
     return answer_notice(exchange, hash);
+  }
+  if (kind == Kind::kInquiryReply &&
+      exchange.request<backplane::Inquiry>().answer == backplane::Inquiry::Answer::kReused) {
+    hear_of_reuse(exchange.host, hash.value);
+    return false;
   }
   Entry* entry = find_entry(exchange.host, flow, hash);
   if (kind == Kind::kInquiry) {

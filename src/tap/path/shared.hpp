@@ -10,7 +10,7 @@
 namespace refract::tap {
 
 // Raise it when the layout of anything in a pinned map changes.
-inline constexpr uint32_t kLayoutVersion = 48;
+inline constexpr uint32_t kLayoutVersion = 49;
 
 // The kernel takes a lock to write to a ring, so as far as they go, each receive queue has a ring
 // of its own for each checker. Ring i is read by checker i % checkers.
@@ -43,7 +43,7 @@ struct alignas(64) Peer {
   bool covers = false;
   // A tap that was listed while we ran, until the data path has heard it.
   bool is_newcomer = false;
-  uint16_t roster_part = 0;
+  uint32_t roster_part = 0;
   // What `heard` was when Liveness found the relay gone.
   Instant gone_after;
   // How much of a shard's silence Liveness holds against it.
@@ -60,7 +60,7 @@ struct alignas(64) Peer {
   bool has_link = false;
   uint8_t memory = 0;
   uint8_t last_shard = 0;
-  uint16_t roster = 0;
+  uint32_t roster = 0;
   uint16_t relays = 0;
   uint32_t generation = 0;
   // One more than the index of its Queue, or 0.
@@ -89,6 +89,11 @@ struct alignas(64) Peer {
   }
   // Live and not stalled, so fit for new work.
   [[nodiscard]] bool is_prompt(Instant now) const { return is_live(now) && now - heard < patience; }
+  // A node of 0.5.0 sends only the low half.
+  [[nodiscard]] bool has_roster(uint32_t ours) const {
+    const uint32_t theirs = raw::peek(roster);
+    return theirs == ours || theirs == (ours & UINT16_MAX);
+  }
   [[nodiscard]] Endpoint endpoint() const {
     return {IpAddress::from_bytes(backplane::bytes_of(address)), port};
   }
@@ -205,8 +210,8 @@ struct Shared {
   Instant link_down_until;
 
   // config/route_groups.hpp
-  uint16_t roster = 0;
-  uint16_t roster_part = 0;
+  uint32_t roster = 0;
+  uint32_t roster_part = 0;
   uint16_t relays_digest = 0;
   // Rises when the tap is given other clients. It has caught up under the second.
   uint32_t generation = 0;
@@ -304,6 +309,7 @@ enum class Count : uint8_t {
   kReplayed,
   kTooLong,
   kOverMtu,
+  kReversed,
   kCounts,
 };
 
@@ -343,6 +349,7 @@ struct Notice {
   uint16_t orphaned = 0;
   bool is_copy = false;
   bool time_wait = false;
+  bool reused = false;
 };
 
 // Stands at the start of a frame that holds several for the client, and says where they lie. Like

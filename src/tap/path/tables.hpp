@@ -135,35 +135,34 @@ inline Remnant& remnant_at(Shelf& shelf, uint64_t way) {
   return shelf.remnants[way < Bucket::kWays ? way : 0];
 }
 
-// Whether a flow with the hash's addresses and ports has left a remnant that is still needed.
+// Whether a flow with the hash's addresses and ports has left such a remnant.
 template <typename Wanted>
 bool has_remnant(Host& host, Hash hash, Wanted wanted) {
   Shelf* shelf = host.shared.has_remnants ? shelf_of(host, hash) : nullptr;
   const auto get = [&](uint32_t way) {
-    const Remnant& each = remnant_at(*shelf, way);
-    return each.check == hash.check() && each.is_needed(host.now()) && wanted(each) ? &each
-                                                                                    : nullptr;
+    Remnant& each = remnant_at(*shelf, way);
+    return each.check == hash.check() && wanted(each) ? &each : nullptr;
   };
   return shelf != nullptr && search(&shelf->index, 0, hash, get) != nullptr;
 }
 
-inline bool needs_remnant(const Entry& entry, Instant now) {
-  return entry.was_taken() && now - entry.born < backplane::kLongLinger;
+inline bool has_room(Shelf& shelf, Instant now) {
+  return !remnant_at(shelf, raw::peek(shelf.index.turn) % Bucket::kWays).is_needed(now);
 }
 
-// Whether an expired entry can give up its place, and no decoy that may be trying is forgotten.
+// Whether the expired entry of a flow that was taken over can give up its place, and no flow is
+// forgotten before it is kLongLinger old.
 inline bool may_go(Host& host, const Entry& entry, Instant now) {
-  if (!needs_remnant(entry, now)) {
+  if (now - entry.born >= backplane::kLongLinger) {
     return true;
   }
   Shelf* shelf = shelf_of(host, hash_of(host, entry.flow));
-  return shelf != nullptr &&
-         !remnant_at(*shelf, raw::peek(shelf->index.turn) % Bucket::kWays).is_needed(now);
+  return shelf != nullptr && has_room(*shelf, now);
 }
 
-inline void leave_remnant(Host& host, Hash hash, Remnant left) {
+inline void leave_remnant(Host& host, Hash hash, Remnant left, Instant now) {
   Shelf* shelf = shelf_of(host, hash);
-  if (shelf == nullptr) {
+  if (shelf == nullptr || !(left.is_needed(now) || has_room(*shelf, now))) {
     return;
   }
   const uint64_t way = raw::fetch_add(shelf->index.turn, 1) % Bucket::kWays;
@@ -216,8 +215,8 @@ inline Entry* take_free_way(Host& host, Bucket& bucket, uint32_t index, Hash has
     return nullptr;
   }
   Entry* entry = host.flow(index * Bucket::kWays + way);
-  if (entry != nullptr && needs_remnant(*entry, now)) {
-    leave_remnant(host, hash_of(host, entry->flow), Remnant::of(*entry));
+  if (entry != nullptr && entry->was_taken()) {
+    leave_remnant(host, hash_of(host, entry->flow), Remnant::of(*entry), now);
   }
   raw::poke(mark_at(bucket, way), hash.mark());
   return entry;

@@ -34,9 +34,11 @@ inline bool is_new_turn(Instant last, Instant now, Duration interval, uint64_t s
 // Watches. A relay starts none this long after the SYN: each may cost a flow with no gate a packet,
 // and a client that has backed off so far has few tries left.
 inline constexpr Duration kOldestSyn = 10s;
-// Every tap must have stored the watch within this. A tap waits as long before it lists its entries
-// for a wiped one, so it has every watch that the other had stored.
+// Every tap must have stored the watch within this.
 inline constexpr Duration kWatchSpread = 2 * kSilence;
+// A tap waits so long before it lists its entries for a wiped one, so it has every watch that the
+// other had stored. A relay may misjudge each tap's clock by half a round trip.
+inline constexpr Duration kWitnessWait = kWatchSpread + kSilence;
 // A relay waits so long for the offer.
 inline constexpr Duration kOfferTimeout = 4s;
 // It waits until so long after the SYN if the handshake is merely slow, as behind a full queue or
@@ -94,11 +96,13 @@ inline constexpr Duration kLinger = 10s;
 inline constexpr Duration kLongestBackoff = 130s;
 // From the flow's start, for an end that may have missed its RST and has nothing to send again.
 inline constexpr Duration kLongLinger = 270s;
+// By then a decoy that has missed every RST has given up: Linux tries for 925 s.
+inline constexpr Duration kLastRetry = kLongLinger + 925s;
 // Linux's initial sequence numbers repeat after this, and a new connection passes for the old one.
 inline constexpr Duration kSequenceWrap = 274s;
 
 // A tap that starts empty. Once it hears anyone, it listens for so long to learn who is alive.
-inline constexpr Duration kRollCall = 3 * kSilence;
+inline constexpr Duration kRollCall = kWitnessWait + 2 * kPingInterval;
 // It keeps its link down for so long at most for a node that is missing.
 inline constexpr Duration kLongestDarkness = 30s;
 

@@ -55,7 +55,7 @@ enum class Kind : uint8_t {
   kStraggler,  // From the client of a closed flow, for any relay to answer. `number` is a
                // DecoyPath. That relay shows it to the other taps, so that the gate closes too.
   kReset,  // The answer of a relay that has no TCP for the flow, through the same tap. `number` is
-           // reset_number().
+           // reset_number(). From a tap it may also be a RST for the decoy.
 
   // The body is the struct of the same name. A tap answers in XDP, and the asker repeats.
   // In Own, Release, Restore and a ClaimReply that grants, `number` is Watch::syn_timestamp.
@@ -185,12 +185,19 @@ struct Ping {
   uint8_t memory : 2 = 0;
   // Of the sender's relay, which keeps its shards until it restarts.
   uint8_t last_shard : 6 = 0;
-  uint16_t roster = 0;  // config/route_groups.hpp
+  uint16_t roster = 0;  // its low half (config/route_groups.hpp)
   // The sender is dead if it is not heard again within this.
   uint16_t patience_ms = 0;
-  ByteArray<22> unused{};
+  ByteArray<20> unused{};
+  uint16_t roster_high = 0;
   // From a shard: a digest of the relays that it lists.
   uint16_t relays = 0;
+
+  void set_roster(uint32_t whole) {
+    roster = whole;
+    roster_high = whole >> 16;
+  }
+  [[nodiscard]] uint32_t whole_roster() const { return uint32_t{roster_high} << 16 | roster; }
 };
 
 struct Pong {
@@ -335,6 +342,8 @@ struct Release {
 // A copy of an entry: for a tap that has started empty or may have missed it.
 struct Restore {
   static constexpr Kind kKind = Kind::kRestore;
+  // In `closed`: and the decoy has since accepted another connection on its ports.
+  static constexpr uint8_t kReused = 2;
 
   FlowId flow;
   uint32_t owner_boot = 0;  // its low half
@@ -371,6 +380,7 @@ struct Inquiry {
     kNothing,
     kPlain,   // No claim has won, or can.
     kForgot,  // Nothing, but it may have started empty since the flow began.
+    kReused,  // Unasked: the decoy has accepted another connection on the flow's ports.
   } answer{};
 };
 
