@@ -1,16 +1,14 @@
-# Bug 1170: three odd hellos tell the client from curl (open)
+# Bug 1170: one odd server hello told the client from Chromium and from curl
 
-**Found** by a developer (a model), who sent forged answers to curl 7.88 for [bug 1002](bug-1002-forged-record-tells-the-client.md).
+**Found by** a developer (a model), while mending [bug 1002](bug-1002-forged-record-tells-the-client.md).
 
-| Forged answer | curl | The client as `libcurl` |
-|---|---|---|
-| A hello of TLS 1.2, then the header of a message that is out of order | Alert 10 | Waits |
-| A retry that names a suite of TLS 1.2 | A second hello | Alert 47 |
-| A retry with `early_data` | Alert 47 | Alert 110 |
+**How it showed.** At first as three forged hellos that drew another reaction than curl's. A generator then gave each kind of hello each of some 200 flaws. Of 1,576 answers, **518 drew another reaction than Chromium 156's, and 1,103 another than curl 7.88's**: another alert, another record version, or going on where the real program stops.
 
-**Cause.** `Handshake::check_choices` has one rule for both libraries, and `Downgrade` sees only whole messages, where OpenSSL goes by the header.
+**Cause.** One parser and one set of rules, the RFC's, served both personas, with exceptions for the cases that had been tried. A library's reaction depends on which flaw it notices first, and on which extensions it knows.
 
-**Lead.** Let `ClearRecords::judge_message` ask `Downgrade` which types and lengths may come next. Send curl each extension in each kind of hello, and copy the table.
-More cases are likely: nothing compares the client with the real programs on generated answers. A retry for a finite-field group, and a cookie of over 48 KB, were not tried.
+**Fix.** Each library has its own judge of a hello, which makes its checks in that library's order (`tls/hello_verdict.hpp`). The handshake only acts on the verdict. As curl, the client also goes by a message's header in TLS 1.2, and answers a retry for a finite-field group.
+The first version of the judges missed 81 cases, and a wider list found 99 more. Then 6,785 answers, most of them from a fresh seed, showed no difference.
 
-**Test.** `tls_test`: `ClearRecords.WithOtherOddHellosGetCurlsReaction`, expected to fail.
+**Not compared:** hellos that offer a ticket, whose rules follow the libraries' sources; a cookie of over 48 KB; flaws in TLS 1.2's later messages; how long a reaction takes.
+
+**Test.** `ClearRecords.GeneratedHellosGetTheRealProgramsReactions` replays what `tests/tls/forge_hellos.py` recorded. `MisbehavingServer.*` had three expectations that the real Chromium does not meet, and now has Chromium's.

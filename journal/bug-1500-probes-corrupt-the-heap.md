@@ -8,4 +8,6 @@
 
 **Fix.** The store has a mutex, so `const` now means safe to share. To give each probe its own store would have left the trap for the next caller.
 
+The four programs then ran part of the lab's and the operator's tests under ThreadSanitizer. It reported this race, and two harmless kinds: single words that a tap's threads share with the kernel, and GCC 12's `atomic<shared_ptr>`.
+
 **Test.** `TrustStore.ThreadsMayShareIt`. Without the fix its first run never ended.

@@ -9,8 +9,13 @@ constexpr int kMostEmptyRecords = 32;
 constexpr int kMostWarnings = 4;
 constexpr uint8_t kWarning = 1;
 constexpr uint8_t kFatal = 2;
-constexpr size_t kLongestForBoringSsl = 102'400;
+constexpr size_t kLongestMessage = 102'400;
 constexpr size_t kLongestHelloForOpenSsl = 65'607;
+
+Failure in_record_of(uint16_t version, Failure failure) {
+  failure.record_version = version;
+  return failure;
+}
 
 ClearRecords::Verdict odd_alert(Alert answer) {
   return {Failure{answer, "an alert is malformed or out of place"}};
@@ -18,13 +23,30 @@ ClearRecords::Verdict odd_alert(Alert answer) {
 
 }  // namespace
 
-ClearRecords::Verdict ClearRecords::judge(const Plaintext& record) {
+Fault ClearRecords::judge_header(const std::optional<RecordHeader>& header) const {
+  constexpr std::string_view kReason = "the server does not speak TLS";
+  const uint16_t version = header ? header->version : 0;
+  const bool is_tls = version >> 8 == 3;
+  if (const auto& older = handshake_.downgrade();
+      !boring_ && is_tls && older && version != older->version()) {
+    return Failure{header->type == ContentType::kAlert ? kCloseNotify : kProtocolVersion, kReason,
+                   version};
+  }
+  if (boring_ && handshake_.reader() ? version == kTls12 : is_tls) {
+    return std::nullopt;
+  }
+  const bool is_silent = !boring_ && awaits_hello() && !handshake_.session().retried;
+  return Failure{is_silent ? kCloseNotify : kProtocolVersion, kReason};
+}
+
+ClearRecords::Verdict ClearRecords::judge(const Plaintext& record, uint16_t version) {
   if (record.type == ContentType::kChangeCipherSpec) {
     return judge_change_of_cipher(record.content);
   }
   if (handshake_.reader() ||
       (record.type != ContentType::kAlert && record.type != ContentType::kHandshake)) {
-    return {kUnexpectedRecord};
+    const bool echoes = !boring_ && awaits_hello() && handshake_.session().retried;
+    return {echoes ? in_record_of(version, kUnexpectedRecord) : kUnexpectedRecord};
   }
   if (record.type == ContentType::kAlert) {
     return judge_alert(record.content);
@@ -88,18 +110,19 @@ ClearRecords::Verdict ClearRecords::judge_message(ByteView start) const {
     return {};
   }
   if (boring_) {
-    return {size > kLongestForBoringSsl ? kLongMessage : Fault()};
-  }
-  if (!awaits_hello()) {
-    return {};
+    return {size > kLongestMessage ? kLongMessage : Fault()};
   }
   if (type == HandshakeType::kHelloRequest && size == 0) {
     return {.is_skipped = true};
   }
-  if (type != HandshakeType::kServerHello) {
+  if (awaits_hello() ? type != HandshakeType::kServerHello
+                     : !handshake_.downgrade()->awaits(type)) {
     return {kUnexpectedRecord};
   }
-  return {size > kLongestHelloForOpenSsl ? kLongMessage : Fault()};
+  if (awaits_hello()) {
+    return {size > kLongestHelloForOpenSsl ? in_record_of(kTls12, kLongMessage) : Fault()};
+  }
+  return {size > kLongestMessage ? kLongMessage : Fault()};
 }
 
 }  // namespace refract::tls

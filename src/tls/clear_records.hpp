@@ -20,11 +20,11 @@ class ClearRecords {
   ClearRecords(const Persona& persona, Handshake& handshake)
       : handshake_(handshake), boring_(persona.is_boringssl()) {}
 
-  Verdict judge(const Plaintext& record);
+  // For sealed records too. Nothing stands for a header that is cut short.
+  [[nodiscard]] Fault judge_header(const std::optional<RecordHeader>& header) const;
+  Verdict judge(const Plaintext& record, uint16_t version);
   // For a handshake message of which only the start may have come.
   [[nodiscard]] Verdict judge_message(ByteView start) const;
-  // Whether an answer that is not TLS draws an alert.
-  [[nodiscard]] bool objects_to_other_protocols() const { return boring_ || !awaits_hello(); }
 
  private:
   [[nodiscard]] bool awaits_hello() const {

@@ -58,7 +58,7 @@ class Client::Connection {
       close();
     } else {
       handshake.prepare_alert();
-      send_alert(cause.alert);
+      send_alert(cause.alert, cause.record_version);
     }
     state = State::kFailed;
     failure = cause;
@@ -73,9 +73,8 @@ class Client::Connection {
  private:
   ClearRecords::Verdict open(ByteView record, Plaintext& plain) {
     const auto header = RecordHeader::parse(record);
-    if (!header || header->version >> 8 != 3) {
-      said_last_word_ |= !clear_.objects_to_other_protocols();
-      return {Failure{kProtocolVersion, "the server does not speak TLS"}};
+    if (const Fault fault = clear_.judge_header(header)) {
+      return {fault};
     }
     if (header->length > kMaxRecordBody) {
       return {kLongRecord};
@@ -96,7 +95,8 @@ class Client::Connection {
     } else {
       plain = {header->type, record.subspan(kHeaderSize)};
       if (!handshake.downgrade() || !handshake.downgrade()->opens_records()) {
-        if (const auto verdict = clear_.judge(plain); verdict.fault || verdict.is_skipped) {
+        if (const auto verdict = clear_.judge(plain, header->version);
+            verdict.fault || verdict.is_skipped) {
           return verdict;
         }
       }
@@ -166,9 +166,9 @@ class Client::Connection {
     return std::nullopt;
   }
 
-  void send_alert(Alert alert) {
+  void send_alert(Alert alert, std::optional<uint16_t> record_version = {}) {
     if (!std::exchange(said_last_word_, true)) {
-      handshake.send_alert(alert);
+      handshake.send_alert(alert, record_version);
     }
   }
 

@@ -12,8 +12,8 @@ using Exchange = LegacySuite::Exchange;
 }  // namespace
 
 Downgrade::Downgrade(const Persona& persona, const TrustStore& roots, const ClientOptions& options,
-                     const Hello& hello, Transcript transcript, const Entropy& entropy,
-                     Outbox& outbox)
+                     const Hello& hello, const ServerHello& answer, Transcript transcript,
+                     const Entropy& entropy, Outbox& outbox)
     : persona_(persona),
       roots_(roots),
       options_(options),
@@ -22,7 +22,14 @@ Downgrade::Downgrade(const Persona& persona, const TrustStore& roots, const Clie
       entropy_(entropy),
       outbox_(outbox),
       boring_(persona.is_boringssl()),
-      terms_{.version = persona.hello_record_version, .client_random = options.random} {}
+      terms_{.version = answer.version, .client_random = options.random} {
+  const auto has = [&](ExtensionType type) { return answer.extensions.find(type).has_value(); };
+  terms_.suite = LegacySuite::find(answer.cipher_suite);
+  terms_.server_random = answer.random;
+  terms_.encrypts_then_macs = has(ExtensionType::kEncryptThenMac);
+  terms_.extends_master_secret = has(ExtensionType::kExtendedMasterSecret);
+  awaits_status_ = has(ExtensionType::kStatusRequest);
+}
 
 std::optional<Alert> Downgrade::handle_record(Plaintext& record) {
   if (expected_ == Expected::kFinished) {
@@ -45,82 +52,50 @@ std::optional<Alert> Downgrade::handle_record(Plaintext& record) {
 }
 
 // RFC 5246 section 7.3.
+bool Downgrade::awaits(Type type) const {
+  switch (type) {
+    case Type::kCertificate:
+      return expected_ == Expected::kCertificate;
+    case Type::kCertificateStatus:
+      return expected_ > Expected::kCertificate && awaits_status_;
+    case Type::kServerKeyExchange:
+      return expected_ == Expected::kKeyExchange;
+    case Type::kCertificateRequest:
+      return expected_ == Expected::kHelloDone && !asked_for_certificate_;
+    case Type::kServerHelloDone:
+      return expected_ == Expected::kHelloDone;
+    default:
+      return type == Type::kFinished && expected_ == Expected::kFinished;
+  }
+}
+
 std::optional<Alert> Downgrade::handle(const Message& message) {
-  const auto is = [&](Type type, Expected state) {
-    return message.type == type && expected_ == state;
-  };
-  if (message.type == Type::kHelloRequest && message.body.empty() && !boring_) {
-    return std::nullopt;
-  }
-  transcript_.add(message.whole);
-  if (is(Type::kServerHello, Expected::kServerHello)) {
-    return on_server_hello(message.body);
-  }
-  if (is(Type::kCertificate, Expected::kCertificate)) {
-    return on_certificate(message.body);
-  }
-  if (expected_ > Expected::kCertificate && std::exchange(awaits_status_, false) &&
-      message.type == Type::kCertificateStatus) {
-    return std::nullopt;
-  }
-  if (is(Type::kServerKeyExchange, Expected::kKeyExchange)) {
-    return on_key_exchange(message.body);
-  }
-  if (is(Type::kCertificateRequest, Expected::kHelloDone) &&
-      !std::exchange(asked_for_certificate_, true)) {
-    return std::nullopt;
-  }
-  if (is(Type::kFinished, Expected::kFinished)) {
-    return on_finished(message.body);
-  }
-  if (!is(Type::kServerHelloDone, Expected::kHelloDone)) {
+  if (!awaits(message.type)) {
     return kUnexpectedMessage;
   }
+  transcript_.add(message.whole);
+  awaits_status_ &= message.type == Type::kCertificate;
+  asked_for_certificate_ |= message.type == Type::kCertificateRequest;
+  switch (message.type) {
+    case Type::kCertificate:
+      return on_certificate(message.body);
+    case Type::kServerKeyExchange:
+      return on_key_exchange(message.body);
+    case Type::kServerHelloDone:
+      return on_hello_done();
+    case Type::kFinished:
+      return on_finished(message.body);
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Alert> Downgrade::on_hello_done() {
   if (boring_ && asked_for_certificate_) {
     return kCloseNotify;
   }
   send_flight();
   return std::nullopt;
-}
-
-std::optional<Alert> Downgrade::on_server_hello(ByteView body) {
-  const ServerHello hello = ServerHello::parse(body).value();
-  if (!hello_.offers(ExtensionType::kSupportedVersions, hello.version)) {
-    return kProtocolVersion;
-  }
-  terms_.version = hello.version;
-  terms_.suite = LegacySuite::find(hello.cipher_suite);
-  terms_.server_random = hello.random;
-  // A server that speaks TLS 1.3 marks its random so (RFC 8446 section 4.1.3), and signs it.
-  const ByteView mark = ByteView(hello.random).last(8);
-  if ((as_text(mark).starts_with("DOWNGRD") && mark.back() <= 1) || !terms_.suite ||
-      std::ranges::count(hello_.layout().cipher_suites, hello.cipher_suite) == 0 ||
-      (terms_.suite->is_recent() && hello.version < kTls12) ||
-      (boring_ && std::ranges::equal(hello.session_id, hello_.session_id()))) {
-    return kIllegalParameter;
-  }
-  const auto has = [&](ExtensionType type) { return hello.extensions.find(type).has_value(); };
-  terms_.encrypts_then_macs = has(ExtensionType::kEncryptThenMac);
-  terms_.extends_master_secret = has(ExtensionType::kExtendedMasterSecret);
-  awaits_status_ = has(ExtensionType::kStatusRequest);
-  expected_ = Expected::kCertificate;
-  return check_extensions(hello.extensions);
-}
-
-std::optional<Alert> Downgrade::check_extensions(const Extensions& extensions) const {
-  using enum ExtensionType;
-  for (const auto& [type, body] : extensions.list) {
-    if (type == kKeyShare || type == kSupportedVersions) {
-      return boring_ ? kUnsupportedExtension : kIllegalParameter;
-    }
-    // OpenSSL passes over a type that it does not know.
-    const bool known = boring_ || type <= kKeyShare;
-    if (known && type != kRenegotiationInfo && !hello_.layout().extensions.find(type)) {
-      return kUnsupportedExtension;
-    }
-  }
-  const bool secure = boring_ || extensions.find(kRenegotiationInfo);
-  return secure ? std::nullopt : std::optional(kHandshakeFailure);
 }
 
 std::optional<Alert> Downgrade::on_certificate(ByteView body) {
@@ -184,7 +159,7 @@ std::optional<Alert> Downgrade::answer_curve(Reader& in) {
   const ByteView point = in.prefixed(1);
   const auto share = KeyShare::generate(Group{group}, entropy_);
   if (kind != kNamedCurve || !share || !hello_.offers(ExtensionType::kSupportedGroups, group) ||
-      share->group() == Group::kX25519MlKem768) {
+      share->group() > Group::kX448) {
     return kIllegalParameter;
   }
   answer_ = Writer().prefixed(1, share->public_key()).take();
@@ -260,6 +235,11 @@ void Downgrade::send(ContentType type, ByteView content) {
   outbox_.send(type, keys_->seal(type, content, nonce), terms_.version);
 }
 
-void Downgrade::send_alert(ByteView alert) { send(ContentType::kAlert, alert); }
+void Downgrade::send_alert(ByteView alert, std::optional<uint16_t> record_version) {
+  if (record_version && !keys_) {
+    terms_.version = *record_version;
+  }
+  send(ContentType::kAlert, alert);
+}
 
 }  // namespace refract::tls

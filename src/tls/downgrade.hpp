@@ -11,22 +11,24 @@ namespace refract::tls {
 // So this goes on too, and always fails. It sends no data and takes none.
 class Downgrade {
  public:
-  // `transcript` holds the client's hello.
+  // `transcript` holds both hellos.
   Downgrade(const Persona& persona, const TrustStore& roots, const ClientOptions& options,
-            const Hello& hello, Transcript transcript, const Entropy& entropy, Outbox& outbox);
+            const Hello& hello, const ServerHello& answer, Transcript transcript,
+            const Entropy& entropy, Outbox& outbox);
 
   // Each gives the alert to fail with, if any. Records come before they are cut into messages, and
   // a sealed one is replaced by its content, which stays valid until the next.
   std::optional<Alert> handle_record(Plaintext& record);
   std::optional<Alert> handle(const Message& message);
 
+  [[nodiscard]] uint16_t version() const { return terms_.version; }
+  [[nodiscard]] bool awaits(HandshakeType type) const;
   [[nodiscard]] bool opens_records() const { return expected_ == Expected::kFinished; }
   [[nodiscard]] bool finished() const { return expected_ == Expected::kNothing; }
-  void send_alert(ByteView alert);
+  void send_alert(ByteView alert, std::optional<uint16_t> record_version);
 
  private:
   enum class Expected : uint8_t {
-    kServerHello,
     kCertificate,
     kKeyExchange,
     kHelloDone,
@@ -35,12 +37,11 @@ class Downgrade {
     kNothing,
   };
 
-  std::optional<Alert> on_server_hello(ByteView body);
-  [[nodiscard]] std::optional<Alert> check_extensions(const Extensions& extensions) const;
   std::optional<Alert> on_certificate(ByteView body);
   std::optional<Alert> on_key_exchange(ByteView body);
   std::optional<Alert> answer_curve(Reader& in);
   std::optional<Alert> answer_field(Reader& in);
+  std::optional<Alert> on_hello_done();
   void send_flight();
   Alert on_finished(ByteView body);
   void send(ContentType type, ByteView content);
@@ -55,7 +56,7 @@ class Downgrade {
   // The persona is built on BoringSSL, and not on OpenSSL.
   bool boring_;
 
-  Expected expected_ = Expected::kServerHello;
+  Expected expected_ = Expected::kCertificate;
   LegacyTerms terms_;
   bool awaits_status_ = false;
   bool asked_for_certificate_ = false;

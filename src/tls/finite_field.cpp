@@ -19,7 +19,7 @@ std::optional<FieldExchange> FieldExchange::answer(ByteView prime, ByteView gene
       !in_range(peer)) {
     return std::nullopt;
   }
-  ByteArray<32> exponent;
+  ByteArray<kExponentSize> exponent;
   entropy(exponent);
   const auto raise = [&](ByteView base) {
     const Owned<BN_CTX, BN_CTX_free> scratch(BN_CTX_new());
@@ -35,6 +35,25 @@ std::optional<FieldExchange> FieldExchange::answer(ByteView prime, ByteView gene
   secret.erase(secret.begin(), std::ranges::find_if(secret, std::identity()));
   return secret.empty() ? std::nullopt
                         : std::optional(FieldExchange{bits, raise(generator), std::move(secret)});
+}
+
+Bytes prime_of(Group group) {
+  constexpr std::array kNames{"ffdhe2048", "ffdhe3072", "ffdhe4096", "ffdhe6144", "ffdhe8192"};
+  const size_t index = static_cast<size_t>(group) - 256;
+  if (index >= kNames.size()) {
+    return {};
+  }
+  const KeyContext context(EVP_PKEY_CTX_new_from_name(nullptr, "DH", nullptr));
+  EVP_PKEY* made = nullptr;
+  BIGNUM* read = nullptr;
+  require(EVP_PKEY_paramgen_init(context.get()) == 1 &&
+          EVP_PKEY_CTX_set_group_name(context.get(), kNames[index]) == 1 &&
+          EVP_PKEY_paramgen(context.get(), &made) == 1 &&
+          EVP_PKEY_get_bn_param(Key(made).get(), "p", &read) == 1);
+  const Number prime(read);
+  Bytes bytes(BN_num_bytes(prime.get()));
+  BN_bn2bin(prime.get(), bytes.data());
+  return bytes;
 }
 
 }  // namespace refract::tls

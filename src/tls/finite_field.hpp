@@ -6,6 +6,8 @@ namespace refract::tls {
 
 // The client's half of a Diffie-Hellman exchange in a field that a TLS 1.2 server names.
 struct FieldExchange {
+  static constexpr size_t kExponentSize = 32;
+
   size_t prime_bits = 0;
   Bytes public_key;
   Bytes secret;
@@ -14,5 +16,8 @@ struct FieldExchange {
   static std::optional<FieldExchange> answer(ByteView prime, ByteView generator, ByteView peer,
                                              const Entropy& entropy);
 };
+
+// That of a group of RFC 7919, whose generator is 2. Empty for any other group.
+Bytes prime_of(Group group);
 
 }  // namespace refract::tls

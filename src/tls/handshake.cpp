@@ -2,6 +2,7 @@
 
 #include "crypto/key.hpp"
 #include "tls/certificate_message.hpp"
+#include "tls/hello_verdict.hpp"
 
 namespace refract::tls {
 namespace {
@@ -13,16 +14,7 @@ constexpr size_t kMaxTickets = 8;
 constexpr Failure kOutOfOrder{kUnexpectedMessage, "a handshake message came out of order"};
 constexpr Failure kMalformed{kDecodeError, "a handshake message is malformed"};
 constexpr Failure kUnoffered{kUnsupportedExtension, "the server sent an extension unasked"};
-
-bool changes_keys(Type type) {
-  return type == Type::kServerHello || type == Type::kFinished || type == Type::kKeyUpdate;
-}
-
-bool picks_older_version(const Message& message) {
-  const auto hello =
-      message.type == Type::kServerHello ? ServerHello::parse(message.body) : std::nullopt;
-  return hello && hello->version < kTls13;
-}
+constexpr Failure kSpansKeys{kUnexpectedMessage, "a handshake record spans a change of keys"};
 
 Fault too_old(std::optional<Alert> alert) {
   return alert ? Fault({*alert, kLacksTls13}) : std::nullopt;
@@ -51,20 +43,17 @@ void Handshake::send_hello(uint16_t record_version, Instant now) {
 }
 
 Fault Handshake::handle(const Message& message, bool ends_record, Instant now) {
-  if (expected_ == Expected::kServerHello && !downgrade_ && !session_.retried &&
-      picks_older_version(message)) {
-    downgrade_.emplace(persona_, roots_, options_, hello_, transcript_, entropy_, outbox_);
-  }
   if (downgrade_) {
     return too_old(downgrade_->handle(message));
   }
-  if (changes_keys(message.type) && !ends_record) {
-    return Failure{kUnexpectedMessage, "a handshake record spans a change of keys"};
+  if ((message.type == Type::kFinished || message.type == Type::kKeyUpdate) && !ends_record) {
+    return kSpansKeys;
   }
   const auto when = [&](Expected state) { return expected_ == state; };
   switch (message.type) {
     case Type::kServerHello:
-      return when(Expected::kServerHello) ? on_server_hello(message, now) : kOutOfOrder;
+      return when(Expected::kServerHello) ? on_server_hello(message, ends_record, now)
+                                          : kOutOfOrder;
     case Type::kEncryptedExtensions:
       return when(Expected::kEncryptedExtensions) ? on_encrypted_extensions(message) : kOutOfOrder;
     case Type::kCertificateRequest:
@@ -85,90 +74,59 @@ Fault Handshake::handle(const Message& message, bool ends_record, Instant now) {
   }
 }
 
-// Sections 4.1.3 and 4.1.4: what a ServerHello and a HelloRetryRequest have in common.
-Fault Handshake::check_choices(const ServerHello& hello) const {
-  const auto suite = cipher_suite(hello.cipher_suite);
-  if (!suite || std::ranges::count(hello_.layout().cipher_suites, hello.cipher_suite) == 0 ||
-      (session_.retried && *suite != session_.suite)) {
-    return Failure{kIllegalParameter, "the server chose a cipher suite that it may not"};
-  }
-  if (!std::ranges::equal(hello.session_id, hello_.session_id())) {
-    return Failure{persona_.is_boringssl() ? kDecodeError : kIllegalParameter,
-                   "the server did not echo the session id"};
-  }
-  for (const auto& [type, body] : hello.extensions.list) {
-    const bool allowed =
-        type == ExtensionType::kSupportedVersions || type == ExtensionType::kKeyShare ||
-        (hello.is_retry() ? type == ExtensionType::kCookie
-                          : type == ExtensionType::kPreSharedKey && options_.ticket) ||
-        (hello.is_retry() && type == ExtensionType::kEncryptedClientHello &&
-         hello_.layout().extensions.find(type));
-    if (!allowed) {
-      return kUnoffered;
+Fault Handshake::on_server_hello(const Message& message, bool ends_record, Instant now) {
+  using enum HelloVerdict::Kind;
+  const HelloVerdict verdict = (persona_.is_boringssl() ? judge_as_boringssl : judge_as_openssl)(
+      message.body, {hello_, options_.ticket, retry_suite_, ends_record});
+  if (verdict.alert) {
+    if (verdict.changes_cipher_first && !hello_.session_id().empty()) {
+      outbox_.send_change_cipher_spec();
     }
-    if (Reader in(body); type == ExtensionType::kCookie &&
-                         ((in.prefixed(2).empty() && persona_.is_boringssl()) || !in.done())) {
-      return kMalformed;
-    }
+    return Failure{*verdict.alert,
+                   verdict.kind == kOlder || verdict.alert == kProtocolVersion
+                       ? kLacksTls13
+                       : "the server's hello is malformed, or picks what it may not",
+                   verdict.alert_record_version};
   }
-  return std::nullopt;
+  if (verdict.kind == kOlder) {
+    transcript_.add(message.whole);
+    downgrade_.emplace(persona_, roots_, options_, hello_, verdict.hello, transcript_, entropy_,
+                       outbox_);
+    return std::nullopt;
+  }
+  if (verdict.kind == kRetry) {
+    return on_retry(message, verdict.hello, ends_record, now);
+  }
+  take_keys(message, verdict.hello, verdict.secret);
+  return ends_record ? Fault() : kSpansKeys;
 }
 
-Fault Handshake::on_server_hello(const Message& message, Instant now) {
-  const auto hello = ServerHello::parse(message.body);
-  if (!hello) {
-    return kMalformed;
-  }
-  if (hello->version != kTls13) {
-    return Failure{kProtocolVersion, kLacksTls13};
-  }
-  if (Reader(message.body).u16() != kTls12) {
-    return Failure{persona_.is_boringssl() ? kProtocolVersion : kIllegalParameter,
-                   kMalformed.reason};
-  }
-  const Fault fault = take_choices(message, *hello, now);
-  // BoringSSL has queued this on learning the version.
-  if (fault && persona_.is_boringssl() && !hello_.session_id().empty()) {
-    outbox_.send_change_cipher_spec();
-  }
-  return fault;
-}
-
-Fault Handshake::take_choices(const Message& message, const ServerHello& hello, Instant now) {
-  if (Fault fault = check_choices(hello)) {
-    return fault;
-  }
-  session_.suite = *cipher_suite(hello.cipher_suite);
-  if (hello.is_retry()) {
-    return session_.retried ? kOutOfOrder : on_retry(message, hello, now);
-  }
-  if (!hello.group) {
-    return Failure{kMissingExtension, "the server sent no key share"};
-  }
-  const KeyShare* share = hello_.share(*hello.group);
-  const auto shared = share ? share->finish(hello.key_share) : std::nullopt;
-  if (!shared) {
-    return Failure{kIllegalParameter, "the server's key share is invalid"};
-  }
+void Handshake::take_keys(const Message& message, const ServerHello& hello, ByteView secret) {
+  session_.suite = cipher_suite(hello.cipher_suite).value();
   session_.resumed = hello.ticket_index.has_value();
-  if (session_.resumed &&
-      (hello.ticket_index != 0 || hash_size(options_.ticket->suite) != hash_size(session_.suite))) {
-    return Failure{kIllegalParameter, "the server resumed a session that it may not"};
-  }
-  session_.group = *hello.group;
+  session_.group = hello.group.value();
   session_.server_random = hello.random;
 
   transcript_.add(message.whole);
   schedule_.emplace(session_.suite, session_.resumed ? options_.ticket->key.view() : ByteView());
-  schedule_->advance(*shared);
+  schedule_->advance(secret);
   const Digest transcript = transcript_hash();
   client_secret_ = schedule_->derive("c hs traffic", transcript);
   read_with(schedule_->derive("s hs traffic", transcript));
   expected_ = Expected::kEncryptedExtensions;
-  return std::nullopt;
 }
 
-Fault Handshake::on_retry(const Message& message, const ServerHello& request, Instant now) {
+Fault Handshake::on_retry(const Message& message, const ServerHello& request, bool ends_record,
+                          Instant now) {
+  if (!hello_.session_id().empty()) {
+    outbox_.send_change_cipher_spec();
+  }
+  if (!ends_record && persona_.is_boringssl()) {
+    return Failure{kSpansKeys.alert, kSpansKeys.reason, kTls12};
+  }
+  // OpenSSL answers a retry that names a suite of TLS 1.2, and no hello can then agree with it.
+  retry_suite_ = request.cipher_suite;
+  session_.suite = cipher_suite(request.cipher_suite).value_or(CipherSuite::kAes128Gcm);
   if (!hello_.retry(request, entropy_)) {
     return Failure{kIllegalParameter, "the server asked for a second hello that cannot be made"};
   }
@@ -178,9 +136,6 @@ Fault Handshake::on_retry(const Message& message, const ServerHello& request, In
   session_.retried = true;
   transcript_.restart(session_.suite);
   transcript_.add(message.whole);
-  if (!hello_.session_id().empty()) {
-    outbox_.send_change_cipher_spec();
-  }
   send_hello(kTls12, now);
   return std::nullopt;
 }
@@ -369,13 +324,14 @@ Fault Handshake::check_record(Plaintext& record) {
   return downgrade_ ? too_old(downgrade_->handle_record(record)) : std::nullopt;
 }
 
-void Handshake::send_alert(Alert alert) {
+void Handshake::send_alert(Alert alert, std::optional<uint16_t> record_version) {
   const ByteArray<2> body{alert == kCloseNotify ? uint8_t{1} : uint8_t{2},
                           static_cast<uint8_t>(alert)};
   if (downgrade_) {
-    downgrade_->send_alert(body);
+    downgrade_->send_alert(body, record_version);
   } else {
-    outbox_.send(ContentType::kAlert, body);
+    const uint16_t usual = reader_ || session_.retried ? kTls12 : persona_.hello_record_version;
+    outbox_.send(ContentType::kAlert, body, record_version.value_or(usual));
   }
 }
 

@@ -30,7 +30,7 @@ class Handshake {
   // For a record that TLS 1.3's keys do not cover. An earlier version's may open it.
   Fault check_record(Plaintext& record);
 
-  void send_alert(Alert alert);
+  void send_alert(Alert alert, std::optional<uint16_t> record_version);
   // Moves to the key under which the persona would send an alert now.
   void prepare_alert();
 
@@ -54,9 +54,8 @@ class Handshake {
     kNothing,
   };
 
-  Fault on_server_hello(const Message& message, Instant now);
-  Fault take_choices(const Message& message, const ServerHello& hello, Instant now);
-  Fault on_retry(const Message& message, const ServerHello& request, Instant now);
+  Fault on_server_hello(const Message& message, bool ends_record, Instant now);
+  Fault on_retry(const Message& message, const ServerHello& request, bool ends_record, Instant now);
   Fault on_encrypted_extensions(const Message& message);
   Fault on_certificate_request(const Message& message);
   Fault on_certificate(const Message& message);
@@ -65,7 +64,7 @@ class Handshake {
   Fault on_ticket(const Message& message, Instant now);
   Fault on_key_update(const Message& message);
 
-  [[nodiscard]] Fault check_choices(const ServerHello& hello) const;
+  void take_keys(const Message& message, const ServerHello& hello, ByteView secret);
   Fault judge(ChainVerdict verdict);
   void send_hello(uint16_t record_version, Instant now);
   void start_encrypting();
@@ -83,6 +82,7 @@ class Handshake {
   std::optional<Downgrade> downgrade_;
 
   Expected expected_ = Expected::kServerHello;
+  std::optional<uint16_t> retry_suite_;
   Session session_;
   Transcript transcript_;
   std::optional<KeySchedule> schedule_;

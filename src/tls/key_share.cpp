@@ -3,6 +3,7 @@
 #include <openssl/ec.h>
 
 #include "crypto/key.hpp"
+#include "tls/finite_field.hpp"
 #include "tls/ml_kem.hpp"
 #include "tls/openssl.hpp"
 
@@ -93,6 +94,13 @@ std::optional<Bytes> hybrid(ByteView private_key, ByteView peer) {
   return shared;
 }
 
+// `base` to the power of the private key, as long as the prime.
+std::optional<Bytes> raise(ByteView prime, ByteView private_key, ByteView base) {
+  const auto exchange = FieldExchange::answer(
+      prime, base, base, [&](MutableBytes out) { std::ranges::copy(private_key, out.begin()); });
+  return exchange ? std::optional(exchange->public_key) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) {
@@ -103,6 +111,10 @@ std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) 
     entropy(share.private_key_);
     return share.private_key_;
   };
+  if (const Bytes prime = prime_of(group); !prime.empty()) {
+    share.public_key_ = raise(prime, draw(FieldExchange::kExponentSize), ByteArray<1>{2}).value();
+    return share;
+  }
   switch (group) {
     case Group::kX25519:
       share.public_key_ = to_bytes(crypto::public_key(to_key(draw(kX25519Size))));
@@ -130,6 +142,9 @@ std::optional<KeyShare> KeyShare::generate(Group group, const Entropy& entropy) 
 }
 
 std::optional<Bytes> KeyShare::finish(ByteView peer, uint16_t version) const {
+  if (const Bytes prime = prime_of(group_); !prime.empty()) {
+    return peer.size() == prime.size() ? raise(prime, private_key_, peer) : std::nullopt;
+  }
   switch (group_) {
     case Group::kX25519:
       return x25519(private_key_, peer);

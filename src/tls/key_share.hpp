@@ -14,7 +14,7 @@ using Entropy = std::function<void(MutableBytes)>;
 // The client's half of one key exchange.
 class KeyShare {
  public:
-  // Nothing for a group that is not in the enumeration.
+  // Nothing for a group that is neither in the enumeration nor in RFC 7919.
   static std::optional<KeyShare> generate(Group group, const Entropy& entropy);
 
   [[nodiscard]] Group group() const { return group_; }

@@ -10,7 +10,6 @@ namespace {
 
 using enum LegacySuite::Exchange;
 
-constexpr uint16_t kTls10 = 0x0301;
 constexpr size_t kMasterSize = 48;
 constexpr size_t kBlock = 16;
 constexpr size_t kAeadNonceSize = 12;

@@ -5,7 +5,6 @@ namespace {
 
 // More than any real hello has; it keeps the search for repeats cheap.
 constexpr size_t kMaxExtensions = 64;
-constexpr size_t kMaxSessionId = 32;
 
 std::vector<uint16_t> read_numbers(ByteView bytes) {
   std::vector<uint16_t> numbers;

@@ -9,8 +9,10 @@
 
 namespace refract::tls {
 
+inline constexpr uint16_t kTls10 = 0x0301;
 inline constexpr uint16_t kTls12 = 0x0303;
 inline constexpr uint16_t kTls13 = 0x0304;
+inline constexpr size_t kMaxSessionId = 32;
 
 inline constexpr size_t kHeaderSize = 5;
 inline constexpr size_t kAeadTagSize = 16;
@@ -98,6 +100,7 @@ enum class ExtensionType : uint16_t {
   kPointFormats = 11,
   kSignatureAlgorithms = 13,
   kAlpn = 16,
+  kCertificateTimestamps = 18,
   kPadding = 21,
   kEncryptThenMac = 22,
   kExtendedMasterSecret = 23,
@@ -123,6 +126,8 @@ constexpr bool is_grease(uint16_t value) {
 struct Failure {
   Alert alert = Alert::kInternalError;
   std::string_view reason;
+  // For the alert, where a library does not use that of its other records.
+  std::optional<uint16_t> record_version{};
 
   bool operator==(const Failure&) const = default;
 };

@@ -1,7 +1,11 @@
 // Forged answers to the hello. The expected reactions are those of curl 7.88 and Chromium 156.
 
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <fstream>
+
 #include "io/survey/stock_server.hpp"
-#include "known_bug.hpp"
 #include "tls/support.hpp"
 
 namespace refract::tls {
@@ -138,12 +142,31 @@ TEST(ClearRecords, WithAnOddHelloGetThePersonasReaction) {
   }
 }
 
-TEST(ClearRecords, WithOtherOddHellosGetCurlsReaction) {
-  const auto curl = [](const std::string& forged) { return Forger("libcurl").reaction(forged); };
-  KNOWN_BUG(1170, { EXPECT_EQ(curl(kOldHello + record(22, "02007800")), "10"); });
-  KNOWN_BUG(1170,
-            { EXPECT_EQ(curl(hello(kOtherGroup, kRetryRandom, kTls12, 0, 0xc02f)), "waits"); });
-  KNOWN_BUG(1170, { EXPECT_EQ(curl(hello(kOtherGroup + "002a0000", kRetryRandom)), "47"); });
+// forge_hellos.py has the format.
+TEST(ClearRecords, GeneratedHellosGetTheRealProgramsReactions) {
+  const auto reaction = [](const char* persona, const std::string& answer) {
+    Forger forger(persona);
+    const bool waits =
+        forger.reaction(absl::StrReplaceAll(answer, {{"R", to_hex(kRetryRandom)},
+                                                     {"K", "09" + to_hex(Bytes(31))},
+                                                     {"X", to_hex(Bytes(32, 0x77))},
+                                                     {"I", to_hex(Bytes(32))}})) == "waits";
+    std::string words;
+    for (const Bytes& sent : forger.sent) {
+      words += fmt::format("{}.{}{},", sent[0], sent[2],
+                           sent[0] == 21 ? fmt::format(":{}", sent.back()) : "");
+    }
+    return words + (waits ? "waits" : "ends");
+  };
+  std::ifstream recorded(REFRACT_SOURCE_DIR "/tests/tls/forged_hellos.txt");
+  size_t count = 0;
+  for (std::string answer, chromium, curl; recorded >> answer >> chromium >> curl; ++count) {
+    for (const auto& [persona, real] : {std::pair{"chromium", chromium}, {"libcurl", curl}}) {
+      const std::string ours = reaction(persona, answer);
+      EXPECT_TRUE(ours == real) << persona << " " << answer << ": " << ours << ", not " << real;
+    }
+  }
+  EXPECT_GT(count, 1000);
 }
 
 }  // namespace

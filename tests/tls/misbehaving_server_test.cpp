@@ -95,11 +95,12 @@ TEST(MisbehavingServer, GetsTheRightAlert) {
       {"another session id", Type::kServerHello, put(kSessionIdAt, "0000"), kDecodeError},
       {"a group with no share", Type::kServerHello, put(kGroupAt, "0017"), kIllegalParameter},
       {"a low-order point", Type::kServerHello,
-       [](Bytes& message) { std::fill(message.end() - 32, message.end(), 0); }, kIllegalParameter},
+       [](Bytes& message) { std::fill(message.end() - 32, message.end(), 0); }, kInternalError},
       {"no key share", Type::kServerHello, with_extensions(""), kMissingExtension},
       {"a ticket that was not offered", Type::kServerHello, with_extensions("0029 0002 0000"),
        kUnsupportedExtension},
-      {"a repeated extension", Type::kServerHello, with_extensions("002b 0002 0304"), kDecodeError},
+      {"a repeated extension", Type::kServerHello, with_extensions("002b 0002 0304"),
+       kIllegalParameter},
       {"a retry that changes nothing", Type::kServerHello, with_extensions("", true),
        kIllegalParameter},
       {"a retry for a share it has", Type::kServerHello, with_extensions("0033 0002 001d", true),
@@ -139,14 +140,13 @@ TEST(MisbehavingServer, GetsTheRightAlert) {
 
 TEST(MisbehavingServer, CannotChangeAnyBitUnnoticed) {
   const Bytes flight = Exchange().server.outbox().take();
-  const size_t hello_size = records_in(flight)[0].size();
   for (size_t i = 0; i < flight.size(); ++i) {
     Bytes changed = flight;
     changed[i] ^= 1 << i % 8;
     Exchange exchange;
     feed(exchange.client, changed);
-    // Only the minor version of the two clear records is not protected.
-    const bool harmless = i == 2 || i == hello_size + 2;
+    // Only the minor version of the hello's record goes unchecked.
+    const bool harmless = i == 2;
     EXPECT_EQ(exchange.client.state() == State::kEstablished, harmless) << "byte " << i;
   }
 }
