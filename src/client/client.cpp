@@ -30,6 +30,7 @@ Client::Client(config::Bundle bundle, Options options, Host& host, crypto::Rando
       errands_(std::move(bundle), host, decoys_, flows_),
       planner_({decoys_, flows_, sessions_, streams_, shortage_, rates_, random}, options.scheduler,
                now) {
+  errands_.bundle_part().restore(options.bundle_part);
   if (options.former) {
     decoys_.restore(options.learned, *options.former, errands_.bundle());
   } else {
@@ -198,9 +199,6 @@ void Client::plan(Instant now) {
   sessions_.review(now);
   review_shortage(now);
   const auto session = sessions_.current();
-  if (session) {
-    streams_.make_room(*session, now);
-  }
   streams_.place_waiting(session, now);
   if (flows_.gets_on_slowly()) {
     streams_.prolong_waiting();
@@ -213,6 +211,9 @@ void Client::plan(Instant now) {
       each->seat.review(*each->tunnel, has_new_streams || each->calls.needs_room(now), now);
     }
   }
+  if (session) {
+    errands_.bundle_part().add(session->tunnel->partial_message(tunnel::MessageType::kBundleRest));
+  }
   if (session && flows_.relay_speaks(now)) {
     errands_.ask(*session, now);
     // Where room is scarce, even the request would cost whole visits.
@@ -222,6 +223,9 @@ void Client::plan(Instant now) {
   }
   rates_.review(flows_, decoys_.decoys(), now);
   planner_.plan(now);
+  for (const auto& each : sessions_.untold()) {
+    planner_.remind(each, relay_last_heard_, now);
+  }
   if (session && session->saves_data && std::exchange(last_saved_, now) == Instant::min()) {
     host_.saves_data();
   }
@@ -418,7 +422,8 @@ void Client::handle_setback(Flow& flow, Progress progress, Instant now) {
 }
 
 void Client::handle_greeting(Flow& flow, std::shared_ptr<Session> session, Instant now) {
-  session->tunnel->set_stream_limit(most_streams_);
+  session->places = most_streams_;
+  session->tunnel->set_stream_limit(std::min(most_streams_, Session::kLimits.streams));
   sessions_.handle_greeting(flow, std::move(session), now);
   planner_.seek_by(now + kSeekAgain);
   planner_.replan_by(now);

@@ -13,8 +13,10 @@ struct Options {
   Bytes learned;
   // The bundle of that run, if this one has a newer.
   std::optional<config::Bundle> former;
-  // Further streams wait for room in the tunnel. A relay refuses those beyond its own limit.
-  size_t most_streams = tunnel::Limits{}.streams;
+  // Further streams wait for room in the tunnel, as do those beyond its relay's limit.
+  size_t most_streams = Session::kMostStreams;
+  // What poll_bundle_part() last gave in an earlier run, if anything.
+  Bytes bundle_part;
 };
 
 // The client without its sockets and clock: applications' streams in, flows to decoys out.
@@ -30,6 +32,8 @@ class Client : private Flow::Listener {
   [[nodiscard]] const tls::Persona& persona() const { return flows_.station().persona; }
   // Which decoys work from this network, if that has changed. It is worth storing.
   std::optional<Bytes> poll_learned() { return decoys_.poll_learned(); }
+  // As much as has come of a newer bundle, if that has changed. It is worth storing too.
+  std::optional<Bytes> poll_bundle_part() { return errands_.bundle_part().poll_stored(); }
   // Null if it is bad or for none of the decoys in use.
   // Clients in one process can share the `parsed` form.
   const Decoy* use_profile(ByteView stored, std::shared_ptr<const cover::Profile> parsed = {}) {

@@ -23,6 +23,12 @@ bool affords_share(const Session& session, Instant now) {
                                     (now - session.greeted) / 1s * kFreeBytesPerSecond;
 }
 
+// A relay that answers and names no limit is of 0.5.0, and refuses what is beyond its own.
+void set_places(const Session& session) {
+  session.tunnel->set_stream_limit(
+      std::min(session.places, session.relays_places.value_or(SIZE_MAX)));
+}
+
 Bytes shares_held(Decoy& decoy) {
   std::vector<uint32_t> ids = decoy.hand().ids();
   ids.resize(std::min(ids.size(), kMostShareIds));
@@ -77,7 +83,9 @@ void Errands::ask(Session& session, Instant now) {
   const bool refreshes = now >= session.next_refresh;
   if (refreshes) {
     session.next_refresh = now + kRefreshInterval;
-    tunnel.send_message(MessageType::kWantBundle, Writer().u64(bundle_.serial).view());
+    tunnel.send_message(MessageType::kPlaces, Writer().u32(session.places).view());
+    tunnel.send_message(MessageType::kWantBundle,
+                        Writer().u64(bundle_.serial).bytes(bundle_part_.mark().encode()).view());
   }
   // Relays answer in order, and always give tokens. So those show that no bundle is still to come.
   if (session.tokens.size() < kFewTokens && !std::exchange(session.tokens_asked, true)) {
@@ -123,6 +131,11 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       }
       session.tokens_asked = message.body.empty();
       session.errands_answered = true;
+      set_places(session);
+      break;
+    case MessageType::kPlaces:
+      session.relays_places = in.u32();
+      set_places(session);
       break;
     case MessageType::kProfile:
       if (const Decoy* decoy = decoys_.use_profile(message.body)) {
@@ -137,6 +150,9 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       if (refresh_bundle(as_text(message.body))) {
         session.next_refresh = {};
       }
+      break;
+    case MessageType::kBundleRest:
+      complete_bundle(session, message.body);
       break;
     case MessageType::kCatalogue:
       if (const auto listings = config::read_listings(message.body)) {
@@ -169,6 +185,18 @@ void Errands::take_share(Reader& in, Instant now) {
   if (const Decoy* decoy = decoys_.use_share(stored, kind, now);
       decoy != nullptr && kind == cover::ShareKind::kLasting) {
     host_.profile_received(decoy->listing(), stored);
+  }
+}
+
+// If the whole is of no use, the fault may be in its start, so all is asked for again.
+void Errands::complete_bundle(Session& session, ByteView rest) {
+  Reader in(rest);
+  const bool is_whole = tunnel::BundleMark::read(in).offset == 0;
+  if (is_whole) {
+    bundle_part_.take();
+  }
+  if ((bundle_part_.add(rest) && refresh_bundle(as_text(bundle_part_.take()))) || !is_whole) {
+    session.next_refresh = {};
   }
 }
 

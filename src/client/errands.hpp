@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/bundle_part.hpp"
 #include "client/flows.hpp"
 #include "client/sessions.hpp"
 
@@ -13,6 +14,7 @@ class Errands {
   Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows);
 
   [[nodiscard]] const config::Bundle& bundle() const { return bundle_; }
+  BundlePart& bundle_part() { return bundle_part_; }
 
   void ask(Session& session, Instant now);
   // Asks for others in place of those that are worn.
@@ -23,12 +25,14 @@ class Errands {
  private:
   void adopt(config::Bundle bundle);
   void take_share(Reader& in, Instant now);
+  void complete_bundle(Session& session, ByteView rest);
   bool refresh_bundle(std::string_view text);
 
   Host& host_;
   WorkingSet& decoys_;
   Flows& flows_;
   config::Bundle bundle_;
+  BundlePart bundle_part_;
   std::shared_ptr<const Station> station_;
   // At first that of no part, not even an empty one: stored listings may have been withdrawn.
   static constexpr uint64_t kUnknownPart = 1;

@@ -39,6 +39,10 @@ constexpr Duration kDearestListener = 38s;
 constexpr Duration kLongestDebt = 3s;
 constexpr Duration kFarewellPause = 500ms;
 constexpr unsigned kMostFarewells = 2;
+constexpr float kFarewellBytes = 20;
+constexpr Duration kFirstReminder = 16s;
+// No destination should wait a minute once its relay is back.
+constexpr Duration kLongestReminderPause = 45s;
 constexpr float kLargeUpload = 30e3;
 constexpr uint64_t kCalmBacklog = 300'000;
 // What is known of a decoy's room may be out of date, and only a visit can show it. So a tunnel
@@ -88,10 +92,9 @@ float bytes_of_try(const Pick& pick) { return pick.decoy->is_down() ? 0 : bytes_
 
 // Its next visit has room upward for a frame or two.
 bool speaks_at_once(const Decoy& decoy) {
-  constexpr float kFrames = 20;
   const Deck& deck = decoy.deck();
   return total(deck.strata()[deck.most_owed()].card.forecast.up, 1s + 4 * decoy.round_trip()) >=
-         kFrames;
+         kFarewellBytes;
 }
 
 // Its visits are heavy, or fall silent so soon that they would follow each other without a pause.
@@ -235,17 +238,48 @@ void Planner::take_leave(const std::shared_ptr<Session>& session, Instant now) {
   if (!session->tunnel->owes_farewell() || session->farewells == kMostFarewells || now < due) {
     return;
   }
-  // Any other visit would only tell the relay that its client is still there.
-  Decoys decoys = parts_.decoys.decoys();
-  std::erase_if(decoys, [](const auto& each) { return !speaks_at_once(*each); });
-  if (decoys.empty()) {
+  if (const auto pick = choose_opener(fit_for_farewell(now))) {
+    ++session->farewells;
+    start_farewell(session, *pick, now);
+  }
+}
+
+// After a real crash these visits are in vain, so they are few, and begin when the other relays
+// have taken its load. While no relay at all is heard, none would get through.
+void Planner::remind(const std::shared_ptr<Session>& session, Instant station_heard, Instant now) {
+  if (station_heard < now - 3 * kLongestReminderPause) {
     return;
   }
-  if (const auto pick = choose_opener(parts_.flows.playable(decoys, true, now))) {
-    ++session->farewells;
-    session->tunnel->expire(now);
-    parts_.flows.start(pick->decoy, pick->decoy->play(pick->stratum), session, now);
+  const auto put_off = [&] {
+    const Duration most = std::min(now - session->lost_at + kFirstReminder, kLongestReminderPause);
+    session->next_reminder = now + most - Duration(parts_.random.below(most.count() / 2));
+  };
+  if (session->next_reminder <= session->lost_at) {
+    put_off();
   }
+  if (now >= session->next_reminder && may_start(now)) {
+    Decoys decoys = affordable(fit_for_farewell(now), now);
+    std::erase_if(decoys, [](const auto& each) { return !each->has_worked(); });
+    if (const auto pick = choose_cheapest(decoys, kFarewellBytes, 0, kLongestDebt)) {
+      budget_.spend(bytes_of_try(*pick), now);
+      start_farewell(session, *pick, now);
+      put_off();
+    }
+  }
+  replan_by(std::max(session->next_reminder, now + kTurnInterval));
+}
+
+// Any other visit would only tell the relay that its client is still there.
+Decoys Planner::fit_for_farewell(Instant now) const {
+  Decoys decoys = parts_.decoys.decoys();
+  std::erase_if(decoys, [](const auto& each) { return !speaks_at_once(*each); });
+  return decoys.empty() ? decoys : parts_.flows.playable(decoys, true, now);
+}
+
+void Planner::start_farewell(const std::shared_ptr<Session>& session, const Pick& pick,
+                             Instant now) {
+  session->tunnel->expire(now);
+  parts_.flows.start(pick.decoy, pick.decoy->play(pick.stratum), session, now);
 }
 
 // Rests last for minutes, and so would a shortage after its cause has gone.
@@ -290,11 +324,11 @@ Planner::Needs Planner::needs_of(const Session& session, Instant now) const {
 // bring a better decoy.
 uint64_t Planner::errands_in_shortage(const Session& session, Instant now) const {
   const tunnel::Tunnel& tunnel = *session.tunnel;
+  if (!session.errands_answered && parts_.shortage.is_bundle_in_demand(now)) {
+    return tunnel.awaited(tunnel::kControlStream);
+  }
   if (!parts_.shortage.is_in_demand(now)) {
     return 0;
-  }
-  if (!session.errands_answered) {
-    return tunnel.awaited(tunnel::kControlStream);
   }
   return parts_.decoys.seeks_carrier() ? tunnel.awaited() - tunnel.awaited_by_streams() : 0;
 }
@@ -445,14 +479,22 @@ Decoys Planner::playable_if_rested(Decoys decoys, Instant now) const {
   return decoys;
 }
 
-// A probe that stays plain is a whole visit. In an outage each decoy has an equal part of the idle
-// budget for those, so the light ones soon find its end, and the heavy ones still have their turns.
+// A probe that stays plain is a whole visit, so in an outage those keep to the idle budget. The
+// lightest decoy that has served gets half, and soon finds the outage's end. All have equal parts
+// of the rest, since any one may be the only way.
 Decoys Planner::due_for_probe(const Session& session, Instant now) const {
   Decoys decoys = parts_.decoys.decoys();
-  const auto count = static_cast<float>(decoys.size());
+  if (!session.is_in_outage(now)) {
+    return decoys;
+  }
+  const auto lightest = std::ranges::min(decoys, {}, [](const auto& each) {
+    return std::pair(!each->has_worked(), mean_bytes(each));
+  });
+  const float equal_part = 0.5F / static_cast<float>(decoys.size());
   std::erase_if(decoys, [&](const auto& each) {
-    return session.is_in_outage(now) && each->last_plain > each->standing().last_takeover &&
-           each->last_plain > now - budget_.time_for(count * mean_bytes(each));
+    const float part = equal_part + (each == lightest ? 0.5F : 0);
+    return each->last_plain > each->standing().last_takeover &&
+           each->last_plain > now - budget_.time_for(mean_bytes(each) / part);
   });
   return decoys;
 }

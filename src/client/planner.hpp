@@ -46,6 +46,9 @@ class Planner {
   void handle_network_change(Instant now);
   // The relay of a tunnel that was given up has spoken, and so takes the client for present.
   void take_leave(const std::shared_ptr<Session>& session, Instant now);
+  // Seeks such a relay now and then though it is silent, since it may only be cut off. Any relay
+  // was last heard at `station_heard`.
+  void remind(const std::shared_ptr<Session>& session, Instant station_heard, Instant now);
 
  private:
   struct Needs {
@@ -61,6 +64,8 @@ class Planner {
   [[nodiscard]] Duration spacing(Instant now) const;
   bool may_start(Instant now);
   void seek(Instant now);
+  [[nodiscard]] Decoys fit_for_farewell(Instant now) const;
+  void start_farewell(const std::shared_ptr<Session>& session, const Pick& pick, Instant now);
   void try_for_room(Instant now);
   void serve(const std::shared_ptr<Session>& session, Instant now);
   [[nodiscard]] Needs needs_of(const Session& session, Instant now) const;

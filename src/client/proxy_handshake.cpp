@@ -69,6 +69,10 @@ Refusal refusal(Ending ending) {
       return {Socks::kNotAllowed, 403, "The relay does not connect to that address."};
     case Ending::kTunnelLost:
       return {Socks::kNetworkUnreachable, 503, "No relay is in reach."};
+    case Ending::kNoResolver:
+      return {Socks::kFailure, 502, "The relay cannot look names up."};
+    case Ending::kNoPort:
+      return {Socks::kFailure, 502, "The relay has no port left for that destination."};
     default:
       return {Socks::kFailure, 502, "The proxy or its relay could not open the connection."};
   }

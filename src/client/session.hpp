@@ -69,8 +69,12 @@ struct Session {
     return kLongestDeafness * kFew / std::max<int64_t>(kFew, tunnel->streams_aside());
   }
   [[nodiscard]] bool seems_dead() const { return doubted != kNever || news != News::kNone; }
-  [[nodiscard]] bool takes_streams() const { return !seems_dead() && !draining && !lost; }
+  [[nodiscard]] bool takes_streams() const {
+    return !seems_dead() && !draining && !lost && !avoided_until;
+  }
 
+  // Its relay may allow fewer streams.
+  static constexpr size_t kMostStreams = 2560;
   static constexpr tunnel::Limits kLimits{.send_budget = 8 << 20, .receive_budget = 16 << 20};
 
   tunnel::Greeting greeting;
@@ -107,17 +111,25 @@ struct Session {
   // When a decoy was last tried for that.
   Instant last_turn{};
   bool draining = false;
-  // Its relay has refused a stream for a limit, and Streams::make_room() has yet to act on that.
-  bool met_limit = false;
+  // Its relay lacks something. Until then a tunnel to another is sought, to take its new streams.
+  std::optional<Instant> avoided_until;
+  // The most streams that the client allows, and that the relay has said it does.
+  size_t places = kMostStreams;
+  std::optional<size_t> relays_places;
   // Until Sessions::review() has acted on it.
   News news = News::kNone;
   bool lost = false;
   // Visits that were started only to tell its relay so.
   unsigned farewells = 0;
+  // When it was lost, and when its relay is next sought to be told so.
+  Instant lost_at{};
+  Instant next_reminder{};
   // The tunnel that its greeting said was gone.
   std::weak_ptr<Session> replaces;
 
   absl::btree_map<tunnel::StreamId, StreamId> streams;
+  // Streams whose programs have gone, and when each stopped waiting for its answer.
+  std::vector<std::pair<tunnel::StreamId, Instant>> given_up;
   DemandModel demand{nullptr};
   CallPlanner calls;
   Seat seat;

@@ -14,6 +14,9 @@ constexpr Duration kHaste = 1400ms;
 constexpr Duration kLongestIdle = 120s;
 // A user with streams will soon open more, so another tunnel is sought before any waits for it.
 constexpr Duration kSeekInDoubt = 2s;
+constexpr size_t kMostUntold = 4;
+// For so long Linux goes on sending what a closed socket holds.
+constexpr Duration kOrphanLife = 100s;
 
 // Whether the relay's latest word, which came on `flow`, was spoken after it seemed dead. On a
 // crowded link its last words arrive long after its successors' first.
@@ -31,6 +34,17 @@ bool given_up(const Session& session, Instant now) {
   }
   const Instant since = std::min(session.silent_since(), session.unsettled_since);
   return since < now - (session.tunnel->has_confirmed_stream() ? kLongestOutage : kLongestStall);
+}
+
+// A program that has tired of waiting may ask again, so its request must not arrive long after.
+void withdraw_stale_requests(Session& session, Instant now) {
+  std::erase_if(session.given_up,
+                [&](const auto& each) { return session.last_heard() > each.second; });
+  if (now - session.last_heard() >= kOrphanLife) {
+    for (const auto& [id, since] : std::exchange(session.given_up, {})) {
+      session.tunnel->withdraw(id);
+    }
+  }
 }
 
 void note_progress(Session& session, Instant now) {
@@ -120,6 +134,11 @@ void Sessions::review(Instant now) {
     if (session->is_in_outage(now)) {
       doubt(*session, now);
     }
+    if (session->avoided_until && (current() || now >= *session->avoided_until)) {
+      session->draining |= current() != nullptr;
+      session->avoided_until.reset();
+    }
+    withdraw_stale_requests(*session, now);
   }
   const auto preferred = current();
   if (preferred) {
@@ -144,13 +163,29 @@ void Sessions::review(Instant now) {
       lose(*session);
     }
   }
-  std::erase_if(sessions_, [](const auto& session) { return session->lost; });
+  drop_lost(now);
   const auto may_soon_answer = [&](const auto& session) {
     return session->seems_dead() && !session->is_in_outage(now);
   };
   if (!preferred && std::ranges::any_of(sessions_, may_soon_answer)) {
     streams_.prolong_waiting();
   }
+}
+
+void Sessions::drop_lost(Instant now) {
+  for (const auto& session : sessions_) {
+    if (session->lost) {
+      session->lost_at = now;
+      untold_.insert(untold_.begin(), session);
+    }
+  }
+  std::erase_if(sessions_, [](const auto& session) { return session->lost; });
+  std::erase_if(untold_, [&](const auto& session) {
+    return !session->tunnel->owes_farewell() || session->tunnel->broken() ||
+           session->news == Session::News::kForgotten ||
+           now - std::min(session->last_heard(), session->lost_at) > kLongestOutage;
+  });
+  untold_.resize(std::min(untold_.size(), kMostUntold));
 }
 
 void Sessions::lose(Session& session) {

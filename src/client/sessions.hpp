@@ -14,6 +14,8 @@ class Sessions {
 
   // Oldest first.
   [[nodiscard]] const std::vector<std::shared_ptr<Session>>& all() const { return sessions_; }
+  // Those that were given up, and whose relays may live and not know it.
+  [[nodiscard]] const std::vector<std::shared_ptr<Session>>& untold() const { return untold_; }
   // The one that takes new streams, or null.
   [[nodiscard]] std::shared_ptr<Session> current() const;
   // Another tunnel is wanted, if none takes new streams.
@@ -30,11 +32,13 @@ class Sessions {
   void review(Instant now);
 
  private:
+  void drop_lost(Instant now);
   void doubt(Session& session, Instant now);
 
   Streams& streams_;
   WorkingSet& decoys_;
   std::vector<std::shared_ptr<Session>> sessions_;
+  std::vector<std::shared_ptr<Session>> untold_;
   std::shared_ptr<History> history_ = std::make_shared<History>();
   Instant seek_until_{};
 };

@@ -169,6 +169,8 @@ void Shortage::handle_demand(Instant now) {
 
 bool Shortage::is_in_demand(Instant now) const { return now - demanded_ < kDemandLasts; }
 
+bool Shortage::is_bundle_in_demand(Instant now) const { return now - demanded_ < 4 * kDemandLasts; }
+
 Instant Shortage::next_trial(Instant now) const {
   const Way& worst = *std::ranges::max_element(ways_, {}, &Way::degree);
   return worst.degree == Degree::kNone || !is_in_demand(now)

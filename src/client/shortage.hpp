@@ -45,6 +45,8 @@ class Shortage {
   // wants something.
   void handle_demand(Instant now);
   [[nodiscard]] bool is_in_demand(Instant now) const;
+  // That lasts longer for a newer bundle, none of whose bytes has to be fetched again.
+  [[nodiscard]] bool is_bundle_in_demand(Instant now) const;
   // kNever if no such visit is due.
   [[nodiscard]] Instant next_trial(Instant now) const;
   // Those of `decoys` that would help if they worked. It counts as a trial.

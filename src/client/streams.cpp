@@ -4,6 +4,12 @@ namespace refract::client {
 namespace {
 
 constexpr Duration kLongestWait = 10s;
+// Every relay may lack the same, and each tunnel costs cover for as long as it has a stream.
+constexpr Duration kMoveAgain = 2min;
+// A full fleet gives no other tunnel.
+constexpr Duration kLongestMove = 4s;
+// A program that closes sooner after its last write wanted no answer.
+constexpr Duration kWaitForAnswer = 1s;
 // A stream that carries this much in kLongestStall, both ways together, is getting on.
 constexpr uint64_t kStride = 200'000;
 // Of one association's datagrams.
@@ -84,8 +90,9 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
         }
         return;
       }
-      stream.opened = std::max(stream.opened, full_at_);
-      placed_at_ = now;
+      if (stream.dialled < stream.opened) {
+        stream.opened = std::clamp(full_at_, stream.opened, stream.opened + kLongestWait);
+      }
       dial(waiting_.front(), session, now);
     }
     stream.waits = false;
@@ -103,8 +110,8 @@ void Streams::fail_waiting(const Session* session, Instant now) {
   std::vector<StreamId> overdue;
   std::ranges::copy_if(waiting_, std::back_inserter(overdue), [&](StreamId id) {
     const Stream& stream = streams_.at(id);
-    const Duration waited = now - std::max(stream.opened, full ? placed_at_ : full_at_);
-    return waited >= (full || stream.patient ? kLongestStall : kLongestWait);
+    const bool is_patient = full || stream.patient || full_at_ >= stream.opened;
+    return now - stream.opened >= (is_patient ? kLongestStall : kLongestWait);
   });
   for (const StreamId id : overdue) {
     fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
@@ -137,30 +144,6 @@ void Streams::hold_starved(const Shortage& shortage, Instant now) {
     } else if (shortage.is_surely_hopeless(now) && now >= gets_on_until_) {
       fail(id, tunnel::Ending::kTunnelLost);
     }
-  }
-}
-
-void Streams::make_room(Session& session, Instant now) {
-  // A relay's limits are not known here, and it gives the same refusal for its other lacks.
-  constexpr size_t kEnoughToBlame = 8;
-  std::vector<std::pair<Instant, StreamId>> stalled;
-  size_t live = 0;
-  for (const auto& [within, id] : session.streams) {
-    Stream& stream = streams_.at(id);
-    const uint64_t carried = session.tunnel->carried(within);
-    stream.moved_at = std::exchange(stream.moved, carried) == carried ? stream.moved_at : now;
-    live += stream.failure ? 0 : 1;
-    if (stream.is_abandoned && !stream.failure &&
-        now - stream.moved_at >= tunnel::StreamEnd::kPatience) {
-      stalled.emplace_back(stream.moved_at, id);
-    }
-  }
-  const bool are_to_blame =
-      std::exchange(session.met_limit, false) && stalled.size() >= kEnoughToBlame;
-  const size_t most = tunnel::uncrowded(are_to_blame ? live : session.tunnel->stream_limit());
-  std::ranges::sort(stalled);
-  for (auto next = stalled.begin(); next != stalled.end() && live > most; ++next, --live) {
-    fail(next->second, tunnel::Ending::kOverLimit);
   }
 }
 
@@ -268,6 +251,8 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
   if (stream.unanswered) {
     *stream.unanswered += bytes.size();
   }
+  const bool has_paused = now - std::exchange(stream.wrote, now) >= kWaitForAnswer;
+  stream.last_words = (has_paused ? 0 : stream.last_words) + bytes.size();
   stream.tunnel().write(stream.id(), bytes);
   stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.tunnel(),
                                            now);
@@ -303,8 +288,18 @@ std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& e
   Stream& stream = streams_.at(id);
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
-  stream.finished = stream.tunnel().finished(stream.id());
-  stream.is_abandoned = program.broken();
+  const bool is_finished = stream.tunnel().finished(stream.id());
+  if (!std::exchange(stream.finished, is_finished) && (is_finished || ending)) {
+    const bool said_goodbye = stream.last_words <= kGoodbye &&
+                              stream.tunnel().unacknowledged(stream.id()) > stream.last_words;
+    if (said_goodbye || now - stream.wrote >= kWaitForAnswer) {
+      stream.gave_up = now;
+    }
+  }
+  if (stream.gave_up && program.broken()) {
+    stream.dials.at(0).session->given_up.emplace_back(stream.id(), *stream.gave_up);
+    stream.gave_up.reset();
+  }
   return ending;
 }
 
@@ -377,12 +372,12 @@ void Streams::handle_answer(StreamId id, Session& session, const tunnel::Event& 
   } else if (const auto refusal = session.tunnel->ending(event.stream)) {
     if (refusal == tunnel::Ending::kTunnelLost) {
       session.draining = true;
-    } else {
+    } else if (refusal == tunnel::Ending::kNoPort && moved_at_ < now - kMoveAgain) {
+      moved_at_ = now;
+      session.avoided_until = now + kLongestMove;
+    } else if (refusal != tunnel::Ending::kNoPort || session.takes_streams()) {
       stop_waiting(id);
       stream.refusal = refusal;
-      // Associations have a limit of their own, which no upload counts toward.
-      session.met_limit |=
-          refusal == tunnel::Ending::kOverLimit && !stream.destination.is_association();
     }
     go_on_without(id, session);
   }

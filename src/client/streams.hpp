@@ -57,9 +57,6 @@ class Streams {
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
-  // Resets uploads that their programs have left and that nobody reads, if new streams would
-  // otherwise find no place.
-  void make_room(Session& session, Instant now);
   // Its streams that are ready fail, and the others go on without it.
   void cut(const Session& session);
   // The same, and its relay is to be told.
@@ -73,6 +70,9 @@ class Streams {
   [[nodiscard]] bool any_talking(const Session* session) const;
 
  private:
+  // No more bytes than this are taken for a program's way to close, as in TLS.
+  static constexpr uint64_t kGoodbye = 128;
+
   struct Dial {
     std::shared_ptr<Session> session;
     tunnel::StreamId id = 0;
@@ -80,7 +80,7 @@ class Streams {
 
   struct Stream {
     tunnel::Destination destination;
-    // Not counting its wait for room in a full tunnel.
+    // A little later if it has waited for room in a full tunnel, to leave its dial some time.
     Instant opened;
     Instant dialled{};
     // At most one in each tunnel, and exactly one once it is ready.
@@ -99,11 +99,11 @@ class Streams {
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
     Instant gets_on_until{};
-    // Its program has gone.
-    bool is_abandoned = false;
-    // What it had carried when that last changed.
-    uint64_t moved = 0;
-    Instant moved_at = opened;
+    // When it was last written to, and how much since the pause before that.
+    Instant wrote{};
+    uint64_t last_words = 0;
+    // When its program stopped sending, if it had waited for an answer before that.
+    std::optional<Instant> gave_up;
     // Of an association: what was sent before it was ready, and when, and what has come for it.
     std::vector<std::pair<Instant, tunnel::Datagram>> early;
     std::vector<tunnel::Datagram> arrived;
@@ -116,7 +116,6 @@ class Streams {
     }
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
-      constexpr uint64_t kGoodbye = 128;
       return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);
     }
   };
@@ -133,9 +132,10 @@ class Streams {
   absl::btree_map<StreamId, Stream> streams_;
   // Oldest first.
   std::deque<StreamId> waiting_;
-  // When a stream last found the tunnel full, and when one last got a place.
+  // When a stream last found the tunnel full.
   Instant full_at_ = Instant::min();
-  Instant placed_at_ = Instant::min();
+  // When a relay was last avoided for a lack of its own.
+  Instant moved_at_ = Instant::min();
   // The latest of any stream's, past ones too.
   Instant gets_on_until_{};
   std::deque<Event> events_;

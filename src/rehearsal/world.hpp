@@ -105,6 +105,8 @@ class World : private Host {
   std::chrono::seconds clock_error{};
   // What relays answer a request for a bundle with, if anything.
   std::string newest_bundle;
+  // The limit on streams that relays announce. With none they answer as those of 0.5.0 do.
+  std::optional<uint32_t> relays_places = Session::kMostStreams;
   bool relay_has_profiles = true;
   bool fleet_is_full = false;
   // Otherwise `destination` confirms streams, if it likes.
@@ -138,6 +140,15 @@ class World : private Host {
   size_t dialled = 0;
 
  private:
+  static constexpr WallTime kToday{1'800'000'000s};
+  static constexpr crypto::Key kTagKey{1, 1};
+  static constexpr crypto::Key kRelayKey{2, 2};
+  static constexpr size_t kSendBuffer = 100'000;
+  // As a fleet file sets them by default.
+  static constexpr tunnel::Limits kRelayLimits{
+      .streams = 2 * Session::kMostStreams, .send_budget = 8 << 20, .receive_budget = 4 << 20};
+  static constexpr size_t kTagOffset = 11;
+
   class FarEnd;
   struct Hosted;
   // What relays deal and play of a site.

@@ -1,6 +1,7 @@
 #include "relay/settings.hpp"
 
 #include "config/bundle.hpp"
+#include "config/catalogue.hpp"
 
 namespace refract::relay {
 namespace {
@@ -36,6 +37,7 @@ Settings::Settings(config::Fleet fleet, std::string_view name, config::NodeKeys 
 
 void Settings::set_bundle(std::string text) {
   bundle_serial_ = config::open_bundle(text).serial;
+  bundle_digest_ = config::listings_digest(as_bytes(text));
   bundle_ = std::move(text);
 }
 

@@ -31,6 +31,7 @@ class Settings {
     return pair_keys_.at(tap);
   }
   [[nodiscard]] const std::string& bundle() const { return bundle_; }
+  [[nodiscard]] uint64_t bundle_digest() const { return bundle_digest_; }
   [[nodiscard]] uint64_t bundle_serial() const { return bundle_serial_; }
   [[nodiscard]] const EgressPolicy& egress_policy() const { return egress_policy_; }
   // One shard's part of a limit on the whole relay.
@@ -61,6 +62,7 @@ class Settings {
   Catalogue catalogue_;
   std::string bundle_;
   uint64_t bundle_serial_ = 0;
+  uint64_t bundle_digest_ = 0;
   mutable Misses misses_;
   mutable Misses portless_dials_;
   mutable std::atomic<Instant> last_outage_ = Instant::min();

@@ -18,6 +18,8 @@ class Connection {
     std::optional<size_t> unread;
     // It has finished sending, though its FIN may wait behind bytes in its own kernel.
     bool finished = false;
+    // It has closed its socket, and so can be told of no error.
+    bool closed = false;
   };
 
   virtual ~Connection() = default;

@@ -17,7 +17,8 @@ enum class MessageType : uint8_t {
   kCheckShares = 3,
   // From the relay: a profile in its stored format.
   kProfile = 4,
-  // From the client: the serial number of its bundle, in 8 bytes.
+  // From the client: the serial number of its bundle, in 8 bytes, and a BundleMark for the part
+  // that it has of a newer one. With a mark the answer is kBundleRest, and without one kBundle.
   kWantBundle = 5,
   // From the relay: a newer signed bundle.
   kBundle = 6,
@@ -39,10 +40,28 @@ enum class MessageType : uint8_t {
   kSeat = 13,
   // From the client, empty: it wants a large seat. The relay answers with kSeat.
   kWantTurn = 14,
+  // The most streams that its sender allows, in 4 bytes. The client says it first, and the relay
+  // answers, and says it again if it changes.
+  kPlaces = 15,
+  // From the relay: a BundleMark, and the rest of a newer signed bundle from there.
+  kBundleRest = 16,
   // From the client: a decoy's name. The relay answers with kShare if it has shares of that.
   kWantShare = 24,
   // From the relay: a cover::ShareKind in 1 byte, and a share in its stored format.
   kShare = 25,
+};
+
+// A place in a signed bundle's text.
+struct BundleMark {
+  static BundleMark read(Reader& in) { return {in.u64(), in.u32()}; }
+  [[nodiscard]] Bytes encode() const { return Writer().u64(digest).u32(offset).take(); }
+  // Where one who has come this far goes on in a text with that digest and size.
+  [[nodiscard]] BundleMark within(uint64_t other, size_t size) const {
+    return {other, digest == other && offset <= size ? offset : 0};
+  }
+
+  uint64_t digest = 0;
+  uint32_t offset = 0;
 };
 
 // Messages arrive once and in order.

@@ -32,7 +32,7 @@ std::optional<Frame> Frame::read(Reader& in) {
   frame.offset = in.varint();
   if (frame.type == Type::kEnd) {
     const auto ending = static_cast<Ending>(in.u8());
-    frame.ending = ending <= Ending::kTunnelLost ? ending : Ending::kReset;
+    frame.ending = ending <= Ending::kNoPort ? ending : Ending::kReset;
   } else if (frame.has_bytes()) {
     frame.length = in.u16();
   }

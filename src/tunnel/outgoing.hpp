@@ -35,11 +35,15 @@ class Outgoing {
 
   // Sends nothing more, since the peer no longer reads. Returns how many bytes that frees.
   size_t abandon() {
-    abandoned_ = true;
+    abandoned_ = sealed_ = true;
     sent_ = written_;
     return acknowledge(0, written_);
   }
 
+  // It has no room for further bytes, ever.
+  void seal() { sealed_ = true; }
+
+  [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] bool abandoned() const { return abandoned_; }
   [[nodiscard]] uint64_t written() const { return written_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
@@ -65,6 +69,7 @@ class Outgoing {
   uint64_t sent_ = 0;
   uint64_t written_ = 0;
   bool abandoned_ = false;
+  bool sealed_ = false;
 };
 
 }  // namespace refract::tunnel

@@ -25,6 +25,11 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
       finished_ || connection.has_finished() || (fin_is_due && connection.insight().finished);
   const bool in_doubt = !answered && (finished_ || tunnel.unacknowledged(id) > 0);
   cut_ |= lost && (in_doubt || !tunnel.received_whole(id) || tunnel.failing(id));
+  // Only when it is news, since the way may come back.
+  if (tunnel.role() == Role::kClient && tunnel.is_stranded(id) &&
+      !std::exchange(knows_of_stranding_, true)) {
+    handle_stranding(parts);
+  }
   count_patience(parts, now);
   if (dismissed_) {
     pass_fin(parts);
@@ -47,7 +52,23 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
     // It has gone, and lost nothing. Said any sooner, that would hurry the reader of its bytes.
     over = connection.broken() && tunnel.has_receipt(id);
   }
+  if (!over && connection.broken() && tunnel.role() == Role::kClient) {
+    tunnel.announce_departure(id);
+  }
   return over ? std::optional(Ending::kReset) : std::nullopt;
+}
+
+// Where the program cannot be seen, its close may wait behind any byte that is unread.
+void StreamEnd::handle_stranding(const Parts& parts) {
+  auto& [tunnel, id, connection, answered] = parts;
+  const Connection::Insight insight = connection.insight();
+  const bool is_done = passed_fin_ && (finished_ || insight.finished);
+  if (!connection.broken() && !is_done &&
+      (insight.unread ? !insight.closed : !finished_ && !connection.readable())) {
+    cut_ = true;
+    tunnel.seal(id);
+    tunnel.withdraw(id);
+  }
 }
 
 // One who is blocked in writing waits all through an outage, and must not wait anew for its error.
@@ -94,15 +115,16 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
 }
 
 // What it has sent so far can go nowhere. Left unread, even a little can keep its window shut.
+// No later byte may follow the gap.
 bool StreamEnd::goes_on_writing(const Parts& parts) {
   auto& [tunnel, id, connection, answered] = parts;
   if (std::exchange(drained_for_, progressed_) != progressed_) {
-    held_when_drained_ = tunnel.unacknowledged(id);
+    tunnel.seal(id);
     if (Bytes room(kSurelyUnblocked); connection.readable()) {
       connection.read(room);
     }
   }
-  return connection.backlog() > 0 || tunnel.unacknowledged(id) > held_when_drained_;
+  return connection.backlog() > 0;
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

@@ -4,6 +4,7 @@
 
 #include "tunnel/connection.hpp"
 #include "tunnel/tunnel.hpp"
+#include "wire/absence.hpp"
 
 namespace refract::tunnel {
 
@@ -18,10 +19,11 @@ namespace refract::tunnel {
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
+// - A stranded stream is cut only if its program is surely there to get the error.
 class StreamEnd {
  public:
   static constexpr Duration kPatience = 30s;
-  static constexpr Duration kLongPatience = 15min;
+  static constexpr Duration kLongPatience = kLongestOutage;
 
   // Call it after moving bytes, on any news of the stream or the connection, and at next_look().
   // `lost` says that the tunnel's other end has been given up. Once this returns an ending, close
@@ -47,6 +49,7 @@ class StreamEnd {
     bool answered;
   };
 
+  void handle_stranding(const Parts& parts);
   void count_patience(const Parts& parts, Instant now);
   void pass_fin(const Parts& parts);
   // Each returns whether the stream is over.
@@ -67,9 +70,9 @@ class StreamEnd {
   uint64_t consumed_at_departure_ = 0;
   // The connection's other side is known to send no more.
   bool finished_ = false;
-  // The `progressed_` since which its bytes were last dropped, and those in the tunnel then.
+  // The `progressed_` since which its bytes were last dropped.
   Instant drained_for_ = kNever;
-  size_t held_when_drained_ = 0;
+  bool knows_of_stranding_ = false;
   bool passed_fin_ = false;
   bool complete_ = false;
   // What had been taken from the tunnel, not been delivered, and not been read, at `progressed_`.

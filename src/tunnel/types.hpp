@@ -32,6 +32,10 @@ enum class Ending : uint8_t {
   kForbidden = 5,
   kOverLimit = 6,
   kTunnelLost = 7,
+  // The relay cannot look names up, and expects no other to do better.
+  kNoResolver = 8,
+  // It has no port left toward that destination. Another relay may have one.
+  kNoPort = 9,
 };
 
 struct Destination {
@@ -67,12 +71,10 @@ constexpr size_t max_message(Role receiver) { return receiver == Role::kRelay ? 
 // One end's bounds. Each stream has a small allowance of its own, so that a stuck one cannot starve
 // the rest, and all share the two budgets beyond it.
 struct Limits {
+  // The default is what each end assumes of the other, until it is told.
   size_t streams = 512;
   size_t send_budget = 16 << 20;
   size_t receive_budget = 8 << 20;
 };
-
-// While a tunnel has more streams than this, uploads that both ends have left lying give way.
-constexpr size_t uncrowded(size_t places) { return places * 3 / 4; }
 
 }  // namespace refract::tunnel

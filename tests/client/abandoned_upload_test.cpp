@@ -1,7 +1,6 @@
-// Uploads to a server that hangs, which their programs have given up.
+// Uploads whose programs have gone.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -25,12 +24,10 @@ struct FinishedConnection final : tunnel::Connection {
 class AbandonedUploads : public ClientTest {
  protected:
   void SetUp() override {
-    world_.connects_at_once = false;
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
-      if (event.kind == tunnel::Event::Kind::kOpened) {
-        tunnel->stream_count() > relays_limit_ ? tunnel->close(event.stream, Ending::kOverLimit)
-                                               : tunnel->confirm(event.stream);
-      }
+      relay_ = tunnel;
+      delivered_ += as_text(drain(*tunnel, event.stream));
+      ending_ = tunnel->ending(event.stream);
     };
     world_.application = [this, others = world_.application](const Event& event) {
       uploads_.contains(event.stream) ? advance(event.stream) : others(event);
@@ -38,7 +35,7 @@ class AbandonedUploads : public ClientTest {
   }
 
   void advance(StreamId id) {
-    auto& [connection, end] = uploads_.at(id);
+    auto& [connection, end] = uploads_[id];
     if (const auto ending = client_.advance(id, end, connection, world_.now())) {
       EXPECT_EQ(ending, Ending::kReset);
       client_.close(id, *ending, world_.now());
@@ -46,66 +43,80 @@ class AbandonedUploads : public ClientTest {
     }
   }
 
-  std::vector<StreamId> upload(size_t count, bool give_up) {
-    std::vector<StreamId> ids(count);
-    std::ranges::generate(ids, [&] { return client_.open({"hung.example", 443}, world_.now()); });
-    world_.run(10s);
-    for (const StreamId id : ids) {
-      client_.write(id, Bytes(100), world_.now());
-      uploads_[id].first.has_gone = give_up;
+  // Its kernel shows only a minute later that it was no half-close.
+  void close(StreamId id) {
+    advance(id);
+    world_.agenda.at(world_.now() + 70s, [this, id] {
+      uploads_.at(id).first.has_gone = true;
       advance(id);
-    }
-    return ids;
+    });
   }
 
-  [[nodiscard]] ptrdiff_t left_of(const std::vector<StreamId>& ids) const {
-    return std::ranges::count_if(ids, [&](StreamId id) { return uploads_.contains(id); });
+  void order_in_an_outage(Duration outage, Duration waits, std::string_view goodbye = "") {
+    const StreamId id = open();
+    delivered_.clear();
+    world_.lose_network(outage, false);
+    client_.write(id, as_bytes("order"), world_.now());
+    world_.run(waits);
+    client_.write(id, as_bytes(goodbye), world_.now());
+    close(id);
+    world_.run(outage + 30s);
   }
 
-  size_t relays_limit_ = SIZE_MAX;
+  std::shared_ptr<tunnel::Tunnel> relay_;
+  std::optional<Ending> ending_;
   std::map<StreamId, std::pair<FinishedConnection, tunnel::StreamEnd>> uploads_;
 };
 
-TEST_F(AbandonedUploads, TheOldestGiveWayInAFullTunnel) {
-  const auto awaited = upload(100, false);
-  const auto older = upload(200, true);
+TEST_F(AbandonedUploads, TheRelayIsToldThatTheProgramHasGone) {
+  close(open());
   world_.run(1min);
-  EXPECT_EQ(left_of(older), 200);
-  const auto newer = upload(212, true);
-  world_.run(1min);
-  EXPECT_TRUE(programs_[open()].ready);
-  EXPECT_EQ(left_of(awaited) + left_of(newer), 312);
-  EXPECT_EQ(uploads_.size() + 1, tunnel::uncrowded(Session::kLimits.streams));
+  EXPECT_FALSE(relay_->program_has_gone(1));
+  world_.run(20s);
+  EXPECT_TRUE(relay_->program_has_gone(1));
 }
 
-TEST_F(AbandonedUploads, NoneGivesWayToARefusedAssociation) {
-  relays_limit_ = 16;
-  upload(16, true);
-  world_.run(1min);
-  const StreamId id = client_.open(tunnel::Destination::association(), world_.now());
-  world_.run(15s);
-  EXPECT_EQ(programs_[id].ending, Ending::kOverLimit);
-  EXPECT_EQ(uploads_.size(), 16);
+TEST_F(AbandonedUploads, NoneGivesWayToARefusal) {
+  for (int count = 0; count < 16; ++count) {
+    const StreamId id = open();
+    client_.write(id, Bytes(100), world_.now());
+    close(id);
+  }
+  world_.run(2min);
+  world_.connects_at_once = false;
+  for (const Ending refusal : {Ending::kOverLimit, Ending::kNoResolver, Ending::kNoPort}) {
+    world_.destination = [=](const auto& tunnel, const tunnel::Event& event) {
+      if (event.kind == tunnel::Event::Kind::kOpened) {
+        tunnel->close(event.stream, refusal);
+      }
+    };
+    const StreamId association = client_.open(tunnel::Destination::association(), world_.now());
+    EXPECT_EQ(programs_[open()].ending, refusal);
+    world_.run(15s);
+    EXPECT_EQ(programs_[association].ending, refusal);
+    EXPECT_EQ(uploads_.size(), 16);
+  }
 }
 
-TEST_F(AbandonedUploads, NoneGivesWayToARelaysPassingLackOfPorts) {
-  upload(16, true);
-  world_.run(1min);
-  relays_limit_ = 0;
-  EXPECT_EQ(programs_[open()].ending, Ending::kOverLimit);
-  relays_limit_ = SIZE_MAX;
-  world_.run(5s);
-  KNOWN_BUG(1221, { EXPECT_EQ(uploads_.size(), 16); });
+TEST_F(AbandonedUploads, ARequestThatWasGivenUpInALongOutageNeverArrives) {
+  for (const char* goodbye : {"", "close_notify"}) {
+    order_in_an_outage(3min, 5s, goodbye);
+    EXPECT_EQ(delivered_, "");
+    EXPECT_EQ(ending_, Ending::kReset);
+    EXPECT_TRUE(uploads_.empty() && relay_->settled());
+  }
 }
 
-TEST_F(AbandonedUploads, SoTheyDoAtALowerLimitOfTheRelays) {
-  relays_limit_ = 16;
-  upload(16, true);
-  world_.run(1min);
-  EXPECT_EQ(programs_[open()].ending, Ending::kOverLimit);
-  world_.run(5s);
-  EXPECT_TRUE(programs_[open()].ready);
-  EXPECT_EQ(uploads_.size(), 12);
+TEST_F(AbandonedUploads, ItDoesAfterAnOutageThatPlainTcpWouldOutlast) {
+  order_in_an_outage(85s, 5s);
+  EXPECT_EQ(delivered_, "order");
+  EXPECT_EQ(ending_, Ending::kFinished);
+}
+
+TEST_F(AbandonedUploads, OneThatWantedNoAnswerArrivesAfterAnyOutage) {
+  order_in_an_outage(14min, 0s);
+  EXPECT_EQ(delivered_, "order");
+  EXPECT_EQ(ending_, Ending::kFinished);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -65,7 +64,7 @@ TEST_F(ClientTest, DeliversWhatAProgramWroteBeforeItClosed) {
 }
 
 TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
-  std::vector<StreamId> ids(600);
+  std::vector<StreamId> ids(Session::kMostStreams + 88);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   world_.run(kLongestStall - 10s);
   EXPECT_FALSE(programs_[ids.back()].ready);
@@ -77,7 +76,7 @@ TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
 }
 
 TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
-  for (size_t count = 0; count < Session::kLimits.streams; ++count) {
+  for (size_t count = 0; count < Session::kMostStreams; ++count) {
     client_.open({"blocked.example", 443}, world_.now());
   }
   const StreamId id = client_.open({"blocked.example", 443}, world_.now());
@@ -86,14 +85,14 @@ TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
 }
 
 TEST_F(ClientTest, TheWaitForRoomEndsInAMinuteThoughTheLineMoves) {
-  std::vector<StreamId> ids(Session::kLimits.streams + 20);
+  std::vector<StreamId> ids(Session::kMostStreams + 20);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   for (const StreamId id : std::span(ids).first(6)) {
     world_.run(10s);
     client_.close(id, Ending::kReset, world_.now());
   }
-  EXPECT_TRUE(programs_[ids[Session::kLimits.streams + 3]].ready);
-  KNOWN_BUG(1104, { EXPECT_TRUE(programs_[ids.back()].ready || programs_[ids.back()].ending); });
+  EXPECT_TRUE(programs_[ids[Session::kMostStreams + 3]].ready);
+  EXPECT_TRUE(programs_[ids.back()].ready || programs_[ids.back()].ending);
 }
 
 TEST_F(ClientTest, KeepsATunnelWhoseRelayHasNoRoomYetForAClosedStream) {

@@ -131,53 +131,101 @@ TEST_F(ClientTest, ARelayThatWasTakenForDeadStillGetsToDeliverWhatItHadAcknowled
   EXPECT_TRUE(relay->settled());
 }
 
-struct NoLightDecoy : ClientTest {
+struct LongSilence : ClientTest {
+  explicit LongSilence(std::vector<Site> listed) : ClientTest({}, std::move(listed)) {}
+
+  Duration longest_wait_of_a_chat() {
+    const StreamId id = open();
+    Duration longest{};
+    for (Duration span = 100s; span < 120s; span += 1s) {
+      route_all(Route::kUntapped);
+      world_.lose_network(0s, false);
+      world_.run(span);
+      route_all(Route::kTapped);
+      const Instant back = world_.now();
+      EXPECT_TRUE(echoes(id, "there?", 1min));
+      longest = std::max(longest, world_.now() - back);
+    }
+    return longest;
+  }
+
+  Duration longest_wait_for_news_of_a_death() {
+    Duration longest{};
+    for (Duration span = 75s; span < 95s; span += 1s) {
+      const StreamId id = open();
+      EXPECT_TRUE(programs_[id].ready);
+      // While it hangs, its flows stay plain.
+      route_all(Route::kUntapped);
+      world_.kill_relay();
+      world_.run(span);
+      route_all(Route::kTapped);
+      const Instant died = world_.now();
+      EXPECT_TRUE(world_.run(1min, [&] { return programs_[id].ending.has_value(); }));
+      longest = std::max(longest, world_.now() - died);
+    }
+    return longest;
+  }
+};
+
+struct NoLightDecoy : LongSilence {
   NoLightDecoy()
-      : ClientTest({}, {site({.host = "files.example"}),
-                        site({.host = "news.example", .download = 150'000})}) {}
+      : LongSilence({site({.host = "files.example"}),
+                     site({.host = "news.example", .download = 150'000})}) {}
 };
 
 TEST_F(NoLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {
-  const StreamId id = open();
-  Duration longest{};
-  for (Duration span = 100s; span < 110s; span += 1s) {
-    route_all(Route::kUntapped);
-    world_.lose_network(0s, false);
-    world_.run(span);
-    route_all(Route::kTapped);
-    const Instant back = world_.now();
-    ASSERT_TRUE(echoes(id, "there?", 1min));
-    longest = std::max(longest, world_.now() - back);
-  }
+  const Duration longest = longest_wait_of_a_chat();
   KNOWN_BUG(1101, { EXPECT_LE(longest / 1ms, 5000); });
 }
 
 TEST_F(NoLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
-  Duration longest{};
-  for (Duration span = 75s; span < 85s; span += 2s) {
-    const StreamId id = open();
-    ASSERT_TRUE(programs_[id].ready);
-    // While it hangs, its flows stay plain.
-    route_all(Route::kUntapped);
-    world_.kill_relay();
-    world_.run(span);
-    route_all(Route::kTapped);
-    const Instant died = world_.now();
-    ASSERT_TRUE(world_.run(1min, [&] { return programs_[id].ending.has_value(); }));
-    longest = std::max(longest, world_.now() - died);
-  }
+  const Duration longest = longest_wait_for_news_of_a_death();
   KNOWN_BUG(1229, { EXPECT_LE(longest / 1ms, 5000); });
+}
+
+struct OneLightDecoy : LongSilence {
+  OneLightDecoy()
+      : LongSilence({site({.host = "files.example"}), site({.host = "maps.example"}),
+                     site({.host = "shop.example"}),
+                     site({.host = "news.example", .download = 150'000}),
+                     site({.host = "app.example", .download = 30'000})}) {}
+};
+
+TEST_F(OneLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {
+  EXPECT_LE(longest_wait_of_a_chat() / 1ms, 5000);
+}
+
+TEST_F(OneLightDecoy, TheDeathOfARelayThatHadHungShowsWithinFiveSeconds) {
+  EXPECT_LE(longest_wait_for_news_of_a_death() / 1ms, 5000);
 }
 
 TEST_F(ClientTest, ARelayThatWasTakenForDeadIsToldSoWhenItReturns) {
   std::shared_ptr<tunnel::Tunnel> relay;
   world_.destination = [&](const auto& tunnel, const auto& /*event*/) { relay = tunnel; };
+  for (const Duration cut : {8s, 70s, 300s, 800s}) {
+    const StreamId id = open();
+    const Instant back = world_.now() + cut;
+    world_.pause_relay(cut);
+    ASSERT_TRUE(world_.run(8s, [&] { return programs_[id].ending.has_value(); }));
+    client_.close(id, Ending::kReset, world_.now());
+    EXPECT_TRUE(world_.run(back + 1min - world_.now(), [&] { return relay->peer_has_left(); }))
+        << cut / 1s;
+    world_.run(1min);
+    const size_t visits = flows();
+    world_.run(10min);
+    EXPECT_EQ(flows(), visits);
+  }
+}
+
+TEST_F(ClientTest, ARelayThatHasDiedDrawsFewFarewells) {
   const StreamId id = open();
-  world_.pause_relay(8s);
+  world_.kill_relay();
   ASSERT_TRUE(world_.run(8s, [&] { return programs_[id].ending.has_value(); }));
   client_.close(id, Ending::kReset, world_.now());
   world_.run(1min);
-  KNOWN_BUG(1220, { EXPECT_TRUE(relay->peer_has_left() || relay->settled()); });
+  const size_t visits = flows();
+  world_.run(2h);
+  EXPECT_LE(flows() - visits, 35);
 }
 
 TEST_F(ClientTest, AStreamOutlivesARelayThatWasOnlyCutOff) {

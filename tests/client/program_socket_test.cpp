@@ -47,6 +47,9 @@ TEST_F(ProgramSocketTest, SeesAFinThatWaitsBehindItsProgramsBytes) {
   ours.refresh();
   EXPECT_FALSE(ours.has_finished());
   EXPECT_TRUE(ours.insight().finished);
+  EXPECT_FALSE(ours.insight().closed);
+  program.close();
+  EXPECT_TRUE(ours.insight().closed);
 }
 
 TEST_F(ProgramSocketTest, SeesAProgramThatIsBoundToTheLoopbackDevice) {

@@ -2,7 +2,6 @@
 
 #include "client/echo_client.hpp"
 #include "io/survey/authority.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -57,7 +56,7 @@ TEST_F(RefreshTest, OneWhoseRootsProveNoDecoyIsRefused) {
 }
 
 TEST(Refresh, ReachesAUserWithShortSessionsOnASlowLink) {
-  const auto arrives = [](double bits_per_second) {
+  const auto arrives = [](double bits_per_second, bool restarts = false) {
     World world({site({.download = 30'000, .calls = 1})});
     world.run(4min);
     config::Bundle next = world.bundle;
@@ -75,11 +74,48 @@ TEST(Refresh, ReachesAUserWithShortSessionsOnASlowLink) {
       world.run(5s);
       world.client().close(id, Ending::kReset, world.now());
       world.run(4min);
+      if (restarts) {
+        world.restart_client();
+      }
     }
     return !world.refreshed.empty();
   };
   ASSERT_TRUE(arrives(10e6));
-  KNOWN_BUG(1022, { EXPECT_TRUE(arrives(128e3)); });
+  EXPECT_TRUE(arrives(128e3));
+  EXPECT_TRUE(arrives(128e3, true));
+}
+
+TEST(Refresh, ComesWholeIfThePartThatWasKeptIsDamaged) {
+  World world(sites());
+  world.run(2s);
+  config::Bundle next = world.bundle;
+  ++next.serial;
+  const std::string text = sign_bundle(next, world.publisher);
+  world.destination = [&](const auto& tunnel, const tunnel::Event&) {
+    const tunnel::BundleMark start{config::listings_digest(as_bytes(text))};
+    tunnel->write(tunnel::kControlStream,
+                  Writer()
+                      .u8(static_cast<uint8_t>(tunnel::MessageType::kBundleRest))
+                      .u24(1 << 20)
+                      .bytes(start.encode())
+                      .bytes(Bytes(50))
+                      .view());
+  };
+  const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+  ASSERT_TRUE(world.run(10s, [&] { return world.client().writable(id) > 0; }));
+  world.run(5s);
+  world.lose_network(0s, false);
+  world.newest_bundle = text;
+  world.restart_client();
+  EXPECT_TRUE(world.run(1min, [&] { return !world.refreshed.empty(); }));
+  EXPECT_EQ(world.bundle_refusals.size(), 1);
+}
+
+TEST_F(RefreshTest, ComesFromARelayThatKnowsNoOffsets) {
+  ++next_.serial;
+  world_.newest_bundle = sign_bundle(next_, world_.publisher);
+  world_.relays_places.reset();
+  EXPECT_TRUE(world_.run(1min, [&] { return !world_.refreshed.empty(); }));
 }
 
 TEST_F(RefreshTest, TakesNoUsersOnlyAddressFamilyAway) {

@@ -1,7 +1,6 @@
 // What a user gets where the decoys that work have too little room.
 
 #include "client/echo_client.hpp"
-#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -228,7 +227,7 @@ TEST(ScarceRoom, ALargeBundleIsNotLateForAUserWhoAsksSeldom) {
   ASSERT_TRUE(AwaitsABundle(30'000).is_served(4s, 11min));
   for (const Duration pause : {60s, 200s}) {
     const bool served = AwaitsABundle(30'000).is_served(pause, 11min);
-    KNOWN_BUG(333, { EXPECT_TRUE(served) << pause / 1s; });
+    EXPECT_TRUE(served) << pause / 1s;
   }
 }
 
@@ -244,8 +243,7 @@ TEST(ScarceRoom, ABundleDrawsNoVisitsWhileNobodyAsks) {
 }
 
 TEST(ScarceRoom, AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries) {
-  const bool served = AwaitsABundle(400'000).is_served(200s, 25min);
-  KNOWN_BUG(333, { EXPECT_TRUE(served); });
+  EXPECT_TRUE(AwaitsABundle(400'000).is_served(200s, 25min));
 }
 
 TEST_F(OnlyUploadsWork, AnotherNetworkGetsItsChanceAtOnce) {

@@ -34,6 +34,13 @@ struct AbsenceTest : SessionTest {
     return peer;
   }
 
+  FakeEgress::Peer& abandon_an_upload() {
+    FakeEgress::Peer& peer = upload_to_a_hung_server();
+    client->announce_departure(id);
+    exchange();
+    return peer;
+  }
+
   void read_on(FakeEgress::Peer& peer, size_t bytes = SIZE_MAX) {
     ASSERT_NE(peer.listener, nullptr);
     peer.room = bytes;
@@ -174,6 +181,43 @@ TEST_F(AbsenceTest, ResetUploadsToAHungServerLeaveAQuarterOfTheirTunnelFree) {
   EXPECT_EQ(client->stream_count(), 12);
   read_on(awaited);
   EXPECT_EQ(awaited.received, upload);
+}
+
+TEST_F(AbsenceTest, TheOldestAbandonedUploadsGiveWayAtEitherEndsLimit) {
+  const FakeEgress::Peer& awaited = upload_to_a_hung_server();
+  FakeEgress::Peer& slow = abandon_an_upload();
+  for (int count = 2; count < 20; ++count) {
+    abandon_an_upload();
+  }
+  const auto resets_in_a_minute = [&] {
+    for (int sip = 0; sip < 6; ++sip, go_on(10s)) {
+      read_on(slow, 10);
+    }
+    return resets();
+  };
+  EXPECT_EQ(resets_in_a_minute(), 0);
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(20).view());
+  EXPECT_EQ(resets_in_a_minute(), 5);
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  EXPECT_EQ(resets_in_a_minute(), 8);
+  EXPECT_FALSE(awaited.got_reset() || slow.got_reset());
+  EXPECT_TRUE(std::all_of(egress.peers.begin() + 2, egress.peers.begin() + 10,
+                          [](const auto& peer) { return peer.got_reset() && !peer.got_fin; }));
+}
+
+TEST_F(AbsenceTest, SoTheyDoWhenTheShardWouldRefuseStreamsThoughTheirUserAsksForNone) {
+  for (int count = 0; count < 20; ++count) {
+    abandon_an_upload();
+  }
+  context.admission.set_descriptors(24);
+  go_on(1min);
+  EXPECT_EQ(resets(), 0);
+  context.admission.set_descriptors(20);
+  go_on(5s);
+  EXPECT_GT(resets(), 0);
+  EXPECT_LE(resets(), 4);
 }
 
 }  // namespace

@@ -89,6 +89,40 @@ TEST_F(MessengerTest, AUserWhoOnlyChatsGetsATurnForTheBundleAtItsHourlyRequest) 
   EXPECT_THAT(heard(), ElementsAre("in line", "turn", "bundle"));
 }
 
+TEST_F(MessengerTest, ABundleGoesOnFromAMarkOnlyIfThatIsInIt) {
+  publish(2);
+  const uint64_t digest = context.settings->bundle_digest();
+  using Case = std::pair<tunnel::BundleMark, size_t>;
+  for (const auto& [mark, offset] :
+       {Case{{digest, 1000}, 1000}, {{digest + 2, 1000}, 0}, {{digest, UINT32_MAX}, 0}}) {
+    client->send_message(MessageType::kWantBundle, Writer().u64(1).bytes(mark.encode()).view());
+    std::optional<tunnel::Message> answer;
+    for (int round = 0; round < 100 && !(answer = client->poll_message()); ++round) {
+      exchange(1);
+    }
+    ASSERT_EQ(answer.value().type, MessageType::kBundleRest);
+    Reader in(answer->body);
+    EXPECT_EQ(in.u64(), digest);
+    EXPECT_EQ(in.u32(), offset);
+    EXPECT_TRUE(as_text(in.rest()) == context.settings->bundle().substr(offset));
+  }
+}
+
+TEST_F(MessengerTest, AClientThatNamesItsLimitHearsTheRelaysAndEachChange) {
+  const auto places = [](uint32_t count) {
+    return tunnel::Message{MessageType::kPlaces, Writer().u32(count).take()};
+  };
+  client->send_message(MessageType::kPlaces, places(100).body);
+  exchange();
+  EXPECT_EQ(client->poll_message(), places(2560));
+  config::Fleet fleet = small_fleet();
+  fleet.limits.streams_per_tunnel = 16;
+  context.settings = settings_of(fleet);
+  connect();
+  EXPECT_EQ(client->poll_message(), places(16));
+  EXPECT_EQ(client->poll_message(), std::nullopt);
+}
+
 TEST_F(MessengerTest, ANewBundlePostponesNoTunnelsDeadline) {
   for (uint64_t other = 2; other < 5000; ++other) {
     context.sessions.add(std::make_shared<Session>(context, other, secret, now, Place::kNone));

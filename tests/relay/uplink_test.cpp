@@ -103,9 +103,50 @@ TEST_F(BlockedUpload, WhatTheClientStillHoldsArrivesAfterALongOutage) {
   EXPECT_TRUE(peer.got_fin);
 }
 
-TEST_F(BlockedUpload, AProgramThatStillWaitsHearsOfTheOutageWithinAMinute) {
+TEST_F(BlockedUpload, ItsClientHearsOfTheOutageWithinAMinute) {
   run_for(1min);
-  KNOWN_BUG(1108, { EXPECT_EQ(client->ending(id), Ending::kTunnelLost); });
+  EXPECT_TRUE(client->is_stranded(id));
+}
+
+TEST_F(BlockedUpload, OnceItIsWithdrawnJustWhatWasAcknowledgedArrives) {
+  run_for(1min);
+  const size_t acknowledged = upload.size() - client->unacknowledged(id);
+  ASSERT_LT(acknowledged, upload.size());
+  client->withdraw(id);
+  client->close(id, Ending::kReset);
+  run_for(3min);
+  EXPECT_TRUE(client->settled());
+  peer.unread = noise(100'000);
+  run_for(1min);
+  ASSERT_TRUE(peer.unread.empty()) << "it may read only once it has written";
+  peer.room = SIZE_MAX;
+  run_for(2s);
+  upload.resize(acknowledged);
+  EXPECT_TRUE(peer.received == upload);
+  EXPECT_TRUE(peer.got_reset() && !peer.got_fin);
+}
+
+TEST_F(UplinkTest, ASlowUploadIsLeftToAClientThatCanDecide) {
+  client->send_message(tunnel::MessageType::kPlaces, Writer().u32(512).view());
+  const FakeEgress::Peer& peer = connect();
+  for (int second = 0; second < 100; ++second, run_for(1s)) {
+    client->write(id, Bytes(10));
+  }
+  EXPECT_TRUE(client->is_stranded(id));
+  EXPECT_EQ(peer.received.size(), 1000);
+}
+
+TEST_F(UplinkTest, OnlyALackOfPortsSendsAStreamElsewhere) {
+  decoys_answer = true;
+  egress.unstartable = address("198.18.0.1");
+  const auto refusal = [&] {
+    id = client->open({"198.18.0.1", 443}).value();
+    run_for(2s);
+    return client->ending(id);
+  };
+  EXPECT_EQ(refusal(), Ending::kOverLimit) << "there is no route";
+  egress.source = address("198.18.9.9");
+  EXPECT_EQ(refusal(), Ending::kNoPort);
 }
 
 TEST_F(UplinkTest, ASlowReaderGetsWhatHasArrivedAndExcusesNothing) {
@@ -221,7 +262,7 @@ TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {
   std::destroy_at(&far);
   std::construct_at(&far, Role::kRelay, secret)->attach(session->tunnel());
   offset = 0;
-  EXPECT_EQ(ask_for_a_name(), Ending::kOverLimit);
+  EXPECT_EQ(ask_for_a_name(), Ending::kNoResolver);
   connect();
   exchange();
   EXPECT_TRUE(was_confirmed());

@@ -469,5 +469,81 @@ TEST_P(StreamEndTest, ALostTunnelsErrorFollowsItsBytes) {
   EXPECT_EQ(reader_.ending, Ending::kReset);
 }
 
+TEST_P(StreamEndTest, NoByteFollowsThoseThatWereDroppedAfterACut) {
+  from_.unread = to_.unread = kMuch;
+  from_.appetite = to_.appetite = 0;
+  run(10s);
+  const size_t before_the_gap = kMuch - std::exchange(from_.unread, 1000);
+  sender_.rule.cut();
+  run(StreamEnd::kPatience + 1s);
+  ASSERT_EQ(from_.unread, 0);
+  to_.appetite = kMuch;
+  run(10s);
+  from_.unread = 500;
+  run(10s);
+  EXPECT_EQ(to_.got, before_the_gap);
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+// The relay has lost its way out during an upload.
+class Stranded : public StreamEndTest {
+ protected:
+  void strand(size_t upload, const Connection::Insight& program) {
+    from_.unread = upload;
+    from_.inside = program;
+    to_.appetite = 0;
+    run(10s);
+    pair_.relay->announce_stranding(1);
+    run(1s);
+  }
+
+  void expect_whole_when_the_way_is_back() {
+    from_.sent_fin = true;
+    to_.appetite = kMuch;
+    run(20s);
+    EXPECT_EQ(to_.got, kMuch);
+    EXPECT_TRUE(to_.got_fin);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Upward, Stranded, testing::Values(Role::kClient));
+
+TEST_P(Stranded, AProgramThatIsBlockedGetsItsError) {
+  strand(kMuch, {.unread = 0});
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+TEST_P(Stranded, SoDoesOneThatHasHalfClosed) {
+  strand(kMuch, {.unread = 0, .finished = true});
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+TEST_P(Stranded, SoDoesOneElsewhereThatHasBeenReadToTheLast) {
+  strand(100, {});
+  EXPECT_EQ(sender_.ending, Ending::kReset);
+}
+
+TEST_P(Stranded, SoDoesOneElsewhereThatIsBlocked) {
+  strand(kMuch, {});
+  KNOWN_BUG(1108, { EXPECT_EQ(sender_.ending, Ending::kReset); });
+}
+
+TEST_P(Stranded, OneThatHasClosedLosesNothing) {
+  strand(kMuch, {.unread = 0, .finished = true, .closed = true});
+  expect_whole_when_the_way_is_back();
+}
+
+TEST_P(Stranded, NorDoesOneThatHasSeenTheEndAndSoReadsNoMore) {
+  to_.sent_fin = true;
+  run(1s);
+  strand(kMuch, {.unread = 0, .finished = true});
+  expect_whole_when_the_way_is_back();
+}
+
+TEST_P(Stranded, NorDoesOneElsewhereWhoseCloseWaitsBehindItsBytes) {
+  strand(kMuch, {});
+  expect_whole_when_the_way_is_back();
+}
+
 }  // namespace
 }  // namespace refract::tunnel

@@ -120,10 +120,12 @@ class Service : private client::Host {
         spending_(state.read(Note::kSpent), settings.daily_cap),
         through_device_(settings.tun ? std::min(kMostThroughDevice, descriptors_for_programs() / 3)
                                      : 0),
-        core_(bundle,
-              {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former,
-               tunnel::Limits{}.streams + through_device_},
-              *this, random_, now()),
+        core_(
+            bundle,
+            {settings.scheduler, to_bytes(as_bytes(state.read(Note::kDecoys))), former,
+             std::min(client::Session::kMostStreams, descriptors_for_programs() - through_device_),
+             to_bytes(as_bytes(state.read(Note::kBundlePart)))},
+            *this, random_, now()),
         loop_(io_, core_, settings.direct, *descriptors_) {
     for (const int signal : os::stop_signals()) {
       signals_.add(signal);
@@ -219,6 +221,11 @@ class Service : private client::Host {
     if (auto learned = core_.poll_learned()) {
       saver_.save("decoys", [this, learned = std::move(*learned)] {
         state_.save(Note::kDecoys, as_text(learned));
+      });
+    }
+    if (auto part = core_.poll_bundle_part()) {
+      saver_.save("bundle part", [this, part = std::move(*part)] {
+        state_.save(Note::kBundlePart, as_text(part));
       });
     }
     spending_.update(local_date(), core_.spent());

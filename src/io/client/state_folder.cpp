@@ -20,7 +20,8 @@ constexpr const char* kEarlier = "earlier";
 constexpr const char* kProfiles = "profiles";
 
 const char* name_of(StateFolder::Note note) {
-  return note == StateFolder::Note::kDecoys ? "decoys" : "spent";
+  constexpr std::array kNames{"decoys", "spent", "bundle-part"};
+  return kNames.at(static_cast<size_t>(note));
 }
 
 // Where a note goes while its own file cannot be replaced, as when another program holds it open.
@@ -112,9 +113,10 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
     }
   } else {
     // Its sites are those of a publisher whom the user may have found false.
-    const Path decoys = path_ / name_of(Note::kDecoys);
-    std::filesystem::remove(decoys);
-    std::filesystem::remove(spare_of(decoys));
+    for (const Note note : {Note::kDecoys, Note::kBundlePart}) {
+      std::filesystem::remove(path_ / name_of(note));
+      std::filesystem::remove(spare_of(path_ / name_of(note)));
+    }
   }
   // The user's own copy stays as it was when a refresh arrives, and must go on working.
   auto choices = with_refreshes(path_, offered);

@@ -44,7 +44,7 @@ class StateFolder {
   static std::string read_or_do_without(const Path& path);
 
   // What can be lost at little cost. Each is empty until it has been saved.
-  enum class Note : uint8_t { kDecoys, kSpent };
+  enum class Note : uint8_t { kDecoys, kSpent, kBundlePart };
   [[nodiscard]] std::string read(Note note) const;
   void save(Note note, std::string_view content) const;
   // The file that says how far the device has counted out its addresses.

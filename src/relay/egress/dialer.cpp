@@ -117,6 +117,8 @@ void Dialer::try_next(Instant now) {
       attempts_.push_back(std::move(socket));
       last_started_ = now;
       started = true;
+    } else if (egress_.can_probe(untried_.back()) && egress_.source_for(untried_.back())) {
+      lacked_port_ = true;
     }
     failure_ = failure_.value_or(started ? State::kUnreachable : State::kOwnFailure);
   }

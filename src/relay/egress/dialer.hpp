@@ -41,6 +41,8 @@ class Dialer final : private Lookup::Listener, private Timed {
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
 
   [[nodiscard]] State state() const { return state_; }
+  // An attempt could not start, though it had a route and a descriptor.
+  [[nodiscard]] bool lacked_port() const { return lacked_port_; }
   [[nodiscard]] Instant began() const { return began_; }
   // A hash of the host.
   [[nodiscard]] size_t destination() const { return destination_; }
@@ -64,6 +66,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   SpareSockets::Claim& claim_;
   Socket::Listener& listener_;
   State state_ = State::kDialing;
+  bool lacked_port_ = false;
   uint16_t port_ = 0;
   size_t destination_ = 0;
   Instant began_;

@@ -17,6 +17,14 @@ void Messenger::tell_seat() {
   }
 }
 
+void Messenger::tell_places() {
+  const uint32_t places = context_.settings->fleet().limits.streams_per_tunnel;
+  if (clients_places_ && told_places_ != places &&
+      tunnel_.send_message(MessageType::kPlaces, Writer().u32(places).view())) {
+    told_places_ = places;
+  }
+}
+
 void Messenger::answer(const tunnel::Message& message, Instant now) {
   const std::shared_ptr<const Settings>& settings = context_.settings;
   Reader request(message.body);
@@ -39,11 +47,18 @@ void Messenger::answer(const tunnel::Message& message, Instant now) {
     }
   } else if (message.type == MessageType::kWantBundle) {
     bundle_serial_ = request.u64();
+    if (!request.empty()) {
+      bundle_mark_ = tunnel::BundleMark::read(request);
+    }
     offer_bundle();
     // A user who only chats would never have a turn. Such requests are spread over the hour.
-    if (std::ranges::count(owed_, MessageType::kBundle, &Owed::type) > 0) {
+    if (std::ranges::count(owed_, bundle_mark_ ? MessageType::kBundleRest : MessageType::kBundle,
+                           &Owed::type) > 0) {
       context_.seats.ask(holder_, now);
     }
+  } else if (message.type == MessageType::kPlaces) {
+    clients_places_ = request.u32();
+    tell_places();
   } else if (message.type == MessageType::kWantTurn) {
     context_.seats.ask(holder_, now);
     told_seat_.reset();
@@ -84,9 +99,16 @@ void Messenger::deal_share(const Catalogue::Decoy* decoy) {
 
 void Messenger::offer_bundle() {
   const std::shared_ptr<const Settings>& settings = context_.settings;
-  if (bundle_serial_ < settings->bundle_serial()) {
-    bundle_serial_ = settings->bundle_serial();
-    owe({MessageType::kBundle, as_bytes(settings->bundle()), settings});
+  if (bundle_serial_ >= settings->bundle_serial()) {
+    return;
+  }
+  bundle_serial_ = settings->bundle_serial();
+  const ByteView text = as_bytes(settings->bundle());
+  if (bundle_mark_) {
+    const tunnel::BundleMark from = bundle_mark_->within(settings->bundle_digest(), text.size());
+    owe({MessageType::kBundleRest, text.subspan(from.offset), settings, from.encode()});
+  } else {
+    owe({MessageType::kBundle, text, settings});
   }
 }
 
@@ -110,12 +132,13 @@ void Messenger::owe(Owed message) {
 // Profiles together are more than the tunnel buffers, so each message waits for room.
 void Messenger::send_owed() {
   tell_seat();
+  tell_places();
   const bool takes_bulk =
       told_seat_ == holder_.seat_size() && told_seat_ < tunnel::Seat::Size::kSmall;
   for (auto next = owed_.begin(); next != owed_.end();) {
     if (!takes_bulk && next->body.size() >= tunnel::Seat::kBulk) {
       ++next;
-    } else if (tunnel_.send_message(next->type, next->body)) {
+    } else if (tunnel_.send_message(next->type, next->body, next->preface)) {
       next = owed_.erase(next);
     } else {
       return;

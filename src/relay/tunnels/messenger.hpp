@@ -24,6 +24,8 @@ class Messenger {
   // If the client lacks the newest.
   void offer_bundle();
 
+  // The most streams that the client opens. One of 0.5.0 does not say, and knows no newer notice.
+  [[nodiscard]] std::optional<size_t> clients_places() const { return clients_places_; }
   [[nodiscard]] bool owes_any() const { return !owed_.empty(); }
   void send_owed();
 
@@ -32,8 +34,11 @@ class Messenger {
     tunnel::MessageType type;
     ByteView body;
     std::shared_ptr<const void> keeps_body;
+    // It goes before the body.
+    Bytes preface;
   };
 
+  void tell_places();
   void check_shares(Reader& request);
   void deal_share(const Catalogue::Decoy* decoy);
   void owe(Owed message);
@@ -49,6 +54,10 @@ class Messenger {
   cover::Dealer::Account shares_;
   // Of the newest bundle that the client has or is owed. Until it has asked, it gets none.
   uint64_t bundle_serial_ = UINT64_MAX;
+  // How much it has of a newer one, if it can take the rest alone.
+  std::optional<tunnel::BundleMark> bundle_mark_;
+  std::optional<size_t> clients_places_;
+  size_t told_places_ = 0;
 };
 
 }  // namespace refract::relay

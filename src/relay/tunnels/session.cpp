@@ -14,6 +14,7 @@ constexpr Duration kUnusedLife = 50s;
 constexpr Duration kLongestPause = 58s;
 // Enough for a client to hear that there is no place for it.
 constexpr Duration kSurplusLife = 10s;
+constexpr Duration kLookForRoom = 2s;
 constexpr Duration kBurst = 100ms;
 // What one turn may move, so that no claim or packet waits long behind it.
 constexpr size_t kBytesPerTurn = 128 << 10;
@@ -223,6 +224,7 @@ void Session::handle_timer(Instant now) {
   if (tunnel_->worn()) {
     send_away();
   }
+  make_room(now);
   messenger_.offer_bundle();
   poke(now);
 }
@@ -272,7 +274,11 @@ void Session::move_streams(Instant now) {
     }
     moved += found->second->move(share, now);
     if (found->second->closed()) {
+      std::erase_if(abandoned_, [&](const auto& each) { return each.first == found->first; });
       streams_.erase(found);
+    } else if (found->second->take_departure()) {
+      abandoned_.emplace_back(found->first, now);
+      wake_by(now + kLookForRoom);
     }
   }
   ready_.erase(ready_.begin(), ready_.begin() + turns);
@@ -294,11 +300,38 @@ void Session::send_datagrams(Instant now) {
   wake_by(now + 1us);
 }
 
+bool Session::lacks_places() const {
+  const size_t places =
+      std::min<size_t>(context_.settings->fleet().limits.streams_per_tunnel,
+                       messenger_.clients_places().value_or(tunnel::Limits().streams));
+  return streams_.size() > places * 3 / 4;
+}
+
 bool Session::is_crowded() const {
-  const size_t places = std::min<size_t>(context_.settings->fleet().limits.streams_per_tunnel,
-                                         tunnel::Limits().streams);
-  return streams_.size() > tunnel::uncrowded(places) ||
-         context_.admission.takes_too_much(*context_.settings, streams_.size());
+  return lacks_places() || context_.admission.takes_too_much(*context_.settings, streams_.size());
+}
+
+// Their programs took them for sent, so they go only when new streams are about to be refused.
+void Session::make_room(Instant now) {
+  const auto is_needed = [this] {
+    const Admission& admission = context_.admission;
+    return lacks_places() || (admission.takes_too_much(*context_.settings, streams_.size()) &&
+                              !admission.has_room_for_stream(*context_.settings, streams_.size()));
+  };
+  for (size_t turn = 0; !abandoned_.empty(); ++turn) {
+    const auto [id, since] = abandoned_.front();
+    if (turn == kStreamsPerTurn || now - since < tunnel::StreamEnd::kPatience || !is_needed()) {
+      wake_by(now + (turn == kStreamsPerTurn ? 1ms : kLookForRoom));
+      return;
+    }
+    abandoned_.erase(abandoned_.begin());
+    if (Stream& stream = *streams_.at(id); stream.has_stalled()) {
+      stream.give_way();
+      streams_.erase(id);
+    } else {
+      abandoned_.emplace_back(id, now);
+    }
+  }
 }
 
 size_t Session::associations() const {

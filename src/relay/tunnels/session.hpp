@@ -32,6 +32,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool deserted(Instant now) const { return now >= desertion(); }
   // Its streams take up room that further ones may need.
   [[nodiscard]] bool is_crowded() const;
+  // Its client acts on the news that a stream is stranded.
+  [[nodiscard]] bool heeds_notices() const { return messenger_.clients_places().has_value(); }
 
   // The reason to refuse a flow that would join it, or nothing. It may always have one.
   [[nodiscard]] std::optional<Outcome> admit_flow(bool is_spare, Instant now);
@@ -70,6 +72,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] Use use() const override;
   void handle_seat(Instant now) override;
   [[nodiscard]] bool has_small_seat() const { return seat_size() >= tunnel::Seat::Size::kSmall; }
+  [[nodiscard]] bool lacks_places() const;
+  void make_room(Instant now);
   void take_place(Instant now);
   void update_gauges(Instant now);
   void review_absence(Instant now);
@@ -92,6 +96,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::shared_ptr<tunnel::Tunnel> tunnel_;
   absl::btree_map<tunnel::StreamId, std::unique_ptr<Stream>> streams_;
   std::vector<tunnel::StreamId> ready_;
+  // Streams whose programs have gone, and since when each may have stood still, oldest first.
+  std::vector<std::pair<tunnel::StreamId, Instant>> abandoned_;
   Messenger messenger_;
   bool queued_ = false;
   RateLimit rate_;

@@ -12,7 +12,7 @@ constexpr size_t kFastWindow = 512 << 10;
 constexpr size_t kMostAssociations = 64;
 constexpr Duration kLookAtVerdict = 20ms;
 
-Ending ending_of(Dialer::State failure) {
+Ending ending_of(Dialer::State failure, const Dialer& dialer) {
   switch (failure) {
     case Dialer::State::kForbidden:
       return Ending::kForbidden;
@@ -26,7 +26,9 @@ Ending ending_of(Dialer::State failure) {
     case Dialer::State::kCutOff:
       return Ending::kTunnelLost;
     default:
-      return Ending::kOverLimit;
+      return dialer.lacks_addresses() ? Ending::kNoResolver
+             : dialer.lacked_port()   ? Ending::kNoPort
+                                      : Ending::kOverLimit;
   }
 }
 
@@ -77,24 +79,59 @@ size_t Stream::move(size_t most, Instant now) {
     close(*ending);
   }
   wake_at(end_.next_look());
-  if (!closed_ && way_out_->take_doubt() && waits_in_vain(now)) {
+  if (!closed_) {
+    review_way_out(now);
+  }
+  return uploaded + downloaded;
+}
+
+// An error would drop what the client still holds of an upload, whose program may have gone. Only
+// the client can know that, so it is told and decides. For one that cannot, an upload that is not
+// backed up here is taken to have no such rest.
+void Stream::review_way_out(Instant now) {
+  bool ends = tunnel_.is_stranded(id_) && tunnel_.failing(id_) && tunnel_.received_all(id_);
+  if (!ends && way_out_->take_doubt() && waits_in_vain(now)) {
+    ends = tunnel_.received_all(id_) || (!session_.heeds_notices() && tunnel_.peek(id_).empty());
+    // The notice would overtake the destination's last bytes.
+    if (!ends && tunnel_.unacknowledged(id_) == 0) {
+      tunnel_.announce_stranding(id_);
+    }
+  }
+  if (ends) {
     leftover_ = std::make_unique<Leftover>(context_.stats, tunnel_, id_, now);
     tunnel_.close(id_, Ending::kTunnelLost);
     way_out_.reset();
     deliver_leftover(now);
   }
-  return uploaded + downloaded;
 }
 
+bool Stream::take_departure() {
+  if (delivered_ || !socket_ || leftover_ || !tunnel_.program_has_gone(id_)) {
+    return false;
+  }
+  has_stalled();
+  return true;
+}
+
+// A stream that waits for the relay's own way out is no fault of its destination's.
+bool Stream::has_stalled() {
+  if (leftover_) {
+    return false;
+  }
+  const uint64_t delivered = tunnel_.consumed(id_) - socket_->undelivered();
+  return std::exchange(delivered_, delivered) == delivered && undelivered() > 0 &&
+         context_.uplink.outage() != Outage::kUplink;
+}
+
+void Stream::give_way() { close(Ending::kOverLimit); }
+
 // A user who has gone, has bytes left to read, or is done with the destination, does not wait.
-// Of an upload that is backed up, an error would drop the rest, and its program may have gone.
 bool Stream::waits_in_vain(Instant now) {
   if (const auto heard = socket_->ask_for_life(now)) {
     way_out_->note_life(*heard);
   }
-  const bool is_backed_up = !tunnel_.peek(id_).empty() && !tunnel_.received_whole(id_);
-  return way_out_->is_lost(now) && !is_backed_up && !session_.deserted(now) &&
-         !socket_->readable() && !socket_->is_seldom_asked() &&
+  return way_out_->is_lost(now) && !session_.deserted(now) && !socket_->readable() &&
+         !socket_->is_seldom_asked() &&
          (!socket_->has_finished() || socket_->undelivered() > 0 || !tunnel_.peek(id_).empty());
 }
 
@@ -130,7 +167,7 @@ void Stream::dial(Instant now) {
     wake_at(Uplink::next_look(*dialer_, now));
   } else {
     context_.stats.own_failures += state == Dialer::State::kOwnFailure ? 1 : 0;
-    close(ending_of(state));
+    close(ending_of(state, *dialer_));
   }
 }
 

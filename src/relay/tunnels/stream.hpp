@@ -28,6 +28,12 @@ class Stream final : private Socket::Listener, private Timed {
     }
     return (leftover_ ? leftover_->size() : tunnel_.unconsumed(id_)) + socket_->undelivered();
   }
+  // True once, when its program is first known to have gone.
+  bool take_departure();
+  // Whether its destination has taken none of the bytes that wait for it, since the last call or
+  // since its program went.
+  bool has_stalled();
+  void give_way();
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
 
@@ -39,6 +45,7 @@ class Stream final : private Socket::Listener, private Timed {
   void open_association(Instant now);
   void tend_association(Instant now);
   void check_resolver(Instant now);
+  void review_way_out(Instant now);
   bool waits_in_vain(Instant now);
   void deliver_leftover(Instant now);
   size_t upload(size_t most);
@@ -61,6 +68,8 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Leftover> leftover_;
   // Of the socket, once that has been limited.
   size_t window_ = 0;
+  // What its destination had taken at has_stalled(). Empty while its program is there.
+  std::optional<uint64_t> delivered_;
   bool ready_ = false;
   bool closed_ = false;
 };
