@@ -92,9 +92,16 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
       }
     }
   } else {
-    relays_[answer.relay].listened = {};
-    relays_[answer.relay].has_refused = true;
+    Relay& relay = relays_[answer.relay];
+    relay.listened = {};
+    relay.has_refused = true;
     give_up(answer.relay, now);
+    // It has died in its stall, so all of that now counts as silence.
+    for (const uint16_t index : shared_.relays.view()) {
+      if (Peer& shard = shared_.peer(index); relay.is_stalled && shard.id.node == answer.relay) {
+        shard.missed_for = now - std::max(shard.heard, shard.heard_elsewhere);
+      }
+    }
   }
 }
 

@@ -11,7 +11,7 @@ namespace refract::tap {
 // The kernel accepts for a stalled process and refuses for a dead one; a lost machine says nothing.
 // A stalled relay keeps its tunnels for as long as its kernel answers.
 // The answer is not authenticated, so all that it may do is hasten or put off a succession, and put
-// off another relay's greeting.
+// off another relay's greeting beyond kRelayGone of silence.
 class Liveness {
  public:
   struct Answer {

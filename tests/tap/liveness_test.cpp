@@ -89,6 +89,12 @@ TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledOrLosesPowerInMidStall) {
   }
 }
 
+TEST_F(QuietRelay, LosesThemAtOnceIfItIsKilledAfterALongStall) {
+  stay_quiet(3 * kRelayGone, true);
+  stay_quiet(500ms, false);
+  EXPECT_TRUE(lost_its_tunnels());
+}
+
 TEST_F(QuietRelay, KeepsItsTunnelsThoughATapsDaemonStartsInMidStall) {
   stay_quiet(2s, true);
   for (auto& [id, tap] : taps) {
