@@ -70,10 +70,9 @@ tunnel::Connection::Insight insight_from(const std::optional<inet_diag_msg>& pro
     return {};
   }
   const int state = program->idiag_state;
-  return {
-      .unread = program->idiag_rqueue,
-      .finished = state == TCP_FIN_WAIT1 || state == TCP_FIN_WAIT2 || state == TCP_LAST_ACK,
-      .closed = program->idiag_inode == 0};
+  return {.unread = program->idiag_rqueue,
+          .finished = state == TCP_FIN_WAIT1 || state == TCP_FIN_WAIT2 || state == TCP_LAST_ACK,
+          .closed = program->idiag_inode == 0};
 }
 
 }  // namespace
