@@ -23,12 +23,6 @@ bool affords_share(const Session& session, Instant now) {
                                     (now - session.greeted) / 1s * kFreeBytesPerSecond;
 }
 
-// A relay that answers and names no limit is of 0.5.0, and refuses what is beyond its own.
-void set_places(const Session& session) {
-  session.tunnel->set_stream_limit(
-      std::min(session.places, session.relays_places.value_or(SIZE_MAX)));
-}
-
 Bytes shares_held(Decoy& decoy) {
   std::vector<uint32_t> ids = decoy.hand().ids();
   ids.resize(std::min(ids.size(), kMostShareIds));
@@ -131,11 +125,9 @@ void Errands::handle_message(Session& session, const tunnel::Message& message, I
       }
       session.tokens_asked = message.body.empty();
       session.errands_answered = true;
-      set_places(session);
       break;
     case MessageType::kPlaces:
-      session.relays_places = in.u32();
-      set_places(session);
+      session.tunnel->set_stream_limit(std::min<size_t>(session.places, in.u32()));
       break;
     case MessageType::kProfile:
       if (const Decoy* decoy = decoys_.use_profile(message.body)) {

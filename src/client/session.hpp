@@ -113,9 +113,8 @@ struct Session {
   bool draining = false;
   // Its relay lacks something. Until then a tunnel to another is sought, to take its new streams.
   std::optional<Instant> avoided_until;
-  // The most streams that the client allows, and that the relay has said it does.
+  // The most streams that the client allows, if the relay says that it does too.
   size_t places = kMostStreams;
-  std::optional<size_t> relays_places;
   // Until Sessions::review() has acted on it.
   News news = News::kNone;
   bool lost = false;

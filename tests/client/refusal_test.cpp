@@ -58,13 +58,13 @@ TEST_F(ClientTest, AStreamBeyondItsRelaysLimitWaitsForAPlace) {
   EXPECT_TRUE(programs_[third].ready);
 }
 
-TEST_F(ClientTest, ARelayThatNamesNoLimitGetsAllOfAWholeDevicesStreams) {
+TEST_F(ClientTest, ARelayThatNamesNoLimitGetsNoMoreThan512) {
   world_.relays_places.reset();
-  StreamId last = 0;
   for (int count = 0; count < 600; ++count) {
-    last = client_.open({"blocked.example", 443}, world_.now());
+    client_.open({"blocked.example", 443}, world_.now());
   }
-  EXPECT_TRUE(world_.run(30s, [&] { return programs_[last].ready; }));
+  world_.run(30s);
+  EXPECT_EQ(programs_.size(), 512);
 }
 
 }  // namespace
