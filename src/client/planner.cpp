@@ -60,7 +60,7 @@ Duration stagger(const Session& session, Duration back_off, Instant now) {
   }
   const Duration pause =
       kProbeInterval + std::max(now - session.doubted - kRelayGone - 1s, 0ns) / 8;
-  if (session.streams.empty()) {
+  if (session.streams.empty() || session.out_of_reach != kNever) {
     return std::max(pause, back_off);
   }
   if (session.is_in_outage(now)) {

@@ -117,6 +117,8 @@ struct Session {
   size_t places = kMostStreams;
   // Until Sessions::review() has acted on it.
   News news = News::kNone;
+  // When its streams were last cut because no tap hears its relay, unless that has spoken since.
+  Instant out_of_reach = kNever;
   bool lost = false;
   // Visits that were started only to tell its relay so.
   unsigned farewells = 0;

@@ -14,6 +14,8 @@ constexpr Duration kHaste = 1400ms;
 constexpr Duration kLongestIdle = 120s;
 // A user with streams will soon open more, so another tunnel is sought before any waits for it.
 constexpr Duration kSeekInDoubt = 2s;
+// By then each stream that was cut has had a look at its program.
+constexpr Duration kTimeToSpare = 100ms;
 constexpr size_t kMostUntold = 4;
 // For so long Linux goes on sending what a closed socket holds.
 constexpr Duration kOrphanLife = 100s;
@@ -93,7 +95,7 @@ void Sessions::handle_word(const Flow& flow, Instant now) {
       // The word may come long after the refusals have ended.
       decoys_.record(FalseAlarm{std::min(now, session.doubted + kLastWords)});
     }
-    session.doubted = kNever;
+    session.doubted = session.out_of_reach = kNever;
   }
 }
 
@@ -152,14 +154,15 @@ void Sessions::review(Instant now) {
     // A doubted tunnel stays until there is another, since a full fleet would give us none.
     const bool unused =
         session != preferred && session->tunnel->settled() && (preferred || session->draining);
-    // Programs must hear of a crash at once. But a relay that was only cut off can deliver what it
-    // has acknowledged beyond a gap only if that is filled.
-    if (session->news == Session::News::kOutOfReach && session->tunnel->has_gaps()) {
+    // Programs must hear of a crash at once.
+    if (session->news == Session::News::kOutOfReach) {
       session->news = Session::News::kNone;
+      session->out_of_reach = now;
       session->draining = true;
       streams_.cut(*session);
     }
-    if (unused || session->news != Session::News::kNone || given_up(*session, now)) {
+    if (unused || session->news != Session::News::kNone || given_up(*session, now) ||
+        (session->out_of_reach != kNever && !has_bytes_at_stake(*session, now))) {
       lose(*session);
     }
   }
@@ -170,6 +173,13 @@ void Sessions::review(Instant now) {
   if (!preferred && std::ranges::any_of(sessions_, may_soon_answer)) {
     streams_.prolong_waiting();
   }
+}
+
+// A relay that was only cut off can deliver what it has acknowledged beyond a gap only if that is
+// filled. And a program that has closed would never hear that its upload was dropped.
+bool Sessions::has_bytes_at_stake(const Session& session, Instant now) const {
+  return session.tunnel->has_gaps() || streams_.any_spared(session) ||
+         (!session.streams.empty() && now - session.out_of_reach < kTimeToSpare);
 }
 
 void Sessions::drop_lost(Instant now) {

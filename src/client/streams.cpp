@@ -177,6 +177,11 @@ void Streams::cut(const Session& session) {
   }
 }
 
+bool Streams::any_spared(const Session& session) const {
+  return std::ranges::any_of(session.streams,
+                             [&](const auto& entry) { return !streams_.at(entry.second).failure; });
+}
+
 void Streams::go_on_without(StreamId id, const Session& session) {
   const Stream& stream = streams_.at(id);
   hang_up(id, [&](const Session& each) { return &each == &session; }, tunnel::Ending::kReset);
@@ -283,9 +288,18 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
   return stream.ready ? stream.tunnel().ending(stream.id()) : std::nullopt;
 }
 
+bool Streams::Stream::was_left_with_an_upload(const tunnel::Connection& program) const {
+  return (!unanswered || *unanswered + program.backlog() > kGoodbye) &&
+         !tunnel().has_receipt(id()) &&
+         (program.broken() ? program.has_finished() : program.insight().closed);
+}
+
 std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
                                                tunnel::Connection& program, Instant now) {
   Stream& stream = streams_.at(id);
+  if (stream.failure && stream.awaits_relay() && stream.was_left_with_an_upload(program)) {
+    stream.failure.reset();
+  }
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
   const bool is_finished = stream.tunnel().finished(stream.id());

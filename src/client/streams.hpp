@@ -57,8 +57,10 @@ class Streams {
   // Where room is hopeless, buys none for those that lack it and are not getting on. They keep what
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
-  // Its streams that are ready fail, and the others go on without it.
+  // Its streams that are ready fail, and the others go on without it. Unless it is lost, advance()
+  // then spares the uploads of programs that have closed.
   void cut(const Session& session);
+  [[nodiscard]] bool any_spared(const Session& session) const;
   // The same, and its relay is to be told.
   void handle_loss(Session& session);
   void fail_all(tunnel::Ending ending);
@@ -114,6 +116,11 @@ class Streams {
       return std::ranges::any_of(dials,
                                  [&](const Dial& dial) { return dial.session.get() == session; });
     }
+    [[nodiscard]] bool awaits_relay() const {
+      const Session& session = *dials.at(0).session;
+      return session.out_of_reach != kNever && !session.lost;
+    }
+    [[nodiscard]] bool was_left_with_an_upload(const tunnel::Connection& program) const;
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
       return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);

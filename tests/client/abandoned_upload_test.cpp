@@ -13,11 +13,13 @@ struct FinishedConnection final : tunnel::Connection {
   [[nodiscard]] bool broken() const override { return has_gone; }
   [[nodiscard]] size_t undelivered() const override { return 0; }
   [[nodiscard]] size_t backlog() const override { return 0; }
+  [[nodiscard]] Insight insight() const override { return {0, true, !waits}; }
   size_t read(MutableBytes /*room*/) override { return 0; }
   size_t write(ByteView /*data*/) override { return 0; }
   void finish() override {}
   void close() override {}
 
+  bool waits = false;
   bool has_gone = false;
 };
 
@@ -117,6 +119,28 @@ TEST_F(AbandonedUploads, OneThatWantedNoAnswerArrivesAfterAnyOutage) {
   order_in_an_outage(14min, 0s);
   EXPECT_EQ(delivered_, "order");
   EXPECT_EQ(ending_, Ending::kFinished);
+}
+
+TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayThoughAProgramThatWaitsGetsItsError) {
+  const StreamId left = open();
+  const StreamId awaited = open();
+  std::optional<Ending> ending;
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    delivered_ += as_text(drain(*tunnel, event.stream));
+    ending = event.stream == 1 ? tunnel->ending(1) : ending;
+  };
+  world_.pause_relay(10min);
+  client_.write(left, Bytes(100'000), world_.now());
+  close(left);
+  uploads_[awaited].first.waits = true;
+  advance(awaited);
+  EXPECT_TRUE(world_.run(5s, [&] { return !uploads_.contains(awaited); }));
+  const size_t visits = flows();
+  world_.run(9min);
+  EXPECT_LE(flows() - visits, 60) << "it may have died";
+  world_.run(3min);
+  EXPECT_EQ(delivered_.size(), 100'000);
+  EXPECT_EQ(ending, Ending::kFinished);
 }
 
 }  // namespace

@@ -293,6 +293,27 @@ TEST_F(ClientTest, AnIdleUsersNextStreamWorksThoughItsRelayHasDiedOrRestarted) {
   }
 }
 
+TEST(Client, AStreamThatOpensAsItsRelayLosesPowerFailsOnlyIfThatHadConfirmedIt) {
+  size_t cut = 0;
+  for (Duration lead = -300ms; lead <= 900ms; lead += 60ms) {
+    World world(sites());
+    std::vector<Instant> dialled;
+    world.destination = [&](const auto&, const tunnel::Event&) { dialled.push_back(world.now()); };
+    world.run(2s);
+    const Instant lost = world.now() + 1s + lead;
+    world.agenda.at(lost, [&] { world.kill_relay(); });
+    world.run(1s);
+    const StreamId id = world.client().open({"blocked.example", 443}, world.now());
+    world.run(15s);
+    ASSERT_GT(world.client().writable(id), 0) << lead / 1ms;
+    if (world.client().ending(id)) {
+      EXPECT_LE(dialled.at(0), lost) << lead / 1ms;
+      ++cut;
+    }
+  }
+  EXPECT_GT(cut, 0);
+}
+
 TEST_F(ClientTest, BytesSentToADeadRelayAreNeverSentAgain) {
   const StreamId id = open();
   world_.kill_relay();
@@ -406,6 +427,19 @@ TEST_F(SecondDial, IfBothConnectOneIsResetAndGetsNoByte) {
   world_.run(10s);
   EXPECT_EQ(resets_, 1);
   EXPECT_EQ(delivered_, "beforeonce");
+}
+
+// It leaves its listener open, so its kernel completes the second connection too.
+TEST_F(SecondDial, ADestinationThatServesOnlyItsFirstConnectionServesTheProgram) {
+  std::shared_ptr<tunnel::Tunnel> first;
+  world_.destination = [&, echo = world_.destination](const auto& tunnel, const auto& event) {
+    first = first ? first : tunnel;
+    if (tunnel == first) {
+      echo(tunnel, event);
+    }
+  };
+  const StreamId id = open_as(pause_, kConnects, kConnects);
+  KNOWN_BUG(1363, { EXPECT_TRUE(echoes(id, "once")); });
 }
 
 TEST_F(SecondDial, IfBothAreRefusedSoIsTheProgram) {

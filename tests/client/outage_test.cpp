@@ -169,8 +169,8 @@ struct LongSilence : ClientTest {
 
 struct NoLightDecoy : LongSilence {
   NoLightDecoy()
-      : LongSilence({site({.host = "files.example"}),
-                     site({.host = "news.example", .download = 150'000})}) {}
+      : LongSilence({site({.host = "files.example", .download = 200'000}),
+                     site({.host = "news.example", .download = 250'000})}) {}
 };
 
 TEST_F(NoLightDecoy, AChatGoesOnWithinFiveSecondsOfASilentTapsReturn) {

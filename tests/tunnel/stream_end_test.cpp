@@ -153,6 +153,14 @@ TEST_P(StreamEndTest, NobodyWaitsAMinuteForTheEndWhileItsBytesMoveSlowly) {
   KNOWN_BUG(314, { EXPECT_TRUE(from_.got_fin || sender_.ending); });
 }
 
+// One who is still blocked in writing sees an error if the reader then fails.
+TEST_P(StreamEndTest, ASenderGetsNoFurtherAheadOfItsReaderThanOnPlainTcp) {
+  from_.unread = kLittle;
+  to_.appetite = 0;
+  run(10s);
+  KNOWN_BUG(1362, { EXPECT_GE(from_.unread, kLittle - Outsider::kSendBuffer); });
+}
+
 TEST_P(StreamEndTest, WhoIsStillSendingGetsTheFinAtOnce) {
   from_.unread = kMuch;
   to_.sent_fin = true;
