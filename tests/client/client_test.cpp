@@ -64,7 +64,8 @@ TEST_F(ClientTest, DeliversWhatAProgramWroteBeforeItClosed) {
 }
 
 TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
-  std::vector<StreamId> ids(Session::kMostStreams + 88);
+  world_.relays_places = Session::kLimits.streams;
+  std::vector<StreamId> ids(600);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   world_.run(kLongestStall - 10s);
   EXPECT_FALSE(programs_[ids.back()].ready);
@@ -76,7 +77,8 @@ TEST_F(ClientTest, StreamsBeyondATunnelsLimitWaitForRoom) {
 }
 
 TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
-  for (size_t count = 0; count < Session::kMostStreams; ++count) {
+  world_.relays_places = Session::kLimits.streams;
+  for (size_t count = 0; count < Session::kLimits.streams; ++count) {
     client_.open({"blocked.example", 443}, world_.now());
   }
   const StreamId id = client_.open({"blocked.example", 443}, world_.now());
@@ -85,13 +87,14 @@ TEST_F(ClientTest, AStreamWaitsForRoomOnlyWhileOthersMakeSome) {
 }
 
 TEST_F(ClientTest, TheWaitForRoomEndsInAMinuteThoughTheLineMoves) {
-  std::vector<StreamId> ids(Session::kMostStreams + 20);
+  world_.relays_places = Session::kLimits.streams;
+  std::vector<StreamId> ids(Session::kLimits.streams + 20);
   std::ranges::generate(ids, [&] { return client_.open({"blocked.example", 443}, world_.now()); });
   for (const StreamId id : std::span(ids).first(6)) {
     world_.run(10s);
     client_.close(id, Ending::kReset, world_.now());
   }
-  EXPECT_TRUE(programs_[ids[Session::kMostStreams + 3]].ready);
+  EXPECT_TRUE(programs_[ids[Session::kLimits.streams + 3]].ready);
   EXPECT_TRUE(programs_[ids.back()].ready || programs_[ids.back()].ending);
 }
 
