@@ -439,14 +439,6 @@ void Flow::pause_upload() {
   }
 }
 
-// No system repeats a SYN sooner than the first of these, and most do after a second.
-bool Flow::may_have_repeated_syn() const {
-  constexpr Duration kSoonest = 200ms;
-  constexpr Duration kLongestRoundTrip = 600ms;
-  return connect_time_ > kSoonest + std::min({handshake_time_ - connect_time_, decoy_->round_trip(),
-                                              kLongestRoundTrip});
-}
-
 void Flow::write_http(const cover::Step& step, Instant now) {
   if (step.action == Action::kCloseNotify) {
     tls_->close();
@@ -484,7 +476,6 @@ crypto::Offer Flow::make_offer() {
                       .iv = keys.iv,
                       .handshake_records = static_cast<uint8_t>(tls_->handshake_records()),
                       .station_key = station_->key_id,
-                      .syn_repeated = may_have_repeated_syn(),
                       .profile = card_.profile->id,
                       .seed = card_.seed.bits,
                       .tunnel = session_ ? session_->greeting.tunnel : 0};

@@ -120,7 +120,6 @@ class Flow {
   void fail(tls::Failure failure, Instant now);
 
   void play(Instant now);
-  [[nodiscard]] bool may_have_repeated_syn() const;
   void write_http(const cover::Step& step, Instant now);
   crypto::Offer make_offer();
   void write_own(size_t size, std::optional<tls::Alert> alert, Instant now);

@@ -37,7 +37,7 @@ uint8_t character_of(uint8_t bits) {
 Plain write(const Offer& offer) {
   Plain plain{};
   SpanWriter out(plain);
-  out.u8((offer.suite & 3) | (offer.syn_repeated ? 4 : 0)).u8(offer.station_key);
+  out.u8(offer.suite & 3).u8(offer.station_key);
   out.u32(offer.profile).u64(offer.seed).u64(offer.tunnel);
   out.u8(offer.frame_groups).u8(offer.handshake_records).bytes(offer.peepholes);
   out.bytes(offer.iv).bytes(offer.key);
@@ -47,9 +47,7 @@ Plain write(const Offer& offer) {
 Offer read(ByteView plain) {
   Reader in(plain);
   Offer offer;
-  const uint8_t flags = in.u8();
-  offer.suite = 0x1300 | (flags & 3);
-  offer.syn_repeated = (flags & 4) != 0;
+  offer.suite = 0x1300 | (in.u8() & 3);
   offer.station_key = in.u8();
   offer.profile = in.u32();
   offer.seed = in.u64();

@@ -28,8 +28,6 @@ struct Offer {
   uint8_t frame_groups = 0;
   // The station key in the client's bundle.
   uint8_t station_key = 0;
-  // The client may have sent its SYN more than once.
-  bool syn_repeated = false;
   uint32_t profile = 0;
   uint64_t seed = 0;
   // 0 asks for a new tunnel.

@@ -15,7 +15,6 @@ struct Carried {
              .peepholes = random.bytes<4>(),
              .frame_groups = 255,
              .station_key = 200,
-             .syn_repeated = seed % 2 == 0,
              .profile = 0xfedcba98,
              .seed = random.u64(),
              .tunnel = random.u64()};
