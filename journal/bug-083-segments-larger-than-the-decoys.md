@@ -12,7 +12,10 @@ the client's MSS in the will, whose format is unchanged.
 
 The three cases then had 0 of 16, 0 of 12 and 0 of 7 such flows.
 
-**Still open.** A shard that has seen no full segment for an offer goes by the SYNs, so its first resumed flows to such a decoy are too large.
+**Narrowed.** The learner now finds a clamp in the recorded visits, for each family, and the profile keeps it in a note. A shard that has seen no full segment for an offer goes by that.
+It takes eight segments without PSH of one size, and none that is longer. A clamp on the recorder's own path that the SYNs do not show would make those first flows too small.
+
+**Still open.** If the clamp is newer than the profile, or was not on the recorder's path, such a shard goes by the SYNs, so its first resumed flows to such a decoy are too large.
 Such a flow's handshake is the same with and without a clamp, so nothing in it can tell. One way round that was built and undone, and the others were weighed:
 
 | Way | Why not |
@@ -23,8 +26,6 @@ Such a flow's handshake is the same with and without a clamp, so nothing in it c
 | Wait for the silenced answer | The same, and our first bytes are due before its copy arrives. |
 | The client resumes only where its present tunnel has had a full handshake | The most promising. It changes how often flows are resumed, which the classifier must judge. |
 
-A successor also forgets a "too big" that came after the handoff, until the router says it again. A will is fixed at the claim, and a gate's entry has no room for the size. The same error already tells the flow, by bug 89.
-
 **Cost.** A table of at most 65,536 entries for each shard.
 
-**Test.** `tests/relay/segment_sizes_test.cpp`, whose last test is expected to fail, and `FollowerTest.FindsTheMssInSegmentsThatDoNotEndAWrite` and `TakesATooBigOnlyForBytesInFlight`.
+**Test.** `tests/relay/segment_sizes_test.cpp`, whose last test is expected to fail, `HabitsLearner.FindsAClampThatTheSynsDoNotShow`, and `FollowerTest.FindsTheMssInSegmentsThatDoNotEndAWrite` and `TakesATooBigOnlyForBytesInFlight`.

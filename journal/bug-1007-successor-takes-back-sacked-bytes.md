@@ -1,4 +1,4 @@
-# Bug 1007: a successor takes back bytes that its predecessor had SACKed (open)
+# Bug 1007: a successor takes back bytes that its predecessor had SACKed
 
 **Found** by a tester (a model), on the programs of 0.5.0.
 
@@ -7,8 +7,9 @@ Linux does so only when it lacks memory. The client sends the bytes again, so no
 
 **Cause.** A tap keeps only the start of the client's last run of bytes (`record_client`), and `Inheritance::handle_report` replays only that run.
 
-**Lead.** No fix was tried. The gate's last header has the dead relay's three newest SACK blocks, but `tcp::LastHeaders` drops them.
-The successor could start with those in `OutOfOrder`, and with zeros for them in its `Reassembler`, without sending an ACK. It must skip a D-SACK block, and mind that a block may end in a FIN.
-That covers up to three gaps. For older blocks the gate would have to keep more than its last header.
+**Fix.** The gate [notes](bug-1006-successor-forgets-the-back-off.md) five SACK blocks, joins those that touch, and frees those that are acknowledged. When it is full the oldest stay, since its last header has the newest.
+A successor starts with all of them as held, with zeros for their bytes, and sends nothing for them. If a tap says that the highest number was a FIN, it counts as one.
 
-**Test.** `relay_test`: `ASuccessorKeepsTheBytesThatTheDeadRelayHadSacked`, expected to fail.
+**Cost.** For each SACK block in an Emit the gate looks the flow up again. With over eight gaps at once, blocks in the middle may still be forgotten.
+
+**Test.** `relay_test`: `ASuccessorKeepsTheBytesThatTheDeadRelayHadSacked`, `Succession.BytesThatWereSacked*` and `.AFinThatWasSackedIsNoByte`. `tap_test`: `GateHistory.*Blocks*`.

@@ -1,4 +1,4 @@
-# Bug 260: an owner speaks after its client's reset, if the gate was cut off at that moment (open)
+# Bug 260: an owner speaks after its client's reset, if the gate was cut off at that moment (narrowed)
 
 **Found by** the simulator: `--faults cut-tap,cut-pair,cut-relay --seed 118`, flows 27, 39 and 52, at 62eb63f. It is what [bug 86](bug-086-speaks-after-reset.md) left.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The relay that resets the client tells the gate once, and the owner cannot hear the tap that closed the flow.
 
-**No fix was built.** The closing tap cannot tell a gate that is cut off from a dead one, and the gate cannot tell a tap that has closed the flow from one that has not.
-To wait for the gate's answer leaves a dead gate's flows without their RST. To repeat the word only races the owner's next packet. An owner could give up every flow whose gate returns while another tap is silent,
-which kills flows that no tap has closed. None of these was tried.
+**Narrowed.** A tap that has closed a flow for want of an owner now sends its entry to the gate when that is back, and repeats it until it is acknowledged. It did so only for flows under 26 s old.
 
-**Test.** `DeadFlow.AGateThatMissedTheClientsResetPassesNothingMore`, expected to fail.
+**What is left.** That word races the owner's next packet, and none is sent if the cut was too short for the tap to notice.
+The closing tap cannot tell a gate that is cut off from a dead one, and the gate cannot tell a tap that has closed the flow from one that has not.
+So one of them must wait for the other. If the tap waits, a dead gate's flows get no RST. If the gate waits, a silent tap stops flows that nobody has closed. Each needs one fault, where this bug needs two at once.
+
+**Test.** `MissedReset.IsToldToAGateThatComesBackHoweverOldTheFlow`. `MissedReset.StopsTheOwnerThoughNoTapNoticedTheCut` is expected to fail.

@@ -1,4 +1,4 @@
-# Bug 335: a successor leaves a gap where the first bytes met a dead link (narrowed)
+# Bug 335: a successor leaves a gap where the first bytes met a dead link
 
 **Found by** the simulator, once in 3.6 million handoffs: seed 851888000568, flow 141, at b963709.
 
@@ -9,8 +9,10 @@
 **Fix.** A successor that finds the gate's link down, or sees it fail, keeps the same rule from the will's handoff point. On that seed the client now first hears the first bytes, in answer to its next try.
 To do so after every succession would stall flows whose first bytes are merely on their way.
 
-**What is left.** The link is back before the successor begins, or no tap has told it how far the client has come.
+**Two cases were left, and are now fixed.** The link may be back before the successor begins. So the rule holds if its shard has seen that link down at any time since the visit began.
+And no tap may know how far the client has come. The successor then keeps the rule for a flow that has sent no more than a first flight, and after 300 ms sends its first bytes again.
+A failure so short that it falls between two of the successor's pings is still not seen.
 
 **Cost.** That of [bug 245](bug-245-held-answer-after-a-lost-link.md), now for successors too.
 
-**Test.** `LostBeforeSuccession.*` and `test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link`. The two named `NothingPassesThough*` are expected to fail.
+**Test.** `LostBeforeSuccession.*`.

@@ -1,4 +1,4 @@
-# Bug 402: a successor closes an idle flow late, and its keep-alives are out of step (open)
+# Bug 402: a successor closes an idle flow late, and its keep-alives are out of step
 
 **Found** by an independent tester (a model) that tried to break the fix of [bug 352](bug-352-no-keep-alive.md), which caused it.
 
@@ -15,7 +15,9 @@ When the censor dropped the keep-alives, there were 11 in place of 9, and the RS
 **Cause.** `succeed` counts the silence from the gate's last packet, which may be a keep-alive. So the close can be late by nearly the whole timeout (by reading).
 And a new `tcp::Socket` starts its keep-alive timer and its count of unanswered ones afresh.
 
-**Open.** No fix was tried. The socket could start its timer from the gate's last packet. For the close and the count, the gate would have to keep the time of the last data and the number of keep-alives
-since the client was heard, and tell the successor. That changes the backplane's protocol. The fix of bug 352 stays: without it every idle flow to such a decoy shows, with no crash at all.
+**Fix.** The gate [notes](bug-1006-successor-forgets-the-back-off.md) when bytes were last sent or acknowledged, and the close counts from that. It also notes the last keep-alives, and each tap tells when it last heard the client.
+The successor's timer runs from the last keep-alive, and those since the client was heard count as unanswered.
 
-**Tests.** `IdleFlow.ASuccessorKeepsAliveInStep` and `IdleFlow.ASuccessorClosesOnTime` are expected to fail. `IdleFlow.KeepsTheDecoysTimes` passes, with no crash. The count has no test.
+**Cost.** An OwnReply is 8 bytes longer, which a relay of 0.5.0 passes over.
+
+**Tests.** `IdleFlow.ASuccessorKeepsAliveInStep`, `.ASuccessorClosesOnTime` and `DesertedFlow.ASuccessorCountsTheDeadRelaysKeepAlives`.

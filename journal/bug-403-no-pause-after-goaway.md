@@ -1,4 +1,4 @@
-# Bug 403: a relay leaves out Caddy's pause between GOAWAY and the close (open)
+# Bug 403: a relay leaves out Caddy's pause between GOAWAY and the close
 
 **Found** by an independent tester (a model), on the running programs.
 
@@ -7,7 +7,9 @@ A censor sees it only if the client stays silent until that timeout.
 
 **Cause.** `cover::Parting` holds one pause, `linger_ms`, after its last record. `parting_of` drops the gaps between records, and `Voice::hang_up` writes them 40 µs apart.
 
-**Open.** No fix was tried. It would take a pause for each record, and so a new version of the profile's format, or else a new meaning for `linger_ms`: before a final alert that follows other records.
-Either way the probe must measure it, and each such decoy must be probed again.
+**Fix.** The probe keeps each gap of 50 ms or more between a server's last records, and the voice plays them. They are a new note of the profile, which programs of 0.5.0 pass over. A profile without such gaps keeps its bytes and its id.
+To give `linger_ms` another meaning would have changed how stored profiles play.
 
-**Test.** `IdleFlow.PausesBetweenGoawayAndTheClose` is expected to fail. It covers the relay and not the probe. It gives the pause as `linger_ms`, so a fix with a new field must set that field there.
+**Cost.** Such a decoy must be probed again.
+
+**Test.** `IdleFlow.PausesBetweenGoawayAndTheClose`, and `Profile.OfVersion4TakesLimitsAsVersion5AndDrawsAsBefore` for the note.

@@ -1,4 +1,4 @@
-# Bug 404: a successor gives a flow up sooner than the fault model allows (open)
+# Bug 404: a successor gives a flow up sooner than the fault model allows
 
 **Found by** the simulator at fa2a676, on nine flows of two runs in 2.4 million handoffs. It was not tried on the real programs.
 
@@ -9,6 +9,9 @@
 
 **Cause,** by reading. In the first, a shard times a tap's absence for all its flows together, so its own earlier cut counts against a flow that it did not yet have. The second fits the gate's count, which goes in steps of 268 ms from the flow's start: 14 of them can pass in 3.49 s.
 
-**No fix was tried.** The first needs that time kept for each flow. In that run the link stayed down for 3.7 s, so the flow would probably have died at a later try.
+**Fix.** A gate that grants a flow has just been heard. So for that flow it is away only 2 s after the grant, or after its link was seen to fail.
+The gate now counts from the end of the step in which it lost the relay, and so closes an orphan after 3.6 to 3.87 s.
 
-**Test.** `SuccessorOfAnUnpluggedGate.WaitsAsLongThoughItWasItselfCutOffBefore` is expected to fail. It stages the first case, and `Fleet.NoFlowIsOfferedOnlyToBeReleasedBeforeItsTime` the second. The seeds replay only at a86ffd3 and before.
+**Cost.** Another tap may reset the client after 4.03 s at the earliest. The margin to that has shrunk from 0.27 s to 0.16 s.
+
+**Test.** `SuccessorOfAnUnpluggedGate.WaitsAsLongThoughItWasItselfCutOffBefore` and `Fleet.NoFlowIsOfferedOnlyToBeReleasedBeforeItsTime`. The seeds replay only at a86ffd3 and before.

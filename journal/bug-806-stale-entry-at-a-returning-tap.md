@@ -1,6 +1,6 @@
 # Bug 806: a tap whose clients change refuses a flow for an earlier one
 
-Two runs of 1,635 showed it, with different causes. The first, a leak, is **fixed**. The second, a needless reset, is **open**.
+Two runs of 1,635 showed it, with different causes. The first was a leak, and the second a needless reset. Both are fixed.
 
 ## A returning tap was ready without a flow (fixed)
 
@@ -34,13 +34,16 @@ By reading only: the owner notice of a flow that is won replaces the earlier ent
 
 **Tests.** `ReturningTap.*`, `RuleDATapThatRefusesAnOpenClaimsWatchHasNotCaughtUp`.
 
-## A tap that has just lost its clients refuses a successor (open)
+## A tap that has just lost its clients refuses a successor (fixed)
 
 `refract-sim --seed 806596 --trace 99` shows it. One relay has the new fleet file, and so sends tap 1 no watch. Its successor still has the old file, and sends tap 1 its notice.
 Tap 1 holds the closed entry of an earlier flow on those ports. It takes a notice that follows no watch for a stale one (`outranks`), and answers `kTaken`. The successor releases the flow, and the client is reset.
 
 The decoy is not heard: the routes have left that tap, and it is sent the closed entry when it gets its clients back.
 
-**Lead**, not built: a tap could acknowledge and ignore notices for clients that it does not carry. Its data path would have to know them.
+**Fix.** A tap that holds a closed entry now answers a successor's notice of a younger flow with `kFull`. It still keeps its entry, so a stale notice gains nothing there.
+The successor asks again, and speaks after 160 ms, as it does beside any tap that has no room. To ignore clients that a tap does not carry, its data path would have had to know them.
 
-**Test.** `ATapThatWasSentNoWatchDoesNotRefuseASuccessorForAnEndedFlow`.
+**Cost.** Such a succession is 160 ms late.
+
+**Test.** `ATapThatWasSentNoWatchDoesNotRefuseASuccessorForAnEndedFlow` and `ASuccessorSpeaksThoughATapHasNoRoomForTheFlow`.

@@ -14,6 +14,8 @@ struct Parting {
   // From the last of them to the close.
   uint16_t linger_ms = 0;
   bool resets = false;
+  // Between the records. Zeros at the end are left out.
+  std::vector<uint16_t> pauses_ms;
 
   bool operator==(const Parting&) const = default;
 };
@@ -63,6 +65,10 @@ struct Limits {
 
   [[nodiscard]] const Tolerance& of(Oddity oddity) const {
     return odd[static_cast<size_t>(oddity)];
+  }
+  // Whether the server ignores this record after so many odd ones in a row.
+  [[nodiscard]] bool ignores(ByteView record, uint8_t before) const {
+    return before < of(oddity_of(record)).ignored;
   }
 
   // No probe gives exactly the defaults.

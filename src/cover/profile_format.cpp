@@ -113,6 +113,21 @@ void walk_bursts(Codec& codec, P& profile) {
   }
 }
 
+// Returns whether there are any.
+template <typename Codec, typename L>
+bool walk_pauses(Codec& codec, L& limits) {
+  std::vector partings{&limits.idle.parting, &limits.unfinished.parting};
+  for (auto& tolerance : limits.odd) {
+    partings.push_back(&tolerance.parting);
+  }
+  bool any = false;
+  for (auto* parting : partings) {
+    codec(parting->pauses_ms);
+    any |= !parting->pauses_ms.empty();
+  }
+  return any;
+}
+
 template <typename T>
 concept Number = std::is_integral_v<T> || std::is_enum_v<T>;
 template <typename T>
@@ -381,6 +396,8 @@ void note_hung_visitors(Profile& profile) {
 // The optional fields of versions 5 and 6 are notes: last texts, which no request refers to. No
 // request line, field or frame starts as they do. A profile's id and the marks of opt-outs are
 // hashes of this layout, so another needs a new version, which users' clients must learn first.
+constexpr std::string_view kClamps = "# clamps: ";
+constexpr std::string_view kPauses = "# pauses: ";
 constexpr std::string_view kBursts = "# bursts: ";
 constexpr std::string_view kHabits = "# habits: ";
 constexpr std::string_view kLearned = "# learned: ";
@@ -388,6 +405,13 @@ constexpr std::string_view kProbed = "# probed";
 
 std::vector<std::string> notes_of(const Profile& profile) {
   std::vector<std::string> notes;
+  if (const tcp::Clamps& clamps = profile.habits.clamps; clamps != tcp::Clamps()) {
+    notes.push_back(
+        std::string(kClamps).append(as_text(Writer().u16(clamps.ipv4).u16(clamps.ipv6).view())));
+  }
+  if (Storer storer{profile.version}; walk_pauses(storer, profile.limits)) {
+    notes.push_back(std::string(kPauses).append(as_text(storer.out.view())));
+  }
   if (profile.framing != Framing()) {
     Storer storer{profile.version};
     walk_bursts(storer, profile);
@@ -426,6 +450,16 @@ void take_notes(Profile& profile, size_t room) {
     require(loader.in.done() &&
                 std::min(profile.framing.frame, profile.framing.portion) >= kSmallestFrame,
             "its bursts do not add up");
+  }
+  if (const auto pauses = take(kPauses)) {
+    Loader loader{profile.version, Reader(as_bytes(*pauses)), room};
+    walk_pauses(loader, profile.limits);
+    require(loader.in.done(), "its pauses do not add up");
+  }
+  if (const auto clamps = take(kClamps)) {
+    Reader in(as_bytes(*clamps));
+    profile.habits.clamps = {in.u16(), in.u16()};
+    require(in.done(), "its clamps do not add up");
   }
 }
 

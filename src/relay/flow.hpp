@@ -133,7 +133,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   // Each is null in the states that have none.
   [[nodiscard]] Handoff* handoff() const;
   [[nodiscard]] Voice* voice() const;
-  [[nodiscard]] bool is_gate_away() const;
+  [[nodiscard]] bool is_gate_away(Instant now) const;
   [[nodiscard]] bool must_keep_asking() const;
 
   void handle_timer(Instant now) override;
@@ -189,6 +189,7 @@ class alignas(kCacheLine) Flow final : private Timed {
   std::optional<Counted> on_decoy_;
   Counted spare_;
   Notices notices_;
+  Instant won_at_;
   std::vector<HeldPacket> held_;
 };
 

@@ -95,8 +95,11 @@ bool Copies::list_entries(Receiver& receiver, const Peer& tap, bool lacks_all, I
         (found != listed->end() && !found->carries(entry.flow.key.client.address))) {
       return;
     }
+    // We may have had the client reset for want of an owner whom its gate still hears.
+    const bool was_given_up =
+        entry.state().silences() && entry.orphaned != 0 && entry.gate == tap.id.node;
     const bool may_be_news =
-        entry.state().phase == Phase::kOwned ||
+        was_given_up || entry.state().phase == Phase::kOwned ||
         (entry.state().silences() && entry.born + backplane::kClaimWindow > receiver.away_since);
     const bool was_reused = entry.reused && entry.was_taken() && has_ended(entry, now);
     if (lacks_all || was_reused ||

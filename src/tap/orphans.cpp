@@ -3,6 +3,15 @@
 #include "tap/relay_choice.hpp"
 
 namespace refract::tap {
+namespace {
+
+// The count goes in steps of the flow's age, and the relay may have been lost at the end of one.
+Duration surely_orphaned_for(Shared& shared, Entry& entry, Instant now) {
+  constexpr Duration kStep(1 << kPauseUnitBits);
+  return review_owner(shared, entry, now) - kStep + (now - entry.born) % kStep;
+}
+
+}  // namespace
 
 bool Orphans::is_orphan(const Entry& entry, Instant now) const {
   return entry.state().phase == Phase::kOwned && entry.is_live(now) && entry.emits &&
@@ -79,8 +88,8 @@ void Orphans::offer(uint64_t shards_up, Instant now) {
     orphan.is_unused = static_cast<uint8_t>(orphan.epoch == 0);
     orphan.epoch = epoch;
     // Another tap may have had the client reset by now, and be gone when the successor asks.
-    orphan.closed =
-        static_cast<uint8_t>(review_owner(shared_, *entry, now) > backplane::kLastSuccession);
+    orphan.closed = static_cast<uint8_t>(surely_orphaned_for(shared_, *entry, now) >
+                                         backplane::kLastSuccession);
     if (now - offers.first < kLongestSearch && orphan.closed == 0) {
       orphan.will = entry->will;
     }

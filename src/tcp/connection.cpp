@@ -32,6 +32,9 @@ Connection::Connection(const Endpoint& client, const Endpoint& decoy, const Lega
       decoy_(decoy),
       replica_(legacy, last, client.address.is_v4(), habits, distance, random) {
   start_at(socket().sender().sent(), last.fin_sent);
+  for (const SeqRange& block : last.sacked) {
+    reassembler_.add(socket().client_offset(block.start), Bytes(block.size()), [](ByteView) {});
+  }
   socket().speak(*this);
 }
 
@@ -55,9 +58,14 @@ void Connection::handle_segment(const Segment& segment, Instant at) {
   report();
 }
 
-void Connection::interrupt(void (Socket::*action)(), Instant at) {
+void Connection::inquire(Instant at, int64_t lost_from) {
   arrive(at);
-  (socket().*action)();
+  socket().inquire(lost_from);
+}
+
+void Connection::adopt_fin(Instant at) {
+  arrive(at);
+  socket().adopt_fin();
   report();
 }
 

@@ -47,6 +47,7 @@ class Connection final : private Socket::Output {
   Connection(Follower&& follower, const Habits& habits, Distance distance, Host& host,
              crypto::Random& random);
   // Succeeds a dead relay. receive() starts at `last.ack`, and the first write at `last.next_seq`.
+  // Zeros stand in for the bytes that were SACKed.
   Connection(const Endpoint& client, const Endpoint& decoy, const Legacy& legacy,
              const LastHeaders& last, const Habits& habits, Distance distance, Host& host,
              crypto::Random& random);
@@ -77,12 +78,17 @@ class Connection final : private Socket::Output {
   size_t cancel_calls();
 
   // A successor that has heard no ACK, and has no bytes to draw one with, takes the dead relay's
-  // last segment for lost. A keep-alive would draw nothing from a client that lacks it.
-  void inquire(Instant at) { interrupt(&Socket::inquire, at); }
+  // last segment for lost, or all from the offset `lost_from`. A keep-alive would draw nothing from
+  // a client that lacks it.
+  void inquire(Instant at, int64_t lost_from = INT64_MAX);
   // Brings a retransmission timer that has backed off forward to `at`, and ends the backoff.
   void resend_by(Instant at) { socket().resend_by(std::max(at, time())); }
-  // A successor has learned that the last number which the dead relay acknowledged was a FIN.
-  void adopt_fin(Instant at) { interrupt(&Socket::adopt_fin, at); }
+  // A successor has learned that the highest number which the dead relay had was a FIN.
+  void adopt_fin(Instant at);
+  // A successor has learned when the client's last segment passed, which times its probes.
+  void inherit_silence(Instant since, Instant now) {
+    socket().inherit_silence(since, now + distance_.jitter);
+  }
 
   void handle_timer(Instant now);
   [[nodiscard]] Instant next_timer() const;
@@ -117,6 +123,8 @@ class Connection final : private Socket::Output {
   [[nodiscard]] Duration round_trip() const {
     return socket().sender().round_trip().smoothed() * 1us;
   }
+  // False until a successor has learned how much the client has.
+  [[nodiscard]] bool knows_client() const { return socket().knows_client(); }
   // Timeouts in a row without progress. Above zero, the flow is stalled.
   [[nodiscard]] unsigned timeouts() const { return socket().sender().timeouts(); }
 
@@ -143,7 +151,6 @@ class Connection final : private Socket::Output {
   [[nodiscard]] const Socket& socket() const { return replica_.socket; }
 
   // connection.cpp
-  void interrupt(void (Socket::*action)(), Instant at);
   void call(Verb verb, size_t length, Instant at, Instant cause = kNever);
   [[nodiscard]] Instant next_backlog() const;
   [[nodiscard]] Instant next_call() const;

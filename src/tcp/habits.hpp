@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "wire/address.hpp"
 #include "wire/bytes.hpp"
 #include "wire/time.hpp"
 
@@ -38,6 +39,15 @@ struct Card {
   bool operator==(const Card&) const = default;
 };
 
+// The MSS, with options, to which the decoy keeps though both SYNs offer more. Zero: there is none.
+struct Clamps {
+  uint16_t ipv4 = 0;
+  uint16_t ipv6 = 0;
+
+  [[nodiscard]] uint16_t of(const IpAddress& decoy) const { return decoy.is_v4() ? ipv4 : ipv6; }
+  bool operator==(const Clamps&) const = default;
+};
+
 // How a decoy's Linux is set up, as far as that shows on the wire but not in its handshake. The
 // defaults are those of Linux 6.18.
 struct Habits {
@@ -68,6 +78,7 @@ struct Habits {
   // It shrinks its segments when long ones are lost for seconds: see MtuSearch.
   bool probes_mtu = false;
   Control control = Control::kCubic;
+  Clamps clamps;
 
   // `share` is even in [0, 1).
   [[nodiscard]] Duration read_delay(double share) const;
@@ -76,8 +87,8 @@ struct Habits {
   void write(Writer& writer) const;
   // Fails on a version or a value that this stack cannot play.
   static std::optional<Habits> read(Reader& reader);
-  // The fields from `kernel` on are stored apart, where a client passes over them. Empty if they
-  // are the defaults.
+  // The fields from `kernel` to `control` are stored apart, as are the clamps. Empty if they are
+  // the defaults.
   [[nodiscard]] Bytes supplement() const;
   // False for what this stack cannot play.
   [[nodiscard]] bool read_supplement(ByteView stored);

@@ -44,6 +44,10 @@ class KernelClock {
   [[nodiscard]] uint32_t stamp_at(Instant time) const {
     return origin_stamp_ + (time - origin_) / 1ms;
   }
+  // The nearest, since a timer's packet leaves as a tick begins.
+  [[nodiscard]] Ticks ticks_at(Instant time) const {
+    return ((time - origin_) / 1us * ticks_per_second_ + kSecond / 2) / kSecond;
+  }
   // How long ago the timestamp was `stamp`.
   [[nodiscard]] Micros since(uint32_t stamp) const {
     return static_cast<int32_t>(this->stamp() - stamp) * Micros{1000};
@@ -60,14 +64,14 @@ class KernelClock {
 
   // When a timer set now for `delay` ticks fires. The wheel is never early, and each of its levels
   // is eight times coarser than the last.
-  [[nodiscard]] Instant timer(Ticks delay) const {
-    int shift = 0;
-    while (delay >= Ticks{63} << shift) {
-      shift += 3;
-    }
-    const Ticks due = (((ticks_ + delay) >> shift) + 1) << shift;
+  [[nodiscard]] Instant timer(Ticks delay) const { return timer(delay, ticks_); }
+  [[nodiscard]] Instant timer(Ticks delay, Ticks set_at) const {
+    const int shift = coarseness(delay);
+    const Ticks due = (((set_at + delay) >> shift) + 1) << shift;
     return origin_ + to_micros(due + is_late(due)) * 1us;
   }
+  // The likeliest delay of a timer that fired after so long.
+  static Ticks delay_of(Ticks took) { return took - (Ticks{1} << coarseness(took)) / 2; }
 
   // Stands for a random number that the kernel draws just now.
   [[nodiscard]] uint32_t draw() const { return hash(micros_) >> 32; }
@@ -77,6 +81,14 @@ class KernelClock {
   static constexpr uint64_t kPhases = 1 << 16;
   // Keeps every reading positive, so that zero can mean "never".
   static constexpr std::chrono::milliseconds kHeadStart = 1h;
+
+  static int coarseness(Ticks delay) {
+    int shift = 0;
+    while (delay >= Ticks{63} << shift) {
+      shift += 3;
+    }
+    return shift;
+  }
 
   [[nodiscard]] uint64_t hash(int64_t time) const {
     constexpr uint64_t kMixer = 0x9e3779b97f4a7c15;

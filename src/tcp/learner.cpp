@@ -219,6 +219,26 @@ std::chrono::seconds find_keepalive(std::span<const Trace* const> traces) {
   return least > 18h ? 0s : std::chrono::floor<std::chrono::seconds>(least);
 }
 
+// A segment without PSH is full. Those that a card has merged may only hide a clamp.
+uint16_t find_clamp(std::span<const Trace* const> traces, bool ipv4) {
+  constexpr int kLeastSightings = 8;
+  std::map<uint16_t, int> sizes;
+  for (const Trace* trace : traces) {
+    const uint16_t offered = Terms::offered(*trace).mss();
+    for (const Sighting& seen : trace->from_decoy) {
+      const uint16_t mss = mss_filled_by(seen.header, seen.length);
+      if (trace->decoy.address.is_v4() != ipv4 || seen.length == 0 || seen.length > offered) {
+        continue;
+      }
+      if (mss >= offered) {
+        return 0;
+      }
+      sizes[mss] += seen.header.has(kPsh) ? 0 : 1;
+    }
+  }
+  return sizes.empty() || sizes.rbegin()->second < kLeastSightings ? 0 : sizes.rbegin()->first;
+}
+
 bool ids_count_up(const Trace& trace) {
   const auto& sent = trace.from_decoy;
   return !trace.client.address.is_v4() || sent.size() < 3 ||
@@ -339,6 +359,7 @@ HabitsLearner::Result HabitsLearner::finish() const {
   }
   learn_timing(traces, habits);
   habits.keepalive = find_keepalive(traces);
+  habits.clamps = {find_clamp(traces, true), find_clamp(traces, false)};
   Result result{habits, "", accuracy(traces, habits, window_score),
                 accuracy(traces, habits, start_score), accuracy(traces, habits, pause_score)};
   const Obstacle obstacle = find_obstacle(traces, result);

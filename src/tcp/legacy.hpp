@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "tcp/follower.hpp"
 #include "tcp/habits.hpp"
@@ -50,7 +51,18 @@ struct Legacy {
   bool operator==(const Legacy&) const = default;
 };
 
-// What the gate kept of the last packet that it passed in the decoy's name.
+// A dead relay's last segments but for bare ACKs, if they were repeats that started at one number.
+// The times are those at which they passed the gate.
+struct Repeats {
+  SeqRange last;  // empty for keep-alives and window probes
+  bool pushes = false;
+  unsigned count = 0;
+  Instant first_at;
+  Instant last_at;
+  Duration pause{};  // before the last
+};
+
+// What the gate kept of the last packets that it passed in the decoy's name.
 struct LastHeaders {
   Seq next_seq;  // past the highest sequence number sent
   Seq ack;
@@ -60,6 +72,11 @@ struct LastHeaders {
   bool fin_sent = false;
   Instant at;  // when it passed the gate
   std::optional<ClockPhase> phase;
+  // The client's bytes beyond `ack` that were SACKed, the newest last.
+  std::vector<SeqRange> sacked;
+  std::optional<Repeats> repeats;
+  // No timer that was running fires before this, by when the taps have told of the client.
+  Instant informed_at;
 };
 
 }  // namespace refract::tcp

@@ -38,6 +38,10 @@ class Receiver {
   void expect_reply() { ack_.expect_reply(); }
   // Starts a successor in the middle of a conversation.
   void resume();
+  void adopt_sacked(Range range) {
+    out_of_order_.add(range, 0);
+    out_of_order_.forget_duplicate();
+  }
 
   // Each segment that leaves carries an acknowledgement.
   uint16_t advertise();
@@ -59,8 +63,8 @@ class Receiver {
   void read();
 
   [[nodiscard]] int64_t received() const { return received_; }
-  // The last number that was received was a FIN.
-  void adopt_fin() { fin_at_ = received_ - 1; }
+  // The highest number that was received was a FIN.
+  void adopt_fin() { fin_at_ = received_ + beyond_hole() - 1; }
   [[nodiscard]] bool has_fin() const { return received_ > fin_at_; }
   [[nodiscard]] bool has_unread() const { return read_ < std::min(received_, fin_at_); }
   [[nodiscard]] const DelayedAck& delayed_ack() const { return ack_; }

@@ -214,6 +214,11 @@ Replica::Replica(const Legacy& legacy, const LastHeaders& last, bool ipv4, const
               .round_trip = std::max<Micros>(legacy.round_trip.count(), 1)},
              random) {
   socket.adopt(last);
+  if (auto repeats = last.repeats) {
+    repeats->first_at = sent_at(repeats->first_at, distance);
+    repeats->last_at = sent_at(repeats->last_at, distance);
+    socket.adopt(*repeats, last.informed_at);
+  }
 }
 
 void Replica::advance(Instant to) {

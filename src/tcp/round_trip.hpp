@@ -15,6 +15,7 @@ class RoundTrip {
 
   // `acked` and `sent` are stream offsets, which tell when a flight has passed.
   void sample(Micros oldest, Micros newest, int64_t acked, int64_t sent);
+  void set_timeout(Ticks timeout) { timeout_ = timeout; }
   void back_off() { timeout_ = std::min(2 * timeout_, clock_.to_ticks(kMaxTimeout)); }
   void undo_backoff(int times) {
     timeout_ = std::max(timeout_ >> std::min(times, 10), clock_.to_ticks(kMinTimeout));

@@ -39,40 +39,6 @@ void Sender::establish(Micros round_trip, int64_t window, bool after_loss) {
   grow_buffer();
 }
 
-void Sender::start_at(int64_t offset, bool fin_sent) {
-  acked_ = sent_ = written_ = pushed_ = recovery_point_ = offset;
-  // The window is a guess, so any segment is newer.
-  window_from_ = INT64_MIN;
-  if (fin_sent) {
-    acked_ = sent_ = offset - 1;
-    note_sent({{offset - 1, offset}, clock_.micros(), mss_, 1, false, true});
-  }
-  if (paced_) {
-    inherit_pace();
-  }
-}
-
-void Sender::inherit(int64_t acked, Micros sent) {
-  const int64_t size = int64_t{burst_segments(mss_)} * mss_;
-  for (size_t index = 0; acked + int64_t(index) * size < acked_; ++index) {
-    const int64_t start = acked + int64_t(index) * size;
-    // When each was sent is a guess, so like resent bursts they give no round-trip sample.
-    Burst burst{{start, std::min(start + size, acked_)}, sent};
-    burst.ever_resent = true;
-    burst.sent_stamp =
-        clock_.stamp() - (clock_.micros() - sent) / 1000 - round_trip_.smoothed() / 1000;
-    burst.cut_into_segments(mss_);
-    board_.insert(index, burst);
-  }
-  acked_ = std::min(acked_, acked);
-  congestion_.inherit(board_.in_flight());
-  if (paced_) {
-    inherit_pace();
-  }
-  grow_buffer();
-  arm_retransmit();
-}
-
 void Sender::adopt(Range range, bool push) {
   const Micros due = departure_;
   note_transmission();

@@ -5,6 +5,7 @@
 
 #include "tcp/congestion.hpp"
 #include "tcp/fair_queue.hpp"
+#include "tcp/legacy.hpp"
 #include "tcp/mtu_search.hpp"
 #include "tcp/scoreboard.hpp"
 #include "tcp/transmitter.hpp"
@@ -13,8 +14,8 @@ namespace refract::tcp {
 
 // The sending half of a socket. It deals in lengths and offsets, and never sees a byte.
 // sender.cpp decides what leaves when, recovery.cpp reads ACKs, newreno.cpp does so where there
-// is no SACK, retransmit.cpp has the timers, mtu_trials.cpp tries longer segments, and pacing.cpp
-// serves BBR.
+// is no SACK, retransmit.cpp has the timers, mtu_trials.cpp tries longer segments, pacing.cpp
+// serves BBR, and succession.cpp starts a successor.
 class Sender {
  public:
   // An acknowledgement of nothing that was never sent.
@@ -37,6 +38,9 @@ class Sender {
   void end_window_at(int64_t offset) { window_ = std::max<int64_t>(offset - acked_, 0); }
   // The client's first ACK to a successor shows what the dead relay left in flight.
   void inherit(int64_t acked, Micros sent);
+  // If the dead relay's repeats came from its timer, goes on with them.
+  void inherit_back_off(Range last, const Repeats& repeats, Instant informed_at);
+  void inherit_window_probes(int count, Ticks last_at, Ticks pause, Instant informed_at);
   // Accounts for a segment that the real decoy sent.
   void adopt(Range range, bool push);
 

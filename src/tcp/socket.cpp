@@ -65,18 +65,6 @@ bool Socket::adopt(const Sighting& from_decoy) {
   return predicted;
 }
 
-void Socket::adopt(const LastHeaders& last) {
-  ip_id_ = last.ip_id + 1;
-  last_stamp_ = last.timestamps.value;
-  predecessor_sent_ = clock_.micros();
-  receiver_.resume();
-  sender_.start_at(
-      std::max<int64_t>(static_cast<uint32_t>(last.next_seq - decoy_base_), last.fin_sent),
-      last.fin_sent);
-  state_ = last.fin_sent ? State::kFinWait1 : State::kEstablished;
-  closed_by_server_ = last.fin_sent;
-}
-
 void Socket::speak(Output& output) {
   output_ = &output;
   if (ack_held_back_) {
@@ -251,26 +239,6 @@ void Socket::handle_packet_too_big(const PacketTooBig& report) {
   if (is_open() && offset >= sender_.acked() && offset <= sender_.sent() && mss) {
     terms_.dont_fragment &= report.mtu >= PacketTooBig::kLeastIpv4;
     sender_.lower_mss(*mss - stamp_size(terms_));
-  }
-}
-
-void Socket::inquire() {
-  if (is_open() && predecessor_sent_ != 0 && sender_.next_timer() == kNever) {
-    sender_.inherit(std::max<int64_t>(sender_.acked() - sender_.mss(), 0), predecessor_sent_);
-  }
-}
-
-void Socket::adopt_fin() {
-  if (has_client_fin() || ending_) {
-    return;
-  }
-  receiver_.adopt_fin();
-  if (state_ == State::kEstablished) {
-    enter(State::kCloseWait);
-  } else if (state_ == State::kFinWait1) {
-    enter(State::kClosing);
-  } else {
-    end(Ending::kClosed, State::kTimeWait);
   }
 }
 

@@ -30,7 +30,7 @@ struct Origin {
 
 // The decoy's socket as its kernel would keep it: the state machine of RFC 9293 around a Sender
 // and a Receiver. Headers go in and headers come out. socket.cpp makes and times what is sent,
-// and socket_input.cpp judges what arrives.
+// socket_input.cpp judges what arrives, and succession.cpp starts a successor.
 class Socket final : private Transmitter {
  public:
   class Output {
@@ -48,6 +48,8 @@ class Socket final : private Transmitter {
   // adopt() is true if we would have sent the same window.
   bool adopt(const Sighting& from_decoy);
   void adopt(const LastHeaders& last);
+  // With the times at which they were sent.
+  void adopt(const Repeats& repeats, Instant informed_at);
   void speak(Output& output);
   // Whether it would have sent an ACK by now.
   [[nodiscard]] bool holds_back_ack() const { return ack_held_back_; }
@@ -69,8 +71,10 @@ class Socket final : private Transmitter {
   void end_at_hole() { end(Ending::kHole, State::kClosed); }
 
   // See Connection.
-  void inquire();
+  void inquire(int64_t lost_from);
+  [[nodiscard]] bool knows_client() const { return predecessor_sent_ == 0; }
   void adopt_fin();
+  void inherit_silence(Instant since, Instant informed_at);
   void resend_by(Instant at) { sender_.resend_by(at); }
 
   [[nodiscard]] Instant next_timer() const;
@@ -189,6 +193,10 @@ class Socket final : private Transmitter {
   Ticks last_heard_;
   Instant keepalive_deadline_;
   int keepalive_probes_ = 0;
+  // A dead relay's last probes, answered or not, as in Repeats.
+  int inherited_probes_ = 0;
+  Ticks probed_at_ = 0;
+  Ticks probe_pause_ = 0;
 
   // The last segment of the run that the card is merging.
   Sighting merging_;

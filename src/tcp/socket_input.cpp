@@ -150,23 +150,6 @@ bool Socket::validate(const Sighting& segment, Range range) {
   return true;
 }
 
-bool Socket::shows_inheritance(const Header& header) const {
-  // More than any sender's buffer cannot have been in flight.
-  constexpr int64_t kMostInherited = 4 << 20;
-  const int64_t acked = own_offset(header.ack);
-  return predecessor_sent_ != 0 &&
-         acked >= std::max<int64_t>(sender_.acked() - kMostInherited, 0) && acked <= sender_.sent();
-}
-
-void Socket::foresee_window(const Header& header) {
-  if (!shows_inheritance(header) || !header.has(kAck) || header.has(kSyn | kRst)) {
-    return;
-  }
-  if (const int64_t start = client_offset(header.seq); is_in_window({start, start})) {
-    sender_.end_window_at(own_offset(header.ack) + (int64_t{header.window} << terms_.client_scale));
-  }
-}
-
 bool Socket::handle_ack(const Sighting& segment, Range range) {
   const Header& header = segment.header;
   const int64_t acked = own_offset(header.ack);

@@ -11,6 +11,9 @@ namespace refract::tunnel {
 // A half-sent record can be completed only if at least this many bytes of it are unsent.
 inline constexpr size_t kFillerMarkSize = 8;
 
+// Added to the offsets of a client's records, which are filler too once it has seen a successor's.
+inline constexpr uint64_t kClientsFiller = uint64_t{1} << 63;
+
 // Writes a whole record, header included. To complete a half-sent record, send the unsent part of
 // this one. An alert needs a record of at least 24 bytes.
 void write_filler(const FillerKey& key, uint64_t offset, MutableBytes record,

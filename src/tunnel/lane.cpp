@@ -52,6 +52,9 @@ void Lane::delivered(uint64_t offset, Instant at) {
 }
 
 void Lane::seal(uint64_t offset, MutableBytes record, Instant now) {
+  if (succeeded_) {
+    return write_filler(filler_key(tag_secret_), kClientsFiller + offset, record);
+  }
   const MutableBytes content = content_of(record);
   if (role_ == Role::kRelay && !greeting_bytes_.empty()) {
     const auto said = greeting_bytes_.begin() +
@@ -87,6 +90,9 @@ bool Lane::says_detached(ByteView frames) const {
 }
 
 void Lane::seal_alert(uint64_t offset, MutableBytes record, tls::Alert alert) {
+  if (succeeded_) {
+    return write_filler(filler_key(tag_secret_), kClientsFiller + offset, record, alert);
+  }
   std::ranges::fill(content_of(record), static_cast<uint8_t>(alert));
   protect(Content::kAlert, offset, record);
 }

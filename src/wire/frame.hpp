@@ -29,6 +29,7 @@ struct Layout {
   static constexpr uint8_t kFin = 0x01;
   static constexpr uint8_t kSyn = 0x02;
   static constexpr uint8_t kRst = 0x04;
+  static constexpr uint8_t kPsh = 0x08;
   static constexpr uint8_t kAck = 0x10;
 
   FlowId flow;  // without its client_isn

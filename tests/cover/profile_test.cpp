@@ -43,7 +43,8 @@ TEST(Profile, OfVersion4TakesLimitsAsVersion5AndDrawsAsBefore) {
       Profile::parse(as_bytes(io::read_file(REFRACT_SOURCE_DIR "/tests/cover/version4.profile")));
   Profile probed = old;
   probed.version = 5;
-  probed.limits.idle = {5000, {.records = {39}, .linger_ms = 7, .resets = true}};
+  probed.limits.idle = {5000,
+                        {.records = {39, 24}, .linger_ms = 7, .resets = true, .pauses_ms = {1000}}};
   const Profile read = Profile::parse(probed.store());
   EXPECT_EQ(read.limits, probed.limits);
   EXPECT_EQ(Profile::parse(starter_profile(read)).limits, probed.limits);

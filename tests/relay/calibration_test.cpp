@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "known_bug.hpp"
 #include "relay/conversation.hpp"
 
 namespace refract::relay {
@@ -59,6 +60,11 @@ TEST_F(CalibrationTest, FollowsADecoyThatGrowsSlowerAndQuickerAgain) {
   EXPECT_NEAR(played(3ms) / 1.0ms, 9, 1);
   run(kAnswer, recorded, own, 15min);
   EXPECT_NEAR(played(3ms) / 1.0ms, 3, 0.2);
+}
+
+TEST_F(CalibrationTest, FollowsItWithinOneReport) {
+  run(kAnswer, [] { return 9ms; }, [&] { return played(3ms); }, 2s);
+  KNOWN_BUG(1406, { EXPECT_NEAR(played(3ms) / 1.0ms, 9, 1); });
 }
 
 TEST_F(CalibrationTest, MoreSlowRequestsAmongRealVisitorsLeaveQuickAnswersAlone) {

@@ -1,6 +1,5 @@
 // What a client that falls silent hears, if the decoy keeps alive and parts as Caddy does.
 
-#include "known_bug.hpp"
 #include "relay/voice_fixture.hpp"
 
 namespace refract::relay {
@@ -8,16 +7,16 @@ namespace {
 
 using backplane::Kind;
 
-Bytes caddys_profile() {
+Bytes caddys_profile(uint32_t idle_ms) {
   cover::Profile profile = Conversation::profile;
   profile.habits.keepalive = 15s;
-  // Caddy's pause lies between the two records, but a profile has no other field for one.
-  profile.limits.idle = {55'000, {.records = {39, cover::kAlertSize}, .linger_ms = 1000}};
+  profile.limits.idle = {idle_ms, {.records = {39, cover::kAlertSize}, .pauses_ms = {1000}}};
   return profile.store();
 }
 
 struct IdleFlow : VoiceTest {
-  IdleFlow() : VoiceTest(caddys_profile()) {
+  explicit IdleFlow(uint32_t idle_ms = 55'000)
+      : VoiceTest(caddys_profile(idle_ms)), heir(small_fleet(), 2, caddys_profile(idle_ms)) {
     listen(20ms);
     talk.from_client({});
     silent_since = rig.now;
@@ -37,7 +36,9 @@ struct IdleFlow : VoiceTest {
           keep_alives_at.push_back(second);
           keep_alive = packet;
         }
-        relay.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck));
+        if (answers) {
+          relay.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kAck));
+        }
       }
     }
   }
@@ -48,6 +49,13 @@ struct IdleFlow : VoiceTest {
     const uint32_t next = (last.seq + 1).value;
     backplane::Passed passed = talk.passed(keep_alive);
     passed.time = silent_since + 30s;
+    using backplane::Stamp;
+    claim.will.history = {.advanced = Stamp::of(silent_since),
+                          .seq = last.seq.value,
+                          .sent = Stamp::of(passed.time),
+                          .sent_before = Stamp::of(passed.time - 15s),
+                          .first_repeat = Stamp::of(passed.time - 15s),
+                          .repeats = 2};
     heir.wait(silent_since + 37s - heir.now);
     heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
     heir.send(
@@ -55,17 +63,21 @@ struct IdleFlow : VoiceTest {
         backplane::ClaimReply{
             .flow = talk.flow, .epoch = 2, .next_seq = next, .last = passed, .will = claim.will});
     talk.acknowledge(heir, Kind::kOwnReply, 2);
-    heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
-                                                        {.advanced = passed.time,
-                                                         .seq_end = last.ack.value,
-                                                         .ack = next,
-                                                         .known = 1,
-                                                         .window = 60'000}});
+    report = {{.flow = talk.flow, .epoch = 2},
+              {.advanced = silent_since,
+               .seq_end = last.ack.value,
+               .ack = next,
+               .known = 1,
+               .window = 60'000},
+              Stamp::of(answers ? passed.time + 40ms : silent_since)};
+    heir.send(Conversation::kUpTap, report);
   }
 
   using Seconds = std::vector<int64_t>;
 
-  Rig heir{small_fleet(), 2, caddys_profile()};
+  Rig heir;
+  backplane::OwnReply report;
+  bool answers = true;
   Instant silent_since;
   size_t earlier_records = 0;
   Bytes keep_alive;
@@ -83,20 +95,35 @@ TEST_F(IdleFlow, ASuccessorKeepsAliveInStep) {
   crash_after_two_keep_alives();
   stay_silent(heir, 54s);
   ASSERT_EQ(keep_alives_at.size(), 3);
-  KNOWN_BUG(402, { EXPECT_EQ(keep_alives_at.back(), 45); });
+  EXPECT_EQ(keep_alives_at.back(), 45);
 }
 
 TEST_F(IdleFlow, ASuccessorClosesOnTime) {
   crash_after_two_keep_alives();
   stay_silent(heir, 100s);
   ASSERT_EQ(records_at.size(), 2);
-  KNOWN_BUG(402, { EXPECT_EQ(records_at.front(), 55); });
+  EXPECT_EQ(records_at.front(), 55);
 }
 
 TEST_F(IdleFlow, PausesBetweenGoawayAndTheClose) {
   stay_silent(rig, 100s);
   ASSERT_EQ(records_at.size(), 2);
-  KNOWN_BUG(403, { EXPECT_EQ(records_at.back() - records_at.front(), 1); });
+  EXPECT_EQ(records_at.back() - records_at.front(), 1);
+}
+
+struct DesertedFlow : IdleFlow {
+  DesertedFlow() : IdleFlow(600'000) { answers = false; }
+};
+
+TEST_F(DesertedFlow, ASuccessorCountsTheDeadRelaysKeepAlives) {
+  crash_after_two_keep_alives();
+  // Taps report again whenever their notice is renewed.
+  stay_silent(heir, 80s);
+  heir.send(Conversation::kUpTap, report);
+  stay_silent(heir, 200s);
+  EXPECT_EQ(keep_alives_at.size(), 10) << "nine, and the reset";
+  EXPECT_TRUE(flags_of(keep_alive) & tcp::kRst);
+  EXPECT_NEAR(keep_alives_at.back(), 151, 1);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "known_bug.hpp"
 #include "relay/speaking/played_path.hpp"
 
 namespace refract::relay {
@@ -69,6 +70,22 @@ TEST(Roughness, HoldsVaryAsThoseThatTheGateHasLatelySeen) {
   EXPECT_EQ(by_millisecond.size(), 2);
   EXPECT_NEAR(by_millisecond[0], 7500, 300);
   EXPECT_NEAR(by_millisecond[3], 2500, 200);
+}
+
+// A gate tells only the share of such a path's losses.
+TEST(Roughness, LosesInPairsIfThePathDoes) {
+  const Roughness path = told({.loss = backplane::Roughness::kWhole / 100});
+  crypto::Random random(1);
+  int lost = 0;
+  int pairs = 0;
+  bool was_lost = false;
+  for (int i = 0; i < 100'000; ++i) {
+    const bool is_lost = !path.draw(random);
+    lost += is_lost ? 1 : 0;
+    pairs += std::exchange(was_lost, is_lost) && is_lost ? 1 : 0;
+  }
+  ASSERT_NEAR(lost, 1000, 150);
+  KNOWN_BUG(1404, { EXPECT_GT(3 * pairs, lost); });
 }
 
 TEST(PlayedPath, ReordersTheAnswerToARequestThatEndsAPause) {

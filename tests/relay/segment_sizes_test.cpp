@@ -105,14 +105,17 @@ TEST_F(SegmentSizesTest, AFlowAndItsWillKeepToTheDecoysFallbackBehindABlackHole)
   EXPECT_TRUE(will.value().legacy.terms.probes_mtu);
 }
 
-TEST_F(SegmentSizesTest, LostSegmentsShrinkOnlyForADecoyThatHasShownThatItsOwnDo) {
+// An ICMP error that crosses no tap can make a handshake look so.
+TEST_F(SegmentSizesTest, NoHandshakeMakesOtherFlowsLostSegmentsShrink) {
   EXPECT_EQ(size_of_late_repeats(), 1460);
-  // As after an ICMP error that crossed no tap.
-  largest_sent_to(offer_through_black_hole(30ms, 1024));
-  largest_sent_to(offer_through_black_hole(3300ms, 1200));
-  EXPECT_EQ(size_of_late_repeats(), 1460);
-  largest_sent_to(offer_through_black_hole(3300ms, 1024));
-  EXPECT_EQ(size_of_late_repeats(), 1024);
+  for (const auto& [lost_for, shorter] : {std::pair{30ms, 1024}, {3300ms, 1200}, {3300ms, 1024}}) {
+    Conversation& talk = offer_through_black_hole(lost_for, shorter);
+    const auto will = Will::open(rig.take<backplane::Claim>().back().will,
+                                 crypto::Envelope(kWillsKey), talk.flow);
+    EXPECT_EQ(will.value().legacy.terms.probes_mtu, lost_for > 3s && shorter == 1024);
+    largest_sent_to(talk);
+    EXPECT_EQ(size_of_late_repeats(), 1460);
+  }
 }
 
 struct ProbingDecoyTest : SegmentSizesTest {
@@ -134,6 +137,36 @@ TEST_F(SegmentSizesTest, AShortFlightGoesByTheLargestThatTheSameOfferHasShown) {
   EXPECT_EQ(largest_sent_to(offer(1460, 600)), 600);
   EXPECT_EQ(largest_sent_to(offer(1460, 0)), 700);
   EXPECT_EQ(largest_sent_to(offer(1400, 0)), 1400);
+}
+
+TEST_F(SegmentSizesTest, ARunOfFlowsWithSmallSegmentsDoesNotPushThatOut) {
+  largest_sent_to(offer(1460, 700));
+  for (int flows = 0; flows < 20; ++flows) {
+    largest_sent_to(offer(1460, 600));
+  }
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 700);
+}
+
+TEST_F(SegmentSizesTest, NorDoesOneUserSetTheSizeWhereNoOtherHasShownIt) {
+  largest_sent_to(offer(1460, 600));
+  const size_t next = largest_sent_to(offer(1460, 0));
+  KNOWN_BUG(1407, { EXPECT_EQ(next, 1460); });
+}
+
+struct ClampedDecoyTest : SegmentSizesTest {
+  static Bytes stored_profile() {
+    cover::Profile profile = Conversation::profile;
+    profile.habits.clamps = {.ipv4 = 650, .ipv6 = 630};
+    return profile.store();
+  }
+
+  ClampedDecoyTest() : SegmentSizesTest(stored_profile()) {}
+};
+
+TEST_F(ClampedDecoyTest, AShortFlightGoesByTheProfileUntilTheDecoyHasShownMore) {
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 650);
+  EXPECT_EQ(largest_sent_to(offer(1460, 700)), 700);
+  EXPECT_EQ(largest_sent_to(offer(1460, 0)), 700);
 }
 
 TEST_F(SegmentSizesTest, ASilencedAnswerShowsTheSizeToo) {

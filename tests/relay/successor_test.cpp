@@ -74,13 +74,13 @@ TEST_F(LostBeforeSuccession, NothingIsHeldBackIfItHasAnyOfThem) {
 }
 
 TEST_F(LostBeforeSuccession, NothingPassesThoughTheLinkWasBackBeforeTheSuccessorBegan) {
-  const auto answers = answers_if_client_has(0, false);
-  KNOWN_BUG(335, { EXPECT_TRUE(answers.empty()); });
+  EXPECT_TRUE(answers_if_client_has(0, false).empty());
 }
 
 TEST_F(LostBeforeSuccession, NothingPassesThoughNoTapKnowsHowFarTheClientHasCome) {
-  const auto answers = answers_if_client_has(std::nullopt);
-  KNOWN_BUG(335, { EXPECT_TRUE(answers.empty()); });
+  EXPECT_TRUE(answers_if_client_has(std::nullopt).empty());
+  heir.wait(1s);
+  EXPECT_EQ(tcp::parse_segment(heir.take(Kind::kRecall).at(0).body)->seq.value, claim.next_seq);
 }
 
 TEST_F(VoiceTest, ASuccessorNeverSpeaksIfAnyTapHasClosedTheFlow) {
@@ -93,6 +93,19 @@ TEST_F(VoiceTest, ASuccessorNeverSpeaksIfAnyTapHasClosedTheFlow) {
   heir.wait(1s);
   EXPECT_EQ(heir.take<backplane::Release>().at(0).epoch, 2);
   EXPECT_TRUE(heir.take(Kind::kEmit).empty());
+}
+
+TEST_F(VoiceTest, ASuccessorSpeaksThoughATapHasNoRoomForTheFlow) {
+  Rig heir(small_fleet(), 2);
+  inherit_after(1, heir, 0ms);
+  for (const uint16_t tap : {1, 2, 3}) {
+    heir.send(tap, backplane::OwnReply{{.flow = talk.flow,
+                                        .status = tap == 3 ? Status::kFull : Status::kOk,
+                                        .epoch = 2}});
+  }
+  heir.wait(200ms);
+  EXPECT_FALSE(heir.take(Kind::kEmit).empty());
+  EXPECT_TRUE(heir.take<backplane::Release>().empty());
 }
 
 TEST_F(VoiceTest, ASuccessorOnlyReleasesAFlowThatItsGateSaysIsOver) {
@@ -172,27 +185,7 @@ TEST_F(VoiceTest, ASuccessorKeepsTheBytesThatTheDeadRelayHadSacked) {
   heir.send(Conversation::kUpTap, Kind::kDiverted, lost);
   heir.wait(60ms);
   const tcp::Seq acked = tcp::parse_segment(talk.hear(heir).back()).value().ack;
-  KNOWN_BUG(1007, { EXPECT_EQ(acked - last.ack, 2000); });
-}
-
-TEST_F(VoiceTest, ASuccessorGoesOnWithTheDeadRelaysBackOff) {
-  rig.wait(6s);
-  rig.take(Kind::kEmit);
-  while (rig.peek(Kind::kEmit).empty()) {
-    rig.wait(10ms);
-  }
-  Rig heir(small_fleet(), 2);
-  inherit_after(1, heir, 0ms);
-  heir.send(Conversation::kUpTap, backplane::OwnReply{{.flow = talk.flow, .epoch = 2},
-                                                      {.advanced = rig.now - 6s,
-                                                       .seq_end = last.ack.value,
-                                                       .ack = last.seq.value,
-                                                       .known = 1,
-                                                       .window = 60'000}});
-  talk.acknowledge(heir, Kind::kOwnReply, 2);
-  heir.wait(2s);
-  KNOWN_BUG(1006, { EXPECT_TRUE(heir.take(Kind::kEmit).empty()) << "no new data"; });
-  KNOWN_BUG(1006, { EXPECT_TRUE(heir.take(Kind::kRecall).empty()) << "no early repeat"; });
+  EXPECT_EQ(acked - last.ack, 2000);
 }
 
 TEST_F(VoiceTest, ALateSuccessorDoesNotMakeUpForEveryTimeoutSince) {
@@ -246,8 +239,7 @@ struct SuccessorOfAnUnpluggedGate : VoiceTest {
 TEST_F(SuccessorOfAnUnpluggedGate, WaitsForIt) { EXPECT_FALSE(gives_up_after_own_cut(0s)); }
 
 TEST_F(SuccessorOfAnUnpluggedGate, WaitsAsLongThoughItWasItselfCutOffBefore) {
-  const bool gives_up = gives_up_after_own_cut(1600ms);
-  KNOWN_BUG(404, { EXPECT_FALSE(gives_up); });
+  EXPECT_FALSE(gives_up_after_own_cut(1600ms));
 }
 
 TEST_F(VoiceTest, ASuccessorAnswersAtOnceWhatTheDecoyWouldHaveAnsweredByNow) {
@@ -475,7 +467,7 @@ TEST_F(VoiceTest, ASuccessorHangsUpAtAnOverlongRecordAsItsDecoyWould) {
   heir.wait(100ms);
   const std::vector<Bytes> reaction = talk.hear(heir);
   ASSERT_FALSE(reaction.empty()) << "its TCP has the bytes";
-  KNOWN_BUG(36, { EXPECT_TRUE(flags_of(reaction.back()) & tcp::kFin); });
+  EXPECT_TRUE(flags_of(reaction.back()) & tcp::kFin);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A gate whose link fails, or comes to lead to another next hop.
 
+#include "known_bug.hpp"
 #include "tap/link_watch.hpp"
 #include "tap/path_fixture.hpp"
 
@@ -50,6 +51,15 @@ TEST_P(ChangingLink, AStalledFlowTakesTheHeaderThatNowLeadsToItsNetwork) {
       EXPECT_EQ(try_again(), moved.frame(Side::kDecoy, data())) << shim;
     }
   }
+}
+
+TEST_P(ChangingLink, NoSegmentIsLostBeforeThat) {
+  own_behind(flow);
+  flow.shim = hex("8100 0007 0800");
+  let_old_headers_lapse();
+  pass_syn_ack(flow);
+  const Bytes frame = emit(relay, 1, flow.down(1100, 100)).to_client.at(0);
+  KNOWN_BUG(1408, { EXPECT_TRUE(frame == flow.frame(Side::kDecoy, flow.down(1100, 100))); });
 }
 
 TEST_P(ChangingLink, SoDoesTheResetOfAClosedFlow) {

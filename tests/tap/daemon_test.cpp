@@ -269,7 +269,7 @@ TEST_F(Fleet, TheGateOffersADeadRelaysFlowUntilItIsClaimed) {
 TEST_F(Fleet, OffersShowTheWillUntilAnySuccessorWillDo) {
   pass(2, Side::kDecoy, flow.syn_ack());
   tell(kFirstRelay, {1, 2, 3}, Watch{flow.id});
-  tell(kFirstRelay, {2}, Claim{.flow = flow.id, .will = {{'w'}, 1}});
+  tell(kFirstRelay, {2}, Claim{.flow = flow.id, .will = {.bytes = {'w'}, .size = 1}});
   silent = {kFirstRelay};
   run(2s);
   const Received offers = received(Kind::kOrphan);

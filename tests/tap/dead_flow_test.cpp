@@ -100,20 +100,33 @@ TEST_F(DeadFlow, AGateThatWasAwayLearnsWhetherASuccessorIsStillInTime) {
 }
 
 // Tap 1 does not hear the owner, and the gate is cut off when the answering relay would tell it.
-TEST_F(DeadFlow, AGateThatMissedTheClientsResetPassesNothingMore) {
-  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
-    return from != kFirstRelay || to.address.bytes[15] != 1;
-  };
-  run(kOrphanLife + 1s);
-  silent = {2};
-  ASSERT_TRUE(is_answered_at(1));
-  silent = {};
-  run(1s);
-  to_client = 0;
-  Port& port = relays[kFirstRelay]->port;
-  port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
-  deliver();
-  KNOWN_BUG(260, { EXPECT_EQ(to_client, 0); });
+struct MissedReset : DeadFlow {
+  bool passes_the_owner_after(Duration cut, Duration back_for) {
+    arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+      return from != kFirstRelay || to.address.bytes[15] != 1;
+    };
+    run(kOrphanLife + 1s);
+    silent = {2};
+    EXPECT_TRUE(is_answered_at(1));
+    run(cut);
+    silent = {};
+    run(back_for);
+    to_client = 0;
+    Port& port = relays[kFirstRelay]->port;
+    port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 1), flow.down(0, 100), now);
+    deliver();
+    return to_client != 0;
+  }
+};
+
+TEST_F(MissedReset, IsToldToAGateThatComesBackHoweverOldTheFlow) {
+  run(kClaimWindow);
+  EXPECT_FALSE(passes_the_owner_after(2s, 1s));
+}
+
+TEST_F(MissedReset, StopsTheOwnerThoughNoTapNoticedTheCut) {
+  const bool passes = passes_the_owner_after(0s, 1s);
+  KNOWN_BUG(260, { EXPECT_FALSE(passes); });
 }
 
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {

@@ -8,8 +8,10 @@ namespace {
 
 TEST_P(Path, ASuccessorGetsTheWillAndTheOldEpochIsDropped) {
   watch_at_gate();
-  ask<ClaimReply>(relay, Claim{.flow = flow.id, .will = {{'w', 'i', 'l', 'l'}, 4}});
-  ask<ClaimReply>(relay, Claim{.flow = flow.id, .will = {{'l', 'a', 't', 'e'}, 4}});
+  ask<ClaimReply>(relay,
+                  Claim{.flow = flow.id, .will = {.bytes = {'w', 'i', 'l', 'l'}, .size = 4}});
+  ask<ClaimReply>(relay,
+                  Claim{.flow = flow.id, .will = {.bytes = {'l', 'a', 't', 'e'}, .size = 4}});
   emit(relay, 1, flow.down(1000, 500));
   emit(relay, 1, flow.down(0, 100));
   EXPECT_EQ(claim(other, 0, 3), Status::kTaken);
@@ -161,6 +163,16 @@ TEST_P(Path, ASuccessorLearnsOfItsOwnersResetThoughThatHadNoAck) {
   offer_flows(path->tables());
   const ClaimReply won = ask<ClaimReply>(other, Claim{.flow = flow.id, .epoch = 2});
   EXPECT_EQ(tcp::parse_segment(won.last.view(), tcp::Checksums::kIgnore).value().flags, tcp::kRst);
+}
+
+// The tap has lost these clients, and so got no watch. The successor has the older fleet file.
+TEST_P(Path, ATapThatWasSentNoWatchDoesNotRefuseASuccessorForAnEndedFlow) {
+  ask<WatchReply>(relay, Watch{flow.id});
+  ask(relay, Own{flow.id, 1, 2});
+  ASSERT_EQ(ask(relay, Release{.flow = flow.id, .epoch = 1}).status, Status::kOk);
+  flow.id.client_isn += 50'000'000;
+  EXPECT_EQ(ask(other, Own{flow.id, 2, 2}).status, Status::kFull);
+  EXPECT_EQ(ask(other, Own{flow.id, 2, 2, {60'000}}).status, Status::kTaken) << "an earlier flow";
 }
 
 TEST_P(Path, ALostFinDoesNotPassForAByte) {

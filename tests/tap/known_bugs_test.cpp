@@ -38,15 +38,6 @@ TEST_P(Path, ASecondTapInSeriesPassesTheOwnersPackets) {
   KNOWN_BUG(88, { EXPECT_TRUE(passes(Side::kDecoy, flow.down(1000, 100))); });
 }
 
-// The tap has lost these clients, and so got no watch. The successor has the older fleet file.
-TEST_P(Path, ATapThatWasSentNoWatchDoesNotRefuseASuccessorForAnEndedFlow) {
-  ask<WatchReply>(relay, Watch{flow.id});
-  ask(relay, Own{flow.id, 1, 2});
-  ASSERT_EQ(ask(relay, Release{.flow = flow.id, .epoch = 1}).status, Status::kOk);
-  flow.id.client_isn += 50'000'000;
-  KNOWN_BUG(806, { EXPECT_EQ(ask(other, Own{flow.id, 2, 2}).status, Status::kOk); });
-}
-
 TEST_P(Path, AHelloIsCheckedThoughAFloodOfSynsCameBeforeIt) {
   const Bytes hello = hello_with({});
   from_client(flow.syn());

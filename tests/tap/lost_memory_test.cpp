@@ -106,7 +106,7 @@ TEST_F(Fleet, NoFlowIsOfferedOnlyToBeReleasedBeforeItsTime) {
     }
     ASSERT_EQ(offers, 1);
   }
-  KNOWN_BUG(404, { EXPECT_EQ(early, 0); });
+  EXPECT_EQ(early, 0);
 }
 
 TEST_F(Fleet, AWatchWhoseRelayDiedEndsAsItsGateSays) {

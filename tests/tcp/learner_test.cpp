@@ -54,6 +54,14 @@ TEST(HabitsLearner, PredictsEveryWindowOfLinux) {
   EXPECT_EQ(result.habits.packet_buffer, 0);
 }
 
+TEST(HabitsLearner, FindsAClampThatTheSynsDoNotShow) {
+  EXPECT_EQ(learn("download").habits.clamps, Clamps());
+  const auto clamp = [](Segment& s) {
+    s.payload = s.payload.first(std::min<size_t>(s.payload.size(), 1388));
+  };
+  EXPECT_EQ(learn("download", clamp).habits.clamps, Clamps{.ipv4 = 1400});
+}
+
 TEST(HabitsLearner, TellsTheWindowsOfTwoKernelsApart) {
   for (const auto& [name, rescales] : {std::pair{"upload", true}, {"7.3/upload", false}}) {
     const auto result = learn(name);

@@ -4,14 +4,12 @@
 #include <string>
 
 #include "tcp/oracle.hpp"
+#include "tcp/too_big.hpp"
 
 namespace refract::tcp::test {
 
 // Conversations, faults and a censor's probes, by name. Each call makes them afresh, because their
 // tampering counts packets.
 std::map<std::string, Scenario> scripts();
-
-// The ICMP message with which a router on the way to the client would refuse `packet`.
-Bytes packet_too_big(const Bytes& packet, uint16_t mtu);
 
 }  // namespace refract::tcp::test

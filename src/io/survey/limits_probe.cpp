@@ -55,6 +55,14 @@ cover::Parting parting_of(const TlsLink& link, std::span<const Heard> last) {
         std::clamp<uint16_t>(record.size, cover::kAlertSize, cover::kMaxRecordSize));
     parting.linger_ms = (now() - record.at) / 1ms;
   }
+  // A shorter gap may be the path's.
+  constexpr Duration kLeastPause = 50ms;
+  for (size_t i = 1; i < parting.records.size(); ++i) {
+    if (const Duration pause = last[i].at - last[i - 1].at; pause >= kLeastPause) {
+      parting.pauses_ms.resize(i);
+      parting.pauses_ms.back() = pause / 1ms;
+    }
+  }
   return parting;
 }
 

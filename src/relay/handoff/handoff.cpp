@@ -205,7 +205,7 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (!preamble_) {
     return wait();
   }
-  context_.segment_sizes.limit(*follower_);
+  context_.segment_sizes.limit(*follower_, profile_->habits, now);
   if (profile_->habits.probes_mtu) {
     follower_->expect_mtu_probing();
   }

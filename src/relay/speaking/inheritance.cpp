@@ -16,7 +16,21 @@ Inheritance::Inheritance(tcp::Connection& connection, const FlowKey& key,
       inquire_at_(now + kLongestRoundTrip),
       accounted_to_(last.ack),
       received_to_(last.ack),
-      echo_{last.timestamps.echo} {}
+      echo_{last.timestamps.echo} {
+  for (const tcp::SeqRange& block : last.sacked) {
+    accounted_to_ = std::max(accounted_to_, block.end);
+  }
+  if (last.repeats && connection.timeouts() > 0) {
+    back_off_ = last.repeats;
+    repeat_stamp_ = last.timestamps.value;
+  }
+}
+
+// A tap that the route left long ago would undo a back-off.
+bool Inheritance::is_outdated(const backplane::ClientProgress& client, Instant heard_at) const {
+  return back_off_ && client.known == 1 && tcp::Seq{client.ack} < back_off_->last.start &&
+         heard_at + 1s < back_off_->first_at;
+}
 
 // Taps report whenever they are reassured, also of what has long since reached us.
 void Inheritance::handle_report(const backplane::ClientProgress& client, Instant at,
@@ -54,6 +68,14 @@ void Inheritance::handle_report(const backplane::ClientProgress& client, Instant
   replay(client, size, ends, at);
 }
 
+// The replay of a report is no sign of life. After our first moment the timers are our own.
+void Inheritance::handle_silence(Instant since, Instant now) {
+  silent_since_ = std::max(silent_since_, since);
+  if (now == began_at_) {
+    connection_.inherit_silence(silent_since_, now);
+  }
+}
+
 // The bytes themselves went to the dead relay. A successor could not read them anyway, so zeros
 // stand in, and the client is spared a retransmission that the decoy would not have needed.
 void Inheritance::replay(const backplane::ClientProgress& client, int64_t size, bool ends,
@@ -65,8 +87,9 @@ void Inheritance::replay(const backplane::ClientProgress& client, int64_t size, 
   if (client.timestamp != 0) {
     // The tap's last segment may have been overtaken, and would then fail RFC 7323's check.
     echo_ = std::max(tcp::Seq{client.timestamp}, echo_);
-    segment.timestamps = {.value = echo_.value};
+    segment.timestamps = {.value = echo_.value, .echo = repeat_stamp_};
   }
+  accounted_to_ += size + (ends ? 1 : 0);
   do {
     segment.payload = ByteView(kZeros).first(std::min(size, std::ssize(kZeros)));
     size -= std::ssize(segment.payload);
@@ -74,12 +97,11 @@ void Inheritance::replay(const backplane::ClientProgress& client, int64_t size, 
     connection_.handle_segment(segment, at);
     segment.seq = segment.end();
   } while (size > 0);
-  accounted_to_ = segment.seq;
 }
 
-void Inheritance::handle_timer(Instant now) {
+void Inheritance::handle_timer(Instant now, int64_t lost_from) {
   if (inquire_at_ <= now) {
-    connection_.inquire(now);
+    connection_.inquire(now, lost_from);
     inquire_at_ = kNever;
   }
 }

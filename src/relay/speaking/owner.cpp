@@ -76,7 +76,7 @@ class TunnelRecords final : public Records {
     while (const auto record = splitter_.next(bytes)) {
       const Heard::Kind kind = open(*record, at);
       // The client did not send it, so it takes no room in the client's stream.
-      if (kind == kOddity && ignored_++ < profile_->limits.of(cover::oddity_of(*record)).ignored) {
+      if (kind == kOddity && profile_->limits.ignores(*record, ignored_++)) {
         continue;
       }
       if (kind == kOddity || kind == kFatalAlert) {

@@ -58,7 +58,9 @@ void Recall::handle_reply(const backplane::Message& reply, Instant now) {
   }
   const int64_t before = seq_of(search_->offset) - segment->seq;
   if (before >= 0 && before < std::ssize(segment->payload)) {
-    pieces_[search_->offset - before + std::ssize(segment->payload)] = to_bytes(segment->payload);
+    const int64_t end = search_->offset - before + std::ssize(segment->payload);
+    pieces_.erase(pieces_.upper_bound(search_->offset), pieces_.upper_bound(end));
+    pieces_[end] = to_bytes(segment->payload);
     search_.reset();
   } else if (before == 0 && reply.header.number == 0) {
     search_->give_up_at = now;

@@ -38,7 +38,8 @@ class Recall {
   const Notices& notices_;
   tcp::Seq first_byte_;
   std::optional<Search> search_;
-  // By the offset of their ends. They are bounded by what the dead relay had in flight.
+  // By the offset of their ends, and none inside another. They are bounded by what the dead relay
+  // had in flight.
   std::map<int64_t, Bytes> pieces_;
 };
 

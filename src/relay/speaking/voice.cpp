@@ -112,16 +112,27 @@ void Voice::take_packet(ByteView packet, Instant at) {
   }
 }
 
-void Voice::handle_progress(const backplane::ClientProgress& client, Instant at, Instant now) {
+void Voice::handle_progress(const backplane::OwnReply& reply, const Tap& tap, Instant now) {
+  const backplane::ClientProgress& client = reply.client;
+  const Instant at = std::min(tap.to_local(client.advanced), now);
   if (client.known == 0 || has_ended()) {
     return;
   }
   now_ = now;
   connection_.note_time(now);
   if (inheritance()) {
+    const Instant heard_at = reply.heard.is_known()
+                                 ? std::min(tap.to_local(reply.heard.near(client.advanced)), now)
+                                 : at;
+    if (inheritance()->is_outdated(client, heard_at)) {
+      return;
+    }
     // Bytes would draw a reset from a closed socket, and a kernel sends that at once or never.
     const bool takes_bytes = is_playing() || at >= now - backplane::kLongestQueue;
     inheritance()->handle_report(client, at, takes_bytes, [&] { play(at); });
+    if (reply.heard.is_known() && !path_.has_heard_since(Instant::min())) {
+      inheritance()->handle_silence(heard_at, now);
+    }
     timers_[kInquiry] = inheritance()->next_timer();
   } else if (is_stalled() && client.known == 1 && !path_.has_heard_since(at)) {
     // A tap that was cut off has kept the acknowledgement, and our next try may be too late.
@@ -145,8 +156,8 @@ void Voice::handle_silenced(ByteView packet) {
     records_->handle_silenced(*segment);
     // Some decoys' handshakes have no full segment.
     if (cold_.offer && !segment->payload.empty() && !segment->has(tcp::kPsh | tcp::kFin)) {
-      context_.segment_sizes.add(*cold_.offer,
-                                 tcp::mss_filled_by(*segment, segment->payload.size()));
+      context_.segment_sizes.add(
+          *cold_.offer, tcp::mss_filled_by(*segment, segment->payload.size()), connection_.time());
     }
   }
 }
@@ -187,7 +198,8 @@ Instant Voice::handle_timer(Instant now) {
     time_out(now);
   }
   if (timers_[kInquiry] <= now) {
-    inheritance()->handle_timer(now);
+    inheritance()->handle_timer(
+        now, may_lack_start() ? static_cast<int64_t>(cold_.handoff_at) : INT64_MAX);
     timers_[kInquiry] = inheritance()->next_timer();
   }
   // Packets are built ahead of their time, and wait in the sink.
@@ -323,6 +335,7 @@ void Voice::play(Instant until) {
 }
 
 void Voice::receive(ByteView bytes, Instant at) {
+  const bool are_true = !inheritance() || !inheritance()->may_stand_in();
   if (inheritance()) {
     inheritance()->note_received(std::ssize(bytes));
   }
@@ -330,7 +343,12 @@ void Voice::receive(ByteView bytes, Instant at) {
     return;
   }
   count(bytes.size(), at);
-  const Records::Heard heard = records_->read(bytes, *player_, at);
+  Records::Heard heard;
+  if (are_true) {
+    heard = records_->read(bytes, *player_, at);
+  } else {
+    records_->skip(bytes.size(), *player_, at);
+  }
   switch (heard.kind) {
     using enum Records::Heard::Kind;
     case kNothing:
@@ -385,12 +403,12 @@ void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at)
   count(0, at);
   if (has_more_to_say) {
     at += cold_.profile->habits.read_delay(context_.random.unit());
-    for (const uint16_t size : parting.records) {
+    for (auto pause = parting.pauses_ms.begin(); const uint16_t size : parting.records) {
       slots_.push_back(
           {.size = size, .alert = size == cover::kAlertSize ? std::optional(alert) : std::nullopt});
       written_ += size;
       connection_.write(size, at);
-      at += kBetweenCalls;
+      at += kBetweenCalls + 1ms * (pause == parting.pauses_ms.end() ? 0 : *pause++);
     }
     at += 1ms * parting.linger_ms;
     parting.resets ? connection_.abort(at) : connection_.close(at);
@@ -445,11 +463,18 @@ MutableBytes Voice::reserve_packet(size_t size) {
   return packet_ = context_.port.prepare(*gate_, size, packet_due_);
 }
 
+// A successor that has heard no ACK knows only that no owner sends much without one.
+bool Voice::may_lack_start() const {
+  constexpr uint64_t kLongestFirstFlight = 64 << 10;
+  return trouble_->start_is_in_doubt &&
+         written_ - connection_.unacknowledged() <=
+             cold_.handoff_at + (connection_.knows_client() ? 0 : kLongestFirstFlight);
+}
+
 // Whether the client tries again, and lacks first bytes that were already sent twice. Our
 // acknowledgement would lie beyond them, so only they can be its answer.
 bool Voice::is_waiting_for_start(ByteView packet) const {
-  if (!trouble_->start_is_in_doubt || written_ - connection_.unacknowledged() > cold_.handoff_at ||
-      connection_.timeouts() == 0) {
+  if (!may_lack_start() || connection_.timeouts() == 0) {
     return false;
   }
   const Tap* gate = context_.port.find(gate_id_);
@@ -462,8 +487,7 @@ bool Voice::is_waiting_for_start(ByteView packet) const {
 // The gate's rule for a handoff, where it has taken bytes for sent that were not: nothing passes
 // beyond the first owner's first bytes until they are acknowledged, or resent over a sound link.
 bool Voice::would_show_gap(ByteView packet) {
-  trouble_->start_is_in_doubt =
-      trouble_->start_is_in_doubt && written_ - connection_.unacknowledged() <= cold_.handoff_at;
+  trouble_->start_is_in_doubt = may_lack_start();
   if (!trouble_->start_is_in_doubt) {
     return false;
   }

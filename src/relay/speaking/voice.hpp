@@ -27,6 +27,8 @@ class Records {
 
   // Takes the client's next bytes, and tells the player of its progress.
   virtual Heard read(ByteView bytes, cover::Player& player, Instant at) = 0;
+  // In place of read(), for bytes that went to a dead relay.
+  virtual void skip(size_t /*size*/, cover::Player& /*player*/, Instant /*at*/) {}
   // `offset` counts the bytes of the TCP stream before the record.
   virtual void seal(uint64_t offset, MutableBytes record, std::optional<tls::Alert> alert,
                     Instant now) = 0;
@@ -51,7 +53,7 @@ class Voice final : private tcp::Host {
     std::unique_ptr<Records> records;
     // The bytes of the TCP stream that were sent before this voice's first.
     uint64_t offset = 0;
-    // For a successor: the decoy's own among those, and when the flow's last packet passed.
+    // For a successor: the decoy's own among those, and when the flow's last bytes passed.
     uint64_t handoff_at = 0;
     Instant silent_since;
     // For the few flows that time themselves.
@@ -70,8 +72,8 @@ class Voice final : private tcp::Host {
   void handle_packet(ByteView packet, Instant at, Instant now);
   void handle_silenced(ByteView packet);
   void handle_recalled(const backplane::Message& reply, Instant now);
-  // What a tap has seen of the client, whose last progress passed it at `at`.
-  void handle_progress(const backplane::ClientProgress& client, Instant at, Instant now);
+  // What a tap has seen of the client.
+  void handle_progress(const backplane::OwnReply& reply, const Tap& tap, Instant now);
   // Asks a tap that was cut off for the client's next bytes, if it has kept them.
   void fetch_missed(const backplane::ClientProgress& client, Tap& tap, Instant now);
   // The gate's link has lost its carrier, and perhaps what was sent just before.
@@ -174,6 +176,7 @@ class Voice final : private tcp::Host {
   void time_out(Instant now);
   void count(size_t bytes, Instant at);
   void count_in_flight();
+  [[nodiscard]] bool may_lack_start() const;
   [[nodiscard]] bool is_waiting_for_start(ByteView packet) const;
   [[nodiscard]] bool would_show_gap(ByteView packet);
   void seal_packet();

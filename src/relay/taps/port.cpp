@@ -295,6 +295,10 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   tap.clock_ahead = reading.ahead;
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
+  if (pong->link_is_down != 0) {
+    tap.unlinked_from = tap.has_link ? now : tap.unlinked_from;
+    tap.unlinked_until = now;
+  }
   tap.has_link = pong->link_is_down == 0;
   if (pong->echo >= tap.switched) {
     tap.answered_at = tap.endpoint;

@@ -52,6 +52,9 @@ struct Tap {
   bool is_refused = false;
   // By its last pong.
   bool has_link = true;
+  // The first and the last pong of the latest run that said otherwise.
+  Instant unlinked_from = Instant::min();
+  Instant unlinked_until = Instant::min();
   // It has been silent or without its link for kGateSilence. The shard sets it.
   bool is_away = false;
   // mark(), once the tap has acknowledged all of this shard's flows. The shard sets it.

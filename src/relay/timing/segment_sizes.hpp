@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "tcp/follower.hpp"
+#include "tcp/habits.hpp"
 
 namespace refract::relay {
 
@@ -16,23 +16,23 @@ class SegmentSizes {
 
   static Offer offer_of(const tcp::Trace& trace);
   // One of the decoy's segments was full at this MSS.
-  void add(const Offer& offer, uint16_t mss);
-  // Limits a flow to what its decoy has shown: on that flow, or else lately on the same offer.
-  // Also tells it whether the decoy probes the MTU.
-  void limit(tcp::Follower& follower);
+  void add(const Offer& offer, uint16_t mss, Instant now);
+  // Limits a flow to what its decoy has shown: on that flow, or else lately on the same offer,
+  // or else when its habits were learned.
+  void limit(tcp::Follower& follower, const tcp::Habits& habits, Instant now);
 
  private:
   static constexpr size_t kMostOffers = 1 << 16;
 
-  // The largest counts, since any client can make its own flow's segments small.
+  // The largest counts, since any client can make its own flow's segments small. Each place holds
+  // that of some minutes, so no run of such flows pushes the others out.
   struct Recent {
     std::array<uint16_t, 16> sizes{};
-    uint8_t next = 0;
+    uint8_t last = 0;
+    Instant last_from = Instant::min();
   };
 
   absl::flat_hash_map<Offer, Recent> shown_;
-  // Decoys that have shown a tcp::MtuSearch.
-  absl::flat_hash_set<IpAddress> probing_;
 };
 
 }  // namespace refract::relay

@@ -98,6 +98,7 @@ inline void record_client(const Scratch& scratch, Entry& entry, Instant now) {
   client.ack = layout.ack;
   client.window = raw::load_be16(tcp + 14);
   client.known = 1;
+  entry.will.history.heard = backplane::Stamp::of(now);
 }
 
 // A client that tries again, or leaves, may have nobody to answer it. The first bytes that a tap

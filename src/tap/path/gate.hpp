@@ -4,6 +4,7 @@
 // processors at once.
 
 #include "tap/path/forward.hpp"
+#include "tap/path/history.hpp"
 
 namespace refract::tap {
 
@@ -69,6 +70,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.last.time = Instant{};
   entry.last.size = 0;
   entry.will.size = 0;
+  raw::clear(entry.will.history);
 }
 
 // A tap is a gate only with the link header that it needs to speak to the client.
@@ -151,8 +153,12 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
   if (entry != nullptr && entry->is_live(now) && outranks(host.shared, *entry, notice, now)) {
     // Refusing a relay's watch stops the claim, but refusing a copy does not. So the sender must
     // repeat that until the flow is plain or owned, and only then has this tap caught up.
-    const bool must_wait = notice.is_copy && notice.state.phase == Phase::kWatched &&
-                           notice.age.born(now) >= entry->born;
+    const bool is_copied_watch = notice.is_copy && notice.state.phase == Phase::kWatched;
+    // A successor would give its flow up, though a tap that has lost its clients is sent no watch.
+    const bool follows_an_end =
+        !notice.is_copy && notice.state.epoch > 1 && entry->state().phase == Phase::kClosed;
+    const bool must_wait =
+        (is_copied_watch || follows_an_end) && notice.age.born(now) >= entry->born;
     return {ends ? Status::kOk : must_wait ? Status::kFull : Status::kTaken};
   }
   if (has_seen_end(host, entry, notice, hash, now)) {
@@ -406,6 +412,7 @@ inline bool admit(Host& host, Entry& entry, uint16_t sender, uint32_t number, In
   }
   entry.used = true;
   entry.continued |= host.scratch.layout.seq_end() != host.scratch.layout.seq;
+  note_history(host, entry, now);
   record_sent(host.scratch, entry, now);
   return FlowState::of(raw::fetch_add(entry.state_word, FlowState::kOnePacket)).is(sender, epoch);
 }

@@ -86,6 +86,7 @@ inline void reply_to_own(Exchange& exchange, Outcome outcome) {
                                                          Kind::kOwnReply, outcome);
   if (outcome.entry != nullptr) {
     raw::assign(body.client, outcome.entry->client);
+    body.heard = outcome.entry->will.history.heard;
   }
 }
 

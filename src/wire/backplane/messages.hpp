@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "wire/backplane/durations.hpp"
+#include "wire/backplane/history.hpp"
 #include "wire/flow.hpp"
 
 namespace refract::backplane {
@@ -259,11 +260,12 @@ struct WatchReply {
   Passed syn_ack;
 };
 
-// The relay seals it; a tap does not look inside.
+// The relay seals the bytes, and a tap does not look inside. The gate adds the history.
 struct alignas(8) Will {
-  static constexpr size_t kMaxSize = 192;
+  static constexpr size_t kMaxSize = 120;
 
   ByteArray<kMaxSize> bytes{};
+  History history;
   uint16_t size = 0;
   ByteArray<6> unused{};
 
@@ -415,6 +417,8 @@ struct OwnReply : Reply {
   static constexpr Kind kKind = Kind::kOwnReply;
 
   ClientProgress client;
+  Stamp heard;  // as in History
+  uint32_t spare = 0;
 };
 
 // A verified tag. The hello's other segments follow as kFromClient, and may overtake it.
