@@ -1,19 +1,11 @@
 #include "tap/soft_tap.hpp"
 
-#include <fmt/format.h>
-
 #include "tap/path/compose.hpp"
 
 namespace refract::tap {
 namespace {
 
 constexpr size_t kRingSize = 2048;
-constexpr std::string_view kWatches = "watches ";
-
-Duration time_to_write() {
-  static const char* const text = std::getenv("REFRACT_WRITE_US");
-  return 1us * (text != nullptr ? std::stoi(text) : 0);
-}
 
 }  // namespace
 
@@ -42,16 +34,8 @@ SoftTap::SoftTap(const config::Fleet& fleet, std::string_view name, config::Node
           memory_.get(), [this](uint32_t, const HelloCopy& copy) { return take_hello(copy); },
           [this](Interface to, ByteView frame) { send(to, frame); }) {
   start_empty(*tables().shared, self_, Geometry::for_flows(self_.max_flows), random_, now);
-  tables().shared->log_key = Reader(crypto::derive(keys_.own, "watch log")).u64();
   if (record) {
-    const size_t log = record->find(kWatches);
-    record_ = Record::parse(record->substr(0, log));
-    tables().shared->has_watch_log = log != std::string::npos;
-    watch_log_ = log != std::string::npos ? record->substr(log + kWatches.size()) : "";
-    for (size_t at = 0; at < watch_log_.size(); at += 16) {
-      tables().shared->watched_before.add(
-          as_endpoint(std::stoull(watch_log_.substr(at, 16), nullptr, 16)));
-    }
+    record_ = Record::parse(*record);
     recall(*tables().shared, record_);
   }
   set_fleet(fleet);
@@ -83,30 +67,13 @@ void SoftTap::handle_frame(Side from, ByteView frame, Instant now) {
 void SoftTap::handle_datagram(ByteView datagram, Instant now) {
   path_.handle_frame(Interface::kBackplane, backplane_frame({self_.address, self_.port}, datagram),
                      now);
-  commit_watches(now);
-}
-
-std::string SoftTap::record() const {
-  return record_.to_text() + std::string(kWatches) + watch_log_;
-}
-
-void SoftTap::commit_watches(Instant now) {
-  while (daemon_ && (written_at_ <= now || (writing_.empty() && !unwritten_.empty()))) {
-    for (const Bytes& reply : writing_) {
-      const auto flow = raw::load<FlowId>(&reply[kBodyOffset]);
-      watch_log_ += fmt::format("{:016x}", logged_hash(*tables().shared, flow));
-      send_datagram_in(reply, sink_);
-    }
-    writing_ = std::exchange(unwritten_, {});
-    written_at_ = writing_.empty() ? kNever : now + time_to_write();
-  }
 }
 
 Instant SoftTap::next_timer() const {
   if (!daemon_) {
     return kNever;
   }
-  return std::min({written_at_, daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer(),
+  return std::min({daemon_->housekeeping.next_timer(), daemon_->liveness.next_timer(),
                    daemon_->ring.empty() ? kNever : daemon_->ring.front().time});
 }
 
@@ -114,7 +81,6 @@ void SoftTap::handle_timer(Instant now) {
   if (!daemon_) {
     return;
   }
-  commit_watches(now);
   const WallTime wall = wall_at_birth_ + std::chrono::floor<std::chrono::seconds>(now - born_);
   for (const HelloCopy& copy : daemon_->ring) {
     daemon_->checker.handle_copy(copy, now, wall);
@@ -147,12 +113,7 @@ bool SoftTap::take_hello(const HelloCopy& copy) {
 }
 
 void SoftTap::send(Interface to, ByteView frame) {
-  if (to == Interface::kBackplane &&
-      raw::load<backplane::Header>(&frame[kOuterSize]).kind == backplane::Kind::kWatchReply) {
-    if (daemon_) {
-      unwritten_.push_back(to_bytes(frame));
-    }
-  } else if (to == Interface::kBackplane) {
+  if (to == Interface::kBackplane) {
     send_datagram_in(frame, sink_);
   } else {
     sink_.frame(to == Interface::kClient ? Side::kClient : Side::kDecoy, frame);

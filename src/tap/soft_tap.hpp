@@ -45,7 +45,7 @@ class SoftTap {
   void start_daemon(Instant now);
 
   [[nodiscard]] bool ready() const { return tables().shared->is_informed(); }
-  [[nodiscard]] std::string record() const;
+  [[nodiscard]] std::string record() const { return record_.to_text(); }
   [[nodiscard]] const Tables& tables() const { return memory_.get(); }
   [[nodiscard]] const Counters& counters() const { return path_.counters(); }
   // These need a daemon.
@@ -63,17 +63,12 @@ class SoftTap {
     std::vector<HelloCopy> ring;
   };
 
-  void commit_watches(Instant now);
   bool take_hello(const HelloCopy& copy);
   void send(Interface to, ByteView frame);
 
   config::Tap self_;
   config::Fleet fleet_;
   Record record_;
-  // A watch is answered only once it is on the disk. Those that come during a write share the next.
-  std::string watch_log_;
-  std::vector<Bytes> unwritten_, writing_;
-  Instant written_at_ = kNever;
   config::NodeKeys keys_;
   crypto::Random random_;
   Sink& sink_;

@@ -105,27 +105,12 @@ REFRACT_VERIFIED_ONCE uint32_t check_notes(Context context, uint32_t is_quote) {
   return with_host(context, [&](Host& host) { return is_unnoted(host, is_quote != 0); });
 }
 
-inline uint64_t logged_hash(const Shared& shared, const FlowId& flow) {
-  return Hash::of(flow.key, shared.log_key).value;
-}
-
-inline Endpoint as_endpoint(uint64_t hash) {
-  Endpoint endpoint;
-  raw::store(&endpoint, hash);
-  return endpoint;
-}
-
-inline bool may_have_watched(const Shared& shared, const FlowId& flow) {
-  return !shared.has_watch_log ||
-         shared.watched_before.contains(as_endpoint(logged_hash(shared, flow)));
-}
-
 // Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
 // The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
 inline bool holds_back(Host& host, bool is_quote = false) {
   const Shared& shared = host.shared;
   return !shared.ready && shared.decoys_held.contains(host.scratch.layout.flow.key.decoy) &&
-         may_have_watched(shared, host.scratch.layout.flow) && check_notes(host, is_quote) != 0;
+         check_notes(host, is_quote) != 0;
 }
 
 }  // namespace refract::tap

@@ -247,10 +247,6 @@ struct Shared {
   DecoyFilter decoys_used;
   // Every decoy that it has listed since it started empty, or lately before (record.hpp).
   DecoyFilter decoys_held;
-  // With `has_watch_log`: every flow that it watched before it started empty, by logged_hash().
-  DecoyFilter watched_before;
-  bool has_watch_log = false;
-  uint64_t log_key = 0;
   std::array<Peer, kMaxPeers> peers{};
   HoleTables holes;
   // Packets whose first fragment was kept from the client, and the pairs of a listed decoy and a
