@@ -195,17 +195,6 @@ inline bool accepts_later_connection(Host& host, Entry& entry, Instant now) {
   return is_another || is_closed;
 }
 
-// Whether the decoy's packet accepts a SYN that a tap passed for want of the owner's notice. An
-// ordinary flow would have drawn a challenge ACK, as this one does from the owner. A real
-// connection tries again, and so this ends in time for its third SYN.
-inline bool may_answer_forged_syn(Host& host, const Entry& entry, Instant now) {
-  constexpr Duration kThirdSyn = 3s;
-  const Layout& layout = host.scratch.layout;
-  return layout.has(Layout::kSyn) && layout.has(Layout::kAck) &&
-         layout.ack - 1 != entry.flow.client_isn && entry.was_taken() && !has_ended(entry, now) &&
-         now - entry.born < kThirdSyn && !has_lost_its_relay(host.shared, entry, now);
-}
-
 // For the packet that scratch.layout describes.
 inline Verdict forward_located(Host& host, Side side) {
   const Layout& layout = host.scratch.layout;
@@ -218,10 +207,6 @@ inline Verdict forward_located(Host& host, Side side) {
     const Instant now = host.now();
     if (!entry->is_live(now)) {
       revive_for_old_socket(host.scratch, *entry, side, now);
-    }
-    if (side == Side::kDecoy && may_answer_forged_syn(host, *entry, now)) {
-      host.scratch.counters.add(Count::kSilenced);
-      return reset_decoy(host);
     }
     if (entry->is_live(now) &&
         (side == Side::kClient || !accepts_later_connection(host, *entry, now))) {
