@@ -175,6 +175,7 @@ void apply_fleet(const Tables& tables, const config::Fleet& fleet, const config:
     raw::poke(shared.generation, shared.generation + 1);
   }
   list_decoys(shared, fleet);
+  raw::poke(shared.reset_seed, Reader(crypto::derive(keys.backplane, "reset marks")).u64());
   shared.address = in_network_order(self.address);
   shared.port = self.port;
   shared.starts_handoffs = fleet.handoffs && !self.draining && !self.only_observes();

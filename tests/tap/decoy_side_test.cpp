@@ -50,6 +50,12 @@ Bytes shortest_quote(const Connection& flow, Bytes packet) {
   return packet;
 }
 
+Bytes short_lived(const Bytes& packet) {
+  tcp::Segment segment = tcp::parse_segment(packet).value();
+  segment.ttl = 3;
+  return to_packet(segment);
+}
+
 class DecoySide : public Path {
  protected:
   // The RST that the tap sends the decoy.
@@ -57,6 +63,15 @@ class DecoySide : public Path {
     const Bytes frame =
         from_decoy(flow.packet(Side::kDecoy, tcp::kAck, 1000, heard)).to_decoy.at(0);
     return to_bytes(ByteView(frame).subspan(frame::kEthernetSize));
+  }
+
+  // One that the tap sent before it started empty, and so as good as another tap's.
+  Bytes reset_of_another_tap() {
+    ask(relay, Own{flow.id, 1, 2});
+    const Bytes reset = draw_reset();
+    std::ranges::fill(path->tables().flow_buckets, Bucket{});
+    ++shared().hash_seed;
+    return reset;
   }
 
   bool is_heard(ByteView packet) { return !from_decoy(packet).to_client.empty(); }
@@ -114,11 +129,8 @@ TEST_P(DecoySide, NoRefusalIsHeardAtATapWhoseSidesAreSwapped) {
 TEST_P(DecoySide, ATapThatHasOnlyTheWatchSilencesThoseErrorsToo) {
   for (const Connection& each : families) {
     flow = each;
-    ask<WatchReply>(relay, Watch{flow.id});
-    const Bytes reset =
-        to_packet(tcp::Segment{{.seq = tcp::Seq{flow.id.client_isn} + 601, .flags = tcp::kRst},
-                               flow.id.key.client,
-                               flow.id.key.decoy});
+    const Bytes reset = reset_of_another_tap();
+    ASSERT_EQ(ask<WatchReply>(relay, Watch{flow.id}).status, Status::kOk);
     expect_error(false, kRefusals, reset);
     expect_error(false, kPathErrors, reset);
     expect_error(false, kRefusals, flow.up(600, Bytes(10)));
@@ -144,9 +156,7 @@ TEST_P(DecoySide, ErrorsAboutWhatWasForwardedOnPurposePass) {
     flow = each;
     ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
     const Bytes data = flow.up(600, Bytes(100));
-    tcp::Segment short_lived = tcp::parse_segment(data).value();
-    short_lived.ttl = 3;
-    for (const Bytes& packet : {to_packet(short_lived), fragment_of(data, 0, 48)}) {
+    for (const Bytes& packet : {short_lived(data), fragment_of(data, 0, 48)}) {
       ASSERT_TRUE(passes(Side::kClient, packet));
       expect_error(true, kPathErrors, packet);
     }
@@ -154,6 +164,23 @@ TEST_P(DecoySide, ErrorsAboutWhatWasForwardedOnPurposePass) {
     ASSERT_TRUE(passes(Side::kClient, of_another));
     expect_error(true, kPathErrors, of_another);
   }
+}
+
+TEST_P(DecoySide, AForgedResetWithALowTtlDrawsItsErrorAsOnAnOrdinaryFlow) {
+  for (const Connection& each : families) {
+    flow = each;
+    ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+    const Bytes reset = short_lived(flow.packet(Side::kClient, tcp::kRst, 600, 0));
+    ASSERT_TRUE(passes(Side::kClient, reset));
+    expect_error(true, kPathErrors, reset);
+    expect_error(false, kRefusals, reset);
+  }
+}
+
+TEST_P(DecoySide, SoDoesAForgedSyn) {
+  ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+  const Effects effects = from_client(short_lived(flow.packet(Side::kClient, tcp::kSyn, kFar, 0)));
+  KNOWN_BUG(1384, { EXPECT_EQ(effects.to_decoy.size(), 1); });
 }
 
 TEST_P(DecoySide, NoRefusalIsHeardHoweverFarOffTheSegmentsNumbers) {
@@ -196,6 +223,15 @@ TEST_P(DecoySide, AFarOffSegmentDrawsTheSameRefusalOnOrdinaryAndOwnedFlows) {
   ASSERT_TRUE(is_refused());
   own_at_gate();
   KNOWN_BUG(167, { EXPECT_TRUE(is_refused()); });
+}
+
+// Any host may send one from its own address.
+TEST_P(DecoySide, AStrangersRefusalFaresAlikeOnOrdinaryAndOwnedFlows) {
+  Bytes refusal = error_about(flow, kRefusals[5], flow.up(600, {}));
+  raw::store_be32(&refusal[12], 0xc0000201);
+  ASSERT_TRUE(passes(Side::kDecoy, refusal));
+  own_at_gate();
+  KNOWN_BUG(1385, { EXPECT_TRUE(passes(Side::kDecoy, refusal)); });
 }
 
 TEST_P(DecoySide, PlainFlowsGetEveryError) {

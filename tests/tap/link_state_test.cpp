@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
+
 namespace refract::io {
 namespace {
 
@@ -79,6 +81,12 @@ TEST(PortPair, APortThatNeverLinksTakesTheOtherDown) {
   Cards cards(1s);
   cards.unplug(0, PortPair::kNegotiation + 1s);
   EXPECT_EQ(cards.up, (Flags{true, false}));
+}
+
+TEST(PortPair, ItDoesSoWithinSeconds) {
+  Cards cards(1s);
+  cards.unplug(0, 5s);
+  KNOWN_BUG(1383, { EXPECT_FALSE(cards.up[1]); });
 }
 
 TEST(PortPair, ANewDaemonLeavesAFailedLinkDownUntilItIsBack) {

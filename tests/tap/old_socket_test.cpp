@@ -379,8 +379,9 @@ TEST_P(OldSocket, NorIsAnErrorHeardThatItsResetDrawsThen) {
   EXPECT_THAT(from_decoy(refusal).to_client, testing::IsEmpty());
   age(kLongLinger);
   EXPECT_THAT(from_decoy(refusal).to_client, testing::IsEmpty());
-  flow.id.client_isn += 100;
-  from_decoy(flow.syn_ack());
+  refusal.resize(refusal.size() - 40);
+  flow.has_timestamps = false;
+  append(refusal, flow.packet(Side::kClient, tcp::kRst, 600, 0));
   EXPECT_THAT(from_decoy(refusal).to_client, testing::SizeIs(1)) << "a later connection's";
 }
 

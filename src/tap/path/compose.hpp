@@ -22,6 +22,15 @@ inline void reverse_ethernet(uint8_t* to, const uint8_t* frame) {
   }
 }
 
+// The IP ID or flow label of a tap's RST at that number, on the flow in scratch. A censor sees no
+// such RST, and so cannot make one that passes for it.
+inline uint16_t reset_mark(const Host& host, uint32_t seq) {
+  FlowKey key;
+  raw::copy<32>(&key, &host.scratch.layout.flow.key);
+  raw::store(&key.decoy.address.bytes[14], seq);
+  return 1 + Hash::of(key, host.shared.reset_seed).among(UINT16_MAX);
+}
+
 // Turns a packet into the one RST that its sender is sure to take (RFC 5961 section 3).
 inline bool turn_into_reset(Host& host, const Endpoint& from, const Endpoint& to, uint8_t ttl) {
   const Layout& layout = host.scratch.layout;
@@ -30,14 +39,15 @@ inline bool turn_into_reset(Host& host, const Endpoint& from, const Endpoint& to
   uint8_t* ip = host.scratch.outer.data();
   uint8_t* tcp = ip + (v4 ? frame::kIpv4Size : frame::kIpv6Size);
   uint64_t sum = uint64_t{frame::kTcp + frame::kTcpSize} << 8;
+  const uint16_t mark = reset_mark(host, layout.ack);
   if (v4) {
+    raw::store_be16(ip + 4, mark);
     write_ipv4(ip, frame::kTcp, frame::kIpv4Size + frame::kTcpSize,
                raw::load<uint32_t>(&from.address.bytes[12]),
                raw::load<uint32_t>(&to.address.bytes[12]), ttl);
     sum += sum_of<8>(ip + 12);
   } else {
-    // Linux labels a reset with a hash of the flow.
-    raw::store_be32(ip, 6U << 28 | (1 + hash_of(host, layout.flow).among(0xfffff)));
+    raw::store_be32(ip, 6U << 28 | mark);
     raw::store_be32(ip + 4, frame::kTcpSize << 16 | frame::kTcp << 8 | ttl);
     raw::copy<16>(ip + 8, &from.address);
     raw::copy<16>(ip + 24, &to.address);

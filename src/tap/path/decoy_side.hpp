@@ -40,25 +40,22 @@ inline bool locate_quote(Host& host, uint32_t start, uint32_t end) {
   layout.forget_kind();
   layout.protocol = frame::kNoProtocol;
   frame::read_ip(host.scratch.head, 0, key.client, key.decoy, layout);
-  if (!find_transport(host, start) || layout.protocol != frame::kTcp ||
-      !read_tcp_start(host, key.client, key.decoy, end)) {
-    return false;
-  }
-  // RFC 792 lets a quote end before the flags. A tap's RST is then known by its size and IP ID.
-  const bool is_cut = layout.transport + kTcpStart > end;
-  if (is_cut && layout.ip_id == 0 && start + layout.end == layout.transport + frame::kTcpSize) {
-    layout.flags = Layout::kRst;
-  }
-  return true;
+  return find_transport(host, start) && layout.protocol == frame::kTcp &&
+         read_tcp_start(host, key.client, key.decoy, end);
 }
 
-// Whether an error about the segment in scratch would show that the entry's decoy was reset. A
-// client's own RST cannot be told from a tap's. A refusal says what the decoy's RST would, whatever
-// numbers it quotes, and so is silenced for as long: until a new connection has the ports.
+// Whether the quote in scratch is of a tap's RST. RFC 792 lets it end before the flags.
+inline bool quotes_our_reset(const Host& host) {
+  const Layout& quote = host.scratch.layout;
+  const uint8_t* ip = host.scratch.head.bytes.data();
+  return (quote.flags & ~Layout::kRst) == 0 &&
+         raw::load_be16(ip + (ip[0] >> 4 == 4 ? 4 : 2)) == reset_mark(host, quote.seq);
+}
+
+// Whether an error about the segment in scratch says what the decoy's RST would. A refusal does,
+// whatever numbers it quotes, and so is silenced for as long: until a new connection has the ports.
 inline bool betrays(const Entry& entry, const Layout& quote, bool about_path) {
-  const bool is_reset = quote.flags == Layout::kRst;
-  return (is_reset && may_have_heard(entry, quote.seq)) ||
-         (!about_path && !entry.superseded && !quote.has(Layout::kSyn));
+  return !about_path && !entry.superseded && !quote.has(Layout::kSyn);
 }
 
 inline Verdict forward_error(Host& host) {
@@ -75,11 +72,8 @@ inline Verdict forward_error(Host& host) {
   const Instant now = host.now();
   const Hash hash = hash_of(host, layout.flow);
   Entry* entry = find_entry(host, layout.flow, hash);
-  const auto drew_it = [&](const Remnant& each) {
-    return each.may_have_read_on(layout.seq) ||
-           (each.may_have_heard(layout.seq) && (each.is_needed(now) || !each.reused));
-  };
-  if (entry == nullptr && layout.flags == Layout::kRst && has_remnant(host, hash, drew_it)) {
+  if (quotes_our_reset(host) && ((entry != nullptr && entry->state().phase != Phase::kReleased) ||
+                                 has_remnant(host, hash, [](const Remnant&) { return true; }))) {
     host.scratch.counters.add(Count::kSilenced);
     return Verdict::kDrop;
   }
