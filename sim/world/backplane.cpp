@@ -279,7 +279,8 @@ std::string name_of(Kind kind) {
                                                   {Kind::kMeasure, "Measure"},
                                                   {Kind::kMeasured, "Measured"},
                                                   {Kind::kHearsay, "Hearsay"},
-                                                  {Kind::kHearsayReply, "HearsayReply"}};
+                                                  {Kind::kHearsayReply, "HearsayReply"},
+                                                  {Kind::kGateLink, "GateLink"}};
   const auto found = kNames.find(kind);
   return found != kNames.end() ? found->second : std::to_string(static_cast<int>(kind));
 }

@@ -65,7 +65,10 @@ void Checker::handle_copy(const HelloCopy& copy, Instant now, WallTime wall) {
   if (copy.part == HelloCopy::Part::kReuse) {
     tell_of_reuse(copy.flow, now);
   } else if (copy.part == HelloCopy::Part::kReset) {
-    tell_taps(backplane::Kind::kReset, copy.view(), now);
+    tell_taps({.kind = backplane::Kind::kReset, .time = now}, copy.view());
+  } else if (copy.part == HelloCopy::Part::kGateLink) {
+    tell_taps({.kind = backplane::Kind::kGateLink, .number = shared_.self.id.node, .time = now},
+              backplane::bytes_of(copy.flow), copy.view());
   } else if (copy.part == HelloCopy::Part::kFirst) {
     handle_hello(copy, now, wall);
   } else {
@@ -78,14 +81,14 @@ void Checker::tell_of_reuse(const FlowId& flow, Instant now) {
   constexpr int kRepeats = 3;
   const backplane::Inquiry news{.flow = flow, .answer = backplane::Inquiry::Answer::kReused};
   for (int repeat = 0; repeat < kRepeats; ++repeat) {
-    tell_taps(backplane::Kind::kInquiryReply, backplane::bytes_of(news), now);
+    tell_taps({.kind = backplane::Kind::kInquiryReply, .time = now}, backplane::bytes_of(news));
   }
 }
 
-void Checker::tell_taps(backplane::Kind kind, ByteView body, Instant now) {
+void Checker::tell_taps(const backplane::Header& header, ByteView body, ByteView more) {
   for (const uint16_t place : shared_.taps.view()) {
     if (Peer& tap = shared_.peer(place); tap.overlaps) {
-      courier_.send(tap, kind, now, body);
+      courier_.send(tap, header, body, more);
     }
   }
 }

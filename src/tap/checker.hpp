@@ -56,7 +56,7 @@ class Checker {
   };
 
   void tell_of_reuse(const FlowId& flow, Instant now);
-  void tell_taps(backplane::Kind kind, ByteView body, Instant now);
+  void tell_taps(const backplane::Header& header, ByteView body, ByteView more = {});
   void handle_hello(const HelloCopy& copy, Instant now, WallTime wall);
   void handle_segment(const HelloCopy& copy, Instant now, WallTime wall);
   void hand_over(const HelloCopy& hello, const crypto::Verdict& verdict, Instant now);

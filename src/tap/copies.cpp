@@ -25,10 +25,17 @@ void send_copy(Courier& courier, Shared& shared, Peer& peer, const Entry& entry,
   describe_entry(shared, entry, copy, now);
   const backplane::Header header{
       .kind = backplane::Kind::kRestore, .number = entry.syn_timestamp, .time = now};
+  backplane::GateLink link{copy.flow};
+  std::ranges::copy_n(entry.will.bytes.begin(), sizeof link.link, link.link.begin());
+  const bool has_its_link = copy.gate == peer.id.node && keeps_gates_link(entry);
   const bool is_due = is_worth_a_copy(entry, now);
   raw::fence();
   if (is_due && expires != Instant{} && expires == entry.expires) {
     courier.send(peer, header, backplane::bytes_of(copy));
+    if (has_its_link) {
+      courier.send(peer, {.kind = backplane::Kind::kGateLink, .number = copy.gate, .time = now},
+                   backplane::bytes_of(link));
+    }
   }
 }
 

@@ -93,6 +93,16 @@ TEST_P(DecoyLinks, TheClientsTapPassesAnotherTapsResetOnlyOnAFlowThatWasTakenOve
   }
 }
 
+TEST_P(DecoyLinks, AGateDepositsItsHeaderOnlyIfThatHasLabels) {
+  for (const std::string_view shim : {"0800", "8847 00009140"}) {
+    ++flow.id.key.client.port;
+    flow.shim = hex(shim);
+    watch_at_gate();
+    const Effects effects = tell(relay, Kind::kClaim, 0, bytes_of(Claim{flow.id}));
+    EXPECT_EQ(effects.hellos.size(), shim == "0800" ? 0 : 1);
+  }
+}
+
 class SplitLinks : public Fleet {
  protected:
   void frame(Side toward, ByteView frame) override {

@@ -19,7 +19,7 @@ class LabelledReset : public Fleet {
     }
   }
 
-  // Tap 2 is its gate.
+  // Tap 2 is its gate, whose daemon has yet to leave the header with the others.
   void take() {
     flow.shim = hex(kToClient);
     hand_off();
@@ -155,16 +155,23 @@ TEST_F(LabelledReset, OneThatRebootedBeforeTheFlowBeganIsHandedAll) {
 
 TEST_F(LabelledReset, ItArrivesThoughNoConnectionHasShownARebootedGateTheWay) {
   take();
+  run(1ms);
   wipe(2);
   run(2 * kRollCall);
-  KNOWN_BUG(294, { EXPECT_THAT(try_at(2), ElementsAre(reset_behind(kToClient))); });
+  for (const uint16_t tap : {2, 1, 1}) {
+    EXPECT_THAT(try_at(tap), ElementsAre(reset_behind(kToClient)));
+  }
+  tell(kFirstRelay, {2}, Claim{flow.id});
+  EXPECT_EQ(received(Kind::kClaimReply).at(0).as<ClaimReply>().status, Status::kUnknown)
+      << "the flow stays dead";
 }
 
-TEST_F(LabelledReset, ItArrivesThoughTheGateThatItIsHandedToHasRebooted) {
+TEST_F(LabelledReset, ItArrivesThoughTheGateIsAwayAndNoConnectionHasShownTheWay) {
   take();
-  wipe(2);
-  run(2 * kRollCall);
-  KNOWN_BUG(294, { EXPECT_THAT(try_at(1), testing::SizeIs(1)); });
+  release();
+  silent = {2};
+  run(kGateSilence + 1s);
+  KNOWN_BUG(294, { EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient))); });
 }
 
 }  // namespace

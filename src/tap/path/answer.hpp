@@ -50,6 +50,9 @@ inline Verdict dispatch(Exchange exchange) {
     if (!answer_measure(exchange)) {
       return Verdict::kDrop;
     }
+  } else if (header.kind == Kind::kGateLink) {
+    hear_gate_link(exchange.host);
+    return Verdict::kDrop;
   } else if (header.kind >= Kind::kHearsay) {
     if (!handle_hearsay(exchange)) {
       return Verdict::kDrop;

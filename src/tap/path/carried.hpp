@@ -39,13 +39,13 @@ inline bool may_be_late(Exchange& exchange) {
          exchange.now - sent > backplane::kSilence;
 }
 
-// Whether a gate can be expected to reach the flow's client. One that has restarted can only if a
-// SYN-ACK has shown it the way, which no other tap knows. So it gets every other RST.
+// Whether a gate can be expected to reach the flow's client. If it has restarted and we had no
+// header to return to it, only a SYN-ACK can have shown it the way. It then gets every other RST.
 inline bool may_deliver(const Peer& gate, Entry& entry, Instant now) {
   if (gate.heard == Instant{} || now - gate.answered > backplane::kGateSilence || !gate.has_link) {
     return false;
   }
-  if (gate.restarted < entry.born) {
+  if (gate.restarted < entry.born || keeps_gates_link(entry)) {
     return true;
   }
   entry.gate_had_its_turn = !entry.gate_had_its_turn;

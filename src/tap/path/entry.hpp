@@ -268,8 +268,8 @@ struct alignas(64) Notes {
 };
 
 // On its way to a checker: a segment of a candidate hello, an IP fragment for a decoy, a watched
-// flow's packet whose first copy may be lost, another connection's SYN-ACK on a flow's ports, a RST
-// for a decoy to which no way is known, or the headers of a sampled flow.
+// flow's packet whose first copy may be lost, the headers of a sampled flow, or news for the other
+// taps.
 struct HelloCopy {
   // kEarly overtook the first.
   // A sample has its headers in `syn`, its payload's size in `payload`, and its round in `number`.
@@ -279,8 +279,9 @@ struct HelloCopy {
     kEarly,
     kFragment,
     kMirrored,
-    kReuse,
-    kReset,
+    kReuse,     // reuse.hpp
+    kReset,     // for a decoy to which no way is known
+    kGateLink,  // gate_links.hpp
     kClientSample,
     kDecoySample,
   };

@@ -4,6 +4,7 @@
 // processors at once.
 
 #include "tap/path/forward.hpp"
+#include "tap/path/gate_links.hpp"
 #include "tap/path/history.hpp"
 
 namespace refract::tap {
@@ -382,6 +383,9 @@ inline Status take_claim(Host& host, Entry& entry, const backplane::Claim& claim
   // A claim that was refused may come again late, and its will is of an earlier handoff point.
   if (before.epoch != claim.epoch) {
     host.scratch.counters.add(Count::kClaimsWon);
+    if (has_labels(entry.link)) {
+      deposit_link(host, entry);
+    }
     if (claim.will.size != 0) {
       raw::assign(entry.will, claim.will);
     }

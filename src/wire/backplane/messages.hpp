@@ -92,6 +92,7 @@ enum class Kind : uint8_t {
   // From a tap's daemon to another tap, which answers in XDP.
   kHearsay,
   kHearsayReply,  // Hearsay
+  kGateLink,      // `number` is the gate's id. It has no answer.
 };
 
 // Whether a tap doubts that an owned flow lives. Own reassures it.
@@ -502,6 +503,15 @@ struct Hearsay {
   PeerId shard;
   uint32_t unused = 0;
   Duration silence{};
+};
+
+// A gate's link header for a flow's client, if it has MPLS labels. The gate leaves it with the
+// other taps, and they return it if the gate has started empty.
+struct GateLink {
+  static constexpr Kind kKind = Kind::kGateLink;
+
+  FlowId flow;
+  ByteArray<32> link{};  // up to 30 bytes of header, the decoy's TTL, and the header's size
 };
 
 static_assert(sizeof(PageEntry) + kMaxPacket <= kMaxBody);
