@@ -38,6 +38,9 @@ disowns it after the wipe (`UNHEARD_WIN`, which is `late-owner`), when it releas
 **Cost.** A watch is also held when its relay lives and two taps are wiped before it ends. A relay that stalls for long enough to count as lost loses its open handoffs sooner; they stay plain.
 A flow whose relay is lost within a round trip of its grant is silent for as long as no successor hears a second tap (`no-second-tap`). The rules need both the gate and the relays to be upgraded.
 
+**Checked again without leases.** The model has today's rules, and still fails without each of the four above, and without `ONE_FORGOT`. A disk at the gate does not help either: it would have to show that a grant was *not* used, and [an old disk](bug-033-tap-catching-up.md#a-durable-watch-which-lost) shows that falsely.
+`refract-sim --seed 1 --runs 20 --faults wipe-tap`, whose wipes overlap, had 5 held watches beside 4,920 handoffs.
+
 **Tests.** `OpenClaim.ItsRelaysWordIsNotEnough*`, `OpenClaim.ASuccessorsNoticeThatReachesOnlyTheGateResetsNoDecoy`, `SecondTap.*`, `OpenClaim.AnOrphanSaysWhetherItsGrantWasUsed`, `OpenClaim.AGateHasNoClientReset*`,
 `Fleet.AWatchEndsThoughItsGateIsWipedSoonAfterItsRelayHasDied`, and the model.
 `OpenClaim.ALateOwnerNoticeLeavesAFlowPlainThatItsWipedGateLetGoOn` and `OpenClaim.AWatchEndsThoughItsGateAndItsRelayAreBothLost` are expected to fail.

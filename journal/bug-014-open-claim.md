@@ -15,4 +15,6 @@ A reviewer (a model) worked out a third way: tell the other taps only after the 
 **If the claim itself is lost,** the flow is plain and passes its gate. But the relay releases nothing, so the other taps keep their watch, and the flow hangs if its way back moves onto one of them during the cut.
 The real programs did so in both runs in which the cut began 4 to 6 ms before a claim. The lab test of [bug 407](bug-407-watch-at-a-cut-off-tap.md) can meet this too, in an estimated 1 run in 40.
 
+**Checked again without leases.** The model has today's rules, and still fails without `NO_TAKING_BACK` or `NO_GUESSING`.
+
 **Test.** `LoneGate.*`. With three taps, `OpenClaim.TheDecoyIsHeardAgainIfTheGateIsCutOffBehindItsGrant` and `HeldWatch.APlainFlowOutlivesAMoveOffAGateThatMissedItsClaim` are expected to fail.

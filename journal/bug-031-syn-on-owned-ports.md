@@ -12,4 +12,6 @@ To refuse flows does not help either, since any flow that is taken over has port
 
 A tap that holds only the watch makes the other choice, which is [bug 215](bug-215-forged-syn-at-a-watching-tap.md).
 
+That holds for today's code too. Taps now [tell each other](bug-1382-reused-ports-at-another-tap.md) of a later connection, but only once its SYN has passed. The other place to decide is the SYN-ACK, and bug 215's second attempt found that the connection then loses as many SYNs there.
+
 **Test.** `Path.ANewConnectionOnAnOwnedFlowsPortsLosesNoSyn`, expected to fail.

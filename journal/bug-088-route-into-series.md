@@ -19,5 +19,7 @@ It cannot go on. The owner's packets are made to equal the decoy's, so the secon
 
 **Cost.** None.
 
+Taps now share a secret, with which they [mark their resets](bug-1384-low-ttl-syn-or-reset.md). The owner's packets cannot bear such a mark. The gate does not know that a second tap follows, so the censor would see it on every flow.
+
 **Test.** `DeadFlowTest.AClientThatDoesNotHearTheGateIsResetByItsOwnTap`. On the real programs 25 of 25 flows were answered within 2.4 s.
 `Path.ASecondTapInSeriesPassesTheOwnersPackets`, which is expected to fail, shows that the flow still ends.

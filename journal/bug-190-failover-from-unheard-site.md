@@ -12,7 +12,15 @@ a shard that sees another relay unlisted now says for 270 s what it says after a
 
 **Cost.** For 270 s after any `relay remove`, a tap that catches up needs a witness, or waits that time out.
 
-**Why (b) has no fix.** The lost site has the same inputs as if the other sites had died, and it must then go on. The other tap has the same inputs as if the lost site had died, and must then be ready some time. After that it cannot
-tell that site's flows from ordinary ones. A lease from a master or a majority would stop the lost site, but the design has neither, and with two sites either would stop a healthy one. The guide now says to stop a lost site first.
+**Why (b) has no fix,** shown again for the code [without leases](no-leases.md). Site A is cut off, the operator removes it, and tap B is given its clients. Take two runs:
+
+1. A has lost power. An ordinary connection that began through A moves onto B.
+2. A lives on, and takes that connection over, since it is a user's. It then moves onto B.
+
+B gets no message from A in either run, and did not see the hello. The decoy's next packet can be the same in both. So B drops an ordinary packet in the first run, or passes the decoy in the second. No longer wait helps, since A takes new flows for as long as it lives.
+
+Only A can prevent the second run, by stopping. But A has the same input as if the other sites had died, so every site would have to stop whenever it loses the rest, or a majority of them. That makes each claim rest on a vote, which the design forbids, and with two sites one's failure would stop the other.
+
+An operator can have that trade today. If A's and B's taps share their clients from the start, rule 1 stops A as soon as it is cut off. Otherwise the guide says to stop a lost site first.
 
 **Tests.** `LoneTap.HoweverLongThatOneHasBeenOutOfHearing`, `Tenure.BeginsAgainWhenAnotherRelayIsUnlisted`. `Fleet.TheFlowsOfARemovedSiteThatGoesOnAreNotHeard` is expected to fail.

@@ -1,4 +1,4 @@
-# Bug 191: a gate's link that fails unseen leaves its flows silent (open)
+# Bug 191: a gate's link that fails unseen leaves its flows silent (narrowed)
 
 **Found by** an independent tester (a model) that tested taps and relays under load and faults. It is what [bug 81](bug-081-gate-without-link.md) left.
 
@@ -25,12 +25,14 @@ two had each repeated a segment for a second, and one of those clients had since
 
 To count only segments of listed decoys, or only SYN-ACKs, would mend the first, but a censor could then make a link look idle, and have its users' flows reset.
 
-**Not built.** The most promising:
+**Fix, where the routers run BFD across the tap.** They send it whether or not a route uses the link. The data path notes each BFD packet from the client's side, and when the next must have come: after 3 s, or the session's own time if that is longer.
+From then on each pong says that the link is down, and the rest is bug 81's fix. It needs no daemon and no setting. It sees a pulled cable, and any failure between the tap and the clients' router.
 
-- The data path notes when it last got any frame from the client's side. Routers that run BFD or LACP across the tap send some whether or not a route uses the link, and a pong can report the link as down when those stop.
-  That needs no daemon, and the rest is bug 81's fix. It sees a pulled cable, and a failure anywhere between the two routers.
-- Without such frames, silence proves nothing: a link may carry only the way back, or the routes may have left a sound one, through which flows go on today. So the tap must be told which links have them, or have seen them.
+A wrong alarm would reset sound flows, so the tap forgets the session if it is ended in order, or if a listed decoy's handshake crosses the link after the time is up. A packet that has passed a router counts for nothing.
 
-It would not see a failure beyond the next router. Only probes to a host on the clients' side could, and a tap sends nothing of its own on its link.
+**Cost.** A few comparisons for each frame from the client's side that is not TCP. A flow is reset 5 s after such a failure, where a lost carrier takes 2. No real router has been tried.
 
-**Test.** `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail. It shows the owner's side. A fix must give the rig's gate the new sign, and must not pass it without one.
+**What is left.** A link without BFD, and a failure beyond the next router. Silence proves nothing there: a link may carry only the way back, or the routes may have left a sound one, through which flows go on.
+The gate and the owner then have the same input as if a censor held the flow's packets. Only probes to a host on the clients' side could tell, and a tap sends nothing of its own on its link.
+
+**Test.** `LinkHealth.*`, and `AbsentGate.*` for the owner's side. `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail.

@@ -27,4 +27,8 @@ every tagged flow on a split route is watched for a round trip or more, and a SY
 **What it cost.** The gate may reset the decoy one backplane round trip later, or 0.5 s if a tap is away; a packet that it drops meanwhile draws the reset only when it comes again.
 A decoy then also gets records that it cannot open: on 5 of 53,044 flows under every kind of fault.
 
+**A second attempt,** in the commit "Try silencing another connection's SYN-ACK early in an owned flow". While a flow is owned, under 3 s old and has its relay, any tap turns such a SYN-ACK into a RST. A real connection's third SYN then comes late enough.
+With `refract-sim --faults cut-tap,cut-pair,cut-relay,reroute --runs 120` it harmed no connection in 37,366 handoffs. But it failed `Path.AForgedSynAckReachesTheClientAndLeavesTheOwnerItsFlow`: a SYN-ACK that is forged from outside would find users with no fault at all.
+And it mends only a notice that is late. Behind one that stays lost the censor waits 3 s, and with no bound the twin above loses its connection. Taps now [tell each other of SYN-ACKs](bug-1382-reused-ports-at-another-tap.md), which both twins draw alike.
+
 **Test.** `Path.AForgedSynDrawsNoSynAckAtATapThatHoldsOnlyTheWatch` is expected to fail.

@@ -18,12 +18,15 @@ To keep the gate's header in every tap's entry would outlast a reboot, but takes
 
 **Cost.** A RST that is handed on is later than the decoy's would be, by one trip between the two taps. The layout of the tap's state changes. Links without labels are served as before.
 
-**What is left.** The gate has rebooted or is away, and no connection to the client's network, from a server as many hops off, has been accepted across either link since. The user's own next flow is usually one.
-Until then no tap has a label that leads there.
-
 **What the fix made worse.** A second tester (a model) used one label for both directions, where the turned header was right. A RST was handed to a gate that answered pings but had lost its link or rebooted, and was lost: 48 of 48 dead flows were silent, and none before.
 
 Pongs already tell both. So a gate without a link is handed none, and one that has restarted since the flow began only every other. To hand that one none would undo the fix where it has learnt the way again, which no other tap can know.
 The same runs then reset 20 of 20 and 16 of 16. After a gate's restart, every other RST may still be lost.
 
-**Test.** `LabelledReset.*`. `ItArrivesThoughNoConnectionHasShownARebootedGateTheWay` and `ItArrivesThoughTheGateThatItIsHandedToHasRebooted` are expected to fail.
+**A second fix,** for a gate that reboots. At each grant on a link with labels, its daemon leaves the flow's header with the other taps, in a new message. They return it with their copy of the entry, and then hand that gate every RST.
+That takes one datagram to each tap for each handoff on such a link. A tap of 0.5.0 drops it, and counts it as forged.
+
+**What is left.** The gate is away or has lost its link, or no tap has its header, and no connection to the client's network has been accepted across the other link since. The user's own next flow is usually one.
+Labels hold for one link only, so until then no tap that can send has one that leads there.
+
+**Test.** `LabelledReset.*`. `ItArrivesThoughTheGateIsAwayAndNoConnectionHasShownTheWay` is expected to fail.

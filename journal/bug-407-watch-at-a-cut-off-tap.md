@@ -44,3 +44,5 @@ so one that went on losing packets after the cut could pass for the bug. It now 
 
 The [sweeps](sweeps.md) play the lab test's cut before every step of a handoff, with the move at once and 5 s later. On seven seeds they showed this bug, bug 14 and bug 336, and no other failure.
 The lab test has no filter for bug 336. By estimate it meets that once in 50,000 runs: its routes move so late that the old decoy has been reset, unless the cut falls just behind a grant, and a new connection must then draw the same port.
+
+With leases gone, the model has today's rules, and still fails without `INQUIRY` or `NO_FORWARDING`. The two twin tests give the tap the same messages as before.
