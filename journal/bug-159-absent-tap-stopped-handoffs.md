@@ -29,6 +29,12 @@ Three cures were worked through on paper once taps had a record (bug 175), and n
 
 [Leases](tap-leases.md) do not end it: a tap may be left out only once it is known to run a fleet file that makes it fence.
 
+**Why the rest stays,** in the code without leases. Take a relay that has just started, and a listed tap that it has not heard. In one run that tap has never run. In another it became ready on the shards' word, and was then cut off.
+The relay has the same files and messages in both, and so have the other taps. To hand off in the first run is to let the decoy be heard in the second.
+
+Only a disk could tell them apart, and an old one would say "never ran" of a tap that is ready, as in [bug 33](bug-033-tap-catching-up.md#a-durable-watch-which-lost).
+A mark for a new tap in the fleet file is safe only if that tap cannot be ready until every node has lost the mark. That is the same as listing it when it starts. So service gives way.
+
 **Test.** `Readiness.AnAbsentTapOfOtherClientsStopsNoNodeThatRestarts`, `Readiness.ATapThatJoinsTwoGroupsIsInTheRosterOfBoth` and
 `Ports.KeepToATapsOldPortUntilItAnswersAtItsNewOne`. The open part is the expected failure
 `Readiness.AnAbsentTapOfTheSameClientsStopsNoNodeThatRestarts`.

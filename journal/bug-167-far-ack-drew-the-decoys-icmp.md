@@ -15,7 +15,10 @@ SYN passes. To withhold the segment instead would stall a later connection whose
 tells flows apart at such a decoy, for a censor that forges packets: an ordinary flow draws the error, and a refracted one now never does, where it did a third of the time. To
 close that, a relay would have to learn and play each decoy's firewall.
 
-**Why a tap cannot mend that.** The probe and the later connection's segment are the same packet, and so are the two refusals. A tap must pass both or neither, and to pass them is this bug. To play the firewall at the relay has not been tried.
+**Why a tap cannot mend that.** The probe and the later connection's segment are the same packet, and so are the two refusals. A tap must pass both or neither, and to pass them is this bug.
+
+**Nor can a relay, by playing the firewall.** Linux limits its refusals by the client's address, across all flows: of 20 that were drawn at once, on as many ports, it sent 6.
+A censor can use those up on unused ports, and then probe the flow. A real firewall is silent then, and a relay, which sees no other flow's packets, would answer. So that was not built.
 
 **Test.** `DecoySide.NoRefusalIsHeardHoweverFarOffTheSegmentsNumbers` and `ALaterConnectionOnTheSamePortsGetsItsRefusals`. `ErrorsAboutWhatWasForwardedOnPurposePass` had a line
 that asserted the bug, which is gone. `DecoySide.AFarOffSegmentDrawsTheSameRefusalOnOrdinaryAndOwnedFlows` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 540: a client waits in vain behind an up tap that stays cut off (open)
 
-**Found by** the simulator, once a cut could last for over 12 s: 7 flows in 8 runs of `refract-sim --faults none --outage long-cut-tap --busy 36`. Leases neither cause nor end it.
+**Found by** the simulator, once a cut could last for over 12 s: 7 flows in 8 runs of `refract-sim --faults none --outage long-cut-tap --busy 36`.
 
 **How it shows.** A refracted flow that was live when its up tap was cut off gets no answer, not even a reset, until its client gives up after 30 s. Its streams go on over other flows.
 
@@ -10,5 +10,7 @@
 
 It could pass the client's try on to the decoy, whose reset would reach the gate at just the right time and tell the owner. But that makes a silenced decoy speak during a fault, when a tap is likeliest to lack its entry,
 and it kills flows that would outlive the cut. Silence is what a server behind a failed link gives too, so P1 was not risked for it.
+
+It would also reach only split routes. Where the tap that is cut off is the gate too, no answer of a relay's can pass it, so those flows stay silent and the fault still lists its users.
 
 **Test.** `test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off`, expected to fail.
