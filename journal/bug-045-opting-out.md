@@ -19,3 +19,5 @@ would use the site after it has said no, and 0.3.0 clients would go on browsing 
 
 **Tests.** `test_a_site_can_opt_out_before_it_is_listed`, `test_the_last_decoy_to_opt_out_leaves_the_bundle_too`, `OptOutTest.AClientThatHearsOfTheLastDecoysStopsAndSaysWhy`, and the expected failure
 `OptOutTest.SoDoesOneThatHadNoFlowAtTheTime`.
+
+**Looked at again after 0.5.0.** The argument holds: a client still has no input but its user and flows to the decoys that it holds. A second way to fetch a bundle would be a connection that only users make.

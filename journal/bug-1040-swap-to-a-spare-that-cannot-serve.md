@@ -8,8 +8,10 @@
 
 **Fix.** The old relay is drained only once the spare hears as many taps.
 
-Before the spare gets any user, the swap orders it to try its uplink and resolver on the decoys, with the check that its shards have anyway. If the old relay fails that too, as under a ban of their host, the swap goes on.
+Before the spare gets any user, the swap orders it to try its uplink and resolver on the decoys, with the check that its shards have anyway.
 
-**Cost.** Each of the spare's shards connects to up to three decoys. A dead uplink takes 6 s to refuse. A spare of 0.5.0 is not tried.
+**What failed.** To try the old relay too, and go on if both fail, as under a ban of their host. The trial itself then made both relays take their uplinks for dead.
+
+**Cost.** Each of the spare's shards connects to up to three decoys. A dead uplink takes 6 s to refuse. A spare of 0.5.0 is not tried. If all decoys ban the host, use `resume` and `drain`.
 
 **Tests.** `tests/lab/test_status_advice.py`: `test_a_spare_that_misses_a_tap_takes_nothing_over_and_the_tap_is_not_blamed`, `test_a_spare_whose_uplink_is_dead_takes_nothing_over`.

@@ -7,7 +7,7 @@
 **Cause.** A survey read the opt-outs once, at its start. Only the recorder looked again, and only before each visit.
 
 **Fix.** Every connection, request of the crawler and visit first looks at the opt-outs that were last saved, for the site and for the one that embeds it. That covers `decoy check` and `profile probe` too.
-A browser that visits another site still fetches whatever that one embeds.
+A browser that visits another site still fetched whatever that one embeds, until [bug 1349](bug-1349-embedder-loads-an-opted-out-host.md).
 
 **Cost.** The fleet file is parsed once for each contact.
 

@@ -14,3 +14,5 @@ The folder's own unsent changes are a branch too, with or without `--from`. A ta
 **Cost.** Such a tap needs `tap remove` if it is not wanted. Two machines that were given one name in two folders cannot both be listed, and look like one that moved. `recover` names the other address.
 
 **Tests.** `tests/operator/test_in_force.py`: `test_recover_from_drops_no_tap_that_may_be_in_use`, `test_recover_keeps_a_tap_out_that_either_folder_removed`.
+
+The tester's checker now and then flagged one flow in a hundred. That was a plain flow which began before the decoy's capture did, so its first packets passed for a relay's. Counting only flows that both captures hold whole, none of 513 was flagged in four runs.

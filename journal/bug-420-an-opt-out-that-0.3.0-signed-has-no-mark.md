@@ -19,3 +19,6 @@ The site got 5 SYNs in each run of 8 s, also after a restart. Before the fix of 
 **What ends the visits.** A bundle that 0.4.0 signs from the same folder has the mark. The client that had sent 5 SYNs in each run was given one by hand, and sent none in two more runs.
 
 **Tests.** `Relisting.NorIfItOptedOutUnderVersion030` is the expected failure. A fix that tells the two bundles apart must also give it the older form. `Relisting.AMarkThatComesOnlyWithTheNextBundleStillEndsTheVisits` shows the way out.
+
+**Looked at again after 0.5.0.** The two bundles are still alike byte for byte, so the client cannot be mended. The station can: its first change signs a bundle with the mark.
+Only a user who never gets that one goes on, as in [bug 45](bug-045-opting-out.md).

@@ -1,6 +1,7 @@
 #include "client/candidates.hpp"
 
 #include "cover/summary.hpp"
+#include "tls/persona.hpp"
 #include "wire/error.hpp"
 
 namespace refract::client {
@@ -115,6 +116,15 @@ Candidate* least(auto& all, auto eligible, auto rank) {
   return best;
 }
 
+// As bundles give them. A later version of a program has another hello, and the same visits.
+bool are_other_programs(const std::string& one, const std::string& other) {
+  const auto manner = [](const std::string& text) {
+    const tls::Persona persona = tls::load_persona(text);
+    return std::pair(persona.is_browser(), persona.http2_settings);
+  };
+  return !one.empty() && one != other && manner(one) != manner(other);
+}
+
 }  // namespace
 
 Kind kind_of(const config::Listing& listing) {
@@ -133,7 +143,12 @@ void Candidates::set_bundled(const config::Bundle& bundle) {
   if (fresh.empty() && bundle.opt_outs.empty()) {
     throw Error("the bundle lists no decoy");
   }
+  const bool is_other_program = are_other_programs(persona_, bundle.persona);
+  persona_ = bundle.persona;
   replace(std::move(fresh), true);
+  if (is_other_program) {
+    forget_other_starters();
+  }
   opt_outs_ = bundle.opt_outs;
   forget_opted_out();
 }
@@ -196,6 +211,17 @@ void Candidates::set_starter(Candidate& candidate, ByteView starter) {
   candidate.listing.profile = to_bytes(starter);
   candidate.is_outdated = candidate.is_member = false;
   forget_opted_out();
+}
+
+// One program's visits must not follow another's hello, even if they are the only way in.
+void Candidates::forget_other_starters() {
+  std::erase_if(all_, [](const auto& entry) { return entry.second.is_withdrawn; });
+  for (auto& [name, each] : all_) {
+    if (!each.in_bundle) {
+      each.listing.profile.clear();
+      each.is_member = false;
+    }
+  }
 }
 
 // A decoy is known to have opted out only by its starter.

@@ -122,11 +122,13 @@ class Candidates {
  private:
   void replace(std::vector<Candidate> fresh, bool in_bundle);
   void forget_opted_out();
+  void forget_other_starters();
 
   crypto::Random& random_;
   uint64_t place_;
   std::map<std::string, Candidate, std::less<>> all_;
   std::vector<config::OptOut> opt_outs_;
+  std::string persona_;
 };
 
 }  // namespace refract::client

@@ -359,6 +359,26 @@ TEST_P(Relisting, AMarkThatComesOnlyWithTheNextBundleStillEndsTheVisits) {
   EXPECT_FALSE(member());
 }
 
+TEST_P(Relisting, NoWithdrawnSiteOutlivesItsPersona) {
+  bundle_.persona = "libcurl";
+  work_from_the_bundle();
+  const config::Bundle former = with_the_site();
+  bundle_.persona = "chromium";
+  restart(former);
+  EXPECT_FALSE(member());
+}
+
+TEST_P(Relisting, ACataloguesStarterIsFetchedAgainForAnotherPersona) {
+  bundle_.persona = "libcurl";
+  restart();
+  work_from_the_catalogue();
+  bundle_.persona = "chromium";
+  decoys_->adopt(bundle_);
+  decoys_->review(now_ += 1h);
+  EXPECT_FALSE(member());
+  EXPECT_EQ(decoys_->poll_wanted_starter(), kHost);
+}
+
 TEST_P(Relisting, AFormerBundleThatCannotBeUsedIsPassedOver) {
   work_from_the_catalogue();
   list(old_);

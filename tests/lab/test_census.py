@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from lab import fleet, session, station
 from lab.network import UPLINK
 from lab.plan import Options
-from lab.runtime import BIN, in_parallel
+from lab.runtime import BIN, in_parallel, wait_until
 
 OPTIONS = Options(relays=1, clients=1, routes="split", decoys=("news", "files"))
 
@@ -51,3 +51,8 @@ def test_censuses_name_the_sites_that_cross_both_ways(tmp_path) -> None:
 
         listed = ctl("--fleet", listing, "decoy", "candidates", "censor")
         assert listed.stdout.count("listed already") == 2
+
+        tap = lab.plan.taps[0]
+        start(tap, "--name", tap.name, "--pin-dir", station.state_dir(lab, tap)).kill()
+        wait_until(lambda: "a census was killed" in lab.log(tap, station.JOB).read_text(),
+                   "the end of a killed census")

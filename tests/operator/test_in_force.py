@@ -1,8 +1,10 @@
 """However a change is made, it is judged by how it differs from what is in force."""
 
+import os
 import re
 import shutil
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -45,6 +47,51 @@ def test_an_edit_does_not_drop_a_node_that_is_in_use(ctl: Operator) -> None:
     assert ctl.on_nodes() == held and (ctl.folder / "keys/node-relay0.key").exists()
     ctl("relay", "remove", "relay0")
     assert not (ctl.folder / "keys/node-relay0.key").exists()
+
+
+@pytest.mark.parametrize("relay", ["drains", "takes no orders"])
+def test_an_edit_does_not_drop_a_relay_that_may_have_streams(ctl: Operator, relay: str) -> None:
+    if relay == "drains":
+        ctl("set", "relay0", "draining", "true")
+    else:
+        (ctl.folder / "keys/node-relay0.key").unlink()
+    ctl.fleet.write_text(re.sub(r"\[\[relay\]\]\n(.+\n)+", "", ctl.fleet.read_text()))
+    assert "relay0 is in use" in ctl("apply", ok=False)
+
+
+def test_a_command_does_not_overwrite_an_edit_that_is_saved_meanwhile(ctl: Operator) -> None:
+    decoy, slow = ctl.decoys()[0], ctl.root / "slow"
+    os.mkfifo(slow)
+    with ThreadPoolExecutor() as beside:
+        command = beside.submit(ctl.run, "decoy", "add", decoy["name"], "--address",
+                                *decoy["addresses"], "--profile", slow)
+        with slow.open("wb") as pipe:
+            ctl.edit("[egress]\n", "[egress]\nclosed_ports = [465]\n")
+            slow.unlink()
+            pipe.write(Path(shutil.copy(ctl.folder / decoy["profile"], slow)).read_bytes())
+    assert "edited meanwhile" in command.result().stderr
+    assert closed_ports(ctl.folder) == [465]
+
+
+def test_a_spare_dials_from_its_hosts_egress_addresses(ctl: Operator) -> None:
+    ctl("set", "relay0", "egress_addresses", "198.19.129.1")
+    ctl("relay", "add", "spare", "--address=198.19.128.1", "--port=7400", "--draining")
+    assert tomllib.loads(ctl.fleet.read_text())["relay"][1]["egress_addresses"] == "198.19.129.1"
+    ctl("set", "spare", "egress_addresses", "[]")
+    assert "egress_addresses" in ctl("relay", "swap", "relay0", "spare", ok=False)
+
+
+def test_a_restore_does_not_take_a_thief_who_answers_for_the_replacement(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    ctl("relay", "remove", "relay0")
+    ctl("relay", "add", "relay0", "--address=198.19.128.1", ok=False)
+    held = files(ctl.root / "relay0")
+    ctl.restore()
+    for words in (["recover"], ["set", "relay0", "draining", "true"]):
+        ctl.run(*words)
+    assert not (ctl.folder / "keys/node-relay0.key").exists()
+    assert files(ctl.root / "relay0") == held
 
 
 def test_an_edit_does_not_drop_a_tap_whose_daemon_is_silent(ctl: Operator) -> None:

@@ -25,3 +25,9 @@ def test_output_to_a_full_disk_is_a_failure(tmp_path: Path, words: str) -> None:
     assert ctl(words, "said").returncode == 0
     lost = ctl(words, "/dev/full")
     assert lost.returncode == 1 and "its output could not be written" in lost.stderr
+
+
+def test_so_is_an_error_that_cannot_be_written(tmp_path: Path) -> None:
+    with open("/dev/full", "w") as full:
+        assert subprocess.run(["unshare", "--net", BIN / "refractctl", "check"], cwd=tmp_path,
+                              stdout=full, stderr=full).returncode == 1

@@ -282,3 +282,11 @@ def test_a_second_recover_does_not_revive_an_opt_out_that_was_taken_back(ctl):
     with ctl.not_reaching("relay0"):
         ctl.run("recover")
     assert "stays opted out" not in ctl("recover")
+
+
+def test_recover_keeps_a_copy_of_a_profile_that_it_replaces(ctl) -> None:
+    ctl("apply")
+    profile = ctl.folder / ctl.decoys()[0]["profile"]
+    profile.write_text("learned again")
+    ctl("recover")
+    assert profile.with_suffix(".profile.old").read_text() == "learned again"

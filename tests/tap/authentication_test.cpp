@@ -108,6 +108,15 @@ TEST_P(Path, AStolenRelayEndsNoFlowOfAnother) {
   KNOWN_BUG(42, { EXPECT_EQ(emit(relay, 1, flow.down(1010, 10)).to_client.size(), 1); });
 }
 
+TEST_P(Path, NoDatagramShowsAUsersAddress) {
+  own_at_gate();
+  relay.port.send(*relay.port.find(1), Kind::kEmit, emit_number(flow.id, 1), flow.down(1000, 10),
+                  path->now());
+  const Bytes frame = next_frame(relay);
+  const ByteView address = ByteView(flow.id.key.client.address.bytes).last(4);
+  KNOWN_BUG(1456, { EXPECT_TRUE(std::ranges::search(frame, address).empty()); });
+}
+
 TEST_P(Path, AFlowGetsAnotherOwnerOnlyOnceForEachTimeThatItsGateAsks) {
   own_at_gate();
   EXPECT_EQ(ask<ClaimReply>(other, Claim{flow.id, 0, 2}).status, Status::kTaken);

@@ -1,6 +1,9 @@
 #include "io/tap/census_feed.hpp"
 
+#include <bpf/bpf.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include "tap/data_path.hpp"
 #include "tap/frames.hpp"
@@ -75,6 +78,27 @@ TEST(CensusFeed, TheDataPathCopiesOnlyWhileSomebodyReads) {
   const Bytes syn = Connection().frame(Side::kClient, Connection().syn());
   EXPECT_EQ(path->send(Interface::kClient, syn).to(Interface::kDecoy), std::vector<Bytes>{syn});
   EXPECT_FALSE(copies);
+}
+
+TEST(CensusFeed, ARingIsFreedOnceItsReadersDescriptorsAreClosed) {
+  const std::unique_ptr<DataPath> path = started_path();
+  const io::Maps maps(io::Path("/sys/fs/bpf"));
+  const io::Descriptor folder(open("/sys/fs/bpf", O_RDONLY | O_CLOEXEC));
+  census::Counter counter({}, {});
+  const auto has_ring = [&] {
+    io::end_abandoned_census(maps, folder);
+    uint32_t id = 0;
+    return bpf_map_lookup_elem(maps.fd("rings"), &kCensusRing, &id) == 0;
+  };
+  const pid_t reader = fork();
+  if (reader == 0) {
+    const io::CensusFeed feed(counter, "/sys/fs/bpf");
+    _exit(has_ring() ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(reader, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_FALSE(has_ring());
 }
 
 }  // namespace

@@ -221,12 +221,12 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   hold_new_taps_back(files, change, text);
   release.fleet_text = text.text();
   config::Fleet& fleet = release.fleet = config::parse_fleet(release.fleet_text, name);
-  require_safe(files, change, fleet);
   for (const auto& [relay, id] : state.unheard) {
     if (std::ranges::count(fleet.relays, relay, &config::Node::name) == 0) {
       require_heard(state, relay);
     }
   }
+  require_safe(files, change, fleet);
   note_former_starters(files, fleet, change.state, state);
   if (fleet.handoffs == release.last_switch.stopped) {
     // False is an order to stop, unless the nodes have been started since it was written.
@@ -248,8 +248,8 @@ Prepared prepare(const FleetFiles& files, const Change& change, bool nodes_have_
   check_new_profiles(files, fleet, change.state);
   check_new_addresses(files, fleet, change.last, change.nodes);
   close_stale_batches(files, fleet, relearned, change.state.sound, state.sound, changed);
-  forget_removed_sites(change.in_force, fleet, changed);
-  revoke_node_keys(files, change.in_force, fleet, changed);
+  follow_removed_sites(files, change.in_force, fleet, changed);
+  revoke_node_keys(files, change.in_force, fleet, Moves::kProposed, changed);
   const auto lacks_opt_out = [&](const std::optional<config::Fleet>& held) {
     return held && !std::ranges::includes(opt_outs_of(*held, state), station.opt_outs);
   };
@@ -298,6 +298,10 @@ Prepared save(const FleetFiles& files, const Change& change, bool nodes_have_key
     next = prepare(files, change, nodes_have_keys);
     next.release.peer_files = peer_files(files, next.release.fleet, change.files);
     std::ranges::move(keep_copies(files, next.release.peer_files), std::back_inserter(next.writes));
+    // An editor takes no lock, and the checks can take minutes.
+    if (files.fleet_text() != change.file_as_read) {
+      throw Error("{} was edited meanwhile; run this again", files.fleet_path().string());
+    }
   } catch (const Error& error) {
     throw Error("nothing was changed: {}", error.what());
   }
@@ -319,7 +323,8 @@ bool outruns_copying(const FleetFiles& files, const config::Fleet& fleet) {
 Change begin(const FleetFiles& files, std::vector<Holding> nodes,
              const std::set<std::string>& forgone) {
   const std::string name = files.fleet_path().string();
-  config::FleetText text(io::read_text(files.fleet_path()), name);
+  const std::string as_read = files.fleet_text();
+  config::FleetText text(as_read, name);
   const State last = read_state(files);
   require_current(last, files.fleet(), nodes);
   State state = last;
@@ -331,6 +336,7 @@ Change begin(const FleetFiles& files, std::vector<Holding> nodes,
           std::move(in_force),
           last,
           std::move(nodes),
+          as_read,
           text,
           taken,
           state};

@@ -30,6 +30,7 @@ struct Change {
   const config::Fleet in_force;
   const State last;
   const std::vector<Holding> nodes;
+  const std::string file_as_read;
 
   // As they shall be.
   config::FleetText text;

@@ -50,10 +50,14 @@ SiteRecord record_of(const io::FleetFiles& files, const std::string& host) {
   return nlohmann::json::parse(*text).get<SiteRecord>();
 }
 
-void require_same_consent(const io::FleetFiles& files, const std::string& host,
-                          const SiteRecord& before) {
-  if (record_of(files, host).consent != before.consent) {
+void require_same_record(const io::FleetFiles& files, const std::string& host,
+                         const SiteRecord& before) {
+  const SiteRecord record = record_of(files, host);
+  if (record.consent != before.consent) {
     throw Error("its consent has changed");
+  }
+  if (record.learned != before.learned) {
+    throw Error("a survey has learned it again");
   }
 }
 
@@ -80,7 +84,7 @@ std::optional<Recorded> visit_site(const Examiner& examiner, const std::string& 
     latest.require_consent(host);
     latest.require_consent(record.embedder);
     listed_decoy(latest.fleet, host);
-    require_same_consent(latest.files, host, record);
+    require_same_record(latest.files, host, record);
   });
   return Recorded{std::move(visits), std::move(record)};
 } catch (const std::exception& error) {
@@ -115,7 +119,7 @@ void record_round(const io::FleetFiles& files, const Options& options) {
       }
       try {
         Examiner(files).require_consent(batch->record.embedder);
-        require_same_consent(files, batch->visits.host, batch->record);
+        require_same_record(files, batch->visits.host, batch->record);
         add_batch(files, change, batch->visits);
         report("recorded", batch->visits.host,
                fmt::format("{} visits", batch->visits.recordings.size()));

@@ -13,6 +13,7 @@
 #include "apps/refractctl/commands.hpp"
 #include "apps/refractctl/decoys.hpp"
 #include "apps/refractctl/delivery.hpp"
+#include "apps/refractctl/publish.hpp"
 #include "apps/refractctl/site_lists.hpp"
 #include "apps/refractctl/site_survey.hpp"
 #include "config/section.hpp"
@@ -21,9 +22,29 @@
 #include "io/survey/browsing.hpp"
 #include "io/survey/extension.hpp"
 #include "io/survey/verdict.hpp"
+#include "io/system/clock.hpp"
 
 namespace refract::ctl {
 namespace {
+
+// A site that cannot be judged for so long is gone, or its profile goes stale unseen.
+constexpr std::chrono::days kLongestFailure{7};
+// As a record's profile: whichever is listed must be learned again.
+constexpr const char* kNoProfile = "none";
+
+int64_t today() { return io::wall_now().time_since_epoch() / 1s; }
+
+// Nothing if it is missing or damaged.
+std::optional<SiteRecord> parse_record(const std::optional<std::string>& text) try {
+  return nlohmann::json::parse(text.value()).get<SiteRecord>();
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+void put_record(Change& change, const std::string& host, const SiteRecord& record) {
+  change.files[record_name(host)] =
+      nlohmann::json(record).dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
 
 struct Options : SurveyOptions {
   std::vector<std::string> hosts;
@@ -40,10 +61,13 @@ struct Job {
   std::optional<std::string> record;
   // It is listed or once was, so users may have no other way in.
   bool in_use = false;
+  // It was listed by hand, and is only checked.
+  bool is_by_hand = false;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
-  // It failed with io::Unfit.
+  // It failed with io::Unfit, or for too long; with io::Unwanted.
   bool unfit = false;
+  bool unwanted = false;
   Embedding embedding;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
@@ -53,9 +77,13 @@ struct Job {
   }
   [[nodiscard]] std::vector<std::string> addresses() const { return texts_of(found->addresses); }
   [[nodiscard]] bool passed() const { return found && !found->put_off; }
-  [[nodiscard]] bool failed() const { return listed() && !passed(); }
+  [[nodiscard]] bool failed() const { return listed() && !passed() && !unwanted; }
   [[nodiscard]] bool to_unlist() const { return listed() && unfit; }
   [[nodiscard]] bool unjudged() const { return in_use && !passed() && !unfit; }
+  [[nodiscard]] bool is_overdue() const {
+    const int64_t failing = parse_record(record).value_or(SiteRecord()).failing;
+    return failing != 0 && 1s * (today() - failing) > kLongestFailure;
+  }
 };
 
 Job job_for(const io::FleetFiles& files, const config::Fleet& fleet, const std::string& host) {
@@ -118,6 +146,12 @@ std::vector<std::string> hosts_to_survey(const io::FleetFiles& files, const Opti
     read_names(options.file, add);
   } else if (hosts.empty()) {
     hosts = surveyed_hosts(files);
+    const config::Fleet fleet = files.fleet();
+    for (const config::Decoy& decoy : fleet.decoys) {
+      if (!exists(files.resolve(record_name(decoy.name)))) {
+        hosts.push_back(decoy.name);
+      }
+    }
   }
   if (hosts.empty()) {
     throw Error("there is no site to survey; name some, or a --file of names");
@@ -154,20 +188,60 @@ bool file_holds_only_get(const io::Path& stored) try {
   return true;
 }
 
-void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const Options& given,
-         bool by_name) try {
+// Whether it could be newly listed. Earlier learners had faults that their profiles keep.
+bool is_up_to_standard(const std::string& stored, const tls::Persona& persona) try {
+  const cover::Profile profile = cover::Profile::parse(as_bytes(stored));
+  return !profile.vetting.lack("") && !flaw_of(profile, persona);
+} catch (const Error&) {
+  return false;
+}
+
+Surveyed examine(const io::FleetFiles& files, Job& job, const Examiner& examiner,
+                 const Options& given, bool by_name) {
   std::optional<SiteRecord> record;
   if (job.record) {
     record = nlohmann::json::parse(*job.record).get<SiteRecord>();
     job.embedding = embedding_of(*record);
+  } else if (!by_name) {
+    return check_again(examiner, job.table.value(), SurveyOptions(given));
   }
   const SurveyOptions options = by_name ? SurveyOptions(given) : options_for(record.value(), given);
   const bool posts = record && job.table && !options.consent.posts &&
                      !file_holds_only_get(files.resolve(job.table->profile));
-  const bool may_stand = record && job.table && !posts && record->consent == options.consent;
-  job.found = survey_site(examiner, job.host, options, may_stand ? record : std::nullopt, job.table,
-                          job.in_use, job.embedding);
-  job.found->news.insert(0, posts ? "its profile held requests other than GET; " : "");
+  const std::string stored = job.table ? files.read(job.table->profile).value_or("") : "";
+  const std::string listed = io::content_hash(stored);
+  const bool may_stand = record && job.table && !posts && record->consent == options.consent &&
+                         (record->profile.empty() || record->profile == listed) &&
+                         is_up_to_standard(stored, examiner.persona);
+  const auto require_consent = [&] {
+    if (record && record->consent.posts &&
+        !parse_record(files.read(record_name(job.host))).value_or(SiteRecord()).consent.posts) {
+      throw Error("its consent has ended");
+    }
+  };
+  try {
+    Surveyed found = survey_site(examiner, job.host, options, may_stand ? record : std::nullopt,
+                                 job.table, job.in_use, job.embedding, require_consent);
+    if (posts && found.put_off) {
+      throw Error("{}", found.news);
+    }
+    found.news.insert(0, posts ? "its profile held requests other than GET; " : "");
+    found.record.profile =
+        found.profile.empty() ? listed : io::content_hash(as_text(found.profile));
+    return found;
+  } catch (const std::exception& error) {
+    if (posts) {
+      throw io::Unwanted("its profile holds requests other than GET, and {}", error.what());
+    }
+    throw;
+  }
+}
+
+void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const Options& given,
+         bool by_name) try {
+  examiner.require_consent(job.host);
+  job.found = examine(files, job, examiner, given, by_name);
+  job.unfit = !job.passed() && job.is_overdue();
   const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
@@ -185,7 +259,8 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
     report(job, "warning", warning);
   }
 } catch (const std::exception& error) {
-  job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr;
+  job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr || job.is_overdue();
+  job.unwanted = dynamic_cast<const io::Unwanted*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
@@ -231,36 +306,50 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
   std::ranges::copy_if(more, std::back_inserter(jobs), &Job::passed);
 }
 
+// A failure that most sites share says nothing of this one.
+void note_findings(Change& change, const Job& job, bool is_unlisted, bool our_fault) {
+  const std::optional<SiteRecord> old = parse_record(job.record);
+  if (job.is_by_hand || !(job.found || old)) {
+    return;
+  }
+  SiteRecord record = job.found ? job.found->record : old.value();
+  record.listed = job.passed() || (job.listed() ? !is_unlisted : old && old->listed);
+  if (job.found) {
+    record.failing = 0;
+  } else if (record.failing == 0 && !our_fault) {
+    record.failing = today();
+  }
+  put_record(change, job.host, record);
+}
+
 // Returns false if the job's findings had to be dropped.
-bool save(const io::FleetFiles& files, Change& change, const Job& job, bool may_unlist) {
+bool save(const io::FleetFiles& files, Change& change, const Job& job, bool our_fault) {
   if (is_overtaken(job, job_for(files, change.fleet, job.host))) {
     report(job, "skipped", "another command changed it meanwhile");
     return false;
   }
-  // Without a record, no later survey would list it again.
-  if (job.to_unlist() && job.record && may_unlist) {
+  // A site that was listed by hand may be sound though a crawler cannot learn it.
+  const bool unlists =
+      job.to_unlist() && (job.record || job.is_by_hand) && (job.unwanted || !our_fault);
+  if (unlists) {
     change.text.set(job.host, {"unlisted", "true"});
-    report(job, "unlisted", "");
+    report(job, "unlisted", job.is_by_hand ? "`refractctl decoy add` lists it again" : "");
   } else if (job.listed() ? job.moved() || (job.found && !job.found->profile.empty())
                           : job.passed()) {
     list_decoy(files, change,
                {job.host, job.addresses(), std::string(as_text(job.found->profile)),
                 std::to_string(job.found->record.port)});
   }
-  if (job.found) {
-    change.files[record_name(job.host)] =
-        nlohmann::json(job.found->record)
-            .dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
+  note_findings(change, job, unlists, our_fault);
   return true;
 }
 
 // Returns how many jobs were dropped.
-size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool may_unlist) {
+size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool our_fault) {
   size_t dropped = 0;
   const bool delivered = try_change(files, [&](Change& change) {
     for (const Job& job : jobs) {
-      dropped += save(files, change, job, may_unlist) ? 0 : 1;
+      dropped += save(files, change, job, our_fault) ? 0 : 1;
     }
   });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
@@ -287,21 +376,60 @@ void check_consent(const Examiner& examiner, Options& options) {
   }
 }
 
+// This is saved at once, since the survey may fail, and another may be posting just now.
+void end_consents(const io::FleetFiles& files, const std::vector<std::string>& hosts) {
+  const auto consenting = [&](const std::string& host) {
+    const auto record = parse_record(files.read(record_name(host)));
+    return record && record->consent.posts ? record : std::nullopt;
+  };
+  if (std::ranges::none_of(hosts,
+                           [&](const std::string& host) { return consenting(host).has_value(); })) {
+    return;
+  }
+  // A node that misses this change is reported with the next.
+  std::ignore = try_change(files, [&](Change& change) {
+    for (const std::string& host : hosts) {
+      if (auto record = consenting(host)) {
+        record->consent = {};
+        record->profile = kNoProfile;
+        put_record(change, host, *record);
+      }
+    }
+  });
+}
+
+std::vector<Job> jobs_for(const io::FleetFiles& files, const std::vector<std::string>& hosts,
+                          bool by_name) {
+  const FolderLock lock(files);
+  const config::Fleet fleet = files.fleet();
+  const State state = read_unchecked_state(files);
+  std::vector<Job> jobs;
+  for (const std::string& host : hosts) {
+    Job job = job_for(files, fleet, host);
+    job.in_use = job.table || job.record || state.former.contains(host);
+    job.is_by_hand = !by_name && !job.record;
+    if (!by_name && job.table && job.table->unlisted &&
+        parse_record(job.record).value_or(SiteRecord()).listed) {
+      report(job, "skipped", "it was unlisted by hand; a survey by name lists it again");
+    } else if (!job.is_by_hand || job.listed()) {
+      jobs.push_back(std::move(job));
+    }
+  }
+  return jobs;
+}
+
 void survey(const io::FleetFiles& files, Options options) {
   const Examiner examiner(files);
   check_consent(examiner, options);
   const bool by_name = !options.hosts.empty() || !options.file.empty();
-  std::vector<Job> jobs;
-  {
-    const FolderLock lock(files);
-    const config::Fleet fleet = files.fleet();
-    const State state = read_unchecked_state(files);
-    for (const std::string& host : hosts_to_survey(files, options)) {
-      Job& job = jobs.emplace_back(job_for(files, fleet, host));
-      job.in_use = job.table || job.record || state.former.contains(host);
-    }
+  const std::vector<std::string> hosts = hosts_to_survey(files, options);
+  if (by_name && !options.consent.posts) {
+    end_consents(files, hosts);
   }
-  io::Browsing::check_host(examiner.persona);
+  std::vector<Job> jobs = jobs_for(files, hosts, by_name);
+  if (!std::ranges::all_of(jobs, &Job::is_by_hand)) {
+    io::Browsing::check_host(examiner.persona);
+  }
   fmt::print("Surveying {} site(s). Learning one takes up to {:.0f} min.\n", jobs.size(),
              std::ceil((options.timeout_seconds + (examiner.persona.name == "chromium" ? 4 : 1) *
                                                       (options.pause + 1) *
@@ -314,8 +442,9 @@ void survey(const io::FleetFiles& files, Options options) {
   const size_t failed = std::ranges::count_if(jobs, &Job::failed);
   const size_t working = std::ranges::count_if(jobs, &Job::passed);
   const bool our_fault = failed > working;
-  const size_t dropped = save(files, jobs, !our_fault);
-  if (our_fault && std::ranges::any_of(jobs, &Job::to_unlist)) {
+  const size_t dropped = save(files, jobs, our_fault);
+  const auto is_spared = [](const Job& job) { return job.to_unlist() && !job.unwanted; };
+  if (our_fault && std::ranges::any_of(jobs, is_spared)) {
     throw Error(
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
         "one, run `refractctl decoy remove`");

@@ -89,6 +89,17 @@ void require_same_names(const FleetFiles& files, const Change& change,
   }
 }
 
+// One that runs keeps its streams, even if it is draining.
+bool may_serve(const FleetFiles& files, const Holding& held, bool is_relay) {
+  if (!held.failure) {
+    return true;
+  }
+  // A tap forwards without its daemon, and a folder with no node key may not reach the backplane.
+  return is_relay && !names_with_node_keys(files).empty()
+             ? io::listens(held.node)
+             : may_run(files, held.node) && !held.node.draining;
+}
+
 // A file that is cut short, or an editor's older copy, lacks nodes by accident.
 void require_drained_to_leave(const FleetFiles& files, const Change& change,
                               const config::Fleet& proposed) {
@@ -98,9 +109,7 @@ void require_drained_to_leave(const FleetFiles& files, const Change& change,
   });
   for (const Holding& held : visit(files, gone)) {
     const bool is_relay = change.in_force.is_relay(held.node);
-    // A tap forwards without its daemon.
-    const bool may_serve = !held.failure || (!is_relay && may_run(files, held.node));
-    if (may_serve && !held.node.draining) {
+    if (may_serve(files, held, is_relay)) {
       throw Error(
           "{0} is in use, and {1} no longer lists it; list it again as {2} does, or run "
           "`refractctl {3} remove {0}`",
@@ -136,11 +145,23 @@ void require_new_ids(const FleetFiles& files, const Change& change, const config
   }
 }
 
+// A thief answers too, but was never sent a state that has the node's new place.
+bool was_told_of_move(const FleetFiles& files, const Holding& held, const config::Node& now) try {
+  const config::Node own = held.fleet.value_or(config::Fleet()).node(now.name);
+  return own.id == now.id && own.address == now.address &&
+         parse_state(files, fetch(files, held.node, FleetFiles::kStateName))
+             .describes(held.fleet_text);
+} catch (const Error&) {
+  return false;
+}
+
 bool is_same_machine(const FleetFiles& files, const std::optional<config::Node>& was,
-                     const config::Node& now) {
+                     const config::Node& now, Moves moves) {
+  const auto is_it = [&](const Holding& held) {
+    return !held.failure && (moves == Moves::kProposed || was_told_of_move(files, held, now));
+  };
   return (was && was->id == now.id && was->address == now.address) ||
-         std::ranges::any_of(visit(files, {now, was.value_or(now)}),
-                             [](const Holding& held) { return !held.failure; });
+         std::ranges::any_of(visit(files, {now, was.value_or(now)}), is_it);
 }
 
 }  // namespace
@@ -197,24 +218,35 @@ void require_safe(const FleetFiles& files, const Change& change, const config::F
   }
 }
 
-void forget_removed_sites(const config::Fleet& in_force, const config::Fleet& proposed,
-                          Contents& changed) {
-  for (const std::vector<config::Decoy>* list : {&in_force.decoys, &in_force.unlisted}) {
-    for (const config::Decoy& site : *list) {
-      if (proposed.find_decoy(site.name) == nullptr) {
-        changed[record_name(site.name)] = std::nullopt;
+void follow_removed_sites(const FleetFiles& files, const config::Fleet& in_force,
+                          const config::Fleet& proposed, Contents& changed) {
+  const auto move_records = [&](const config::Fleet& with, const config::Fleet& without,
+                                const char* from, const char* to) {
+    for (const std::vector<config::Decoy>* list : {&with.decoys, &with.unlisted}) {
+      for (const config::Decoy& site : *list) {
+        const std::string record = record_name(site.name);
+        const auto content =
+            without.find_decoy(site.name) == nullptr ? files.read(record + from) : std::nullopt;
+        if (content && !changed.contains(record)) {
+          changed[record + to] = content;
+        }
+        if (content) {
+          changed[record + from] = std::nullopt;
+        }
       }
     }
-  }
+  };
+  move_records(in_force, proposed, "", ".old");
+  move_records(proposed, in_force, ".old", "");
 }
 
 void revoke_node_keys(const FleetFiles& files, const config::Fleet& in_force,
-                      const config::Fleet& proposed, Contents& changed) {
+                      const config::Fleet& proposed, Moves moves, Contents& changed) {
   for (const std::string& name : names_with_node_keys(files)) {
     const std::optional<config::Node> now = find_node(proposed, name);
     const std::string file = FleetFiles::key_file(FleetFiles::node_key({name}));
     if (changed.contains(file) ||
-        (now && is_same_machine(files, find_node(in_force, name), *now))) {
+        (now && is_same_machine(files, find_node(in_force, name), *now, moves))) {
       continue;
     }
     changed[file] = std::nullopt;

@@ -21,15 +21,18 @@ void hold_new_taps_back(const io::FleetFiles& files, const Change& change, confi
 // Throws Error if `proposed` would cut off a node that is in use, or undo a removal or an opt-out.
 void require_safe(const io::FleetFiles& files, const Change& change, const config::Fleet& proposed);
 
-// Adds to `changed` the deletion of the record of each site that has lost its table, or the next
-// survey would list it again.
-void forget_removed_sites(const config::Fleet& in_force, const config::Fleet& proposed,
-                          Contents& changed);
+// Sets the record of each site aside that has lost its table, or the next survey would list it
+// again. An edit that brings the table back brings the record back too.
+void follow_removed_sites(const io::FleetFiles& files, const config::Fleet& in_force,
+                          const config::Fleet& proposed, Contents& changed);
+
+// Whether the nodes have yet to hear of them, or the folder has.
+enum class Moves : uint8_t { kProposed, kRecovered };
 
 // A node key belongs to one machine, which may have been stolen since it was last heard. So a key
 // stays only if both fleets list its node alike, or the node still answers to it. This adds the
 // deletions of the others to `changed`.
 void revoke_node_keys(const io::FleetFiles& files, const config::Fleet& in_force,
-                      const config::Fleet& proposed, Contents& changed);
+                      const config::Fleet& proposed, Moves moves, Contents& changed);
 
 }  // namespace refract::ctl

@@ -66,6 +66,21 @@ bool has_settings(const Change& change, const std::string& kind, const std::stri
   return config::parse_fleet(text.text(), io::FleetFiles::kFleetName) == change.fleet;
 }
 
+// A second relay on a host leaves it by the same addresses, unless it is given others.
+void copy_hosts_addresses(Change& change, const std::string& name) {
+  const config::Node added =
+      config::parse_fleet(change.text.text(), io::FleetFiles::kFleetName).node(name);
+  for (const config::Relay& other : change.fleet.relays) {
+    for (const char* key : {"egress_addresses", "public_addresses"}) {
+      const auto value =
+          other.address == added.address ? change.text.get("relay", other.name, key) : std::nullopt;
+      if (value && !change.text.get("relay", name, key)) {
+        change.text.set(name, {key, *value});
+      }
+    }
+  }
+}
+
 void add_node(const CLI::App& add, const std::string& kind) {
   const auto name = add.get_option("NAME")->as<std::string>();
   const io::FleetFiles files = fleet_files(add);
@@ -80,6 +95,9 @@ void add_node(const CLI::App& add, const std::string& kind) {
       return;
     }
     change.text.add(kind, settings);
+    if (kind == "relay") {
+      copy_hosts_addresses(change, name);
+    }
     // An earlier node of that name may have left its key, and may have been stolen.
     change.files[key_file_of(name)] = std::nullopt;
   });
@@ -211,6 +229,13 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   if (old.role != "relay" || before.role != "relay" || old.name == before.name) {
     throw Error("a swap needs two different relays");
   }
+  const config::Fleet fleet = files.fleet();
+  if (const config::Relay& spare = fleet.relay(to); spare.address == fleet.relay(from).address &&
+                                                    spare.egress_addresses.empty() &&
+                                                    !fleet.relay(from).egress_addresses.empty()) {
+    throw Error("{} would dial from its host's own address; give it egress_addresses, as {} has",
+                to, from);
+  }
   // It may only just have been restarted.
   for (const Instant end = io::now() + kLongestStart; before.state == "down" && io::now() < end;) {
     std::this_thread::sleep_for(250ms);
@@ -224,8 +249,7 @@ void swap_relays(const io::FleetFiles& files, const std::string& from, const std
   if (before.state != "draining" && before.state != "ready") {
     throw Error("{} cannot take over, since it is {}: {}", to, before.state, before.detail);
   }
-  // If the decoys have banned the host, neither reaches one, and the swap does no harm.
-  if (!has_uplink(files, to) && (old.state == "down" || has_uplink(files, from))) {
+  if (!has_uplink(files, to)) {
     throw Error("{} cannot take over, since it reaches no decoy, or its resolver is dead", to);
   }
   // A node that misses this change is reported with the next.

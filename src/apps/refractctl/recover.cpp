@@ -344,7 +344,8 @@ void keep_running_edit(const FleetFiles& files, const Nodes& nodes, Found& found
 void add_removals(const FleetFiles& files, const config::Fleet& fleet, const State& state,
                   Contents& wanted) {
   const config::Fleet sent = last_sent(files);
-  revoke_node_keys(files, sent != config::Fleet() ? sent : own_fleet(files), fleet, wanted);
+  revoke_node_keys(files, sent != config::Fleet() ? sent : own_fleet(files), fleet,
+                   Moves::kRecovered, wanted);
   // These must yet be asked what they gave users. The change that gives one up deletes its key.
   for (const auto& [relay, id] : state.unheard) {
     if (std::ranges::count(fleet.nodes(), relay, &config::Node::name) == 0) {
@@ -404,6 +405,27 @@ void keep_opt_outs(const FleetFiles& files, Found& found) {
   }
 }
 
+// Keeps a copy of each file that the operator may have written, and that is about to be replaced.
+std::vector<io::FileWrite> set_aside(const FleetFiles& files, const config::Fleet& fleet,
+                                     const Contents& wanted) {
+  std::set<std::string> names{FleetFiles::kFleetName, fleet.persona, fleet.roots};
+  for (const std::vector<config::Decoy>* list : {&fleet.decoys, &fleet.unlisted}) {
+    for (const config::Decoy& decoy : *list) {
+      std::ranges::copy(profiles_of(decoy), std::inserter(names, names.end()));
+    }
+  }
+  std::vector<io::FileWrite> writes;
+  for (const auto& [name, content] : wanted) {
+    if (const auto old = names.contains(name) ? files.read(name) : std::nullopt;
+        old && old != content) {
+      writes.push_back(files.to_write(name, old));
+      writes.back().path += ".old";
+      fmt::print("The {} that was here is now {}.\n", name, writes.back().path.string());
+    }
+  }
+  return writes;
+}
+
 void recover(const FleetFiles& files, const std::string& from) {
   const FolderLock lock(files);
   std::ignore = files.key("publisher");
@@ -432,12 +454,7 @@ void recover(const FleetFiles& files, const std::string& from) {
     wanted[FleetFiles::kSwitchName] = order.text();
   }
 
-  std::vector<io::FileWrite> writes;
-  if (const auto old = files.read(FleetFiles::kFleetName);
-      old && old != wanted.at(FleetFiles::kFleetName)) {
-    writes.push_back({files.fleet_path().string() + ".old", old});
-    fmt::print("The fleet file that was here is now {}.\n", writes.back().path.string());
-  }
+  std::vector<io::FileWrite> writes = set_aside(files, edited, wanted);
   for (const auto& [name, content] : wanted) {
     if (files.read(name) != content) {
       writes.push_back(files.to_write(name, content));

@@ -21,23 +21,22 @@ Examiner::Examiner(io::FleetFiles folder, config::Fleet station)
       pem(fleet.roots.empty() ? io::system_roots() : io::read_file(files.resolve(fleet.roots))),
       roots(pem) {}
 
-void Examiner::require_consent(const std::string& host) const {
+std::set<std::string> Examiner::opted_out() const {
+  std::set<std::string> hosts;
   for (const std::vector<config::Decoy>& sites : {fleet.opted_out, last_sent(files).opted_out}) {
-    if (std::ranges::count(sites, host, &config::Decoy::name) > 0) {
-      throw Error("{} has opted out", host);
-    }
+    std::ranges::transform(sites, std::inserter(hosts, hosts.end()), &config::Decoy::name);
+  }
+  return hosts;
+}
+
+void Examiner::require_consent(const std::string& host) const {
+  if (opted_out().contains(host)) {
+    throw Error("{} has opted out", host);
   }
 }
 
-io::Site Examiner::site(const std::string& host, const Endpoint& address,
-                        const std::string& embedder) const {
-  const auto before_contact = [this, host, embedder] {
-    require_consent(host);
-    if (!embedder.empty()) {
-      require_consent(embedder);
-    }
-  };
-  return {host, address, persona, roots, before_contact};
+io::Site Examiner::site(const std::string& host, const Endpoint& address) const {
+  return {host, address, persona, roots, [this, host] { require_consent(host); }};
 }
 
 std::vector<Finding> Examiner::judge(const io::Probe& probe, double relay_ms) const {

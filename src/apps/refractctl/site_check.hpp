@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "io/station/fleet_files.hpp"
 #include "io/survey/decoy_probe.hpp"
 #include "io/survey/tls_link.hpp"
@@ -26,11 +28,12 @@ struct Examiner {
   explicit Examiner(const io::FleetFiles& folder);
   Examiner(io::FleetFiles folder, config::Fleet station);
 
-  // Throws Error if the site has opted out, even since `fleet` was read.
+  // Even since `fleet` was read.
+  [[nodiscard]] std::set<std::string> opted_out() const;
+  // Throws Error if the site is among those.
   void require_consent(const std::string& host) const;
-  // It is met only until it opts out, or the `embedder` does by whose pages it is visited.
-  [[nodiscard]] io::Site site(const std::string& host, const Endpoint& address,
-                              const std::string& embedder = "") const;
+  // It is met only until it opts out.
+  [[nodiscard]] io::Site site(const std::string& host, const Endpoint& address) const;
   [[nodiscard]] io::Probe probe(const std::string& host, const Endpoint& address) const {
     return io::probe_decoy(site(host, address));
   }

@@ -145,6 +145,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   habits.roots = examiner.fleet.roots.empty() ? "" : examiner.pem;
   habits.visits = options.visits;
   habits.pause = pause_of(options);
+  habits.opted_out = [&] { return examiner.opted_out(); };
   // Spares the site the visits that would show it.
   if (site.persona.name == "libcurl" && habits.cookies.size() < cover::kOfferRoom) {
     throw io::Unfit(
@@ -285,7 +286,7 @@ std::vector<io::Crawler::Page> open_pages(const Examiner& examiner, const Embedd
   try {
     examiner.require_consent(embedding.site);
   } catch (const Error& error) {
-    throw io::Unfit("{}", error.what());
+    throw io::Unwanted("{}{}: {}", kByPagesOf, embedding.site, error.what());
   }
   std::vector<io::Crawler::Page> pages;
   std::ranges::transform(embedding.pages, std::back_inserter(pages),
@@ -298,6 +299,8 @@ std::vector<io::Crawler::Page> open_pages(const Examiner& examiner, const Embedd
     throw io::Unfit("its robots.txt closes those pages");
   }
   return pages;
+} catch (const io::Unwanted&) {
+  throw;
 } catch (const io::Unfit& error) {
   throw io::Unfit("{}{}: {}", kByPagesOf, embedding.site, error.what());
 } catch (const Error& error) {
@@ -317,6 +320,9 @@ io::Browsing::Habits plan_visits(const Examiner& examiner, io::Crawler& crawler,
   record.sizes.clear();
   for (const io::Crawler::Page& page : crawl.pages | std::views::take(kSamples)) {
     record.sizes[page.url] = page.size;
+  }
+  if (!examiner.persona.is_browser() && cookies_for(crawler, record).size() < cover::kOfferRoom) {
+    crawler.get_visitors_cookies();
   }
   io::Browsing::Habits habits{has_pages ? crawl.pages : open_pages(examiner, embedding, record),
                               cookies_for(crawler, record)};
@@ -358,8 +364,12 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
       plan_visits(examiner, *crawler, embedding, drift, has_lasted, record);
   // Its idle connection would count against a site's limit.
   crawler.reset();
-  cover::Profile profile =
-      learn(examiner, examiner.site(site.host, site.address, embedding.site), habits, found);
+  io::Site visited = site;
+  visited.before_contact = [&] {
+    site.before_contact();
+    examiner.require_consent(embedding.site);
+  };
+  cover::Profile profile = learn(examiner, visited, habits, found);
   probe_into(profile, site, checked.sending, record);
   found.profile = io::store_surveyed(profile);
   found.news += describe(profile);
@@ -391,7 +401,7 @@ Embedding embedding_of(const SiteRecord& record) {
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table, bool in_use,
-                     const Embedding& embedding) {
+                     const Embedding& embedding, const std::function<void()>& before_each) {
   examiner.require_consent(host);
   // Nothing tells where a removed site was listed, so its users may need any of its addresses.
   const std::vector<IpAddress> listed_at = table    ? table->addresses
@@ -416,7 +426,11 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     return std::pair(!each.second.may_fragment, each.first);
   });
 
-  const io::Site site = examiner.site(host, {visited, options.port});
+  io::Site site = examiner.site(host, {visited, options.port});
+  site.before_contact = [&] {
+    examiner.require_consent(host);
+    before_each();
+  };
   if (sends_otherwise) {
     try {
       survey_content(examiner, site, probe, std::nullopt, embedding, found);
@@ -440,6 +454,18 @@ Surveyed survey_site(const Examiner& examiner, const std::string& host,
     found.put_off = true;
   }
   static_cast<SurveyOptions&>(found.record) = options;
+  return found;
+}
+
+Surveyed check_again(const Examiner& examiner, const config::Decoy& table, SurveyOptions options) {
+  options.port = table.port;
+  Surveyed found{table.addresses, {options}};
+  const Passed passed =
+      check_all(examiner, table.name, table.addresses, options, true, found.warnings);
+  const io::Sending& sending = passed.begin()->second.sending;
+  if (control_of(examiner.files, table.profile).value_or(sending.control) != sending.control) {
+    throw io::Unfit("{}, unlike its profile; learn and add it again", sending.text);
+  }
   return found;
 }
 

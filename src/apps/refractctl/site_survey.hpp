@@ -40,10 +40,17 @@ struct SiteRecord : SurveyOptions {
   // For a host of pictures, scripts or tiles: the site, and its pages, by which it is visited.
   std::string embedder;
   std::set<std::string> pages;
+  // The hash of the profile that this describes. Empty if that is not known.
+  std::string profile;
+  // The surveys have it listed, so only the operator can have unlisted it.
+  bool listed = false;
+  // Since when every survey has failed to judge it. Zero: the last did not.
+  int64_t failing = 0;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SiteRecord, port, relay_ms, visits, pause,
                                               cookie_bytes, timeout_seconds, consent, learned,
-                                              traits, sizes, doubted, embedder, pages)
+                                              traits, sizes, doubted, embedder, pages, profile,
+                                              listed, failing)
 };
 
 // How a host is visited that has no pages of its own. Without a site, it has.
@@ -78,7 +85,10 @@ bool holds_only_get(const cover::Profile& profile);
 Surveyed survey_site(const Examiner& examiner, const std::string& host,
                      const SurveyOptions& options, const std::optional<SiteRecord>& listed,
                      const std::optional<config::Decoy>& table, bool in_use,
-                     const Embedding& embedding);
+                     const Embedding& embedding, const std::function<void()>& before_each);
+
+// Checks the addresses of a site that was listed by hand, and sends it no request. Throws likewise.
+Surveyed check_again(const Examiner& examiner, const config::Decoy& table, SurveyOptions options);
 
 // Learns a listed site again, from as many new visits as `record` says. It makes no probe, so the
 // result has no limits. Throws Error, naming the cause, as `before_each` request or visit may.

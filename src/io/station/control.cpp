@@ -57,6 +57,15 @@ size_t longest_request(const Key& key, const Http1Head& head) {
   return proven ? kMaxMessage : kMaxUnproven;
 }
 
+// The status with which the port answers a stranger, or 0.
+int knock(const config::Node& node) {
+  httplib::Client client(node.address.to_string(), node.port);
+  client.set_connection_timeout(2s);
+  client.set_read_timeout(2s);
+  const httplib::Result result = client.Post("/control", "?", kType);
+  return result ? result->status : 0;
+}
+
 }  // namespace
 
 Json ask_node(const config::Node& node, const Key& key, const Json& request) {
@@ -93,13 +102,9 @@ std::string content_of(const Json& reply) {
   return std::string(as_text(content->get_binary()));
 }
 
-bool takes_orders(const config::Node& node) {
-  httplib::Client client(node.address.to_string(), node.port);
-  client.set_connection_timeout(2s);
-  client.set_read_timeout(2s);
-  const httplib::Result result = client.Post("/control", "?", kType);
-  return result && result->status == 403;
-}
+bool takes_orders(const config::Node& node) { return knock(node) == 403; }
+
+bool listens(const config::Node& node) { return knock(node) != 0; }
 
 ControlPort::ControlPort(const config::Node& node, const Key& key, Answer answer) {
   const auto serve = [key,

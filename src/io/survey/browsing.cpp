@@ -23,11 +23,6 @@ constexpr int kLongestStay = 10;
 constexpr Duration kUploadIsOver = 1s;
 constexpr uid_t kNobody = 65534;
 
-// What a person on Linux sends, where the headless browser would name itself.
-constexpr std::string_view kUserAgent =
-    "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 "
-    "Safari/537.36";
-
 std::string program_of(const tls::Persona& persona) {
   if (persona.name != "chromium" && persona.name != "libcurl") {
     throw Error(
@@ -90,6 +85,11 @@ Reading draw_reading(const Browsing::Habits& habits, size_t turn, crypto::Random
 // One profile for all visits keeps the site's cookies.
 Command chromium_visit(const Site& site, const Browsing::Habits& habits, const Path& folder,
                        const Path& extension, const Reading& reading) {
+  std::string rules =
+      fmt::format("MAP {} {}, MAP {} ~NOTFOUND", site.host, site.address.to_string(), kEntrance);
+  for (const std::string& host : habits.opted_out()) {
+    rules += fmt::format(", MAP {} ~NOTFOUND", host);
+  }
   Command command{"chromium",
                   "--headless",
                   "--disable-gpu",
@@ -105,8 +105,7 @@ Command chromium_visit(const Site& site, const Browsing::Habits& habits, const P
                   "--user-data-dir=" + (folder / "browser").string(),
                   "--load-extension=" + extension.string(),
                   fmt::format("--user-agent={}", kUserAgent),
-                  fmt::format("--host-resolver-rules=MAP {} {}, MAP {} ~NOTFOUND", site.host,
-                              site.address.to_string(), kEntrance)};
+                  "--host-resolver-rules=" + rules};
   if (!habits.roots.empty()) {
     // It takes roots only from a database. The site was checked against them at this address.
     command.emplace_back("--ignore-certificate-errors");
@@ -194,9 +193,11 @@ void Browsing::run(std::vector<std::string> command, Duration stay, bool until_q
   command.insert(command.begin(),
                  {"env", "HOME=" + folder_.path.string(), "SSLKEYLOGFILE=" + key_log().string()});
   if (geteuid() == 0) {
-    command.insert(command.begin(), {"setpriv", "--clear-groups", absl::StrCat("--reuid=", kNobody),
+    command.insert(command.begin(), {"--clear-groups", absl::StrCat("--reuid=", kNobody),
                                      absl::StrCat("--regid=", kNobody)});
   }
+  // A page that outlived a killed survey would go on calling its site.
+  command.insert(command.begin(), {"setpriv", "--pdeathsig=KILL"});
   std::error_code missing;
   const auto keys = file_size(key_log(), missing);
   const Child child(std::move(command));

@@ -27,6 +27,8 @@ class Browsing {
     // If there are any, half of the visits give one of these files to that page.
     std::vector<Path> samples;
     std::string upload_page;
+    // The hosts from which no page may load anything, by now.
+    std::function<std::set<std::string>()> opted_out;
   };
 
   // Another host, from which the pages have made the browser fetch files.

@@ -1,5 +1,6 @@
 #include "io/survey/crawler.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -246,6 +247,16 @@ cover::Targets Crawler::unnamed(cover::Targets wanted, size_t most) {
     }
   }
   return wanted;
+}
+
+void Crawler::get_visitors_cookies() {
+  const List fields(curl_slist_append(nullptr, fmt::format("User-Agent: {}", kUserAgent).c_str()),
+                    curl_slist_free_all);
+  curl_easy_setopt(curl_.get(), CURLOPT_HTTPHEADER, fields.get());
+  const absl::Cleanup as_before = [&] {
+    curl_easy_setopt(curl_.get(), CURLOPT_HTTPHEADER, nullptr);
+  };
+  get(front_page_);
 }
 
 std::string Crawler::cookies() const {

@@ -14,6 +14,11 @@
 
 namespace refract::io {
 
+// What a person on Linux sends, where the headless browser would name itself.
+inline constexpr std::string_view kUserAgent =
+    "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 "
+    "Safari/537.36";
+
 // Reads one site at one address, a request at a time. It stays on the site, and obeys robots.txt.
 class Crawler {
  public:
@@ -49,6 +54,8 @@ class Crawler {
   // it has not found named, since asking may use a secret link up.
   cover::Targets unnamed(cover::Targets wanted, size_t most);
   Answer get(const std::string& url);
+  // Loads the front page once as the visits will, since a site may set no cookies for a robot.
+  void get_visitors_cookies();
 
   // On this site, and not closed to robots.
   [[nodiscard]] bool is_open(const std::string& url) const;

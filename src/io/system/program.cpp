@@ -44,7 +44,8 @@ int run_program(CLI::App& app, int argc, char** argv, const std::function<void()
     require_output_written();
     return status;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "{}: {}\n", app.get_name(), error.what());
+    // fmt::print would throw if this cannot be written either.
+    std::fputs(fmt::format("{}: {}\n", app.get_name(), error.what()).c_str(), stderr);
     os::keep_message_visible();
     return 1;
   }

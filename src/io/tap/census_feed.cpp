@@ -3,9 +3,11 @@
 #include <arpa/inet.h>
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <fcntl.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if_arp.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -34,6 +36,11 @@ uint32_t ring_of(const Path& pin_folder) {
   uint32_t id = 0;
   bpf_map_lookup_elem(rings.get(), &tap::kCensusRing, &id);
   return id;
+}
+
+void remove_ring(const Maps& maps) {
+  raw::poke(maps.shared().takes_census, false);
+  bpf_map_delete_elem(maps.fd("rings"), &tap::kCensusRing);
 }
 
 // The interface takes every frame for as long as the socket lives.
@@ -70,6 +77,10 @@ CensusFeed::CensusFeed(census::Counter& counter, const Path& pin_folder) : Censu
     throw Error("no tap forwards from {}: start it first, or name a --mirror", pin_folder.string());
   }
   pin_folder_ = pin_folder;
+  presence_ = Descriptor(
+      checked(open(pin_folder.c_str(), O_RDONLY | O_CLOEXEC), "open " + pin_folder.string()));
+  const struct flock shared{.l_type = F_RDLCK};
+  checked(fcntl(presence_.get(), F_OFD_SETLK, &shared), "lock " + pin_folder.string());
   const int ring = ring_.get();
   checked(
       bpf_map_update_elem(maps_.emplace(pin_folder).fd("rings"), &tap::kCensusRing, &ring, BPF_ANY),
@@ -95,8 +106,7 @@ CensusFeed::CensusFeed(census::Counter& counter, std::span<const std::string> mi
 
 CensusFeed::~CensusFeed() {
   if (maps_ && !is_cut_off()) {
-    raw::poke(maps_->shared().takes_census, false);
-    bpf_map_delete_elem(maps_->fd("rings"), &tap::kCensusRing);
+    remove_ring(*maps_);
   }
 }
 
@@ -119,5 +129,15 @@ int CensusFeed::take(void* self, void* data, size_t size) {
 }
 
 bool CensusFeed::is_cut_off() const { return maps_ && ring_of(pin_folder_) != ring_id_; }
+
+void end_abandoned_census(const Maps& maps, const Descriptor& pin_folder) {
+  uint32_t id = 0;
+  struct flock holder{.l_type = F_WRLCK};
+  if (bpf_map_lookup_elem(maps.fd("rings"), &tap::kCensusRing, &id) == 0 &&
+      fcntl(pin_folder.get(), F_OFD_GETLK, &holder) == 0 && holder.l_type == F_UNLCK) {
+    remove_ring(maps);
+    spdlog::info("a census was killed; its copies of handshakes are freed");
+  }
+}
 
 }  // namespace refract::io

@@ -35,10 +35,15 @@ class CensusFeed {
   size_t taken_ = 0;
 
   Path pin_folder_;
+  // Holds a lock on that folder, which ends with the process. It is not of the daemon's kind.
+  Descriptor presence_;
   std::optional<Maps> maps_;
   uint32_t ring_id_ = 0;
 
   std::vector<Descriptor> sockets_;
 };
+
+// Frees the ring of a census that was killed, since that holds clients' addresses and hellos.
+void end_abandoned_census(const Maps& maps, const Descriptor& pin_folder);
 
 }  // namespace refract::io

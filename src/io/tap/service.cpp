@@ -8,6 +8,7 @@
 #include "io/station/socket_address.hpp"
 #include "io/system/clock.hpp"
 #include "io/tap/attachment.hpp"
+#include "io/tap/census_feed.hpp"
 #include "io/tap/metrics.hpp"
 
 namespace refract::io {
@@ -148,6 +149,7 @@ void TapService::save_record() {
 }
 
 void TapService::tend() {
+  end_abandoned_census(maps_, lock_);
   record_file_.record().age(boot_now());
   save_record();
   try {

@@ -97,6 +97,17 @@ def ipv6_outage(operator, answer):
         operator.lab.output("operator", "nft delete table ip6 outage".split())
 
 
+@contextmanager
+def congestion_control(lab, name, *more):
+    route = lab.output("docs", "ip route show default".split()).split()
+    lab.output("docs", ["ip", "route", "change", *(name if word == "cubic" else word
+                                                   for word in route), *more])
+    try:
+        yield
+    finally:
+        lab.output("docs", ["ip", "route", "change", *route])
+
+
 def closed_to_robots(*names):
     rules = (rf'if ($host = {name}) {{ return 200 "User-agent: *\nDisallow: /\n"; }}'
              for name in names)

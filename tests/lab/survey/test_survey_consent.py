@@ -1,11 +1,13 @@
 """A site whose owner has agreed to uploads."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from lab.runtime import wait_until
+from lab.runtime import BIN, wait_until
 from surveying import QUICK, Operator
 
 
@@ -49,3 +51,24 @@ def test_only_the_site_that_has_consented_is_sent_files(operator, tmp_path):
 ])
 def test_no_upload_is_made_by_mistake(operator, words, cause):
     assert cause in operator.ctl("decoy", "survey", *words.split(), ok=False)
+
+
+def test_the_browser_spares_a_host_that_opted_out_and_ends_with_its_survey(
+        operator: Operator, tmp_path: Path) -> None:
+    site, unwilling, willing = operator.names[:3]
+    operator.ctl("decoy", "opt-out", unwilling)
+    page = (f"<img src=https://{unwilling}/unwilling><img src=https://{willing}/willing><script>"
+            "onload = () => setInterval(() => fetch('/beat'), 200)</script>")
+    command = operator.lab.command("operator", [BIN / "refractctl", "decoy", "survey", site,
+                                                "--pause", 0.2])
+    with operator.serving("rewrite ^/$ /page; location = /page "
+                          f'{{ default_type text/html; return 200 "{page}"; }}',
+                          log := tmp_path / "log"):
+        with subprocess.Popen(command, cwd=operator.folder) as survey:
+            try:
+                wait_until(lambda: log.read_text().endswith("GET /beat\n" * 3), "a reader", 180)
+            finally:
+                survey.kill()
+        wait_until(lambda: not operator.lab.output("operator", "ss -Htn state established".split()),
+                   "the browser's end")
+    assert "/willing" in log.read_text() and "/unwilling" not in log.read_text()

@@ -5,14 +5,13 @@ import re
 import shutil
 import subprocess
 import zlib
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from lab.capture import Recorder
 from lab.runtime import BIN, in_parallel, wait_until
-from surveying import QUICK, Operator, ipv6_outage
+from surveying import QUICK, Operator, congestion_control, ipv6_outage
 
 pytestmark = pytest.mark.long
 
@@ -146,17 +145,6 @@ def test_a_lost_keep_alive_is_not_taken_for_a_later_one_or_none(operator, survey
 
 def test_a_fin_behind_lost_records_is_not_taken_for_a_keep_alive(operator, surveyed, tmp_path):
     assert keep_alive_learned(operator, surveyed, tmp_path, "off", LOSE_RECORDS_AFTER_SILENCE) == 0
-
-
-@contextmanager
-def congestion_control(lab, name, *more):
-    route = lab.output("docs", "ip route show default".split()).split()
-    lab.output("docs", ["ip", "route", "change", *(name if word == "cubic" else word
-                                                   for word in route), *more])
-    try:
-        yield
-    finally:
-        lab.output("docs", ["ip", "route", "change", *route])
 
 
 def test_a_site_that_sends_as_neither_cubic_nor_bbr_does_is_not_listed(operator, tmp_path):

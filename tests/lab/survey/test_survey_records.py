@@ -1,0 +1,137 @@
+"""What a later survey makes of the operator's edits, and of sites that it cannot judge."""
+
+import json
+import shutil
+import zlib
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from lab.runtime import wait_until
+from surveying import QUICK, Operator, congestion_control
+
+pytestmark = pytest.mark.long
+
+
+def amend(operator: Operator, name: str, **fields: Any) -> dict[str, Any]:
+    file = operator.folder / f"surveys/{name}.json"
+    record: dict[str, Any] = json.loads(file.read_text()) | fields
+    file.write_text(json.dumps(record))
+    return record
+
+
+def test_edits_take_no_site_from_the_surveys_and_an_unlisted_one_stays_so(
+        operator: Operator) -> None:
+    dropped, resting, stale = operator.names[:3]
+    fleet = operator.folder / "fleet.toml"
+    whole = fleet.read_text()
+    for text in ("\n\n".join(part for part in whole.split("\n\n") if f'"{dropped}"' not in part),
+                 whole):
+        fleet.write_text(text)
+        operator.ctl("apply")
+    operator.ctl("set", resting, "unlisted", "true")
+    amend(operator, stale, profile="one that an older copy of the fleet file lacks")
+    said = operator.ctl("decoy", "survey")
+    assert f"unchanged  {dropped}" in said and f"relearned  {stale}" in said
+    assert resting not in operator.listed()
+
+
+def test_a_site_that_fails_for_a_week_is_unlisted(operator: Operator) -> None:
+    name = operator.names[0]
+    operator.resolve(name)
+    operator.ctl("decoy", "survey", ok=False)
+    assert name in operator.listed()
+    amend(operator, name, failing=amend(operator, name).get("failing", 0) - 8 * 86_400)
+    operator.ctl("decoy", "survey")
+    assert name not in operator.listed()
+
+
+def test_a_site_that_was_listed_by_hand_is_checked_too(operator: Operator, tmp_path: Path) -> None:
+    name = operator.names[0]
+    table = operator.listed()[name]
+    operator.ctl("decoy", "add", name, "--address", *table["addresses"], "--profile",
+                 shutil.copy(operator.folder / table["profile"], tmp_path))
+    # The sites share a server, and where all fail none is unlisted.
+    for other in operator.names[1:]:
+        operator.ctl("decoy", "remove", other)
+    assert f"unchanged  {name}" in operator.ctl("decoy", "survey")
+    with congestion_control(operator.lab, "reno"):
+        assert "keeps 5 segments of 10" in operator.ctl("decoy", "survey", ok=False)
+    assert not list(operator.folder.glob("surveys/*"))
+
+
+def test_a_site_that_sets_no_cookies_for_robots_stays_listed(operator: Operator,
+                                                             tmp_path: Path) -> None:
+    name = operator.names[0]
+    operator.outdate(name)
+    # Only the front page sets cookies.
+    settings = "if ($http_user_agent !~ ^Mozilla) { rewrite ^/$ /index.html; }"
+    with operator.serving(settings, tmp_path / "log"):
+        assert f"relearned  {name}" in operator.ctl("decoy", "survey", name, *QUICK)
+
+
+def test_a_profile_of_an_earlier_learner_is_learned_again(operator: Operator) -> None:
+    name = operator.names[0]
+    profile = operator.folder / operator.listed()[name]["profile"]
+    stored = profile.read_bytes()
+    body = zlib.decompress(stored[21:]).replace(b"# learned: ", b"# nothing: ")
+    (operator.folder / "old.profile").write_bytes(stored[:21] + zlib.compress(body))
+    fleet = operator.folder / "fleet.toml"
+    fleet.write_text(fleet.read_text().replace(f"profiles/{profile.name}", "old.profile"))
+    amend(operator, name, profile="")
+    assert f"relearned  {name}" in operator.ctl("decoy", "survey", name, *QUICK)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1457")
+@pytest.mark.parametrize("control, reordering", [("cubic", 6), ("reno", 4)])
+def test_a_server_without_sack_that_remembers_reordering_is_not_judged(
+        operator: Operator, control: str, reordering: int) -> None:
+    lab, name = operator.lab, operator.names[0]
+    forget = "ip tcp_metrics flush all".split()
+    with congestion_control(lab, control, "reordering", reordering):
+        lab.output("docs", forget)
+        lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=0"])
+        try:
+            lab.output("operator", ["curl", "-4so", "/dev/null", f"https://{name}/"])
+            wait_until(lambda: "reordering" in lab.output("docs", forget[:2]), "its note")
+            assert "did not show" in operator.ctl("decoy", "check", name, "--address",
+                                                  lab.plan.sites[0].ipv4, ok=False)
+        finally:
+            lab.output("docs", ["sysctl", "net.ipv4.tcp_sack=1"])
+            lab.output("docs", forget)
+
+
+def test_a_consent_ends_though_that_survey_fails(operator: Operator) -> None:
+    name = operator.names[0]
+    stored = (operator.folder / operator.listed()[name]["profile"]).read_bytes()
+    body = zlib.decompress(stored[21:]).replace(b"GET /", b"PUT /", 1)
+    (operator.folder / "posts.profile").write_bytes(stored[:21] + zlib.compress(body))
+    operator.ctl("set", name, "profile", "posts.profile")
+    amend(operator, name, consent={"posts": True})
+    operator.resolve(name)
+    operator.ctl("decoy", "survey", name, *QUICK, ok=False)
+    assert not amend(operator, name)["consent"]["posts"] and name not in operator.listed()
+
+
+def test_embedded_hosts_are_unlisted_though_they_are_most_sites(operator: Operator) -> None:
+    for host in operator.names[1:]:
+        amend(operator, host, embedder="gone.test", pages=["https://gone.test/"], traits="others")
+    operator.ctl("decoy", "opt-out", "gone.test")
+    operator.ctl("decoy", "survey")
+    assert [name for name in operator.names if name in operator.listed()] == operator.names[:1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452")
+def test_a_false_denial_of_a_sites_ipv6_address_takes_none_away(operator: Operator) -> None:
+    before = operator.listed()
+    operator.resolve(operator.names[0], operator.lab.plan.sites[0].ipv4)
+    operator.ctl("decoy", "survey", operator.names[0], *QUICK)
+    assert operator.listed() == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1454")
+def test_a_site_whose_handshake_fills_no_two_windows_passes(operator: Operator) -> None:
+    with congestion_control(operator.lab, "cubic", "initcwnd", 100):
+        operator.ctl("decoy", "check", operator.names[0], "--address",
+                     operator.lab.plan.sites[0].ipv4)
