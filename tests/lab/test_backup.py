@@ -107,8 +107,8 @@ def test_nodes_refuse_a_folder_that_has_overtaken_them(running, restore):
     restore()
     for node in ("relay0", "relay1"):
         stop_node(running, node)
-    # `remove` does not ask the node that it removes, so no node is seen to be ahead.
-    running.ctl("tap", "remove", "tap0", ok=False)
+    # Without its key the tap cannot be asked, so no node is seen to be ahead.
+    (running.master / "keys/node-tap0.key").unlink()
     for count in (201, 202, 203):
         running.ctl("set", "limits", "streams_per_tunnel", count, ok=False)
     # Asked at a wrong port, relay0 is not seen either, and has to refuse by itself.
