@@ -1,6 +1,7 @@
 #include "client/flow.hpp"
 
 #include "cover/pace.hpp"
+#include "tls/clear_records.hpp"
 #include "tls/messages.hpp"
 #include "tunnel/cookie_frames.hpp"
 #include "wire/backplane/durations.hpp"
@@ -156,7 +157,10 @@ void Flow::note_answer(Instant now) {
 void Flow::handle_data(ByteView bytes, Instant now) {
   note_answer(now);
   while (!ended_) {
-    const auto record = splitter_.next(bytes);
+    const auto record = splitter_.next(bytes, [&](const tls::RecordHeader& header) {
+      return tls_ ? tls_->awaits_body(header)
+                  : !tls::judge_keyed_header(station_->persona.is_boringssl(), header, false);
+    });
     if (!record) {
       break;
     }

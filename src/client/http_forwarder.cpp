@@ -13,7 +13,8 @@ namespace {
 constexpr unsigned kContinue = 100;
 constexpr unsigned kSwitchingProtocols = 101;
 constexpr unsigned kPasswordNeeded = 407;
-constexpr unsigned kBadGateway = 502;
+// The site may have done the request, and programs repeat one that draws a 502.
+constexpr unsigned kUnreadableAnswer = 520;
 constexpr std::string_view kCloses = "Connection: close\r\n";
 constexpr std::string_view kStays = "Connection: keep-alive\r\n";
 constexpr std::string_view kUpgrades = "Connection: Upgrade\r\nUpgrade: websocket\r\n";
@@ -22,11 +23,6 @@ constexpr std::string_view kUpgrades = "Connection: Upgrade\r\nUpgrade: websocke
 bool is_for_websocket(const Http1Head& head) {
   return head.upgrade &&
          absl::EqualsIgnoreCase(std::string(head.find("upgrade").value_or("")), "websocket");
-}
-
-// A site that is told to close may do so at its answer, though it would have read the body later.
-bool may_cut_upload(const Http1Head& request) {
-  return request.keep_alive && (request.chunked || request.content_length > 0);
 }
 
 // RFC 9110 section 7.6.1. A body passes as it came, so its framing must too, whoever names it.
@@ -88,12 +84,14 @@ HttpForwarder::HttpForwarder(Http1Parser request, std::string_view authority, st
                                                : Http1Parser::Kind::kResponses,
               kLongestHead) {
   const Http1Head& head = request_.head();
+  awaits_continue_ = head.find("expect").has_value();
+  // Told to close, a site may stop reading at its answer, or leave that answer's end unmarked.
   request_head_ =
       with_fields(fmt::format("{} {}{} HTTP/1.{}\r\nHost: {}\r\n", head.method,
                               path.starts_with('/') ? "" : "/", path, head.version % 10, authority),
                   head,
                   is_for_websocket(head) ? kUpgrades
-                  : may_cut_upload(head) ? kStays
+                  : head.keep_alive      ? kStays
                                          : kCloses);
 }
 
@@ -102,6 +100,7 @@ ByteView HttpForwarder::own_part(ByteView from_program) {
     return from_program;
   }
   const ByteView own = take_body(request_, from_program);
+  awaits_continue_ &= own.empty();
   has_sent_more_ |= !from_program.empty();
   if (request_.failed()) {
     error_ = "the chunks of a program's HTTP request are malformed";
@@ -124,10 +123,11 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
   return passed;
 }
 
-// A program sees for itself that a body is cut.
+// A program sees for itself that a body is cut, or that no answer has come.
 Bytes HttpForwarder::read_end() {
-  return stage_ == Stage::kHead ? refuse("The site closed the connection without a whole answer.")
-                                : Bytes();
+  return stage_ == Stage::kHead && answer_.has_begun()
+             ? refuse("The site closed the connection without a whole answer.")
+             : Bytes();
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {
@@ -151,19 +151,21 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
   }
   if (head.status / 100 != 1) {
     stage_ = Stage::kBody;
-    return answer_head(head, kCloses);
+    awaits_upload_ =
+        request_.is_reading() && !awaits_continue_ && head.status / 100 == 2 && head.keep_alive;
+    return answer_head(head, awaits_upload_ ? kStays : kCloses);
   }
-  // Some programs take an interim answer that they did not ask for as the final one. If they kept
-  // the connection, they would take the final one as the next site's.
-  const bool is_awaited = head.status == kContinue && request_.head().find("expect");
-  Bytes interim = answer_head(head, is_awaited ? "" : kCloses);
+  // A program needs the sign of life, but may take any other interim answer for the final one, and
+  // the final one for the next site's.
+  awaits_continue_ &= head.status != kContinue;
   answer_.restart();
-  return interim;
+  const bool passes = !awaits_continue_ && request_.head().version > 10;
+  return passes ? to_bytes(as_bytes("HTTP/1.1 100 Continue\r\n\r\n")) : Bytes();
 }
 
 Bytes HttpForwarder::refuse(std::string_view why) {
   stage_ = Stage::kAnswered;
-  return http_refusal(kBadGateway, why);
+  return http_refusal(kUnreadableAnswer, why);
 }
 
 }  // namespace refract::client

@@ -12,8 +12,8 @@ Bytes http_refusal(unsigned status, std::string_view why);
 
 // Carries one `http://` request that a program has sent to the proxy, and one answer (RFC 9110
 // section 7.6). The program's next request may be for another site and has the proxy's password,
-// so nothing passes beyond the end of either message, and the program is told that the connection
-// closes. Only a WebSocket goes on, once the site has agreed to it.
+// so nothing passes beyond the end of either message, and then the connection closes.
+// Only a WebSocket goes on, once the site has agreed to it.
 //
 // No connection is kept, whatever the answer: programs differ over where one ends, and repeat
 // unasked a request that fails on a connection that they have used before.
@@ -33,8 +33,10 @@ class HttpForwarder {
   Bytes read_answer(ByteView from_site);
   // The same for the site's clean end.
   Bytes read_end();
-  // The program has been given a whole answer, and gets nothing more.
-  [[nodiscard]] bool has_answered() const { return stage_ == Stage::kAnswered; }
+  // The program has been given a whole answer, and its connection is to close.
+  [[nodiscard]] bool has_answered() const {
+    return stage_ == Stage::kAnswered && !(awaits_upload_ && request_.is_reading());
+  }
 
   // Unless this is empty, a message cannot be passed on whole, and both ends must get an error.
   // It repeats nothing that they sent.
@@ -52,6 +54,10 @@ class HttpForwarder {
   Stage stage_ = Stage::kHead;
   // The program has sent bytes behind its request.
   bool has_sent_more_ = false;
+  // It holds its body back until the site asks for it.
+  bool awaits_continue_ = false;
+  // The site has accepted a body that is still coming. A program that heard of a close would stop.
+  bool awaits_upload_ = false;
   std::string_view error_;
 };
 

@@ -19,23 +19,23 @@ SearchList::SearchList(std::string_view settings, std::string_view machine) {
       domains_.push_back(*domain);
     }
   }
+  std::ranges::sort(domains_, std::greater(), &std::string::size);
 }
 
 std::optional<std::string> SearchList::meant_by(const std::string& name,
                                                 const DirectRules& rules) const {
-  bool is_guess = false;
-  for (const std::string& domain : domains_) {
-    const std::string end = "." + domain;
-    if (name.ends_with(end)) {
-      std::string rest = name.substr(0, name.size() - end.size());
-      if (("." + rest).ends_with(end)) {
-        return rest;
-      }
-      // With a rule for nas.lan, the user has said that this one exists.
-      is_guess |= !rules.covers(name) || rules.covers(domain);
-    }
+  // The longest decides, since the network could make one domain look like another twice over.
+  const auto domain = std::ranges::find_if(
+      domains_, [&](const std::string& each) { return name.ends_with("." + each); });
+  if (domain == domains_.end()) {
+    return name;
   }
-  return is_guess ? std::nullopt : std::optional(name);
+  std::string rest = name.substr(0, name.size() - domain->size() - 1);
+  if (("." + rest).ends_with("." + *domain)) {
+    return rest;
+  }
+  // With a rule for nas.lan, the user has said that this one exists.
+  return rules.covers(name) && !rules.covers(*domain) ? std::optional(name) : std::nullopt;
 }
 
 }  // namespace refract::device

@@ -9,8 +9,14 @@ constexpr int kMostEmptyRecords = 32;
 constexpr int kMostWarnings = 4;
 constexpr uint8_t kWarning = 1;
 constexpr uint8_t kFatal = 2;
+constexpr size_t kLongestRecordOfAnyVersion = kMaxPlaintext + 320;
 constexpr size_t kLongestMessage = 102'400;
 constexpr size_t kLongestHelloForOpenSsl = 65'607;
+
+constexpr Failure kNotTls{kProtocolVersion, "the server does not speak TLS"};
+constexpr Failure kSilentlyNotTls{kCloseNotify, kNotTls.reason};
+
+bool is_tls(const RecordHeader& header) { return header.version >> 8 == 3; }
 
 Failure in_record_of(uint16_t version, Failure failure) {
   failure.record_version = version;
@@ -23,20 +29,36 @@ ClearRecords::Verdict odd_alert(Alert answer) {
 
 }  // namespace
 
-Fault ClearRecords::judge_header(const std::optional<RecordHeader>& header) const {
-  constexpr std::string_view kReason = "the server does not speak TLS";
-  const uint16_t version = header ? header->version : 0;
-  const bool is_tls = version >> 8 == 3;
+Fault judge_keyed_header(bool as_boringssl, const RecordHeader& header, bool in_handshake) {
+  if (as_boringssl ? header.version != kTls12 : !is_tls(header)) {
+    return kNotTls;
+  }
+  if (as_boringssl) {
+    return header.length > kLongestRecordOfAnyVersion ? kLongRecord : Fault();
+  }
+  if (header.type != ContentType::kApplicationData &&
+      (header.type != ContentType::kChangeCipherSpec || !in_handshake)) {
+    return kUnexpectedRecord;
+  }
+  if (header.version != kTls12) {
+    return Failure{kDecodeError, kNotTls.reason};
+  }
+  return header.length > kMaxRecordBody ? kLongRecord : Fault();
+}
+
+Fault ClearRecords::judge_header(const RecordHeader& header) const {
+  if (handshake_.reader()) {
+    return judge_keyed_header(boring_, header, !handshake_.done());
+  }
+  if (!is_tls(header)) {
+    return !boring_ && awaits_hello() && !handshake_.session().retried ? kSilentlyNotTls : kNotTls;
+  }
   if (const auto& older = handshake_.downgrade();
-      !boring_ && is_tls && older && version != older->version()) {
-    return Failure{header->type == ContentType::kAlert ? kCloseNotify : kProtocolVersion, kReason,
-                   version};
+      !boring_ && older && header.version != older->version()) {
+    return header.type == ContentType::kAlert ? kSilentlyNotTls
+                                              : in_record_of(header.version, kNotTls);
   }
-  if (boring_ && handshake_.reader() ? version == kTls12 : is_tls) {
-    return std::nullopt;
-  }
-  const bool is_silent = !boring_ && awaits_hello() && !handshake_.session().retried;
-  return Failure{is_silent ? kCloseNotify : kProtocolVersion, kReason};
+  return header.length > kLongestRecordOfAnyVersion ? kLongRecord : Fault();
 }
 
 ClearRecords::Verdict ClearRecords::judge(const Plaintext& record, uint16_t version) {

@@ -8,8 +8,6 @@ namespace {
 
 using enum Alert;
 
-constexpr Failure kLongRecord{kRecordOverflow, "a record is too long"};
-
 }  // namespace
 
 // Opens records and hands their contents to the handshake or to the caller.
@@ -64,6 +62,10 @@ class Client::Connection {
     failure = cause;
   }
 
+  [[nodiscard]] bool awaits_body(const RecordHeader& header) const {
+    return !clear_.judge_header(header);
+  }
+
   Outbox outbox;
   Handshake handshake;
   State state = State::kHandshaking;
@@ -73,11 +75,8 @@ class Client::Connection {
  private:
   ClearRecords::Verdict open(ByteView record, Plaintext& plain) {
     const auto header = RecordHeader::parse(record);
-    if (const Fault fault = clear_.judge_header(header)) {
+    if (const Fault fault = clear_.judge_header(header.value_or(RecordHeader{{}, 0, 0}))) {
       return {fault};
-    }
-    if (header->length > kMaxRecordBody) {
-      return {kLongRecord};
     }
     auto& reader = handshake.reader();
     if (header->type == ContentType::kApplicationData && reader) {
@@ -203,6 +202,9 @@ void Client::close() { connection_->close(); }
 void Client::abort(Failure failure) { connection_->abort(failure); }
 Bytes Client::poll_output() { return connection_->outbox.take(); }
 std::optional<Ticket> Client::poll_ticket() { return connection_->handshake.poll_ticket(); }
+bool Client::awaits_body(const RecordHeader& header) const {
+  return connection_->awaits_body(header);
+}
 Client::State Client::state() const { return connection_->state; }
 const Failure& Client::failure() const { return connection_->failure; }
 const Session& Client::session() const { return connection_->handshake.session(); }

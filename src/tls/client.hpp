@@ -85,6 +85,8 @@ class Client {
   Bytes poll_output();
   std::optional<Ticket> poll_ticket();
 
+  // If not, handle_record() fails at the header alone.
+  [[nodiscard]] bool awaits_body(const RecordHeader& header) const;
   [[nodiscard]] State state() const;
   // Set in kFailed.
   [[nodiscard]] const Failure& failure() const;

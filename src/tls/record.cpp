@@ -9,9 +9,9 @@ namespace refract::tls {
 namespace {
 
 // How many bytes the record that starts with `bytes` has, as far as they tell.
-size_t record_size(ByteView bytes) {
+size_t record_size(ByteView bytes, RecordSplitter::AwaitsBody awaits_body) {
   const auto header = RecordHeader::parse(bytes);
-  return kHeaderSize + (header && header->length <= kMaxRecordBody ? header->length : 0);
+  return kHeaderSize + (header && awaits_body(*header) ? header->length : 0);
 }
 
 ByteView take(ByteView& input, size_t count) {
@@ -31,17 +31,21 @@ const EVP_CIPHER* aead(CipherSuite suite) {
 }  // namespace
 
 std::optional<ByteView> RecordSplitter::next(ByteView& input) {
+  return next(input, [](const RecordHeader& header) { return header.length <= kMaxRecordBody; });
+}
+
+std::optional<ByteView> RecordSplitter::next(ByteView& input, AwaitsBody awaits_body) {
   if (std::exchange(returned_, false)) {
     held_.clear();
   }
-  if (held_.empty() && input.size() >= record_size(input)) {
-    return take(input, record_size(input));
+  if (held_.empty() && input.size() >= record_size(input, awaits_body)) {
+    return take(input, record_size(input, awaits_body));
   }
-  while (held_.size() < record_size(held_)) {
+  while (held_.size() < record_size(held_, awaits_body)) {
     if (input.empty()) {
       return std::nullopt;
     }
-    append(held_, take(input, record_size(held_) - held_.size()));
+    append(held_, take(input, record_size(held_, awaits_body) - held_.size()));
   }
   returned_ = true;
   return held_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 
@@ -36,6 +38,9 @@ class RecordSplitter {
   // next call. A header that announces more than kMaxRecordBody is returned alone, so that it fails
   // to open at once.
   std::optional<ByteView> next(ByteView& input);
+  // The same, with another rule for which headers are returned alone.
+  using AwaitsBody = absl::FunctionRef<bool(const RecordHeader&)>;
+  std::optional<ByteView> next(ByteView& input, AwaitsBody awaits_body);
 
   // The start of an unfinished record; empty at a record boundary.
   [[nodiscard]] ByteView partial() const { return returned_ ? ByteView() : ByteView(held_); }

@@ -116,7 +116,7 @@ void Http1Parser::restart() {
     engine_ = std::make_unique<Beast<false>>(kind_ != Kind::kResponsesToHead);
   }
   state_ = State::kHead;
-  held_ = 0;
+  held_ = {};
   started_ = follows_payload_ = false;
 }
 
@@ -132,7 +132,7 @@ ByteView Http1Parser::read(ByteView& input) {
       handle_framing_line();
     }
   } else if (state_ == State::kBody && !input.empty()) {
-    held_ = 0;
+    held_ = {};
     follows_payload_ = true;
     input = input.subspan(put(as_text(input)));
   }
@@ -141,15 +141,22 @@ ByteView Http1Parser::read(ByteView& input) {
 
 // True if line_ is whole.
 bool Http1Parser::take_line(ByteView& input) {
-  const std::string_view text = as_text(input).substr(0, longest_head_ - held_);
+  // However short, each takes the room of a field.
+  constexpr size_t kMostLines = 1000;
+  if (held_.lines == kMostLines) {
+    state_ = State::kTooLong;
+    return false;
+  }
+  const std::string_view text = as_text(input).substr(0, longest_head_ - held_.bytes);
   const size_t end = text.find('\n');
   const size_t size = end == std::string_view::npos ? text.size() : end + 1;
   line_ += text.substr(0, size);
   input = input.subspan(size);
-  held_ += size;
+  held_.bytes += size;
   if (end != std::string_view::npos) {
+    ++held_.lines;
     line_.resize(line_.size() - (line_.ends_with("\r\n") ? 2 : 1));
-  } else if (held_ == longest_head_) {
+  } else if (held_.bytes == longest_head_) {
     state_ = State::kTooLong;
   }
   return end != std::string_view::npos;
@@ -178,7 +185,9 @@ void Http1Parser::handle_head_line() {
   if (line.empty() && state_ == State::kHead) {
     state_ = State::kMalformed;
   }
-  held_ = state_ == State::kHead ? held_ : 0;
+  if (state_ != State::kHead) {
+    held_ = {};
+  }
 }
 
 // Beast asserts what follows from lines that end with CR LF, so it is given no others.
@@ -203,7 +212,10 @@ size_t Http1Parser::put(std::string_view text) {
 }
 
 std::string http_status(unsigned code) {
-  return fmt::format("{} {}", code, std::string(http::obsolete_reason(http::int_to_status(code))));
+  const http::status status = http::int_to_status(code);
+  return fmt::format(
+      "{} {}", code,
+      status == http::status::unknown ? "Error" : std::string(http::obsolete_reason(status)));
 }
 
 }  // namespace refract

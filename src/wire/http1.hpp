@@ -45,7 +45,7 @@ class Http1Parser {
   enum class Kind : uint8_t { kRequests, kResponses, kResponsesToHead };
   enum class State : uint8_t { kHead, kBody, kDone, kMalformed, kTooLong };
 
-  // `longest_head` also bounds a chunk's framing.
+  // `longest_head` also bounds a chunk's framing. Neither may have over 1,000 lines.
   Http1Parser(Kind kind, size_t longest_head);
   Http1Parser(Http1Parser&& other) noexcept;
   ~Http1Parser();
@@ -59,6 +59,8 @@ class Http1Parser {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_reading() const { return state_ < State::kDone; }
   [[nodiscard]] bool failed() const { return state_ > State::kDone; }
+  // In kHead.
+  [[nodiscard]] bool has_begun() const { return held_.bytes > 0; }
   // In kBody and kDone.
   [[nodiscard]] const Http1Head& head() const;
 
@@ -79,7 +81,10 @@ class Http1Parser {
   // Whole lines that Beast has yet to take.
   std::string lines_;
   // Of the head, or of the framing since the last payload.
-  size_t held_ = 0;
+  struct {
+    size_t bytes = 0;
+    size_t lines = 0;
+  } held_;
   bool started_ = false;
   bool follows_payload_ = false;
 };

@@ -12,6 +12,8 @@ using testing::StartsWith;
 
 const std::string kGet = "GET http://a/ HTTP/1.1\r\n\r\n";
 const std::string kChunked = "POST http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+const std::string kAsksFirst =
+    "PUT http://a/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n";
 const std::string kNext = "GET http://b/ HTTP/1.1\r\nProxy-Authorization: secret\r\n\r\n";
 const std::string kForged = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nforged";
 
@@ -85,23 +87,30 @@ TEST_P(Forwarder, AnswersForASiteWhoseHeadItCannotRead) {
            switch_to("websocket")}) {
     ask(kGet);
     const std::string passed = answer(head + kForged);
-    EXPECT_THAT(passed, StartsWith("HTTP/1.1 502 "));
+    EXPECT_THAT(passed, StartsWith("HTTP/1.1 520 "));
     EXPECT_THAT(passed, Not(HasSubstr("forged")));
     EXPECT_TRUE(http().has_answered());
   }
   ask(kGet);
   EXPECT_EQ(answer("HTTP/1.1 200 OK\r\nCut"), "");
-  EXPECT_THAT(std::string(as_text(http().read_end())), StartsWith("HTTP/1.1 502 "));
+  EXPECT_THAT(std::string(as_text(http().read_end())), StartsWith("HTTP/1.1 520 "));
 }
 
-TEST_P(Forwarder, PassesInterimAnswersWithACloseUnlessAskedFor) {
-  const std::string go_on = "HTTP/1.1 100 Continue\r\n\r\n";
-  const std::string both = "HTTP/1.1 103 Early Hints\r\n\r\n" + go_on;
-  const std::string hints = "HTTP/1.1 103 Early Hints\r\nConnection: close\r\n\r\n";
+TEST_P(Forwarder, AddsNothingToASiteThatClosesWithoutAWord) {
   ask(kGet);
-  EXPECT_EQ(answer(both), hints + "HTTP/1.1 100 Continue\r\nConnection: close\r\n\r\n");
-  ask("PUT http://a/ HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
-  EXPECT_EQ(answer(both), hints + go_on);
+  EXPECT_EQ(http().read_end(), Bytes());
+}
+
+TEST_P(Forwarder, PassesInterimAnswersAsTheOneThatEveryProgramKnows) {
+  const std::string go_on = "HTTP/1.1 100 Continue\r\n\r\n";
+  const std::string hints = "HTTP/1.1 103 Early Hints\r\nContent-Length: 0\r\n\r\n";
+  ask(kGet);
+  EXPECT_EQ(answer(hints + go_on), go_on + go_on);
+  ask("GET http://a/ HTTP/1.0\r\n\r\n");
+  EXPECT_EQ(answer(hints + go_on), "");
+  ask(kAsksFirst);
+  EXPECT_EQ(answer(hints), "");
+  EXPECT_EQ(answer(go_on + hints), go_on + go_on);
   EXPECT_FALSE(http().has_answered());
 }
 
@@ -113,7 +122,7 @@ TEST_P(Forwarder, KeepsTheNextRequestFromASiteThatDeclinesAnUpgrade) {
 
 TEST_P(Forwarder, KeepsAnEarlyRequestFromASiteThatAcceptsOne) {
   EXPECT_THAT(ask(offer_of("websocket") + kNext), Not(HasSubstr("secret")));
-  EXPECT_THAT(answer(switch_to("websocket")), StartsWith("HTTP/1.1 502 "));
+  EXPECT_THAT(answer(switch_to("websocket")), StartsWith("HTTP/1.1 520 "));
   EXPECT_EQ(send(kNext), "");
 }
 
@@ -123,8 +132,8 @@ TEST_P(Forwarder, CarriesAWebSocketAndNoOtherProtocol) {
   EXPECT_EQ(send("up"), "up");
   EXPECT_FALSE(http().has_answered());
 
-  EXPECT_EQ(ask(offer_of("h2c")), "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
-  EXPECT_THAT(answer(switch_to("h2c")), StartsWith("HTTP/1.1 502 "));
+  EXPECT_EQ(ask(offer_of("h2c")), "GET / HTTP/1.1\r\nHost: a\r\nConnection: keep-alive\r\n\r\n");
+  EXPECT_THAT(answer(switch_to("h2c")), StartsWith("HTTP/1.1 520 "));
   EXPECT_EQ(send(kNext), "");
 }
 
@@ -148,12 +157,45 @@ TEST_P(Forwarder, FailsAtChunksThatItCannotFollow) {
   }
 }
 
-TEST_P(Forwarder, TellsNoSiteToCloseThatHasAnUploadToRead) {
-  for (const std::string framing : {"Content-Length: 9", "Transfer-Encoding: chunked"}) {
-    EXPECT_THAT(ask("POST http://a/ HTTP/1.1\r\n" + framing + "\r\n\r\n"), Not(HasSubstr("close")));
-    EXPECT_THAT(answer("HTTP/1.1 204 Taken\r\n\r\n"), EndsWith("Connection: close\r\n\r\n"));
+TEST_P(Forwarder, TellsASiteToCloseOnlyIfTheProgramDid) {
+  for (const std::string& request : {kGet, kChunked, kAsksFirst}) {
+    EXPECT_THAT(ask(request), Not(HasSubstr("close")));
+  }
+  EXPECT_THAT(ask("GET http://a/ HTTP/1.0\r\n\r\n"), HasSubstr("close"));
+}
+
+TEST_P(Forwarder, SaysNothingOfACloseWhileAnAcceptedUploadGoesOn) {
+  const std::string taken = "HTTP/1.1 202 Taken\r\nContent-Length: 2\r\n";
+  ask(kChunked);
+  EXPECT_EQ(answer(taken + "\r\nok" + kForged), taken + "Connection: keep-alive\r\n\r\nok");
+  EXPECT_FALSE(http().has_answered());
+  EXPECT_EQ(send("0\r\n\r\n" + kNext), "0\r\n\r\n");
+  EXPECT_TRUE(http().has_answered());
+}
+
+// Its next request would pass for that body.
+TEST_P(Forwarder, ClosesAtOnceIfTheProgramMayLeaveItsBodyOut) {
+  for (const auto& [request, status] : {std::pair{kAsksFirst, "200"}, {kChunked, "413"}}) {
+    ask(request);
+    EXPECT_THAT(answer(std::string("HTTP/1.1 ") + status + " So\r\nContent-Length: 0\r\n\r\n"),
+                HasSubstr("Connection: close"));
     EXPECT_TRUE(http().has_answered());
   }
+}
+
+TEST_P(Forwarder, RefusesHeadsOfOverAThousandLines) {
+  std::string fields;
+  for (int count = 0; count < 1000; ++count) {
+    fields += "a:\n";
+  }
+  ProxyHandshake refused;
+  refused.handle_input(as_bytes("GET http://a/ HTTP/1.1\n" + fields));
+  EXPECT_THAT(std::string(as_text(refused.poll_output())), StartsWith("HTTP/1.1 431 "));
+  ask(kGet);
+  EXPECT_THAT(answer("HTTP/1.1 200 OK\n" + fields), StartsWith("HTTP/1.1 520 "));
+  ask(kChunked);
+  send("0\r\n" + fields);
+  EXPECT_NE(http().error(), "");
 }
 
 TEST_P(Forwarder, PassesHeadsOf300Kilobytes) {
@@ -165,7 +207,7 @@ TEST_P(Forwarder, PassesHeadsOf300Kilobytes) {
 TEST_P(Forwarder, KeepsNoConnectionThoughBothEndsWouldLikeTo) {
   for (const std::string rest : {"200 OK\r\n", "206 Part\r\nContent-Range: bytes 0-0/9\r\n"}) {
     EXPECT_EQ(ask("GET http://a/ HTTP/1.1\r\nConnection: keep-alive\r\n\r\n" + kGet),
-              "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+              "GET / HTTP/1.1\r\nHost: a\r\nConnection: keep-alive\r\n\r\n");
     EXPECT_THAT(
         answer("HTTP/1.1 " + rest + "Connection: keep-alive\r\nContent-Length: 2\r\n\r\nok"),
         EndsWith(rest + "Content-Length: 2\r\nConnection: close\r\n\r\nok"));

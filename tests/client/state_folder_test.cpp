@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "io/client/service.hpp"
 #include "io/client/spending.hpp"
 #include "io/system/clock.hpp"
@@ -195,6 +197,15 @@ TEST_F(StateFolderTest, ServesOneClientAtATime) {
     EXPECT_THAT([&] { StateFolder second(other); }, ThrowsMessage<Error>(HasSubstr("--state")));
   }
   EXPECT_NO_THROW(StateFolder{other});
+}
+
+TEST_F(StateFolderTest, WaitsForAClientThatIsStopping) {
+  std::optional<StateFolder> first(std::in_place, path_ / "other");
+  const std::jthread stopping([&] {
+    std::this_thread::sleep_for(100ms);
+    first.reset();
+  });
+  EXPECT_NO_THROW(StateFolder{path_ / "other"});
 }
 
 TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {

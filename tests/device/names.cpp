@@ -120,6 +120,16 @@ TEST(Dns, ASiteBelowASearchDomainIsReachedAtTheResolversNextTry) {
   }
 }
 
+TEST(Dns, NoSearchListLeadsANameIntoTheProvidersZone) {
+  Bench bench;
+  for (const char* list :
+       {"search user17.isp.example.example example", "search example user17.isp.example.example"}) {
+    bench.search = {list, "laptop"};
+    EXPECT_EQ(reached_by(bench, "blocked.example.user17.isp.example.example"), "");
+    EXPECT_EQ(reached_by(bench, "blocked.example.example"), "blocked.example");
+  }
+}
+
 TEST(Dns, RefusesWhatIsMalformed) {
   Bench bench;
   Bytes query = query_for("a-bank.example");

@@ -107,7 +107,7 @@ def test_a_response_that_ends_inside_its_head_is_an_error(lab: Lab) -> None:
     with forwarded(lab, "GET {} HTTP/1.1\r\n\r\n") as (program, site):
         site.sendall(b"HTTP/1.1 200 OK\r\nServer: cut")
         site.close()
-        assert read_all(program).startswith(b"HTTP/1.1 502 ")
+        assert read_all(program).startswith(b"HTTP/1.1 520 ")
 
 
 def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) -> None:
@@ -152,6 +152,20 @@ def test_a_request_is_not_sent_once_its_program_has_given_up(lab, server, size) 
                     server.settimeout(3)
         assert lines == [b"POST /awaited HTTP/1.1"]
         assert read_all(patient) == answer
+
+
+def test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that(lab, server) -> None:
+    """As `ssh -L` does: one byte draws the program's reset, and the next one meets it."""
+    with dial(lab) as forwarder:
+        faults.inject(lab, "pause", "client0")
+        forwarder.sendall(b"DELETE http://blocked.example:%d/ HTTP/1.1\r\n\r\n" % PORT)
+        forwarder.shutdown(socket.SHUT_WR)
+        faults.inject(lab, "resume", "client0")
+        site = server.accept()[0]
+        assert forwarder.makefile("rb").read(3) == b"HTT"
+    with site, pytest.raises(ConnectionError):
+        site.settimeout(60)
+        site.recv(1)
 
 
 def test_a_site_that_sends_on_is_reset_once_its_program_has_gone(lab: Lab) -> None:

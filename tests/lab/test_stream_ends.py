@@ -1,6 +1,7 @@
 """How streams end: through the proxy as over a direct connection, and however the client stops."""
 
 import fcntl
+import os
 import random
 import select
 import signal
@@ -191,6 +192,10 @@ def stopped(lab, tmp_path_factory):
         program, destination = ends[how] = connect(lab, port)
         destination.sendall(b"the start")
         assert read(program, 3) == (b"the", "enough")
+        if how not in (signal.SIGQUIT, signal.SIGKILL):
+            # Tor and refract-device each add a signal of their own.
+            os.kill(lab.pid("client0", how.name),
+                    signal.SIGINT if how == signal.SIGTERM else signal.SIGTERM)
         lab.stop("client0", how.name, how)
     yield ends
     for pair in ends.values():

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import socket
 import sys
@@ -89,6 +90,8 @@ def test_a_browser_uses_only_the_proxy_and_leaves_no_history(
                                   SITE_PORT])
     lab.wait_for("origin", browser, lambda: lab.listening("origin", SITE_PORT))
     wire = Recorder(lab, host, folder / "user.pcap", 128)
+    with lab.inside(host):
+        local_service = socket.create_server(("127.0.0.1", 81))
 
     pid = lab.spawn(host, browser, [
         ROOT / "packaging/refract-browser", browser, f"http://www.blocked.example:{SITE_PORT}/",
@@ -105,6 +108,8 @@ def test_a_browser_uses_only_the_proxy_and_leaves_no_history(
     wait_until(lambda: not list(memory.glob("refract.*")), "the end of the browser's last helper")
     lab.stop("origin", browser)
 
+    with local_service:
+        assert not select.select([local_service], [], [], 0)[0]
     finish(wire)
     assert packets(wire, flows_to_decoys(lab))
     assert packets(wire, f"not {flows_to_decoys(lab)}") == ""

@@ -1,6 +1,7 @@
 // Forged answers to the hello. The expected reactions are those of curl 7.88 and Chromium 156.
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -144,13 +145,14 @@ TEST(ClearRecords, WithAnOddHelloGetThePersonasReaction) {
 
 // forge_hellos.py has the format.
 TEST(ClearRecords, GeneratedHellosGetTheRealProgramsReactions) {
-  const auto reaction = [](const char* persona, const std::string& answer) {
+  std::ifstream recorded(REFRACT_SOURCE_DIR "/tests/tls/forged_hellos.txt");
+  std::string legend;
+  std::getline(recorded, legend);
+  std::map<std::string, std::string> shorthand = absl::StrSplit(legend, absl::ByAnyChar(" ="));
+  shorthand["I"] = to_hex(Bytes(32));
+  const auto reaction = [&](const char* persona, const std::string& answer) {
     Forger forger(persona);
-    const bool waits =
-        forger.reaction(absl::StrReplaceAll(answer, {{"R", to_hex(kRetryRandom)},
-                                                     {"K", "09" + to_hex(Bytes(31))},
-                                                     {"X", to_hex(Bytes(32, 0x77))},
-                                                     {"I", to_hex(Bytes(32))}})) == "waits";
+    const bool waits = forger.reaction(absl::StrReplaceAll(answer, shorthand)) == "waits";
     std::string words;
     for (const Bytes& sent : forger.sent) {
       words += fmt::format("{}.{}{},", sent[0], sent[2],
@@ -158,7 +160,6 @@ TEST(ClearRecords, GeneratedHellosGetTheRealProgramsReactions) {
     }
     return words + (waits ? "waits" : "ends");
   };
-  std::ifstream recorded(REFRACT_SOURCE_DIR "/tests/tls/forged_hellos.txt");
   size_t count = 0;
   for (std::string answer, chromium, curl; recorded >> answer >> chromium >> curl; ++count) {
     for (const auto& [persona, real] : {std::pair{"chromium", chromium}, {"libcurl", curl}}) {

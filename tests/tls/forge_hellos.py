@@ -3,8 +3,8 @@
 usage: PYTHONPATH=. python3 tests/tls/forge_hellos.py [SEED [MIXES]] >tests/tls/forged_hellos.txt
 
 Each kind of server hello gets each flaw alone, and then some get several, which shows the order of
-a library's checks. In an answer's hex, the letters of SHORTHAND and I, the client's session id,
-stand for 32 bytes.
+a library's checks. In an answer's hex, I stands for the client's session id. The first line
+explains the other capitals.
 """
 
 import random
@@ -20,7 +20,10 @@ from contextlib import suppress
 from lab.runtime import sealed, wait_until
 
 SHORTHAND = {"R": "cf21ad74e59a6111be1d8c021e65b891c2a211167abb8c5e079e09e2c8a8339c",
-             "K": "09" + "00" * 31, "X": "77" * 32}
+             "K": "09" + "00" * 31, "X": "77" * 32,
+             "P": "04aa87ca22be8b05378eb1c71ef320ad746e1d3b628ba79b9859f741e082542a38"
+                  "5502f25dbf55296c3a545e3872760ab73617de4a96262c6f5d9e98bf9292dc29f8"
+                  "f41dbd289a147ce9da3113b5f0b8c00a60b1ce1d7e819d7a431d7c90ea0e5f"}
 VERSIONS, COOKIE, SHARE, RENEGOTIATION = 43, 44, 51, 0xff01
 TYPES = (*range(58), 0x0a0a, 0x3374, 0x4469, 0x44cd, 0x7550, 0xca34, 0xfd00, 0xfde8, 0xfe0d,
          RENEGOTIATION, 0xffa5)
@@ -29,7 +32,8 @@ BODIES = {1: ["01"], 10: ["0002001d"], 11: ["0100", "0101"], 14: ["0002000100"],
           41: ["0000"], COOKIE: ["0000", "000178"], 0xfe0d: ["00" * 8], RENEGOTIATION: ["0100"],
           VERSIONS: ["0300", "0301", "0302", "0303", "0304", "0305", "7f1c"],
           SHARE: ["0017", "0018", "0019", "001d", "001e", "0063", "0100", "11ec", "001d0000",
-                  "001d0020K", "001d0021K00", "001d0020" + "00" * 32, "00170020K", "11ec0020K"]}
+                  "001d0020K", "001d0021K00", "001d0020" + "00" * 32, "00170020K", "11ec0020K",
+                  "00180000", "00180061P", "00180062P00", "0018006104XXX"]}
 FIELDS = {"record": ["0300", "0301", "0304", "0400"],
           "version": ["0200", "0300", "0301", "0302", "0304", "0305", "0403"],
           "random": ["R", "X", *("77" * 24 + b"DOWNGRD".hex() + last for last in ("00", "01"))],
@@ -39,6 +43,7 @@ FIELDS = {"record": ["0300", "0301", "0304", "0400"],
 NEW = {"record": "0303", "version": "0303", "random": "X", "session": "I", "suite": "1301",
        "compression": "00", "tail": "", "then": "",
        "extensions": [(VERSIONS, "0304"), (SHARE, "001d0020K")]}
+NEW_FOR_CURL = NEW | {"extensions": [(VERSIONS, "0304"), (SHARE, "00180061P")]}
 RETRY = NEW | {"random": "R", "extensions": [(VERSIONS, "0304"), (COOKIE, "000178")]}
 OLD = NEW | {"session": "X", "suite": "c02f", "extensions": [(RENEGOTIATION, "00"), (23, "")]}
 
@@ -75,13 +80,14 @@ def answers(seed, mixes):
                *((kind, None) for kind in (VERSIONS, COOKIE, SHARE, RENEGOTIATION))]
     filled = [(kind, body) for kind, bodies in BODIES.items() for body in bodies]
     bare = [(kind, body) for kind in TYPES for body in ("", "00")]
-    stages = [(before, hello) for before in ("", record(RETRY)) for hello in (NEW, RETRY, OLD)]
+    stages = [(before, hello) for before in ("", record(RETRY))
+              for hello in (NEW, NEW_FOR_CURL, RETRY, OLD)]
     for before, hello in stages:
-        for flaw in fields + filled + (bare if not before or hello is NEW else []):
+        for flaw in fields + filled + (bare if not before else []):
             yield before + record(with_flaw(hello, flaw))
     draw = random.Random(seed)
     for _ in range(mixes):
-        before, hello = draw.choice(stages + stages[:3])
+        before, hello = draw.choice(stages + stages[:4])
         for _ in range(draw.randint(2, 3)):
             hello = with_flaw(hello, draw.choice(draw.choice([fields, filled, bare])))
         yield before + record(hello)
@@ -90,7 +96,11 @@ def answers(seed, mixes):
     others = ["160303" + prefixed(2, message) for message in messages]
     others += [f"{kind:02x}{version}" + prefixed(2, body) for kind in range(20, 25)
                for version in ("0301", "0303", "0400") for body in ("", "01", "0170", "0228")]
-    for before in ("", *map(record, (RETRY, NEW, OLD))):
+    others += [f"{kind:02x}0303{size:04x}" for kind in (22, 23)
+               for size in (16385, 16640, 16641, 16704, 16705)]
+    others += [f"{kind:02x}{version}0010" for kind in range(20, 25)
+               for version in ("0301", "0303", "0400")]
+    for before in ("", *map(record, (RETRY, NEW, NEW_FOR_CURL, OLD))):
         yield from (before + other for other in others)
 
 
@@ -162,6 +172,7 @@ def chromium(port, count, finish):
 
 def main(seed=1, mixes=600):
     forged = list(dict.fromkeys(answers(seed, mixes)))
+    print(*(f"{letter}={value}" for letter, value in SHORTHAND.items()))
     with sealed(), ThreadPoolExecutor() as pool:
         for line in zip(forged, *pool.map(reactions, [forged] * 2, [chromium, curl])):
             print(*line)

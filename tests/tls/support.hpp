@@ -27,8 +27,9 @@ inline std::vector<Bytes> records_in(ByteView bytes) {
 // Returns the application data.
 inline std::string feed(Client& client, ByteView bytes, Instant now = kStart) {
   std::string data;
-  for (const Bytes& record : records_in(bytes)) {
-    data += as_text(client.handle_record(record, now));
+  RecordSplitter splitter;
+  while (const auto record = splitter.next(bytes, std::bind_front(&Client::awaits_body, &client))) {
+    data += as_text(client.handle_record(*record, now));
   }
   return data;
 }

@@ -20,6 +20,7 @@ constexpr size_t kHandshakeRead = 4096;
 // For a program to react to a reply: if that cannot be seen, and at the most.
 constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
 constexpr Duration kReplyLookInterval = 5ms;
+constexpr std::string_view kStartOfEveryAnswer = "HTTP/1.";
 
 void close_after(Duration delay, Socket socket) {
   const auto timer = std::make_shared<asio::steady_timer>(socket.get_executor(), delay);
@@ -62,14 +63,13 @@ void ProxyConnection::handle_event(Kind kind) {
     program_.queue(handshake_.reply(std::nullopt));
     replied_ = handshake_.is_http_connect() ? std::optional(now()) : std::nullopt;
     program_.refresh();
-    const bool is_seen = program_.insight().unread.has_value();
     // Where it cannot be seen, its FIN may wait behind its body.
-    const bool asks = handshake_.forwarder() != nullptr &&
-                      (has_finished() || (!is_seen && program_.backlog() > 0));
+    const bool asks =
+        handshake_.forwarder() != nullptr && !program_.insight().unread && program_.backlog() > 0;
     if (asks) {
       ask_if_there();
     }
-    doubted_until_ = now() + (asks && !is_seen ? kTimeForReply : 0s);
+    doubted_until_ = now() + (asks ? kTimeForReply : 0s);
   }
   turn();
 }
@@ -126,13 +126,20 @@ void ProxyConnection::shake_hands() {
 }
 
 void ProxyConnection::await_stream() {
-  if (sent_ahead_ == 0 && handshake_.forwarder() != nullptr && has_finished()) {
+  // Behind a forwarder such as ssh, a close takes several bytes and round trips to show.
+  const bool is_due = doubted_until_ ? now() >= *doubted_until_ : sent_ahead_ == 0;
+  const bool asks = is_due && sent_ahead_ < kStartOfEveryAnswer.size() &&
+                    handshake_.forwarder() != nullptr && has_finished();
+  if (asks) {
     ask_if_there();
+    if (doubted_until_) {
+      doubted_until_ = now() + kTimeForReply;
+    }
   }
   if (program_.broken()) {
     end(Ending::kReset);
   } else if (doubted_until_) {
-    now() < *doubted_until_ ? wake_by(*doubted_until_) : begin();
+    is_due && !asks ? begin() : wake_by(*doubted_until_);
   } else if (const auto failure = loop_.router().ending(*stream_)) {
     refuse(handshake_.reply(failure));
   }
@@ -143,9 +150,9 @@ bool ProxyConnection::has_finished() const {
 }
 
 // A program that has given up may have asked again, so its request must not go out late. Its close
-// looks like a half-close, but answers any byte with a reset. Every answer begins with these.
+// looks like a half-close, but answers any byte with a reset.
 void ProxyConnection::ask_if_there() {
-  program_.queue(as_bytes("HTTP").subspan(sent_ahead_++, 1));
+  program_.queue(as_bytes(kStartOfEveryAnswer).subspan(sent_ahead_++, 1));
   program_.refresh();
 }
 

@@ -36,7 +36,6 @@ constexpr Duration kSleep = 10s;
 constexpr Duration kNoteInterval = 5s;
 constexpr Duration kAcceptRetry = 100ms;
 // Enough to start a visit that tells the relay, if none under way has room.
-constexpr Duration kLongestStop = 3s;
 constexpr Duration kStopInterval = 20ms;
 constexpr size_t kMostThroughDevice = 2048;
 
@@ -188,8 +187,8 @@ class Service : private client::Host {
 
  private:
   // A relay that is not told takes this for an outage, and keeps the destinations waiting.
+  // Further signals change nothing, since one stop often comes as two.
   void take_leave() {
-    signals_.async_wait([this](std::error_code, int) { io_.stop(); });
     stop_by_ = now() + kLongestStop;
     core_.leave(now());
     loop_.settle();

@@ -6,8 +6,10 @@
 #include <cstring>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "client/refresh.hpp"
+#include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 #include "wire/error.hpp"
 
@@ -79,7 +81,10 @@ std::vector<std::pair<Path, config::Bundle>> with_refreshes(const Path& folder,
 StateFolder::StateFolder(Path path) : path_(std::move(path)) {
   std::error_code error;
   create_directories(path_, error);
-  lock_ = os::lock_folder(path_);
+  const Instant deadline = now() + kLongestStop + 1s;
+  while ((lock_ = os::lock_folder(path_)) < 0 && errno == EWOULDBLOCK && now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+  }
   if (lock_ < 0 && errno == EWOULDBLOCK) {
     throw Error(
         "another refract-client is using {}. Stop that one, or give this one a folder of its own "

@@ -8,6 +8,9 @@
 
 namespace refract::io {
 
+// A client that is told to stop may hold its folder for this long.
+inline constexpr Duration kLongestStop = 3s;
+
 // What the client keeps between runs: the bundle that pins its publisher, a newer one from the
 // tunnel, which decoys work, their profiles, and the day's bytes. Nothing in it names what the user
 // has visited.

@@ -1,0 +1,13 @@
+# Bug 1331: behind `ssh -L`, a POST went out after its program had given up
+
+**Found by** a tester (a model) that tried to break the proxy's fixes.
+
+**How it showed.** An order was done three times, as in bug 1160.
+
+**Cause.** A program that has sent its FIN got two bytes, and no time if it was local. sshd takes both, and closes only after two round trips.
+
+**Fix.** It gets the seven bytes that begin every answer, 200 ms apart, and the request goes out only if none draws a reset.
+
+**Cost.** A program that half-closes waits 1.4 s. A forwarder that takes longer still cannot be told from one.
+
+**Test.** `test_nor_is_one_whose_forwarder_needs_several_bytes_to_learn_that`.
