@@ -51,7 +51,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     flow->handle_failure(now);
   }
   flows_.link.up.carried(flow->sent() - sent, now);
-  spend(flow->sent() - sent);
+  spend(*flow, flow->sent() - sent);
   if (flow->session()) {
     flow->session()->confirm_greeting();
   }
@@ -77,10 +77,17 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
   planner_.replan_by(now + 10ms);
 }
 
-void Client::spend(uint64_t bytes) {
+void Client::spend(Flow& flow, uint64_t bytes) {
+  flow.counted += wire_size(bytes);
   const uint64_t prepaid = std::min(wire_size(bytes), overcounted_);
   overcounted_ -= prepaid;
   spent_ += wire_size(bytes) - prepaid;
+}
+
+void Client::handle_measured(SocketId socket, uint64_t bytes) {
+  if (const Flow* flow = flows_.find(socket)) {
+    spent_ += bytes - std::min(bytes, flow->counted);
+  }
 }
 
 void Client::handle_unsent(uint64_t bytes) { overcounted_ += wire_size(bytes); }
@@ -134,8 +141,8 @@ Duration Client::draw_wake_up(SocketId socket) {
 void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   flows_.link.down.carried(bytes.size(), now);
   rates_.carried(socket, bytes.size());
-  spend(bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
+    spend(flow, bytes.size());
     flow.handle_data(bytes, now);
     // A sign-in page accepts connections too, and answers hellos.
     if (!flow.in_handshake()) {

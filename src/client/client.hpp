@@ -55,6 +55,8 @@ class Client : private Flow::Listener {
   void handle_closed(SocketId socket, Instant now);
   // A socket was closed with this much that it had taken and never sent.
   void handle_unsent(uint64_t bytes);
+  // During Host::close(): all that the flow has put on the wire, by the system's count.
+  void handle_measured(SocketId socket, uint64_t bytes);
   // What was learned of which decoys work no longer holds.
   void handle_network_change(Instant now);
 
@@ -104,7 +106,7 @@ class Client : private Flow::Listener {
  private:
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
-  void spend(uint64_t bytes);
+  void spend(Flow& flow, uint64_t bytes);
   void plan(Instant now);
   void take_leave(Instant now);
   void review_shortage(Instant now);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <thread>
 
 #include "io/client/service.hpp"
@@ -94,6 +95,25 @@ TEST_F(StateFolderTest, AnotherPublishersSitesGoWithThePin) {
   EXPECT_EQ(state_.read(note), "sites");
   remove(path_ / "given.bundle");
   state_.admit(bundle(1, 2), kToday, [&](auto&) { EXPECT_EQ(state_.read(note), ""); });
+}
+
+TEST_F(StateFolderTest, SoDoItsVisitsThoughItCopiedAStarter) {
+  const config::Bundle former = admitting(bundle(5))();
+  state_.save_profile(former.decoys[0], as_bytes("marked visits"));
+  remove(path_ / "given.bundle");
+  EXPECT_THAT(state_.find_profiles(admitting(bundle(1, 2))().decoys), IsEmpty());
+}
+
+TEST_F(StateFolderTest, ASpareHidesNoLaterCountWhenNoFileCanBeMade) {
+  const auto note = StateFolder::Note::kSpent;
+  for (const std::string name : {"spent", "spent.spare"}) {
+    // Its draft's name would be too long.
+    const Path target = path_ / (name + std::string(253 - name.size(), '-'));
+    std::ofstream(target) << "2";
+    create_symlink(target, path_ / name);
+  }
+  EXPECT_THROW(state_.save(note, "3"), Error);
+  EXPECT_EQ(state_.read(note).front(), '3');
 }
 
 TEST_F(StateFolderTest, ANoteThatCannotBeReadIsDoneWithout) {

@@ -28,4 +28,4 @@ case $1 in
 esac
 DEVICE_PROGRAM=$(echo "$folder"/refract-client_*/refract-client*) \
   /usr/bin/python3 -m pytest -q -k "$chosen" "${own[@]}" tests/devices/check_package.py \
-  tests/lab/test_{proxy,stream_ends}.py "${@:2}"
+  tests/lab/test_{proxy,spending,stream_ends}.py "${@:2}"

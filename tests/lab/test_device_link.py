@@ -281,6 +281,15 @@ def test_a_service_answers_a_neighbour_with_a_made_up_address_after_down(
             assert not leaves(wire, service, sender, 2001)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1327: it passes for a stray datagram")
+def test_a_service_answers_such_a_neighbour_from_a_second_port(wire: socket.socket) -> None:
+    block()
+    run([SCRIPT, "down"])
+    exchange(wire, datagram(2000, 69, "241.2.3.4"))
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
+        assert leaves(wire, service, "241.2.3.4", 2000)
+
+
 @pytest.mark.parametrize("kind", [socket.SOCK_DGRAM, socket.SOCK_STREAM])
 def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
         wire: socket.socket, kind: int) -> None:

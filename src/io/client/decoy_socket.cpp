@@ -35,6 +35,15 @@ Instant answered_at(Socket& socket, Instant asked) {
   return round_trip ? std::min(now(), asked + *round_trip) : now();
 }
 
+uint64_t wire_bytes(Socket& socket, const Endpoint& peer, bool is_connected) {
+  // They pass once the socket is gone: a FIN each way, the server's last records, and the answers.
+  constexpr uint64_t kClosingSegments = 8;
+  // With TCP's timestamps.
+  const uint64_t header = peer.address.is_v4() ? 52 : 72;
+  const auto [segments, payload] = os::traffic(handle_of(socket));
+  return payload + header * (segments + (is_connected ? kClosingSegments : 0));
+}
+
 bool has_failed(Socket& socket) {
   return !socket.is_open() || (os::readiness(handle_of(socket)) & os::kClosed) != 0;
 }
@@ -207,7 +216,14 @@ void DecoySocket::await_room() {
   });
 }
 
+void DecoySocket::report_traffic() {
+  if (socket_.is_open() && !closing_) {
+    loop_.core().handle_measured(id_, wire_bytes(socket_, decoy_, local_.has_value()));
+  }
+}
+
 void DecoySocket::close(bool reset) {
+  report_traffic();
   drop_if_slept();
   closing_ = true;
   std::error_code ignored;

@@ -18,6 +18,8 @@ class DecoySocket : public std::enable_shared_from_this<DecoySocket> {
   bool send(ByteView bytes);
   bool is_writable();
   void close(bool reset);
+  // Part of close(). A socket that the process takes with it needs this too.
+  void report_traffic();
 
   [[nodiscard]] const Endpoint& decoy() const { return decoy_; }
   // Nothing until it has connected.

@@ -33,7 +33,7 @@ void look_up_direct(const asio::any_io_executor& executor, const device::DirectR
     }
     found(allowed);
   };
-  look_up(executor, site.host, std::move(sift));
+  look_up(executor, {site.host}, std::move(sift));
 }
 
 }  // namespace refract::io

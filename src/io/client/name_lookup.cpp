@@ -15,11 +15,14 @@ namespace {
 constexpr Duration kLongestLookup = 30s;
 constexpr size_t kMostNamesAtOnce = 256;
 
-Hosts resolve(const std::string& name) {
+Hosts resolve(const Question& question) {
   asio::io_context own;
   std::error_code ignored;
   Hosts hosts;
-  for (const auto& answer : asio::ip::tcp::resolver(own).resolve(name, "", ignored)) {
+  asio::ip::tcp::resolver resolver(own);
+  for (const auto& answer : question.only_ipv6
+                                ? resolver.resolve(asio::ip::tcp::v6(), question.name, "", ignored)
+                                : resolver.resolve(question.name, "", ignored)) {
     hosts.push_back(answer.endpoint().address());
   }
   return hosts;
@@ -32,16 +35,16 @@ class Lookups : public asio::execution_context::service {
 
   explicit Lookups(asio::execution_context& context) : service(context) {}
 
-  void ask(const asio::any_io_executor& executor, const std::string& name,
+  void ask(const asio::any_io_executor& executor, const Question& question,
            std::function<void(const Hosts&)> found) {
-    if (!under_way_.contains(name)) {
+    if (!under_way_.contains(question)) {
       if (under_way_.size() == kMostNamesAtOnce) {
         asio::post(executor, [found = std::move(found)] { found({}); });
         return;
       }
-      start(executor, name);
+      start(executor, question);
     }
-    const std::shared_ptr<Lookup>& lookup = under_way_.at(name);
+    const std::shared_ptr<Lookup>& lookup = under_way_.at(question);
     lookup->over.async_wait(
         [lookup, found = std::move(found)](std::error_code) { found(lookup->hosts); });
   }
@@ -58,18 +61,18 @@ class Lookups : public asio::execution_context::service {
     bool is_open = true;
   };
 
-  void start(const asio::any_io_executor& executor, const std::string& name) {
-    std::thread([this, executor, name, door = door_] {
-      const Hosts hosts = resolve(name);
+  void start(const asio::any_io_executor& executor, const Question& question) {
+    std::thread([this, executor, question, door = door_] {
+      const Hosts hosts = resolve(question);
       if (const std::lock_guard lock(door->mutex); door->is_open) {
-        asio::post(executor, [this, name, hosts] {
-          const std::shared_ptr<Lookup> lookup = under_way_.extract(name).mapped();
+        asio::post(executor, [this, question, hosts] {
+          const std::shared_ptr<Lookup> lookup = under_way_.extract(question).mapped();
           lookup->hosts = hosts;
           lookup->over.cancel();
         });
       }
     }).detach();
-    under_way_[name] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
+    under_way_[question] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
   }
 
   void shutdown() override {
@@ -78,16 +81,16 @@ class Lookups : public asio::execution_context::service {
     under_way_.clear();
   }
 
-  std::map<std::string, std::shared_ptr<Lookup>> under_way_;
+  std::map<Question, std::shared_ptr<Lookup>> under_way_;
   std::shared_ptr<Door> door_ = std::make_shared<Door>();
 };
 
 }  // namespace
 
-void look_up(const asio::any_io_executor& executor, const std::string& name,
+void look_up(const asio::any_io_executor& executor, const Question& question,
              std::function<void(const Hosts&)> found) {
   asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
-      .ask(executor, name, std::move(found));
+      .ask(executor, question, std::move(found));
 }
 
 }  // namespace refract::io

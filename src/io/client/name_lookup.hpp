@@ -6,10 +6,17 @@ namespace refract::io {
 
 using Hosts = std::vector<asio::ip::address>;
 
+struct Question {
+  std::string name;
+  bool only_ipv6 = false;
+
+  auto operator<=>(const Question&) const = default;
+};
+
 // Asks the system's resolver. `found` is always called, never at once, and with nothing after 30 s.
 // Asio's own lookups take turns on one thread, and the process cannot end before they have. These
 // hold up neither one another nor a stop.
-void look_up(const asio::any_io_executor& executor, const std::string& name,
+void look_up(const asio::any_io_executor& executor, const Question& question,
              std::function<void(const Hosts&)> found);
 
 }  // namespace refract::io

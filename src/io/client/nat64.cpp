@@ -2,6 +2,7 @@
 
 #include "device/addresses.hpp"
 #include "io/client/loop.hpp"
+#include "io/client/name_lookup.hpp"
 #include "io/client/source_watch.hpp"
 #include "io/system/clock.hpp"
 
@@ -73,11 +74,11 @@ void Nat64::search() {
     return;
   }
   searched_ = kNever;
-  const auto handle_answers = [this](std::error_code, const auto& answers) {
+  const auto handle_answers = [this](const Hosts& answers) {
     searched_ = now();
     pause_ = std::clamp(6 * pause_, kFirstPause, kLongestPause);
     for (const auto& answer : answers) {
-      if (const auto prefix = nat64_prefix(from_asio(answer.endpoint()).address)) {
+      if (const auto prefix = nat64_prefix(from_asio(asio::ip::tcp::endpoint(answer, 0)).address)) {
         pause_ = kLongestPause;
         if (std::exchange(prefix_, prefix) != prefix) {
           found_();
@@ -86,7 +87,7 @@ void Nat64::search() {
       }
     }
   };
-  resolver_.async_resolve(asio::ip::tcp::v6(), "ipv4only.arpa.", "", handle_answers);
+  look_up(io_.get_executor(), {.name = "ipv4only.arpa.", .only_ipv6 = true}, handle_answers);
 }
 
 }  // namespace refract::io

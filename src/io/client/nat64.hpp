@@ -1,7 +1,6 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <functional>
 
 #include "wire/address.hpp"
@@ -19,8 +18,7 @@ std::optional<Prefix> nat64_prefix(const IpAddress& answer);
 class Nat64 {
  public:
   // `found` is called when there is a new way to such addresses.
-  Nat64(asio::io_context& io, std::function<void()> found)
-      : io_(io), resolver_(io), found_(std::move(found)) {}
+  Nat64(asio::io_context& io, std::function<void()> found) : io_(io), found_(std::move(found)) {}
 
   // The resolver is asked only while nothing else works, and only if IPv4 has no route.
   void set_needed(bool needed);
@@ -31,7 +29,6 @@ class Nat64 {
   void search();
 
   asio::io_context& io_;
-  asio::ip::tcp::resolver resolver_;
   std::function<void()> found_;
   std::optional<Prefix> prefix_;
   bool needed_ = false;

@@ -181,6 +181,9 @@ class Service : private client::Host {
     status_changed(core_.status());
     keep_notes();
     io_.run();
+    for (const auto& [id, socket] : sockets_) {
+      socket->report_traffic();
+    }
     take_notes();
     spdlog::info("{}", spending_.describe());
   }

@@ -29,6 +29,7 @@ const char* name_of(StateFolder::Note note) {
 // Where a note goes while its own file cannot be replaced, as when another program holds it open.
 // Only `decoys` has the sites that a bundle withdraws, and that bundle is saved in any case.
 Path spare_of(const Path& note) { return Path(note) += ".spare"; }
+Path latest_of(const Path& note) { return exists(spare_of(note)) ? spare_of(note) : note; }
 
 std::optional<config::Bundle> stored_bundle(const Path& path) {
   if (!std::filesystem::exists(path)) {
@@ -117,7 +118,8 @@ config::Bundle StateFolder::admit(std::string_view text, WallTime now,
                   (path_ / kGiven).string());
     }
   } else {
-    // Its sites are those of a publisher whom the user may have found false.
+    // Its sites and visits are those of a publisher whom the user may have found false.
+    std::filesystem::remove_all(path_ / kProfiles);
     for (const Note note : {Note::kDecoys, Note::kBundlePart}) {
       std::filesystem::remove(path_ / name_of(note));
       std::filesystem::remove(spare_of(path_ / name_of(note)));
@@ -211,8 +213,7 @@ std::string StateFolder::read_or_do_without(const Path& path) {
 }
 
 std::string StateFolder::read(Note note) const {
-  const Path own = path_ / name_of(note);
-  const Path latest = exists(spare_of(own)) ? spare_of(own) : own;
+  const Path latest = latest_of(path_ / name_of(note));
   return exists(latest) ? read_or_do_without(latest) : "";
 }
 
@@ -224,7 +225,7 @@ void StateFolder::save(Note note, std::string_view content) const {
   } catch (const std::exception&) {
     if (note == Note::kSpent) {
       // One line fits the block that the file has, even on a full disk.
-      std::fstream(own, std::ios::in | std::ios::out) << fmt::format("{:64}", content);
+      std::fstream(latest_of(own), std::ios::in | std::ios::out) << fmt::format("{:64}", content);
     }
     write_file(spare_of(own), content, Access::kPrivate);
     throw;

@@ -97,6 +97,12 @@ void stamp_arrivals(int socket);
 // As receive(). Also says for how long the bytes have been in the kernel.
 ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age);
 size_t unsent_bytes(int socket);
+// Both ways, with what was sent again. Zeros where the system does not count.
+struct Traffic {
+  uint64_t segments = 0;
+  uint64_t payload = 0;
+};
+Traffic traffic(int socket);
 // Nothing more of the connection leaves the machine, if the system has a way.
 void mute(int socket);
 

@@ -1,7 +1,7 @@
 #include <absl/container/inlined_vector.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -61,14 +61,14 @@ void prepare_listener(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEADDR,
 
 void prepare_stream(int socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
-  set_option(socket, SOL_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   constexpr int kSecondsBetweenProbes = 10, kProbes = 12;
-  set_option(socket, SOL_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
-  set_option(socket, SOL_TCP, TCP_KEEPCNT, kProbes);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kProbes);
 }
 
 void keep_alive(int socket, std::chrono::seconds silence) {
-  set_option(socket, SOL_TCP, TCP_KEEPIDLE, static_cast<int>(silence.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(silence.count()));
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, silence > 0s ? 1 : 0);
 }
 
@@ -98,7 +98,7 @@ const cover::System kSystem = cover::System::kLinux;
 
 void prepare_as_browser(int socket) {
   keep_alive(socket, kBrowserKeepAlive);
-  set_option(socket, SOL_TCP, TCP_KEEPINTVL, static_cast<int>(kBrowserKeepAlive.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(kBrowserKeepAlive.count()));
 }
 
 void leave_port_to_connect(int socket) {
@@ -129,6 +129,12 @@ ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& age) {
           (stamp.tv_sec * 1s + stamp.tv_usec * 1us);
   }
   return size;
+}
+
+Traffic traffic(int socket) {
+  const auto info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  return {uint64_t{info.tcpi_segs_in} + info.tcpi_segs_out,
+          info.tcpi_bytes_sent + info.tcpi_bytes_received};
 }
 
 size_t unsent_bytes(int socket) { return count(socket, SIOCOUTQNSD); }

@@ -143,6 +143,8 @@ ptrdiff_t receive_stamped(int socket, MutableBytes room, Duration& /*age*/) {
   return receive(socket, {&room, 1});
 }
 
+Traffic traffic(int /*socket*/) { return {}; }
+
 size_t unsent_bytes(int /*socket*/) { return 0; }
 
 }  // namespace refract::io::os
