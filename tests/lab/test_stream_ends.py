@@ -194,8 +194,7 @@ def stopped(lab, tmp_path_factory):
         assert read(program, 3) == (b"the", "enough")
         if how not in (signal.SIGQUIT, signal.SIGKILL):
             # Tor and refract-device each add a signal of their own.
-            os.kill(lab.pid("client0", how.name),
-                    signal.SIGINT if how == signal.SIGTERM else signal.SIGTERM)
+            os.kill(lab.pid("client0", how.name), signal.SIGINT)
         lab.stop("client0", how.name, how)
     yield ends
     for pair in ends.values():
