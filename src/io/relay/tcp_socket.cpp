@@ -9,6 +9,7 @@
 #include "io/relay/descriptor_limit.hpp"
 #include "io/relay/way_out.hpp"
 #include "io/station/socket_address.hpp"
+#include "io/system/os.hpp"
 #include "io/system/tcp_stream.hpp"
 
 namespace refract::io {
@@ -92,6 +93,7 @@ std::pair<Descriptor, int> start_connecting(const Endpoint& from, const Endpoint
   if (!is_for_users(fd.get())) {
     return {Descriptor(), EMFILE};
   }
+  os::prepare_stream(fd.get());
   const int on = 1;
   setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   if (::bind(fd.get(), &local.any, local.size()) != 0) {
