@@ -1,7 +1,8 @@
 # An archive of one folder: the program, its guide, and the licences of all that is linked into it.
 
 install(PROGRAMS $<TARGET_FILE:refract-client> DESTINATION . COMPONENT archive)
-install(FILES ../../docs/client.md ../../docs/devices.md ../../docs/threat-model.md ../../CHANGELOG.md
+install(FILES ../../docs/client.md ../../docs/devices.md ../../docs/threat-model.md
+              ../../docs/whole-device.md ../../CHANGELOG.md
         DESTINATION docs COMPONENT archive)
 install(FILES ../../LICENSE DESTINATION licences RENAME refract-client COMPONENT archive)
 foreach(package libabsl-dev libasio-dev libbrotli-dev libcli11-dev libfmt-dev libnghttp2-dev
@@ -19,7 +20,9 @@ if(WIN32)
   set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_windows_x86-64)
 else()
   install(FILES ${zig}/libc/musl/COPYRIGHT DESTINATION licences RENAME musl COMPONENT archive)
-  install(PROGRAMS ../refract-browser DESTINATION . COMPONENT archive)
+  install(PROGRAMS ../refract-browser ../refract-device DESTINATION . COMPONENT archive)
+  install(FILES ../systemd/refract-device.service ../systemd/refract-device-block.service
+          DESTINATION . COMPONENT archive)
   set(CPACK_GENERATOR TGZ)
   set(CPACK_PACKAGE_FILE_NAME refract-client_${PROJECT_VERSION}_linux_arm64)
 endif()
