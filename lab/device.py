@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO, Iterator
 
-from lab import faults, fleet
+from lab import faults, fleet, kernel
 from lab.plan import Host
 from lab.runtime import ROOT, Lab
 
@@ -21,6 +21,7 @@ OWN, OWN6 = "240.0.0.1", "fd72:6566:7261::1"
 @contextmanager
 def folder() -> Iterator[Path]:
     """One that the client's account can enter."""
+    kernel.need_whole_device()
     with tempfile.TemporaryDirectory() as name:
         os.chmod(name, 0o755)
         yield Path(name)
@@ -29,6 +30,7 @@ def folder() -> Iterator[Path]:
 @contextmanager
 def attached() -> Iterator[BinaryIO]:
     """The device as a parent opens it. It is made if there is none."""
+    kernel.need_whole_device()
     with open("/dev/net/tun", "r+b", 0) as tun:
         set_interface, bare_packets = 0x400454ca, 0x1001
         fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", INTERFACE.encode(), bare_packets))

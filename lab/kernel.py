@@ -1,0 +1,31 @@
+"""What only some tests need of the machine's kernel. Without it they are skipped, and say why."""
+
+import socket
+import subprocess
+from functools import cache
+from unittest import SkipTest
+
+from lab.runtime import sealed
+
+_TCP_CONGESTION = 13
+
+
+def need_congestion_control(name: str) -> None:
+    with sealed(), socket.socket() as link:
+        try:
+            link.setsockopt(socket.IPPROTO_TCP, _TCP_CONGESTION, name.encode())
+        except FileNotFoundError:
+            raise SkipTest(f"the kernel lacks {name}") from None
+
+
+@cache
+def need_whole_device() -> None:
+    try:
+        open("/dev/net/tun", "rb").close()
+    except OSError as error:
+        raise SkipTest(f"there is no TUN device: {error}") from None
+    with sealed(), socket.create_server(("127.0.0.1", 0)) as listener, \
+            socket.create_connection(listener.getsockname()) as link:
+        subprocess.run("ss --kill --tcp --numeric state connected".split(), capture_output=True)
+        if not link.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise SkipTest("the kernel cannot kill sockets: it lacks CONFIG_INET_DIAG_DESTROY")
