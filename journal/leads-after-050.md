@@ -14,16 +14,16 @@ After the fix of bug 1003, in one run of four, refracted flows had a last packet
 
 `./run bench relay --seed 9107 --only connections --seconds 3` ran in turn on an idle 32-core AMD EPYC. f41f8b92 made 844, 786 and 885 connections a second on a core, and 98dc3047 made 842, 748 and 808.
 
-Two checks are looser than they were. The judge accepts a deserted destination's reset at any time before the horizon, as shedding needs. The lab's test of a stopped client forces that reset by a shortage, and leaves the horizon to unit tests.
+One check is looser than it was: the lab's test of a stopped client forces a deserted destination's reset by a shortage, and leaves the horizon to unit tests and the promise check.
 With the leases went the only test of the simulator whose clocks drift.
 
 ## Seed 60417 without leases
 
-`taps` 60417 and `overlapping` 60418 of the promise check showed only bug 314. `overlapping` 60417 ran starved, on two cores, and wants another run. It had no leak, harmed ordinary flow or wrong byte.
+`taps` 60417 and `overlapping` 60418 of the promise check showed only bug 314. `overlapping` 60417 ran starved, on two cores, and was [run again on six](promise-check-of-service.md#seed-60417). It had no leak, harmed ordinary flow or wrong byte.
 
 | Cases | Cause |
 |---|---|
-| 20 `died_without_cause` | In 18 the owner crashed while the gate's daemon was down. That is `no-successor`, which the lab's judge grants only for a cut. Two are not traced |
+| 20 `died_without_cause` | In 18 the owner crashed while the gate's daemon was down. That is `no-successor`, which the lab's judge then granted only for a cut. Two are not traced |
 | 2 `unwatched` | The lab logged the cut 0.55 s before it took effect |
 | 28 `lost` | The 13 that were read each followed a relay's cut of over 7 s |
 | 470 `broken_fallback`, 2,070 `silent_cut`, 21 `long_wait` | Not traced |

@@ -1,7 +1,7 @@
 # What the promise checker's judges demand
 
 [promises.md](../docs/promises.md) names the parts and cases. These are the exact conditions as of 0.5.0, against which a changed judge can be compared.
-[promise-checker.md](promise-checker.md) tells how they came about.
+[promise-checker.md](promise-checker.md) tells how they came about, and [promise-check-of-service.md](promise-check-of-service.md) what has changed since.
 
 ## The parts
 

@@ -12,8 +12,10 @@ def start(lab: Lab) -> None:
     lab.output(lab.plan.censor, ["nft", "-f", "-"], f"""
         table inet censor {{
             counter blocked {{ }}
+            counter dialled {{ }}
             chain block {{
                 counter name blocked
+                th dport != 53 counter name dialled
                 meta l4proto tcp reject with tcp reset
                 reject
             }}
@@ -36,9 +38,10 @@ def lifted(lab: Lab) -> Iterator[None]:
         start(lab)
 
 
-def blocked_packets(lab: Lab) -> int:
-    """Packets that clients have sent straight to the origin, name lookups included."""
-    listing = lab.output(lab.plan.censor, "nft --json list counter inet censor blocked".split())
+def blocked_packets(lab: Lab, lookups: bool = True) -> int:
+    """Packets that clients have sent straight to the origin, which is also their resolver."""
+    counter = "blocked" if lookups else "dialled"
+    listing = lab.output(lab.plan.censor, f"nft --json list counter inet censor {counter}".split())
     return int(json.loads(listing)["nftables"][-1]["counter"]["packets"])
 
 

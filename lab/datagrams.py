@@ -13,7 +13,7 @@ PATIENCE = 60
 _IPV4, _NAME, _IPV6 = 1, 3, 4
 
 
-def _encode(peer: Peer) -> bytes:
+def encode(peer: Peer) -> bytes:
     host, port = peer
     try:
         raw = ipaddress.ip_address(host).packed
@@ -23,7 +23,7 @@ def _encode(peer: Peer) -> bytes:
     return address + port.to_bytes(2)
 
 
-def _decode(data: bytes) -> tuple[bytes, Peer]:
+def decode(data: bytes) -> tuple[bytes, Peer]:
     """What follows the address that `data` starts with, and that address."""
     end = {_IPV4: 5, _IPV6: 17, _NAME: 2 + data[1]}[data[0]]
     host = data[2:end].decode() if data[0] == _NAME else str(ipaddress.ip_address(data[1:end]))
@@ -59,17 +59,17 @@ class Proxied(Plain):
         super().__init__(lab, host)
         with lab.inside(host):
             self.control = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
-        self.control.sendall(b"\5\1\0\5\3\0" + _encode(("0.0.0.0", 0)))
+        self.control.sendall(b"\5\1\0\5\3\0" + encode(("0.0.0.0", 0)))
         reply = b"".join(self.control.recv(1) for _ in range(12))
         if reply[:4] != b"\5\0\5\0":
             raise LabError(f"the proxy refused an association: {reply.hex()}")
-        _, self.proxy = _decode(reply[5:])
+        _, self.proxy = decode(reply[5:])
 
     def send(self, payload: bytes, peer: Peer) -> None:
-        super().send(bytes(3) + _encode(peer) + payload, self.proxy)
+        super().send(bytes(3) + encode(peer) + payload, self.proxy)
 
     def receive(self) -> tuple[bytes, Peer]:
-        return _decode(super().receive()[0][3:])
+        return decode(super().receive()[0][3:])
 
     def close(self) -> None:
         self.control.close()

@@ -7,21 +7,24 @@ import signal
 import time
 from typing import Callable
 
-from lab import fleet, links, station, wiring
+from lab import fleet, links, station, throttle, wiring
 from lab.errors import LabError
-from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST
+from lab.network import BACKPLANE_INTERFACE, TAP_EAST, TAP_WEST, UPLINK
 from lab.plan import Host
 from lab.runtime import BIN, Lab, wait_until
 
 # Longer than any packet takes from the censor or a decoy to a tap.
 _DRAIN_SECONDS = 0.1
+# An overloaded relay gets this share of the time that it used in the seconds before.
+_STARVED_SHARE, _MEASURED_SECONDS = 0.1, 3
+_NARROW_MBIT_S = 5
 
 
-def _signal(lab: Lab, host: Host, how: int) -> None:
+def _pid(lab: Lab, host: Host) -> int:
     pid = lab.pid(host, station.JOB)
     if pid is None:
         raise LabError(f"{host.name}'s daemon is not running")
-    os.kill(pid, how)
+    return pid
 
 
 def kill(lab: Lab, host: Host) -> None:
@@ -29,11 +32,11 @@ def kill(lab: Lab, host: Host) -> None:
 
 
 def pause(lab: Lab, host: Host) -> None:
-    _signal(lab, host, signal.SIGSTOP)
+    os.kill(_pid(lab, host), signal.SIGSTOP)
 
 
 def resume(lab: Lab, host: Host) -> None:
-    _signal(lab, host, signal.SIGCONT)
+    os.kill(_pid(lab, host), signal.SIGCONT)
 
 
 def _start(lab: Lab, host: Host) -> None:
@@ -158,6 +161,58 @@ def lend(lab: Lab, tap: Host, seconds: float) -> None:
     _set(lab, tap, "clients", lab.plan.prefixes(tap))
     station.wait_ready(lab, tap)
     _admit(lab, tap)
+
+
+def offline(lab: Lab, client: Host, seconds: float) -> None:
+    with links.changing(lab) as conditions:
+        conditions.offline.append(client.name)
+    time.sleep(seconds)
+    with links.changing(lab) as conditions:
+        conditions.offline.remove(client.name)
+
+
+def sleep(lab: Lab, client: Host, seconds: float) -> None:
+    """All of a machine's programs stand still, and its kernel is not heard."""
+    pids = [pid for pid in lab.jobs(client).values() if pid]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    offline(lab, client, seconds)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+def _drop(lab: Lab, relay: Host, sent: str, seconds: float, received: str = "") -> None:
+    chains = (f"chain {hook} {{ type filter hook {hook} priority 0; {match} drop; }};"
+              for hook, match in (("output", sent), ("input", received)) if match)
+    lab.output(relay, ["nft", f"table inet fault {{ {' '.join(chains)} }}"])
+    time.sleep(seconds)
+    lab.output(relay, ["nft", "delete table inet fault"])
+
+
+def lose_uplink(lab: Lab, relay: Host, seconds: float) -> None:
+    _drop(lab, relay, f"oifname {UPLINK}", seconds, f"iifname {UPLINK}")
+
+
+def lose_resolver(lab: Lab, relay: Host, seconds: float) -> None:
+    _drop(lab, relay, "", seconds, f"iifname {UPLINK} th sport 53")
+
+
+def starve(lab: Lab, relay: Host, seconds: float) -> None:
+    pid = _pid(lab, relay)
+    before = throttle.cpu_seconds(pid)
+    time.sleep(_MEASURED_SECONDS)
+    used = (throttle.cpu_seconds(pid) - before) / _MEASURED_SECONDS
+    with throttle.capped({pid: _STARVED_SHARE * used}):
+        time.sleep(seconds - _MEASURED_SECONDS)
+
+
+def narrow(lab: Lab, _relay: Host, seconds: float) -> None:
+    """The whole backplane carries far less than the load needs."""
+    with links.changing(lab) as conditions:
+        conditions.backplane_mbit_s = _NARROW_MBIT_S
+    time.sleep(seconds)
+    with links.changing(lab) as conditions:
+        conditions.backplane_mbit_s = 0
 
 
 def reroute(lab: Lab) -> None:

@@ -4,7 +4,7 @@ import json
 import socket
 import time
 from contextlib import contextmanager
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, Iterable, Iterator
@@ -66,7 +66,7 @@ def load(lab: Lab, new: Conditions, configs: Iterable[dict[str, Any]]) -> None:
     for fabric, config in zip((INTERNET, BACKPLANE), configs):
         ask(lab, fabric, config)
     with _history_path(lab).open("a") as file:
-        file.write(json.dumps([since, asdict(new)]) + "\n")
+        file.write(json.dumps([since, asdict(replace(new, settled_ns=time.time_ns()))]) + "\n")
 
 
 @contextmanager

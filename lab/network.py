@@ -22,6 +22,7 @@ BACKPLANE_MTU = 3400
 UPLINK = "eth0"
 TAP_WEST, TAP_EAST, BACKPLANE_INTERFACE = "west", "east", "backplane"
 BLOCKED_NAME = "blocked.example"
+DOMESTIC_NAME = "domestic.example"  # on the censor's own machine, so only clients reach it
 
 
 @dataclass(frozen=True)
@@ -115,6 +116,7 @@ def _write_names(lab: Lab, host: Host) -> None:
     """A host knows the decoys and the blocked site; other names it asks of the origin's DNS."""
     plan = lab.plan
     names = {server_name(decoy): decoy for decoy in plan.sites} | {BLOCKED_NAME: plan.origin}
+    names[DOMESTIC_NAME] = plan.censor
     lines = ["127.0.0.1 localhost", "::1 localhost"]
     for name, server in names.items():
         lines += [f"{server.ipv4} {name}"] if host.ipv4 else []

@@ -22,6 +22,9 @@ class Conditions:
     rough: bool = False  # between taps and decoys 0.3% are lost, and 1% are overtaken
     backplane_mbit_s: float = 0  # for each pair of nodes, each way; 0 is no limit
     backplane_loss: float = 0  # the share of datagrams, each way
+    offline: list[str] = field(default_factory=list)  # clients whose own link carries nothing
+    # By then they held on the wire. Until then the earlier ones may have.
+    settled_ns: int = field(default=0, compare=False)
 
 
 @dataclass(frozen=True)
@@ -75,6 +78,12 @@ def _reaches(plan: Plan, client: Host, kinds: tuple[str, ...]) -> bool:
 def with_a_station(plan: Plan) -> list[Host]:
     """The clients with a route past a gate to any decoy."""
     return [client for client in plan.clients if _reaches(plan, client, ("",))]
+
+
+def with_every_gate(plan: Plan) -> list[Host]:
+    """The clients with such a route to each decoy."""
+    return [client for client in plan.clients
+            if all(route(plan, Conditions(), client, decoy).down for decoy in plan.decoys)]
 
 
 def able_to_browse(plan: Plan) -> list[Host]:

@@ -111,8 +111,9 @@ def internet(plan: Plan, conditions: Conditions) -> dict[str, Any]:
             wiring.reach(east_port(tap.name), decoy, [far])
     for client in plan.clients:
         up, down = plan.access(client)
-        wiring.add(client.name, censor_port(client), [up])
-        wiring.add(censor_port(client), client.name, [down])
+        if client.name not in conditions.offline:
+            wiring.add(client.name, censor_port(client), [up])
+            wiring.add(censor_port(client), client.name, [down])
         for decoy in plan.sites:
             _add_route(wiring, plan, conditions, client, decoy)
     for relay in plan.relays:

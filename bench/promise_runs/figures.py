@@ -8,6 +8,8 @@ from scipy.stats import beta, fisher_exact
 
 from bench.promise_runs.parts import OVERLAPPING, PARTS, Run
 from bench.report import Figure
+from lab.promises.judge_streams import whole_streams
+from lab.promises.record import Load
 from lab.promises.verdict import ALLOWED, OTHERS, TELLS, VIOLATIONS
 
 _HANDOFFS_PER_CHECK = 50_000
@@ -141,6 +143,17 @@ def _dips(runs: list[Run]) -> list[Figure]:
     ]
 
 
+def _requests(part: str, counts: Counter[str]) -> list[Figure]:
+    """A kind of request that was never served has not been checked."""
+    load = PARTS[part].load
+    figures = [Figure(f"{part}: whole streams by {via.name}", counts[whole_streams(via)],
+                      at_least=1) for via in load.via if load != Load()]
+    if load.calls:
+        figures.append(Figure(f"{part}: datagrams echoed",
+                              _percent(counts["echoes"], counts["datagrams"]), "%", at_least=1))
+    return figures
+
+
 def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     counts = _counts(runs)
     if part == OVERLAPPING:
@@ -158,7 +171,15 @@ def _own_figures(part: str, runs: list[Run]) -> list[Figure]:
     if part == "stalls":
         return [Figure(f"{part}: longest", max(_samples(runs, "stalls")), "s"),
                 Figure(f"{part}: flows that changed hands", counts["moved"], at_most=0)]
-    if part == "ends":
+    if part == "outages":
+        return [Figure(f"{part}: streams that outlived one", counts["streams_outlived"],
+                       at_least=1)]
+    if part == "egress":
+        return [Figure(f"{part}: streams cut with their uplink", counts["streams_cut_with_uplink"],
+                       at_least=1)]
+    if part in ("crowd", "overload"):
+        return [Figure(f"{part}: refused flows", counts["fallbacks_with_a_gate"], at_least=1)]
+    if part in ("ends", "http", "direct"):
         return [Figure(f"{part}: streams cut with their proxy", counts["streams_cut_with_proxy"],
                        at_least=1)]
     if part == "busy-profiles":
@@ -175,5 +196,5 @@ def of(runs: list[Run]) -> list[Figure]:
             figures += [Figure(f"{part}: handoffs", counts["handoffs"]),
                         *_broken(part, counts),
                         *_cost(part, counts, binding=part in ("taps", "loss-1")),
-                        *_own_figures(part, own)]
+                        *_requests(part, counts), *_own_figures(part, own)]
     return figures

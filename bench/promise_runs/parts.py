@@ -8,9 +8,11 @@ from typing import Callable, NamedTuple
 
 from bench.fleet_runs import crowd
 from lab import links, session, states, station, throttle, traffic
+from lab.network import DOMESTIC_NAME
 from lab.plan import Options, Plan
 from lab.promises import record, schedule, trial
-from lab.promises.record import Row
+from lab.promises.proxy import DIRECT, TUNNELLED, Via
+from lab.promises.record import Load, Row
 from lab.promises.schedule import Fault
 from lab.promises.verdict import OTHERS, Verdict
 from lab.runtime import Lab, wait_until
@@ -18,10 +20,13 @@ from lab.systems import SYSTEMS
 from lab.wiring import BACKPLANE, INTERNET
 
 Play = Callable[[Lab, float], Verdict]
+Draw = Callable[[Plan, int, float], list[Fault]]
 
 _FAULTS_PER_SECOND = 5 / 6
 # Long enough for the client of a flow that died at the end to give up, and to be answered.
 _SETTLE_SECONDS = 35
+# The load goes on after the last fault, for longer than service may take to come back.
+_LAST_SECONDS = 15
 # The relays' quota as a multiple of their mean use, and the seconds for which it holds.
 _USUAL_CAP, _DIP_CAP = 1.25, 0.6
 _WARM_UP, _UNCAPPED, _BEFORE_DIP, _DIP = 15, 20, 15, 37
@@ -61,8 +66,20 @@ def _overlapping(lab: Lab, seconds: float) -> Verdict:
     return _under(schedule.draw(lab.plan, lab.plan.seed, count, seconds), lab, bypass=True)
 
 
-def _scheduled(draw: Callable[[Plan, int, float], list[Fault]], varied: bool = False) -> Play:
+def _scheduled(draw: Draw, varied: bool = False) -> Play:
     return lambda lab, seconds: _under(draw(lab.plan, lab.plan.seed, seconds), lab, varied=varied)
+
+
+def _recovering(draw: Draw, load: Load, lab: Lab, seconds: float) -> Verdict:
+    """With no fault, the trouble is a relay's limits, and it may refuse anyone."""
+    faults = draw(lab.plan, lab.plan.seed, seconds)
+    if draw is schedule.outages:
+        load = replace(load, outages=max(each.at + each.seconds for each in faults))
+    verdict = trial.run(lab, faults, seconds=_LAST_SECONDS if faults else seconds,
+                        settle=_SETTLE_SECONDS, traced=True, varied=True, load=load, recovers=True,
+                        has_room=bool(faults))
+    verdict.counts["faults"] = len(faults)
+    return verdict
 
 
 def _lossy(share: float, lab: Lab, seconds: float) -> Verdict:
@@ -119,11 +136,27 @@ class Part(NamedTuple):
     play: Play
     seconds: float
     options: Options
+    load: Load = Load()
+
+
+def _with_aftermath(draw: Draw, seconds: float, options: Options, load: Load) -> Part:
+    return Part(partial(_recovering, draw, load), seconds, options, load)
+
+
+def _mixed_faults(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    return schedule.draw(plan, seed, round(seconds / 5), seconds)
 
 
 # Traffic analysis is not judged here, so a small sample of visits will do. With three relays, each
 # fault of one strikes many of the users.
 _LAB = Options(taps=4, relays=3, routes="mixed", visits=crowd.VISITS)
+# Each user but the narrow ones reaches every decoy, so a refusal is never the routes' doing.
+_GATED = replace(_LAB, routes="split", relays=2)
+_DIRECT_FLAGS = tuple(word for rule in (DOMESTIC_NAME, *Plan(_LAB).censor.addresses)
+                      for word in ("--direct", rule))
+_EVERYTHING = Load(TUNNELLED, calls=True)
+# The other parts have a smaller table at each tap, and the persona whose visitors cost least.
+_AS_SHIPPED = replace(_GATED, persona="chromium", tap_flows=1_250_000)
 OVERLAPPING = "overlapping"
 PARTS = {
     OVERLAPPING: Part(_overlapping, 360, replace(_LAB, relays=8)),
@@ -143,6 +176,21 @@ PARTS = {
     "ends": Part(_scheduled(schedule.crashes_at_both_ends, varied=True), 150, _LAB),
     "skew": Part(_overlapping, 100, replace(_LAB, relays=4, skewed=True)),
     "systems": Part(_overlapping, 100, replace(_LAB, relays=4, systems=tuple(SYSTEMS))),
+    "defaults": _with_aftermath(_mixed_faults, 100, _AS_SHIPPED, _EVERYTHING),
+    "http": _with_aftermath(schedule.crashes_ending_with_relays, 100, _GATED,
+                            Load((Via.HTTP_CONNECT, Via.HTTP_PLAIN))),
+    "direct": _with_aftermath(schedule.crashes_ending_with_relays, 100,
+                              replace(_GATED, client_flags=_DIRECT_FLAGS),
+                              Load((Via.SOCKS_NAME, Via.SOCKS_ADDRESS, *DIRECT))),
+    "udp": _with_aftermath(schedule.lone_tap_faults, 100, _GATED, Load(calls=True)),
+    "outages": _with_aftermath(schedule.outages, 270, replace(_GATED, taps=1, routes="symmetric"),
+                               _EVERYTHING),
+    # Nothing can tell a destination of a dead uplink, so its own TCP must end its wait.
+    "egress": _with_aftermath(schedule.dead_ends, 230, _GATED, replace(_EVERYTHING, give_up=50)),
+    "crowd": _with_aftermath(lambda *_: [], 100,
+                             replace(_GATED, relays=1, relay_settings=("max_flows = 30",)),
+                             _EVERYTHING),
+    "overload": _with_aftermath(schedule.overloads, 80, replace(_GATED, relays=1), _EVERYTHING),
 }
 _SAMPLED = ("errors_after_power_loss", "stalls", "pages_before_dip", "pages_after_dip",
             "failures_after_dip")

@@ -18,6 +18,8 @@ _IN_FLIGHT = SECOND // 10
 _FATAL_CUT = 19 * SECOND // 10
 # A tap closes a flow whose relay it has missed for 4.2 s, which it counts in quarters of a second.
 _ORPHAN_LIFE = 4 * SECOND
+# A gate closes one that has had no owner for 3.6 s. It can take 1 s to see that the owner is gone.
+_SUCCESSION, _SLOWEST_NOTICE = 36 * SECOND // 10, SECOND
 # A tap that is back on the backplane has caught up after this long.
 _CATCHING_UP = SECOND
 
@@ -39,6 +41,7 @@ class History:
     def __init__(self, record: Record) -> None:
         self._record = record
         self._times = [time_ns for time_ns, _ in record.conditions]
+        self._settled = [each.settled_ns or time_ns for time_ns, each in record.conditions]
         self._route = cache(self._route_under)
         self.hosts = record.plan.by_address
 
@@ -46,7 +49,7 @@ class History:
         return route(self._record.plan, self._record.conditions[index][1], client, decoy)
 
     def _span(self, start: int, end: int) -> range:
-        return range(max(bisect_right(self._times, start - _IN_FLIGHT) - 1, 0),
+        return range(max(bisect_right(self._settled, start - _IN_FLIGHT) - 1, 0),
                      bisect_right(self._times, end + _IN_FLIGHT))
 
     def _conditions(self, start: int, end: int) -> list[Conditions]:
@@ -124,6 +127,21 @@ class History:
                    and any(fault.host in taps.up
                            for taps in self.routes(flow, fault.start_ns, fault.end_ns))
                    for fault in self._record.faults)
+
+    def gate_missed_a_crash(self, handoff: Handoff, start: int, end: int) -> bool:
+        """Its last owner crashed, and the gate was away for as long as a successor could come."""
+        won = max(handoff.owners.values())
+        return any(away.start_ns < crash.start_ns + _SLOWEST_NOTICE
+                   and crash.start_ns + _SUCCESSION < away.end_ns
+                   for crash in self._record.faults
+                   if crash.crashes and crash.host == won.receiver
+                   and max(start, won.time_ns) < crash.end_ns and crash.start_ns < end
+                   for away in self._record.faults
+                   if away.host == won.sender and away.kind in ("kill", "restart", "pause"))
+
+    def was_offline(self, flow: Row, start: int, end: int) -> bool:
+        client = self.hosts[flow["client_ip"]].name
+        return any(client in each.offline for each in self._conditions(start, end))
 
     def held_up_until(self, flow: Row, start: int, end: int) -> int:
         """When the client has tried again, if its own tap was cut off in that span. It waits twice

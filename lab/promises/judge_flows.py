@@ -110,10 +110,19 @@ class FlowJudge:
               and first(flow, "server_rst") < first(flow, "client_gave_up")
               and self._history.unplugged_gate(won, spoke - SECOND, until)):
             self._verdict.note("died_with_link", flow)
-        elif self._history.tap_lost_its_owner(flow, handoff, spoke - SECOND, until):
+        elif (self._history.tap_lost_its_owner(flow, handoff, spoke - SECOND, until)
+              or self._history.gate_missed_a_crash(handoff, spoke - SECOND, until)):
             self._verdict.note("died_with_no_successor", flow)
+        elif self._lost_its_client(flow):
+            self._verdict.note("died_offline", flow)
         else:
             self._convict("died_without_cause", until, flow, handoff)
+
+    def _lost_its_client(self, flow: Row) -> bool:
+        """It was open, and had not stalled, when its client went offline."""
+        spoke = min(flow["last_spoken_ns"] or flow["start_ns"], first(flow, "stalled"))
+        until = min(spoke + _LONGEST_PAUSE, closed(flow))
+        return self._history.was_offline(flow, flow["start_ns"], until)
 
     def _claim_was_open(self, flow: Row, handoff: Handoff, time_ns: int) -> bool:
         """Only the gate knew that it had won, and was away."""
@@ -180,7 +189,9 @@ class FlowJudge:
         if (not answered or "forged_to_decoy" in flow["events"]
                 or first(flow, "server_fin", "server_rst", "decoy_reset") < client_closed
                 or self._is_hung(flow)):
-            self._verdict.note("broken_fallback", flow)
+            self._verdict.note("died_offline" if "forged_to_decoy" not in flow["events"]
+                               and "decoy_reset" not in flow["events"]
+                               and self._lost_its_client(flow) else "broken_fallback", flow)
         elif {"missing_up", "missing_down"} & flow["events"].keys():
             self._verdict.note("fallbacks_that_lost_a_packet", flow)
 

@@ -6,7 +6,8 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
+from itertools import product
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -14,15 +15,16 @@ from lab import backplane, labels, links, station
 from lab.backplane import Handoff
 from lab.errors import LabError
 from lab.pcap import FlowKey
-from lab.plan import Plan
-from lab.promises import streams
+from lab.plan import Host, Plan
+from lab.promises import calls, streams
+from lab.promises.proxy import DIRECT, Via
 from lab.promises.schedule import Fault
 from lab.routes import Conditions
 from lab.runtime import BIN, ROOT, Lab, in_parallel
 from lab.wiring import INTERNET
 
 Row = dict[str, Any]
-STREAMS = "streams"
+STREAMS, CALLS = "streams", "calls"
 # A relay's frames get the link header of the SYN-ACK. So a mark on all of a decoy's other frames
 # tells them from the relay's, however exact its imitation. A tap answers to the marked address.
 _MARK = """
@@ -51,6 +53,24 @@ class Record:
     faults: list[Fault]
     conditions: list[tuple[int, Conditions]]
     clock_error_ns: int = 0  # between the records of the wire and of the taps
+    domestic: list[Row] = field(default_factory=list)  # the direct site's ends of streams
+    calls: dict[str, list[Row]] = field(default_factory=dict)  # each client's associations
+    datagrams: list[Row] = field(default_factory=list)  # those that reached the origin
+    due_service: list[str] = field(default_factory=list)  # clients that only a fault may refuse
+
+
+@dataclass(frozen=True)
+class Load:
+    """What users ask of their proxies."""
+
+    via: tuple[Via, ...] = (Via.SOCKS_NAME,)
+    calls: bool = False
+    outages: float = 0  # seconds for which the ends of a stream wait beyond their patience
+    give_up: int = 0  # seconds after which the origin's TCP drops a dead peer; 0 is Linux's own
+
+    @property
+    def has_direct(self) -> bool:
+        return any(via in DIRECT for via in self.via)
 
 
 def rows(path: Path) -> list[Row]:
@@ -84,21 +104,46 @@ def watching(lab: Lab) -> Iterator[None]:
         lab.stop(INTERNET, "checker", grace=60)
 
 
+def _await_last_connection(lab: Lab, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    listing = f"ss -Htnp state all sport {streams.PORT} or sport {streams.HTTP_PORT}".split()
+    while time.monotonic() < deadline and any(
+            "pid=" in line and not line.startswith("LISTEN")
+            for line in lab.output(lab.plan.origin, listing).splitlines()):
+        time.sleep(1)
+
+
 @contextmanager
-def streaming(lab: Lab, seed: int, each: int, linger: float = 0,
-              varied: bool = False) -> Iterator[None]:
+def streaming(lab: Lab, seed: int, each: int, linger: float = 0, varied: bool = False,
+              load: Load = Load()) -> Iterator[None]:
     """`each` streams at a time through every proxy. Those open at the end are let finish."""
-    program, env = [sys.executable, "-m", streams.__name__], {"PYTHONPATH": str(ROOT)}
-    origin, grace = lab.plan.origin, 2 * streams.GRACE_SECONDS + streams.PATIENCE_SECONDS
-    lab.spawn(origin, STREAMS, [*program, "origin"], env)
-    lab.wait_for(origin, STREAMS, lambda: lab.listening(origin, streams.PORT))
-    for user, client in enumerate(lab.plan.clients):
-        flags = ["--user", user, "--seed", seed, "--streams", each, *["--varied"] * varied]
-        lab.spawn(client, STREAMS, [*program, "app", *flags], env)
+    def spawn(host: Host, job: str, *words: object) -> None:
+        module = calls if job == CALLS else streams
+        lab.spawn(host, job, [sys.executable, "-m", module.__name__, *words],
+                  {"PYTHONPATH": str(ROOT)})
+
+    def stop(hosts: list[Host]) -> None:
+        grace = 2 * streams.GRACE_SECONDS + streams.PATIENCE_SECONDS
+        in_parallel(lambda job: lab.stop(*job, grace=grace), product(hosts, (STREAMS, CALLS)), 500)
+
+    plan = lab.plan
+    sites = [plan.origin, *[plan.censor] * load.has_direct]
+    if load.calls:
+        spawn(plan.origin, CALLS, "origin")
+    for site in sites:
+        spawn(site, STREAMS, "origin", "--outages", load.outages, "--give-up", load.give_up)
+        lab.wait_for(site, STREAMS, lambda: lab.listening(site, streams.PORT))
+    for user, client in enumerate(plan.clients):
+        app = ["app", "--user", user, "--seed", seed]
+        spawn(client, STREAMS, *app, "--streams", each, *["--varied"] * varied,
+              "--outages", load.outages, "--via", *map(int, load.via),
+              "--domestic", plan.censor.ipv4 if client.ipv4 else plan.censor.ipv6)
+        if load.calls:
+            spawn(client, CALLS, *app)
     yield
-    in_parallel(lambda client: lab.stop(client, STREAMS, grace=grace), lab.plan.clients, 250)
-    time.sleep(linger)
-    lab.stop(origin, STREAMS, grace=grace)
+    stop(plan.clients)
+    _await_last_connection(lab, linger)
+    stop(sites)
 
 
 def collect(lab: Lab, faults: list[Fault]) -> Record:
@@ -113,6 +158,9 @@ def collect(lab: Lab, faults: list[Fault]) -> Record:
         labels.client_flows(lab),
         {client.name: rows(lab.log(client, STREAMS)) for client in lab.plan.clients},
         rows(lab.log(lab.plan.origin, STREAMS)), faults, links.history(lab),
+        domestic=rows(lab.log(lab.plan.censor, STREAMS)),
+        calls={client.name: rows(lab.log(client, CALLS)) for client in lab.plan.clients},
+        datagrams=rows(lab.log(lab.plan.origin, CALLS)),
     )
 
 

@@ -18,7 +18,10 @@ from lab.wiring import BACKPLANE
 
 _UNDO = {"kill": "restart", "pause": "resume", "cut": "heal", "unplug": "plug"}
 _LASTING: dict[str, Callable[[Lab, Host, float], None]] = {
-    "wipe": faults.wipe, "observe": faults.observe, "lend": faults.lend}
+    "wipe": faults.wipe, "observe": faults.observe, "lend": faults.lend, "offline": faults.offline,
+    "sleep": faults.sleep, "uplink": faults.lose_uplink, "resolver": faults.lose_resolver,
+    "starve": faults.starve, "narrow": faults.narrow}
+CRASHES = ("kill", "restart", "wipe")
 _AT_STEPS = ("kill", "pause")
 _WEIGHTS = {"kill": 3, "pause": 3, "restart": 1, "wipe": 2, "cut": 2, "reroute": 2}
 _LONGEST_SECONDS = 1.0
@@ -33,6 +36,12 @@ _STALL_SECONDS, _STALL_GAP_SECONDS = (0.03, 0.25), 1.0
 # A relay may be paused or cut off for so long and keep its streams. Power stays off for longer
 # than its streams may take to fail.
 _ABSENCE_SECONDS, _POWERLESS_SECONDS = 3.0, 8.0
+# A lasting fault outlasts the rule of 60 s. Streams must outlive a brief one of a relay's uplink.
+_LASTING_SECONDS, _BRIEF_SECONDS, _OVERLOAD_SECONDS = 70, (2, 15), 28
+# Streams wait for 15 minutes.
+_LONGEST_OUTAGE_SECONDS = 600
+# Enough to show that service is back before the next fault.
+_LONG_REST_SECONDS = 20
 _ETH_P_ALL, _SO_ATTACH_FILTER = 3, 26
 
 
@@ -49,7 +58,7 @@ class Fault:
 
     @property
     def crashes(self) -> bool:
-        return self.kind in ("kill", "restart", "wipe")
+        return self.kind in CRASHES
 
 
 def draw(plan: Plan, seed: int, count: int, seconds: float) -> list[Fault]:
@@ -160,6 +169,45 @@ def absences(plan: Plan, _seed: int, seconds: float) -> list[Fault]:
     return _one_by_one([Fault(0, kind, relays[(turn + index) % len(relays)], lasts)
                         for turn in range(int(seconds)) for index, (kind, lasts) in enumerate(kinds)
                         ], seconds, _LONE_SECONDS)
+
+
+def crashes_ending_with_relays(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """A killed proxy's destinations would otherwise wait for a quarter of an hour."""
+    return [*crashes_at_both_ends(plan, seed, seconds),
+            *(Fault(seconds + turn * _LONE_SECONDS, "kill", relay.name)
+              for turn, relay in enumerate(plan.relays, 1))]
+
+
+def outages(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """Two thirds of the users go offline or sleep, a tap is cut off, and then a relay hangs."""
+    dice = random.Random(seed)
+    lasts = min(max(seconds / 3 - _LONG_REST_SECONDS, _LASTING_SECONDS), _LONGEST_OUTAGE_SECONDS)
+    turn = lasts + _LONG_REST_SECONDS
+    return [*(Fault(dice.uniform(0, _LONE_SECONDS), kind, client.name, lasts)
+              for first, kind in enumerate(("offline", "sleep"))
+              for client in plan.clients[first::3]),
+            Fault(turn, "cut", dice.choice(plan.taps).name, lasts),
+            Fault(2 * turn, "pause", dice.choice(plan.relays).name, lasts)]
+
+
+def dead_ends(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """Uplinks and resolvers fail. Users leave after a lasting fault, and the next follows them."""
+    dice = random.Random(seed)
+    first, second = (relay.name for relay in dice.sample(plan.relays, 2))
+    faults = [fault for _ in range(int(seconds)) for fault in (
+        Fault(0, "uplink", first, _LASTING_SECONDS),
+        Fault(0, "resolver", second, dice.uniform(*_BRIEF_SECONDS)),
+        Fault(0, "resolver", second, _LASTING_SECONDS),
+        Fault(0, "uplink", first, dice.uniform(*_BRIEF_SECONDS)))]
+    return _one_by_one(faults, seconds, _LONG_REST_SECONDS)
+
+
+def overloads(plan: Plan, seed: int, seconds: float) -> list[Fault]:
+    """A relay is short of time or of backplane."""
+    dice = random.Random(seed)
+    faults = [Fault(0, kind, dice.choice(plan.relays).name, _OVERLOAD_SECONDS)
+              for _ in range(int(seconds)) for kind in dice.sample(("starve", "narrow"), 2)]
+    return _one_by_one(faults, seconds, _LONG_REST_SECONDS)
 
 
 def _stall(lab: Lab, host: Host, seconds: float) -> None:

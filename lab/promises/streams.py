@@ -1,7 +1,7 @@
 """Both ends of plain TCP streams whose every byte is known. Each end logs what it saw.
 
     python3 -m lab.promises.streams origin
-    python3 -m lab.promises.streams app --user N --seed N --streams N [--varied]
+    python3 -m lab.promises.streams app --user N --seed N --streams N [--varied] [--via N...]
 
 An end closes its direction once it has sent its whole share, and never earlier. So an end of file
 before the last byte, or in place of a reset, means that something showed a cut as a clean end.
@@ -22,22 +22,28 @@ from dataclasses import asdict, astuple, dataclass, field, replace
 from enum import IntEnum
 from typing import AsyncIterator
 
-PORT = 8999
+from lab.network import BLOCKED_NAME, DOMESTIC_NAME
+from lab.plan import Options, Plan
+from lab.promises import proxy
+from lab.promises.proxy import Via
+
+PORT, HTTP_PORT = 8999, 8998
 PATIENCE_SECONDS = 60
 # How long a relay waits for a client that has vanished: kLongestDesertion in src/wire/absence.hpp.
 DESERTION_SECONDS = 920
 # How long open streams have to finish once a run is over. After that each is stopped at its next
 # byte, which shows that it was not stuck.
 GRACE_SECONDS = 20
-_PROXY = ("127.0.0.1", 1080)
-_NAME = b"blocked.example"
+_PLAN = Plan(Options())
 _ORDER = struct.Struct("!QIIdB")
 _PROBE_SECONDS = 0.2
 _CHUNK = 16384
+_TCP_USER_TIMEOUT = 18
 _STALL_SECONDS = 5
 _PERIOD = 1_000_003
 _POOL = random.Random(0).randbytes(_PERIOD) * 2
 _overtime = asyncio.Event()
+_arguments = argparse.Namespace()
 
 
 class Way(IntEnum):
@@ -50,6 +56,7 @@ class Way(IntEnum):
     APP_LEAVES = 4  # The application reads, sends, and closes at once. The origin closes last.
     APP_RESETS = 5  # It reads to the end, sends, and resets.
     ORIGIN_RESETS = 6
+    REQUEST = 7  # A POST of known length. Its answer follows it, and ends with the connection.
 
 
 @dataclass(frozen=True)
@@ -64,13 +71,14 @@ class Order:
 
     def awaits_upload(self, received: int) -> bool:
         """Nothing is due to an application that has so much, until the origin has all of its."""
-        return received == (0 if self.way in (Way.ANSWER_AFTER_END, Way.ORIGIN_RESETS)
-                            else self.down)
+        answers_last = self.way in (Way.ANSWER_AFTER_END, Way.ORIGIN_RESETS, Way.REQUEST)
+        return received == (0 if answers_last else self.down)
 
     def patience(self, at_origin: bool) -> float:
         """A proxy may be killed at the end of its application's own pause. The judge then counts
         the origin's wait from the kill."""
-        return PATIENCE_SECONDS + (GRACE_SECONDS if at_origin and self.way else 0)
+        may_pause = self.way not in (Way.UNVARIED, Way.REQUEST)
+        return PATIENCE_SECONDS + (GRACE_SECONDS if at_origin and may_pause else 0)
 
 
 @dataclass
@@ -78,13 +86,17 @@ class Record:
     start_ns: int
     id: int = -1
     peer: str = ""
+    via: int = Via.SOCKS_NAME
+    confirmed_ns: int = 0  # when the proxy reported success, which it does not for `http://`
+    code: int = 0  # of its refusal
     expected: int = _ORDER.size
     received: int = 0
     intact: bool = True
     first_byte_ns: int = 0
     last_byte_ns: int = 0
     bytes_ns: list[int] = field(default_factory=list)  # when some came, once a second at most
-    longest_wait_ns: int = 0  # in one read
+    # The start and end of each wait of a minute, and the seconds that it might take, if limited.
+    long_waits: list[tuple[int, int, float | None]] = field(default_factory=list)
     end_ns: int = 0
     end: str = ""  # "eof", "error", "refused", "timeout", or "stopped" with the run
     due_end: str = "eof"  # "error" if the other end means to reset
@@ -123,28 +135,24 @@ async def _send_and_reset(link: socket.socket, order: Order, upward: bool) -> No
     _reset_on_close(link)
 
 
-async def _read(link: socket.socket, most: int, patience: float | None = PATIENCE_SECONDS) -> bytes:
-    async with asyncio.timeout(patience):
-        return await asyncio.get_running_loop().sock_recv(link, most)
-
-
-async def _read_exactly(link: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (more := await _read(link, size - len(data))):
-            raise EOFError
-        data += more
-    return data
+@asynccontextmanager
+async def _waiting(record: Record, patience: float | None) -> AsyncIterator[None]:
+    """Only the judge knows when there was an outage, so an end outwaits all that a run has."""
+    began = time.time_ns()
+    try:
+        async with asyncio.timeout(patience and patience + _arguments.outages):
+            yield
+    finally:
+        if time.time_ns() - began >= PATIENCE_SECONDS * 10**9:
+            record.long_waits.append((began, time.time_ns(), patience))
 
 
 async def _receive(link: socket.socket, order: Order, upward: bool, record: Record) -> None:
     async def read(most: int) -> bytes:
         """An application outwaits its upload, so that the judge also sees how that ends."""
-        awaits, began = not upward and order.awaits_upload(record.received), time.monotonic_ns()
-        try:
-            return await _read(link, most, None if awaits else order.patience(upward))
-        finally:
-            record.longest_wait_ns = max(record.longest_wait_ns, time.monotonic_ns() - began)
+        awaits = not upward and order.awaits_upload(record.received)
+        async with _waiting(record, None if awaits else order.patience(upward)):
+            return await asyncio.get_running_loop().sock_recv(link, most)
 
     is_slow = order.way == Way.SLOW_READERS
     if is_slow:
@@ -158,7 +166,8 @@ async def _receive(link: socket.socket, order: Order, upward: bool, record: Reco
         record.received += len(data)
         if _overtime.is_set() and record.received < record.expected:
             raise asyncio.CancelledError
-        if order.way == Way.APP_LEAVES and not upward and record.received >= record.expected:
+        knows_length = order.way == (Way.REQUEST if upward else Way.APP_LEAVES)
+        if knows_length and record.received >= record.expected:
             return
         if is_slow:
             await asyncio.sleep(0.05)
@@ -173,7 +182,30 @@ async def _send_while_reading(link: socket.socket, order: Order, upward: bool,
         await _receive(link, order, not upward, record)
         await asyncio.sleep(0)  # lets a send that has just failed say so
         if record.received >= record.expected or sending.done():
-            await asyncio.wait_for(sending, order.patience(not upward) + order.seconds)
+            async with _waiting(record, order.patience(not upward) + order.seconds):
+                await sending
+    finally:
+        sending.cancel()
+        await asyncio.gather(sending, return_exceptions=True)
+
+
+async def _answer(link: socket.socket, order: Order, upward: bool) -> None:
+    length = b"Content-Length: %d\r\n" % order.down if order.id % 2 else b""
+    await asyncio.get_running_loop().sock_sendall(link, b"HTTP/1.1 200 OK\r\n%b\r\n" % length)
+    await _send_and_end(link, order, upward)
+
+
+async def _request(link: socket.socket, order: Order, record: Record) -> None:
+    """The proxy may refuse at any time. A reset is told to the sender or to the reader."""
+    sending = asyncio.create_task(_send(link, order, True))
+    try:
+        with suppress(EOFError):
+            async with _waiting(record, None):
+                await proxy.expect_success(link)
+            await _receive(link, order, False, record)
+        await asyncio.sleep(0)
+        if sending.done():
+            await sending
     finally:
         sending.cancel()
         await asyncio.gather(sending, return_exceptions=True)
@@ -184,12 +216,15 @@ async def _exchange(link: socket.socket, order: Order, upward: bool, record: Rec
     if order.way == (Way.ORIGIN_RESETS if upward else Way.APP_RESETS):
         record.due_end = "error"
     after_reading = ({Way.APP_LEAVES: _send, Way.APP_RESETS: _send_and_reset} if upward else
-                     {Way.ANSWER_AFTER_END: _send_and_end, Way.ORIGIN_RESETS: _send_and_reset})
+                     {Way.ANSWER_AFTER_END: _send_and_end, Way.ORIGIN_RESETS: _send_and_reset,
+                      Way.REQUEST: _answer})
     if send := after_reading.get(Way(order.way)):
         await _receive(link, order, not upward, record)
         if record.received == record.expected:
-            await asyncio.wait_for(send(link, order, upward),
-                                   order.patience(not upward) + order.seconds)
+            async with _waiting(record, order.patience(not upward) + order.seconds):
+                await send(link, order, upward)
+    elif order.way == Way.REQUEST:
+        await _request(link, order, record)
     else:
         await _send_while_reading(link, order, upward, record)
 
@@ -212,8 +247,8 @@ async def _logged(link: socket.socket, at_origin: bool = False) -> AsyncIterator
         record.end = "eof"
     except EOFError:
         record.end = "eof"
-    except ConnectionRefusedError:
-        record.end = "refused"
+    except ConnectionRefusedError as error:
+        record.end, record.code = "refused", getattr(error, "code", 0)
     except TimeoutError as error:
         record.end = "error" if error.errno else "timeout"  # the kernel's is an error
     except asyncio.CancelledError:
@@ -234,46 +269,56 @@ async def _serve(link: socket.socket, peer: str) -> None:
     link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+    link.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, 1000 * _arguments.give_up)
     async with _logged(link, at_origin=True) as record:
         record.peer = peer.removeprefix("::ffff:")
-        order = Order(*_ORDER.unpack(await _read_exactly(link, _ORDER.size)))
+        async with _waiting(record, PATIENCE_SECONDS):
+            if link.getsockname()[1] == HTTP_PORT:
+                await proxy.read_head(link)
+            order = Order(*_ORDER.unpack(await proxy.read_exactly(link, _ORDER.size)))
         await _exchange(link, order, False, record)
 
 
 async def _origin(stop: asyncio.Event) -> None:
-    async def accept(listener: socket.socket, group: asyncio.TaskGroup) -> None:
-        while True:
-            link, peer = await asyncio.get_running_loop().sock_accept(listener)
-            group.create_task(_serve(link, peer[0]))
+    async def accept(port: int, group: asyncio.TaskGroup) -> None:
+        with socket.create_server(("::", port), family=socket.AF_INET6, dualstack_ipv6=True,
+                                  backlog=4096) as listener:
+            listener.setblocking(False)
+            while True:
+                link, peer = await asyncio.get_running_loop().sock_accept(listener)
+                group.create_task(_serve(link, peer[0]))
 
-    with socket.create_server(("::", PORT), family=socket.AF_INET6, dualstack_ipv6=True,
-                              backlog=4096) as listener:
-        listener.setblocking(False)
-        async with asyncio.TaskGroup() as group:
-            accepting = group.create_task(accept(listener, group))
-            await stop.wait()
-            accepting.cancel()
+    async with asyncio.TaskGroup() as group:
+        accepting = [group.create_task(accept(port, group)) for port in (HTTP_PORT, PORT)]
+        await stop.wait()
+        for task in accepting:
+            task.cancel()
 
 
-async def _through_proxy(link: socket.socket) -> None:
-    loop = asyncio.get_running_loop()
-    await loop.sock_connect(link, _PROXY)
-    await loop.sock_sendall(link, b"\x05\x01\x00")
-    await _read_exactly(link, 2)
-    await loop.sock_sendall(link, b"\x05\x01\x00\x03%c%b%b" % (len(_NAME), _NAME,
-                                                               PORT.to_bytes(2, "big")))
-    _, failure, _, family = await _read_exactly(link, 4)
-    if failure:
-        raise ConnectionRefusedError
-    await _read_exactly(link, (4 if family == 1 else 16) + 2)
+async def _through_proxy(link: socket.socket, order: Order, via: Via) -> None:
+    name, address = ((DOMESTIC_NAME, _arguments.domestic) if via in proxy.DIRECT
+                     else (BLOCKED_NAME, _PLAN.origin.ipv4))
+    if via in proxy.PLAIN:
+        await proxy.reach(link, f"POST http://{name}:{HTTP_PORT}/ HTTP/1.1\r\n"
+                                f"Host: {name}:{HTTP_PORT}\r\n"
+                                f"Content-Length: {_ORDER.size + order.up}\r\n\r\n".encode())
+    elif via == Via.HTTP_CONNECT:
+        await proxy.reach(link, f"CONNECT {name}:{PORT} HTTP/1.1\r\n\r\n".encode())
+        await proxy.expect_success(link)
+    else:
+        await proxy.socks(link, proxy.CONNECT, (address if via in proxy.BY_ADDRESS else name, PORT))
 
 
 async def _call(order: Order) -> None:
+    via = Via(random.Random(order.id).choice(_arguments.via))
+    order = replace(order, way=Way.REQUEST) if via in proxy.PLAIN else order
     link = socket.socket()
     link.setblocking(False)
     async with _logged(link) as record:
-        record.id = order.id
-        await _through_proxy(link)
+        record.id, record.via = order.id, via
+        async with _waiting(record, PATIENCE_SECONDS):
+            await _through_proxy(link, order, via)
+        record.confirmed_ns = 0 if via in proxy.PLAIN else time.time_ns()
         await asyncio.get_running_loop().sock_sendall(link, _ORDER.pack(*astuple(order)))
         await _exchange(link, order, True, record)
 
@@ -288,25 +333,25 @@ def _draw(dice: random.Random) -> Order:
 
 
 def _vary(order: Order, dice: random.Random) -> Order:
-    way = dice.choice(list(Way)[1:])
+    way = dice.choice(list(Way)[Way.BOTH_AT_ONCE:Way.REQUEST])
     # More than a stream's first credit, so that the stall reaches the sender.
     more = 400_000 if way == Way.SLOW_READERS else 0
     return replace(order, way=way, up=order.up + more // 4, down=order.down + more)
 
 
-async def _app(stop: asyncio.Event, arguments: argparse.Namespace) -> None:
+async def _app(stop: asyncio.Event) -> None:
     async def one_after_another(lane: int) -> None:
-        dice = random.Random(f"{arguments.seed} {arguments.user} {lane}")
+        dice = random.Random(f"{_arguments.seed} {_arguments.user} {lane}")
         while not stop.is_set():
             order = _draw(dice)
-            await _call(_vary(order, dice) if arguments.varied else order)
+            await _call(_vary(order, dice) if _arguments.varied else order)
             await asyncio.sleep(dice.uniform(0.05, 0.5))
 
     async with asyncio.TaskGroup() as group:
-        for lane in range(arguments.streams):
+        for lane in range(_arguments.streams):
             group.create_task(one_after_another(lane))
         # Tiny streams that wait for no other, to show how soon a new one works after a crash.
-        dice = random.Random(f"{arguments.seed} {arguments.user}")
+        dice = random.Random(f"{_arguments.seed} {_arguments.user}")
         while not stop.is_set():
             group.create_task(_call(Order(dice.getrandbits(53), 1, 1, 0)))
             await asyncio.sleep(_PROBE_SECONDS)
@@ -318,12 +363,16 @@ async def _main() -> None:
     for name in ("--user", "--seed", "--streams"):
         parser.add_argument(name, type=int, default=1)
     parser.add_argument("--varied", action="store_true", help="each way to read and to end")
-    arguments = parser.parse_args()
+    parser.add_argument("--via", type=int, nargs="+", default=[Via.SOCKS_NAME],
+                        help="the ways to ask the proxy, as proxy.Via numbers them")
+    parser.add_argument("--domestic", help="the address of the direct site")
+    parser.add_argument("--outages", type=float, default=0, help="the run's, in seconds")
+    parser.add_argument("--give-up", type=int, default=0, metavar="SECONDS",
+                        help="when the origin's TCP drops a peer that acknowledges nothing")
+    parser.parse_args(namespace=_arguments)
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
-    work = asyncio.create_task(
-        _app(stop, arguments) if arguments.end == "app" else _origin(stop)
-    )
+    work = asyncio.create_task(_app(stop) if _arguments.end == "app" else _origin(stop))
     await stop.wait()
     asyncio.get_running_loop().call_later(GRACE_SECONDS, _overtime.set)
     with suppress(TimeoutError):

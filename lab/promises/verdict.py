@@ -23,6 +23,14 @@ VIOLATIONS = {
     "broken_fallback": "P4: refused flows that did not finish with the decoy",
     "logged": "daemons that logged a user or a destination",
     "direct": "connections from a client straight to the origin",
+    "misrouted": "streams that went direct in place of the tunnel, or the other way round",
+    "false_code": "refusals that blamed a sound destination",
+    "unserved": "requests refused with no fault to explain it",
+    "false_datagram": "associations with a wrong, repeated or misnamed datagram",
+    "call_lost": "associations ended with no cause",
+    "swallowed": "associations that had no answer and no error for 60 s",
+    "shut_out": "runs after which a relay served no new user within 10 s",
+    "stuck": "gauges of nodes that did not return to their first values",
 }
 # Packets that the decoy could not have sent. Each is traced like a violation.
 TELLS = {
@@ -39,11 +47,14 @@ ALLOWED = {
     "died_cut_off": "cut-off: flows that died",
     "died_with_link": "gate-unreachable: flows that died",
     "died_with_no_successor": "no-successor: flows that died",
+    "died_offline": "lossy-path: flows that died while their client was offline",
     "client_resets_lost": "lossy-path: flows whose client's reset was lost",
     "resets_not_taken": "lossy-path: flows whose reset may have been lost",
     "syns_on_half_open_ports": "reused-ports: SYNs that met a half-open connection",
     "fallbacks_that_lost_a_packet": "refused flows that lost a packet, and finished",
     "streams_cut_by_crash": "relay-lost: streams cut",
+    "streams_cut_with_uplink": "relay-lost: streams cut by a lasting outage of its uplink",
+    "calls_ended_by_fault": "relay-lost, client-lost: associations ended",
     "streams_cut_with_proxy": "client-lost: streams cut",
 }
 # No promise speaks of these, since no byte is wrong or missing.

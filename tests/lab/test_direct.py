@@ -13,6 +13,8 @@ import pytest
 
 from lab import fleet, session
 from lab.plan import Options
+from lab.promises.trial import judge_blocked
+from lab.promises.verdict import Verdict
 from lab.runtime import wait_until
 from test_stream_ends import await_acknowledgement, read, reset
 
@@ -74,6 +76,22 @@ def test_an_early_answer_hides_no_cut_upload(lab, site, tmp_path):
         assert read(program) == (b"", "error")
 
 
+def test_a_client_that_dies_as_it_dials_is_no_clean_end_for_the_site(lab, site, tmp_path):
+    lab.output("client0", ["nft", "table inet held { chain in { type filter hook input priority 0;"
+                                  f" tcp dport {SITE[1]} drop; }}; }}"])
+    with client(lab, tmp_path), ask(lab):
+        try:
+            dialling = f"ss -Htn state syn-sent dport {SITE[1]}".split()
+            wait_until(lambda: lab.output("client0", dialling), "the dial")
+            os.kill(lab.pid("client0", "direct"), signal.SIGSTOP)
+        finally:
+            lab.output("client0", ["nft", "delete table inet held"])
+        server = site.accept()[0]
+    with server:
+        server.settimeout(60)
+        assert read(server) == (b"", "error")
+
+
 def test_a_paused_readers_bytes_are_not_left_to_the_kernel(lab, site, tmp_path):
     """It would give up a socket with no owner after five minutes."""
     with client(lab, tmp_path), ask(lab) as program, site.accept()[0] as server:
@@ -87,6 +105,15 @@ def test_a_paused_readers_bytes_are_not_left_to_the_kernel(lab, site, tmp_path):
         assert "refract-client" in lab.output(
             "client0", ["ss", "-Htnp", "dport", "=", str(program.getsockname()[1])])
         assert read(program) == (bytes(300_000), "end")
+
+
+def test_the_promise_check_sees_a_connection_that_the_censor_has_stopped(lab):
+    verdict = Verdict()
+    judge_blocked(lab, verdict)
+    assert verdict.violations == {}
+    assert lab.run("client0", ["curl", "-s", "https://blocked.example"]).returncode
+    judge_blocked(lab, verdict)
+    assert list(verdict.violations) == ["direct"]
 
 
 def test_a_silent_name_holds_up_neither_another_nor_a_stop(lab, site, tmp_path):

@@ -100,7 +100,7 @@ def test_a_reset_must_arrive_and_follow_its_bytes(end, received, expected):
 def test_an_application_may_await_its_upload_for_under_a_minute(seconds, end, told, expected):
     times = [each * S for each in seconds]
     origin = {**WHOLE, "bytes_ns": times, "last_byte_ns": times[-1], "end_ns": times[-1]}
-    app = {**WHOLE, "end": end, "end_ns": told * S, "longest_wait_ns": (told - 14) * S}
+    app = {**WHOLE, "end": end, "end_ns": told * S, "long_waits": [(14 * S, told * S, None)]}
     assert stream_violations(app, origin) == expected
 
 

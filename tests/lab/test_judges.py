@@ -373,7 +373,7 @@ def test_only_leaving_the_taps_excuses_a_leak(change: Conditions, at: int,
 
 WHOLE = {"id": 1, "peer": PLAN.relays[0].ipv4, "start_ns": 10 * S, "end_ns": 15 * S,
          "first_byte_ns": 11 * S, "last_byte_ns": 14 * S, "bytes_ns": [11 * S],
-         "longest_wait_ns": 3 * S,
+         "long_waits": [], "via": 0, "confirmed_ns": 10 * S, "code": 0,
          "expected": 9, "received": 9, "intact": True, "end": "eof", "due_end": "eof"}
 CUT = {**WHOLE, "received": 5, "end": "error"}
 NAMELESS = {**CUT, "id": -1, "start_ns": 11 * S}
