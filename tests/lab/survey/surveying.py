@@ -8,7 +8,7 @@ import signal
 import tomllib
 from contextlib import contextmanager, suppress
 
-from lab import network
+from lab import kernel, network
 from lab.runtime import BIN, run, wait_until
 
 QUICK = ["--visits", 20, "--pause", 0, "--seconds", 1]
@@ -99,6 +99,7 @@ def ipv6_outage(operator, answer):
 
 @contextmanager
 def congestion_control(lab, name, *more):
+    kernel.need_congestion_control(name)
     route = lab.output("docs", "ip route show default".split()).split()
     lab.output("docs", ["ip", "route", "change", *(name if word == "cubic" else word
                                                    for word in route), *more])
