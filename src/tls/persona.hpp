@@ -56,6 +56,7 @@ struct Persona {
   // Throws Error, naming the cause.
   static Persona from_json(std::string_view text);
   [[nodiscard]] std::string to_json() const;
+  [[nodiscard]] bool is_curl() const { return name == "libcurl" || name == "curl"; }
 
   bool operator==(const Persona&) const = default;
 };

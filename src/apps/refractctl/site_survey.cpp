@@ -147,7 +147,7 @@ cover::Profile learn(const Examiner& examiner, const io::Site& site, io::Browsin
   habits.pause = pause_of(options);
   habits.opted_out = [&] { return examiner.opted_out(); };
   // Spares the site the visits that would show it.
-  if (site.persona.name == "libcurl" && habits.cookies.size() < cover::kOfferRoom) {
+  if (site.persona.is_curl() && habits.cookies.size() < cover::kOfferRoom) {
     throw io::Unfit(
         "it sets {} bytes of cookies, and in curl's requests an offer needs {}; the persona "
         "chromium needs none, and if scripts set more, say how many with --cookie-bytes",

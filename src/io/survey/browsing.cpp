@@ -24,13 +24,13 @@ constexpr Duration kUploadIsOver = 1s;
 constexpr uid_t kNobody = 65534;
 
 std::string program_of(const tls::Persona& persona) {
-  if (persona.name != "chromium" && persona.name != "libcurl") {
+  if (persona.name != "chromium" && !persona.is_curl()) {
     throw Error(
         "only the personas chromium and libcurl can visit sites by themselves, and this station's "
         "is {}; capture its visits and use `profile learn`",
         persona.name);
   }
-  return persona.name == "libcurl" ? "curl" : "chromium";
+  return persona.is_curl() ? "curl" : "chromium";
 }
 
 // Pages that the crawler found early lie near the front page, and are the popular ones.
