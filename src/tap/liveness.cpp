@@ -76,11 +76,16 @@ void Liveness::follow_stall(uint16_t id, Relay& relay, Instant now) {
 }
 
 void Liveness::handle_answer(const Answer& answer, Instant now) {
+  for (const uint16_t index : shared_.relays.view()) {
+    if (Peer& shard = shared_.peer(index); shard.id.node == answer.relay) {
+      shard.kernel_answered = now;
+      shard.listened = answer.is_listening ? now : Instant();
+    }
+  }
   if (answer.is_listening) {
     Relay& relay = relays_[answer.relay];
     relay.hear(now);
     relay.is_stalled = true;
-    relay.listened = now;
     if (answer.round_trip >= relay.slowest_answer(now)) {
       relay.slowest = answer.round_trip;
       relay.slowest_at = now;
@@ -93,7 +98,6 @@ void Liveness::handle_answer(const Answer& answer, Instant now) {
     }
   } else {
     Relay& relay = relays_[answer.relay];
-    relay.listened = {};
     relay.has_refused = true;
     give_up(answer.relay, now);
     // It has died in its stall, so all of that now counts as silence.
@@ -139,7 +143,7 @@ void Liveness::count_silences() {
     Instant alive = std::max(shard.heard, shard.heard_elsewhere);
     if (last - alive >= Peer::kLongestStall) {
       const Relay& relay = relays_[shard.id.node];
-      alive = relay.expected == kNever ? std::max(alive, relay.listened) : alive;
+      alive = relay.expected == kNever ? std::max(alive, shard.listened) : alive;
     }
     const Duration silence = last - alive;
     const Duration before = std::max(std::min(shard.missed_for, kRelayGone - gap), 0ns);

@@ -51,8 +51,6 @@ class Liveness {
     // The least of its shards'.
     Duration missed_for{};
     Instant probed;
-    // When its kernel last accepted a probe.
-    Instant listened;
     // A queue holds up pings and probes alike, but unlike a lost machine it lets the answers
     // through in the end. So the last probe is waited for twice as long as any has lately taken.
     Duration slowest{};

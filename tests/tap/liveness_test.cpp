@@ -89,6 +89,19 @@ TEST_F(QuietRelay, KeepsItsTunnelsUntilItIsKilledOrLosesPowerInMidStall) {
   }
 }
 
+TEST_F(QuietRelay, KeepsItsTunnelsWhileItsKernelAnswersAnotherTap) {
+  for (const Instant end = now + 3 * kRelayGone; now < end; run(100ms)) {
+    for (auto& [id, tap] : taps) {
+      if (id != 1) {
+        tap->handle_probe_answer(kFirstRelay, true, now);
+      }
+    }
+  }
+  EXPECT_FALSE(lost_its_tunnels());
+  run(kRelayGone + kSilence);
+  EXPECT_TRUE(lost_its_tunnels());
+}
+
 TEST_F(QuietRelay, LosesThemAtOnceIfItIsKilledAfterALongStall) {
   stay_quiet(3 * kRelayGone, true);
   stay_quiet(500ms, false);

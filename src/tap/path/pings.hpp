@@ -97,7 +97,7 @@ inline bool handle_hearsay(Exchange& exchange) {
   }
   auto& reply = exchange.reply<backplane::Hearsay>(Kind::kHearsayReply);
   reply.shard = said.shard;
-  reply.silence = exchange.now - shard.heard;
+  reply.silence = exchange.now - std::max(shard.heard, shard.listened);
   return shard.heard != Instant{};
 }
 

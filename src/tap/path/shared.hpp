@@ -48,6 +48,9 @@ struct alignas(64) Peer {
   Instant gone_after;
   // How much of a shard's silence Liveness holds against it.
   Duration missed_for{};
+  // When its kernel last answered a probe, and when it did if that was to accept.
+  Instant kernel_answered;
+  Instant listened;
   // When the daemon first found it unlisted, or zero.
   Instant unlisted_at;
 
