@@ -290,6 +290,13 @@ void find_reach(const Entries& log, const Blame& blame, Assessment& result) {
   Furthest furthest;
   unsigned failures = 0;
   Instant unreachable_since = kNever;
+  absl::flat_hash_map<size_t, Instant> last_unreachable;
+  const auto is_stale = [&](const FlowOutcome& flow) {
+    constexpr Duration kTimedOut = 20s;
+    return (flow.started < unreachable_since && flow.longest_wait <= Assessment::kLeastPatience) ||
+           (flow.ended - flow.last_answer > kTimedOut &&
+            last_unreachable[flow.site] > flow.last_answer);
+  };
   for (size_t place = first; place < log.size(); ++place) {
     const auto* flow = std::get_if<FlowOutcome>(&log[place]);
     if (flow == nullptr) {
@@ -297,8 +304,8 @@ void find_reach(const Entries& log, const Blame& blame, Assessment& result) {
     }
     if (flow->progress == Progress::kUnreachable) {
       unreachable_since = std::min(unreachable_since, flow->started);
-    } else if (result.reach == Progress::kUnreachable && flow->started < unreachable_since &&
-               flow->longest_wait <= Assessment::kLeastPatience) {
+      last_unreachable[flow->site] = std::max(last_unreachable[flow->site], flow->started);
+    } else if (result.reach == Progress::kUnreachable && is_stale(*flow)) {
       // It got so far before the network went, and has only now timed out.
       continue;
     }

@@ -363,6 +363,7 @@ void Client::record(const Flow& flow, FlowOutcome outcome, Instant now) {
   outcome.started = flow.started();
   outcome.ended = now;
   outcome.longest_wait = flow.longest_wait();
+  outcome.last_answer = flow.last_answer();
   // A relay that was not asked has not been silent.
   outcome.relay_last_heard = std::max(relay_last_heard_, last_saved_);
   // In a hopeless shortage only decoys that did not work are tried, so their failures are no news.

@@ -151,7 +151,7 @@ void Flow::note_answer(Instant now) {
     longest_wait_ = std::max(longest_wait_, now - last_progress_);
     handshake_time_ = now - started_;
   }
-  awaiting_since_ = last_progress_ = now;
+  last_answer_ = awaiting_since_ = last_progress_ = now;
 }
 
 void Flow::handle_data(ByteView bytes, Instant now) {

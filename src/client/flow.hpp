@@ -108,6 +108,7 @@ class Flow {
   [[nodiscard]] Instant started() const { return started_; }
   // For an answer in its handshake, which then came.
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
+  [[nodiscard]] Instant last_answer() const { return last_answer_; }
   // It asks for a new tunnel and has connected, and its answer is not yet overdue.
   [[nodiscard]] bool expects_greeting(Instant now) const;
 
@@ -171,6 +172,7 @@ class Flow {
   // The instant that the card's timeline counts from, moved as records come early or late.
   Instant origin_;
   Duration longest_wait_{};
+  Instant last_answer_{};
   Duration connect_time_{};
   Duration handshake_time_{};
   bool blocked_ = false;

@@ -47,6 +47,7 @@ struct FlowOutcome {
   Instant relay_last_heard = Instant::min();
   // The longest that its handshake waited for an answer which then came.
   Duration longest_wait{};
+  Instant last_answer = ended;
 
   DecoyId decoy = 0;
   // A hash of the decoy's name.

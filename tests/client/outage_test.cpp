@@ -264,6 +264,26 @@ TEST(Client, AFlowThatWentWithTheNetworkDoesNotSpeakForItLater) {
   }
 }
 
+TEST(Client, NorDoesOneThatGotThroughInAMomentOfNetwork) {
+  for (Duration moment = 50ms; moment < 350ms; moment += 50ms) {
+    World world(sites());
+    world.destination = [](const auto& /*tunnel*/, const tunnel::Event& /*event*/) {};
+    world.client().open({"blocked.example", 443}, world.now());
+    world.run(20s);
+    world.lose_network(30s, false);
+    world.run(30s);
+    const size_t dials = world.dialled;
+    ASSERT_TRUE(world.run(20s, [&] { return world.dialled > dials; }));
+    world.run(moment);
+    world.lose_network(1h, false);
+    world.statuses.clear();
+    world.run(2min);
+    EXPECT_THAT(world.statuses,
+                testing::Each(testing::AnyOf(Status::kNoNetwork, Status::kConnected)))
+        << moment / 1ms;
+  }
+}
+
 TEST(Client, OneThatLeavesSoonHasItsRelayTold) {
   for (const size_t load : {0, 1'000'000}) {
     for (Duration lead = 0s; lead < 3s; lead += 500ms) {
