@@ -10,6 +10,8 @@ constexpr Duration kSoonestLook = 5ms;
 constexpr Duration kLatestLook = 1s;
 // Longer than a client pauses.
 constexpr Duration kOutage = 15s;
+// Bytes that a program had written before may go on arriving for so long.
+constexpr Duration kUnderWay = 2s;
 // Less than any TCP's first window, so one who has sent no more than this is not blocked.
 constexpr size_t kSurelyUnblocked = 32 << 10;
 
@@ -40,7 +42,8 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
       (!connection.has_finished() || !tunnel.peek(id).empty() || connection.undelivered() > 0)) {
     over = cut_ || lost || pass_own_error(parts);
   } else if (cut_ || tunnel.failing(id)) {
-    over = connection.broken() || pass_peers_error(parts, now);
+    over = connection.broken() || pass_peers_error(parts, now) ||
+           (lost && tunnel.role() == Role::kClient && writes_in_vain(parts, now));
   } else if (pass_clean_end(parts, now)) {
     if (complete_) {
       return Ending::kFinished;
@@ -108,8 +111,13 @@ bool StreamEnd::pass_peers_error(const Parts& parts, Instant now) {
     const bool can_wait =
         finished_ && parts.tunnel.received_whole(parts.id) && !parts.tunnel.failing(parts.id);
     const Duration stood = now - progressed_;
-    return !can_wait && stood >= kPatience &&
-           (is_crowded_ || stood >= kLongPatience || (!finished_ && goes_on_writing(parts)));
+    if (can_wait || stood < kPatience) {
+      return false;
+    }
+    if (is_crowded_ || stood >= kLongPatience) {
+      return true;
+    }
+    return was_hurried_ = !finished_ && goes_on_writing(parts);
   }
   return cut_ || parts.tunnel.ending(parts.id).value_or(Ending::kFinished) != Ending::kFinished;
 }
@@ -125,6 +133,16 @@ bool StreamEnd::goes_on_writing(const Parts& parts) {
     }
   }
   return connection.backlog() > 0;
+}
+
+// The reader of a whole stream loses nothing by it, and may only be saying how far it has come.
+bool StreamEnd::writes_in_vain(const Parts& parts, Instant now) {
+  const size_t sent = parts.tunnel.unacknowledged(parts.id) + parts.connection.backlog();
+  lost_at_ = std::min(lost_at_, now);
+  if (now < lost_at_ + kUnderWay) {
+    sent_when_lost_ = sent;
+  }
+  return sent > sent_when_lost_ && !parts.tunnel.received_all(parts.id);
 }
 
 bool StreamEnd::pass_clean_end(const Parts& parts, Instant now) {

@@ -19,6 +19,7 @@ namespace refract::tunnel {
 //   If they are a whole stream and their reader has finished sending, it waits without limit.
 //   For a reader who is blocked in writing, the time in which the tunnel was out counts too.
 // - To vanish after a clean end is no error until something is sent that cannot be delivered.
+// - A program that writes to a lost tunnel gets its error at once, even if it is reading.
 // - A stranded stream is cut only if its program is surely there to get the error.
 class StreamEnd {
  public:
@@ -31,6 +32,8 @@ class StreamEnd {
   std::optional<Ending> advance(Tunnel& tunnel, StreamId id, Connection& connection, bool lost,
                                 Instant now);
   [[nodiscard]] Instant next_look() const { return next_look_; }
+  // The error has come ahead of some bytes, because their reader goes on writing.
+  [[nodiscard]] bool was_hurried() const { return was_hurried_; }
 
   // Whether the stream's place in its tunnel is needed.
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
@@ -58,6 +61,7 @@ class StreamEnd {
   bool pass_clean_end(const Parts& parts, Instant now);
   bool pass_departure(const Parts& parts, Instant now);
   bool goes_on_writing(const Parts& parts);
+  bool writes_in_vain(const Parts& parts, Instant now);
   // Notes any progress, and whether the reader has bytes left to take.
   bool awaits_reader(const Parts& parts, Instant now);
 
@@ -72,6 +76,10 @@ class StreamEnd {
   bool finished_ = false;
   // The `progressed_` since which its bytes were last dropped.
   Instant drained_for_ = kNever;
+  bool was_hurried_ = false;
+  // When its tunnel was found lost, and how many of its bytes were waiting a little after that.
+  Instant lost_at_ = kNever;
+  size_t sent_when_lost_ = 0;
   bool knows_of_stranding_ = false;
   bool passed_fin_ = false;
   bool complete_ = false;

@@ -68,6 +68,19 @@ TEST_F(TcpSocketTest, ADestinationThatDoesNotReadIsSeldomAsked) {
   EXPECT_TRUE(ours->is_seldom_asked());
 }
 
+TEST_F(TcpSocketTest, SoIsOneWhoseKernelDropsWhatItHadOfferedRoomFor) {
+  establish();
+  const int size = 2048;
+  setsockopt(theirs.get(), SOL_SOCKET, SO_RCVBUF, &size, sizeof size);
+  for (int count = 0; count < 3; ++count) {
+    ours->write(Bytes(10'000));
+  }
+  for (const Instant end = now() + 30s; !ours->is_seldom_asked() && now() < end;) {
+    usleep(1000);
+  }
+  EXPECT_TRUE(ours->is_seldom_asked());
+}
+
 TEST_F(TcpSocketTest, AQuietDestinationGivesASignOfLifeWhenAsked) {
   establish();
   ours->ask_for_life(now());

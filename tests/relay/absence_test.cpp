@@ -154,6 +154,42 @@ TEST_F(AbsenceTest, ASlowReaderGetsAllOfAnAbsentUsersUploadThoughRoomIsShort) {
   EXPECT_TRUE(peer.got_fin);
 }
 
+TEST_F(AbsenceTest, NobodyIsShedWhileNobodyWouldBeRefused) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays[0].max_megabytes = 4;
+  context.settings = settings_of(fleet);
+  while (context.admission.spare_memory(*context.settings) > 0) {
+    connect();
+  }
+  connect();
+  wait(5min);
+  EXPECT_EQ(resets(), 0);
+}
+
+TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
+  connect();
+  wait(2min);
+  context.sessions.absentees().note_own_outage(now);
+  context.admission.set_descriptors(1);
+  wait(2 * kLongestDeafness);
+  EXPECT_EQ(resets(), 0);
+  wait(2 * kLongestDeafness);
+  EXPECT_EQ(resets(), 1);
+}
+
+TEST_F(AbsenceTest, ABusyServerThatReportsProgressGetsAllOfAStoppedClientsUpload) {
+  FakeEgress::Peer& peer = upload_to_a_hung_server();
+  client->leave();
+  exchange();
+  for (int line = 0; line < 20; ++line, wait(5s)) {
+    append(peer.unread, Bytes(40));
+    read_on(peer, 0);
+  }
+  read_on(peer);
+  EXPECT_TRUE(peer.received == upload);
+  EXPECT_TRUE(peer.got_fin);
+}
+
 TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
   connect();
   wait(5min);

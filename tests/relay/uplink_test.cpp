@@ -79,6 +79,23 @@ TEST_F(UplinkTest, WhatWasAcknowledgedIsDeliveredAfterTheError) {
   EXPECT_EQ(context.stats.streams, 0);
 }
 
+TEST_F(UplinkTest, AServerWhoseOwnBytesHadAllArrivedGetsTheFinOfAWholeUpload) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 0;
+  peer.sent_fin = true;
+  exchange();
+  ASSERT_EQ(client->ending(id), Ending::kFinished);
+  client->give_receipt(id);
+  client->write(id, Bytes(1000));
+  client->finish(id);
+  run_for(55s);
+  ASSERT_EQ(client->ending(id), Ending::kTunnelLost);
+  peer.room = SIZE_MAX;
+  run_for(2s);
+  EXPECT_EQ(peer.received.size(), 1000);
+  EXPECT_TRUE(peer.got_fin && !peer.got_reset());
+}
+
 struct BlockedUpload : UplinkTest {
   BlockedUpload() {
     peer.room = 100;

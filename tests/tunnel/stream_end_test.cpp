@@ -493,6 +493,30 @@ TEST_P(StreamEndTest, NoByteFollowsThoseThatWereDroppedAfterACut) {
   EXPECT_EQ(sender_.ending, Ending::kReset);
 }
 
+// A program that plays a stream, and writes a line a second.
+class Player : public StreamEndTest {
+ protected:
+  Player() {
+    from_.unread = kLittle;
+    to_.appetite = 10;
+    write_lines(5s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Downward, Player, testing::Values(Role::kRelay));
+
+TEST_P(Player, DoesNotGoOnWritingToALostTunnel) {
+  reader_.lost = true;
+  write_lines(5s);
+  EXPECT_EQ(reader_.ending, Ending::kReset);
+}
+
+TEST_P(Player, NorToASiteThatHasReset) {
+  from_.sent_reset = true;
+  write_lines(1min);
+  KNOWN_BUG(1329, { EXPECT_EQ(reader_.ending, Ending::kReset); });
+}
+
 // The relay has lost its way out during an upload.
 class Stranded : public StreamEndTest {
  protected:

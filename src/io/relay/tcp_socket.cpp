@@ -54,7 +54,11 @@ class TcpSocket final : public relay::Socket, public TcpStream, private Poller::
 
   [[nodiscard]] bool is_seldom_asked() const override {
     const tcp_info info = read_info();
-    return info.tcpi_backoff > 0 && info.tcpi_unacked == 0 && info.tcpi_probes < 2;
+    // One that drops our bytes for lack of room answers each repeat, given a moment.
+    const bool answers_repeats =
+        info.tcpi_last_ack_recv <= info.tcpi_last_data_sent || info.tcpi_last_data_sent * 1ms < 2s;
+    return info.tcpi_backoff > 0 &&
+           (info.tcpi_unacked == 0 ? info.tcpi_probes < 2 : answers_repeats);
   }
 
  private:

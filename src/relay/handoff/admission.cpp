@@ -238,11 +238,12 @@ bool Admission::has_room_for_stream(const Settings& settings, size_t streams_of_
 }
 
 bool Admission::is_short(const Settings& settings) const {
-  return std::max(memory(settings), descriptors(settings)) > kFullForBuffers;
+  return memory(settings) >= kShort || descriptors(settings) > kCrowded;
 }
 
 bool Admission::takes_too_much(const Settings& settings, size_t streams_of_tunnel) const {
-  return streams_of_tunnel >= kStreamsOfALightUser && is_short(settings);
+  return streams_of_tunnel >= kStreamsOfALightUser &&
+         std::max(memory(settings), descriptors(settings)) > kFullForBuffers;
 }
 
 size_t Admission::spare_memory(const Settings& settings) const {

@@ -88,9 +88,9 @@ class Admission {
   [[nodiscard]] bool has_free_place(const Settings& settings) const;
 
   [[nodiscard]] bool has_room_for_stream(const Settings& settings, size_t streams_of_tunnel) const;
-  // Memory or descriptors are so short that what is kept for absent users has to go.
+  // Memory or descriptors are so short that new users are refused, so absent ones have to go.
   [[nodiscard]] bool is_short(const Settings& settings) const;
-  // They are, and that is no light user's number of streams.
+  // They are getting short, and that is no light user's number of streams.
   [[nodiscard]] bool takes_too_much(const Settings& settings, size_t streams_of_tunnel) const;
   // What tunnels may still take for buffers that only make them faster, in bytes.
   [[nodiscard]] size_t spare_memory(const Settings& settings) const;

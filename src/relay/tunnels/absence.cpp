@@ -23,6 +23,8 @@ Absence::~Absence() {
 }
 
 void Absence::review(size_t undelivered, Instant now) {
+  // A shard that wakes from a pause may run its timers before it has noticed that.
+  const Instant soonest = absentees_.line.empty() ? now + kLookInterval : now;
   absentees_.line.erase(rank_);
   rank_.holds_upload = undelivered > 0;
   if (std::exchange(undelivered_, undelivered) != undelivered) {
@@ -31,7 +33,7 @@ void Absence::review(size_t undelivered, Instant now) {
   if (undelivered == 0 || now - moved_ >= kReviewInterval) {
     absentees_.line[rank_] = this;
   }
-  absentees_.next_look = std::max(absentees_.next_look, now);
+  absentees_.next_look = std::max(absentees_.next_look, soonest);
   wake_first();
 }
 
@@ -47,7 +49,7 @@ void Absence::handle_timer(Instant now) {
   }
   wake_at(absentees_.next_look = now + kLookInterval);
   if (context_.admission.is_short(*context_.settings)) {
-    context_.sessions.find(rank_.tunnel)->end();
+    context_.sessions.shed(now);
   }
 }
 

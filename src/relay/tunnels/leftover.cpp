@@ -12,7 +12,8 @@ constexpr size_t kMostDiscarded = 32 << 20;
 }  // namespace
 
 Leftover::Leftover(Stats& stats, tunnel::Tunnel& tunnel, tunnel::StreamId id, Instant now)
-    : give_up_at_(now + tunnel::StreamEnd::kLongPatience),
+    : has_receipt_(tunnel.has_receipt(id)),
+      give_up_at_(now + tunnel::StreamEnd::kLongPatience),
       stream_(stats.streams),
       buffered_(stats.buffered, 0) {
   for (ByteView more; !(more = tunnel.peek(id)).empty(); tunnel.consume(id, more.size())) {
@@ -27,8 +28,11 @@ std::optional<Instant> Leftover::deliver(Socket& socket, Instant now) {
     written_ += socket.write(ByteView(bytes_).subspan(written_));
   }
   // To one who has finished, a FIN would say that its own bytes had all arrived.
-  if (size() == 0 && is_whole_ && !socket.has_finished()) {
+  if (size() == 0 && is_whole_ && (has_receipt_ || !socket.has_finished())) {
     socket.finish();
+    if (has_receipt_) {
+      socket.close();
+    }
   }
   if (socket.broken() || size() + socket.undelivered() == 0 || now >= give_up_at_) {
     return std::nullopt;

@@ -6,8 +6,8 @@
 
 namespace refract::relay {
 
-// What the relay has acknowledged of a stream that it ends for want of a way out. The client gets
-// its error at once, and the destination still gets these bytes if the way comes back.
+// What the relay has acknowledged of a stream that has had its error, as for want of a way out. The
+// destination still gets these bytes, once it takes them.
 class Leftover {
  public:
   // Takes the bytes out of the tunnel.
@@ -24,6 +24,8 @@ class Leftover {
   size_t discarded_ = 0;
   // The client's FIN follows them.
   bool is_whole_ = false;
+  // The program has had all of the destination's bytes.
+  bool has_receipt_;
   Instant give_up_at_;
   Counted stream_;
   Counted buffered_;

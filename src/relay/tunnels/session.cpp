@@ -236,6 +236,9 @@ void Session::handle_event(const tunnel::Event& event, Instant now) {
       tunnel_->close(event.stream, tunnel::Ending::kTunnelLost);
       return;
     }
+    if (!context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
+      context_.sessions.shed(now, id_);
+    }
     if (streams_.size() >= context_.settings->fleet().limits.streams_per_tunnel ||
         !context_.admission.has_room_for_stream(*context_.settings, streams_.size())) {
       tunnel_->close(event.stream, tunnel::Ending::kOverLimit);

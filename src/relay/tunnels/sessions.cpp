@@ -15,6 +15,14 @@ void Sessions::add(std::shared_ptr<Session> session) {
   table_.emplace(id, std::move(session));
 }
 
+void Sessions::shed(Instant now, std::optional<uint64_t> asker) {
+  const auto first = absentees_.line.begin();
+  if (first != absentees_.line.end() && first->first.tunnel != asker &&
+      now >= absentees_.spared_until) {
+    find(first->first.tunnel)->end();
+  }
+}
+
 void Sessions::send_away() {
   for (const auto& [id, session] : table_) {
     session->send_away();

@@ -26,8 +26,12 @@ struct Absentees {
     auto operator<=>(const Rank&) const = default;
   };
 
+  // No user could reach the shard just now, so each gets time to show that it is there.
+  void note_own_outage(Instant now) { spared_until = now + 30s; }
+
   absl::btree_map<Rank, Absence*> line;
   Instant next_look{};
+  Instant spared_until{};
 };
 
 // A shard's tunnels, and the queue of those that have work for their sockets. That work has no
@@ -41,6 +45,8 @@ class Sessions {
   void send_away();
   // Rationing has begun or ended.
   void reseat(Seats& seats, Instant now);
+  // Ends the first absentee's tunnel, unless it is the one that asks for room.
+  void shed(Instant now, std::optional<uint64_t> asker = {});
   // Applies changed limits.
   void account();
   // Has each client sent the newer bundle, a few at a time.

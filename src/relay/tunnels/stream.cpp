@@ -76,6 +76,10 @@ size_t Stream::move(size_t most, Instant now) {
   }
   end_.set_crowded(tunnel_.failing(id_) && session_.is_crowded());
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
+    if (end_.was_hurried() && !socket_->broken()) {
+      keep_leftover(*ending, now);
+      return uploaded + downloaded;
+    }
     close(*ending);
   }
   wake_at(end_.next_look());
@@ -98,15 +102,19 @@ void Stream::review_way_out(Instant now) {
     }
   }
   if (ends) {
-    leftover_ = std::make_unique<Leftover>(context_.stats, tunnel_, id_, now);
-    tunnel_.close(id_, Ending::kTunnelLost);
-    way_out_.reset();
-    deliver_leftover(now);
+    keep_leftover(Ending::kTunnelLost, now);
   }
 }
 
+void Stream::keep_leftover(Ending ending, Instant now) {
+  leftover_ = std::make_unique<Leftover>(context_.stats, tunnel_, id_, now);
+  tunnel_.close(id_, ending);
+  way_out_.reset();
+  deliver_leftover(now);
+}
+
 bool Stream::take_departure() {
-  if (delivered_ || !socket_ || leftover_ || !tunnel_.program_has_gone(id_)) {
+  if (delivered_ || !socket_ || !(leftover_ || tunnel_.program_has_gone(id_))) {
     return false;
   }
   has_stalled();
@@ -115,15 +123,17 @@ bool Stream::take_departure() {
 
 // A stream that waits for the relay's own way out is no fault of its destination's.
 bool Stream::has_stalled() {
-  if (leftover_) {
-    return false;
-  }
-  const uint64_t delivered = tunnel_.consumed(id_) - socket_->undelivered();
+  const uint64_t delivered =
+      leftover_ ? undelivered() : tunnel_.consumed(id_) - socket_->undelivered();
   return std::exchange(delivered_, delivered) == delivered && undelivered() > 0 &&
          context_.uplink.outage() != Outage::kUplink;
 }
 
-void Stream::give_way() { close(Ending::kOverLimit); }
+void Stream::give_way() {
+  if (!leftover_) {
+    close(Ending::kOverLimit);
+  }
+}
 
 // A user who has gone, has bytes left to read, or is done with the destination, does not wait.
 bool Stream::waits_in_vain(Instant now) {

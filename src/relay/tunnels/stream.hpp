@@ -28,11 +28,12 @@ class Stream final : private Socket::Listener, private Timed {
     }
     return (leftover_ ? leftover_->size() : tunnel_.unconsumed(id_)) + socket_->undelivered();
   }
-  // True once, when its program is first known to have gone.
+  // True once, when its program is first known to have gone or to have had its error.
   bool take_departure();
   // Whether its destination has taken none of the bytes that wait for it, since the last call or
   // since its program went.
   bool has_stalled();
+  // It is to be destroyed.
   void give_way();
   // Null unless it is an association that has been confirmed.
   [[nodiscard]] DatagramPump* pump() const { return pump_.get(); }
@@ -47,6 +48,7 @@ class Stream final : private Socket::Listener, private Timed {
   void check_resolver(Instant now);
   void review_way_out(Instant now);
   bool waits_in_vain(Instant now);
+  void keep_leftover(tunnel::Ending ending, Instant now);
   void deliver_leftover(Instant now);
   size_t upload(size_t most);
   size_t download(size_t most, Instant now);
@@ -68,7 +70,7 @@ class Stream final : private Socket::Listener, private Timed {
   std::unique_ptr<Leftover> leftover_;
   // Of the socket, once that has been limited.
   size_t window_ = 0;
-  // What its destination had taken at has_stalled(). Empty while its program is there.
+  // A count that moves with what its destination takes, as of has_stalled(). Empty until then.
   std::optional<uint64_t> delivered_;
   bool ready_ = false;
   bool closed_ = false;
