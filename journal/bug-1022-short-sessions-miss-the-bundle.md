@@ -1,4 +1,4 @@
-# Bug 1022: on a slow link, short sessions never bring a renewed bundle (open)
+# Bug 1022: on a slow link, short sessions never bring a renewed bundle
 
 **Found by** a tester (a model), on the unchanged programs of 0.5.0.
 
@@ -6,6 +6,9 @@
 
 **Cause, by reading.** No visit is started for the control stream from 45 s after the last stream. The tunnel is then dropped with the part that came, and the next can only ask from the start.
 
-**Lead, untried.** Ask for the rest from an offset, which changes the protocol. That would serve bug 333 too.
+**Fix.** The client keeps the part that has come, on disk too, and each tunnel asks for the rest. A digest says which bundle it belongs to. If the whole then fails its checks, all is asked for again.
+The same user had the bundle at the third use.
 
-**Test.** `Refresh.ReachesAUserWithShortSessionsOnASlowLink` is the expected failure.
+**Cost.** The file is written anew every 5 s while a bundle comes. A relay of 0.5.0 still sends all.
+
+**Tests.** `Refresh.ReachesAUserWithShortSessionsOnASlowLink` and the two after it, and `MessengerTest.ABundleGoesOnFromAMark*`.

@@ -7,12 +7,10 @@
 **Cause.** Only a visit shows that a tap is back, and one that stays plain is played whole. After 45 s of silence each decoy has an equal part of the idle budget for such probes.
 By default that pays for 24 KB a second in all, so with five decoys even one whose visits are 50 KB is tried only every 10 s.
 
-**Not fixed.** None of these was built:
+**Partly fixed.** The lightest decoy that has worked gets half of the budget, and all share the rest. In the model, with five decoys of which one has visits of 35 KB, the longest wait fell from 5.2 s to under 5. With two of 100 and 150 KB it fell from 9.5 s to 5.6.
 
-- A probe every 4 s fits the budget only if its visit is under 95 KB. With heavier decoys one of the two promises must give way.
-- To give the lightest decoy half of the budget would help where it is light and leads to the relay. It nearly doubles the wait where only a heavy one does, as in [bug 922](bug-922-resting-decoys-not-probed.md).
-- To leave a plain probe early would be cheap, and would mark the user.
+**Cost.** Where only a heavy decoy leads to the relay, the wait doubles.
 
-A higher `--idle-budget` shortens the wait.
+**Left.** A probe every 4 s fits the budget only if its visit is under 95 KB, so with heavier decoys one of the two promises must give way. A higher `--idle-budget` shortens the wait. To leave a plain probe early would be cheap, and would mark the user.
 
-**Test.** `NoLightDecoy.AChatGoesOnWithinFiveSecondsOfASilentTapsReturn` is expected to fail. Its longest wait is 9.5 s.
+**Tests.** `OneLightDecoy.AChatGoesOn*`. `NoLightDecoy.AChatGoesOn*` is expected to fail.

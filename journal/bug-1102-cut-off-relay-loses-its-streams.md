@@ -7,6 +7,11 @@
 **Cause.** After 3.3 s without a word from the relay or its kernel, taps let another relay greet its users, and clients take that for a crash.
 
 **Not fixed.** A machine that is cut off and one that has lost power both send taps nothing, and after a loss of power programs must have their errors within 5 s.
-To wait longer would only trade one promise for the other, so it was not tried. A fix needs a second way to the relay, such as other relays asking it over their uplinks, and so a change of protocol.
+
+**Tried.** The client believed another relay only after 40 s. The stream then outlived the cut, and every test of the 5 s after a loss of power failed. It was undone.
+
+**Not built.** Other relays could ask the silent one over their uplinks. But the fleet need not know a relay's public address, and a relay accepts no connection there. Nor would it help where one link carries both ways.
+
+The uploads of programs that have closed are now kept ([bug 1367](bug-1367-cut-off-relay-loses-closed-uploads.md)).
 
 **Test.** `ClientTest.AStreamOutlivesARelayThatWasOnlyCutOff` is expected to fail.

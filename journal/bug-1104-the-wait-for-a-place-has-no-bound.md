@@ -6,8 +6,10 @@
 
 **Cause.** A waiting stream's 45 s start anew whenever another gets a place, as [bug 62](bug-062-stream-outlives-its-program.md) chose.
 
-**Not fixed.** One deadline, 45 s from the opening, was built: it only takes removing `full_at_` and `placed_at_` from `Streams`. It refused the last third of 1,500 connections that are opened at once and each used for 35 s.
-Today all are served, as the manual has promised and `ClientTest.NoneOfThreeTunnelsWorthOfWaitingStreamsIsRefused` demands, so it was undone.
-Both could hold for such a burst if a proxy used all 2,560 places that relays now allow. But it cannot learn a relay's limit without a change of protocol.
+**First try.** One deadline, 45 s from the opening, refused the last third of 1,500 connections that are opened at once and each used for 35 s. It was undone.
 
-**Test.** `ClientTest.TheWaitForRoomEndsInAMinuteThoughTheLineMoves` is expected to fail.
+**Fix.** The same deadline, and the relay now names its limit, so a proxy uses all 2,560 places. A stream that gets its place late has 10 s more for its dial. In the lab all 1,500 were served within 10 s.
+
+**Cost.** A relay of 0.5.0 has 512 places, so that burst loses a third there. Programs that read nothing can make the client hold five times as many windows of 256 KiB.
+
+**Tests.** `ClientTest.TheWaitForRoomEndsInAMinuteThoughTheLineMoves` and `.AStreamBeyondItsRelaysLimitWaitsForAPlace`.

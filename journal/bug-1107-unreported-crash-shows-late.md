@@ -7,7 +7,8 @@ A killed client's destinations wait as long, unless the relay needs the room.
 
 **Cause.** Only a relay can speak to a client. With none left every flow stays plain, just as beside a silent tap, where giving up would lose acknowledged bytes.
 
-**Not fixed.** A shorter wait is bug 920 again. The tap knows of the crash, since the relay's kernel refuses its probes, but it has no way to tell a client. That would take a change of protocol.
+**Not fixed.** A shorter wait is bug 920 again. The tap knows of the crash, since the relay's kernel refuses its probes, but it has no way to tell a client. No change to the tunnel can help, since no relay is left to speak it.
+The tap would have to alter a flow that stays plain, which breaks P4 and marks the user, or take it over with a relay's TCP and key.
 A second relay, or a prompt restart of the only one, avoids it.
 
 **Test.** `ClientTest.ACrashThatNoRelayCanReportShowsWithinAMinute` is expected to fail.

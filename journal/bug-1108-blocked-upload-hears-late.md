@@ -6,6 +6,9 @@
 
 **Cause.** The relay cannot tell a program that waits from one that has written all and gone, whose bytes an error would lose. Loss is the worse fault.
 
-**Not fixed.** The client would have to give its program the error and keep the bytes, on a new notice from the relay. That is a change of protocol.
+**Fix.** The relay ends only a stream of which it has all. Of any other it says that it is stranded, and the client decides, once. If the program is surely there, it gets its error, and the rest of the upload is withdrawn. Otherwise the stream waits.
+In the lab, a blocked, a half-closed and an idle program had their errors after 46 s, and two closed uploads arrived whole.
 
-**Test.** `BlockedUpload.AProgramThatStillWaitsHearsOfTheOutageWithinAMinute` is expected to fail.
+**Left.** Only `sock_diag` shows a close behind unread bytes. So on Windows, or from another machine, a program that is blocked, or has half-closed with bytes still to go, waits as before. So does one of a 0.5.0 client.
+
+**Tests.** `Stranded.*` and `BlockedUpload.*`. `Stranded.SoDoesOneElsewhereThatIsBlocked` is expected to fail.

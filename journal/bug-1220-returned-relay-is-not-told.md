@@ -6,7 +6,9 @@
 
 **Cause.** The client drops such a tunnel unless its relay holds bytes beyond a gap. No flow is left to carry its farewell, so the relay takes the silence for an outage. A client of 0.5.0 that gives up after 45 s leaves its relay likewise.
 
-**Not fixed.** The client could keep every such tunnel, as it does one with a gap. But after each real crash every user of that relay would then start some 50 more visits, just when the others take its load.
-A few spaced farewells would cover short cuts. Neither was built, since either needs measuring under load.
+**Fix.** The client remembers up to four such tunnels, and starts a visit with the farewell after 8 to 16 s, and later every 22 to 45 s. It stops when the relay has heard or has restarted, or after 15 minutes.
+The visits keep to the idle budget, and pause while no relay at all answers. In the lab the destination had its reset 10 s after the relay's return.
 
-**Test.** `ClientTest.ARelayThatWasTakenForDeadIsToldSoWhenItReturns` is expected to fail.
+**Cost.** If a relay stays dead, each user who had a stream there starts about 30 more visits, though no stream is open. Each makes an unused tunnel at another relay. For 2,000 users that comes to 60 flows a second in the whole fleet; it was not measured under load.
+
+**Tests.** `ClientTest.ARelayThatWasTakenForDeadIsToldSoWhenItReturns` and `.ARelayThatHasDiedDrawsFewFarewells`.

@@ -6,10 +6,11 @@
 
 **Cause.** The client blamed stalled uploads for any refusal at a limit. Associations have a limit of their own.
 
-**Fix.** Only a refused TCP stream counts.
+**First fix.** Only a refused TCP stream counted. But a relay gave the same code for a dead resolver or a lack of ports.
 
-**Cost.** Where such uploads do fill a relay's low `streams_per_tunnel`, associations are refused until a TCP stream has been.
+**Fix.** The client no longer guesses. It says that a program has gone, and the relay, which knows its limits and sees the destination read, [lets uploads give way](tunnel-says-what-it-knows.md).
+A dead resolver and a lack of ports have codes of their own, and for the second the client tries another relay.
 
-**Left.** A relay refuses a TCP stream with the same code for a dead resolver or a lack of ports, so those still make such uploads give way. A code of their own is a change of protocol.
+**Cost.** With a relay of 0.5.0 no upload gives way, so [bug 923](bug-923-abandoned-uploads-fill-the-tunnel.md) stays until that is upgraded.
 
-**Tests.** `AbandonedUploads.NoneGivesWayToARefusedAssociation`. `NoneGivesWayToARelaysPassingLackOfPorts` is expected to fail.
+**Tests.** `AbandonedUploads.NoneGivesWayToARefusal`, `AbsenceTest.TheOldestAbandonedUploads*` and the one after it, and `Portless.*`.

@@ -10,6 +10,6 @@
 To ask instead whether the client had announced more bytes was tried, and changed nothing in the test.
 
 **Cost.** A program that does still wait for such an upload hears late again: [bug 1108](bug-1108-blocked-upload-hears-late.md).
-By reading, an upload so slow that 40 s of it fit in the relay's socket can still be cut.
+A slow upload was still cut: [bug 1301](bug-1301-slow-closed-upload-is-cut.md).
 
 **Test.** `BlockedUpload.WhatTheClientStillHoldsArrivesAfterALongOutage`.

@@ -6,6 +6,12 @@
 
 **Cause.** Only a probe learns of the death, and after 45 s of silence probes keep to the idle budget.
 
-**Not fixed,** for the reasons of [bug 1101](bug-1101-chats-resume-late.md).
+Taps also began their 3.3 s anew at the death, though the relay had long been silent.
 
-**Test.** `NoLightDecoy.TheDeathOfARelayThatHadHungShowsWithinFiveSeconds` is expected to fail.
+**Fix.** When a stalled relay's kernel refuses, the whole stall counts as silence. Probes are more frequent too ([bug 1101](bug-1101-chats-resume-late.md)). In the lab the errors came after 0.4 to 0.6 s.
+
+**Cost.** A refusal that is forged on the backplane ends a paused relay's streams up to 3.3 s sooner than it did.
+
+**Left.** With no light decoy the probes are still too few.
+
+**Tests.** `QuietRelay.LosesThemAtOnceIfItIsKilledAfterALongStall` and `OneLightDecoy.TheDeathOf*`. `NoLightDecoy.TheDeathOf*` is expected to fail.

@@ -1,4 +1,4 @@
-# Bug 333: in `no room` a user who asks seldom gets a newer bundle late (open)
+# Bug 333: in `no room` a user who asks seldom gets a newer bundle late
 
 **Found** by an independent tester (a model) that tried to break the fix of bug 271.
 
@@ -22,7 +22,9 @@ In the lab all four users had their page, 573 to 693 s after the listing.
 **Why it lost.** Behind a censor that resets flows, it made idle clients visit without end ([bug 379](bug-379-visits-without-end-for-a-bundle.md)). A late bundle is the lesser harm.
 A bound of 45 s in place of the one in bytes was not tried. At the rate measured it would still allow 260 visits after each try.
 
-**Lead.** No bound on the client alone can pass both tests: with pauses of 200 s the tunnel lapses, and keeping it costs the visits that bug 379 forbids. A fetch would have to go on in the next tunnel where the last one stopped,
-which changes the protocol and is not built. Nothing is lost or wrong meanwhile: the state says `no room`, which is true.
+**Fix.** A fetch goes on where the last one stopped ([bug 1022](bug-1022-short-sessions-miss-the-bundle.md)). That alone brought 645 KB to a user with pauses of 200 s after 54 minutes, for 724 visits.
+Since no byte is wasted now, room is bought for 40 s after each try. The same user is then served within 25 minutes; 30 s were too few for that.
 
-**Tests.** The expected failures `ScarceRoom.ALargeBundleIsNotLateForAUserWhoAsksSeldom` and `.AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries`.
+**Cost.** While a bundle is on its way, one try can cost four times as many visits. Where flows bring nothing, as in bug 379, those are in vain.
+
+**Tests.** `ScarceRoom.ALargeBundleIsNotLateForAUserWhoAsksSeldom` and `.AHugeBundleStillReachesAUserWhoseTunnelsLapseBetweenTries`.

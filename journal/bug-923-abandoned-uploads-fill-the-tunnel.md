@@ -18,4 +18,6 @@ A notice that the program has gone would let it, but changes the protocol.
 **Cost.** A server that wakes up later finds some of these uploads reset, and none ended cleanly. A place comes free about 90 s after its program closed, since a close shows only after a minute.
 A user who stays, and opens no more streams, keeps up to 384 of them at a relay that is short of room.
 
+**Since** [bug 1221](bug-1221-refused-association-cuts-uploads.md), the client gives that notice and the relay chooses.
+
 **Tests.** `AbandonedUploads.*` and `AbsenceTest.ResetUploadsToAHungServer*`.

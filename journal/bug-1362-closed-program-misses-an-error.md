@@ -1,0 +1,17 @@
+# Bug 1362: a program closes before the error that plain TCP would have given it (open)
+
+**Found by** testers (models), in records of streams. It was once listed as K28.
+
+**How it shows.** A server reads nothing and resets after 15 s. The same programs ran in the lab on plain TCP and through the proxy, once each:
+
+| The program | 50 and 300 KB | 3 MB | 20 MB |
+|---|---|---|---|
+| Writes and closes, or has already read the server's FIN | No error either way | An error only on plain TCP | An error both ways |
+| Half-closes and waits | An error both ways | The same | The same |
+
+**Cause.** Such a program hears of an error only while it is blocked in writing. The tunnel and two more sockets hold more than one connection does, so it gets to its end sooner.
+
+**Not fixed,** and nothing was built. Smaller buffers would narrow the range and not close it, since a proxy's kernel acknowledges bytes that it has not passed on. They would also starve uploads, whose visits must be ordered seconds ahead.
+The destination never takes such an upload for whole.
+
+**Test.** `StreamEndTest.ASenderGetsNoFurtherAheadOfItsReaderThanOnPlainTcp` is expected to fail.
