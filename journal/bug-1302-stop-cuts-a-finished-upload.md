@@ -6,8 +6,10 @@
 
 **Cause.** A reader that goes on writing got its error after 30 s. That suits a program, but a destination is owed what the relay has acknowledged.
 
-**Fix.** The stream then only leaves the tunnel. The relay keeps its bytes as a `Leftover`, which drops what the destination writes. Those give way as other abandoned uploads do.
+**Fix.** If its client has gone, the stream then only leaves the tunnel. The relay keeps its bytes as a `Leftover`, which drops what the destination writes. Those give way as other abandoned uploads do.
 
-**Cost.** A destination that writes and never reads gets its error after 15 minutes, and holds up a drain for as long.
+**What failed.** The same after a program's own reset. A server that wrote and never read then got no error, where plain TCP gives one; `test_random_streams_end_as_they_do_directly` showed that.
+
+**Cost.** After a client's stop, a destination that writes and never reads gets its error after 15 minutes, and holds up a drain for as long.
 
 **Test.** `AbsenceTest.ABusyServerThatReportsProgress*`.

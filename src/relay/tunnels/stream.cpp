@@ -76,7 +76,8 @@ size_t Stream::move(size_t most, Instant now) {
   }
   end_.set_crowded(tunnel_.failing(id_) && session_.is_crowded());
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
-    if (end_.was_hurried() && !socket_->broken()) {
+    // Only a reset that the program itself has caused may overtake acknowledged bytes, as in TCP.
+    if (end_.was_hurried() && !tunnel_.failing(id_) && !socket_->broken()) {
       keep_leftover(*ending, now);
       return uploaded + downloaded;
     }
