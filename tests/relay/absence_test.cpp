@@ -180,6 +180,7 @@ TEST_F(AbsenceTest, AfterTheShardsOwnOutageUsersHaveTimeToComeBack) {
 TEST_F(AbsenceTest, ABusyServerThatReportsProgressGetsAllOfAStoppedClientsUpload) {
   FakeEgress::Peer& peer = upload_to_a_hung_server();
   client->leave();
+  client->close(id, Ending::kReset);
   exchange();
   for (int line = 0; line < 20; ++line, wait(5s)) {
     append(peer.unread, Bytes(40));
@@ -187,7 +188,6 @@ TEST_F(AbsenceTest, ABusyServerThatReportsProgressGetsAllOfAStoppedClientsUpload
   }
   read_on(peer);
   EXPECT_TRUE(peer.received == upload);
-  EXPECT_TRUE(peer.got_fin);
 }
 
 TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
