@@ -38,8 +38,9 @@ class BanWatch {
     if (at < silent_from_) {
       return false;
     }
-    silent_from_ = kNever;
-    return std::exchange(is_banned_, false);
+    // Flows are judged as they end. One that began this early shows that there was no ban.
+    const bool is_late = at > std::exchange(silent_from_, kNever) + kShortestBan;
+    return std::exchange(is_banned_, false) && is_late;
   }
 
  private:
