@@ -36,15 +36,18 @@ The links were 2 ms late at p99, and the cores under half busy when sampled. Its
 
 ## Runs
 
-Up to six labs shared six cores, so most had fewer clients or seconds than a whole check gives them.
+Up to six labs shared six cores, so most had fewer clients or seconds than a whole check gives them. `direct` 2, `http` 3 and `outages` 1 still had the wrong first state, and ended with every gauge empty.
 
 | Part, seed | Clients | Handoffs; streams; associations | Found |
 |---|---|---|---|
 | `direct` 2 | 2 | 289; 937; 0 | [Bug 1541](bug-1541-a-kill-in-a-dial-is-a-clean-end.md) |
+| `direct` 12, after that fix | 13 | 2,616; 10,359; 0 | Nothing |
 | `http` 3 | 2 | 326; 896; 0 | Nothing |
 | `udp` 8 | 2 | 246; 933; 16 | Nothing |
 | `defaults` 9 | 2 | 439; 802; 12 | Nothing |
 | `outages` 1 | 3 | 873; 4,066; 58 | Nothing |
+| `outages` 11 | 13 | 3,777; 17,458; 252 | Of the narrow user only: 76 `silent_cut` are [bug 1547](bug-1547-small-streams-wait-after-an-outage.md), and 5 `long_wait` that or bug 314. Its log showed [bug 1548](bug-1548-an-outage-was-taken-for-a-ban.md) |
+| `overload` 17 | 13 | 1,114; 6,720; 114 | 4 `long_wait` of the narrow user, whose uploads moved: bug 314 |
 | `overload` 7 | 3 | 314; 1,627; 28 | Nothing |
 | `crowd` 6 | 9 | 507; 3,037; 62 | 20 `silent_cut`, 4 `long_wait` and 1 `swallowed` are [bug 1545](bug-1545-a-crowd-starves-a-narrow-user.md). One more `long_wait` is bug 314 |
 | `egress` 15 | 13 | 5,830; 18,040; 324 | 17 `died_without_cause`, all within 3 s in which other work had stalled the links for over 2 s. Eight were `spoke_after_reset` too, which is bug 1544 |
