@@ -36,7 +36,10 @@ An entry has no spare byte, so the offer is two bits that differ from one epoch 
 
 ## What a thief can still do, until the node is removed
 
-Recognise tokens, and with a tap tags. End or stall others' flows: a relay by a Release, or an Own away from the gate, and a tap by a Restore. Read addresses, which cross the backplane in the clear.
+Recognise tokens, and with a tap tags. End or stall others' flows: a relay by a Release or an Own away from the gate, and a tap by a Restore. Read addresses, which cross the backplane in the clear.
+
+After 0.5.0, a gate also refuses a Release from any relay but the owner. Another tap cannot: a successor's first word to it looks the same as a thief's. It would need a proof from the gate in each such message, which was not built.
+Nor can a tap be kept from recognising tags and tokens, since that is its job.
 
 ## The upgrade
 

@@ -101,11 +101,17 @@ TEST_P(Path, ARelayCannotVouchForAnothersFlow) {
   EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
 }
 
-TEST_P(Path, AStolenRelayEndsNoFlowOfAnother) {
+TEST_P(Path, AGateLetsOnlyAFlowsOwnerEndIt) {
   own_at_gate();
   ASSERT_EQ(emit(relay, 1, flow.down(1000, 10)).to_client.size(), 1);
   ask(other, Release{flow.id, 1});
-  KNOWN_BUG(42, { EXPECT_EQ(emit(relay, 1, flow.down(1010, 10)).to_client.size(), 1); });
+  EXPECT_EQ(emit(relay, 1, flow.down(1010, 10)).to_client.size(), 1);
+}
+
+TEST_P(Path, AStolenRelayEndsNoFlowOfAnother) {
+  ASSERT_EQ(ask(relay, Own{flow.id, 1, 2}).status, Status::kOk);
+  ask(other, Release{flow.id, 2});
+  KNOWN_BUG(42, { EXPECT_EQ(ask(relay, Own{flow.id, 1, 2}).status, Status::kOk); });
 }
 
 TEST_P(Path, NoDatagramShowsAUsersAddress) {

@@ -269,9 +269,9 @@ inline Outcome apply(Host& host, Notice& notice, Hash hash, Instant now) {
     notice.state.phase = Phase::kClosed;
   }
   const FlowState before = is_held ? entry->state() : FlowState{};
-  // At its gate, only a claim gives a flow another owner.
+  // At its gate, only a claim gives a flow another owner, and no other relay ends it.
   if (is_held && before.phase == Phase::kOwned && entry->emits && !notice.is_copy &&
-      notice.state.phase == Phase::kOwned && !before.is(notice.state.owner, notice.state.epoch)) {
+      notice.state.silences() && !before.is(notice.state.owner, notice.state.epoch)) {
     return {Status::kTaken, entry};
   }
   const auto rises = [&](FlowState old) { return judge(old, notice.state); };
