@@ -51,7 +51,7 @@ MUTANTS = [
     Mutant("9: a closed entry eats a new connection", "tap/path/forward.hpp",
            "!could_be_of(host.scratch, entry, now)", "false", "reroute"),
     Mutant("A: a reset is sent at once", "relay/speaking/stragglers.cpp",
-           "now) + least +", "now) +", "wipe-tap"),
+           "now) + takes -", "now) -", "wipe-tap"),
     Mutant("D: a wiped tap is ready at once", "tap/roll_call.cpp",
            "counts.awaited == 0 && now - alone_at_ >= backplane::kRollCall", "true",
            "wipe-tap"),

@@ -117,6 +117,18 @@ bool decoy_saw_first(const Sighting& client, const Sighting& decoy, const Distan
   return client.at <= sent_at(decoy.at, distance);
 }
 
+// A window's right edge never retreats, but for the rounding of its scale. So a segment whose edge
+// does was overtaken, or seems so by the taps' clocks, and an owner must not go on from it.
+void keep_widest_window(Header& header, std::optional<Header>& widest, int scale) {
+  const int64_t unit = int64_t{1} << scale;
+  if (widest && header.ack <= widest->ack &&
+      header.ack - widest->ack + (header.window - widest->window) * unit <= -unit) {
+    header.ack = widest->ack;
+    header.window = widest->window;
+  }
+  widest = header;
+}
+
 Sighting as_sighting(const LastHeaders& last) {
   return {.header = {.timestamps = last.timestamps}, .at = last.at};
 }
@@ -133,7 +145,9 @@ Replica::Replica(const Trace& trace, const Habits& habits, Distance distance,
                  crypto::Random& random, Observations* observations)
     : clock(find_clock(trace.from_decoy, trace.phase, habits, distance, birth(trace), random)),
       socket(clock, habits, origin_of(trace, distance, clock), random) {
-  for (const Sighting& decoy : std::span(trace.from_decoy).subspan(1)) {
+  std::optional<Header> widest;
+  for (Sighting decoy : std::span(trace.from_decoy).subspan(1)) {
+    keep_widest_window(decoy.header, widest, Terms::offered(trace).decoy_scale);
     for (; client_sightings < trace.from_client.size(); ++client_sightings) {
       const Sighting& client = trace.from_client[client_sightings];
       const bool lacks_acknowledged =

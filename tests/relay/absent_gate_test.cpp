@@ -100,6 +100,18 @@ TEST_F(Handed, FirstBytesThatLeftJustBeforeALostLinkWasSeenLeaveNoGap) {
   EXPECT_EQ(passed().at(0), first);
 }
 
+TEST_F(Handed, NorDoThoseThatLeftJustBeforeTheGateFellSilent) {
+  const tcp::Seq first = passed().at(0);
+  rig.silent = {Conversation::kGate};
+  rig.wait(5s);
+  rig.silent = {};
+  rig.wait(30ms);
+  rig.take(Kind::kEmit);
+  talk.from_client({}, tcp::kSyn, Kind::kDiverted);
+  rig.wait(3s);
+  EXPECT_EQ(passed().at(0), first);
+}
+
 TEST_F(Handed, FirstBytesThatArrivedBeforeALinkWasLostHoldNothingBack) {
   talk.hear(rig);
   rig.unplugged = {Conversation::kGate};

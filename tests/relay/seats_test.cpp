@@ -165,7 +165,7 @@ TEST_F(SeatsTest, ACrowdIsSeatedOnlyAsFarAsItWouldFitOnceItsLoadShows) {
   });
   EXPECT_GE(most, kRoom * 3 / 4);
   EXPECT_LE(most, kRoom * 3 / 2);
-  KNOWN_BUG(762, {
+  KNOWN_BUG_IN_EACH(762, {
     EXPECT_LE(most, kRoom);
     EXPECT_GE(seats.large(), kRoom * 3 / 4);
   });

@@ -69,6 +69,24 @@ TEST_F(LostBeforeSuccession, NothingPassesBeyondBytesThatTheClientLacks) {
   EXPECT_TRUE(answers_if_client_has(0).empty());
 }
 
+TEST_F(VoiceTest, ASuccessorLeavesNoGapBehindAGateThatWasAway) {
+  Rig heir(small_fleet(), 2);
+  rig.wait(20ms);
+  heir.silent = {Conversation::kGate};
+  heir.wait(2500ms);
+  heir.silent = {};
+  inherit_after(3, heir, 2600ms);
+  talk.acknowledge(heir, Kind::kOwnReply, 2);
+  heir.wait(30ms);
+  heir.send(Conversation::kUpTap, Kind::kDiverted, talk.client_packet(tcp::kSyn, {}));
+  heir.wait(Conversation::kDecoyTrip);
+  const auto sent = heir.take(Kind::kEmit);
+  ASSERT_FALSE(sent.empty());
+  for (const Rig::Sent& each : sent) {
+    EXPECT_NE(each.header.number, backplane::emit_number(talk.flow, 2));
+  }
+}
+
 TEST_F(LostBeforeSuccession, NothingIsHeldBackIfItHasAnyOfThem) {
   EXPECT_FALSE(answers_if_client_has(1).empty());
 }
@@ -420,6 +438,14 @@ TEST_F(HoleTest, ASuccessorDoesNotAbortIntoADeadLink) {
   heir.send(Conversation::kGate, Kind::kRecalled, blank);
   heir.wait(20ms);
   EXPECT_TRUE(flags_of(talk.hear(heir).at(0)) & tcp::kRst);
+}
+
+TEST_F(HoleTest, AnAbortEndsTheFlowThoughItsChallengeIsLost) {
+  heir.send(Conversation::kGate, Kind::kRecalled, blank);
+  heir.wait(5s);
+  const std::vector<Bytes> packets = talk.hear(heir);
+  ASSERT_TRUE(flags_of(packets.at(0)) & tcp::kRst);
+  KNOWN_BUG(1428, { EXPECT_EQ(tcp::parse_segment(packets.back()).value().seq, last.seq); });
 }
 
 TEST_F(HoleTest, ASuccessorResetsTheFlowIfTheGateHasLostTheBytes) {

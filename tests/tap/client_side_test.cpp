@@ -21,6 +21,21 @@ TEST_P(Path, APacketThatWouldNotReachTheDecoyIsLeftToTheRouters) {
   }
 }
 
+TEST_P(Path, ATapThatIsCutOffWhileItCatchesUpLetsANewConnectionHaveAFlowsPorts) {
+  shared().ready = false;
+  ASSERT_EQ(ask(relay, Own{flow.id, 1, 2}).status, Status::kOk);
+  Connection next = flow;
+  next.id.client_isn += 50'000'000;
+  EXPECT_FALSE(passes(Side::kClient, next.syn()));
+  age(1s);
+  ask(relay, Own{flow.id, 1, 2});
+  EXPECT_FALSE(passes(Side::kClient, next.syn())) << "the owner has answered";
+  age(1s);
+  EXPECT_TRUE(passes(Side::kClient, next.syn()));
+  EXPECT_TRUE(passes(Side::kDecoy, next.syn_ack()));
+  EXPECT_FALSE(passes(Side::kDecoy, flow.down(0, 100)));
+}
+
 TEST_P(Path, ASynOfAnOwnedFlowIsWithheldWhateverItsTtl) {
   for (const Connection& each : {Connection(), Connection::ipv6()}) {
     flow = each;

@@ -50,5 +50,16 @@ TEST_P(Path, AHelloIsCheckedThoughAFloodOfSynsCameBeforeIt) {
   KNOWN_BUG(39, { EXPECT_EQ(from_client(user.up(0, hello)).hellos.size(), 1); });
 }
 
+// The grant was used, but the owner's notice cannot come.
+TEST_P(Path, ACutOffGateWithAnUnusedGrantLetsANewConnectionEndTheOldSocket) {
+  watch_at_gate();
+  ASSERT_EQ(claim(relay, 0), Status::kOk);
+  age(5s);
+  // That socket's answer to a SYN that has taken another link.
+  const Effects effects = from_decoy(flow.down(0, 0));
+  ASSERT_THAT(effects.to_client, IsEmpty());
+  KNOWN_BUG(1422, { EXPECT_EQ(effects.to_decoy.size(), 1); });
+}
+
 }  // namespace
 }  // namespace refract::tap::test

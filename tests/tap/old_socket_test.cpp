@@ -106,6 +106,20 @@ TEST_P(OldSocket, ADecoyThatMissedItsResetIsNotHeardHoweverLateItSpeaks) {
   }
 }
 
+// A relay that has stood still may send it for an earlier connection, and a censor can cause one.
+TEST_P(OldSocket, ItIsNotHeardThoughAWatchHasTakenItsEntry) {
+  take_and_close();
+  Connection next = flow;
+  next.id.client_isn -= 30'000'000;
+  ASSERT_EQ(ask<WatchReply>(other, Watch{next.id}).status, Status::kOk);
+  EXPECT_TRUE(draws_reset(echoing(1s)));
+  ask(other, Release{next.id});
+  EXPECT_TRUE(draws_reset(echoing(1s)));
+  EXPECT_TRUE(passes(Side::kDecoy, next.down(1000, 100)));
+  age(5s);
+  EXPECT_TRUE(draws_reset(echoing(1s)));
+}
+
 TEST_P(OldSocket, NorIsOneWhoseFlowNobodyReleased) {
   ask<WatchReply>(relay, Watch{.flow = flow.id, .syn_timestamp = kSynTime});
   ask(relay, Own{flow.id, 1, 2});

@@ -25,6 +25,15 @@ TEST_P(Path, TheGateCountsAStrayAsItsOwn) {
   expect_reset(flow, tell(relay, Kind::kStray, 0, flow.down(100, 100)));
 }
 
+TEST_P(Path, TheGateDropsAStrayThatHasWaitedAtARelay) {
+  watch_at_gate();
+  const auto passed = [&](Duration late) {
+    return tell(relay, Kind::kStray, reset_number(path->now() - late), flow.down(0, 100)).to_client;
+  };
+  EXPECT_THAT(passed(2 * kSilence), IsEmpty());
+  EXPECT_EQ(passed(-1min).size(), 1);
+}
+
 TEST_P(Path, TheGatePassesStraysOfAWatchThatAnotherTapHoldsForLonger) {
   watch_at_gate();
   age(2 * kWatchLease);

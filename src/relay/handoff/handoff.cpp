@@ -152,6 +152,9 @@ Handoff::Decision Handoff::decide(const Notices& notices, Instant now) {
   if (context_.port.roster() != roster_) {
     return Outcome::kFleetDiffers;
   }
+  if (context_.port.clock_steps() != clock_steps_) {
+    return Outcome::kUnknownDistance;
+  }
   // Rule 1. A tap that has not stored the watch would take the flow for an ordinary one.
   if (notices.settled(now) && !notices.is_known_to_all()) {
     return Outcome::kTapSilent;

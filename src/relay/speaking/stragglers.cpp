@@ -45,11 +45,12 @@ void Stragglers::answer(const backplane::Message& straggler, const Tap& tap, Ins
 
   const Duration least = path.round_trip * DecoyPath::kUnit;
   const tcp::Distance distance{.jitter = least * path.jitter / kJitterSteps};
-  const Instant passes_at = std::min(tap.to_local(straggler.header.time), now) + least +
-                            distance.draw_jitter(context_.random) +
-                            distance.draw_jitter(context_.random);
-  resets_.emplace(passes_at - context_.departures.to_gate(tap),
-                  Reset{tap.id, tcp::to_packet({reset, key.decoy, key.client})});
+  const Duration takes =
+      least + distance.draw_jitter(context_.random) + distance.draw_jitter(context_.random);
+  const Instant passed = straggler.header.time;
+  resets_.emplace(tap.passed_at(passed, now) + takes - context_.departures.to_gate(tap),
+                  Reset{tap.id, backplane::reset_number(passed + takes),
+                        tcp::to_packet({reset, key.decoy, key.client})});
   schedule();
 }
 
@@ -72,8 +73,7 @@ void Stragglers::handle_timer(Instant now) {
   if (Tap* tap = context_.port.find(reset.tap)) {
     const MutableBytes room = context_.port.prepare(*tap, reset.packet.size(), due.key());
     std::ranges::copy(reset.packet, room.begin());
-    context_.port.seal(*tap, backplane::Kind::kReset,
-                       backplane::reset_number(due.key() + tap->clock_ahead), room, now);
+    context_.port.seal(*tap, backplane::Kind::kReset, reset.number, room, now);
   }
   schedule();
 }

@@ -19,6 +19,8 @@ class Stragglers final : private Timed {
  private:
   struct Reset {
     uint16_t tap = 0;
+    // When it is due, by the tap's own clock. Ours may stand still meanwhile.
+    uint32_t number = 0;
     Bytes packet;
   };
 

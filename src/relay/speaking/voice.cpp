@@ -494,7 +494,7 @@ bool Voice::would_show_gap(ByteView packet) {
   const tcp::Segment segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore).value();
   const bool is_beyond = segment.seq > cold_.first_byte + static_cast<int64_t>(cold_.handoff_at);
   trouble_->start_is_in_doubt =
-      is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link;
+      is_beyond || segment.payload.empty() || packet_is_lost_ || !gate_->has_link || gate_->is_away;
   return is_beyond;
 }
 

@@ -24,6 +24,7 @@ void CatchUp::handle_pong(Tap& tap, FlowTable& flows, Instant now) {
   if (tap.has_link) {
     away_at_ = kNever;
     if (std::exchange(tap.is_away, false)) {
+      tap.unlinked_until = now;
       tell_flows(tap, GateNews::kBack, flows, now);
     }
   }

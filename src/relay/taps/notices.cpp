@@ -159,7 +159,7 @@ bool Notices::settled(Instant now) const {
 }
 
 bool Notices::outlives_an_entry(Instant now) const {
-  return renew_at_ <= now && now - born_ >= backplane::kOldestUnrenewed && !is_known_to_all();
+  return renew_at_ <= now && now - born() >= backplane::kOldestUnrenewed && !is_known_to_all();
 }
 
 bool Notices::owed() const {
@@ -178,6 +178,9 @@ bool Notices::lacks_second_tap() const {
 
 void Notices::send_notice(Tap& tap, Instant now) {
   Port& port = context_.port;
+  if (epoch_ != 0 && !port.can_tell_ages(tap, now)) {
+    return expect_reply(tap, now);
+  }
   const auto send_with_timestamp = [&](const auto& body) {
     port.send(tap, notice_, syn_timestamp_, backplane::bytes_of(body), now);
   };

@@ -13,8 +13,8 @@ class Notices {
  public:
   Notices(Context& context, const FlowId& flow) : context_(context), flow_(flow) {}
 
-  void set_born(Instant born) { born_ = born; }
-  [[nodiscard]] Instant born() const { return born_; }
+  void set_born(Instant born) { born_ = born + context_.port.time_lost(); }
+  [[nodiscard]] Instant born() const { return born_ - context_.port.time_lost(); }
   void set_gate(uint16_t gate) { gate_ = gate; }
   // From a gate, for a successor. 0 is no news.
   void learn_syn_timestamp(uint32_t value) { syn_timestamp_ = value != 0 ? value : syn_timestamp_; }
@@ -44,11 +44,11 @@ class Notices {
 
   [[nodiscard]] const FlowId& flow() const { return flow_; }
   [[nodiscard]] backplane::Age age(Instant now) const {
-    return backplane::Age::of(born_, std::max(born_, now));
+    return backplane::Age::of(born(), std::max(born(), now));
   }
   // By then no end of the flow can still speak, whatever it has missed.
   [[nodiscard]] Instant surely_over(Instant now) const {
-    return std::max(born_ + backplane::kLongLinger, now + backplane::kOwnLease);
+    return std::max(born() + backplane::kLongLinger, now + backplane::kOwnLease);
   }
   [[nodiscard]] backplane::DecoyPath path() const { return path_; }
   [[nodiscard]] uint16_t gate() const { return gate_; }
@@ -92,6 +92,7 @@ class Notices {
   uint32_t won_at_ = 0;
   // From the first claim to the release, the gate must hear us at every tick.
   std::optional<Counted> at_gate_;
+  // On a clock that has never stood still.
   Instant born_;
   // A successor does not know when the watch began.
   Instant watched_from_ = Instant::min();

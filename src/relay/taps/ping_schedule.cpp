@@ -74,6 +74,10 @@ bool PingSchedule::is_due(bool is_gate, Duration turn, uint64_t seed, Instant no
 
 bool PingSchedule::has_backed_off() const { return unanswered_ == kMostUnanswered; }
 
+bool PingSchedule::lacks_pongs(Instant now) const {
+  return has_backed_off() && echo_ + latency_ + kSilence < now;
+}
+
 bool PingSchedule::has_just_missed(Instant now) const {
   return unanswered_ > 0 && !has_backed_off() && pinged_ + 2 * latency_ < now;
 }

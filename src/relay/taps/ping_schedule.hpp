@@ -21,6 +21,8 @@ class PingSchedule {
   [[nodiscard]] bool is_due(bool is_gate, Duration turn, uint64_t seed, Instant now) const;
   // So many pings have had no timely answer that more would only load a congested backplane.
   [[nodiscard]] bool has_backed_off() const;
+  // Nor has a late one come.
+  [[nodiscard]] bool lacks_pongs(Instant now) const;
   // The last pings have had no answer, but the tap may still take us for alive.
   [[nodiscard]] bool has_just_missed(Instant now) const;
   // A request has had no answer for far longer than the last one took.

@@ -206,6 +206,10 @@ void Port::send(Tap& tap, Kind kind, uint32_t number, ByteView body, Instant now
   seal(tap, kind, number, room, now);
 }
 
+void Port::send_stray(Tap& gate, ByteView packet, Instant now) {
+  send(gate, Kind::kStray, reset_number(now + gate.clock_ahead), packet, now);
+}
+
 void Port::send_padded(Tap& tap, Kind kind, ByteView body, size_t size, Instant now) {
   const MutableBytes room = prepare(tap, size - kHeaderSize, due_of(kind, now));
   std::fill(std::ranges::copy(body, room.begin()).out, room.end(), 0);
@@ -258,6 +262,7 @@ std::optional<Message> Port::open(ByteView datagram, Instant now) {
   if (!fresh) {
     return std::nullopt;
   }
+  clock_steps_ += tap->is_in_future(header.time, now) ? 1 : 0;
   tap->pings.note_heard(header.kind == Kind::kCollected ? Kind::kDiverted : header.kind, now);
   if (header.kind == Kind::kMeasured && header.number == kShortMeasure) {
     tap->packets.note_answer(message.as<Measure>().value_or(Measure{}).round, tap->pings.latency(),
@@ -278,6 +283,26 @@ void Port::answer_ping_request(const Message& message, Instant now) {
   }
 }
 
+void Port::read_clock(Tap& tap, TapClock::Ways ping, bool restarted, Instant now) {
+  if (restarted) {
+    tap.clock = {};
+  }
+  const TapClock::Reading reading = tap.clock.add(ping, now);
+  tap.round_trip = reading.round_trip;
+  tap.clock_ahead = reading.ahead;
+  clock_steps_ += reading.step != 0ns ? 1 : 0;
+  // Every tap shows the same stop, each at its next pong.
+  tap.time_lost = time_lost_ = std::max(time_lost_, tap.time_lost + reading.step);
+  if (!restarted) {
+    std::erase_if(unchecked_, [&](const auto& each) { return each.first != tap.id; });
+  }
+}
+
+bool Port::can_tell_ages(const Tap& tap, Instant now) const {
+  const auto restart = unchecked_.find(tap.id);
+  return restart == unchecked_.end() || restart->second + kSilence <= now;
+}
+
 bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   const auto pong = message.as<Pong>();
   const uint64_t old_boot = tap.channel.boot;
@@ -286,13 +311,13 @@ bool Port::accept_pong(Tap& tap, const Message& message, Instant now) {
   }
   const bool restarted = pong->boot != old_boot;
   if (restarted) {
-    tap.clock = {};
     tap.room = tap.room_before = 0;
   }
+  if (restarted && old_boot != 0 && taps_.size() > 1) {
+    unchecked_[tap.id] = now;
+  }
   const Instant answered = message.header.time;
-  const TapClock::Reading reading = tap.clock.add({answered - pong->echo, now - answered}, now);
-  tap.round_trip = reading.round_trip;
-  tap.clock_ahead = reading.ahead;
+  read_clock(tap, {answered - pong->echo, now - answered}, restarted, now);
   tap.losses.note_pong(pong->echo);
   tap.generation = pong->generation;
   if (pong->link_is_down != 0) {

@@ -37,6 +37,14 @@ class Port {
   // Over all regions.
   [[nodiscard]] uint32_t roster() const { return roster_; }
 
+  // For how long our clock has stood still in all, as that of a paused virtual machine does.
+  [[nodiscard]] Duration time_lost() const { return time_lost_; }
+  // Counts the signs that any clock has. Times from before one and after it cannot be compared.
+  [[nodiscard]] uint32_t clock_steps() const { return clock_steps_; }
+  // A tap that has started empty tells two flows on the same ports apart by their ages, and its new
+  // clock cannot show that ours has stood still. So it waits, briefly, for another tap's pong.
+  [[nodiscard]] bool can_tell_ages(const Tap& tap, Instant now) const;
+
   void set_relays(const config::Fleet& fleet) { relays_ = relays_digest(fleet); }
   void note_unlisted_relay() { tenure_.note_unlisted_relay(); }
 
@@ -56,6 +64,8 @@ class Port {
     send(tap, Body::kKind, 0, backplane::bytes_of(body), now);
   }
   void send(Tap& tap, backplane::Kind kind, uint32_t number, ByteView body, Instant now);
+  // The gate drops it if it comes late.
+  void send_stray(Tap& gate, ByteView packet, Instant now);
   // In a datagram of `size` bytes. It is sent once, and the tap owes no answer.
   template <typename Body>
   void send_padded(Tap& tap, const Body& body, size_t size, Instant now) {
@@ -84,6 +94,7 @@ class Port {
   void try_link(Tap& tap, bool is_gate, Instant now);
   void measure_room(Tap& tap, Instant now);
   bool accept_pong(Tap& tap, const backplane::Message& message, Instant now);
+  void read_clock(Tap& tap, TapClock::Ways ping, bool restarted, Instant now);
   void answer_ping_request(const backplane::Message& message, Instant now);
 
   backplane::Identity self_;
@@ -99,6 +110,10 @@ class Port {
   uint32_t roster_ = 0;
   uint16_t relays_ = 0;
   Tenure tenure_;
+  Duration time_lost_{};
+  uint32_t clock_steps_ = 0;
+  // The taps that wait so, and since when.
+  std::map<uint16_t, Instant> unchecked_;
   uint32_t load_ = 0;
   bool accepting_ = false;
 };

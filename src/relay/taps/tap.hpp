@@ -41,6 +41,8 @@ struct Tap {
   // Its last reading.
   Duration round_trip{};
   Duration clock_ahead{};
+  // Port::time_lost() as of that reading.
+  Duration time_lost{};
   uint32_t generation = 0;
   uint32_t roster_part = 0;
   size_t region = 0;
@@ -52,7 +54,8 @@ struct Tap {
   bool is_refused = false;
   // By its last pong.
   bool has_link = true;
-  // The first and the last pong of the latest run that said otherwise.
+  // The first and the last pong of the latest run that said otherwise. A tap that was away may have
+  // had no link until it was back.
   Instant unlinked_from = Instant::min();
   Instant unlinked_until = Instant::min();
   // It has been silent or without its link for kGateSilence. The shard sets it.
@@ -77,6 +80,14 @@ struct Tap {
   // Or was, when the tap last heard.
   [[nodiscard]] bool may_be_lossy() const;
   [[nodiscard]] Instant to_local(Instant tap_time) const { return tap_time - clock_ahead; }
+  [[nodiscard]] bool is_in_future(Instant tap_time, Instant now) const {
+    return to_local(tap_time) > now + TapClock::kMostDrifted;
+  }
+  // When a packet passed the tap, at the latest. While no pong comes, its clock may drift or stand
+  // still unseen, and an answer must never be sooner than the decoy's.
+  [[nodiscard]] Instant passed_at(Instant tap_time, Instant now) const {
+    return pings.lacks_pongs(now) ? now : std::min(to_local(tap_time), now);
+  }
 };
 
 }  // namespace refract::relay

@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kLongestOverload = 5min;
 // Two clocks drift apart by microseconds in this time.
 constexpr Duration kMeasurementLife = 500ms;
-constexpr Duration kMostDrifted = 2ms;
 constexpr unsigned kLeastSamples = 4;
 // Only a silence makes a period last so long.
 constexpr Duration kLongestPeriod = 2500ms;
@@ -48,17 +47,22 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
     loosen(quickest_, age);
     loosen(quickest_before_, age);
   }
+  const bool are_recent = period_before_began_ + 3 * kMeasurementLife > now;
+  const Duration most_drifted = are_recent ? (now - period_before_began_) / 1000 : kMostDrifted;
   // No round trip is negative, so one of the clocks has stood still, and older pings mislead.
-  if (std::min({ping.there + std::min({ping.back, quickest_.back, quickest_before_.back}),
+  const bool has_stood =
+      std::min({ping.there + std::min({ping.back, quickest_.back, quickest_before_.back}),
                 ping.back + std::min({ping.there, quickest_.there, quickest_before_.there})}) <
-      -kMostDrifted) {
+      -most_drifted;
+  const Duration before = ahead_;
+  if (has_stood) {
     quickest_ = quickest_before_ = {};
     drift_ = {};
   }
   if (++samples_ > kLeastSamples && period_began_ + kMeasurementLife < now) {
     samples_ = 1;
     quickest_before_ = std::exchange(quickest_, {});
-    period_began_ = now;
+    period_before_began_ = std::exchange(period_began_, now);
   }
   quickest_ = {std::min(quickest_.there, ping.there), std::min(quickest_.back, ping.back)};
   calm_.add(ping.there + ping.back, now);
@@ -70,7 +74,7 @@ TapClock::Reading TapClock::add(Ways ping, Instant now) {
   ahead_ += drift_.over(now - std::exchange(read_at_, now));
   drift_.add((ping.there - ping.back) / 2, abs(ping.there + ping.back) / 2, now);
   ahead_ = std::min(std::max(ahead_, way - back), there - way);
-  return {std::max(there + back, 0ns), ahead_};
+  return {std::max(there + back, 0ns), ahead_, has_stood ? ahead_ - before : 0ns};
 }
 
 }  // namespace refract::relay

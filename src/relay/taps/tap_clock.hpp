@@ -56,7 +56,11 @@ class TapClock {
     // Of the quickest recent way there and the quickest way back.
     Duration round_trip{};
     Duration ahead{};
+    // How far that has just jumped: forward if our clock has stood still, back if the tap's has.
+    Duration step{};
   };
+  // A greater error is no drift.
+  static constexpr Duration kMostDrifted = 2ms;
 
   Reading add(Ways ping, Instant now);
 
@@ -65,6 +69,7 @@ class TapClock {
   Ways quickest_;
   Ways quickest_before_;
   Instant period_began_ = Instant::min();
+  Instant period_before_began_ = Instant::min();
   unsigned samples_ = 0;
   CalmRoundTrip calm_;
   Drift drift_;

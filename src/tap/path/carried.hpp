@@ -30,13 +30,19 @@ inline bool takes_stray(const Scratch& scratch, Entry& entry, Instant now) {
              kMostWatched;
 }
 
-// Its timestamp would show that. A relay judges the strays that it passes on, and a tap that has
-// lost the relay inquires, which ends the watch.
+// Of a message whose number is a reset_number().
+inline bool is_overdue(const Exchange& exchange, Duration by) {
+  return seq_before(exchange.scratch.header.number, backplane::reset_number(exchange.now - by));
+}
+
+// Its timestamp would show that. A tap that has lost the relay inquires, which ends the watch.
 inline bool may_be_late(Exchange& exchange) {
   const Peer& from = exchange.peer();
+  if (!from.is_tap) {
+    return exchange.scratch.header.number != 0 && is_overdue(exchange, backplane::kSilence);
+  }
   const Instant sent = exchange.scratch.header.time - from.clock_ahead - from.pong_round_trip;
-  return from.is_tap && from.answering_boot == from.channel.boot &&
-         exchange.now - sent > backplane::kSilence;
+  return from.answering_boot == from.channel.boot && exchange.now - sent > backplane::kSilence;
 }
 
 // Whether a gate can be expected to reach the flow's client. If it has restarted and we had no
@@ -82,8 +88,7 @@ inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
     return Verdict::kDrop;
   }
   // A kernel answers at once or never.
-  if (static_cast<int32_t>(backplane::reset_number(exchange.now - backplane::kLongestQueue) -
-                           exchange.scratch.header.number) > 0) {
+  if (is_overdue(exchange, backplane::kLongestQueue)) {
     return Verdict::kDrop;
   }
   if (is_handed_on || exchange.is_gate_of(entry)) {

@@ -117,11 +117,13 @@ inline bool is_abandoned(Host& host, Entry& entry, uint16_t owner, Instant now) 
   if (layout.has(Layout::kSyn)) {
     const Peer& peer = shared.peer(owner);
     const Duration doubted = entry.doubt == Instant{} ? 0s : now - entry.doubt;
+    // A tap that is catching up may have yet to hear a living owner.
+    const Duration unheard = shared.ready ? now - peer.heard - peer.patience : 0s;
     return layout.seq != entry.flow.client_isn &&
-           std::max(doubted, now - peer.heard - peer.patience) > backplane::kDoubtForSyn;
+           std::max(doubted, unheard) > backplane::kDoubtForSyn;
   }
   // Rule C. Only this tap would know of the client's reset, and after its wipe the flow is plain.
-  if (entry.is_tentative()) {
+  if (entry.is_tentative() || !shared.ready) {
     return false;
   }
   // A tap that no relay reaches or hears is itself the one that is away, and when it is back the
@@ -142,8 +144,7 @@ inline void close_owned(Entry& entry, uint64_t word) {
 inline void close_if_abandoned(Host& host, Entry& entry, Instant now) {
   const uint64_t word = raw::peek(entry.state_word);
   const FlowState state = FlowState::of(word);
-  if (state.phase == Phase::kOwned && host.shared.ready &&
-      is_abandoned(host, entry, state.owner, now)) {
+  if (state.phase == Phase::kOwned && is_abandoned(host, entry, state.owner, now)) {
     close_owned(entry, word);
   }
 }

@@ -203,7 +203,12 @@ inline Verdict forward_located(Host& host, Side side) {
       host.shared.decoys.contains(layout.flow.key.decoy)) {
     note_segment(host, hash);
   }
-  if (Entry* entry = find_entry(host, layout.flow, hash)) {
+  Entry* entry = find_entry(host, layout.flow, hash);
+  if (side == Side::kDecoy && is_of_remnant(host, hash, entry)) {
+    host.scratch.counters.add(Count::kSilenced);
+    return layout.has(Layout::kRst) ? Verdict::kDrop : reset_decoy(host);
+  }
+  if (entry != nullptr) {
     const Instant now = host.now();
     if (!entry->is_live(now)) {
       revive_for_old_socket(host.scratch, *entry, side, now);
@@ -225,9 +230,6 @@ inline Verdict forward_located(Host& host, Side side) {
         return verdict;
       }
     }
-  } else if (side == Side::kDecoy && is_of_remnant(host, hash)) {
-    host.scratch.counters.add(Count::kSilenced);
-    return layout.has(Layout::kRst) ? Verdict::kDrop : reset_decoy(host);
   }
   if (side == Side::kDecoy && layout.has(Layout::kSyn) && layout.has(Layout::kAck) &&
       host.shared.decoys_used.contains(layout.flow.key.decoy)) {

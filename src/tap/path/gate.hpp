@@ -170,6 +170,10 @@ inline Outcome make_entry(Host& host, FlowLock& lock, Entry* entry, const Notice
                          (!ends && notice.age.born(now) < host.shared.started);
   const bool was_kept =
       entry != nullptr && entry->flow.client_isn == notice.flow.client_isn && entry->was_taken();
+  // A watch may be stale, or of a forged SYN, and the decoy still have the socket of the flow here.
+  if (entry != nullptr && !was_kept && entry->was_taken() && !entry->reused) {
+    leave_remnant(host, hash, Remnant::of(*entry), now);
+  }
   entry = entry != nullptr ? entry : lock.take_free_entry(may_spill, now);
   host.shared.decoys_used.add(notice.flow.key.decoy);
   if (entry == nullptr && is_of_expired_entry(notice)) {

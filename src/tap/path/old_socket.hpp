@@ -109,12 +109,15 @@ inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Side sid
   entry.expires = now + backplane::kLinger;
 }
 
-// For the decoy's packet in scratch, which has met no entry.
-inline bool is_of_remnant(Host& host, Hash hash) {
+// For the decoy's packet in scratch. If the ports have an entry, a remnant counts only until the
+// decoy has accepted another connection on them.
+inline bool is_of_remnant(Host& host, Hash hash, const Entry* entry) {
   const Layout& layout = host.scratch.layout;
   return host.shared.decoys_used.contains(layout.flow.key.decoy) &&
          has_remnant(host, hash, [&](const Remnant& each) {
-           return continues_decoy(each.next_seq, layout) &&
+           return (entry == nullptr ||
+                   (!each.reused && each.client_isn != entry->flow.client_isn)) &&
+                  continues_decoy(each.next_seq, layout) &&
                   (each.may_have_heard(layout.ack) || acknowledges_upload(each, layout)) &&
                   (each.is_needed(host.now()) || rules_out_wrap(host.scratch, each));
          });

@@ -13,8 +13,8 @@ inline bool is_silenced_decoy(Host& host) {
   const Layout& layout = host.scratch.layout;
   const Hash hash = hash_of(host, layout.flow);
   Entry* entry = find_entry(host, layout.flow, hash);
-  if (entry == nullptr) {
-    return is_of_remnant(host, hash);
+  if (const bool is_old = is_of_remnant(host, hash, entry); is_old || entry == nullptr) {
+    return is_old;
   }
   const Instant now = host.now();
   if (!entry->is_live(now)) {

@@ -48,6 +48,7 @@ enum class Kind : uint8_t {
   kSilenced,  // Decoy data that the gate kept from the client, up to Claim::keep_bytes.
   kStray,     // A decoy packet that reached a tap other than the gate, and has not been forwarded.
               // A relay that gets one sends it on to the gate, and repeats its Watch with `gate`.
+              // Its `number` is then reset_number() of that moment, or 0.
   kEmit,      // From the owner, for the client. `number` is emit_number().
   kRecall,  // From a successor: a blank segment, padded to kMaxPacket, for the gate to replace with
             // an emitted one that holds its first byte. `number` is 0, or where to go on.
