@@ -71,7 +71,7 @@ def _print_second(seconds: list[Row]) -> None:
     print("".join(f"{value:10.0f}" for value in row.values()), flush=True)
 
 
-def figures(seconds: list[Row], spans: Spans, rate: float) -> list[Figure]:
+def figures(seconds: list[Row], spans: Spans) -> list[Figure]:
     loads = [Load(**load) for second in seconds for load in second["loads"]]
 
     def waits(title: str, some: list[Load], most_failed: int | None) -> list[Figure]:
@@ -88,13 +88,16 @@ def figures(seconds: list[Row], spans: Spans, rate: float) -> list[Figure]:
     for name, (since, until) in spans.items():
         if since < until:
             ended = sum(since <= load.end < until and not load.error for load in loads)
-            found += [Figure(f"{name}: pages", ended / (until - since), "/s", rate,
+            offered = sum(since <= load.start < until for load in loads) / (until - since)
+            found += [Figure(f"{name}: pages", ended / (until - since), "/s", offered,
                              ratio_at_least=0.97 if name == "calm" else None),
                       *waits(name, [load for load in others if since <= load.start < until], 0)]
     useful = sum(load.bytes for load in loads)
     return [*found,
             # A page that is loading from a relay when it dies is lost.
             *waits("under way at the outage", under_way, None),
+            Figure("of those, not with their tunnel",
+                   sum(load.error not in ("", "tunnel lost") for load in under_way), at_most=0),
             *waits("newcomers", [load for load in loads if load.kind == "newcomer"], None),
             Figure("mean page", mean(load.bytes for load in loads if not load.error) / 1e6, "MB"),
             Figure("wire bytes for each useful one", seconds[-1]["wire_bytes"] / useful),
@@ -122,7 +125,7 @@ def main() -> int:
         seconds.append(second)
         _print_second(seconds)
     errors = Counter(load["error"] for each in seconds for load in each["loads"] if load["error"])
-    met = report("design_load", args.seed, figures(seconds, spans_of(args.phases), args.rate),
+    met = report("design_load", args.seed, figures(seconds, spans_of(args.phases)),
                  errors=errors, outcomes=+Counter(seconds[-1]["outcomes"]))
     return 0 if met else 1
 

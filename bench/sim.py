@@ -64,7 +64,7 @@ def figures_of(title: str, counts: Counts) -> list[Figure]:
 
 def main() -> bool:
     arguments = parser(__doc__)
-    arguments.add_argument("--minutes", type=int, default=1, help="for each of five campaigns")
+    arguments.add_argument("--minutes", type=int, default=1, help="for each of six campaigns")
     arguments.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments.add_argument("--handoffs", type=int, default=2_000_000,
                            help="the fewest that pass")
@@ -75,7 +75,8 @@ def main() -> bool:
                  "13 kinds, lone": simulate(*common, "--faults", CORE_FAULTS, "--lone"),
                  "13 kinds, overlapping": simulate(*common, "--faults", CORE_FAULTS),
                  "slow taps and clocks": simulate(*common, "--faults", TIMING_FAULTS,
-                                                  "--drift", 0.0002)}
+                                                  "--drift", 0.0002),
+                 "recovery": simulate(*common, "--faults", TIMING_FAULTS, "--recover")}
     handoffs = sum(counts.get("handoffs", 0) for counts in campaigns.values())
     return report("sim", options.seed, [
         *(figure for title, counts in campaigns.items() for figure in figures_of(title, counts)),

@@ -75,7 +75,7 @@ Each count has the name of its clause in the [fault model](../docs/fault-model.m
 | `gate-unreachable` | Likewise, before its gate's link lost its carrier, and that has lasted for 2 s, with any cut that led into it. It excuses no stall, unless the gate was wiped while the owner still had the flow. |
 | `no-answer` | A flow that every node had lost stalled within 25 s of meeting a tap that was not ready. |
 | `open-claim` | A segment drew nothing while no tap had had a notice or packet of the winner's, and the gate was cut off, then or in the second before. |
-| `dark-link` | A plain flow met a link that was down, or a tap that held its packet back while it caught up: if untagged, only a decoy's packet whose SYN-ACK that tap had not seen. A silenced decoy got the very bytes that crossed such a tap. A refracted one stalled within 25 s of meeting it, or ended in silence after meeting it for over 20 s. If its gate has lost its link too, the client must have been *in the dark*: a try met such a link within 10 s of the flow's last packet, and every try that came by a working link, from the one before that on, was followed within 1 s by a loss on the backplane or the way to the client. A flow that is in the dark when a fault begins may die of it, though it last spoke over 10 s before. |
+| `dark-link` | A plain flow met a link that was down, or a tap that held its packet back while it caught up: if untagged, only a decoy's packet whose SYN-ACK that tap had not seen. No tap in doubt held it afterwards. A silenced decoy got the very bytes that crossed such a tap. A refracted one stalled within 25 s of meeting it, or ended in silence after meeting it for over 20 s. If its gate has lost its link too, the client must have been *in the dark*: a try met such a link within 10 s of the flow's last packet, and every try that came by a working link, from the one before that on, was followed within 1 s by a loss on the backplane or the way to the client. A flow that is in the dark when a fault begins may die of it, though it last spoke over 10 s before. |
 | `lossy-path` | A packet of the flow was lost since its first reset. Or an outage of 2 s made TCP back off, and lossy links then dropped as many packets as the client made tries. The flow then stalled, or timed out. |
 | `reused-ports` | The SYN met a flow that is still owned, or lost only two tries or 3 s, and the connection got its page. An old relay's packets lie outside the new connection's sequence numbers. |
 | `censored` | The censor froze, reset or altered the flow. |

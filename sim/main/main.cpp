@@ -72,6 +72,8 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--step", options.step, "Only this step of them")->needs(sweep);
   app.add_flag("--singly", options.singly, "Each run has faults of one kind, chosen by its seed");
   app.add_flag("--lone", scenario.lone, "Faults never overlap");
+  app.add_flag("--recover", scenario.recovers,
+               "In the end each node must serve a new user, and be as it was at first");
   app.add_flag("--idle", scenario.idle, "Users only open their tunnels");
   app.add_flag("--lingering", scenario.lingering, "Flows stay open, so that many are at once");
   CLI::Option* crowd = app.add_flag("--crowd", options.has_crowd, "Users wait for page after page");

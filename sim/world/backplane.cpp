@@ -143,6 +143,10 @@ void Backplane::note_sent(const backplane::Message& message) {
   if (message.header.kind == Kind::kClaim) {
     subject_of(world_.judge, message)->claimed_at =
         world_.taps.at(message.header.to.node - 1).get();
+  } else if (message.header.kind == Kind::kWatchReply &&
+             message.as<backplane::WatchReply>()->is_gate != 0) {
+    subject_of(world_.judge, message)->watched_at =
+        world_.taps.at(message.header.from.node - 1).get();
   }
 }
 

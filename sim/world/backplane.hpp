@@ -14,6 +14,7 @@ class Node {
 
   virtual ~Node() = default;
   virtual void handle_datagram(ByteView datagram) = 0;
+  [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
 
   // Until then, what it sends is lost, and what is sent to it.
   Instant mute_until;
@@ -30,7 +31,6 @@ class Node {
   const size_t room;
 
  protected:
-  [[nodiscard]] Instant local_now() const { return to_local(world_.now()); }
   [[nodiscard]] Instant to_global(Instant local) const;
   void reset_clock() { clock_ahead_ = world_.dice.between(0s, 1000h); }
   void stop_clock(Duration lasting);

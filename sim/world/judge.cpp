@@ -55,10 +55,10 @@ bool was_owed_a_reset(const Connection& connection, Instant now) {
   return connection.forgotten && connection.met_unready_tap + kStall < now;
 }
 
-// With the clause held-watch, if that held the decoy back until the client gave up.
+// With the clause and the bug that held its packets back until the client gave up.
 std::string no_page(const Connection& connection, const char* kind) {
   const bool was_held = connection.held_at > connection.last_read;
-  return fmt::format("{} got no page{}{}", kind, was_held ? " under held-watch: " : "",
+  return fmt::format("{} got no page{}{}", kind, was_held ? " under " : "",
                      was_held ? connection.held_by : "");
 }
 
@@ -270,6 +270,9 @@ void Judge::decoy_heard(Connection& connection, const tcp::Segment& segment) {
 }
 
 void Judge::relay_heard(Connection& connection, const tcp::Segment& segment, uint32_t epoch) {
+  if (connection.decoy_end && connection.lost_bytes_unseen && epoch > 1) {
+    count("successors that spoke first, since a dead link took the first bytes");
+  }
   if (const auto end = std::exchange(connection.decoy_end, std::nullopt);
       end && segment.seq > *end) {
     flaw("P1 the relay's first packet left a gap", connection);
@@ -307,6 +310,8 @@ void Judge::withheld(Connection& connection, const tcp::Segment& segment) {
   if (old != nullptr && segment.flags == tcp::kSyn && is_brief) {
     // Rule 9: the relay answers it as a decoy that still had the old socket would.
     count("counted apart: reused-ports, SYNs");
+    connection.held_by = "reused-ports (bug 31)";
+    connection.held_at = timeline_.now();
   } else {
     violation("P3 a tap dropped or changed an untagged packet", connection);
   }
@@ -419,8 +424,8 @@ void Judge::ended(Connection& connection, const Socket& socket) {
   } else if (refracted && was_owed_a_reset(connection, timeline_.now())) {
     violation("P2 a flow ended in silence that every node had lost", connection);
   } else if (connection.first_met_dead_link != kNever &&
-             (!refracted ||
-              connection.met_dead_link - connection.first_met_dead_link > kLongOutage)) {
+             (refracted ? connection.met_dead_link - connection.first_met_dead_link > kLongOutage
+                        : connection.held_at <= connection.met_dead_link)) {
     count("counted apart: dark-link, flows lost");
   } else if (refracted && lost_its_last_tries(connection)) {
     count("counted apart: lossy-path, timeouts after an outage");

@@ -137,8 +137,11 @@ struct Connection {
   bool released = false;
   // The tap to which a relay has sent a claim.
   const TapNode* claimed_at = nullptr;
-  // Why a tap that only watches its ports last kept a packet of the decoy's back, and when. It
-  // names a violation, and excuses none.
+  // The tap that has called itself its gate, and whether that has since lost its memory.
+  const TapNode* watched_at = nullptr;
+  bool watch_was_wiped = false;
+  // Why a tap in doubt last kept a packet on its ports back, and when. It names a violation, and
+  // excuses none.
   std::string_view held_by;
   Instant held_at = Instant::min();
   // When a dead link or a cut first and last dropped one of its packets.
@@ -160,6 +163,8 @@ struct Connection {
   std::set<std::string> violations;
   // The end of the decoy's bytes that the client was sent, until the relay's first packet.
   std::optional<tcp::Seq> decoy_end;
+  // Its gate has taken a relay's bytes for sent, though its link was dead.
+  bool lost_bytes_unseen = false;
   // When the client was last sent a packet, and last one of a socket's.
   Instant last_answered;
   Instant last_spoken;

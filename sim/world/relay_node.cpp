@@ -147,6 +147,10 @@ void RelayNode::kill(Duration lasting) {
 void RelayNode::pause(Duration lasting) {
   paused_until_ = world_.now() + lasting;
   note_absence(paused_until_);
+  if (world_.scenario.plant == Plant::kLastingRefusal) {
+    world_.station.fleet.relays[number_].draining = true;
+    reload();
+  }
   alarm_.set(paused_until_);
 }
 

@@ -22,6 +22,7 @@ class RelayNode : public Node, private backplane::Sink, private relay::Egress {
   void cut(Duration lasting, Ways ways);
 
   [[nodiscard]] bool is_up() const { return core_.has_value(); }
+  [[nodiscard]] const relay::Stats& stats() const { return core_->stats(); }
   [[nodiscard]] bool healthy() const;
   // Whether it has failed since then in a way that may cost its users their streams.
   [[nodiscard]] bool failed_since(Instant time) const { return failed_until_ >= time; }

@@ -100,8 +100,14 @@ enum class Plant : uint8_t {
   kNone,
   kLeakyTap,
   kLossyTap,
+  // No byte of a decoy passes.
+  kHoldingTap,
   kRepeatedUpload,
   kCleanCrash,
+  // A relay that was paused takes no new user again.
+  kLastingRefusal,
+  // No closed entry of a tap expires.
+  kLastingEntry,
 };
 
 // Taps start empty, and take this long to find their peers.
@@ -170,6 +176,8 @@ struct Scenario {
   std::optional<Fault> outage;
   // No fault begins until the fleet has got over the last.
   bool lone = false;
+  // When all has ended, the run goes on until the fleet must have recovered (recovery.hpp).
+  bool recovers = false;
   // The most that a client's link, a decoy's, and the backplane lose.
   double loss = 0.02;
   Plant plant = Plant::kNone;

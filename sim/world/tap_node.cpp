@@ -95,8 +95,13 @@ void TapNode::handle_packet(Side from, ByteView packet) {
   const Plant plant = connection != nullptr ? world_.scenario.plant : Plant::kNone;
   if (plant == Plant::kLeakyTap && from == Side::kDecoy && connection->handed_off != kNever) {
     forwarded_.push_back(unchanged);
-  } else if (plant == Plant::kLossyTap && world_.dice.chance(0.1)) {
+  } else if ((plant == Plant::kLossyTap && world_.dice.chance(0.1)) ||
+             (plant == Plant::kHoldingTap && from == Side::kDecoy && !segment->payload.empty())) {
     forwarded_.clear();
+  } else if (plant == Plant::kLastingEntry) {
+    for (tap::Entry& entry : core_->tables().flows) {
+      entry.expires = entry.state().phase == tap::Phase::kClosed ? kNever : entry.expires;
+    }
   }
   if (connection == nullptr) {
     return settle();
@@ -146,18 +151,29 @@ void TapNode::note_held(const Connection& connection) {
   Connection& newest = world_.judge.newest(connection.id.key);
   const bool gate_is_away =
       connection.claimed_at != nullptr && !connection.claimed_at->is_connected();
-  const auto only_watches = [&](const tap::Entry& entry) {
-    return entry.flow == connection.id && entry.state().phase == tap::Phase::kWatched &&
-           entry.gate != 1 + number_;
-  };
-  if (newest.handed_off != kNever || (is_connected() && !gate_is_away) ||
-      std::ranges::none_of(core_->tables().flows, only_watches)) {
+  if (newest.handed_off != kNever ||
+      (is_connected() && !gate_is_away && !connection.watch_was_wiped)) {
+    return;
+  }
+  const auto& flows = core_->tables().flows;
+  const auto entry = std::ranges::find(flows, connection.id, &tap::Entry::flow);
+  if (entry == flows.end() ||
+      !(entry->is_tentative() ||
+        (entry->state().phase == tap::Phase::kWatched && entry->gate != 1 + number_))) {
     return;
   }
   newest.held_at = world_.now();
-  newest.held_by = &newest != &connection ? "an earlier flow's"
-                   : is_connected()       ? "its claim is open"
-                                          : "its tap is cut off";
+  if (entry->is_tentative()) {
+    newest.held_by = "open-claim: an earlier flow's (bug 1422)";
+  } else if (&newest != &connection) {
+    newest.held_by = "held-watch: an earlier flow's (bug 336)";
+  } else if (!is_connected()) {
+    newest.held_by = "held-watch: its tap is cut off (bug 407)";
+  } else if (connection.watch_was_wiped) {
+    newest.held_by = "held-watch: its gate was wiped (bug 13)";
+  } else {
+    newest.held_by = "held-watch: its claim is open (bug 14)";
+  }
 }
 
 bool TapNode::lets_through(Side from, ByteView packet) {
@@ -186,6 +202,10 @@ void TapNode::note_arrival(const backplane::Message& message) {
   if (message.header.kind == Kind::kEmit) {
     // A packet that is played as lost may have the same bytes as its repeat.
     const uint32_t epoch = epoch_of_emit(world_.judge, message);
+    if (const Connection* connection = subject_of(world_.judge, message);
+        connection != nullptr && epoch < connection->epoch) {
+      world_.judge.count("packets of deposed relays that came to their gate");
+    }
     if ((epoch & backplane::kPlayedLoss) == 0 || !emitting_.contains(to_bytes(message.body))) {
       emitting_[to_bytes(message.body)] = epoch;
     }
@@ -264,13 +284,26 @@ void TapNode::probe(uint16_t relay, const Endpoint& /*control_port*/) {
   });
 }
 
+void TapNode::note_lost_on_link(const Bytes& packet) {
+  const auto segment = tcp::parse_segment(packet, tcp::Checksums::kIgnore);
+  Connection* connection = world_.judge.find(*segment, false);
+  if (connection != nullptr && emitting_.contains(packet) &&
+      world_.now() <= unplugged_since_ + kBriefLoss) {
+    connection->lost_bytes_unseen |= !segment->payload.empty();
+    // The flow was alive, and has answered.
+    connection->unanswered_since = kNever;
+  }
+}
+
 void TapNode::settle() {
   if (!core_) {
     return alarm_.set(kNever);
   }
   ports_went_down_ &= !core_->has_daemon() || !core_->housekeeping_counts().ends_darkness;
   if (world_.now() < unplugged_until_) {
-    forwarded_.clear();
+    for (const auto& [toward, packet] : std::exchange(forwarded_, {})) {
+      note_lost_on_link(packet);
+    }
   }
   const auto epochs = std::exchange(emitting_, {});
   for (const auto& [toward, packet] : std::exchange(forwarded_, {})) {
@@ -365,6 +398,7 @@ void TapNode::wipe() {
 
 void TapNode::forget_claims() {
   for (Connection& connection : world_.judge.connections()) {
+    connection.watch_was_wiped |= connection.watched_at == this;
     if (connection.gate == this) {
       world_.judge.gate_lost_memory(connection);
     }

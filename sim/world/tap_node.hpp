@@ -21,6 +21,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void reload();
   [[nodiscard]] bool has_caught_up() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->ready(); }
+  [[nodiscard]] const tap::Tables& tables() const { return core_->tables(); }
 
   // The daemon's faults. Forwarding goes on.
   void kill(Duration lasting);
@@ -52,6 +53,7 @@ class TapNode : public Node, private tap::SoftTap::Sink {
   void note_held(const Connection& connection);
   void note_arrival(const backplane::Message& message);
   void note_win(Connection& connection, const RelayNode* winner, uint16_t epoch) const;
+  void note_lost_on_link(const Bytes& packet);
   void note_unreachable();
   void note_grants_taken_back() const;
   // Whether they do so at this fault.

@@ -73,15 +73,37 @@ void User::vanish() {
   core_.reset();
 }
 
+void User::quit() {
+  conclude();
+  streams_.clear();
+  vanish();
+}
+
+const Transfer& User::come_anew() {
+  constexpr size_t kSmall = 1000;
+  client::Host& host = *this;
+  offline_ = false;
+  core_.emplace(world_.station.bundle, client::Options{}, host, random_, world_.now());
+  Transfer& transfer = world_.origin->plan(number_);
+  transfer.up.size = transfer.down.size = kSmall;
+  transfer.doomed = false;
+  open(transfer);
+  settle();
+  return transfer;
+}
+
+void User::open(Transfer& transfer) {
+  const tunnel::Destination origin{origin_address(transfer.number).to_string(), kOriginPort};
+  streams_[core_->open(origin, world_.now())] = &transfer;
+}
+
 void User::browse() {
   if (!world_.busy() || world_.scenario.idle) {
     return settle();
   }
   const uint64_t streams = world_.scenario.script ? 1 : 4 - world_.dice.below(4);
   for (uint64_t i = 0; i < streams; ++i) {
-    Transfer& transfer = world_.origin->plan(number_);
-    const tunnel::Destination origin{origin_address(transfer.number).to_string(), kOriginPort};
-    streams_[core_->open(origin, world_.now())] = &transfer;
+    open(world_.origin->plan(number_));
   }
   settle();
   visit_ordinarily();
@@ -211,7 +233,7 @@ void User::settle() {
     return;
   }
   while (const auto event = core_->poll_event()) {
-    if (habits_) {
+    if (habits_ && !streams_.contains(event->stream)) {
       habits_->handle_event(event->stream);
     } else if (world_.origin->move_bytes(*streams_.at(event->stream), *core_, event->stream)) {
       streams_.erase(event->stream);

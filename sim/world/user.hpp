@@ -14,6 +14,10 @@ class User : private client::Host {
 
   // From now on the client's new connections fail at once, so that its flows can die out.
   void go_offline() { offline_ = true; }
+  // Once it is idle. Its relay is not told.
+  void quit();
+  // A client that has never run opens one small stream.
+  const Transfer& come_anew();
   [[nodiscard]] bool idle() const;
   void conclude();
 
@@ -32,6 +36,7 @@ class User : private client::Host {
   void retire(Port& port);
   void start();
   void vanish();
+  void open(Transfer& transfer);
   void browse();
   void visit_ordinarily();
   void settle();

@@ -9,6 +9,7 @@
 #include "sim/world/network.hpp"
 #include "sim/world/origin.hpp"
 #include "sim/world/playback.hpp"
+#include "sim/world/recovery.hpp"
 #include "sim/world/relay_node.hpp"
 #include "sim/world/tap_node.hpp"
 #include "sim/world/user.hpp"
@@ -115,6 +116,9 @@ Report simulate(const Scenario& scenario) {
   World world(scenario);
   try {
     run(world);
+    if (scenario.recovers) {
+      judge_recovery(world);
+    }
   } catch (const std::exception& error) {
     world.judge.violation("a core threw", error.what());
   }

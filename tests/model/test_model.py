@@ -21,23 +21,33 @@ def safeguards(model: str) -> dict[str, str]:
     return dict(re.findall(r"^#define (\w+) (\d+)", head, re.M))
 
 
-def search(folder: Path, model: str, without: str, *defines: str) -> str:
+def search(folder: Path, model: str, without: str, *defines: str, depth: int = 500_000) -> str:
     shutil.copytree(MODEL, folder, dirs_exist_ok=True)
     for command in (["spin", f"-DWITHOUT={without}", *defines, "-a", *MODELS[model]],
                     ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-opan", "pan.c"]):
         subprocess.run(command, cwd=folder, check=True)
-    return subprocess.check_output(["./pan", "-E", "-w24", "-m500000"], cwd=folder, text=True)
+    return subprocess.check_output(["./pan", "-E", "-w24", f"-m{depth}"], cwd=folder, text=True)
 
 
-@pytest.mark.parametrize("model", MODELS)
-def test_no_order_of_events_breaks_a_promise(tmp_path: Path, model: str) -> None:
-    report = search(tmp_path, model, "0")
+def assert_proved(report: str) -> None:
     assert "errors: 0" in report, report
     assert "Search not completed" not in report and "depth too small" not in report, report
 
 
+@pytest.mark.parametrize("model", MODELS)
+def test_no_order_of_events_breaks_a_promise(tmp_path: Path, model: str) -> None:
+    assert_proved(search(tmp_path, model, "0"))
+
+
 def test_a_takeover_at_the_hello_breaks_no_promise_but_for_replays(tmp_path: Path) -> None:
-    assert "errors: 0" in search(tmp_path, "early_takeover", "FRESH", "-DREPLAYS=false")
+    assert_proved(search(tmp_path, "early_takeover", "FRESH", "-DREPLAYS=false"))
+
+
+def test_a_search_that_is_cut_short_proves_nothing(tmp_path: Path) -> None:
+    report = search(tmp_path, "early_takeover", "0", depth=5)
+    assert "errors: 0" in report
+    with pytest.raises(AssertionError):
+        assert_proved(report)
 
 
 def test_every_rule_has_a_switch() -> None:

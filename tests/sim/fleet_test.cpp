@@ -75,6 +75,17 @@ TEST(Fleet, LosesNoStreamToTheCensor) {
   EXPECT_GT(report.counts["streams: whole"], 0);
 }
 
+TEST(Fleet, KeepsItsPromisesWhileClocksDriftAndStandStill) {
+  for (const Fault fault : {kReroute, kKillRelay, kStopRelay, kLongCutTap}) {
+    Scenario scenario = brief({fault});
+    scenario.drift = 0.0005;
+    scenario.lone = true;
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_GT(report.counts["handoffs"], 0);
+  }
+}
+
 TEST(Simulator, RepeatsARunExactly) {
   Scenario scenario = brief({kKillRelay, kWipeTap});
   scenario.quiet = 0s;
@@ -84,6 +95,14 @@ TEST(Simulator, RepeatsARunExactly) {
   EXPECT_EQ(first.counts, second.counts);
   ++scenario.seed;
   EXPECT_NE(first.digest, simulate(scenario).digest);
+}
+
+TEST(Simulator, FailsARunInWhichATapHoldsPlainFlowsBack) {
+  Scenario scenario = brief({}, Plant::kHoldingTap);
+  scenario.quiet = 1s;
+  const Report report = simulate(scenario);
+  EXPECT_THAT(report.violations, Contains(HasSubstr("P3 an ordinary flow got no page")));
+  EXPECT_THAT(report.flaws, Contains(HasSubstr("P4 a refused flow got no page")));
 }
 
 TEST(Simulator, FindsPlantedBugs) {

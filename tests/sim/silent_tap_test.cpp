@@ -23,6 +23,15 @@ TEST(SilentTap, StreamsWaitForATapThatIsDeadCutOffOrSlow) {
   }
 }
 
+TEST(SilentTap, HandoffsGoOnWithinTwoSecondsOfItsReturn) {
+  for (const Fault fault : {kTapPowerLoss, kLongCutTap}) {
+    const Scenario scenario{.busy = kOutageStart + 8s, .outage = fault};
+    const Duration first =
+        1ms * simulate(scenario).counts.at("milliseconds from the outage to a handoff");
+    EXPECT_THAT(first, testing::AllOf(testing::Gt(8s), testing::Lt(10s)));
+  }
+}
+
 TEST(SilentTap, NoPacketIsLostAndNoDecoyHeardWhenRoutesMoveOntoIt) {
   Scenario scenario = beside(kLongCutTap);
   scenario.faults = {kReroute};

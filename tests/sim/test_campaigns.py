@@ -2,8 +2,9 @@
 
 import pytest
 
-from bench.sim import section, simulate
+from bench.sim import TIMING_FAULTS, section, simulate
 
+CLOCKS = ("--faults", TIMING_FAULTS, "--drift", 0.0002)
 SKIPPED = "headers: refracted flows that skipped IP IDs"
 RELABELLED = "headers: refracted flows that changed their flow label"
 
@@ -55,8 +56,28 @@ def test_no_handoff_leaves_a_gap_on_a_lossy_backplane():
     assert [kind for kind in section(counts, "violation") if "gap" in kind] == []
 
 
-def test_a_successor_leaves_no_gap_where_the_first_bytes_met_a_dead_link():
-    assert section(simulate("--seed", 851888000568, "--runs", 1), "flaw") == {}
+@pytest.mark.parametrize(("seed", "flags", "failure"), [
+    (851888000568, (), "left a gap"),
+    (3719000651, (), "an untagged packet"),
+    (5000233, (), "with no cause"),
+    (5000680, (), "drew no reset"),
+    (741762, CLOCKS, "drew no reset"),
+    (741840, CLOCKS, "with no cause"),
+    (742057, CLOCKS, "with no cause"),
+    (6000066, CLOCKS, "a timestamp"),
+    (6000074, CLOCKS, "sooner than"),
+    (6000136, CLOCKS, "left a gap"),
+    (6000166, CLOCKS, "answers no segment"),
+    (6000267, CLOCKS, "sooner than"),
+    (6000373, CLOCKS, "answers no segment"),
+    (6000419, CLOCKS, "the decoy was heard"),
+    (6000515, CLOCKS, "sooner than"),
+])
+def test_a_seed_does_not_fail_as_it_once_did(seed, flags, failure):
+    """Any change of timing moves a seed off its fault, so other tests stage each of these."""
+    counts = simulate("--seed", seed, *flags)
+    assert counts["handoffs"] > 0
+    assert [kind for kind in counts if failure in kind] == []
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 540, which only some runs show")

@@ -1,14 +1,70 @@
+import copy
+
+import pytest
+
 from bench import design_load
+from lab.promises.record import Row
 from lab.runtime import ROOT
 
+RATE = 3
+FAULTS = (2, 1, 3, 1, 1, 0)
+CALM = (8, 40, 0, 0, 0, 0)
 
-def test_a_small_fleet_loads_every_page_through_an_outage_and_a_surge():
+
+def run(phases: tuple[int, ...]) -> list[Row]:
     args = design_load.arguments().parse_args(
-        "--seed 1 --groups 1 --taps 3 --relays 3 --rate 3 --phases 2 1 3 1 1 0 --threads 1".split())
+        [*f"--seed 1 --groups 1 --taps 3 --relays 3 --rate {RATE} --threads 1".split(),
+         "--phases", *map(str, phases)])
     decoys = sorted(ROOT.glob("tests/operator/released/0.3.0/station/profiles/*.profile"))
-    seconds = list(design_load.simulate(args, decoys))
-    found = design_load.figures(seconds, design_load.spans_of(args.phases), args.rate)
-    # So short a run has not filled by its calm second.
-    assert {figure.name for figure in found if not figure.met} <= {"calm: pages"}
-    assert sum(len(second["loads"]) for second in seconds) == 8 * 3 + 9 * 3
-    assert seconds[-1]["outcomes"]["succeeded"] > 0
+    return list(design_load.simulate(args, decoys))
+
+
+def loads_of(seconds: list[Row]) -> list[Row]:
+    return [load for second in seconds for load in second["loads"]]
+
+
+def missed(seconds: list[Row], phases: tuple[int, ...]) -> set[str]:
+    found = design_load.figures(seconds, design_load.spans_of(phases))
+    return {figure.name for figure in found if not figure.met}
+
+
+def check_faults(seconds: list[Row]) -> None:
+    # So short a run has not filled by its calm second. The calm one must meet that target.
+    assert missed(seconds, FAULTS) <= {"calm: pages"}
+    assert len(loads_of(seconds)) == 8 * RATE + 9 * RATE
+    failed = [load for load in loads_of(seconds) if load["error"]]
+    assert not any(load["kind"] == "newcomer" for load in failed)
+    cut = design_load.spans_of(FAULTS)["outage"][0]
+    lost_tunnels = seconds[cut - 1]["tunnels"] - seconds[cut]["tunnels"]
+    assert len({load["page"] % (RATE * FAULTS[0]) for load in failed}) <= lost_tunnels
+
+
+@pytest.fixture(scope="module")
+def faults() -> list[Row]:
+    return run(FAULTS)
+
+
+def test_an_outage_and_a_surge_cost_only_the_pages_on_the_dead_relay(faults: list[Row]) -> None:
+    check_faults(faults)
+    assert faults[-1]["outcomes"]["succeeded"] > 0
+
+
+@pytest.mark.parametrize(("kind", "error", "count"), [
+    ("newcomer", "timed out", 1), ("page", "timed out", 1), ("page", "tunnel lost", 10)])
+def test_a_planted_failure_is_found(faults: list[Row], kind: str, error: str, count: int) -> None:
+    seconds = copy.deepcopy(faults)
+    cut = design_load.spans_of(FAULTS)["outage"][0]
+    loads = [load for load in loads_of(seconds) if load["kind"] == kind
+             and (kind == "newcomer" or 0 < cut - load["start"] < load["seconds"])]
+    for load in loads[:count]:
+        load["error"] = error
+    with pytest.raises(AssertionError):
+        check_faults(seconds)
+
+
+def test_a_calm_fleet_carries_the_pages_that_are_offered() -> None:
+    seconds = run(CALM)
+    assert missed(seconds, CALM) == set()
+    for load in loads_of(seconds):
+        load["seconds"] += load["start"] / 5
+    assert missed(seconds, CALM) == {"calm: pages"}

@@ -98,6 +98,56 @@ TEST(Sweep, HasEveryMessageOfAHandoffForAStep) {
   }
 }
 
+// The link fails just before the first bytes, and the owner dies before it can send them again.
+TEST(Staged, ASuccessorLeavesNoGapWhereTheFirstBytesMetADeadLink) {
+  Scenario scenario = scenario_named("split_loss");
+  scenario.script->acts = {{Strike{Fault::kUnplugTap, 1, 0, 250ms}},
+                           {Strike{Fault::kKillRelay, 0, 0, 6s}, 40ms}};
+  uint64_t met = 0;
+  for (const SweptRun& run : runs_of(scenario)) {
+    Report report = simulate(run.scenario);
+    EXPECT_THAT(report.flaws, IsEmpty()) << run.step.name;
+    met += report.counts["successors that spoke first, since a dead link took the first bytes"];
+  }
+  EXPECT_GT(met, 0);
+}
+
+TEST(Staged, ARelayThatWakesAsItIsDeposedLeavesNoMark) {
+  Scenario scenario = scenario_named("split_brief_pause_relay");
+  const std::vector<SweptRun> runs = runs_of(scenario);
+  scenario = std::ranges::find_if(runs, [](const SweptRun& run) {
+               return run.step.name.starts_with("OwnReply");
+             })->scenario;
+  // Halves its way to the shortest pause that costs it the flow.
+  Duration harmless = 0ms;
+  Duration fatal = 3s;
+  uint64_t refused = 0;
+  while (fatal - harmless > 10us) {
+    const Duration pause = (harmless + fatal) / 2;
+    std::get<Strike>(scenario.script->acts[0].what).lasting = pause;
+    Report report = simulate(scenario);
+    EXPECT_THAT(report.violations, IsEmpty());
+    EXPECT_THAT(report.flaws, IsEmpty());
+    EXPECT_GT(report.counts["headers: refracted IPv4 flows"], 0);
+    EXPECT_EQ(report.counts["headers: refracted flows that skipped IP IDs"], 0);
+    refused += report.counts["packets of deposed relays that came to their gate"];
+    (report.counts["successions"] > 0 ? fatal : harmless) = pause;
+  }
+  EXPECT_GT(refused, 0);
+}
+
+// The routes move after a second, so the flow meets the dead link first. It is bug 13.
+TEST(Staged, ADeadLinkDoesNotExcuseAFlowThatIsHeldAfterIt) {
+  Scenario scenario = scenario_named("split_loss");
+  scenario.script->acts = {{Strike{Fault::kTapPowerLoss, 1, 0, 3s}},
+                           {Strike{Fault::kKillRelay, 0, 0, 1s}}};
+  const std::vector<SweptRun> runs = runs_of(scenario);
+  const auto is_claim = [](const SweptRun& run) { return run.step.name.starts_with("Claim "); };
+  const std::vector<std::string> failures = failures_of(*std::ranges::find_if(runs, is_claim));
+  EXPECT_THAT(failures, testing::Each(testing::HasSubstr("its gate was wiped")));
+  KNOWN_BUG(13, { EXPECT_THAT(failures, IsEmpty()); });
+}
+
 TEST(Sweep, StrikesAtItsStep) {
   for (const SweptRun& run : runs_of(scenario_named("split_brief_kill_relay"))) {
     if (run.step.name.starts_with("Emit")) {
