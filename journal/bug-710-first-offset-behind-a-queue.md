@@ -11,7 +11,7 @@ A later campaign had 13 such flows beside 204,071 handoffs, all after a relay's 
 
 Seed 740007 at 290cb1f9 had three flows of one relay, which began within a second after its clock had stood for 2.8 ms. With the pause alone, and the clock running, that run had none.
 
-Those of a stopped clock are mended: [bug 1423](bug-1423-wrong-times-after-a-stopped-clock.md). But a flow that outlives a stop, which must then be under 60 ms, has timestamps that lag by as much.
+Those of a stopped clock are mended: [bug 1423](bug-1423-wrong-times-after-a-stopped-clock.md). But a flow that outlives a stop, which must then be under 60 ms, has timestamps that lag by as much. And a socket in TIME-WAIT still answers a segment that waited through a stop, since an Emit carries no due time.
 
 **Lead, not built.** A relay could take no flow through a tap whose quickest round trip is still falling. That leaves its orphans, and a queue that stands.
 

@@ -109,18 +109,26 @@ inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Side sid
   entry.expires = now + backplane::kLinger;
 }
 
+REFRACT_VERIFIED_ONCE uint32_t fits_a_remnant(Context context, uint64_t hash, uint32_t has_entry,
+                                              uint32_t entrys_isn) {
+  return with_host(context, [&](Host& host) {
+    const Layout& layout = host.scratch.layout;
+    return has_remnant(host, Hash{hash}, [&](const Remnant& each) {
+      return (has_entry == 0 || (!each.reused && each.client_isn != entrys_isn)) &&
+             continues_decoy(each.next_seq, layout) &&
+             (each.may_have_heard(layout.ack) || acknowledges_upload(each, layout)) &&
+             (each.is_needed(host.now()) || rules_out_wrap(host.scratch, each));
+    });
+  });
+}
+
 // For the decoy's packet in scratch. If the ports have an entry, a remnant counts only until the
 // decoy has accepted another connection on them.
 inline bool is_of_remnant(Host& host, Hash hash, const Entry* entry) {
-  const Layout& layout = host.scratch.layout;
-  return host.shared.decoys_used.contains(layout.flow.key.decoy) &&
-         has_remnant(host, hash, [&](const Remnant& each) {
-           return (entry == nullptr ||
-                   (!each.reused && each.client_isn != entry->flow.client_isn)) &&
-                  continues_decoy(each.next_seq, layout) &&
-                  (each.may_have_heard(layout.ack) || acknowledges_upload(each, layout)) &&
-                  (each.is_needed(host.now()) || rules_out_wrap(host.scratch, each));
-         });
+  return host.shared.has_remnants &&
+         host.shared.decoys_used.contains(host.scratch.layout.flow.key.decoy) &&
+         fits_a_remnant(host, hash.value, entry != nullptr ? 1 : 0,
+                        entry != nullptr ? entry->flow.client_isn : 0) != 0;
 }
 
 }  // namespace refract::tap
