@@ -40,6 +40,11 @@ TEST_F(DeparturesTest, ForgetASlowBackplaneAsSoonAsItsPingsAreQuick) {
   EXPECT_LT(departures.to_gate(gate), 600us);
 }
 
+TEST_F(DeparturesTest, TakeNoLeadFromAGateThatHasBeenLateFromTheStart) {
+  gate.round_trip = 250ms;
+  EXPECT_EQ(lead_after(125ms), 0ns);
+}
+
 TEST_F(DeparturesTest, MakeUpForNoQueueThoughItStandsForMinutes) {
   lead_after(400us);
   gate.round_trip = 40ms;

@@ -35,11 +35,16 @@ void Departures::handle_pong(const Tap& gate, const backplane::Message& pong) {
 
 Duration Departures::to_gate(const Tap& gate) const {
   const auto known = gates_.find(gate.id);
+  const Duration way =
+      (known == gates_.end() ? gate.round_trip : known->second.calm.value(gate.round_trip)) / 2;
+  // No backplane that serves is so long. It is a queue, and may stand on the way back alone.
+  if (2 * way > backplane::kSilence) {
+    return 0ns;
+  }
   if (known == gates_.end()) {
-    return gate.round_trip / 2;
+    return way;
   }
   const Median& delay = known->second.delay;
-  const Duration way = known->second.calm.value(gate.round_trip) / 2;
   // The samples may be from a time when the backplane was slower than it is now.
   return delay.size() >= kEnoughSamples ? std::min(delay.value(), way + kLongestWakeUp) : way;
 }
