@@ -8,7 +8,7 @@
 
 **Fix.** The socket starts again, and the flow stays while the socket is in TIME-WAIT. Taps already kept such an entry for 60 s.
 A gate need not see the client's FINs, so the relay repeats its release when the wait has started again.
-It does so for 130 s, which covers a client's tries, and keeps a censor from holding an entry for ever. Linux has no such bound, and also starts again at a bare ACK.
+It did so for 130 s, and only at a FIN, which left [bug 1304](bug-1304-late-ack-in-time-wait.md).
 
 **Cost.** A flow that the server closed first holds a relay's entry for 60 s, not 10. A relay refuses new flows at three entries for each of `max_flows`, and so gets there sooner.
 That was not measured. No message changes.

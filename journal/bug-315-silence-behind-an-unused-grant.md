@@ -7,6 +7,15 @@
 **Cause.** The fix of [bug 13](bug-013-late-owner-and-held-watch.md)'s leak. A reset that only the gate knew of let the decoy be heard after that gate's wipe.
 
 **Why it is open.** The leak was worse. The model fails if the gate has the client reset (`NO_LONE_RESET`), if a successor speaks or releases the flow (`SECOND_TAP`, `NO_LONE_RELEASE`), and if the gate takes
-its grant back (`NO_TAKING_BACK`). A gate that told a second tap itself before the reset might narrow it, and has not been tried.
+its grant back (`NO_TAKING_BACK`).
+
+A gate could tell a second tap itself before the reset. That was weighed against today's code, and not built:
+
+| Why no successor speaks | Would it help? |
+|---|---|
+| No relay runs | No: only a relay makes a RST |
+| The gate's daemon is down | No: only the daemon sends copies |
+| Every other tap is down or cut off | No: there is nobody to tell |
+| Every relay is full, or the successor alone is cut off from every other tap | Yes, for as long as that lasts. But the model fails if an unused grant is copied as owned (`UNCOPIED`), so it needs a new rule there first |
 
 **Test.** `OpenClaim.AClientHearsFromSomeone*` is expected to fail.

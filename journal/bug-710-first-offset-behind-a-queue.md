@@ -20,7 +20,7 @@ Those of a stopped clock are mended: [bug 1423](bug-1423-wrong-times-after-a-sto
 ## Narrowed
 
 `--faults kill-relay,slow-tap --runs 80` had 16 early flows beside 17,302 handoffs. Two were traced.
-In one, a successor took half of its gate's round trip of 250 ms for its lead. A round trip of over 80 ms now gives no lead, so such packets may be late but not early (`DeparturesTest.TakeNoLead*`).
+In one, a successor took half of its gate's round trip of 250 ms for its lead. A round trip of over 80 ms now gives no lead, so such packets may be late but not early (`DeparturesTest.TakeNoLead*`). The same runs then had 6 early flows.
 The other's handshake fell into the moment when the queue drained, and so probably mixed two offsets. A relay could leave such a flow plain; that was not built.
 
 The offset itself cannot be mended by pings. A queue of 24 ms on the way back gives the very times of a backplane of 12 ms each way, with a clock that is 12 ms behind.

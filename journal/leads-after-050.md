@@ -9,8 +9,9 @@ Another tester (a model) recorded f2e53176 in three runs of 596 streams, with no
 The run with overlapping faults had 8 streams and 3 associations lost, 10 long waits and 5 wrong codes. Those that were read fit bugs 1102, 1220 and 1228 and the injected outages; not all were read.
 At a relay just under three quarters of its memory, one of three users was shed after a common outage of 75 s.
 
-A third ran 88 faults of taps with moving routes, also with nodes of 0.5.0 among them. All 9,360 ordinary requests were answered. Two things were seen and not traced.
-After the fix of bug 1003, in one run of four, refracted flows had a last packet 223 to 245 s after an unanswered FIN, and ordinary ones by 101 s. After that of 1004, 4 of 84 refracted flows ended in a RST, and none of 166 ordinary ones.
+A third ran 88 faults of taps with moving routes, also with nodes of 0.5.0 among them. All 9,360 ordinary requests were answered. Two things were seen.
+After the fix of bug 1003, in one run of four, refracted flows had a last packet 223 to 245 s after an unanswered FIN, and ordinary ones by 101 s. [Bug 1400](bug-1400-successor-repeats-a-fin-too-long.md) does that.
+After that of 1004, 4 of 84 refracted flows ended in a RST, and none of 166 ordinary ones. That did not repeat in 127 refracted flows of three runs. It fits [bug 1305](bug-1305-no-lingering-close.md), which was not shown.
 
 `./run bench relay --seed 9107 --only connections --seconds 3` ran in turn on an idle 32-core AMD EPYC. f41f8b92 made 844, 786 and 885 connections a second on a core, and 98dc3047 made 842, 748 and 808.
 
@@ -32,8 +33,8 @@ With the leases went the only test of the simulator whose clocks drift.
 
 Testers and developers (models) suspected these by reading. None has been shown.
 
-- **Relay.** `Recall::fetch` may ask for ever if one archived piece lies inside another. One handshake may mark a decoy as probing its MTU for all users. A will lacks an MSS that ICMP lowered after the handoff.
-  TIME-WAIT of 60 s may fill the table of entries at the design load. The lab's profiles all have nginx's timers, since it probes for only 1 s.
+- **Relay.** At the design load of 480 flows a second, TIME-WAIT holds at most 28,800 of 240,000 entries. A surge or a low `max_flows` can fill them, and a shard's pressure does not count them.
+  The lab's profiles all have nginx's timers, since it probes for only 1 s.
   A frozen flow may deny its tunnel the spare one. A repeated lookup that is empty, or has only AAAA, may drop a working UDP address.
 - **Tells.** The client gives up a silent flow after exactly 30 s. A replayed HTTP/2 PRIORITY frame may name its own stream. After a change of persona, stored decoys of the catalogue may play the old persona's visits.
 - **Client.** `TrustStore` drops the roots behind a damaged PEM block. `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.

@@ -16,6 +16,8 @@ struct Parting {
   bool resets = false;
   // Between the records. Zeros at the end are left out.
   std::vector<uint16_t> pauses_ms;
+  // It only half-closes, and reads on for so long if the client is silent.
+  uint16_t reads_on_ms = 0;
 
   bool operator==(const Parting&) const = default;
 };
@@ -62,6 +64,8 @@ struct Limits {
   Timeout unfinished{60'000};
   // By Oddity.
   std::array<Tolerance, kOddities> odd;
+  // As in a Parting, after a visit's own close.
+  uint16_t reads_on_ms = 0;
 
   [[nodiscard]] const Tolerance& of(Oddity oddity) const {
     return odd[static_cast<size_t>(oddity)];

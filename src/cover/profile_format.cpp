@@ -120,10 +120,11 @@ bool walk_pauses(Codec& codec, L& limits) {
   for (auto& tolerance : limits.odd) {
     partings.push_back(&tolerance.parting);
   }
-  bool any = false;
+  codec(limits.reads_on_ms);
+  bool any = limits.reads_on_ms != 0;
   for (auto* parting : partings) {
-    codec(parting->pauses_ms);
-    any |= !parting->pauses_ms.empty();
+    codec(parting->pauses_ms, parting->reads_on_ms);
+    any |= !parting->pauses_ms.empty() || parting->reads_on_ms != 0;
   }
   return any;
 }

@@ -270,9 +270,10 @@ void Socket::handle_at_stub(const Sighting& segment, Range range) {
       enter(State::kClosed);
     } else if (!stale && range.start == next && range.size() == 0) {
       keep_stamp();
+      enter(State::kTimeWait);
     } else {
-      // RFC 9293 section 3.10.7.4: a repeated FIN starts the wait again.
-      if (header.has(kFin) && header.has(kAck) && !header.has(kRst)) {
+      // RFC 9293 starts the wait again only at a repeated FIN, and Linux at any ACK.
+      if ((stale || header.has(kAck)) && !header.has(kRst)) {
         enter(State::kTimeWait);
       }
       rebuke();

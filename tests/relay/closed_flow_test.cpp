@@ -1,5 +1,6 @@
 // How long a flow that the server has closed goes on as its kernel would.
 
+#include "known_bug.hpp"
 #include "relay/voice_fixture.hpp"
 
 namespace refract::relay {
@@ -7,14 +8,15 @@ namespace {
 
 using backplane::Kind;
 
-Bytes apaches_profile() {
+Bytes apaches_profile(uint16_t reads_on_ms) {
   cover::Profile profile = Conversation::profile;
   profile.limits.idle.ms = 5000;
+  profile.limits.idle.parting.reads_on_ms = reads_on_ms;
   return profile.store();
 }
 
 struct ClosedFlow : VoiceTest {
-  ClosedFlow() : VoiceTest(apaches_profile()) {
+  explicit ClosedFlow(uint16_t reads_on_ms = 0) : VoiceTest(apaches_profile(reads_on_ms)) {
     listen(20ms);
     talk.from_client({});
   }
@@ -41,6 +43,43 @@ TEST_F(ClosedFlow, RepeatsItsFinAfterTheIdleTimeout) { expect_fins_for_as_long_a
 TEST_F(ClosedFlow, RepeatsItsFinAfterTheClientsAlert) {
   talk.from_client(Conversation::seal(talk.client_cipher, tls::ContentType::kAlert, Bytes{2, 40}));
   expect_fins_for_as_long_as_linux();
+}
+
+// The profile is as the probe makes it.
+TEST_F(ClosedFlow, WaitsForTheFinAsLongAsApacheDoesAfterAVisit) {
+  talk.from_client(Conversation::seal(talk.client_cipher, tls::ContentType::kAlert, Bytes{1, 0}));
+  ASSERT_TRUE(flags_of(listen(100ms).back()) & tcp::kFin);
+  talk.from_client({});
+  rig.wait(70s);
+  rig.send(Conversation::kUpTap, Kind::kStraggler, talk.client_packet(tcp::kAck | tcp::kFin));
+  const std::vector<Bytes> answers = listen(100ms);
+  KNOWN_BUG(1305, { EXPECT_TRUE(!answers.empty() && flags_of(answers[0]) == tcp::kAck); });
+}
+
+// The server has only half-closed, and the client has acknowledged that.
+struct HalfClosedFlow : ClosedFlow {
+  HalfClosedFlow() : ClosedFlow(30'000) {
+    EXPECT_TRUE(flags_of(listen(5100ms).back()) & tcp::kFin);
+    talk.from_client({});
+  }
+
+  uint8_t answer_after(Duration silence, ByteView bytes, uint8_t flags) {
+    rig.wait(silence);
+    talk.from_client(bytes, flags);
+    return flags_of(listen(100ms).at(0));
+  }
+};
+
+TEST_F(HalfClosedFlow, TakesLateBytes) {
+  EXPECT_EQ(answer_after(1s, Bytes(24), tcp::kAck), tcp::kAck);
+}
+
+TEST_F(HalfClosedFlow, ClosesInTheEnd) {
+  EXPECT_EQ(answer_after(31s, Bytes(24), tcp::kAck), tcp::kRst);
+}
+
+TEST_F(HalfClosedFlow, WaitsAMinuteMoreForTheFin) {
+  EXPECT_EQ(answer_after(85s, {}, tcp::kAck | tcp::kFin), tcp::kAck);
 }
 
 // The server has closed first, and the client's FIN has been acknowledged.
@@ -86,7 +125,22 @@ TEST_F(TimeWait, StartsAgainWithEachFinAlsoAtTheTaps) {
   EXPECT_TRUE(acknowledges_fin_after(20s));
 }
 
-TEST_F(TimeWait, CannotBeKeptUpForEver) {
+TEST_F(TimeWait, StartsAgainWithABareAck) {
+  rig.wait(45s);
+  rig.send(Conversation::kUpTap, Kind::kStraggler, talk.client_packet(tcp::kAck));
+  EXPECT_TRUE(acknowledges_fin_after(40s));
+}
+
+TEST_F(TimeWait, CanBeKeptUpAsLinuxsCan) {
+  for (int tries = 0; tries < 20; ++tries) {
+    EXPECT_TRUE(acknowledges_fin_after(40s));
+  }
+}
+
+TEST_F(TimeWait, CannotBeKeptUpForEverInATableThatFills) {
+  config::Fleet fleet = small_fleet();
+  fleet.relays.front().max_flows = 1;
+  rig.reload(fleet);
   int answered = 0;
   while (answered < 20 && acknowledges_fin_after(30s)) {
     ++answered;

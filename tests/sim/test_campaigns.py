@@ -89,6 +89,12 @@ def test_no_client_waits_in_vain_behind_an_up_tap_that_stays_cut_off():
     assert waited == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1410")
+def test_nodes_serve_though_their_clocks_run_far_apart():
+    counts = campaign("none", "--drift", 0.05, runs=2, needs="flows: tagged")
+    assert counts.get("handoffs") and section(counts, "flaw") == {}
+
+
 def test_a_slow_tap_leaves_no_mark_in_the_timestamps():
     counts = campaign("reroute", "--outage", "slow-tap", "--fault-gap", 40, busy=7, runs=4)
     assert section(counts, "flaw") == {}

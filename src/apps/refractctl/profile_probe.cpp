@@ -33,10 +33,16 @@ struct Options {
 
 std::string describe(const cover::Parting& parting) {
   std::string text;
-  for (const uint16_t size : parting.records) {
-    text += fmt::format("{} bytes, ", size);
+  for (size_t i = 0; i < parting.records.size(); ++i) {
+    text += fmt::format("{} bytes, ", parting.records[i]);
+    if (i < parting.pauses_ms.size() && parting.pauses_ms[i] != 0) {
+      text += fmt::format("{} ms, ", parting.pauses_ms[i]);
+    }
   }
-  return text + (parting.resets ? "RST" : "FIN");
+  text += parting.resets ? "RST" : "FIN";
+  return parting.reads_on_ms == 0
+             ? text
+             : fmt::format("{}, reads on for {} s", text, parting.reads_on_ms / 1000);
 }
 
 void print(const cover::Limits& limits) {
@@ -47,6 +53,7 @@ void print(const cover::Limits& limits) {
        {std::pair("idle", limits.idle), std::pair("unfinished body", limits.unfinished)}) {
     fmt::print("{:17} after {:.1f} s: {}\n", name, timeout.ms / 1e3, describe(timeout.parting));
   }
+  fmt::print("{:17} reads on for {} s\n", "after a visit", limits.reads_on_ms / 1000);
   for (size_t odd = 0; odd < cover::kOddities; ++odd) {
     fmt::print("{:17} after {} ignored: {}\n", kNames[odd], limits.odd[odd].ignored,
                describe(limits.odd[odd].parting));

@@ -1,6 +1,7 @@
 #include "io/survey/limits_probe.hpp"
 
 #include <future>
+#include <thread>
 
 #include "cover/draw.hpp"
 #include "cover/visitor.hpp"
@@ -95,6 +96,46 @@ void play(TlsLink& link, const cover::Profile& profile, const DrawnVisit& visit,
   }
 }
 
+// Whether the server, which has sent its FIN, takes a byte after that silence. A closed socket
+// answers with a reset.
+bool reads_after(TlsLink& link, Duration silence) {
+  constexpr uint8_t kCloseWait = 8;
+  std::this_thread::sleep_for(silence);
+  link.send(Bytes{static_cast<uint8_t>(tls::ContentType::kApplicationData)});
+  for (const Instant deadline = now() + kLongestOutage; now() < deadline;) {
+    std::this_thread::sleep_for(kReaction);
+    if (const tcp_info info = link.present_info();
+        info.tcpi_state != kCloseWait || info.tcpi_unacked == 0) {
+      return info.tcpi_state == kCloseWait;
+    }
+  }
+  return false;
+}
+
+// Each byte prolongs that wait, so it cannot be measured. This tells the usual ones apart: Apache
+// waits 2 or 30 s, and nginx 5.
+uint16_t reads_on_ms(TlsLink& link, Duration patience) {
+  Duration least{};
+  for (const auto& [silence, wait] : {std::pair{300ms, 2s}, {3000ms, 5s}, {6000ms, 30s}}) {
+    if (link.end() != TlsLink::End::kFin || silence > patience || !reads_after(link, silence)) {
+      break;
+    }
+    least = wait;
+  }
+  return least / 1ms;
+}
+
+uint16_t try_close(const Site& site, const cover::Profile& profile, const DrawnVisit& visit,
+                   Duration patience) {
+  TlsLink link(site);
+  establish(link, site);
+  play(link, profile, visit, visit.ending.client);
+  link.tls().close();
+  link.flush();
+  listen(link, kLongestParting);
+  return reads_on_ms(link, patience);
+}
+
 // Nothing if the timer outlasts `patience`.
 std::optional<cover::Timeout> try_timeout(const Site& site, const cover::Profile& profile,
                                           const DrawnVisit& visit, size_t steps,
@@ -116,8 +157,9 @@ std::optional<cover::Timeout> try_timeout(const Site& site, const cover::Profile
   const auto last = std::ranges::upper_bound(heard, now() - kLongestParting, {}, &Heard::at);
   silent_since = last == heard.begin() ? silent_since : (last - 1)->at;
   const Instant gave_up = last == heard.end() ? now() : last->at;
-  return cover::Timeout{static_cast<uint32_t>((gave_up - silent_since) / 1ms),
-                        parting_of(link, {last, heard.end()})};
+  cover::Parting parting = parting_of(link, {last, heard.end()});
+  parting.reads_on_ms = reads_on_ms(link, patience);
+  return cover::Timeout{static_cast<uint32_t>((gave_up - silent_since) / 1ms), parting};
 }
 
 // Any box on the way can send a reset, so one counts only if it comes again at the same time.
@@ -261,6 +303,7 @@ void probe_limits(const Site& site, cover::Profile& profile, Duration patience) 
   for (size_t odd = 0; odd < cover::kOddities; ++odd) {
     limits.odd[odd] = probe_tolerance(site, profile, visit, static_cast<cover::Oddity>(odd));
   }
+  limits.reads_on_ms = try_close(site, profile, visit, patience);
   const std::optional<bool> probes_mtu = try_black_hole(site, patience);
   // The first keep-alive may be lost. This watch takes the odd records' place among our
   // connections, and begins so much later that one outage does not hit both.

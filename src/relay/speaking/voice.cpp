@@ -26,6 +26,13 @@ Duration least_patience(const cover::Limits& limits) {
   return 1ms * std::min(limits.idle.ms, limits.unfinished.ms);
 }
 
+void close_after(uint16_t reads_on_ms, tcp::Connection& connection, Instant at) {
+  if (reads_on_ms != 0) {
+    connection.shutdown(at);
+  }
+  connection.close(at + 1ms * reads_on_ms);
+}
+
 PlayedPath path_of(Context& context, const Notices& notices) {
   return {context.paths[{notices.flow().key.decoy.address, notices.gate()}], context.random};
 }
@@ -276,7 +283,8 @@ Duration Voice::patience() const {
   }
   // A successor's socket would count its wait for the client's FIN from the succession.
   const bool only_waits = connection_.unacknowledged() == 0 && connection_.timeouts() == 0;
-  return inheritance() && only_waits ? kWaitForFin : kLongestClose;
+  return inheritance() && only_waits ? kWaitForFin + 1ms * cold_.profile->limits.reads_on_ms
+                                     : kLongestClose;
 }
 
 // First it closes. If that does not end the connection either, it resets.
@@ -318,7 +326,7 @@ void Voice::play(Instant until) {
     const cover::Write write = *player_->poll(until);
     if (write.action() == cover::Action::kClose) {
       count(0, write.at);
-      connection_.close(write.at);
+      close_after(cold_.profile->limits.reads_on_ms, connection_, write.at);
     } else if (write.action() == cover::Action::kReset) {
       connection_.abort(write.at);
     } else {
@@ -411,7 +419,7 @@ void Voice::hang_up(const cover::Parting& parting, tls::Alert alert, Instant at)
       at += kBetweenCalls + 1ms * (pause == parting.pauses_ms.end() ? 0 : *pause++);
     }
     at += 1ms * parting.linger_ms;
-    parting.resets ? connection_.abort(at) : connection_.close(at);
+    parting.resets ? connection_.abort(at) : close_after(parting.reads_on_ms, connection_, at);
   }
 }
 
