@@ -43,6 +43,8 @@ Up to six labs shared six cores, so most had fewer clients or seconds than a who
 | `direct` 2 | 2 | 289; 937; 0 | [Bug 1541](bug-1541-a-kill-in-a-dial-is-a-clean-end.md) |
 | `direct` 12, after that fix | 13 | 2,616; 10,359; 0 | Nothing |
 | `http` 3 | 2 | 326; 896; 0 | Nothing |
+| `http` 13 | 13 | 3,939; 10,751; 0 | Nothing |
+| `udp` 18 | 13 | 2,002; 8,208; 143 | One `long_wait`, as in bug 314 |
 | `udp` 8 | 2 | 246; 933; 16 | Nothing |
 | `defaults` 9 | 2 | 439; 802; 12 | Nothing |
 | `outages` 1 | 3 | 873; 4,066; 58 | Nothing |
@@ -51,4 +53,5 @@ Up to six labs shared six cores, so most had fewer clients or seconds than a who
 | `overload` 7 | 3 | 314; 1,627; 28 | Nothing |
 | `crowd` 6 | 9 | 507; 3,037; 62 | 20 `silent_cut`, 4 `long_wait` and 1 `swallowed` are [bug 1545](bug-1545-a-crowd-starves-a-narrow-user.md). One more `long_wait` is bug 314 |
 | `egress` 15 | 13 | 5,830; 18,040; 324 | 17 `died_without_cause`, all within 3 s in which other work had stalled the links for over 2 s. Eight were `spoke_after_reset` too, which is bug 1544 |
+| `egress` 15, with no such stall | 13 | 4,931; 17,736; 325 | Nothing |
 | `ends` 4 | 3 | 609; 1,230; 0 | Nothing, under the stricter rule for killed clients |

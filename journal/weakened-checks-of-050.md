@@ -28,8 +28,8 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | B5 | A check of a surge's spread moved inside an expected failure | It is strict again |
 | B6 | The simulator excuses a second dial after a refusal | Stays: it was [traced](seats.md) and checked, and no byte goes twice |
 | B7 | Two tests of the client allowed more, with no reason | Both have their old limits again |
-| B8 | A stream that never ends passed a test of `no room` | The test was made stricter again |
-| B9 | Tests of the client left the default cookies and budget | In part. The test with a budget of 340 MB is unchanged |
+| B8 | A stream that never ends passed a test of `no room` | Streams of 30 and 75 KB must arrive whole. One of 300 KB does not, which is bug 1521. The user who cancels stays |
+| B9 | Tests of the client left the default cookies and budget | Unchanged. By reading, the sites with no cookie are in tests of having no room upward, and other tests cover the default budget |
 | B10 | Two tests of admission were deleted | They were back before the release, one as bug 762's |
 | B11 | A reader that never reads need not get its error unread | Stays: a reset must follow the bytes before it |
 | B12 | Three benchmarks became easier | Each says so. The default persona still has no score since 0.3.0 |
@@ -58,7 +58,7 @@ After 0.5.0, a model read its history for limits that had been written down in p
 | D4 | A test of streams' ends failed once under Wine | It now prints each story and what differed. The cause is still only likely bug 825 |
 | D5 | Lab tests failed when links stood still for 1 s | **Stays.** Such a standstill is a real cut, and to excuse it would hide real tells. A failure's summary shows it. The two old causes cannot be proved, as those runs kept nothing |
 | D6 | Tests needed BBR, a TUN device or killable sockets | Without one they are skipped, and say why |
-| D7 | Tests on fixed seeds passed by luck | Only `reach_test.cpp` was looked at, and changed |
+| D7 | Tests on fixed seeds passed by luck | The test with the limit of 25 flows now runs 12 seeds. No other was looked at |
 
 ## Failures with no number, and code for old programs
 
