@@ -50,13 +50,17 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
 
 // A chat needs a connection or two. A page's further ones wait here, where they take none of the
 // relay's memory, and no destination loses patience with them. But each is dialled while there is
-// still time for an answer.
+// still time for an answer, or refused at once if its page's turn will come too late.
 void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
   constexpr size_t kStreamsOfAChat = 2;
   constexpr Duration kLongestHold = kLongestStall / 2;
   absl::btree_map<std::string_view, size_t> dialled;
+  std::set<std::string_view> in_line;
   for (const auto& [within, id] : session->streams) {
     const Stream& stream = streams_.at(id);
+    if (session->seat.holds(*session->tunnel, within)) {
+      in_line.insert(stream.destination.host);
+    }
     dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
   }
   for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
@@ -64,9 +68,14 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     stream.patient = true;
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
+      continue;
+    }
+    const bool is_further = dialled[stream.destination.host]++ >= kStreamsOfAChat;
+    if (is_further && stream.dials.empty() && in_line.contains(stream.destination.host) &&
+        session->seat.turn_due() > stream.deadline()) {
+      fail(id, tunnel::Ending::kCrowded);
     } else if (session->tunnel->has_room() &&
-               (dialled[stream.destination.host]++ < kStreamsOfAChat ||
-                now - stream.opened >= kLongestHold)) {
+               (!is_further || now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
     }
@@ -90,9 +99,6 @@ void Streams::place_waiting(const std::shared_ptr<Session>& session, Instant now
         }
         return;
       }
-      if (stream.dialled < stream.opened) {
-        stream.opened = std::clamp(full_at_, stream.opened, stream.opened + kLongestWait);
-      }
       dial(waiting_.front(), session, now);
     }
     stream.waits = false;
@@ -111,7 +117,7 @@ void Streams::fail_waiting(const Session* session, Instant now) {
   std::ranges::copy_if(waiting_, std::back_inserter(overdue), [&](StreamId id) {
     const Stream& stream = streams_.at(id);
     const bool is_patient = full || stream.patient || full_at_ >= stream.opened;
-    return now - stream.opened >= (is_patient ? kLongestStall : kLongestWait);
+    return now >= (is_patient ? stream.deadline() : stream.opened + kLongestWait);
   });
   for (const StreamId id : overdue) {
     fail(id, full ? tunnel::Ending::kOverLimit : tunnel::Ending::kTunnelLost);
@@ -121,7 +127,7 @@ void Streams::fail_waiting(const Session* session, Instant now) {
 // A tunnel may be heard from, and yet have too little room to carry a stream's first bytes.
 void Streams::fail_unanswered(Instant now) {
   for (const auto& [id, stream] : streams_) {
-    if (!stream.waits && !stream.ready && !stream.failure && now - stream.opened > kLongestStall) {
+    if (!stream.waits && !stream.ready && !stream.failure && now > stream.deadline()) {
       fail(id, stream.refusal.value_or(tunnel::Ending::kTunnelLost));
     }
   }

@@ -82,7 +82,6 @@ class Streams {
 
   struct Stream {
     tunnel::Destination destination;
-    // A little later if it has waited for room in a full tunnel, to leave its dial some time.
     Instant opened;
     Instant dialled{};
     // At most one in each tunnel, and exactly one once it is ready.
@@ -110,6 +109,8 @@ class Streams {
     std::vector<std::pair<Instant, tunnel::Datagram>> early;
     std::vector<tunnel::Datagram> arrived;
 
+    // By then it is ready or has failed, whatever it has waited for.
+    [[nodiscard]] Instant deadline() const { return opened + kLongestStall; }
     [[nodiscard]] tunnel::Tunnel& tunnel() const { return *dials.at(0).session->tunnel; }
     [[nodiscard]] tunnel::StreamId id() const { return dials.at(0).id; }
     [[nodiscard]] bool has_dial_in(const Session* session) const {
