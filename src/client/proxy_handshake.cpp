@@ -73,8 +73,6 @@ Refusal refusal(Ending ending) {
       return {Socks::kFailure, 502, "The relay cannot look names up."};
     case Ending::kNoPort:
       return {Socks::kFailure, 502, "The relay has no port left for that destination."};
-    case Ending::kCrowded:
-      return {Socks::kFailure, 503, "The relay is crowded, and your turn is far off."};
     default:
       return {Socks::kFailure, 502, "The proxy or its relay could not open the connection."};
   }

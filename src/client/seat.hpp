@@ -19,7 +19,6 @@ class Seat {
   [[nodiscard]] Instant small_since() const { return small_since_; }
   // As the relay last said. Zero unless the tunnel is in line.
   [[nodiscard]] Duration wait() const { return told_.wait; }
-  [[nodiscard]] Instant turn_due() const { return heard_ + told_.wait; }
   // That stream has to wait for the turn.
   [[nodiscard]] bool holds(const tunnel::Tunnel& tunnel, tunnel::StreamId id) const;
   // The cheapest visit with room for the short messages that wait, unless that is coming anyway.

@@ -50,17 +50,13 @@ void Streams::dial(StreamId id, const std::shared_ptr<Session>& session, Instant
 
 // A chat needs a connection or two. A page's further ones wait here, where they take none of the
 // relay's memory, and no destination loses patience with them. But each is dialled while there is
-// still time for an answer, or refused at once if its page's turn will come too late.
+// still time for an answer.
 void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Instant now) {
   constexpr size_t kStreamsOfAChat = 2;
   constexpr Duration kLongestHold = kLongestStall / 2;
   absl::btree_map<std::string_view, size_t> dialled;
-  std::set<std::string_view> in_line;
   for (const auto& [within, id] : session->streams) {
     const Stream& stream = streams_.at(id);
-    if (session->seat.holds(*session->tunnel, within)) {
-      in_line.insert(stream.destination.host);
-    }
     dialled[stream.destination.host] += stream.dialled >= session->seat.small_since() ? 1 : 0;
   }
   for (const StreamId id : std::vector(waiting_.begin(), waiting_.end())) {
@@ -68,14 +64,9 @@ void Streams::place_on_small_seat(const std::shared_ptr<Session>& session, Insta
     stream.patient = true;
     if (stream.has_dial_in(session.get())) {
       stop_waiting(id);
-      continue;
-    }
-    const bool is_further = dialled[stream.destination.host]++ >= kStreamsOfAChat;
-    if (is_further && stream.dials.empty() && in_line.contains(stream.destination.host) &&
-        session->seat.turn_due() > stream.deadline()) {
-      fail(id, tunnel::Ending::kCrowded);
     } else if (session->tunnel->has_room() &&
-               (!is_further || now - stream.opened >= kLongestHold)) {
+               (dialled[stream.destination.host]++ < kStreamsOfAChat ||
+                now - stream.opened >= kLongestHold)) {
       stop_waiting(id);
       dial(id, session, now);
     }

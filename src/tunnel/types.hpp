@@ -36,8 +36,6 @@ enum class Ending : uint8_t {
   kNoResolver = 8,
   // It has no port left toward that destination. Another relay may have one.
   kNoPort = 9,
-  // The client's own, and never sent: the turn that the stream needs would come too late.
-  kCrowded = 10,
 };
 
 struct Destination {

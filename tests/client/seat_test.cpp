@@ -47,8 +47,7 @@ class SeatTest : public ClientTest {
 
 TEST_F(SeatTest, OnASmallOneLinesPassAndPagesWaitCheaplyAndAreWholeInTheirTurn) {
   std::vector pages{open_page()};
-  // The turn is minutes later than that.
-  tell({Size::kInLine, 40s});
+  tell({Size::kInLine, 3min});
   for (int i = 0; i < 5; ++i) {
     pages.push_back(open_page());
   }
@@ -68,8 +67,8 @@ TEST_F(SeatTest, OnASmallOneLinesPassAndPagesWaitCheaplyAndAreWholeInTheirTurn) 
   EXPECT_EQ(client_.status(), Status::kConnected);
 }
 
-TEST_F(SeatTest, EveryConnectionToOneHostIsAnsweredThoughItsTurnIsLate) {
-  tell({Size::kInLine, 40s});
+TEST_F(SeatTest, EveryConnectionToOneHostIsAnsweredThoughItsTurnIsFarOff) {
+  tell({Size::kInLine, 3min});
   std::vector<StreamId> pages(6);
   std::ranges::generate(pages, [&] { return open_page(); });
   world_.run(22s);
@@ -77,37 +76,6 @@ TEST_F(SeatTest, EveryConnectionToOneHostIsAnsweredThoughItsTurnIsLate) {
   world_.run(kLongestStall - 22s);
   for (const StreamId page : pages) {
     EXPECT_TRUE(programs_[page].ready) << page;
-  }
-}
-
-TEST_F(SeatTest, APagesFurtherConnectionsAreRefusedAtOnceIfItsTurnWouldComeTooLate) {
-  tell({Size::kInLine, 1min});
-  std::vector<StreamId> pages(6);
-  std::ranges::generate(pages, [&] { return open_page(); });
-  world_.run(5s);
-  EXPECT_EQ(client_.status(), Status::kPagesWait);
-  for (const StreamId page : std::span(pages).subspan(2)) {
-    EXPECT_FALSE(programs_[page].ready);
-    EXPECT_EQ(programs_[page].ending, Ending::kCrowded);
-  }
-
-  world_.run(15s);
-  pages = {pages[0], pages[1], open_page()};
-  world_.run(40s);
-  tell({Size::kTurn});
-  for (const StreamId page : pages) {
-    EXPECT_TRUE(world_.run(1min, [&] { return programs_[page].heard.size() == kPage; }));
-  }
-}
-
-TEST_F(SeatTest, AChatsFurtherConnectionsNeedNoTurn) {
-  tell({Size::kInLine, 3min});
-  open_page();
-  std::vector<StreamId> chats(6);
-  std::ranges::generate(chats, [&] { return client_.open({"other.example", 443}, world_.now()); });
-  world_.run(kLongestStall);
-  for (const StreamId chat : chats) {
-    EXPECT_TRUE(programs_[chat].ready) << chat;
   }
 }
 
