@@ -13,6 +13,7 @@ constexpr size_t kObjects = 4;
 // A mean page is then 520 KB.
 constexpr size_t kLargestObject = 240'000;
 constexpr Duration kLongestReading = 4s;
+constexpr Duration kNotableSilence = 10s;
 
 }  // namespace
 
@@ -78,11 +79,21 @@ void Habits::say_line() {
     world_.timeline.after(world_.dice.between(kLineInterval / 2, kLineInterval * 3 / 2),
                           [this] { say_line(); });
   }
-  handle_event(*chat_);
+  advance(*chat_);
   settle_();
 }
 
 void Habits::handle_event(client::StreamId id) {
+  if (!heard_.contains(id)) {
+    count_wait("answers", streams_.at(id)->opened);
+  } else if (world_.now() - heard_.at(id) > kNotableSilence) {
+    count_wait("silences", heard_.at(id));
+  }
+  heard_[id] = world_.now();
+  advance(id);
+}
+
+void Habits::advance(client::StreamId id) {
   Transfer& transfer = *streams_.at(id);
   const auto ending = world_.origin->move_bytes(transfer, client_, id);
   while (id == chat_ && transfer.down.arrived + kLine * lines_.size() >= transfer.up.size + kLine) {
@@ -96,6 +107,7 @@ void Habits::handle_event(client::StreamId id) {
 
 void Habits::handle_end(client::StreamId id, tunnel::Ending ending) {
   streams_.erase(id);
+  heard_.erase(id);
   if (id == chat_) {
     chat_.reset();
     return;
@@ -136,13 +148,16 @@ void Habits::conclude() {
   }
 }
 
-// By tenths of a second, rounded up, so that runs add up.
 void Habits::count_time(const std::string& what, Instant since) {
   const Duration age = world_.now() - Timeline::kStart;
   if (age >= world_.scenario.crowd->counts_from && age <= world_.scenario.busy) {
-    world_.judge.count(
-        fmt::format("{} by tenths: {:04}", what, (world_.now() - since) / 100ms + 1));
+    count_wait(what, since);
   }
+}
+
+// By tenths of a second, rounded up, so that runs add up.
+void Habits::count_wait(const std::string& what, Instant since) {
+  world_.judge.count(fmt::format("{} by tenths: {:04}", what, (world_.now() - since) / 100ms + 1));
 }
 
 }  // namespace refract::sim

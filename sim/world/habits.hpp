@@ -22,16 +22,20 @@ class Habits {
   void open(Transfer& transfer, unsigned host);
   Transfer& plan(size_t up, size_t down);
   void load_page();
+  void advance(client::StreamId id);
   void handle_end(client::StreamId id, tunnel::Ending ending);
   void end_page();
   void say_line();
   void count_time(const std::string& what, Instant since);
+  void count_wait(const std::string& what, Instant since);
 
   World& world_;
   unsigned user_;
   client::Client& client_;
   Timeline::Action settle_;
   std::map<client::StreamId, Transfer*> streams_;
+  // When each last had news, once it has had any.
+  std::map<client::StreamId, Instant> heard_;
 
   Transfer* document_ = nullptr;
   // The document names them.
