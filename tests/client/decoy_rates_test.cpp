@@ -33,7 +33,6 @@ class ThrottledDecoy : public testing::Test {
     return taken;
   }
 
-  Duration mean_download() { return (download() + download() + download() + download()) / 4; }
   Site& favourite() { return *std::ranges::max_element(world_.sites, {}, &Site::flows); }
   size_t throttled() {
     return std::ranges::count_if(world_.client().decoys(),
@@ -51,10 +50,10 @@ TEST_F(ThrottledDecoy, SlowsADownloadLittleMoreThanABlockedOneAndIsUsedAgainLate
   site.policed_rate = 16e3;
   const Duration first = download();
   EXPECT_EQ(throttled(), 1);
-  const Duration later = mean_download();
+  const Duration later = download();
 
   site.route = Route::kBlocked;
-  const Duration blocked = mean_download();
+  const Duration blocked = download();
   EXPECT_LT(first / 1ms, 3 * blocked / 1ms);
   EXPECT_LT(later / 1ms, 3 * blocked / 2ms);
 

@@ -31,8 +31,9 @@ class ClientTest : public testing::Test {
     std::optional<Ending> ending;
   };
 
-  explicit ClientTest(Scheduler scheduler = {}, std::vector<Site> listed = sites())
-      : world_(std::move(listed), 1, scheduler) {
+  explicit ClientTest(Scheduler scheduler = {}, std::vector<Site> listed = sites(),
+                      uint64_t seed = 1)
+      : world_(std::move(listed), seed, scheduler) {
     world_.destination = [this](const auto& tunnel, const tunnel::Event& event) {
       const Bytes bytes = drain(*tunnel, event.stream);
       delivered_ += as_text(bytes);

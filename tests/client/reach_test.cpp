@@ -369,7 +369,13 @@ TEST(Client, AnUnansweredSynDoesNotKeepLaterFlowsFromItsAddress) {
   EXPECT_TRUE(world.run(8s, [&] { return world.sites[0].flows > before; }));
 }
 
-TEST_F(ClientTest, RefusalsMakeItStartFewerFlowsAndNotMore) {
+struct AnyUser : ClientTest, testing::WithParamInterface<uint64_t> {
+  AnyUser() : ClientTest({}, sites(), GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyUser, testing::Range<uint64_t>(1, 13));
+
+TEST_P(AnyUser, RefusalsMakeItStartFewerFlowsAndNotMore) {
   const StreamId id = open();
   ASSERT_TRUE(echoes(id, std::string(300'000, 'x'), 60s));
   const auto flows_while_busy = [&](double refused) {

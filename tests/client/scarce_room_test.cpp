@@ -1,6 +1,7 @@
 // What a user gets where the decoys that work have too little room.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -402,7 +403,22 @@ TEST(ScarceRoom, AnOutageIsNoShortage) {
 TEST(ScarceRoom, AStreamThatWasAcceptedIsNotCut) {
   World world({uploads()});
   world.up.bits_per_second = 2e6;
-  EXPECT_EQ(fetch(world, 1, 0s, 500, 300'000, true).failed, 0);
+  const Fetched page = fetch(world, 1, 0s, 500, 300'000, true);
+  EXPECT_EQ(page.failed, 0);
+  EXPECT_THAT(world.statuses, testing::Contains(Status::kNoRoom));
+  KNOWN_BUG(1521, { EXPECT_EQ(page.whole, 1); });
+}
+
+TEST(ScarceRoom, ASmallOneArrivesWhole) {
+  World world({uploads()});
+  world.up.bits_per_second = 2e6;
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 30'000, true).whole, 1);
+}
+
+TEST(ScarceRoom, SoDoesOneThatIsHeldNearItsEnd) {
+  World world({uploads()});
+  world.up.bits_per_second = 2e6;
+  EXPECT_EQ(fetch(world, 1, 0s, 500, 75'000, true).whole, 1);
   EXPECT_THAT(world.statuses, testing::Contains(Status::kNoRoom));
 }
 

@@ -55,7 +55,7 @@ TEST_F(SharesTest, OnceItHasAShareOfThePoolItPlaysNoOther) {
   for (const auto& visit : browse(kShareRecordings)) {
     versions.push_back(visit.profile->version);
   }
-  EXPECT_THAT(std::vector(versions.begin() + 20, versions.end()),
+  EXPECT_THAT(std::vector(versions.begin() + 12, versions.end()),
               Each(cover::Profile::kDealingVersion));
 }
 
