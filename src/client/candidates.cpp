@@ -12,6 +12,8 @@ constexpr size_t kAuditions = 4;
 // One that worked and then failed may have met a fault that is over by now.
 constexpr Duration kSecondChance = 10min;
 constexpr size_t kHopelessPlace = 64;
+// Where a third of the decoys work, one of so many does for 99 users in 100.
+constexpr size_t kSpares = 12;
 constexpr uint8_t kStoredVersion = 1;
 constexpr uint8_t kBest = 1;
 constexpr uint8_t kWithdrawn = 2;
@@ -73,6 +75,23 @@ void withdraw_endpoints(Candidate& each, const std::vector<Endpoint>& known) {
         std::ranges::count(each.endpoints(), endpoint) == 0) {
       each.withdrawn_endpoints.push_back(endpoint);
     }
+  }
+}
+
+// No run of wrong lists may push out the endpoint that has served. After a restart that is taken to
+// be the oldest, since all are forgotten once a listed one serves.
+void keep_served_endpoint(Candidate& each, const Candidate& known) {
+  if (!known.served_at && (!known.round_trip || known.withdrawn_endpoints.empty())) {
+    return;
+  }
+  const Endpoint served = known.served_at ? *known.served_at : known.withdrawn_endpoints.back();
+  std::vector<Endpoint>& kept = each.withdrawn_endpoints;
+  const auto oldest = std::find_if(kept.rbegin(), kept.rend(), [&](const Endpoint& other) {
+    return other.address.is_v4() == served.address.is_v4();
+  });
+  if (oldest != kept.rend() && std::ranges::count(each.endpoints(), served) == 0) {
+    *oldest = served;
+    std::iter_swap(oldest, kept.rbegin());
   }
 }
 
@@ -179,8 +198,10 @@ void Candidates::replace(std::vector<Candidate> fresh, bool in_bundle) {
     if (const auto known = old.find(each.listing.name); known != old.end()) {
       each.round_trip = known->second.round_trip;
       each.is_best = known->second.is_best;
+      each.served_at = known->second.served_at;
       if (known->second.in_bundle || known->second.is_worth_keeping()) {
         withdraw_endpoints(each, known->second.endpoints());
+        keep_served_endpoint(each, known->second);
       }
       // Other addresses are another chance.
       if (known->second.endpoints() == each.endpoints()) {
@@ -263,6 +284,26 @@ std::vector<Candidate*> Candidates::likeliest_without_starter(Kind kind, size_t 
   return found;
 }
 
+std::vector<Candidate*> Candidates::missing_spares() {
+  const size_t held =
+      std::ranges::count_if(all_, [](const auto& entry) { return entry.second.is_spare(); });
+  const size_t lacking = kSpares - std::min(held, kSpares);
+  std::multimap<size_t, Candidate*> by_rank;
+  for (size_t kind = 0; kind < kKinds && lacking > 0; ++kind) {
+    size_t rank = 0;
+    for (Candidate* each : likeliest_without_starter(static_cast<Kind>(kind), lacking)) {
+      if (each->failures == 0 && !each->is_withdrawn) {
+        by_rank.emplace(rank++, each);
+      }
+    }
+  }
+  std::vector<Candidate*> missing;
+  for (auto next = by_rank.begin(); next != by_rank.end() && missing.size() < lacking; ++next) {
+    missing.push_back(next->second);
+  }
+  return missing;
+}
+
 // Those that the bundle does not name come first: the censor knows fewer of them, and users spread
 // out.
 Candidate* Candidates::challenger(Kind kind, Duration round_trip, Instant now) {
@@ -313,15 +354,17 @@ Bytes Candidates::store() const {
   Writer out;
   out.u8(kStoredVersion).u64(place_);
   for (const auto& [name, each] : all_) {
-    if (each.untried() && !each.is_withdrawn && each.withdrawn_endpoints.empty()) {
+    if (each.untried() && !each.is_spare() && !each.is_withdrawn &&
+        each.withdrawn_endpoints.empty()) {
       continue;
     }
     const std::vector<config::Listing> listings = stored_listings(each);
     if (listings.empty()) {
       write_record(out, each, {}, {});
     }
-    ByteView starter =
-        !each.in_bundle && each.is_worth_keeping() ? each.listing.profile : ByteView();
+    ByteView starter = each.is_spare() || (!each.in_bundle && each.is_worth_keeping())
+                           ? each.listing.profile
+                           : ByteView();
     for (const config::Listing& listing : listings) {
       write_record(out, each, config::write_listings({&listing, 1}), std::exchange(starter, {}));
     }

@@ -68,6 +68,8 @@ struct Candidate {
   bool is_withdrawn = false;
   // Likewise these, whose address or port a list has taken away.
   std::vector<Endpoint> withdrawn_endpoints;
+  // Where it has last been seen to lead to a relay, in this run.
+  std::optional<Endpoint> served_at;
   // Its starter is of an earlier profile than the catalogue's, and may be the only way to the new.
   bool is_outdated = false;
   // It has failed, but perhaps while the station took no flow.
@@ -79,6 +81,11 @@ struct Candidate {
   [[nodiscard]] bool is_undecided() const { return !round_trip && failures == 0; }
   [[nodiscard]] bool untried() const { return is_undecided() && !is_excused; }
   [[nodiscard]] bool is_worth_keeping() const { return round_trip || is_withdrawn; }
+  // It can be tried with no tunnel, though a censor has blocked all that the bundle names.
+  [[nodiscard]] bool is_spare() const {
+    return !in_bundle && !is_withdrawn && failures == provisional.size() &&
+           !listing.profile.empty();
+  }
   [[nodiscard]] bool wants_starter() const { return listing.profile.empty() || is_outdated; }
 };
 
@@ -107,6 +114,8 @@ class Candidates {
   // Of those of a kind that are no members, the likeliest to work. Null if there is none.
   Candidate* likeliest(Kind kind);
   std::vector<Candidate*> likeliest_without_starter(Kind kind, size_t most);
+  // Those whose starters would make up the number of spares, with the kinds taking turns.
+  std::vector<Candidate*> missing_spares();
   // One that may be nearer than `round_trip`. Null once enough of the kind are known to work.
   Candidate* challenger(Kind kind, Duration round_trip, Instant now);
   // The chance that one that has not been tried works.

@@ -225,7 +225,7 @@ void Client::plan(Instant now) {
     errands_.ask(*session, now);
     // Where room is scarce, even the request would cost whole visits.
     if (shortage_.degree() == Shortage::Degree::kNone) {
-      errands_.renew_shares(*session, now);
+      errands_.stock_up(*session, now);
     }
   }
   rates_.review(flows_, decoys_.decoys(), now);

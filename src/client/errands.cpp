@@ -13,6 +13,8 @@ constexpr size_t kFewTokens = 16;
 constexpr size_t kMostTokens = 256;
 constexpr size_t kMostSilencedReaders = 128;
 constexpr size_t kMostShareIds = 64;
+// No more than a few flows' tickets.
+constexpr uint64_t kCalmErrands = 4000;
 
 // Where visits bring little, fetching a share would otherwise wear out the one before.
 bool affords_share(const Session& session, Instant now) {
@@ -34,16 +36,6 @@ Bytes shares_held(Decoy& decoy) {
   return body.bytes(as_bytes(decoy.name())).take();
 }
 
-// A user who took such roots could reach no relay, and so no bundle that puts them right.
-bool locks_out(const tls::TrustStore& old_roots, const tls::TrustStore& roots,
-               const config::Bundle& bundle, WallTime now) {
-  std::set<std::optional<bool>> verdicts;
-  for (const config::Bundle::Decoy& decoy : bundle.decoys) {
-    verdicts.insert(old_roots.agrees_with(roots, decoy.name, now));
-  }
-  return verdicts.contains(false) && !verdicts.contains(true);
-}
-
 }  // namespace
 
 Errands::Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& flows)
@@ -51,12 +43,39 @@ Errands::Errands(config::Bundle bundle, Host& host, WorkingSet& decoys, Flows& f
   adopt(std::move(bundle));
 }
 
+// A resumed session shows no chain, so the last may have been seen under an earlier bundle.
+std::optional<bool> Errands::is_proved(const std::string& decoy, const tls::TrustStore& roots) {
+  if (const auto verdict = station_->roots.agrees_with(roots, decoy, host_.wall_time())) {
+    witnesses_[decoy] = station_;
+    return verdict;
+  }
+  const auto earlier = witnesses_.find(decoy);
+  return earlier == witnesses_.end()
+             ? std::nullopt
+             : earlier->second->roots.agrees_with(roots, decoy, host_.wall_time());
+}
+
+// A user who took such roots could reach no relay, and so no bundle that puts them right. A decoy
+// that leads to no relay is no help, and counts only if nothing is known of one that does.
+bool Errands::locks_out(const tls::TrustStore& roots, const config::Bundle& bundle) {
+  std::set<std::optional<bool>> verdicts;
+  for (const std::string& name : decoys_.ways_under(bundle)) {
+    verdicts.insert(is_proved(name, roots));
+  }
+  if (!verdicts.contains(false)) {
+    for (const config::Bundle::Decoy& decoy : bundle.decoys) {
+      verdicts.insert(is_proved(decoy.name, roots));
+    }
+  }
+  return verdicts.contains(false) && !verdicts.contains(true);
+}
+
 // Changes nothing if it throws.
 void Errands::adopt(config::Bundle bundle) {
   auto station = std::make_shared<const Station>(Station{
       bundle.station_key, bundle.tag_public, bundle.relay_public, tls::load_persona(bundle.persona),
       tls::TrustStore(bundle.roots.empty() ? host_.system_roots() : bundle.roots)});
-  if (station_ && locks_out(station_->roots, station->roots, bundle, host_.wall_time())) {
+  if (station_ && locks_out(station->roots, bundle)) {
     throw Error("its root certificates prove none of the decoys in use");
   }
   decoys_.adopt(bundle);
@@ -105,7 +124,11 @@ void Errands::ask(Session& session, Instant now) {
   }
 }
 
-void Errands::renew_shares(Session& session, Instant now) {
+void Errands::stock_up(Session& session, Instant now) {
+  if (session.tunnel->counters().user_bytes > 0 && !session.saves_data &&
+      !session.seat.is_small() && session.tunnel->awaited(tunnel::kControlStream) < kCalmErrands) {
+    decoys_.want_spares(now);
+  }
   if (!affords_share(session, now)) {
     return;
   }

@@ -62,6 +62,9 @@ void WorkingSet::note_round_trips() {
       if (member->has_worked()) {
         candidate_of(*member).round_trip = member->round_trip();
       }
+      if (member->has_worked() && member->addresses().current_works()) {
+        candidate_of(*member).served_at = member->endpoint();
+      }
     }
   }
 }
@@ -169,6 +172,15 @@ std::optional<std::string> WorkingSet::poll_wanted_starter() {
   std::string name = std::move(wanted_.back());
   wanted_.pop_back();
   return name;
+}
+
+void WorkingSet::want_spares(Instant now) {
+  if (now >= next_spares_) {
+    next_spares_ = now + 1s;
+    for (Candidate* each : candidates_.missing_spares()) {
+      ask_for_starter(*each, now);
+    }
+  }
 }
 
 // Starters are public and repeat themselves, so a decoy that is in use needs a share soon.
@@ -298,7 +310,7 @@ void WorkingSet::drop_failing(Kind kind, Instant now) {
     candidate.was_blocked = member->standing().plain_flows == 0 && !assessment_.network_seems_down;
     ++candidate.failures;
     candidate.failed = now;
-    if (!candidate.in_bundle && !candidate.is_worth_keeping()) {
+    if (!candidate.in_bundle && !candidate.is_worth_keeping() && !candidate.is_spare()) {
       candidate.listing.profile = Bytes();
     }
     if (group.members.size() == 1) {
@@ -451,6 +463,19 @@ Decoys WorkingSet::served() const {
   return served;
 }
 
+std::vector<std::string> WorkingSet::ways_under(const config::Bundle& next) const {
+  std::vector<std::string> names;
+  for (const auto& decoy : served()) {
+    const Candidate& each = candidates_.by_name().at(decoy->name());
+    if (decoy->works() &&
+        ((!each.in_bundle && !each.is_withdrawn) ||
+         std::ranges::count(next.decoys, decoy->name(), &config::Bundle::Decoy::name) > 0)) {
+      names.push_back(decoy->name());
+    }
+  }
+  return names;
+}
+
 unsigned WorkingSet::tries_at_each_pace() const {
   return knows_station() ? kFewTries
                          : std::max<unsigned>(kFewTries, candidates_.by_name().size() / 3);
@@ -485,7 +510,8 @@ bool WorkingSet::seeks_carrier() const {
 
 bool WorkingSet::is_searching() const {
   return std::ranges::any_of(candidates_.by_name(), [](const auto& entry) {
-    return entry.second.in_bundle && entry.second.untried() && !entry.second.is_member;
+    return (entry.second.in_bundle || entry.second.is_spare()) && entry.second.untried() &&
+           !entry.second.is_member;
   });
 }
 

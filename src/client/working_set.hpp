@@ -32,6 +32,8 @@ class WorkingSet {
   const Decoy* use_share(ByteView stored, cover::ShareKind kind, Instant now);
   // The name of a decoy whose starter is to be fetched.
   std::optional<std::string> poll_wanted_starter();
+  // Adds those of a few decoys that are not needed yet. Once they are, no tunnel may be left.
+  void want_spares(Instant now);
   // Members that are worth a share.
   [[nodiscard]] Decoys settled() const;
 
@@ -45,6 +47,8 @@ class WorkingSet {
   [[nodiscard]] Duration round_trip() const;
   // Those of decoys() that have worked, in this run or an earlier one.
   [[nodiscard]] Decoys served() const;
+  // The names of those that work now, and that `next` would not withdraw.
+  [[nodiscard]] std::vector<std::string> ways_under(const config::Bundle& next) const;
   // After so many tries for a tunnel in vain, the next are half as frequent. It takes more to miss
   // a station if no way to it is known.
   [[nodiscard]] unsigned tries_at_each_pace() const;
@@ -106,6 +110,7 @@ class WorkingSet {
   std::array<Group, kKinds> groups_;
   Decoys offered_;
   std::vector<std::string> wanted_;
+  Instant next_spares_{};
   std::optional<IpAddress> station_met_at_;
   OutcomeLog log_;
   Assessment assessment_;

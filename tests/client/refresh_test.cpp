@@ -55,6 +55,53 @@ TEST_F(RefreshTest, OneWhoseRootsProveNoDecoyIsRefused) {
   EXPECT_TRUE(echoes(open(), std::string(100'000, 'x'), 30s));
 }
 
+// The user has seen the chains of two authorities. Only the second site leads to a relay.
+class TwoRoots : public ClientTest {
+ protected:
+  TwoRoots() : ClientTest({}, {site({.host = "files.test"}), sites()[kCalls]}) {
+    route_all(Route::kUntapped);
+    world_.run(8s);
+    EXPECT_FALSE(world_.sites[0].heard.empty());
+    world_.sites[1].route = Route::kTapped;
+    EXPECT_TRUE(echoes(open(), "before"));
+  }
+
+  void offer(const std::string& roots) {
+    ++next_.serial;
+    next_.roots = roots;
+    world_.tell_client(tunnel::MessageType::kBundle,
+                       as_bytes(sign_bundle(next_, world_.publisher)));
+  }
+
+  [[nodiscard]] std::string root_of(const std::string& host) const {
+    return sim::Credentials::make(host, next_.issued).root;
+  }
+
+  config::Bundle next_ = world_.bundle;
+};
+
+TEST_F(TwoRoots, ThatOfADecoyWhichLeadsToNoRelayIsNotEnough) {
+  offer(root_of("files.test"));
+  world_.run(30s);
+  EXPECT_THAT(world_.refreshed, testing::IsEmpty());
+  EXPECT_THAT(world_.bundle_refusals, testing::ElementsAre(testing::HasSubstr("root")));
+}
+
+TEST_F(TwoRoots, NorIsItRightAfterASoundBundle) {
+  next_.decoys.erase(next_.decoys.begin());
+  offer(world_.bundle.roots);
+  offer(root_of("files.test"));
+  world_.run(30s);
+  EXPECT_EQ(world_.refreshed.size(), 1);
+  EXPECT_THAT(world_.bundle_refusals, testing::ElementsAre(testing::HasSubstr("root")));
+}
+
+TEST_F(TwoRoots, ButItCanBeWithdrawn) {
+  offer(root_of("calls.example"));
+  world_.run(30s);
+  EXPECT_EQ(world_.refreshed.size(), 1);
+}
+
 TEST(Refresh, ReachesAUserWithShortSessionsOnASlowLink) {
   const auto arrives = [](double bits_per_second, bool restarts = false) {
     World world({site({.download = 30'000, .calls = 1})});

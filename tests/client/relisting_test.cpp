@@ -402,6 +402,21 @@ TEST_P(Relisting, APortThatIsTakenAwayIsKeptUntilTheListedOneHasWorked) {
   EXPECT_THAT(dialled(), ElementsAre(at(site, 4433)));
 }
 
+TEST_P(Relisting, TheOneThatHasServedOutlastsAnyRunOfWrongPorts) {
+  const IpAddress site = listing_.addresses.front();
+  work_from_the_bundle();
+  work_at(site);
+  bundle_.decoys.push_back({kHost, {site}, 4430, starter_of(old_)});
+  for (int mistake = 0; mistake < 12; ++mistake) {
+    ++bundle_.decoys.back().port;
+    decoys_->adopt(bundle_);
+    if (mistake == 5) {
+      restart();
+    }
+    EXPECT_THAT(dialled(), Contains(at(site))) << mistake;
+  }
+}
+
 TEST_P(Relisting, SoAreThoseThatTheCatalogueTakesAwayEachWithItsOwnAddress) {
   const std::vector moves{at(address(102), 8443), at(address(101), 4433), at(address(100))};
   work_from_the_catalogue();
@@ -419,7 +434,7 @@ TEST_P(Relisting, SoAreThoseThatTheCatalogueTakesAwayEachWithItsOwnAddress) {
   EXPECT_THAT(dialled(), ElementsAre(moves[0]));
 }
 
-TEST_P(Relisting, OnlyTheLastFourAreKept) {
+TEST_P(Relisting, OnlyTheLastThreeAreKeptBesideTheOneThatHasServed) {
   work_from_the_catalogue();
   while (++listing_.port < 460) {
     list(old_);
@@ -427,7 +442,7 @@ TEST_P(Relisting, OnlyTheLastFourAreKept) {
   restart();
   const IpAddress site = listing_.addresses.front();
   EXPECT_THAT(dialled(), ElementsAre(at(site, 459), at(site, 458), at(site, 457), at(site, 456),
-                                     at(site, 455)));
+                                     at(site, 443)));
 }
 
 TEST_P(Relisting, AnOptOutEndsTheVisitsToEveryPort) {

@@ -82,8 +82,23 @@ TEST(WorkingSet, AUserWhoseOnlyDecoyGoesHasASpareFromBeyondTheBundle) {
   }
   world.reset_flows();
   const bool loaded = loads_page(world, 45s) || loads_page(world, 45s);
-  for (const int number : {1030, 1043}) {
-    KNOWN_BUG(number, { EXPECT_TRUE(loaded); });
+  EXPECT_TRUE(loaded);
+}
+
+TEST(WorkingSet, SparesOutlastAnOutageAndARestart) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world(catalogue(), user);
+    ASSERT_TRUE(loads_page(world, 1min, 1min));
+    if (user % 2 == 1) {
+      world.lose_network(1min, true);
+      ASSERT_FALSE(loads_page(world, 45s, 20s));
+    }
+    for (size_t index = 0; index < kSites; ++index) {
+      Site& site = world.sites[index];
+      site.route = index < config::kMaxStarters || site.flows > 0 ? Route::kBlocked : site.route;
+    }
+    world.restart_client();
+    EXPECT_TRUE(loads_page(world, 15s, 0s) || loads_page(world, 15s, 0s)) << user;
   }
 }
 

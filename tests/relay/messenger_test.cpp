@@ -50,7 +50,10 @@ struct MessengerTest : SessionTest {
         const bool is_newest = as_text(message->body) == context.settings->bundle();
         all.emplace_back(message->type == MessageType::kSeat ? kSeats.at(message->body.at(0))
                          : is_newest                         ? "bundle"
-                                                             : "other");
+                         : message->body == context.settings->catalogue().part(0) &&
+                                 !message->body.empty()
+                             ? "catalogue"
+                             : "other");
       }
     }
     return all;
@@ -87,6 +90,27 @@ TEST_F(MessengerTest, AUserWhoOnlyChatsGetsATurnForTheBundleAtItsHourlyRequest) 
   exchange();
   review(0.9, [&] { return context.seats.large() == 1; });
   EXPECT_THAT(heard(), ElementsAre("in line", "turn", "bundle"));
+}
+
+TEST_F(MessengerTest, AChangedCatalogueComesUnaskedWithTheNextFlow) {
+  const auto list = [&](size_t beyond_the_bundle) {
+    const auto newer = settings_of(small_fleet());
+    for (uint32_t i = 0; i < config::kMaxStarters + beyond_the_bundle; ++i) {
+      const IpAddress own = IpAddress::from_bytes(Writer().u32(0xc6130100 + i).view());
+      newer->catalogue().add_decoy({.name = std::to_string(i), .addresses = {own}},
+                                   Rig::stored_profile(), nullptr);
+    }
+    context.settings = newer;
+    EXPECT_EQ(session->admit_flow(false, now), std::nullopt);
+  };
+  list(1);
+  EXPECT_THAT(heard(), testing::IsEmpty()) << "it has never asked";
+  client->send_message(MessageType::kWantCatalogue, Writer().u64(0).u64(0).view());
+  EXPECT_THAT(heard(), ElementsAre("catalogue"));
+  list(1);
+  EXPECT_THAT(heard(), testing::IsEmpty());
+  list(2);
+  EXPECT_THAT(heard(), ElementsAre("catalogue"));
 }
 
 TEST_F(MessengerTest, ABundleGoesOnFromAMarkOnlyIfThatIsInIt) {

@@ -26,7 +26,8 @@ void extend(Writer& out, ExtensionType type, const Writer& body) {
 }  // namespace
 
 Credentials Credentials::make(const std::string& host, WallTime now) {
-  const io::Authority authority("Simulated root", now, ed25519(crypto::hash(as_bytes("root"))));
+  const std::string root = host.ends_with(".test") ? "other root" : "root";
+  const io::Authority authority("Simulated " + root, now, ed25519(crypto::hash(as_bytes(root))));
   const crypto::Key key = crypto::hash(as_bytes(host));
   return {key, authority.issue(host, now, ed25519(key)).certificate, authority.pem()};
 }

@@ -18,7 +18,7 @@ struct Credentials {
   Bytes certificate;
   std::string root;
 
-  // The same bytes for the same arguments.
+  // The same bytes for the same arguments. Hosts under `.test` have a root of their own.
   static Credentials make(const std::string& host, WallTime now);
 };
 

@@ -40,11 +40,8 @@ void Messenger::answer(const tunnel::Message& message, Instant now) {
       owe({MessageType::kProfile, decoy->script->stored_starter, decoy->script});
     }
   } else if (message.type == MessageType::kWantCatalogue) {
-    const auto part = std::make_shared<Bytes>(settings->catalogue().part(request.u64()));
-    if (const uint64_t held = request.u64();
-        held != config::listings_digest(*part) && (held != 0 || !part->empty())) {
-      owe({MessageType::kCatalogue, *part, part});
-    }
+    part_ = {.place = request.u64(), .digest = request.u64()};
+    offer_catalogue(*part_);
   } else if (message.type == MessageType::kWantBundle) {
     bundle_serial_ = request.u64();
     if (!request.empty()) {
@@ -94,6 +91,23 @@ void Messenger::deal_share(const Catalogue::Decoy* decoy) {
         Writer().u8(static_cast<uint8_t>(deal->kind)).bytes(deal->share->stored).take());
     owed_.push_back({MessageType::kShare, *body, body});
     send_owed();
+  }
+}
+
+void Messenger::offer_catalogue(Part& held) {
+  held.checked = context_.settings;
+  const auto part = std::make_shared<Bytes>(context_.settings->catalogue().part(held.place));
+  const uint64_t before = std::exchange(held.digest, config::listings_digest(*part));
+  if (before != held.digest && (before != 0 || !part->empty())) {
+    owe({MessageType::kCatalogue, *part, part});
+  }
+}
+
+// A client asks only hourly, and by then its last decoy may have been replaced.
+void Messenger::follow_catalogue() {
+  if (part_ && holder_.seat_size() < tunnel::Seat::Size::kSmall &&
+      part_->checked.lock() != context_.settings) {
+    offer_catalogue(*part_);
   }
 }
 

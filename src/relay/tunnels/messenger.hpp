@@ -16,7 +16,10 @@ class Messenger {
   Messenger(Context& context, tunnel::Tunnel& tunnel, Seats::Holder& holder)
       : context_(context), tunnel_(tunnel), holder_(holder) {}
 
-  void note_flow() { ++shares_.flows; }
+  void note_flow() {
+    ++shares_.flows;
+    follow_catalogue();
+  }
   // If it has changed.
   void tell_seat();
   void send_away() { owe({tunnel::MessageType::kGoAway}); }
@@ -38,6 +41,15 @@ class Messenger {
     Bytes preface;
   };
 
+  // What the client has of the catalogue, or is owed.
+  struct Part {
+    uint64_t place = 0;
+    uint64_t digest = 0;
+    std::weak_ptr<const Settings> checked;
+  };
+
+  void offer_catalogue(Part& held);
+  void follow_catalogue();
   void tell_places();
   void check_shares(Reader& request);
   void deal_share(const Catalogue::Decoy* decoy);
@@ -56,6 +68,7 @@ class Messenger {
   uint64_t bundle_serial_ = UINT64_MAX;
   // How much it has of a newer one, if it can take the rest alone.
   std::optional<tunnel::BundleMark> bundle_mark_;
+  std::optional<Part> part_;
   std::optional<size_t> clients_places_;
   size_t told_places_ = 0;
 };
