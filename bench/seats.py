@@ -1,4 +1,4 @@
-"""Up to ten times the users that a station has room for, in the simulator on the real cores."""
+"""Up to 28 times the users that a station has room for, in the simulator on the real cores."""
 
 import math
 import os
@@ -12,7 +12,7 @@ from bench.sim import Counts, section, simulate
 from lab.runtime import BIN, in_parallel
 
 # Of what fills the station. The first is the baseline of a page's time.
-LOADS = (0.3, 1, 1.5, 3, 10)
+LOADS = (0.3, 1, 1.5, 3, 10, 28)
 SECONDS, COUNTED = 70, 40
 # One relay's share of a million users online, and of 1,700 new ones a second.
 ONLINE, NEWCOMERS_A_SECOND, SHARDS = 6700, 1700 / 150, 4
@@ -49,9 +49,14 @@ def _quantile(times: list[float], share: float) -> float:
 
 def _harm(title: str, runs: list[Counts]) -> list[Figure]:
     return [
-        Figure(f"{title}: failed pages", sum(len(_times(c, "failed pages")) for c in runs)),
+        Figure(f"{title}: failed pages", sum(len(_times(c, "failed pages")) for c in runs),
+               at_most=0),
         Figure(f"{title}: violations", sum(sum(section(c, "violation").values()) for c in runs),
                at_most=0),
+        *(Figure(f"{title}: longest wait for {what}",
+                 max((time for c in runs for time in _times(c, counted)), default=0), "s",
+                 at_most=60)
+          for what, counted in (("a new stream", "answers"), ("a byte", "silences"))),
     ]
 
 

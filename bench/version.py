@@ -56,7 +56,7 @@ def _measure(hosts: dict[str, Any], *activity: object) -> dict[str, float]:
             "wire_per_useful": wire / max(useful, 1), "relay_ms_each": 1e3 * relay / len(times)}
 
 
-def main() -> None:
+def main() -> int:
     try:
         _lab("up", "--clients", CLIENTS, "--seed", SEED, "--routes", ROUTES)
         hosts = json.loads(_lab("status", "--json"))["hosts"]
@@ -70,7 +70,8 @@ def main() -> None:
         _lab("down")
     print(json.dumps({kind: {name: round(value, 2) for name, value in each.items()}
                       for kind, each in figures.items()}))
+    return 1 if any(each["failed"] for each in figures.values()) else 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

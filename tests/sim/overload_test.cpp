@@ -40,6 +40,29 @@ TEST(Overload, OnAFullBackplaneLinesPassAndPagesTakeTurns) {
   expect_service({.backplane_megabits = 16});
 }
 
+// About six users fill either. The judge sees that each stream that was confirmed arrives whole.
+class TenTimesTheLoad : public testing::TestWithParam<Capacity> {};
+
+TEST_P(TenTimesTheLoad, LosesNoStreamAndLeavesNoneWaitingForAMinute) {
+  const Report report = simulate({.relays = 1,
+                                  .users = 64,
+                                  .busy = 70s,
+                                  .quiet = 200s,
+                                  .crowd = Crowd{.chats = true},
+                                  .capacity = GetParam(),
+                                  .loss = 0});
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_GT(within(report, "unfinished pages"), within(report, "unfinished pages", 45s))
+      << "or the line was short";
+  EXPECT_GT(within(report, "answers"), 400);
+  EXPECT_EQ(within(report, "answers", 46s), within(report, "answers"));
+  EXPECT_EQ(within(report, "silences", 60s), within(report, "silences"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Overload, TenTimesTheLoad,
+                         testing::Values(Capacity{.backplane_megabits = 16},
+                                         Capacity{.relay_slowness = 30}));
+
 // The Collects alone can fill the link, so held ACKs come late or never.
 TEST(Overload, NothingLeaksAndNoByteIsWrongWhenTapsHoldAcksOnAFullBackplane) {
   for (const bool has_priority : {true, false}) {
@@ -69,8 +92,8 @@ TEST(Overload, PagesStillLoadWhenASurgeSpreadsOverManyRelays) {
                                   .loss = 0});
   ASSERT_GT(report.counts.at("handoffs"), 0);
   EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_LT(report.counts.at("relays with tunnels at the end"), 12);
   KNOWN_BUG(680, {
-    EXPECT_LT(report.counts.at("relays with tunnels at the end"), 12);
     EXPECT_GE(within(report, "turns", 5s), 4);
     EXPECT_GE(within(report, "pages"), 5);
     EXPECT_EQ(within(report, "failed pages"), 0);
