@@ -1,4 +1,4 @@
-# Bug 1043: beyond 48 decoys, replacing one locks its user out (open)
+# Bug 1043: beyond 48 decoys, replacing one locks its user out
 
 **Found by** a tester (a model), on the unchanged programs of 0.5.0.
 
@@ -6,6 +6,9 @@
 
 **Cause, by reading.** A change beyond the 48th signs no bundle, so the client asks for the list only hourly. And it fetches a starter only when it wants to try that decoy, by which time it has no way to.
 
-**Lead, untried.** Keep the starters of a few untried decoys, and have relays offer a changed catalogue as they do a bundle.
+**Fix.** A relay remembers which part of the catalogue a tunnel has, and sends a changed one with its next flow, unless its seat is small. A client of 0.5.0 takes it too. The client then fetches [spares](bug-1030-catalogue-is-no-fallback.md) from it.
+In one run of the tester's script all 19 pages came after the removal.
 
-**Test.** For the second cause, `WorkingSet.AUserWhoseOnlyDecoyGoesHasASpareFromBeyondTheBundle` is the expected failure.
+**Cost.** After a reload each tunnel in use has its part written out once, and is sent up to 256 listings if that has changed.
+
+**Tests.** `MessengerTest.AChangedCatalogueComesUnasked*` and `WorkingSet.AUserWhoseOnlyDecoyGoesHasASpare*`.

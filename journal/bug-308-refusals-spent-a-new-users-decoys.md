@@ -39,3 +39,5 @@ The test's user has one working decoy of 48 and wants a page in 10 s. Even a who
 
 **Tests.** `WorkingSet.RefusalsAtANewUsersStartCostItNoDecoy`, `TheFirstDecoyThatWorksExcusesThoseThatWereRefusedBeforeIt` and, against the opposite mistake, `WithNoStationTheRoundsOfTheSearchGrowSlow`.
 `ANewUserIsServedSoonAfterAMinuteOfRefusals` is a strict expected failure.
+
+**Tried again:** a search that never slows its pace. A client with no station then made 182 visits in its first minute and 91 in the second, and the test's user still had no page in 10 s.

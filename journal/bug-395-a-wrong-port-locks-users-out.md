@@ -16,7 +16,7 @@ A listing has one port, so `decoys` has one more entry under the site's name for
 | Try every known address with every known port | It dials places that nobody ever listed. |
 
 **Cost and limit.** A user who cannot otherwise load a page dials both ports, and a SYN to one may race a SYN to the other, as between addresses. Only the last four withdrawn endpoints of each family are kept,
-so a site with four addresses of a family survives one wrong port, but not two in a row. A catalogue's site now keeps its withdrawn addresses over a restart even if it has four listed ones.
+and since [bug 1522](bug-1522-no-way-to-a-newer-bundle.md) the one that has served is among them. A catalogue's site now keeps its withdrawn addresses over a restart even if it has four listed ones.
 
 **Tests.** `test_a_port_that_was_wrong_for_a_while_locks_nobody_out`, and `Relisting.APortThatIsTakenAway*` with the three after it.
 That test and the two of bug 366 used to read the decoy's listing. They now look at what is dialled.

@@ -11,3 +11,6 @@
 | Keep a share of the shard for turns | Small seats' flows are refused, and lines are late |
 
 **Test.** `SeatTest.APageStartsFewFlowsBeforeItsTurn` is the expected failure.
+
+**The second lead, tried.** On a small seat a young stream bought no visit. The test's five pages take 20 flows, where listening takes 12. With young meaning 10 s they took 21, and with 45 s 17, against 11.
+In both a new chat's line missed its 5 s. [Refusing early](bug-1520-a-deadline-that-moved.md) lost too.

@@ -10,3 +10,12 @@ In the [simulator's stations](../docs/overload.md#in-the-simulator) pressure ris
 **Lead.** Keep the number at which the pressure last passed 1, return quickly to most of it, and grow slowly near it.
 
 **Test.** `SeatsTest.ACrowdIsSeatedOnlyAsFarAsItWouldFitOnceItsLoadShows`, expected to fail.
+
+**Tried,** for three minutes, as the most turns and the fewest after the first minute:
+
+| Room for | 30 | 60 | 100 | 200 | 400 |
+|---|---|---|---|---|---|
+| Seats grow no faster in a calm than after an overload | 42, 2 | 67, 7 | 98, 15 | 187, 34 | 404, 102 |
+| They also stop at a pressure of 0.75, and a long line adds less | 32, 8 | 58, 51 | 101, 30 | 195, 177 | 382, 345 |
+
+The first passes the test, but only because its minute ends between two swings. The second is steadier, but seats then come back late after a long overload, and a noisy host rations for good. Neither was kept.

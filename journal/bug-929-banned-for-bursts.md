@@ -15,3 +15,5 @@ The client then starts flows 350 ms apart, for six hours or until the network ch
 Only a default of 350 ms would avoid those, and it would slow every user's pages. To slow down as soon as a decoy falls silent would do so at every lost SYN.
 
 **Tests.** `Bursts.*`, of which `TheFirstPageDrawsNoBan` is the expected failure.
+
+**That default, tried** in the client's model: the first page drew no ban, and a megabyte took every user 4.9 s, where it takes 1.0. It was not kept.

@@ -100,7 +100,9 @@ TEST_F(BackOffTest, AnAdmittedUsersPagesLoadWhileHalfOfItsFlowsAreRefused) {
   for (int page = 0; page < 10; ++page) {
     timed_out += load(kPatience) == kPatience ? 1 : 0;
   }
-  KNOWN_BUG(16, { EXPECT_EQ(timed_out, 0); });
+  for (const int number : {16, 1527}) {
+    KNOWN_BUG(number, { EXPECT_EQ(timed_out, 0); });
+  }
 }
 
 TEST_F(BackOffTest, SynsThatWereLostAtTheStartMakeNoDecoySeemFar) {

@@ -1,6 +1,7 @@
 // What the client and the operator are told of prices.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 #include "rehearsal/connection.hpp"
 #include "rehearsal/costs.hpp"
 
@@ -59,6 +60,23 @@ TEST(Price, LeavesOutWhatWasSpentWhileTheRelayWasSilent) {
   world.sites[0].route = Site::Route::kTapped;
   ASSERT_TRUE(world.run(10min, [&] { return is_done; }));
   EXPECT_THAT(world.upload_prices, testing::ElementsAre(testing::DoubleNear(price, price / 4)));
+}
+
+TEST(Price, OfAnUploadIsLowThoughNoDecoyTakesOne) {
+  World world({without_uploads()});
+  const double megabytes = exchange(world, 1'000'000, 100);
+  KNOWN_BUG(1525, { EXPECT_LT(megabytes, 3); });
+}
+
+TEST(Price, OfAChatIsLowThoughEveryVisitIsASmallPage) {
+  World world({site({.download = 10'000, .calls = 2})});
+  const auto connection = model::proxied(world)("blocked.example");
+  int answers = 0;
+  for (int line = 0; line < 40; ++line, world.run(15s)) {
+    connection->ask(80, 80, [&] { ++answers; });
+  }
+  ASSERT_EQ(answers, 40);
+  KNOWN_BUG(1526, { EXPECT_LT(6 * world.client().spent(), 30'000'000); });
 }
 
 }  // namespace

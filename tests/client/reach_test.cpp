@@ -407,5 +407,22 @@ TEST_F(ClientTest, StreamsFailWhenNoFlowEvenConnects) {
       world_.run(kLongestOutage + 6s, [&] { return programs_[id].ending == Ending::kTunnelLost; }));
 }
 
+TEST_F(ClientTest, ANewUserIsToldOfAFullStation) {
+  world_.fleet_is_full = true;
+  ASSERT_EQ(programs_[open()].ending, Ending::kTunnelLost);
+  KNOWN_BUG(1528, { EXPECT_EQ(client_.status(), Status::kStationBusy); });
+}
+
+// The bundle has the addresses that its decoys have left.
+TEST_F(ClientTest, AUserFindsDecoysThatHaveAllMoved) {
+  std::vector<config::Bundle::Decoy>& decoys = world_.bundle.decoys;
+  decoys[kCalls].addresses = decoys[kFiles].addresses;
+  decoys = {decoys[kCalls]};
+  world_.sites[kFiles].route = Route::kBlocked;
+  world_.restart_client();
+  const StreamId id = open();
+  KNOWN_BUG(1522, { EXPECT_TRUE(programs_[id].ready); });
+}
+
 }  // namespace
 }  // namespace refract::client
