@@ -65,8 +65,15 @@ std::optional<Pick> Seat::choose(const tunnel::Tunnel& tunnel, const Forecast& s
   const bool is_unheard = told_.size == Size::kSmall && asked_ < now - kLineWait;
   const uint64_t up = is_unheard ? tunnel.unacknowledged(tunnel::kControlStream) : 0;
   const uint64_t down = std::max(tunnel.awaited(tunnel::kControlStream), kTickets) - kTickets;
-  return choose_cheapest(decoys, lack(tunnel.unsent() + up, supply.up),
-                         lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait);
+  const auto cheapest_of = [&](const Decoys& some) {
+    return choose_cheapest(some, lack(tunnel.unsent() + up, supply.up),
+                           lack(tunnel.awaited_by_streams() + down, supply.down), kLineWait);
+  };
+  // Its flows are too few to spend on decoys that have only ever failed.
+  Decoys likely = decoys;
+  std::erase_if(likely, [](const auto& each) { return each->only_failed(); });
+  const auto pick = cheapest_of(likely);
+  return pick ? pick : cheapest_of(decoys);
 }
 
 }  // namespace refract::client

@@ -131,5 +131,33 @@ TEST_F(SeatTest, StreamsThatWaitLearnOfTheirRelaysDeathAsSoonAsAny) {
   EXPECT_EQ(programs_[page].ending, Ending::kTunnelLost);
 }
 
+TEST(SmallSeat, ItsFlowsGoToTheDecoyThatWorksThoughOthersPromiseMoreRoom) {
+  for (uint64_t user = 0; user < 4; ++user) {
+    World world({site({.host = "feed.example", .download = 3000, .calls = 1, .pushes = 30}),
+                 sites()[kFiles], sites()[kCalls],
+                 site({.host = "a.example", .upload = 150'000, .download = 300}),
+                 site({.host = "b.example"})},
+                user);
+    for (Site& other : std::span(world.sites).subspan(1)) {
+      other.route = Route::kUntapped;
+    }
+    size_t arrived = 0;
+    world.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+      while (const size_t part = tunnel->peek(event.stream).size()) {
+        tunnel->consume(event.stream, part);
+        arrived += part;
+      }
+    };
+    Client& client = world.client();
+    const StreamId chat = client.open({"chat.example", 443}, world.now());
+    ASSERT_TRUE(world.run(40s, [&] { return client.writable(chat) > 0; }));
+    world.run(10s);
+    world.tell_client(tunnel::MessageType::kSeat, tunnel::Seat{Size::kInLine, 3min}.store());
+    world.run(5s);
+    client.write(chat, Bytes(1000), world.now());
+    EXPECT_TRUE(world.run(10s, [&] { return arrived == 1000; })) << user;
+  }
+}
+
 }  // namespace
 }  // namespace refract::client
