@@ -50,10 +50,12 @@ TEST_P(TenTimesTheLoad, LosesNoStreamAndLeavesNoneWaitingForAMinute) {
                                   .quiet = 200s,
                                   .crowd = Crowd{.chats = true},
                                   .capacity = GetParam(),
+                                  .recovers = true,
                                   .loss = 0});
   EXPECT_THAT(report.violations, testing::IsEmpty());
   EXPECT_GT(within(report, "unfinished pages"), within(report, "unfinished pages", 45s))
       << "or the line was short";
+  EXPECT_EQ(report.counts.at("recovery: new users served"), 2);
   EXPECT_GT(within(report, "answers"), 400);
   EXPECT_EQ(within(report, "answers", 46s), within(report, "answers"));
   EXPECT_EQ(within(report, "silences", 60s), within(report, "silences"));
