@@ -309,6 +309,17 @@ tcp::LossReaction react(const Site& site, Duration hold) {
           caller.has_sack()};
 }
 
+// Without SACK, a server that has seen reordering on this path sends new segments for longer before
+// it calls one lost. Those would count as its answer to the loss.
+void require_prompt_repeat(const Site& site, Duration hold) {
+  constexpr size_t kUsualReports = 3;
+  Opening opening(site, hold, 1);
+  opening.caller.report_loss(opening.window, 1, 1 + kUsualReports);
+  if (!opening.caller.await(hold).segments.contains(opening.window.segments.begin()->first)) {
+    throw Spoiled("it has no SACK, and remembers reordering on the way from here");
+  }
+}
+
 Sending try_once(const Site& site, Duration hold) {
   // Against a longer round trip, the jitter of the way is under a percent.
   constexpr Duration kLongerHold = 200ms;
@@ -317,6 +328,9 @@ Sending try_once(const Site& site, Duration hold) {
                    control, static_cast<uint16_t>(window)};
   };
   const tcp::LossReaction reaction = react(site, hold);
+  if (!reaction.sack && !reaction.is_paced()) {
+    require_prompt_repeat(site, hold);
+  }
   const auto difference = reaction.difference();
   if (!difference) {
     return named(tcp::Control::kCubic, 0);

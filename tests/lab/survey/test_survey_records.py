@@ -83,7 +83,6 @@ def test_a_profile_of_an_earlier_learner_is_learned_again(operator: Operator) ->
     assert f"relearned  {name}" in operator.ctl("decoy", "survey", name, *QUICK)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1457")
 @pytest.mark.parametrize("control, reordering", [("cubic", 6), ("reno", 4)])
 def test_a_server_without_sack_that_remembers_reordering_is_not_judged(
         operator: Operator, control: str, reordering: int) -> None:
