@@ -102,6 +102,8 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [blame](blame.md): What a failed flow counts against
 - [decoy-rates](decoy-rates.md): Avoiding a throttled decoy
 - [idle-budget](idle-budget.md): Limiting what idling and chats cost
+- [tunnel-says-what-it-knows](tunnel-says-what-it-knows.md): Notices in place of each end's guesses
+- [profile-notes](profile-notes.md): What seemed to serve only old programs
 - [kept-http-connections](kept-http-connections.md): Keeping `http://` connections open, and why that was undone
 - [real-networks](real-networks.md): Networks on which the client failed
 - [nat64](nat64.md): Networks with only IPv6
@@ -148,6 +150,8 @@ Bugs are not listed here: each has a file `bug-NNN-words.md`, where NNN is its n
 - [third-fault-record-of-050](third-fault-record-of-050.md): One on the finished data path, with the upgrade from 0.4.0
 - [final-check-of-050](final-check-of-050.md): Every check and timing on the finished 0.5.0
 - [leads-after-050](leads-after-050.md): A record of 0.5.0, and suspicions that nobody has tried
+- [promise-check-of-service](promise-check-of-service.md): The check's parts for HTTP, UDP, outages and recovery
+- [weakened-checks-of-050](weakened-checks-of-050.md): Each check that 0.5.0 had eased, and what became of it
 - [review](review.md): A model's trial of the guides, and review of the code
 - [newcomer-trial](newcomer-trial.md): A model's set-up from the packages and guides alone
 - [whole-device-trial](whole-device-trial.md): A second model's search for leaks from the whole device

@@ -37,7 +37,7 @@ Testers and developers (models) suspected these by reading. None has been shown.
   The lab's profiles all have nginx's timers, since it probes for only 1 s.
   A frozen flow may deny its tunnel the spare one. A repeated lookup that is empty, or has only AAAA, may drop a working UDP address.
 - **Tells.** The client gives up a silent flow after exactly 30 s. A replayed HTTP/2 PRIORITY frame may name its own stream. After a change of persona, stored decoys of the catalogue may play the old persona's visits.
-- **Client.** `TrustStore` drops the roots behind a damaged PEM block. `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.
+- **Client.** `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.
   An upload that was given up on an open stream can arrive 15 minutes later, beside its retry. Each direct lookup may hold three sockets for one permit.
 - **Whole device.** dhcpcd may manage `refract0`. `ip route get` names the real link under the block. Rules that are added with no priority, as wg-quick's are, apply in the opposite order.
   `RES_OPTIONS` does nothing for a browser behind nscd or nss-resolve. A burst may break a tunnel under a very low `streams_per_tunnel`.
