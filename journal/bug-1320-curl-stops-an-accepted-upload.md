@@ -6,8 +6,9 @@
 
 **Cause.** Every answer got `Connection: close`. curl stops sending once such an answer is whole.
 
-**Fix.** A 2xx answer to an upload that is under way keeps the site's own wish, and the proxy's FIN waits for the request's end. Nothing beyond that request passes, as before. A program that may leave its body out, after an error or an unanswered `Expect`, is still told to close, since its next request would pass for the body.
+**Fix.** The last byte of a 2xx answer waits until the request is whole, or the site closes. It does not if the program may leave its body out, as after an unanswered `Expect`.
+A first fix (fd642fba) left the close out instead, and so caused bugs [1620](bug-1620-one-site-answers-for-another.md) and 1622.
 
-**Cost.** After such an answer a program may try the connection again, and find it closed. That request reaches no site.
+**Cost.** A program that reads the whole answer before it ends its upload waits for the site to give up.
 
-**Test.** `Forwarder.SaysNothingOfACloseWhileAnAcceptedUploadGoesOn`. It replaces a test that demanded the close.
+**Test.** `Forwarder.EndsNoAnswerWhileAnAcceptedUploadGoesOn`.

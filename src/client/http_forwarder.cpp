@@ -119,6 +119,13 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
     append(passed, take_body(answer_, from_site));
     stage_ = answer_.state() == Http1Parser::State::kDone ? Stage::kAnswered : stage_;
     error_ = answer_.failed() ? "the chunks of a site's HTTP answer are malformed" : error_;
+    if (stage_ == Stage::kAnswered && awaits_upload_) {
+      last_byte_ = {passed.back()};
+      passed.pop_back();
+    }
+  }
+  if (!request_.is_reading()) {
+    append(passed, std::exchange(last_byte_, {}));
   }
   return passed;
 }
@@ -127,7 +134,7 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
 Bytes HttpForwarder::read_end() {
   return stage_ == Stage::kHead && answer_.has_begun()
              ? refuse("The site closed the connection without a whole answer.")
-             : Bytes();
+             : std::exchange(last_byte_, {});
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {
@@ -153,13 +160,15 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
     stage_ = Stage::kBody;
     awaits_upload_ =
         request_.is_reading() && !awaits_continue_ && head.status / 100 == 2 && head.keep_alive;
-    return answer_head(head, awaits_upload_ ? kStays : kCloses);
+    return answer_head(head, kCloses);
   }
   // A program needs the sign of life, but may take any other interim answer for the final one, and
   // the final one for the next site's.
-  awaits_continue_ &= head.status != kContinue;
+  // One that asked for a 100 may send its body at each.
+  const bool passes = request_.head().find("expect")
+                          ? head.status == kContinue && std::exchange(awaits_continue_, false)
+                          : request_.head().version > 10;
   answer_.restart();
-  const bool passes = !awaits_continue_ && request_.head().version > 10;
   return passes ? to_bytes(as_bytes("HTTP/1.1 100 Continue\r\n\r\n")) : Bytes();
 }
 

@@ -29,13 +29,13 @@ class HttpForwarder {
   // The part of the program's bytes that belongs to this request.
   ByteView own_part(ByteView from_program);
 
-  // Takes all of the site's next bytes, and returns what the program gets for them.
+  // Takes all of the site's next bytes, and returns what the program gets now. There may be none.
   Bytes read_answer(ByteView from_site);
   // The same for the site's clean end.
   Bytes read_end();
   // The program has been given a whole answer, and its connection is to close.
   [[nodiscard]] bool has_answered() const {
-    return stage_ == Stage::kAnswered && !(awaits_upload_ && request_.is_reading());
+    return stage_ == Stage::kAnswered && last_byte_.empty();
   }
 
   // Unless this is empty, a message cannot be passed on whole, and both ends must get an error.
@@ -56,8 +56,10 @@ class HttpForwarder {
   bool has_sent_more_ = false;
   // It holds its body back until the site asks for it.
   bool awaits_continue_ = false;
-  // The site has accepted a body that is still coming. A program that heard of a close would stop.
+  // The site has accepted a body that is still coming. A program would stop sending at the end of
+  // an answer that says "close", so that waits.
   bool awaits_upload_ = false;
+  Bytes last_byte_;
   std::string_view error_;
 };
 

@@ -1,8 +1,30 @@
 #include "device/search_list.hpp"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 namespace refract::device {
+namespace {
+
+// As the resolver reads it: with RFC 1035's escapes, and without a first dot.
+std::string unescaped(const std::string& domain) {
+  std::string plain;
+  for (size_t at = domain.starts_with('.') ? 1 : 0; at < domain.size(); ++at) {
+    const bool is_escaped = domain[at] == '\\';
+    at += is_escaped ? 1 : 0;
+    if (int code = 0; is_escaped && absl::ascii_isdigit(domain[at]) &&
+                      absl::SimpleAtoi(domain.substr(at, 3), &code)) {
+      plain += static_cast<char>(code);
+      at += 2;
+    } else {
+      plain += domain[at];
+    }
+  }
+  return plain;
+}
+
+}  // namespace
 
 SearchList::SearchList(std::string_view settings, std::string_view machine) {
   using Words = std::vector<std::string>;
@@ -15,7 +37,7 @@ SearchList::SearchList(std::string_view settings, std::string_view machine) {
     }
   }
   for (size_t at = 1; at < last.size(); ++at) {
-    if (const auto domain = plain_name(last[at])) {
+    if (const auto domain = plain_name(unescaped(last[at]))) {
       domains_.push_back(*domain);
     }
   }
@@ -35,7 +57,9 @@ std::optional<std::string> SearchList::meant_by(const std::string& name,
     return rest;
   }
   // With a rule for nas.lan, the user has said that this one exists.
-  return rules.covers(name) && !rules.covers(*domain) ? std::optional(name) : std::nullopt;
+  return rest.find('.') == std::string::npos && rules.covers(name) && !rules.covers(*domain)
+             ? std::optional(name)
+             : std::nullopt;
 }
 
 }  // namespace refract::device

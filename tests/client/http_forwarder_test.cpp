@@ -110,7 +110,7 @@ TEST_P(Forwarder, PassesInterimAnswersAsTheOneThatEveryProgramKnows) {
   EXPECT_EQ(answer(hints + go_on), "");
   ask(kAsksFirst);
   EXPECT_EQ(answer(hints), "");
-  EXPECT_EQ(answer(go_on + hints), go_on + go_on);
+  EXPECT_EQ(answer(go_on + hints + go_on), go_on);
   EXPECT_FALSE(http().has_answered());
 }
 
@@ -164,16 +164,20 @@ TEST_P(Forwarder, TellsASiteToCloseOnlyIfTheProgramDid) {
   EXPECT_THAT(ask("GET http://a/ HTTP/1.0\r\n\r\n"), HasSubstr("close"));
 }
 
-TEST_P(Forwarder, SaysNothingOfACloseWhileAnAcceptedUploadGoesOn) {
+TEST_P(Forwarder, EndsNoAnswerWhileAnAcceptedUploadGoesOn) {
   const std::string taken = "HTTP/1.1 202 Taken\r\nContent-Length: 2\r\n";
-  ask(kChunked);
-  EXPECT_EQ(answer(taken + "\r\nok" + kForged), taken + "Connection: keep-alive\r\n\r\nok");
-  EXPECT_FALSE(http().has_answered());
-  EXPECT_EQ(send("0\r\n\r\n" + kNext), "0\r\n\r\n");
-  EXPECT_TRUE(http().has_answered());
+  for (const bool site_closes : {false, true}) {
+    ask(kChunked);
+    EXPECT_EQ(answer(taken + "\r\nok, and more"), taken + "Connection: close\r\n\r\no");
+    EXPECT_FALSE(http().has_answered());
+    if (!site_closes) {
+      EXPECT_EQ(send("0\r\n\r\n" + kNext), "0\r\n\r\n");
+    }
+    EXPECT_EQ(site_closes ? http().read_end() : http().read_answer({}), Bytes{'k'});
+    EXPECT_TRUE(http().has_answered());
+  }
 }
 
-// Its next request would pass for that body.
 TEST_P(Forwarder, ClosesAtOnceIfTheProgramMayLeaveItsBodyOut) {
   for (const auto& [request, status] : {std::pair{kAsksFirst, "200"}, {kChunked, "413"}}) {
     ask(request);

@@ -123,11 +123,21 @@ TEST(Dns, ASiteBelowASearchDomainIsReachedAtTheResolversNextTry) {
 TEST(Dns, NoSearchListLeadsANameIntoTheProvidersZone) {
   Bench bench;
   for (const char* list :
-       {"search user17.isp.example.example example", "search example user17.isp.example.example"}) {
+       {"search user17.isp.example.example example", "search example user17.isp.example.example",
+        "search .user17.isp.example.example example",
+        R"(search \user17.is\112.example.example example)"}) {
     bench.search = {list, "laptop"};
     EXPECT_EQ(reached_by(bench, "blocked.example.user17.isp.example.example"), "");
     EXPECT_EQ(reached_by(bench, "blocked.example.example"), "blocked.example");
   }
+}
+
+TEST(Dns, NoSearchListMakesANameDirect) {
+  Bench bench;
+  bench.rules.add("example.vn");
+  bench.search = {"search vn example", "laptop"};
+  EXPECT_EQ(reached_by(bench, "blocked.example.vn"), "");
+  EXPECT_EQ(reached_by(bench, "bank.example.vn.vn"), "bank.example.vn");
 }
 
 TEST(Dns, RefusesWhatIsMalformed) {

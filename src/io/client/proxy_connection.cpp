@@ -239,9 +239,7 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
     answer(http.read_answer(bytes));
     router.consume(*stream_, bytes.size());
   }
-  if (router.ending(*stream_) == Ending::kFinished) {
-    answer(http.read_end());
-  }
+  answer(router.ending(*stream_) == Ending::kFinished ? http.read_end() : http.read_answer({}));
   if (!http.error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http.error());
     end_.cut();
