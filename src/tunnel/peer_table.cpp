@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAskAgain = 10s;
 // Many datagrams ask for no answer, so no more of the pause after each counts toward that.
 constexpr Duration kLongestAwaited = 3s;
+// A query is repeated after this long, so a slower lookup has probably lost a try.
+constexpr Duration kSlowLookup = 1s;
 constexpr size_t kMostHeld = 2 * PeerTable::kMostNames;
 constexpr size_t kMostHeldBytes = 6 * kLongestDatagram;
 constexpr Duration kLongestHold = DatagramSender::kLongestWait;
@@ -50,6 +52,7 @@ void PeerTable::send(const Destination& to, ByteView payload, Instant now) {
   const bool is_due = found == names_.end() || found->second.in_vain_since <= now - kAskAgain;
   const bool is_asking = is_due && look_up(to.host);
   if (has_address) {
+    found->second.asked_at = std::min(found->second.asked_at, is_asking ? now : kNever);
     send_to_any(found->second.addresses, to, payload, now);
   } else if (is_asking) {
     hold(to, payload, now);
@@ -79,6 +82,28 @@ void PeerTable::hold(const Destination& to, ByteView payload, Instant now) {
   }
 }
 
+void PeerTable::Name::follow(std::span<const IpAddress> found, Instant now) {
+  std::vector<IpAddress> chosen;
+  // No handshake would show that an address leads nowhere, so IPv4, which does so less often, is
+  // first.
+  for (const bool is_v4 : {true, false}) {
+    const auto best = std::ranges::max_element(found, {}, [&](const IpAddress& address) {
+      return std::pair(address.is_v4() == is_v4, std::ranges::count(addresses, address));
+    });
+    if (best != found.end() && best->is_v4() == is_v4) {
+      chosen.push_back(*best);
+    }
+  }
+  // What delayed the lookup, or lost half of it, may also be what silenced the peer.
+  const bool lacks_a_family = std::ranges::any_of(addresses, [&](const IpAddress& old) {
+    return std::ranges::count(chosen, old.is_v4(), &IpAddress::is_v4) == 0;
+  });
+  was_spared = !was_spared && (lacks_a_family || asked_at < now - kSlowLookup);
+  if (!was_spared) {
+    addresses = std::move(chosen);
+  }
+}
+
 void PeerTable::handle_lookup(const std::string& name,
                               std::optional<std::span<const IpAddress>> found, Instant now) {
   std::erase(lookups_, name);
@@ -86,20 +111,12 @@ void PeerTable::handle_lookup(const std::string& name,
     names_.erase(least_used(names_));
   }
   Name& entry = names_[name];
-  entry.used = entry.in_vain_since = now;
-  if (found) {
-    const std::vector<IpAddress> old = std::exchange(entry.addresses, {});
-    // No handshake would show that an address leads nowhere, so IPv4, which does so less often, is
-    // first.
-    for (const bool is_v4 : {true, false}) {
-      const auto best = std::ranges::max_element(*found, {}, [&](const IpAddress& address) {
-        return std::pair(address.is_v4() == is_v4, std::ranges::count(old, address));
-      });
-      if (best != found->end() && best->is_v4() == is_v4) {
-        entry.addresses.push_back(*best);
-      }
-    }
+  const bool has_answered = entry.in_vain_since > entry.asked_at;
+  if (found && !has_answered) {
+    entry.follow(*found, now);
   }
+  entry.used = entry.in_vain_since = now;
+  entry.asked_at = kNever;
   for (Held& held : std::exchange(held_, {})) {
     if (held.to.host != name) {
       held_.push_back(std::move(held));
@@ -180,6 +197,7 @@ const Destination* PeerTable::handle_answer(size_t socket, const Endpoint& from,
   if (const auto name = names_.find(peer->second.named.host);
       name != names_.end() && std::ranges::count(name->second.addresses, from.address) > 0) {
     name->second.in_vain_since = kNever;
+    name->second.was_spared = false;
   }
   return &peer->second.named;
 }

@@ -61,6 +61,12 @@ class PeerTable {
     Instant used;
     // Since when it has been sent to with neither an answer nor a lookup, less long pauses.
     Instant in_vain_since = kNever;
+    // When the lookup that is under way began, if the name had an address then.
+    Instant asked_at = kNever;
+    // The last lookup was not believed, and no peer has answered since.
+    bool was_spared = false;
+
+    void follow(std::span<const IpAddress> found, Instant now);
   };
 
   // Peers that were crowded out may still answer, so their sockets stay closed to other names. All

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_bug.hpp"
+
 namespace refract::tunnel {
 namespace {
 
@@ -112,6 +114,59 @@ TEST_F(PeerTableTest, ACallStaysWithAServerThatAnswersOrIsStillListed) {
   send("call");
   ASSERT_EQ(sent.size(), 1);
   EXPECT_EQ(last_address(), "198.18.0.1");
+}
+
+struct SilentPeerTest : PeerTableTest {
+  void send_until_a_lookup() {
+    for (const size_t before = lookups; lookups == before; now += 100ms) {
+      send("call");
+    }
+  }
+  std::string address_after(std::initializer_list<const char*> answer) {
+    resolve("call", answer);
+    sent.clear();
+    send("call");
+    return sent.empty() ? "none" : last_address();
+  }
+
+  const Way first = reach("call");
+};
+
+TEST_F(SilentPeerTest, ItStaysIfItHasAnsweredSinceTheLookupBegan) {
+  send_until_a_lookup();
+  ASSERT_EQ(answerer(first), "call");
+  EXPECT_EQ(address_after({"198.18.0.2"}), "198.18.0.1");
+}
+
+TEST_F(SilentPeerTest, ItHasAnotherChanceWheneverTheLookupWasHeldUpToo) {
+  for (int outage = 0; outage < 2; ++outage) {
+    ASSERT_EQ(answerer(first), "call");
+    send_until_a_lookup();
+    now += 3s;
+    EXPECT_EQ(address_after({"198.18.0.2"}), "198.18.0.1");
+  }
+  send_until_a_lookup();
+  now += 3s;
+  EXPECT_EQ(address_after({"198.18.0.2"}), "198.18.0.2");
+}
+
+TEST_F(SilentPeerTest, AnAnswerWithoutItsFamilyIsBelievedTheSecondTime) {
+  for (const char* expected : {"198.18.0.1", "2600::1"}) {
+    send_until_a_lookup();
+    EXPECT_EQ(address_after({"2600::1"}), expected);
+  }
+  for (const char* expected : {"2600::1", "none"}) {
+    send_until_a_lookup();
+    EXPECT_EQ(address_after({}), expected);
+  }
+}
+
+TEST_F(SilentPeerTest, ItStaysIfAnOutageEndsJustBeforeTheLookup) {
+  send_until_a_lookup();
+  resolve("call", {"198.18.0.2"});
+  ASSERT_EQ(answerer(first), "call");
+  send("call");
+  KNOWN_BUG(1476, { EXPECT_EQ(last_address(), "198.18.0.1"); });
 }
 
 TEST_F(PeerTableTest, ADatagramToEachOfItsNamesAtOnceArrives) {

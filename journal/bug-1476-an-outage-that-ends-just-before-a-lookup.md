@@ -1,0 +1,11 @@
+# Bug 1476: an outage that ends just before a lookup still moves a call
+
+**Found by** a developer (a model), by reading, while fixing bug 1309. It was shown only in a unit test.
+
+**How it shows.** The datagram that starts a lookup, after 10 s of silence, is also the first to get through. The resolver answers before the peer does, and lists only another server. The call goes there.
+
+**Cause.** A prompt and whole answer is believed at once.
+
+**Not fixed.** No fix was tried. The name could keep its old address for one more round trip.
+
+**Test.** `SilentPeerTest.ItStaysIfAnOutageEndsJustBeforeTheLookup` is expected to fail.
