@@ -6,7 +6,9 @@
 
 **Cause.** A failed lookup is blamed on the site once the resolver has answered for a decoy's name. That answer may be to a later try, sent after the outage.
 
-**Not fixed.** The order of the two results does not tell, since the lookup's last try may have been lost and not yet timed out. The name should be asked for again once the resolver has passed its test,
-within the 45 s that a client waits. That was not built.
+**Fix.** One unanswered lookup says nothing of the name. Once the resolver and the way out have answered after that failure, the name is asked for again, and only a second failure is the site's.
+A dial with its lookups ends within 40 s, since a client waits 45. Comparing the order of the two results would not do: the lookup's last try may have been lost and not yet timed out.
 
-**Test.** `UplinkTest.ALookupThatWasLostInABlipIsNotBlamedOnTheSite` is expected to fail.
+**Cost.** A name whose servers are silent gets its error after two lookups, about 14 s in place of 7 with one resolver. A second outage that swallows the whole second lookup can still be blamed on the site.
+
+**Tests.** `UplinkTest.ALookupThatWasLostInABlipIsNotBlamedOnTheSite`, `.ASilentNameIsAskedForTwiceAndThenBlamed` and `DialerTest.ADialWithTwoLookups*`.

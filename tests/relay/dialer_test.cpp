@@ -110,14 +110,25 @@ TEST_F(DialerTest, ReportsTheLastFailure) {
 TEST_F(DialerTest, GivesUpOnASilentResolver) {
   dial("slow.example");
   timers.run(now + 1min);
-  EXPECT_EQ(state, State::kUnresolved);
+  EXPECT_EQ(state, State::kOwnFailure);
   EXPECT_EQ(egress.queries[0].listener, nullptr);
 }
 
 TEST_F(DialerTest, ALookupThatFailsSaysNothingOfTheName) {
   dial("site.example");
   egress.queries[0].listener->handle_no_answer(now);
-  EXPECT_EQ(state, State::kUnresolved);
+  EXPECT_EQ(state, State::kOwnFailure);
+}
+
+TEST_F(DialerTest, ADialWithTwoLookupsEndsBeforeTheClientGivesUp) {
+  dial("site.example");
+  timers.run(now + 11s);
+  ASSERT_TRUE(dialer.ask_again(now + 15s));
+  egress.queries.at(1).answer({"198.18.0.1"}, now + 24s);
+  timers.run(now + 39s);
+  EXPECT_EQ(state, State::kDialing);
+  timers.run(now + 41s);
+  EXPECT_EQ(state, State::kUnreachable);
 }
 
 TEST_F(DialerTest, ALookupThatCannotStartIsTheRelaysFailure) {

@@ -77,6 +77,8 @@ TEST_F(SessionTest, OneNameWhoseServersAreDeadDoesNot) {
   probes().at(0)->become(Socket::State::kOpen, now);
   egress.queries.at(1).answer({"198.18.4.1"}, now);
   go_on(100ms);
+  egress.queries.at(2).listener->handle_no_answer(now);
+  exchange();
   EXPECT_EQ(client->ending(id), Ending::kUnknownHost);
   EXPECT_EQ(context.stats.own_failures, 0);
   go_on(10s);

@@ -16,7 +16,19 @@ struct UplinkTest : SessionTest {
       for (FakeEgress::Peer* probe : decoys_answer ? probes() : decltype(probes())()) {
         probe->become(Socket::State::kOpen, now);
       }
+      if (resolver_answers) {
+        answer_for_the_decoy();
+      }
       exchange(1);
+    }
+  }
+
+  void answer_for_the_decoy() {
+    const auto open = std::ranges::find_if(egress.queries, [](const FakeEgress::Query& query) {
+      return query.listener != nullptr && query.name == "decoy.example.";
+    });
+    if (open != egress.queries.end()) {
+      open->answer({"198.18.4.1"}, now);
     }
   }
 
@@ -34,6 +46,7 @@ struct UplinkTest : SessionTest {
   }
 
   bool decoys_answer = false;
+  bool resolver_answers = false;
 };
 
 TEST_F(UplinkTest, AStreamThatOnlyListensHearsOfALastingOutageThoughNobodyDials) {
@@ -255,7 +268,65 @@ TEST_F(UplinkTest, ALookupThatWasLostInABlipIsNotBlamedOnTheSite) {
   decoys_answer = true;
   egress.queries.at(1).answer({"198.18.4.1"}, now);
   run_for(1s);
-  KNOWN_BUG(1228, { EXPECT_NE(client->ending(id), Ending::kUnknownHost); });
+  ASSERT_EQ(client->ending(id), std::nullopt);
+  ASSERT_EQ(egress.queries.back().name, "site.example");
+  egress.queries.back().answer({"198.18.0.1"}, now);
+  egress.peers.back().become(Socket::State::kOpen, now);
+  run_for(1s);
+  EXPECT_TRUE(was_confirmed());
+}
+
+TEST_F(UplinkTest, ASilentNameIsAskedForTwiceAndThenBlamed) {
+  decoys_answer = resolver_answers = true;
+  id = client->open({"lame.example", 443}).value();
+  run_for(25s);
+  EXPECT_EQ(client->ending(id), Ending::kUnknownHost);
+  EXPECT_EQ(std::ranges::count(egress.queries, "lame.example", &FakeEgress::Query::name), 2);
+}
+
+TEST_F(UplinkTest, AnAssociationWhoseLookupWasLostOutlivesAShortOutage) {
+  decoys_answer = true;
+  associate();
+  for (const Duration outage : {9s, 12s, 16s, 20s}) {
+    run_for(30s);
+    decoys_answer = resolver_answers = false;
+    client->send_datagram(id, {"turn.example", 3478}, Bytes(10), now);
+    run_for(7s);
+    ASSERT_EQ(egress.queries.back().name, "turn.example");
+    egress.queries.back().listener->handle_no_answer(now);
+    client->send_datagram(id, {"turn.example", 3478}, Bytes(10), now);
+    run_for(outage - 7s);
+    decoys_answer = true;
+    // Until the next try of a query.
+    run_for(5s);
+    resolver_answers = true;
+    run_for(10s);
+    ASSERT_EQ(client->ending(id), std::nullopt) << outage / 1s;
+  }
+}
+
+TEST_F(UplinkTest, AnUplinkThatStaysDeadDrawsNoUser) {
+  dial_in_vain();
+  run_for(10s);
+  ASSERT_EQ(context.uplink.outage(), Outage::kUplink);
+  bool has_drawn = false;
+  for (int second = 0; second < 60; ++second, run_for(1s)) {
+    has_drawn |= context.uplink.takes_new_users(now);
+  }
+  KNOWN_BUG(1472, { EXPECT_FALSE(has_drawn); });
+}
+
+TEST_F(UplinkTest, AnUplinkThatResetsEverySynIsNotBlamedOnTheSite) {
+  id = client->open({"198.18.0.1", 443}).value();
+  for (int second = 0; second < 30 && !client->ending(id); ++second, run_for(1s)) {
+    for (size_t index = 0, count = egress.peers.size(); index < count; ++index) {
+      if (egress.peers[index].listener != nullptr) {
+        egress.peers[index].become(Socket::State::kRefused, now);
+      }
+    }
+  }
+  ASSERT_TRUE(client->ending(id));
+  KNOWN_BUG(1473, { EXPECT_NE(client->ending(id), Ending::kRefused); });
 }
 
 TEST_F(UplinkTest, ADeadResolverAffectsOnlyNamesAndDrawsNoUser) {

@@ -8,8 +8,9 @@ constexpr Duration kLookupTimeout = 10s;
 // Long enough for one lost SYN.
 constexpr Duration kHeadStart = 2s;
 constexpr Duration kLastAttemptTimeout = 20s;
-// With the lookup, that is less than a client waits.
 constexpr Duration kLongestDial = 30s;
+// Less than a client waits.
+constexpr Duration kLongestWithLookups = kLookupTimeout + kLongestDial;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ Dialer::Dialer(Egress& egress, const EgressPolicy& policy, SpareSockets::Claim& 
 
 void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   port_ = port;
-  destination_ = std::hash<std::string_view>()(host);
+  host_ = host;
   began_ = now;
   if (!policy_.permits_port(port)) {
     state_ = State::kForbidden;
@@ -28,10 +29,23 @@ void Dialer::dial(std::string_view host, uint16_t port, Instant now) {
   } else if (const auto literal = IpAddress::parse(host)) {
     choose({&*literal, 1}, now);
   } else {
-    asked_at_ = now;
-    lookup_ = egress_.resolve(host, *this);
-    wake_at(now + kLookupTimeout);
+    look_up(now);
   }
+}
+
+void Dialer::look_up(Instant now) {
+  asked_at_ = now;
+  lookup_ = egress_.resolve(host_, *this);
+  wake_at(now + kLookupTimeout);
+}
+
+bool Dialer::ask_again(Instant now) {
+  if (!std::exchange(may_ask_again_, false)) {
+    return false;
+  }
+  state_ = State::kDialing;
+  look_up(now);
+  return true;
 }
 
 Dialer::State Dialer::advance(Instant now) {
@@ -64,7 +78,13 @@ void Dialer::handle_addresses(std::span<const IpAddress> addresses, Instant now)
   listener_.handle_socket(now);
 }
 
-void Dialer::handle_no_answer(Instant now) { fail_lookup(State::kUnresolved, now); }
+void Dialer::handle_no_answer(Instant now) {
+  may_ask_again_ = unanswered_at_ == Instant::min();
+  if (may_ask_again_) {
+    unanswered_at_ = now;
+  }
+  fail_lookup(may_ask_again_ ? State::kOwnFailure : State::kUnresolved, now);
+}
 
 void Dialer::handle_shortage(Instant now) { fail_lookup(State::kOwnFailure, now); }
 
@@ -76,10 +96,11 @@ void Dialer::fail_lookup(State state, Instant now) {
 
 void Dialer::handle_timer(Instant now) {
   if (lookup_) {
-    lookup_.reset();
-    finish(State::kUnresolved);
-  } else if (const Instant before = last_started_;
-             advance(now) == State::kDialing && last_started_ == before) {
+    handle_no_answer(now);
+    return;
+  }
+  if (const Instant before = last_started_;
+      advance(now) == State::kDialing && last_started_ == before) {
     // A busy shard may not yet have come round to an answer, so that was looked for first.
     try_next(now);
   }
@@ -100,7 +121,7 @@ void Dialer::choose(std::span<const IpAddress> addresses, Instant now) {
   if (untried_.empty()) {
     finish(addresses.empty() ? State::kUnknownName : State::kForbidden);
   } else {
-    give_up_at_ = now + kLongestDial;
+    give_up_at_ = std::min(now + kLongestDial, began_ + kLongestWithLookups);
     try_next(now);
   }
 }

@@ -22,7 +22,7 @@ class Dialer final : private Lookup::Listener, private Timed {
     kUnknownName,
     kRefused,
     kUnreachable,
-    // No answer came for the name. Either its own servers or the relay's resolver are at fault.
+    // No answer came for the name, though it was asked for again.
     kUnresolved,
     // The relay lacked a port, a descriptor, a route or a resolver.
     kOwnFailure,
@@ -37,6 +37,8 @@ class Dialer final : private Lookup::Listener, private Timed {
 
   void dial(std::string_view host, uint16_t port, Instant now);
   State advance(Instant now);
+  // Resumes a dial whose first lookup had no answer. False for any other.
+  bool ask_again(Instant now);
   // In kOpen.
   std::unique_ptr<Socket> take_socket() { return std::move(socket_); }
 
@@ -45,9 +47,11 @@ class Dialer final : private Lookup::Listener, private Timed {
   [[nodiscard]] bool lacked_port() const { return lacked_port_; }
   [[nodiscard]] Instant began() const { return began_; }
   // A hash of the host.
-  [[nodiscard]] size_t destination() const { return destination_; }
+  [[nodiscard]] size_t destination() const { return std::hash<std::string>()(host_); }
   // When the resolver answered, or long ago.
   [[nodiscard]] Instant resolved_at() const { return resolved_at_; }
+  // When the first lookup ended with no answer, or long ago.
+  [[nodiscard]] Instant unanswered_at() const { return unanswered_at_; }
   // It has asked the resolver, and has had no answer.
   [[nodiscard]] bool lacks_addresses() const { return resolved_at_ < asked_at_; }
 
@@ -55,6 +59,7 @@ class Dialer final : private Lookup::Listener, private Timed {
   void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
   void handle_no_answer(Instant now) override;
   void handle_shortage(Instant now) override;
+  void look_up(Instant now);
   void fail_lookup(State state, Instant now);
   void handle_timer(Instant now) override;
   void choose(std::span<const IpAddress> addresses, Instant now);
@@ -67,11 +72,13 @@ class Dialer final : private Lookup::Listener, private Timed {
   Socket::Listener& listener_;
   State state_ = State::kDialing;
   bool lacked_port_ = false;
+  bool may_ask_again_ = false;
   uint16_t port_ = 0;
-  size_t destination_ = 0;
+  std::string host_;
   Instant began_;
   Instant asked_at_ = Instant::min();
   Instant resolved_at_ = Instant::min();
+  Instant unanswered_at_ = Instant::min();
   std::unique_ptr<Lookup> lookup_;
   // Last first.
   std::vector<IpAddress> untried_;

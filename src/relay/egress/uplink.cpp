@@ -27,6 +27,10 @@ constexpr size_t kMostWokenAtOnce = 128;
 constexpr Duration kLongestSilence = 40s;
 // After the verdict, a destination has two keep-alives to show that its stream still works.
 constexpr Duration kLastChance = 20s;
+// After an outage, the resolver may not be asked again for this long.
+constexpr Duration kResolversLag = 2 * kRound;
+// A failed lookup shows a need for the resolver until the verdict on that can be in.
+constexpr Duration kNeedLife = 2 * (kLeastGap + kRound) + kResolversLag;
 constexpr Duration kMoveAgain = 2min;
 constexpr size_t kSilentDestinations = 3;
 constexpr Duration kLookAtFailure = 20ms;
@@ -54,12 +58,13 @@ State Uplink::advance(Dialer& dialer, Instant tunnel_began, Instant now) {
   if (!dialer.lacks_addresses()) {
     connections_.note_silence_of(dialer.destination());
   }
-  const Instant since = std::max(dialer.began(), now - kAnswerLife);
+  const Instant since = std::max({dialer.began(), dialer.unanswered_at(), now - kAnswerLife});
   const Verdict verdict =
       std::max(connections_.judge(since, now),
                dialer.lacks_addresses() ? names_.judge(since, now) : Verdict::kWorks);
   if (verdict == Verdict::kWorks) {
-    return state;
+    // The lookup may have been lost in an outage that is over by now.
+    return dialer.ask_again(now) ? State::kDialing : state;
   }
   if (verdict == Verdict::kUnknown) {
     return State::kDialing;
@@ -134,8 +139,21 @@ void Uplink::Dependant::note_failed_lookup(Instant now) {
 }
 
 Uplink::Verdict Uplink::Dependant::judge_resolver(Instant now) {
-  const bool needs_it = lookup_failed_at_ > now - kAnswerLife && heard_at_ <= now - kAnswerLife;
-  return needs_it ? uplink_.names_.judge(lookup_failed_at_, now) : Verdict::kWorks;
+  Check& names = uplink_.names_;
+  Check& connections = uplink_.connections_;
+  const Instant since = std::min(std::exchange(only_names_fail_since_, kNever), now);
+  const bool needs_it = lookup_failed_at_ > now - kNeedLife && heard_at_ <= now - kAnswerLife;
+  const Verdict verdict = needs_it ? names.judge(lookup_failed_at_, now) : Verdict::kWorks;
+  if (verdict != Verdict::kDead) {
+    return verdict;
+  }
+  // A dead way out silences the resolver too, and is for is_lost() to judge.
+  if (const Verdict way_out = connections.judge(names.dead_since(), now);
+      way_out != Verdict::kWorks && !connections.may_be_banned(uplink_.bytes_at_)) {
+    return way_out == Verdict::kDead ? Verdict::kWorks : Verdict::kUnknown;
+  }
+  only_names_fail_since_ = std::max(since, names.dead_since());
+  return only_names_fail_since_ <= now - kResolversLag ? Verdict::kDead : Verdict::kUnknown;
 }
 
 bool Uplink::Dependant::is_lost(Instant now) const {

@@ -37,7 +37,8 @@ class Uplink {
     // Its destination was heard from then.
     void note_life(Instant at);
     void note_failed_lookup(Instant now);
-    // On the resolver, if it has failed this one, whose peers are all silent.
+    // On the resolver, if it has failed this one, whose peers are all silent. It is dead only if it
+    // stays silent while the way out works.
     Verdict judge_resolver(Instant now);
     // Whether it has been woken since the last call.
     bool take_doubt() { return std::exchange(is_doubted_, false); }
@@ -53,6 +54,7 @@ class Uplink {
     Instant heard_at_;
     Instant woken_at_;
     Instant lookup_failed_at_ = Instant::min();
+    Instant only_names_fail_since_ = kNever;
     bool is_doubted_ = false;
   };
 
