@@ -129,8 +129,6 @@ struct Session {
   std::weak_ptr<Session> replaces;
 
   absl::btree_map<tunnel::StreamId, StreamId> streams;
-  // Streams whose programs have gone, and when each stopped waiting for its answer.
-  std::vector<std::pair<tunnel::StreamId, Instant>> given_up;
   DemandModel demand{nullptr};
   CallPlanner calls;
   Seat seat;

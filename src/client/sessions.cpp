@@ -17,8 +17,6 @@ constexpr Duration kSeekInDoubt = 2s;
 // By then each stream that was cut has had a look at its program.
 constexpr Duration kTimeToSpare = 100ms;
 constexpr size_t kMostUntold = 4;
-// For so long Linux goes on sending what a closed socket holds.
-constexpr Duration kOrphanLife = 100s;
 
 // Whether the relay's latest word, which came on `flow`, was spoken after it seemed dead. On a
 // crowded link its last words arrive long after its successors' first.
@@ -36,17 +34,6 @@ bool given_up(const Session& session, Instant now) {
   }
   const Instant since = std::min(session.silent_since(), session.unsettled_since);
   return since < now - (session.tunnel->has_confirmed_stream() ? kLongestOutage : kLongestStall);
-}
-
-// A program that has tired of waiting may ask again, so its request must not arrive long after.
-void withdraw_stale_requests(Session& session, Instant now) {
-  std::erase_if(session.given_up,
-                [&](const auto& each) { return session.last_heard() > each.second; });
-  if (now - session.last_heard() >= kOrphanLife) {
-    for (const auto& [id, since] : std::exchange(session.given_up, {})) {
-      session.tunnel->withdraw(id);
-    }
-  }
 }
 
 void note_progress(Session& session, Instant now) {
@@ -140,7 +127,6 @@ void Sessions::review(Instant now) {
       session->draining |= current() != nullptr;
       session->avoided_until.reset();
     }
-    withdraw_stale_requests(*session, now);
   }
   const auto preferred = current();
   if (preferred) {

@@ -8,8 +8,6 @@ constexpr Duration kLongestWait = 10s;
 constexpr Duration kMoveAgain = 2min;
 // A full fleet gives no other tunnel.
 constexpr Duration kLongestMove = 4s;
-// A program that closes sooner after its last write wanted no answer.
-constexpr Duration kWaitForAnswer = 1s;
 // A stream that carries this much in kLongestStall, both ways together, is getting on.
 constexpr uint64_t kStride = 200'000;
 // Of one association's datagrams.
@@ -253,8 +251,6 @@ void Streams::write(StreamId id, ByteView bytes, Instant now) {
   if (stream.unanswered) {
     *stream.unanswered += bytes.size();
   }
-  const bool has_paused = now - std::exchange(stream.wrote, now) >= kWaitForAnswer;
-  stream.last_words = (has_paused ? 0 : stream.last_words) + bytes.size();
   stream.tunnel().write(stream.id(), bytes);
   stream.dials.at(0).session->demand.wrote(stream.destination.host, bytes.size(), stream.tunnel(),
                                            now);
@@ -286,37 +282,29 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
 }
 
 bool Streams::Stream::was_left_with_an_upload(const tunnel::Connection& program) const {
-  return (!unanswered || *unanswered + program.backlog() > kGoodbye) &&
-         !tunnel().has_receipt(id()) &&
+  return (!unanswered || *unanswered + program.backlog() > 0) && !tunnel().has_receipt(id()) &&
          (program.broken() ? program.has_finished() : program.insight().closed);
 }
 
 std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
                                                tunnel::Connection& program, Instant now) {
   Stream& stream = streams_.at(id);
-  if (stream.failure && stream.awaits_relay() && stream.was_left_with_an_upload(program)) {
+  if (stream.failure && stream.awaits_relay() &&
+      (stream.is_spared || stream.was_left_with_an_upload(program))) {
+    stream.is_spared = true;
     stream.failure.reset();
   }
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
-  const bool is_finished = stream.tunnel().finished(stream.id());
-  if (!std::exchange(stream.finished, is_finished) && (is_finished || ending)) {
-    const bool said_goodbye = stream.last_words <= kGoodbye &&
-                              stream.tunnel().unacknowledged(stream.id()) > stream.last_words;
-    if (said_goodbye || now - stream.wrote >= kWaitForAnswer) {
-      stream.gave_up = now;
-    }
-  }
-  if (stream.gave_up && program.broken()) {
-    stream.dials.at(0).session->given_up.emplace_back(stream.id(), *stream.gave_up);
-    stream.gave_up.reset();
-  }
+  stream.finished = stream.tunnel().finished(stream.id());
   return ending;
 }
 
 void Streams::close(StreamId id, tunnel::Ending ending) {
   stop_waiting(id);
-  hang_up(id, anywhere, ending);
+  // The relay lets only a program's own reset overtake the bytes that it holds.
+  const bool is_ours = ending != tunnel::Ending::kFinished && streams_.at(id).failure;
+  hang_up(id, anywhere, is_ours ? tunnel::Ending::kTunnelLost : ending);
   streams_.erase(id);
 }
 

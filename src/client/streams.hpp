@@ -100,11 +100,8 @@ class Streams {
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
     Instant gets_on_until{};
-    // When it was last written to, and how much since the pause before that.
-    Instant wrote{};
-    uint64_t last_words = 0;
-    // When its program stopped sending, if it had waited for an answer before that.
-    std::optional<Instant> gave_up;
+    // Its program had closed when its relay was taken for dead.
+    bool is_spared = false;
     // Of an association: what was sent before it was ready, and when, and what has come for it.
     std::vector<std::pair<Instant, tunnel::Datagram>> early;
     std::vector<tunnel::Datagram> arrived;

@@ -27,6 +27,7 @@ class Incoming {
   [[nodiscard]] uint64_t consumed() const { return consumed_; }
   // Every byte is here, and so is the end.
   [[nodiscard]] bool has_all() const { return ending_ && received_ == extent_; }
+  [[nodiscard]] bool ends_with(Ending ending) const { return ending_ == ending; }
   [[nodiscard]] bool whole() const { return has_all() && ending_ == Ending::kFinished; }
   // Ends with an error behind the bytes that are here, and ignores all that follows. False if it is
   // whole, or has a gap: the bytes beyond that have been acknowledged, and must get through.

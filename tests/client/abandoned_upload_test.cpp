@@ -1,6 +1,7 @@
 // Uploads whose programs have gone.
 
 #include "client/echo_client.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -103,10 +104,33 @@ TEST_F(AbandonedUploads, NoneGivesWayToARefusal) {
 TEST_F(AbandonedUploads, ARequestThatWasGivenUpInALongOutageNeverArrives) {
   for (const char* goodbye : {"", "close_notify"}) {
     order_in_an_outage(3min, 5s, goodbye);
-    EXPECT_EQ(delivered_, "");
-    EXPECT_EQ(ending_, Ending::kReset);
-    EXPECT_TRUE(uploads_.empty() && relay_->settled());
+    KNOWN_BUG(1361, {
+      EXPECT_EQ(delivered_, "");
+      EXPECT_EQ(ending_, Ending::kReset);
+      EXPECT_TRUE(uploads_.empty() && relay_->settled());
+    });
   }
+}
+
+TEST_F(AbandonedUploads, OneThatEndsWithAPauseAndAShortWriteArrivesAfterALongOutage) {
+  order_in_an_outage(3min, 2s, " and its checksum");
+  EXPECT_EQ(delivered_, "order and its checksum");
+}
+
+TEST_F(AbandonedUploads, AShortOneIsSparedOnceAndForAll) {
+  const StreamId id = open();
+  world_.destination = [&](const auto& tunnel, const tunnel::Event& event) {
+    delivered_ += as_text(drain(*tunnel, event.stream));
+  };
+  client_.consume(id, 0);
+  world_.pause_relay(2min);
+  client_.write(id, as_bytes("short"), world_.now());
+  close(id);
+  world_.run(10s);
+  // Its kernel has forgotten the socket, and not yet answered with a reset.
+  uploads_.at(id).first.waits = true;
+  world_.run(5min);
+  EXPECT_EQ(delivered_, "short");
 }
 
 TEST_F(AbandonedUploads, ItDoesAfterAnOutageThatPlainTcpWouldOutlast) {

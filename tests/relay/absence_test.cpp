@@ -190,6 +190,20 @@ TEST_F(AbsenceTest, ABusyServerThatReportsProgressGetsAllOfAStoppedClientsUpload
   EXPECT_TRUE(peer.received == upload);
 }
 
+TEST_F(AbsenceTest, SoDoesASlowOneWhoseClientTookTheRelayForDead) {
+  FakeEgress::Peer& peer = upload_to_a_hung_server();
+  client->close(id, Ending::kTunnelLost);
+  exchange();
+  for (int line = 0; line < 10; ++line, go_on(5s)) {
+    append(peer.unread, Bytes(40));
+    read_on(peer, 0);
+  }
+  for (int sip = 0; sip < 20; ++sip, go_on(1min)) {
+    read_on(peer, 1000);
+  }
+  EXPECT_EQ(peer.received.size(), upload.size());
+}
+
 TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
   connect();
   wait(5min);

@@ -34,7 +34,10 @@ std::optional<Instant> Leftover::deliver(Socket& socket, Instant now) {
       socket.close();
     }
   }
-  if (socket.broken() || size() + socket.undelivered() == 0 || now >= give_up_at_) {
+  if (const size_t left = size() + socket.undelivered(); std::exchange(left_, left) > left) {
+    give_up_at_ = now + tunnel::StreamEnd::kLongPatience;
+  }
+  if (socket.broken() || left_ == 0 || now >= give_up_at_) {
     return std::nullopt;
   }
   if (!socket.readable() || discarded_ >= kMostDiscarded) {

@@ -26,6 +26,8 @@ class Leftover {
   bool is_whole_ = false;
   // The program has had all of the destination's bytes.
   bool has_receipt_;
+  // What the destination had yet to take at the last look.
+  size_t left_ = SIZE_MAX;
   Instant give_up_at_;
   Counted stream_;
   Counted buffered_;

@@ -77,7 +77,8 @@ size_t Stream::move(size_t most, Instant now) {
   end_.set_crowded(tunnel_.failing(id_) && session_.is_crowded());
   if (const auto ending = end_.advance(tunnel_, id_, *socket_, session_.deserted(now), now)) {
     // Only a reset that the program itself has caused may overtake acknowledged bytes, as in TCP.
-    if (end_.was_hurried() && session_.deserted(now) && !socket_->broken()) {
+    if (end_.was_hurried() && (session_.deserted(now) || tunnel_.was_given_up(id_)) &&
+        !socket_->broken()) {
       keep_leftover(*ending, now);
       return uploaded + downloaded;
     }
