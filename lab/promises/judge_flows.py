@@ -119,10 +119,10 @@ class FlowJudge:
             self._convict("died_without_cause", until, flow, handoff)
 
     def _lost_its_client(self, flow: Row) -> bool:
-        """It was open, and had not stalled, when its client went offline."""
+        """Its client was offline when it fell silent. An outage that it outlived is no cause."""
         spoke = min(flow["last_spoken_ns"] or flow["start_ns"], first(flow, "stalled"))
         until = min(spoke + _LONGEST_PAUSE, closed(flow))
-        return self._history.was_offline(flow, flow["start_ns"], until)
+        return self._history.was_offline(flow, spoke - SECOND, until)
 
     def _claim_was_open(self, flow: Row, handoff: Handoff, time_ns: int) -> bool:
         """Only the gate knew that it had won, and was away."""

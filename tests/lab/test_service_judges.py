@@ -17,7 +17,7 @@ from lab.promises.verdict import Verdict
 from lab.routes import Conditions
 from lab.runtime import ROOT
 from test_excuses import WAITED, missed
-from test_judges import CLOSED, CUT, DIED, PLAN, S, WHOLE, flow_violations, record
+from test_judges import CLOSED, CUT, DIED, PLAN, S, WHOLE, facts, flow_violations, judged, record
 
 ONE_OF_EACH = Plan(Options(clients=2, taps=1, relays=1))
 REFUSED = {**CUT, "end": "refused", "confirmed_ns": 0, "code": 3, "received": 0,
@@ -218,6 +218,13 @@ def test_a_flow_may_stall_when_its_own_client_goes_offline(kind, violation, clie
     history = [(0, Conditions()), (since * S, Conditions(offline=[client]))]
     found = flow_violations(kind, {"stalled": [12 * S]}, conditions=history)
     assert found == [violation] * (not excused)
+
+
+@pytest.mark.parametrize("kind, violation", [("owned", DIED), ("refused", "broken_fallback")])
+def test_an_outage_that_a_flow_outlived_excuses_no_later_stall(kind: str, violation: str) -> None:
+    history = [(0, Conditions()), (13 * S, Conditions(offline=["client0"])), (20 * S, Conditions())]
+    flow = facts({"stalled": [40 * S]}, last_spoken_ns=40 * S)
+    assert list(judged(kind, [flow], conditions=history).violations) == [violation]
 
 
 @pytest.mark.parametrize("settled, expected", [(9.5, ["unwatched"]), (10.5, [])])
