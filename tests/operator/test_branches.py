@@ -1,5 +1,7 @@
 """What survives when the nodes have gone two ways and one branch is given up."""
 
+import hashlib
+import json
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +9,8 @@ import pytest
 
 from lab.fleet import note_passed
 from lab.runtime import wait_until
+from running_station import Operator
+from test_in_force import RELAY, TAP
 from test_refractctl import files, padded
 
 
@@ -152,3 +156,67 @@ def test_a_relay_that_has_another_id_in_a_given_up_branch_keeps_that(ctl):
     for node in ("tap0", "relay0"):
         assert "id = 70" in (ctl.root / node / "fleet.toml").read_text()
     assert name in ctl.handed_out()
+
+
+def forget_revocations(ctl: Operator, *folders: str) -> None:
+    """Rewrites their states as 0.5.0 would have stored them."""
+    key = bytes.fromhex((ctl.folder / "keys/publisher.key").read_text())
+    for file in (ctl.root / folder / "state.txt" for folder in folders):
+        name, body = file.read_text().split("\n", 1)
+        state = json.loads(body)
+        for field in ("removed", "last_unnoted_id", "replaced"):
+            state.pop(field, None)
+        body = json.dumps(state, indent=1) + "\n"
+        framed = b"".join(len(part).to_bytes(4, "big") + part for part in (b"state", body.encode()))
+        digest = hashlib.blake2b(key + framed, digest_size=32).hexdigest()
+        file.write_text(f"{digest[:len(name)]}\n{body}")
+
+
+def test_a_gap_among_another_branchs_ids_drops_no_tap(ctl: Operator) -> None:
+    ctl("apply")
+    ctl.back_up()
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
+    ctl("apply")
+    ctl.restore()
+    with ctl.not_reaching("tap0", "relay0"):
+        ctl.fleet.write_text(ctl.fleet.read_text() + RELAY.format(30, 31))
+        ctl("apply", ok=False)
+        ctl("relay", "remove", "spare", ok=False)
+    forget_revocations(ctl, "station")
+    assert "east stays listed" in ctl("recover")
+    ctl("apply")
+    assert '"east"' in (ctl.root / "relay0/fleet.toml").read_text()
+
+
+def test_a_backup_shows_what_a_branch_that_noted_nothing_has_revoked(ctl: Operator) -> None:
+    ctl("apply")
+    ctl("stop")
+    ctl.fleet.write_text(ctl.fleet.read_text() + TAP)
+    ctl("apply")
+    ctl.back_up()
+    with ctl.not_reaching("relay0"):
+        ctl("tap", "remove", "east", ok=False)
+        ctl("key", "replace-backplane", ok=False)
+    forget_revocations(ctl, "tap0")
+    key = (ctl.root / "tap0/keys/backplane.key").read_text()
+    ctl.restore()
+    with ctl.not_reaching("tap0"):
+        ctl("set", "limits", "streams_per_tunnel", "77", ok=False)
+    ctl.restore()
+    assert "east with id 30 stays removed" in ctl("recover", "--from=relay0")
+    assert (ctl.folder / "keys/backplane.key").read_text() == key
+
+
+def test_an_unsent_change_does_not_cost_the_nodes_their_backplane_key(ctl: Operator) -> None:
+    ctl("apply")
+    ctl("stop")
+    ctl.back_up()
+    ctl("key", "replace-backplane")
+    forget_revocations(ctl, "tap0", "relay0")
+    key = (ctl.root / "relay0/keys/backplane.key").read_text()
+    ctl.restore()
+    with ctl.not_reaching("tap0", "relay0"):
+        ctl("set", "limits", "streams_per_tunnel", "77", ok=False)
+    ctl("recover")
+    ctl("apply")
+    assert (ctl.root / "relay0/keys/backplane.key").read_text() == key

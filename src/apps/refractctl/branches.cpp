@@ -9,20 +9,27 @@ using config::FleetText;
 using config::Node;
 using io::FleetFiles;
 
-// Of the time before removals were noted, there is only the gap that one left among the ids.
-bool has_removed(const State& state, const config::Fleet& fleet, const Node& node) {
+// The states at hand that the chosen one is, or descends from. 0.5.0 noted neither removals nor
+// replaced keys, so only these can prove what a branch of that time has changed.
+using Trunk = std::vector<State>;
+
+// The branch has removed a node with that id, which need not be this one.
+bool has_gap_for(const State& state, const config::Fleet& fleet, const Node& node) {
   const auto has_its_id = [&](const auto& other) { return other.second == node.id; };
-  return state.revoked.has(node) ||
-         (fleet != config::Fleet() && node.id <= state.revoked.last_unnoted_id &&
-          std::ranges::count(fleet.nodes(), node.id, &Node::id) == 0 &&
-          std::ranges::none_of(state.revoked.nodes, has_its_id));
+  return fleet != config::Fleet() && node.id <= state.revoked.last_unnoted_id &&
+         std::ranges::count(fleet.nodes(), node.id, &Node::id) == 0 &&
+         std::ranges::none_of(state.revoked.nodes, has_its_id);
 }
 
 const char* kind_of(const config::Fleet& fleet, const Node& node) {
   return fleet.is_relay(node) ? "relay" : "tap";
 }
 
-void note_removals(const std::vector<OtherBranch>& all, State& state) {
+// A guess is enough to keep a node out, but not to drop a tap that the chosen nodes list.
+void note_removals(const std::vector<OtherBranch>& all, const Trunk& trunk, Found& found) {
+  State& state = found.state;
+  const config::Fleet chosen = found.fleet();
+  std::set<std::string> doubted;
   std::vector<Node> listed;
   for (const OtherBranch& branch : all) {
     std::ranges::copy(branch.fleet().nodes(), std::back_inserter(listed));
@@ -33,9 +40,28 @@ void note_removals(const std::vector<OtherBranch>& all, State& state) {
                                branch.state.revoked.nodes.end());
     const config::Fleet fleet = branch.fleet();
     for (const Node& node : listed) {
-      if (has_removed(branch.state, fleet, node)) {
+      if (state.revoked.has(node) || !has_gap_for(branch.state, fleet, node)) {
+        continue;
+      }
+      const auto is_it = [&](const Node& tap) {
+        return tap.name == node.name && tap.id == node.id;
+      };
+      const auto gave_its_id = [&](const State& shared) {
+        return node.id <= shared.last_id && branch.state.follows(shared.id);
+      };
+      if (std::ranges::any_of(chosen.taps, is_it) && std::ranges::none_of(trunk, gave_its_id)) {
+        doubted.insert(node.name);
+      } else {
         state.revoked.nodes.emplace(node.name, node.id);
       }
+    }
+  }
+  for (const Node& tap : chosen.taps) {
+    if (doubted.contains(tap.name) && !state.revoked.has(tap)) {
+      fmt::print(stderr,
+                 "warning: {0} stays listed, but another branch removed a node with its id; if "
+                 "that was {0}, run `refractctl tap remove {0}`.\n",
+                 tap.name);
     }
   }
 }
@@ -95,16 +121,35 @@ void merge_nodes(const std::vector<OtherBranch>& others, Found& found) {
 }
 
 void merge_backplane_keys(const FleetFiles& files, const std::vector<Holding>& nodes,
-                          const std::vector<OtherBranch>& all, Found& found) {
+                          const std::vector<OtherBranch>& all, const Trunk& trunk, Found& found) {
   const std::string name = FleetFiles::key_file("backplane");
   std::set<std::string>& replaced = found.state.revoked.backplane_keys;
   std::set<std::string> live;
+  std::set<std::string> left_behind;
+  std::optional<std::string> of_unknown_age;
   for (const OtherBranch& branch : all) {
     const State& state = branch.state;
     replaced.insert(state.revoked.backplane_keys.begin(), state.revoked.backplane_keys.end());
-    live.insert(state.files.at(name));
+    const std::string& hash = state.files.at(name);
+    if (branch.is_own && state.revoked.backplane_keys.empty() && !state.follows(found.state.id)) {
+      of_unknown_age = hash;
+    } else {
+      live.insert(hash);
+    }
+    for (const State& shared : trunk) {
+      if (state.follows(shared.id) && shared.files.at(name) != hash) {
+        left_behind.insert(shared.files.at(name));
+      }
+    }
   }
-  std::erase_if(live, [&](const std::string& hash) { return replaced.contains(hash); });
+  if (of_unknown_age && !live.contains(*of_unknown_age) && !replaced.contains(*of_unknown_age)) {
+    fmt::print(stderr,
+               "warning: this folder's backplane key is given up; if it was made to shut a thief "
+               "out and never reached the nodes, run `refractctl key replace-backplane` again.\n");
+  }
+  std::erase_if(live, [&](const std::string& hash) {
+    return replaced.contains(hash) || left_behind.contains(hash);
+  });
   std::optional<std::string> key =
       live.size() == 1 ? find_file(files, nodes, name, *live.begin()) : std::nullopt;
   // Each branch may have sent its key to the node that another has shut out.
@@ -127,12 +172,14 @@ config::Fleet OtherBranch::fleet() const {
 }
 
 void merge_branches(const FleetFiles& files, const std::vector<Holding>& nodes,
-                    const std::vector<OtherBranch>& others, Found& found) {
+                    const std::vector<OtherBranch>& others, const std::optional<State>& earlier,
+                    Found& found) {
+  const Trunk trunk{found.state, earlier.value_or(found.state)};
   std::vector<OtherBranch> all = others;
   all.push_back({found.state, found.fleet_text()});
-  note_removals(all, found.state);
+  note_removals(all, trunk, found);
   merge_nodes(others, found);
-  merge_backplane_keys(files, nodes, all, found);
+  merge_backplane_keys(files, nodes, all, trunk, found);
 }
 
 }  // namespace refract::ctl

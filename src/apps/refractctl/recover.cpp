@@ -257,7 +257,7 @@ std::optional<OtherBranch> own_branch(const FleetFiles& files, const State& chos
     return std::nullopt;
   }
   const std::string& hash = own->files.at(FleetFiles::kFleetName);
-  return OtherBranch{*own, find_file(files, {}, FleetFiles::kFleetName, hash).value_or("")};
+  return OtherBranch{*own, find_file(files, {}, FleetFiles::kFleetName, hash).value_or(""), true};
 }
 
 // Taps get a change first, so the newest state may name files that no relay was ever sent.
@@ -292,7 +292,7 @@ Found choose_state(const FleetFiles& files, Nodes& nodes, const std::string& fro
   if (own) {
     others.insert(others.begin(), *own);
   }
-  merge_branches(files, nodes, others, found);
+  merge_branches(files, nodes, others, own ? std::nullopt : own_state(files), found);
   if (imposes) {
     note_unheard(found.fleet(), nodes, found.state);
   }
