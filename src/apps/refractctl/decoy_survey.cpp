@@ -65,9 +65,13 @@ struct Job {
   bool is_by_hand = false;
   // Nothing if it cannot be a decoy.
   std::optional<Surveyed> found;
-  // It failed with io::Unfit, or for too long; with io::Unwanted.
+  // It failed with io::Unfit, or for too long; with io::Unwanted; with Unlearned.
   bool unfit = false;
   bool unwanted = false;
+  bool unlearned = false;
+  // What the other sites show. Most of them failed too; or enough passed where this one failed.
+  bool most_failed = false;
+  bool stands_out = false;
   Embedding embedding;
 
   [[nodiscard]] bool listed() const { return table && !table->opted_out && !table->unlisted; }
@@ -77,8 +81,10 @@ struct Job {
   }
   [[nodiscard]] std::vector<std::string> addresses() const { return texts_of(found->addresses); }
   [[nodiscard]] bool passed() const { return found && !found->put_off; }
+  [[nodiscard]] bool learned() const { return found && !found->profile.empty(); }
   [[nodiscard]] bool failed() const { return listed() && !passed() && !unwanted; }
   [[nodiscard]] bool to_unlist() const { return listed() && unfit; }
+  [[nodiscard]] bool is_spared() const { return to_unlist() && most_failed && !unwanted; }
   [[nodiscard]] bool unjudged() const { return in_use && !passed() && !unfit; }
   [[nodiscard]] bool is_overdue() const {
     const int64_t failing = parse_record(record).value_or(SiteRecord()).failing;
@@ -242,7 +248,6 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
   examiner.require_consent(job.host);
   job.found = examine(files, job, examiner, given, by_name);
   job.unfit = !job.passed() && job.is_overdue();
-  const bool learned = !job.found->profile.empty();
   const std::string move =
       job.moved() ? fmt::format("it is at {} now{}", absl::StrJoin(job.addresses(), " and "),
                                 job.found->news.empty() ? "" : "; ")
@@ -251,7 +256,7 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
          !job.passed()   ? "put off"
          : !job.table    ? "learned"
          : !job.listed() ? "relisted"
-         : learned       ? "relearned"
+         : job.learned() ? "relearned"
          : job.moved()   ? "moved"
                          : "unchanged",
          move + job.found->news);
@@ -306,50 +311,64 @@ void add_embedded(const io::FleetFiles& files, std::vector<Job>& jobs, const Exa
   std::ranges::copy_if(more, std::back_inserter(jobs), &Job::passed);
 }
 
-// A failure that most sites share says nothing of this one.
-void note_findings(Change& change, const Job& job, bool is_unlisted, bool our_fault) {
+// A failure that most sites share says nothing of this one. Only those count that were put to the
+// same test: one that was listed by hand gets handshakes alone, and an unchanged one no visits.
+void compare(std::vector<Job>& jobs) {
+  std::ptrdiff_t lead_of_all = 0;
+  std::ptrdiff_t lead_of_surveyed = 0;
+  for (const Job& job : jobs) {
+    const int vote = static_cast<int>(job.passed()) - static_cast<int>(job.failed());
+    lead_of_all += vote;
+    lead_of_surveyed += job.is_by_hand ? 0 : vote;
+  }
+  const bool can_learn = std::ranges::any_of(jobs, &Job::learned);
+  for (Job& job : jobs) {
+    job.most_failed = (job.is_by_hand ? lead_of_all : lead_of_surveyed) < 0;
+    job.stands_out = !job.most_failed && (can_learn || !job.unlearned);
+  }
+}
+
+void note_findings(Change& change, const Job& job, bool is_unlisted) {
   const std::optional<SiteRecord> old = parse_record(job.record);
   if (job.is_by_hand || !(job.found || old)) {
     return;
   }
   SiteRecord record = job.found ? job.found->record : old.value();
   record.listed = job.passed() || (job.listed() ? !is_unlisted : old && old->listed);
-  if (job.found) {
+  if (job.passed()) {
     record.failing = 0;
-  } else if (record.failing == 0 && !our_fault) {
+  } else if (record.failing == 0 && job.stands_out) {
     record.failing = today();
   }
   put_record(change, job.host, record);
 }
 
 // Returns false if the job's findings had to be dropped.
-bool save(const io::FleetFiles& files, Change& change, const Job& job, bool our_fault) {
+bool save(const io::FleetFiles& files, Change& change, const Job& job) {
   if (is_overtaken(job, job_for(files, change.fleet, job.host))) {
     report(job, "skipped", "another command changed it meanwhile");
     return false;
   }
   // A site that was listed by hand may be sound though a crawler cannot learn it.
-  const bool unlists =
-      job.to_unlist() && (job.record || job.is_by_hand) && (job.unwanted || !our_fault);
+  const bool unlists = job.to_unlist() && (job.record || job.is_by_hand) && !job.is_spared();
   if (unlists) {
     change.text.set(job.host, {"unlisted", "true"});
     report(job, "unlisted", job.is_by_hand ? "`refractctl decoy add` lists it again" : "");
-  } else if (job.listed() ? job.moved() || (job.found && !job.found->profile.empty())
-                          : job.passed()) {
+  } else if (job.listed() ? job.moved() || job.learned() : job.passed()) {
     list_decoy(files, change,
                {job.host, job.addresses(), std::string(as_text(job.found->profile)),
                 std::to_string(job.found->record.port)});
   }
-  note_findings(change, job, unlists, our_fault);
+  note_findings(change, job, unlists);
   return true;
 }
 
 // Returns how many jobs were dropped.
-size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs, bool our_fault) {
+size_t save(const io::FleetFiles& files, const std::vector<Job>& jobs) {
   size_t dropped = 0;
   const bool delivered = try_change(files, [&](Change& change) {
     for (const Job& job : jobs) {
-      dropped += save(files, change, job, our_fault) ? 0 : 1;
+      dropped += save(files, change, job) ? 0 : 1;
     }
   });
   fmt::print("The station lists {} decoy(s).\n", files.fleet().decoys.size());
@@ -439,12 +458,10 @@ void survey(const io::FleetFiles& files, Options options) {
   run_all(files, jobs, examiner, options, by_name);
   add_embedded(files, jobs, examiner, options);
 
-  const size_t failed = std::ranges::count_if(jobs, &Job::failed);
+  compare(jobs);
   const size_t working = std::ranges::count_if(jobs, &Job::passed);
-  const bool our_fault = failed > working;
-  const size_t dropped = save(files, jobs, our_fault);
-  const auto is_spared = [](const Job& job) { return job.to_unlist() && !job.unwanted; };
-  if (our_fault && std::ranges::any_of(jobs, is_spared)) {
+  const size_t dropped = save(files, jobs);
+  if (std::ranges::any_of(jobs, &Job::is_spared)) {
     throw Error(
         "most sites failed, so the fault may be this machine's, and none was unlisted; to unlist "
         "one, run `refractctl decoy remove`");

@@ -369,10 +369,18 @@ void survey_content(const Examiner& examiner, const io::Site& site, const Checke
     site.before_contact();
     examiner.require_consent(embedding.site);
   };
-  cover::Profile profile = learn(examiner, visited, habits, found);
-  probe_into(profile, site, checked.sending, record);
-  found.profile = io::store_surveyed(profile);
-  found.news += describe(profile);
+  try {
+    cover::Profile profile = learn(examiner, visited, habits, found);
+    probe_into(profile, site, checked.sending, record);
+    found.profile = io::store_surveyed(profile);
+    found.news += describe(profile);
+  } catch (const io::Unfit&) {
+    throw;
+  } catch (const Passing&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw Unlearned("{}", error.what());
+  }
 }
 
 }  // namespace

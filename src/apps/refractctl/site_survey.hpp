@@ -78,6 +78,11 @@ struct Surveyed {
   std::map<std::string, Embedding> embedded;
 };
 
+// The site answers, but the visits or the probes failed, which an unchanged site is spared.
+struct Unlearned : Error {
+  using Error::Error;
+};
+
 bool holds_only_get(const cover::Profile& profile);
 
 // Checks a site, and learns it unless `listed` still describes it. Throws Error, naming the cause,

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from lab.runtime import wait_until
-from surveying import QUICK, Operator, congestion_control
+from surveying import QUICK, Operator, closed_to_robots, congestion_control
 
 pytestmark = pytest.mark.long
 
@@ -45,6 +45,40 @@ def test_a_site_that_fails_for_a_week_is_unlisted(operator: Operator) -> None:
     amend(operator, name, failing=amend(operator, name).get("failing", 0) - 8 * 86_400)
     operator.ctl("decoy", "survey")
     assert name not in operator.listed()
+
+
+@pytest.mark.parametrize("status, counts", [(429, True), (444, False)])
+def test_rate_limits_start_the_week_but_visits_that_no_site_passed_do_not(
+        operator: Operator, tmp_path: Path, status: int, counts: bool) -> None:
+    name = operator.names[0]
+    operator.outdate(name)
+    settings = ('set $asked "$host $http_user_agent $uri"; '
+                f'if ($asked ~ "^{name} Mozilla.* /.") {{ return {status}; }}')
+    with operator.serving(settings, tmp_path / "log"):
+        operator.ctl("decoy", "survey", ok=False)
+    assert bool(amend(operator, name)["failing"]) == counts
+
+
+def test_a_dead_site_that_was_listed_by_hand_keeps_no_other_listed(operator: Operator,
+                                                                   tmp_path: Path) -> None:
+    closing, sound, by_hand, *others = operator.names
+    table = operator.listed()[by_hand]
+    dead = next(address for address in table["addresses"] if ":" in address)
+    operator.ctl("decoy", "add", by_hand, "--address", dead, "--profile",
+                 shutil.copy(operator.folder / table["profile"], tmp_path))
+    for other in others:
+        operator.ctl("decoy", "remove", other)
+    for name in (closing, sound):
+        operator.resolve(name, operator.lab.plan.sites[0].ipv4)
+    chain = f"type filter hook output priority 0; ip6 daddr {dead} reject with tcp reset;"
+    operator.lab.output("operator", ["nft", "-f", "-"],
+                        f"table ip6 gone {{ chain out {{ {chain} }}; }}")
+    try:
+        with operator.serving(closed_to_robots(closing), tmp_path / "log"):
+            operator.ctl("decoy", "survey", ok=False)
+    finally:
+        operator.lab.output("operator", "nft delete table ip6 gone".split())
+    assert set(operator.listed()) == {sound, by_hand}
 
 
 def test_a_site_that_was_listed_by_hand_is_checked_too(operator: Operator, tmp_path: Path) -> None:
