@@ -45,8 +45,10 @@ class Settings {
   // key, profile or decoy that is lacking, the second dials for which no port was left.
   [[nodiscard]] Misses& misses() const { return misses_; }
   [[nodiscard]] Misses& portless_dials() const { return portless_dials_; }
-  // When a shard last found its way out dead, or the operator asked. Every shard then tries it.
+  // When a shard last found its way out dead. Every shard then tries it.
   [[nodiscard]] std::atomic<Instant>& last_outage() const { return last_outage_; }
+  // When the operator last asked whether it works.
+  [[nodiscard]] std::atomic<Instant>& last_trial() const { return last_trial_; }
   // A shard's connections and names have both worked since then.
   [[nodiscard]] std::atomic<Instant>& last_success() const { return last_success_; }
   // When a destination last sent a shard bytes.
@@ -66,6 +68,7 @@ class Settings {
   mutable Misses misses_;
   mutable Misses portless_dials_;
   mutable std::atomic<Instant> last_outage_ = Instant::min();
+  mutable std::atomic<Instant> last_trial_ = Instant::min();
   mutable std::atomic<Instant> last_success_ = Instant::min();
   mutable std::atomic<Instant> last_bytes_ = Instant::min();
 };

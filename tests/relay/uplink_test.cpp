@@ -59,6 +59,18 @@ TEST_F(UplinkTest, AStreamThatOnlyListensHearsOfALastingOutageThoughNobodyDials)
   EXPECT_TRUE(peer.got_reset());
 }
 
+TEST_F(UplinkTest, ATrialThatFailsKeepsNoUserAway) {
+  const Instant asked = context.settings->last_trial() = now;
+  run_for(10s);
+  EXPECT_LT(context.settings->last_success().load(), asked);
+  EXPECT_EQ(context.uplink.outage(), Outage::kNone);
+  EXPECT_TRUE(context.uplink.takes_new_users(now));
+  decoys_answer = true;
+  context.settings->last_trial() = now;
+  run_for(1s);
+  EXPECT_EQ(context.uplink.judge_way_out(now), Uplink::Verdict::kWorks);
+}
+
 TEST_F(UplinkTest, ItOutlivesAShortOne) {
   const FakeEgress::Peer& peer = connect();
   exchange();

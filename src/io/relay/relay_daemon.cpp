@@ -188,7 +188,7 @@ bool try_uplink(const std::atomic<std::shared_ptr<const relay::Settings>>& publi
   constexpr Duration kLongestTrial = 6s;
   for (const Instant began = now(); now() < began + kLongestTrial;) {
     const std::shared_ptr<const relay::Settings> settings = published;
-    settings->last_outage() = std::max<Instant>(settings->last_outage(), began);
+    settings->last_trial() = std::max<Instant>(settings->last_trial(), began);
     std::this_thread::sleep_for(50ms);
     if (settings->last_success().load() >= began) {
       return true;

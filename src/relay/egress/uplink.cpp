@@ -90,6 +90,8 @@ void Uplink::review(Instant now) {
   const Instant since = settings_->last_outage();
   connections_.judge(since, now);
   names_.judge(since, now);
+  connections_.try_once(settings_->last_trial(), now);
+  names_.try_once(settings_->last_trial(), now);
   settings_->last_success() = std::max<Instant>(
       settings_->last_success(), std::min(connections_.answered_at(), names_.answered_at()));
   review_dependants(now);
@@ -205,11 +207,8 @@ void Uplink::Check::note_answer(Instant now) {
   if (now > answered_at_ && now >= round_began_) {
     answered_at_ = now;
     dead_since_ = kNever;
-    is_in_round_ = false;
     silent_destinations_.clear();
-    sockets_.clear();
-    lookups_.clear();
-    wake_at(kNever);
+    end_round();
   }
 }
 
@@ -217,13 +216,29 @@ Uplink::Verdict Uplink::Check::judge(Instant since, Instant now) {
   if (is_dead()) {
     return Verdict::kDead;
   }
+  is_trial_ = is_trial_ && answered_at_ >= since;
   if (answered_at_ < since && !is_in_round_ && round_began_ <= now - kLeastGap) {
     start_round(now);
   }
   return answered_at_ >= since ? Verdict::kWorks : Verdict::kUnknown;
 }
 
+void Uplink::Check::try_once(Instant since, Instant now) {
+  if (!is_in_round_ && std::max(answered_at_, round_began_) < since) {
+    start_round(now);
+    is_trial_ = true;
+  }
+}
+
+void Uplink::Check::end_round() {
+  is_in_round_ = false;
+  sockets_.clear();
+  lookups_.clear();
+  wake_at(kNever);
+}
+
 void Uplink::Check::start_round(Instant now) {
+  is_trial_ = false;
   round_began_ = now;
   is_in_round_ = true;
   wake_at(now + kRound);
@@ -260,6 +275,10 @@ void Uplink::Check::start_round(Instant now) {
 }
 
 void Uplink::Check::handle_timer(Instant now) {
+  if (is_trial_) {
+    end_round();
+    return;
+  }
   // A busy or paused shard may not yet have come round to an answer, so a late round is void.
   if (!is_dead() && now < round_began_ + kRound + kLeastGap) {
     settings_->last_outage() = dead_since_ = now;

@@ -93,6 +93,8 @@ class Uplink {
     void note_answer(Instant now);
     // Whether it has worked since then. It starts a round if that is unknown.
     Verdict judge(Instant since, Instant now);
+    // Starts a round, unless one has begun since then. Its silence alone is no verdict.
+    void try_once(Instant since, Instant now);
     void note_silence_of(size_t destination);
     // Whether only the decoys may be silent, given when bytes last came.
     [[nodiscard]] bool may_be_banned(Instant bytes_at) const;
@@ -107,6 +109,7 @@ class Uplink {
     void handle_addresses(std::span<const IpAddress> addresses, Instant now) override;
     void handle_no_answer(Instant /*now*/) override {}
     void start_round(Instant now);
+    void end_round();
 
     Of subject_;
     const std::shared_ptr<const Settings>& settings_;
@@ -114,6 +117,8 @@ class Uplink {
     Instant answered_at_ = Instant::min();
     Instant round_began_ = Instant::min();
     bool is_in_round_ = false;
+    // Only the operator awaits this round.
+    bool is_trial_ = false;
     Instant dead_since_ = kNever;
     // The first few that were dialed in vain since the last answer.
     std::vector<size_t> silent_destinations_;
