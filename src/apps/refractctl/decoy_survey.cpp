@@ -266,6 +266,7 @@ void run(const io::FleetFiles& files, Job& job, const Examiner& examiner, const 
 } catch (const std::exception& error) {
   job.unfit = dynamic_cast<const io::Unfit*>(&error) != nullptr || job.is_overdue();
   job.unwanted = dynamic_cast<const io::Unwanted*>(&error) != nullptr;
+  job.unlearned = dynamic_cast<const Unlearned*>(&error) != nullptr;
   report(job, job.listed() ? "failed" : "refused", error.what());
 }
 
