@@ -10,4 +10,4 @@
 
 **Cost.** A site that cannot be learned stays listed until a week after another is learned, which takes up to 30 days. Each survey meanwhile exits with 1.
 
-**Test.** `tests/lab/survey/test_survey_records.py`: `test_rate_limits_start_the_week_but_visits_that_no_site_passed_do_not`.
+**Test.** `tests/lab/survey/test_survey_records.py`: `test_a_broken_visitor_starts_no_sites_week`.

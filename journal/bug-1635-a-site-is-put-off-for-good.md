@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that of bug 1453.
 
-**Test.** `tests/lab/survey/test_survey_records.py`: `test_rate_limits_start_the_week_but_visits_that_no_site_passed_do_not`.
+**Test.** `tests/lab/survey/test_survey_records.py`: `test_a_site_that_is_put_off_starts_its_week`.

@@ -1,14 +1,16 @@
 """What a later survey makes of the operator's edits, and of sites that it cannot judge."""
 
 import json
+import os
 import shutil
+import tempfile
 import zlib
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from lab.runtime import wait_until
+from lab.runtime import BIN, wait_until
 from surveying import QUICK, Operator, closed_to_robots, congestion_control
 
 pytestmark = pytest.mark.long
@@ -47,16 +49,30 @@ def test_a_site_that_fails_for_a_week_is_unlisted(operator: Operator) -> None:
     assert name not in operator.listed()
 
 
-@pytest.mark.parametrize("status, counts", [(429, True), (444, False)])
-def test_rate_limits_start_the_week_but_visits_that_no_site_passed_do_not(
-        operator: Operator, tmp_path: Path, status: int, counts: bool) -> None:
+def test_a_site_that_is_put_off_starts_its_week(operator: Operator, tmp_path: Path) -> None:
     name = operator.names[0]
     operator.outdate(name)
     settings = ('set $asked "$host $http_user_agent $uri"; '
-                f'if ($asked ~ "^{name} Mozilla.* /.") {{ return {status}; }}')
+                f'if ($asked ~ "^{name} Mozilla.* /.") {{ return 429; }}')
     with operator.serving(settings, tmp_path / "log"):
-        operator.ctl("decoy", "survey", ok=False)
-    assert bool(amend(operator, name)["failing"]) == counts
+        assert "put off" in operator.ctl("decoy", "survey", ok=False)
+    assert amend(operator, name)["failing"]
+
+
+def test_a_broken_visitor_starts_no_sites_week(operator: Operator) -> None:
+    name = operator.names[0]
+    operator.outdate(name)
+    # Visits run as nobody, who cannot enter pytest's folders.
+    with tempfile.TemporaryDirectory() as folder:
+        curl = Path(folder, "curl")
+        curl.write_text('#!/bin/sh\ncase "$*" in *https://*) exit 2;; esac\n/usr/bin/curl "$@"\n')
+        for path in (curl, curl.parent):
+            path.chmod(0o755)
+        command = ["env", f"PATH={folder}:{os.environ['PATH']}", BIN / "refractctl"]
+        done = operator.lab.run("operator", [*command, "decoy", "survey"], cwd=operator.folder,
+                                capture_output=True, text=True)
+    assert "its program made no connection" in done.stdout
+    assert not amend(operator, name)["failing"]
 
 
 def test_a_dead_site_that_was_listed_by_hand_keeps_no_other_listed(operator: Operator,
