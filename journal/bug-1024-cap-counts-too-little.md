@@ -9,4 +9,4 @@
 **Fix.** When a flow ends, its count is raised to what the kernel says of its segments and bytes. Windows counts no segments, so there the guess stays, and the bug with it.
 Data that a site sends after the client has closed cannot be counted. The count covered it in 20 of 20 runs, once by only 0.01%, so the test leaves it out.
 
-**Test.** `test_the_days_count_covers_every_byte_over_ipv6`, which failed 10 of 10 times before. Under Wine it is expected to fail.
+**Test.** `test_the_days_count_covers_every_byte_over_ipv6`, which failed 10 of 10 times before. Under Wine and QEMU it is expected to fail.

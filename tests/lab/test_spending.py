@@ -23,7 +23,8 @@ COUNT_LATE_DATA = """table inet late {
 """
 
 
-@pytest.mark.xfail(fleet.CLIENT.name == "under-wine", strict=False, raises=AssertionError,
+# QEMU passes on no more of the kernel's counts than Windows has.
+@pytest.mark.xfail(fleet.CLIENT.name.startswith("under-"), strict=False, raises=AssertionError,
                    reason="bug 1024: the guess falls short, by less for larger visits")
 def test_the_days_count_covers_every_byte_over_ipv6(tmp_path):
     def on_the_wire():
