@@ -19,6 +19,14 @@ int parse_and_run(CLI::App& app, int argc, char** argv, const std::function<void
   return app.exit(error);
 }
 
+// Unlike fputs, fmt gives a Windows console Unicode.
+bool print_if_possible(const std::string& text) try {
+  fmt::print(stderr, "{}", text);
+  return true;
+} catch (const std::exception&) {
+  return false;
+}
+
 // The stream remembers an earlier failure, but not its cause.
 void require_output_written() {
   const bool fails_now = std::fflush(stdout) != 0;
@@ -44,8 +52,7 @@ int run_program(CLI::App& app, int argc, char** argv, const std::function<void()
     require_output_written();
     return status;
   } catch (const std::exception& error) {
-    // fmt::print would throw if this cannot be written either.
-    std::fputs(fmt::format("{}: {}\n", app.get_name(), error.what()).c_str(), stderr);
+    print_if_possible(fmt::format("{}: {}\n", app.get_name(), error.what()));
     os::keep_message_visible();
     return 1;
   }
