@@ -33,14 +33,13 @@ With the leases went the only test of the simulator whose clocks drift.
 
 Testers and developers (models) suspected these by reading. None has been shown.
 
-- **Relay.** At the design load of 480 flows a second, TIME-WAIT holds at most 28,800 of 240,000 entries. A surge or a low `max_flows` can fill them, and a shard's pressure does not count them.
-  The lab's profiles all have nginx's timers, since it probes for only 1 s.
-  A frozen flow may deny its tunnel the spare one. A repeated lookup that is empty, or has only AAAA, may drop a working UDP address.
+- **Relay.** Its pressure ignores the limit on entries. Three flows' ACKs went backwards while the backplane reordered. The lab's profiles all have nginx's timers.
+  A frozen flow may deny its tunnel the spare one.
 - **Tells.** The client gives up a silent flow after exactly 30 s. A replayed HTTP/2 PRIORITY frame may name its own stream. After a change of persona, stored decoys of the catalogue may play the old persona's visits.
 - **Client.** `--flow-log` may stay silent after one failed write. A clock that is set back in two steps may forget the cap.
   An upload that was given up on an open stream can arrive 15 minutes later, beside its retry. Each direct lookup may hold three sockets for one permit.
 - **Whole device.** dhcpcd may manage `refract0`. `ip route get` names the real link under the block. Rules that are added with no priority, as wg-quick's are, apply in the opposite order.
   `RES_OPTIONS` does nothing for a browser behind nscd or nss-resolve. A burst may break a tunnel under a very low `streams_per_tunnel`.
 - **Tap.** At the smallest table, handoffs fell from 15 a second to 3 after 200 s, perhaps since the remnants were full.
-- **Operator.** A survey lists a site again that was set `unlisted`. A failed survey without `--consent` leaves the consent in force. An opted-out host is still loaded through the site that embeds it.
-  The guide's spare lacks the old relay's `egress_addresses`. `recover` overwrites a profile that was learned again in place.
+- **Operator.** A site that drops all requests but its front page was learned again with 2 KB a visit. An edit may drop a tap whose drain has not ended. An older fleet file may list a profile of POSTs after the consent has ended.
+- **Classifier.** Its small test scored 93 to 97% in five runs on shared cores. Nobody has compared that with 0.5.0.

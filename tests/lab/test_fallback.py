@@ -1,5 +1,6 @@
 """With no station to answer it, the client is a plain visitor, and tells its application so."""
 
+import copy
 import json
 import shutil
 from functools import partial
@@ -28,12 +29,12 @@ def take_route(routes: str, lab: Lab) -> None:
 
 
 def give_out_another_stations_key(lab: Lab) -> None:
-    folder = fleet.fleet_file(lab).parent
-    real = folder.rename(lab.dir / "real-fleet")
-    fleet.create(lab, {"files": real / "files.profile"})
-    shutil.copy(fleet.bundle_file(lab), real)
-    shutil.rmtree(folder)
-    real.rename(folder)
+    # In another folder, since the running nodes read and write theirs.
+    other = copy.copy(lab)
+    other.dir = lab.dir / "other"
+    other.dir.mkdir()
+    fleet.create(other, {"files": fleet.fleet_file(lab).with_name("files.profile")})
+    shutil.copy(fleet.bundle_file(other), fleet.bundle_file(lab))
 
 
 @pytest.mark.parametrize("trouble", [
