@@ -1,4 +1,4 @@
-# Bug 1381: faults in a tap's set-up let the decoy be heard
+# Bug 1381: faults in a tap's set-up let the decoy be heard (narrowed)
 
 **Found by** models, by reading what bugs [286](bug-286-swapped-names-reversed-the-tap.md), 156 and 75 had left. It was once listed as K2.
 
@@ -9,8 +9,11 @@
 | One missed change of taps in 65,536 went unnoticed | A roster had 16 bits | It has 32. The low half is as before, and is all that a node of 0.5.0 is held to. |
 | A wrong `--not-in-series` | | It went with the [leases](no-leases.md). |
 
-**An option that lost,** on paper. A tap could serve each flow in whichever direction it finds it. But the censor can send anything from the client's side, and could then move a gate's count or pass for a later connection. So such a packet changes no entry. A tap that is catching up holds back listed decoys from either side, and keeps each side's notes apart.
+**An option that lost,** on paper. A tap could serve each flow in whichever direction it finds it. But the censor can send anything from the client's side, and could then move a gate's count or pass for a later connection. So such a packet teaches a tap nothing.
 
 **Cost.** One more probe of a Bloom filter for each TCP segment from the client's side. A refracted flow that moves onto a reversed tap stalls, since its client is not diverted.
 
-**Test.** `Reversed.*`, `DecoySide.NoRefusalIsHeardAtATapWhoseSidesAreSwapped`, `Readiness.NoFlowIsTakenOverWithoutATapWhoseIdChanged*` and `Readiness.SoIsOneThatHasMissedAChange*`.
+**What is left.** A reversed tap holds nothing back while it catches up. To do so it would have to believe SYN-ACKs from the client's side.
+A region's only tap has no peer to notice its new id, but nor has it a gate to take flows over.
+
+**Test.** `Reversed.*`, `DecoySide.NoRefusalIsHeardAtATapWhoseSidesAreSwapped`, `Readiness.NoFlowIsTakenOverWithoutATapWhoseIdChanged*` and `Readiness.SoIsOneThatHasMissedAChange*`. `Reversed.NorWhileTheTapCatchesUp` is expected to fail.

@@ -63,11 +63,10 @@ inline void add_note(Scratch& scratch, Notes& line, uint32_t mark) {
   raw::poke(line.marks[oldest], mark);
 }
 
-inline bool is_unnoted(Host& host, bool is_quote, bool is_reversed) {
+inline bool is_unnoted(Host& host, bool is_quote) {
   const Shared& shared = host.shared;
   const Layout& layout = host.scratch.layout;
-  // The censor can forge a SYN-ACK on the client's side, so each side has its own notes.
-  const Hash hash{hash_of(host, layout.flow).value ^ (is_reversed ? UINT64_MAX : 0)};
+  const Hash hash = hash_of(host, layout.flow);
   const uint32_t index = hash.among(shared.flow_buckets * Notes::kPerBucket);
   const auto mark = static_cast<uint32_t>(hash.value | 1);
   Notes* line = host.notes(index);
@@ -102,18 +101,16 @@ inline bool is_unnoted(Host& host, bool is_quote, bool is_reversed) {
   return false;
 }
 
-REFRACT_VERIFIED_ONCE uint32_t check_notes(Context context, uint32_t is_quote,
-                                           uint32_t is_reversed) {
-  return with_host(context,
-                   [&](Host& host) { return is_unnoted(host, is_quote != 0, is_reversed != 0); });
+REFRACT_VERIFIED_ONCE uint32_t check_notes(Context context, uint32_t is_quote) {
+  return with_host(context, [&](Host& host) { return is_unnoted(host, is_quote != 0); });
 }
 
 // Whether the decoy's side is not heard about this flow, since the tap may yet learn of an owner.
 // The packet in scratch is the decoy's, or with `is_quote` the client's inside an error.
-inline bool holds_back(Host& host, bool is_quote = false, Side port = Side::kDecoy) {
+inline bool holds_back(Host& host, bool is_quote = false) {
   const Shared& shared = host.shared;
   return !shared.ready && shared.decoys_held.contains(host.scratch.layout.flow.key.decoy) &&
-         check_notes(host, is_quote, port == Side::kClient) != 0;
+         check_notes(host, is_quote) != 0;
 }
 
 }  // namespace refract::tap

@@ -29,8 +29,7 @@ REFRACT_VERIFIED_ONCE uint32_t drops_as_reversed(Context context) {
     Scratch& scratch = host.scratch;
     const bool is_error = scratch.layout.is_icmp;
     locate_frame(scratch.head, Side::kDecoy, scratch.layout);
-    if (is_error ? forward_error(host) == Verdict::kDrop
-                 : is_silenced_decoy(host) || holds_back(host, false, Side::kClient)) {
+    if (is_error ? forward_error(host) == Verdict::kDrop : is_silenced_decoy(host)) {
       scratch.counters.add(Count::kReversed);
       return true;
     }
@@ -42,10 +41,7 @@ REFRACT_VERIFIED_ONCE uint32_t drops_as_reversed(Context context) {
 // For a segment or an error from the client's side. Unless it is to be dropped, scratch.layout
 // stays as it is.
 inline bool is_from_silenced_decoy(Host& host) {
-  const Shared& shared = host.shared;
-  const Endpoint& source = host.scratch.layout.flow.key.client;
-  return (shared.decoys_used.contains(source) ||
-          (!shared.ready && shared.decoys_held.contains(source))) &&
+  return host.shared.decoys_used.contains(host.scratch.layout.flow.key.client) &&
          drops_as_reversed(host) != 0;
 }
 
