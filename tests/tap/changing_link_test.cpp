@@ -117,6 +117,10 @@ TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
 }
 
 TEST_P(ChangingLink, APongSaysThatTheLinkIsDownUntilTheDaemonsWordLapses) {
+  const auto says_down = [&] {
+    const Effects answer = tell(relay, Kind::kPing, 0, bytes_of(Ping{}));
+    return answer.to_backplane.at(0).at(kBodyOffset + offsetof(Pong, link_is_down)) != 0;
+  };
   LinkWatch link(shared());
   link.update(false, path->now() + 1h);
   EXPECT_TRUE(says_down());

@@ -164,12 +164,6 @@ class Path : public testing::TestWithParam<std::string> {
     use_grant();
   }
 
-  // Of its link, in a pong.
-  bool says_down() {
-    const Effects answer = tell(relay, Kind::kPing, 0, bytes_of(Ping{}));
-    return answer.to_backplane.at(0).at(kBodyOffset + offsetof(Pong, link_is_down)) != 0;
-  }
-
   void use_grant() { ask(relay, Own{flow.id, 1, 1}); }
 
   // Whether the packet, and nothing else, left by the other link port.

@@ -6,7 +6,6 @@
 
 #include "tap/path/decoy_links.hpp"
 #include "tap/path/hello_start.hpp"
-#include "tap/path/link_health.hpp"
 
 namespace refract::tap {
 
@@ -44,7 +43,6 @@ inline void note_syn(Host& host, Hash hash, Side side) {
     handshake->packet.copies = 0;
   }
   record_headers(host.scratch, host.now(), handshake->packet);
-  note_link_in_use(host.shared, handshake->packet.time);
   handshake->packet.copies += handshake->packet.copies < UINT8_MAX ? 1 : 0;
   read_link_header(host.scratch, handshake->link);
 }

@@ -94,4 +94,6 @@ inline bool tries_again(const Entry& entry, const Layout& layout, Instant now) {
          !seq_before(entry.next_seq, layout.seq_end());
 }
 
+inline bool is_link_down(const Shared& shared, Instant now) { return now < shared.link_down_until; }
+
 }  // namespace refract::tap

@@ -193,8 +193,6 @@ struct Shared {
   // It may have forgotten a flow that began earlier.
   Instant started;
 
-  // The same at every tap, so that each knows the others' resets.
-  uint64_t reset_seed = 0;
   uint32_t address = 0;  // in network order
   uint16_t port = 0;
   // Until it has first caught up, the tap cannot know which decoy packets may pass.
@@ -232,9 +230,6 @@ struct Shared {
   Instant steady_since;
   // By then the owners have told us of what we missed in the last gap.
   Instant informed_at;
-
-  // When the clients' router must have sent its next BFD packet, or zero (link_health.hpp).
-  alignas(64) Instant router_due;
 
   // How many packets have been archived. Every emitting processor writes it, so it lies apart.
   alignas(64) uint32_t archived = 0;

@@ -81,7 +81,6 @@ inline bool would_wake_decoy(Host& host) {
 inline Verdict forward_unlocated(Host& host) {
   Layout& layout = host.scratch.layout;
   if (!layout.is_fragment && !layout.has_extensions) {
-    note_bfd(host);
     return Verdict::kToDecoy;
   }
   // Only a first fragment has ports, so the addresses alone pick the checker.
