@@ -25,14 +25,14 @@ two had each repeated a segment for a second, and one of those clients had since
 
 To count only segments of listed decoys, or only SYN-ACKs, would mend the first, but a censor could then make a link look idle, and have its users' flows reset.
 
-**Fix, where the routers run BFD across the tap.** They send it whether or not a route uses the link. The data path notes each BFD packet from the client's side, and when the next must have come: after 3 s, or the session's own time if that is longer.
+**A fix that was undone (7ff67dec), for routers that run BFD across the tap.** They send it whether or not a route uses the link. The data path notes each BFD packet from the client's side, and when the next must have come: after 3 s, or the session's own time if that is longer.
 From then on each pong says that the link is down, and the rest is bug 81's fix. It needs no daemon and no setting. It sees a pulled cable, and any failure between the tap and the clients' router.
 
 A wrong alarm would reset sound flows, so the tap forgets the session if it is ended in order, or if a listed decoy's handshake crosses the link after the time is up. A packet that has passed a router counts for nothing.
 
-**Cost.** A few comparisons for each frame from the client's side that is not TCP. A flow is reset 5 s after such a failure, where a lost carrier takes 2. No real router has been tried.
+One BFD packet could then have a sound tap's users reset ([bug 1601](bug-1601-one-bfd-packet-resets-users.md)).
 
-**What is left.** A link without BFD, and a failure beyond the next router. Silence proves nothing there: a link may carry only the way back, or the routes may have left a sound one, through which flows go on.
+**What is left.** Silence proves nothing: a link may carry only the way back, or the routes may have left a sound one, through which flows go on.
 The gate and the owner then have the same input as if a censor held the flow's packets. Only probes to a host on the clients' side could tell, and a tap sends nothing of its own on its link.
 
-**Test.** `LinkHealth.*`, and `AbsentGate.*` for the owner's side. `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail.
+**Test.** `AbsentGate.*` for the owner's side. `Handed.AClientIsResetByItsNewTapWhenItsGatesLinkFailsUnseen` is expected to fail.

@@ -116,13 +116,14 @@ TEST_P(DecoySide, NorIsOneAboutTheResetOfADecoyThatHasHeardAnUpload) {
   expect_error(false, kPathErrors, draw_reset(500'000));
 }
 
-TEST_P(DecoySide, NoRefusalIsHeardAtATapWhoseSidesAreSwapped) {
+// A censor can send one to a host of its own, and see whether it arrives.
+TEST_P(DecoySide, ARefusalFromTheClientsSideFaresAlikeOnEveryFlow) {
   for (const Connection& each : families) {
     flow = each;
     const Bytes refusal = error_about(flow, kRefusals[5], flow.up(600, {}));
     EXPECT_TRUE(passes(Side::kClient, refusal));
     ask(relay, Own{flow.id, 1, 2});
-    EXPECT_FALSE(passes(Side::kClient, refusal));
+    EXPECT_TRUE(passes(Side::kClient, refusal));
   }
 }
 

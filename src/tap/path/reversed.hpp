@@ -27,9 +27,8 @@ inline bool is_silenced_decoy(Host& host) {
 REFRACT_VERIFIED_ONCE uint32_t drops_as_reversed(Context context) {
   return with_host(context, [](Host& host) {
     Scratch& scratch = host.scratch;
-    const bool is_error = scratch.layout.is_icmp;
     locate_frame(scratch.head, Side::kDecoy, scratch.layout);
-    if (is_error ? forward_error(host) == Verdict::kDrop : is_silenced_decoy(host)) {
+    if (is_silenced_decoy(host)) {
       scratch.counters.add(Count::kReversed);
       return true;
     }
@@ -38,10 +37,11 @@ REFRACT_VERIFIED_ONCE uint32_t drops_as_reversed(Context context) {
   });
 }
 
-// For a segment or an error from the client's side. Unless it is to be dropped, scratch.layout
-// stays as it is.
+// For a frame from the client's side. Unless it is to be dropped, scratch.layout stays as it is.
+// An error always passes, since the censor can address one to a host of its own.
 inline bool is_from_silenced_decoy(Host& host) {
-  return host.shared.decoys_used.contains(host.scratch.layout.flow.key.client) &&
+  return !host.scratch.layout.is_icmp &&
+         host.shared.decoys_used.contains(host.scratch.layout.flow.key.client) &&
          drops_as_reversed(host) != 0;
 }
 
