@@ -6,4 +6,4 @@
 
 **Cause, by reading.** The SYN marks the entry as superseded, so the tap takes what follows for another connection's.
 
-It has had no fix or test yet.
+After 470 s the earlier build kept the decoy silent, so the fixes of bugs 32 and 1382 widened this. It has had no fix or test yet.

@@ -193,6 +193,8 @@ struct Shared {
   // It may have forgotten a flow that began earlier.
   Instant started;
 
+  // The same at every tap, so that each knows the others' resets.
+  uint64_t reset_seed = 0;
   uint32_t address = 0;  // in network order
   uint16_t port = 0;
   // Until it has first caught up, the tap cannot know which decoy packets may pass.
