@@ -1,1 +1,1 @@
-refract_test(sim refract_sim)
+refract_test(sim refract_sim PARTS 6)
