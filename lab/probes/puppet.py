@@ -1,6 +1,7 @@
 """One flow through the censor, who can cut its client off and speak in its place."""
 
 import asyncio
+from itertools import starmap
 from typing import Any, Callable, NamedTuple
 
 from lab.pcap import ACK, FIN, PSH, RST, SYN, Segment
@@ -14,6 +15,8 @@ _MSS = 1400
 _LONGEST_STREAM = 8192
 # Header and size: sealed, and in the clear from a client that could not open the flight.
 _ALERTS = ((b"\x17\x03\x03\x00\x13", 24), (b"\x15\x03\x03\x00\x02", 7))
+_FULL_RECORD = b"\x17\x03\x03\x40\x11"
+_FULL_RECORD_AND_TWO_BYTES = 16406 + 24
 
 
 class Heard(NamedTuple):
@@ -59,9 +62,13 @@ class Puppet:
     def client_offset(self, segment: Segment) -> int:
         return (segment.seq - self._client_origin) % 2**32
 
-    def _note_end(self, segment: Segment, sender: str) -> None:
-        if not self.first_to_end and ends(segment):
-            self.first_to_end = sender
+    def _is_left_over(self, end: int) -> bool:
+        """A write that is two bytes too long for a record ends in one of an alert's size."""
+        def sent(at: int, byte: int) -> bool:
+            return any(each.frame[at - each.start - each.length] == byte
+                       for each in self.heard if 0 <= at - each.start < each.length)
+
+        return all(starmap(sent, enumerate(_FULL_RECORD, end - _FULL_RECORD_AND_TWO_BYTES)))
 
     def from_client(self, segment: Segment, frame: bytes) -> list[bytes]:
         """The frames that go on to the server."""
@@ -70,7 +77,8 @@ class Puppet:
             self._cut.set()
         if self._cut.is_set():
             return []
-        self._note_end(segment, "client")
+        if ends(segment):
+            self.first_to_end = self.first_to_end or "client"
         if segment.flags & (SYN | RST) == 0:
             self._model = frame
             self.client_acked = max(self.client_acked, (segment.ack - self._server_origin) % 2**32)
@@ -88,7 +96,9 @@ class Puppet:
             self._server_origin = segment.seq
         start = (segment.seq - self._server_origin) % 2**32
         fresh = segment.length > 0 and start + segment.length > self.server_end
-        self._note_end(segment, "server")
+        if segment.flags & (FIN | RST) or (
+                ends(segment) and not self._is_left_over(start + segment.length)):
+            self.first_to_end = self.first_to_end or "server"
         if not segment.flags & RST:
             self._echo = forge.timestamp(frame)
             self.server_acked = (segment.ack - self._client_origin) % 2**32

@@ -2,11 +2,15 @@
 
 from collections import Counter, defaultdict
 
+import pytest
+
 from lab import session, station
+from lab.pcap import ACK, FIN, SYN, Segment
 from lab.plan import Options
 from lab.probes import trial
 from lab.probes.catalogue import SEGMENT_PROBES
 from lab.probes.handshake import HANDSHAKE_PROBES
+from lab.probes.puppet import Puppet
 
 
 def test_probes_draw_the_same_reaction_from_both_classes() -> None:
@@ -45,6 +49,21 @@ def test_an_altered_raced_or_replayed_handshake_gets_what_it_gets_without_a_tag(
     # The relay did see such handshakes, and takes over others.
     for outcome, reason in (("refused", "no_offer"), ("won", "")):
         assert counted[f'refract_relay_handoffs_total{{outcome="{outcome}",reason="{reason}"}}'] > 0
+
+
+@pytest.mark.parametrize("before, first", [(16384, "client"), (16383, "server"), (9, "server")])
+def test_two_bytes_that_a_full_record_left_over_are_no_alert(before, first) -> None:
+    def segment(seq, flags, payload=b""):
+        return Segment(0, None, False, seq, 1000, flags, len(payload), payload), bytes(86) + payload
+
+    flow = Puppet(*segment(0, SYN), None, None)
+    flow.from_server(*segment(0, SYN | ACK))
+    said = b"".join(b"\x17\x03\x03" + (size + 17).to_bytes(2) + bytes(size + 17)
+                    for size in (1424, before, 2))
+    for start in range(0, len(said), 1448):
+        flow.from_server(*segment(1 + start, ACK, said[start:start + 1448]))
+    flow.from_client(*segment(1, FIN | ACK))
+    assert flow.first_to_end == first
 
 
 def test_a_liking_for_one_decoy_is_no_reaction_to_an_altered_hello() -> None:
