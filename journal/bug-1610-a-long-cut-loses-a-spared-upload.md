@@ -6,6 +6,6 @@
 
 **Cause.** Each probe decided anew whether the program had closed. For ten seconds after its kernel forgets the socket, nothing shows that.
 
-**Fix.** A stream that was spared stays so.
+**Fix.** At first a stream that was spared stayed so. Since the fix of bug 1611, a program that has finished and cannot be seen counts as closed.
 
 **Test.** `AbandonedUploads.AShortOneIsSparedOnceAndForAll`.

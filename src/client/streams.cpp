@@ -281,21 +281,23 @@ std::optional<tunnel::Ending> Streams::ending(StreamId id) const {
   return stream.ready ? stream.tunnel().ending(stream.id()) : std::nullopt;
 }
 
-bool Streams::Stream::was_left_with_an_upload(const tunnel::Connection& program) const {
-  return (!unanswered || *unanswered + program.backlog() > 0) && !tunnel().has_receipt(id()) &&
-         (program.broken() ? program.has_finished() : program.insight().closed);
-}
-
 std::optional<tunnel::Ending> Streams::advance(StreamId id, tunnel::StreamEnd& end,
                                                tunnel::Connection& program, Instant now) {
   Stream& stream = streams_.at(id);
-  if (stream.failure && stream.awaits_relay() &&
-      (stream.is_spared || stream.was_left_with_an_upload(program))) {
-    stream.is_spared = true;
+  const bool has_aborted = program.broken() && !program.has_finished();
+  if (stream.failure && stream.awaits_relay() && !stream.tunnel().has_receipt(stream.id()) &&
+      !has_aborted && !end.can_be_told(program)) {
     stream.failure.reset();
   }
   const auto ending =
       end.advance(stream.tunnel(), stream.id(), program, stream.failure.has_value(), now);
+  // A program that reads its error may ask again, so its request must not arrive once the relay is
+  // back. One that has only ever written may close without seeing the error.
+  const bool reads = stream.unanswered || program.has_finished();
+  if (ending && stream.failure == tunnel::Ending::kTunnelLost && reads &&
+      end.can_be_told(program)) {
+    stream.tunnel().withdraw(stream.id());
+  }
   stream.finished = stream.tunnel().finished(stream.id());
   return ending;
 }

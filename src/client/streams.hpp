@@ -58,7 +58,7 @@ class Streams {
   // comes anyway. New ones are refused, unless another's progress shows the tunnel of some use.
   void hold_starved(const Shortage& shortage, Instant now);
   // Its streams that are ready fail, and the others go on without it. Unless it is lost, advance()
-  // then spares the uploads of programs that have closed.
+  // then spares the uploads of programs that may have closed.
   void cut(const Session& session);
   [[nodiscard]] bool any_spared(const Session& session) const;
   // The same, and its relay is to be told.
@@ -100,8 +100,6 @@ class Streams {
     // What it had carried when it last made a stride, and until when that counts as getting on.
     uint64_t carried = 0;
     Instant gets_on_until{};
-    // Its program had closed when its relay was taken for dead.
-    bool is_spared = false;
     // Of an association: what was sent before it was ready, and when, and what has come for it.
     std::vector<std::pair<Instant, tunnel::Datagram>> early;
     std::vector<tunnel::Datagram> arrived;
@@ -118,7 +116,6 @@ class Streams {
       const Session& session = *dials.at(0).session;
       return session.out_of_reach != kNever && !session.lost;
     }
-    [[nodiscard]] bool was_left_with_an_upload(const tunnel::Connection& program) const;
     // It may yet be written to, or has half-closed after more than a goodbye and awaits the reply.
     [[nodiscard]] bool talking() const {
       return !destination.is_association() && (!finished || !unanswered || *unanswered > kGoodbye);

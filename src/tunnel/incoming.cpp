@@ -47,7 +47,7 @@ bool Incoming::cut_short() {
     return false;
   }
   extent_ = received_;
-  ending_ = Ending::kReset;
+  ending_ = Ending::kTunnelLost;
   return is_cut_ = true;
 }
 

@@ -29,8 +29,9 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
   cut_ |= lost && (in_doubt || !tunnel.received_whole(id) || tunnel.failing(id));
   // Only when it is news, since the way may come back.
   if (tunnel.role() == Role::kClient && tunnel.is_stranded(id) &&
-      !std::exchange(knows_of_stranding_, true)) {
-    handle_stranding(parts);
+      !std::exchange(knows_of_stranding_, true) && can_be_told(connection)) {
+    cut_ = true;
+    tunnel.withdraw(id);
   }
   count_patience(parts, now);
   if (dismissed_) {
@@ -61,17 +62,14 @@ std::optional<Ending> StreamEnd::advance(Tunnel& tunnel, StreamId id, Connection
   return over ? std::optional(Ending::kReset) : std::nullopt;
 }
 
-// Where the program cannot be seen, its close may wait behind any byte that is unread.
-void StreamEnd::handle_stranding(const Parts& parts) {
-  auto& [tunnel, id, connection, answered] = parts;
+// Where its socket cannot be seen, any FIN may be a close, and one may wait behind any unread byte.
+bool StreamEnd::can_be_told(const Connection& connection) const {
   const Connection::Insight insight = connection.insight();
-  const bool is_done = passed_fin_ && (finished_ || insight.finished);
-  if (!connection.broken() && !is_done &&
-      (insight.unread ? !insight.closed : !finished_ && !connection.readable())) {
-    cut_ = true;
-    tunnel.seal(id);
-    tunnel.withdraw(id);
+  const bool finished = finished_ || connection.has_finished() || insight.finished;
+  if (connection.broken() || (passed_fin_ && finished)) {
+    return false;
   }
+  return insight.unread ? !insight.closed : !finished && !connection.readable();
 }
 
 // One who is blocked in writing waits all through an outage, and must not wait anew for its error.

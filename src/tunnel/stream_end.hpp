@@ -35,6 +35,10 @@ class StreamEnd {
   // The error has come ahead of some bytes, because their reader goes on writing.
   [[nodiscard]] bool was_hurried() const { return was_hurried_; }
 
+  // Whether the connection's other side would see an error. If not, it may have closed in the
+  // belief that its bytes are on their way, and none of them may be dropped.
+  [[nodiscard]] bool can_be_told(const Connection& connection) const;
+
   // Whether the stream's place in its tunnel is needed.
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   // Ends with an error, after what the connection has been given.
@@ -52,7 +56,6 @@ class StreamEnd {
     bool answered;
   };
 
-  void handle_stranding(const Parts& parts);
   void count_patience(const Parts& parts, Instant now);
   void pass_fin(const Parts& parts);
   // Each returns whether the stream is over.

@@ -8,13 +8,15 @@ namespace {
 
 // Of a program that has sent all that it had.
 struct FinishedConnection final : tunnel::Connection {
-  [[nodiscard]] bool readable() const override { return false; }
-  [[nodiscard]] bool has_finished() const override { return true; }
-  [[nodiscard]] bool ended() const override { return true; }
+  [[nodiscard]] bool readable() const override { return is_backed_up; }
+  [[nodiscard]] bool has_finished() const override { return !is_backed_up; }
+  [[nodiscard]] bool ended() const override { return !is_backed_up; }
   [[nodiscard]] bool broken() const override { return has_gone; }
   [[nodiscard]] size_t undelivered() const override { return 0; }
   [[nodiscard]] size_t backlog() const override { return 0; }
-  [[nodiscard]] Insight insight() const override { return {0, true, !waits}; }
+  [[nodiscard]] Insight insight() const override {
+    return is_seen ? Insight{0, true, !waits} : Insight{};
+  }
   size_t read(MutableBytes /*room*/) override { return 0; }
   size_t write(ByteView /*data*/) override { return 0; }
   void finish() override {}
@@ -22,6 +24,10 @@ struct FinishedConnection final : tunnel::Connection {
 
   bool waits = false;
   bool has_gone = false;
+  // Not on Windows, on another machine, or once its kernel has forgotten the socket.
+  bool is_seen = true;
+  // Any FIN waits behind bytes for which the tunnel has no room.
+  bool is_backed_up = false;
 };
 
 class AbandonedUploads : public ClientTest {
@@ -128,7 +134,7 @@ TEST_F(AbandonedUploads, AShortOneIsSparedOnceAndForAll) {
   close(id);
   world_.run(10s);
   // Its kernel has forgotten the socket, and not yet answered with a reset.
-  uploads_.at(id).first.waits = true;
+  uploads_.at(id).first.is_seen = false;
   world_.run(5min);
   EXPECT_EQ(delivered_, "short");
 }
@@ -165,6 +171,74 @@ TEST_F(AbandonedUploads, OneOutlastsACutOfItsRelayThoughAProgramThatWaitsGetsIts
   world_.run(3min);
   EXPECT_EQ(delivered_.size(), 100'000);
   EXPECT_EQ(ending, Ending::kFinished);
+}
+
+TEST_F(AbandonedUploads, SoDoesOneWhoseSocketCannotBeSeen) {
+  const std::array ids{open(), open()};
+  world_.pause_relay(10s);
+  uploads_[ids[1]].first.is_backed_up = true;
+  for (const StreamId id : ids) {
+    uploads_[id].first.is_seen = false;
+    client_.write(id, Bytes(10'000), world_.now());
+    advance(id);
+  }
+  world_.run(1min);
+  EXPECT_EQ(delivered_.size(), 20'000);
+  EXPECT_EQ(uploads_.size(), 2);
+}
+
+TEST_F(AbandonedUploads, SoDoesOneWhoseProgramReadSomethingBeforeItClosed) {
+  const StreamId id = open();
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("upload"), world_.now());
+  client_.consume(id, 0);
+  close(id);
+  world_.run(1min);
+  EXPECT_EQ(delivered_, "upload");
+  EXPECT_EQ(ending_, Ending::kFinished);
+}
+
+TEST_F(AbandonedUploads, ARequestWhoseProgramGotTheErrorDoesNotArriveBesideItsRetry) {
+  const StreamId id = open();
+  client_.consume(id, 0);
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("order"), world_.now());
+  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
+  ASSERT_TRUE(world_.run(5s, [&] { return uploads_.empty(); }));
+  world_.run(2min);
+  EXPECT_EQ(delivered_, "");
+}
+
+TEST_F(AbandonedUploads, NorIfAnotherProgramsUploadKeepsItsTunnel) {
+  const StreamId id = open();
+  const StreamId left = open();
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("order"), world_.now());
+  uploads_[id].first.waits = true;
+  client_.write(left, as_bytes("upload"), world_.now());
+  close(left);
+  ASSERT_TRUE(world_.run(5s, [&] { return !uploads_.contains(id); }));
+  world_.run(1min);
+  EXPECT_EQ(delivered_, "upload");
+}
+
+TEST_F(AbandonedUploads, NothingIsWithdrawnOfAProgramThatHasOnlyWritten) {
+  const StreamId id = open();
+  world_.pause_relay(10s);
+  client_.write(id, as_bytes("line"), world_.now());
+  uploads_[id].first.waits = uploads_[id].first.is_backed_up = true;
+  world_.run(2min);
+  EXPECT_EQ(delivered_, "line");
+}
+
+TEST_F(AbandonedUploads, AProgramThatOnlyMayHaveClosedHearsOfALossOfPowerSoon) {
+  const StreamId id = open();
+  world_.kill_relay();
+  uploads_[id].first.is_seen = false;
+  uploads_[id].first.is_backed_up = true;
+  world_.run(5s);
+  KNOWN_BUG(1108, { EXPECT_TRUE(uploads_.empty()); });
+  EXPECT_TRUE(world_.run(kLongestOutage + 5s, [&] { return uploads_.empty(); }));
 }
 
 }  // namespace

@@ -204,6 +204,23 @@ TEST_F(AbsenceTest, SoDoesASlowOneWhoseClientTookTheRelayForDead) {
   EXPECT_EQ(peer.received.size(), upload.size());
 }
 
+TEST_F(AbsenceTest, SoDoesOneWhoseClientWithdrewTheRest) {
+  FakeEgress::Peer& peer = connect();
+  peer.room = 0;
+  client->write(id, upload);
+  exchange();
+  client->write(id, as_bytes("the rest"));
+  client->withdraw(id);
+  client->close(id, Ending::kTunnelLost);
+  exchange();
+  for (int line = 0; line < 10; ++line, go_on(5s)) {
+    append(peer.unread, Bytes(40));
+    read_on(peer, 0);
+  }
+  read_on(peer);
+  EXPECT_EQ(peer.received.size(), upload.size());
+}
+
 TEST_F(AbsenceTest, AUserWhoIsBackIsNotShed) {
   connect();
   wait(5min);

@@ -33,7 +33,7 @@ TEST_F(Withdrawal, NoByteOvertakesIt) {
   EXPECT_EQ(client->unsent(), 5000);
   exchange();
   EXPECT_EQ(read_all(*relay, id).size(), 0);
-  EXPECT_EQ(relay->ending(id), Ending::kReset);
+  EXPECT_EQ(relay->ending(id), Ending::kTunnelLost);
   relay->close(id, Ending::kReset);
   client->close(id, Ending::kReset);
   exchange();
@@ -47,7 +47,7 @@ TEST_F(Withdrawal, ARecordThatWasHeldUpBringsNothing) {
   steady->up.carry(100);
   slow->up.deliver();
   EXPECT_EQ(read_all(*relay, id).size(), 0);
-  EXPECT_EQ(relay->ending(id), Ending::kReset);
+  EXPECT_EQ(relay->ending(id), Ending::kTunnelLost);
   EXPECT_FALSE(relay->broken());
 }
 

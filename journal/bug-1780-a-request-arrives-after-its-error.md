@@ -1,0 +1,15 @@
+# Bug 1780: a request arrived after its program had been reset
+
+**Found by** a developer (a model), with a test for the fix of bug 1611, and then on the running programs.
+
+**How it showed.** A program sent a request as its relay was cut off for 10 s, and was reset after 3.9 s. The request arrived after 11.2 s, when a browser would have repeated it. Plain TCP sends nothing after an error.
+
+**Cause.** The flows that tell a relay of a lost tunnel, or that carry another stream's spared upload, also carry what failed streams still hold.
+
+**Fix.** The client withdraws the stream as it resets a program that is surely there, as it does a stranded one. The relay takes a withdrawal for a lost tunnel, and not for the program's own reset, or bug 1614 would be back.
+
+**Cost.** Such a program's last writes no longer arrive.
+
+**Left.** A program that has neither read a byte nor half-closed may be one that writes, sleeps and closes, so its bytes still go. So do those of a stream with a gap, and any to a relay of 0.5.0. That is part of [bug 1361](bug-1361-given-up-request-arrives-late.md).
+
+**Tests.** `AbandonedUploads.ARequestWhoseProgramGotTheError*`, the two after it, and `AbsenceTest.SoDoesOneWhoseClientWithdrewTheRest`.
