@@ -4,16 +4,20 @@
 
 namespace refract::client {
 
-bool BundlePart::add(ByteView rest) {
+void BundlePart::add(ByteView rest) {
   Reader in(rest);
-  const auto from = tunnel::BundleMark::read(in);
-  if (!in.ok() || from.offset > (from.digest == digest_ ? text_.size() : 0)) {
+  if (const auto from = tunnel::BundleMark::read(in); in.ok()) {
+    add(from, in.rest());
+  }
+}
+
+bool BundlePart::add(const tunnel::BundleMark& from, ByteView bytes) {
+  if (from.offset > (from.digest == digest_ ? text_.size() : 0)) {
     return false;
   }
   if (std::exchange(digest_, from.digest) != from.digest) {
     text_.clear();
   }
-  const ByteView bytes = in.rest();
   if (const size_t known = text_.size() - from.offset; known < bytes.size()) {
     append(text_, bytes.subspan(known));
     has_changed_ = true;

@@ -13,8 +13,10 @@ class BundlePart {
   [[nodiscard]] tunnel::BundleMark mark() const {
     return {digest_, static_cast<uint32_t>(text_.size())};
   }
-  // Takes all or the start of a kBundleRest's body. False if that does not join what is here.
-  bool add(ByteView rest);
+  // Takes all or the start of a kBundleRest's body.
+  void add(ByteView rest);
+  // The same, once its mark is read. False if it does not join what is here.
+  bool add(const tunnel::BundleMark& from, ByteView bytes);
   // Leaves nothing.
   Bytes take();
 

@@ -51,7 +51,7 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     flow->handle_failure(now);
   }
   flows_.link.up.carried(flow->sent() - sent, now);
-  spend(*flow, flow->sent() - sent);
+  spend(socket, flow->sent() - sent);
   if (flow->session()) {
     flow->session()->confirm_greeting();
   }
@@ -74,19 +74,22 @@ void Client::with_flow(SocketId socket, Instant now, Action action) {
     planner_.take_leave(session, now);
   }
   flows_.settle(socket);
+  if (flows_.find(socket) == nullptr) {
+    spent_by_flow_.erase(socket);
+  }
   planner_.replan_by(now + 10ms);
 }
 
-void Client::spend(Flow& flow, uint64_t bytes) {
-  flow.counted += wire_size(bytes);
+void Client::spend(SocketId socket, uint64_t bytes) {
+  spent_by_flow_[socket] += wire_size(bytes);
   const uint64_t prepaid = std::min(wire_size(bytes), overcounted_);
   overcounted_ -= prepaid;
   spent_ += wire_size(bytes) - prepaid;
 }
 
 void Client::handle_measured(SocketId socket, uint64_t bytes) {
-  if (const Flow* flow = flows_.find(socket)) {
-    spent_ += bytes - std::min(bytes, flow->counted);
+  if (flows_.find(socket) != nullptr) {
+    spent_ += bytes - std::min(bytes, spent_by_flow_[socket]);
   }
 }
 
@@ -142,7 +145,7 @@ void Client::handle_data(SocketId socket, ByteView bytes, Instant now) {
   flows_.link.down.carried(bytes.size(), now);
   rates_.carried(socket, bytes.size());
   with_flow(socket, now, [&](Flow& flow) {
-    spend(flow, bytes.size());
+    spend(socket, bytes.size());
     flow.handle_data(bytes, now);
     // A sign-in page accepts connections too, and answers hellos.
     if (!flow.in_handshake()) {

@@ -106,7 +106,7 @@ class Client : private Flow::Listener {
  private:
   template <typename Action>
   void with_flow(SocketId socket, Instant now, Action action);
-  void spend(Flow& flow, uint64_t bytes);
+  void spend(SocketId socket, uint64_t bytes);
   void plan(Instant now);
   void take_leave(Instant now);
   void review_shortage(Instant now);
@@ -141,6 +141,8 @@ class Client : private Flow::Listener {
   // The start of the latest flow that reached its decoy.
   Instant last_answered_ = Instant::min();
   uint64_t spent_ = 0;
+  // The open flows' parts of that.
+  absl::btree_map<SocketId, uint64_t> spent_by_flow_;
   // It pays for the next bytes, so that spent() never goes back.
   uint64_t overcounted_ = 0;
   uint64_t allowance_ = UINT64_MAX;

@@ -206,11 +206,16 @@ void Errands::take_share(Reader& in, Instant now) {
 // If the whole is of no use, the fault may be in its start, so all is asked for again.
 void Errands::complete_bundle(Session& session, ByteView rest) {
   Reader in(rest);
-  const bool is_whole = tunnel::BundleMark::read(in).offset == 0;
+  const auto from = tunnel::BundleMark::read(in);
+  if (!in.ok()) {
+    return;
+  }
+  const bool is_whole = from.offset == 0;
   if (is_whole) {
     bundle_part_.take();
   }
-  if ((bundle_part_.add(rest) && refresh_bundle(as_text(bundle_part_.take()))) || !is_whole) {
+  if ((bundle_part_.add(from, in.rest()) && refresh_bundle(as_text(bundle_part_.take()))) ||
+      !is_whole) {
     session.next_refresh = {};
   }
 }

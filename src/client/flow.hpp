@@ -112,9 +112,6 @@ class Flow {
   // It asks for a new tunnel and has connected, and its answer is not yet overdue.
   [[nodiscard]] bool expects_greeting(Instant now) const;
 
-  // Its part of the client's spending.
-  uint64_t counted = 0;
-
  private:
   void handle_record(ByteView record, Instant now);
   void handle_tls_record(ByteView record, Instant now);
