@@ -268,6 +268,20 @@ def test_a_paused_program_gets_the_last_bytes_before_a_reset(lab):
     assert {size: size - got for size, got in seen.items() if got != size} == {}
 
 
+@pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="Linux holds no reset back")
+def test_a_reset_is_held_back_only_for_bytes_that_have_just_arrived(lab):
+    """Or a program could write and close meanwhile, and lose its bytes with no error."""
+    (busy, its_site), (idle, other_site) = connect(lab, DIRECT_PROXY), connect(lab, DIRECT_PROXY)
+    time.sleep(5)
+    its_site.sendall(b"last")
+    assert read(busy, 4)[1] == "enough"
+    reset(its_site)
+    time.sleep(0.2)
+    reset(other_site)
+    with busy, idle:
+        assert idle in select.select([busy, idle], [], [], PATIENCE)[0]
+
+
 @pytest.mark.skipif(fleet.CLIENT.name != "under-wine", reason="a reset hides no FIN on Linux")
 def test_a_close_stays_clean_while_its_last_bytes_wait_in_the_client(lab):
     program, destination = connect(lab, DIRECT_PROXY)

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "io/system/clock.hpp"
 #include "io/system/os.hpp"
 
 namespace refract::io {
@@ -10,6 +11,7 @@ namespace {
 // A close() looks like a half-close, until the program's kernel has forgotten the connection a
 // minute later and answers a probe with a reset. Meanwhile the stream costs cover.
 constexpr std::chrono::seconds kQuietAfterFin{10};
+constexpr Duration kFirstCount = 250ms, kCountInterval = 1s;
 
 }  // namespace
 
@@ -19,7 +21,15 @@ void ProgramSocket::refresh() {
     // A reset may follow. It loses nothing if all had arrived, which Windows can only say before.
     static_cast<void>(undelivered());
   }
+  if (next_count_ != kNever && now() >= next_count_) {
+    last_count_ = now();
+    next_count_ = undelivered() > 0 ? last_count_ + kCountInterval : kNever;
+  }
   flush();
+}
+
+Duration ProgramSocket::time_to_read() const {
+  return os::kTimeToRead - (next_count_ == kNever ? now() - last_count_ : 0s);
 }
 
 void ProgramSocket::keep_alive(bool is_read) {
@@ -62,9 +72,17 @@ void ProgramSocket::close() {
   flush();
 }
 
+size_t ProgramSocket::send(ByteView data) {
+  const size_t sent = TcpStream::write(data);
+  if (os::kResetDestroysInput && sent > 0) {
+    next_count_ = now() + kFirstCount;
+  }
+  return sent;
+}
+
 void ProgramSocket::flush() {
   if (has_queue()) {
-    queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(TcpStream::write(queue_)));
+    queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(send(queue_)));
   }
   if (finishing_ && !has_queue() && (!os::kFinHidesCount || undelivered() == 0)) {
     finishing_ = false;

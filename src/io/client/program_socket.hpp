@@ -4,6 +4,7 @@
 
 #include "io/system/tcp_stream.hpp"
 #include "wire/address.hpp"
+#include "wire/time.hpp"
 
 namespace refract::io {
 
@@ -29,16 +30,22 @@ class ProgramSocket final : public TcpStream {
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
   // Its FIN waits for something that only refresh() can notice.
   [[nodiscard]] bool holds_fin() const { return finishing_ && !has_queue() && !broken(); }
+  // When refresh() is next to ask whether its bytes have arrived.
+  [[nodiscard]] Instant next_count() const { return next_count_; }
+  // How long a reset must wait, so as not to destroy the last of them. Meanwhile the other side's
+  // writes succeed and are lost, so it waits no longer than it must.
+  [[nodiscard]] Duration time_to_read() const;
 
   [[nodiscard]] size_t undelivered() const override {
     return queue_.size() + TcpStream::undelivered();
   }
   [[nodiscard]] Insight insight() const override;
-  size_t write(ByteView data) override { return has_queue() ? 0 : TcpStream::write(data); }
+  size_t write(ByteView data) override { return has_queue() ? 0 : send(data); }
   void finish() override;
   void close() override;
 
  private:
+  size_t send(ByteView data);
   void flush();
 
   Bytes queue_;
@@ -46,6 +53,8 @@ class ProgramSocket final : public TcpStream {
   bool finishing_ = false;
   bool closing_ = false;
   std::chrono::seconds quiet_ = kQuietBeforeProbes;
+  Instant last_count_{};
+  Instant next_count_ = kNever;
 };
 
 }  // namespace refract::io

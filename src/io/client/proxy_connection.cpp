@@ -284,8 +284,8 @@ void ProxyConnection::release(Ending ending) {
 }
 
 void ProxyConnection::end(Ending ending) {
-  if (ending == Ending::kReset && ready_ && !program_.broken() && os::kTimeToRead > 0s) {
-    close_after(os::kTimeToRead, std::move(socket()));
+  if (ending == Ending::kReset && ready_ && !program_.broken() && program_.time_to_read() > 0s) {
+    close_after(program_.time_to_read(), std::move(socket()));
   }
   hang_up();
   release(ending);

@@ -27,7 +27,7 @@ void ServedSocket::await(ProgramSocket& connection, const Wants& wants) {
   if (connection.holds_fin()) {
     wake_by(now() + kFinLookInterval);
   }
-  wake_by(wants.look);
+  wake_by(std::min(wants.look, connection.next_count()));
 }
 
 void ServedSocket::await(ProgramSocket& connection, asio::socket_base::wait_type what,
