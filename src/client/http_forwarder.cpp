@@ -25,6 +25,12 @@ bool is_for_websocket(const Http1Head& head) {
          absl::EqualsIgnoreCase(std::string(head.find("upgrade").value_or("")), "websocket");
 }
 
+// Other redirections ask for the same request elsewhere.
+bool accepts_body(const Http1Head& answer) {
+  constexpr unsigned kFound = 302, kSeeOther = 303;
+  return answer.status / 100 == 2 || answer.status == kFound || answer.status == kSeeOther;
+}
+
 // RFC 9110 section 7.6.1. A body passes as it came, so its framing must too, whoever names it.
 std::set<std::string> fields_of_one_connection(const Http1Head& head) {
   std::set<std::string> names{"host", "connection", "keep-alive", "upgrade", "http2-settings"};
@@ -125,16 +131,17 @@ Bytes HttpForwarder::read_answer(ByteView from_site) {
     }
   }
   if (!request_.is_reading()) {
-    append(passed, std::exchange(last_byte_, {}));
+    append(passed, stop_waiting());
   }
   return passed;
 }
 
-// A program sees for itself that a body is cut, or that no answer has come.
-Bytes HttpForwarder::read_end() {
-  return stage_ == Stage::kHead && answer_.has_begun()
+// A program sees for itself that a body is cut, or that no answer has come. But a browser takes
+// the first bytes of one for a whole page in HTTP/0.9.
+Bytes HttpForwarder::read_end(bool has_begun) {
+  return stage_ == Stage::kHead && (has_begun || answer_.has_begun())
              ? refuse("The site closed the connection without a whole answer.")
-             : std::exchange(last_byte_, {});
+             : stop_waiting();
 }
 
 Bytes HttpForwarder::read_head(ByteView& from_site) {
@@ -159,7 +166,7 @@ Bytes HttpForwarder::read_head(ByteView& from_site) {
   if (head.status / 100 != 1) {
     stage_ = Stage::kBody;
     awaits_upload_ =
-        request_.is_reading() && !awaits_continue_ && head.status / 100 == 2 && head.keep_alive;
+        request_.is_reading() && !awaits_continue_ && accepts_body(head) && head.keep_alive;
     return answer_head(head, kCloses);
   }
   // A program needs the sign of life, but may take any other interim answer for the final one, and

@@ -31,8 +31,13 @@ class HttpForwarder {
 
   // Takes all of the site's next bytes, and returns what the program gets now. There may be none.
   Bytes read_answer(ByteView from_site);
-  // The same for the site's clean end.
-  Bytes read_end();
+  // The same for the site's clean end. `has_begun` if the program has had the start of an answer.
+  Bytes read_end(bool has_begun = false);
+  // The answer's end waits for an upload that some programs give up at such an answer's head.
+  [[nodiscard]] bool may_wait_in_vain() const {
+    return !last_byte_.empty() && answer_.head().status / 100 != 2;
+  }
+  Bytes stop_waiting() { return std::exchange(last_byte_, {}); }
   // The program has been given a whole answer, and its connection is to close.
   [[nodiscard]] bool has_answered() const {
     return stage_ == Stage::kAnswered && last_byte_.empty();

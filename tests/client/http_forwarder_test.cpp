@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/proxy_handshake.hpp"
+#include "known_bug.hpp"
 
 namespace refract::client {
 namespace {
@@ -176,6 +177,20 @@ TEST_P(Forwarder, EndsNoAnswerWhileAnAcceptedUploadGoesOn) {
     EXPECT_EQ(site_closes ? http().read_end() : http().read_answer({}), Bytes{'k'});
     EXPECT_TRUE(http().has_answered());
   }
+}
+
+TEST_P(Forwarder, NorARedirectionToItsResult) {
+  ask(kChunked);
+  EXPECT_THAT(answer("HTTP/1.1 303 See\r\nContent-Length: 2\r\n\r\nok"), EndsWith("\r\no"));
+  EXPECT_TRUE(http().may_wait_in_vain());
+  send("0\r\n\r\n");
+  EXPECT_EQ(http().read_answer({}), Bytes{'k'});
+}
+
+TEST_P(Forwarder, AProgramThatSendsUntilItHasAWholeAnswerGetsOne) {
+  ask(kChunked);
+  const std::string passed = answer("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok");
+  KNOWN_BUG(1725, { EXPECT_THAT(passed, EndsWith("ok")); });
 }
 
 TEST_P(Forwarder, ClosesAtOnceIfTheProgramMayLeaveItsBodyOut) {

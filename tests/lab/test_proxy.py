@@ -110,6 +110,25 @@ def test_a_response_that_ends_inside_its_head_is_an_error(lab: Lab) -> None:
         assert read_all(program).startswith(b"HTTP/1.1 520 ")
 
 
+def test_so_is_none_at_all_once_the_program_has_had_a_first_byte(lab, server) -> None:
+    faults.inject(lab, "pause", "client0")
+    with dial(lab) as program:
+        program.sendall(b"GET http://blocked.example:%d/ HTTP/1.1\r\n\r\n" % PORT)
+        program.shutdown(socket.SHUT_WR)
+        faults.inject(lab, "resume", "client0")
+        with server.accept()[0] as site:
+            site.settimeout(60)
+            read_all(site)
+        assert read_all(program).startswith(b"HTTP/1.1 520 ")
+
+
+def test_a_redirection_ends_though_its_program_has_given_the_upload_up(lab: Lab) -> None:
+    head = b"HTTP/1.1 303 See\r\nContent-Length: 0\r\n%s\r\n"
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 9\r\n\r\n") as (program, site):
+        site.sendall(head % b"")
+        assert read_all(program) == head % b"Connection: close\r\n"
+
+
 def test_a_site_that_stays_open_gets_one_request_and_gives_one_answer(lab: Lab) -> None:
     offer = "GET {} HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
     with forwarded(lab, offer) as (program, site):
@@ -190,6 +209,19 @@ def test_a_cut_upload_is_an_error_though_its_site_has_answered_early(lab: Lab) -
         site.close()
         with pytest.raises(ConnectionError):
             read_all(program)
+
+
+@pytest.mark.xfail(reason="bug 1722", strict=True, raises=AssertionError)
+def test_an_early_answer_is_whole_though_its_site_resets(lab: Lab) -> None:
+    with forwarded(lab, "PUT {} HTTP/1.1\r\nContent-Length: 9\r\n\r\n") as (program, site):
+        site.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+        answer = program.recv(1)
+        site.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        site.close()
+        with suppress(ConnectionError):
+            while more := program.recv(100):
+                answer += more
+        assert answer.endswith(b"ok")
 
 
 def test_an_upload_with_malformed_chunks_fails_at_both_ends(lab: Lab) -> None:

@@ -20,6 +20,8 @@ constexpr size_t kHandshakeRead = 4096;
 // For a program to react to a reply: if that cannot be seen, and at the most.
 constexpr Duration kTimeForReply = 200ms, kMostTimeForReply = 5s;
 constexpr Duration kReplyLookInterval = 5ms;
+// A program that has been redirected, and then sends nothing for so long, has given its upload up.
+constexpr Duration kLongestUploadPause = 3s;
 constexpr std::string_view kStartOfEveryAnswer = "HTTP/1.";
 
 void close_after(Duration delay, Socket socket) {
@@ -214,6 +216,7 @@ void ProxyConnection::upload() {
   const ByteView bytes = buffer.first(program_.read(buffer));
   if (client::HttpForwarder* http = handshake_.forwarder(); !bytes.empty()) {
     replied_.reset();
+    upload_due_ = kNever;
     router.write(*stream_, http != nullptr ? http->own_part(bytes) : bytes, now());
   }
 }
@@ -239,7 +242,12 @@ void ProxyConnection::forward_http(client::HttpForwarder& http) {
     answer(http.read_answer(bytes));
     router.consume(*stream_, bytes.size());
   }
-  answer(router.ending(*stream_) == Ending::kFinished ? http.read_end() : http.read_answer({}));
+  answer(router.ending(*stream_) == Ending::kFinished ? http.read_end(sent_ahead_ > 0)
+                                                      : http.read_answer({}));
+  if (http.may_wait_in_vain() && !program_.readable()) {
+    upload_due_ = std::min(upload_due_, now() + kLongestUploadPause);
+    now() >= upload_due_ ? answer(http.stop_waiting()) : wake_by(upload_due_);
+  }
   if (!http.error().empty() && !std::exchange(malformed_, true)) {
     spdlog::warn("reset a connection: {}", http.error());
     end_.cut();

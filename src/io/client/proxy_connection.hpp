@@ -60,6 +60,8 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   std::optional<Instant> doubted_until_;
   // When CONNECT was answered, for as long as the stream's bytes must wait behind that.
   std::optional<Instant> replied_;
+  // The end of a redirection waits until then for more of the upload.
+  Instant upload_due_ = kNever;
   bool ready_ = false;
   bool refused_ = false;
   bool malformed_ = false;

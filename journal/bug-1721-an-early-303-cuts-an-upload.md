@@ -1,0 +1,15 @@
+# Bug 1721: by `http://`, an early 303 cut a Node program's upload
+
+**Found by** a tester (a model), on the running programs.
+
+**How it showed.** A site answered 303 at once and went on storing. It got 30 of 300 KB, and the program had no error, 5 of 5.
+
+**Cause.** Node stops sending at the end of an answer that says `close`, as all of the proxy's do. The fix of bug 1320 held that end back only for a 2xx.
+
+**Fix.** It is held for a 302 or 303 too. curl stops sending at the head of those, so the hold ends once the program has sent nothing for 3 s.
+
+**Cost.** curl gets such an early redirection 3 s later.
+
+**Left.** Node's upload still stops if it pauses for over 3 s after such an answer, or at any other status from 300 on. That is part of bug 1725.
+
+**Tests.** `Forwarder.NorARedirectionToItsResult` and `test_a_redirection_ends_though_its_program_has_given_the_upload_up`.
