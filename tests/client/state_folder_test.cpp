@@ -228,6 +228,18 @@ TEST_F(StateFolderTest, WaitsForAClientThatIsStopping) {
   EXPECT_NO_THROW(StateFolder{path_ / "other"});
 }
 
+TEST(Spending, TodaysCountOutlastsTwoWrongDates) {
+  for (const char* second : {"2027-01-01", "2027-01-20"}) {
+    Spending spending("2027-02-10 100\n", 100);
+    for (const char* date : {"2027-01-10", second, "2027-02-10"}) {
+      spending.update(date, 0);
+    }
+    EXPECT_EQ(spending.allowance(), 0);
+    spending.update("2027-02-11", 0);
+    EXPECT_EQ(spending.allowance(), 100);
+  }
+}
+
 TEST(Spending, ItsAllowanceStaysWhereTheCapWasReached) {
   Spending spending("2027-01-05 700", 1000);
   spending.update("2027-01-05", 900);

@@ -10,11 +10,13 @@ namespace {
 
 // The next line comes when the day's bytes have grown by this much, or by a quarter.
 constexpr uint64_t kLogStep = 10'000'000;
+constexpr size_t kMostDays = 64;
 
 }  // namespace
 
 Spending::Spending(std::string_view stored, std::optional<uint64_t> daily_cap) : cap_(daily_cap) {
   std::istringstream{std::string(stored)} >> day_ >> today_ >> set_back_from_;
+  by_day_[day_] = by_day_[set_back_from_] = today_;
 }
 
 void Spending::update(const std::string& today, uint64_t spent) {
@@ -27,7 +29,11 @@ void Spending::update(const std::string& today, uint64_t spent) {
   if (today >= set_back_from_) {
     set_back_from_.clear();
   }
-  today_ += spent - std::exchange(run_, spent);
+  today_ = std::max(today_, by_day_[today]) + spent - std::exchange(run_, spent);
+  by_day_[today] = today_;
+  if (by_day_.size() > kMostDays) {
+    by_day_.erase(by_day_.begin());
+  }
   if (std::exchange(was_capped_, is_capped()) != is_capped()) {
     spdlog::warn("{}. {}", describe(),
                  is_capped()

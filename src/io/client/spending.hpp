@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -29,6 +30,8 @@ class Spending {
   // A later date that the clock has shown. No day passes as it is set back, or right again.
   std::string set_back_from_;
   uint64_t today_ = 0;
+  // Of the dates that this run has seen, since the clock may come back to any.
+  std::map<std::string, uint64_t> by_day_;
   uint64_t run_ = 0;
   uint64_t logged_ = 0;
   bool was_capped_ = false;
