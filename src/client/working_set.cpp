@@ -180,6 +180,12 @@ void WorkingSet::want_spares(Instant now) {
     for (Candidate* each : candidates_.missing_spares()) {
       ask_for_starter(*each, now);
     }
+    // Relays soon forget the profile of one that is outdated.
+    for (auto& [name, each] : candidates_.by_name()) {
+      if (each.is_spare()) {
+        ask_for_starter(each, now);
+      }
+    }
   }
 }
 

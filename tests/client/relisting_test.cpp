@@ -145,6 +145,27 @@ TEST_P(Relisting, ASiteThatIsLearnedAnewKeepsItsStarterUntilTheNewOneHasCome) {
   EXPECT_EQ(decoys_->poll_wanted_starter(), std::nullopt);
 }
 
+TEST_P(Relisting, SoDoSparesThatAreNotInUse) {
+  std::vector<config::Listing> listed(12, listing_);
+  for (size_t index = 0; index < listed.size(); ++index) {
+    listed[index].name = fmt::format("spare{}.example", index);
+  }
+  for (int survey = 0; survey < 2; ++survey, now_ += 1h) {
+    for (config::Listing& each : listed) {
+      ++each.profile;
+    }
+    decoys_->adopt(listed);
+    decoys_->want_spares(now_);
+    size_t fetched = 0;
+    for (; const auto name = decoys_->poll_wanted_starter(); ++fetched) {
+      decoys_->use_profile(starter_of(profile_of(*name)));
+    }
+    EXPECT_EQ(fetched, listed.size()) << survey;
+  }
+  decoys_->want_spares(now_);
+  EXPECT_EQ(decoys_->poll_wanted_starter(), std::nullopt);
+}
+
 TEST_P(Relisting, TheNewStarterWaitsForNoPauseOfTheSearch) {
   for (size_t index = 0; index < 40; ++index) {
     const std::string host = fmt::format("calls{}.example", index);
