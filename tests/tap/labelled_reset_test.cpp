@@ -77,6 +77,21 @@ TEST_F(LabelledReset, ATapThatKnowsNoWayBackHandsItToTheGateWhoseEntryMayHaveExp
   }
 }
 
+TEST_F(LabelledReset, TheGatePassesItThoughTheDecoyHasAcceptedAForgedSyn) {
+  take();
+  tell(kFirstRelay, {1, 2, 3},
+       Own{.flow = flow.id, .gate = 2, .next_seq = Connection::kDecoyIsn + 1});
+  try_at(1);
+  release();
+  Connection forged = behind(kToDecoy);
+  forged.id.client_isn += 300'000'000;
+  pass(1, Side::kClient, forged.syn());
+  flow.shim = hex(kToClient);
+  pass(2, Side::kDecoy, forged.syn_ack());
+  run(2s);
+  EXPECT_THAT(try_at(1), ElementsAre(reset_behind(kToClient)));
+}
+
 TEST_F(LabelledReset, ItIsInTimeAtAGateWhoseClockIsAhead) {
   ahead[2] = 10min;
   wipe(2);

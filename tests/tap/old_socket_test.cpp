@@ -47,6 +47,13 @@ class OldSocket : public Path {
     age(asleep);
   }
 
+  // The decoy accepts it.
+  void forge_syn(int64_t at) {
+    ASSERT_TRUE(passes(Side::kClient, flow.packet(Side::kClient, tcp::kSyn, at, 0)));
+    ASSERT_TRUE(
+        passes(Side::kDecoy, flow.packet(Side::kDecoy, tcp::kSyn | tcp::kAck, kLater, at + 1)));
+  }
+
   bool draws_reset(const Bytes& packet) {
     const Effects effects = from_decoy(packet);
     return effects.to_client.empty() && effects.to_decoy.size() == 1;
@@ -183,6 +190,52 @@ TEST_P(OldSocket, ALaterConnectionWithoutTimestampsPassesByItsNumbersOrItsSyn) {
   flow.id.client_isn += 100;
   EXPECT_TRUE(passes(Side::kClient, flow.syn()));
   EXPECT_TRUE(passes(Side::kClient, flow.up(0, Bytes(10))));
+}
+
+TEST_P(OldSocket, AForgedSynLetsNoOldClientDrawTheDecoysReset) {
+  for (const Duration asleep : {1s, 285s, 470s}) {
+    for (const bool has_timestamps : {true, false}) {
+      ++flow.id.key.client.port;
+      flow.has_timestamps = has_timestamps;
+      sleep_after(flow.up(600, {}), asleep);
+      for (const int64_t at : {kLater, 2 * kLater}) {
+        forge_syn(at);
+        expect_client_reset(flow.up(600, {}));
+      }
+    }
+  }
+}
+
+TEST_P(OldSocket, NorDoesOneWithTheSleepersOwnNumber) {
+  sleep_after(client_echoing(0s), 285s);
+  forge_syn(599);
+  expect_client_reset(client_echoing(0s));
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(285s))) << "a connection that has wrapped";
+}
+
+TEST_P(OldSocket, NorDoesOneThatAForgedAckFollows) {
+  sleep_after(client_echoing(0s), 285s);
+  forge_syn(kLater);
+  from_client(flow.up(kLater + 1, {}));
+  KNOWN_BUG(1604, { EXPECT_FALSE(passes(Side::kClient, client_echoing(0s))); });
+}
+
+// It answers the old segment with an ACK, so a relay's RST would name the user.
+TEST_P(OldSocket, NoRelayAnswersForADecoyThatHasANewSocket) {
+  constexpr int64_t kReplayed = -1;
+  for (const int64_t at : {kLater, kReplayed}) {
+    ++flow.id.key.client.port;
+    sleep_after(client_echoing(0s), 285s);
+    forge_syn(at);
+    EXPECT_TRUE(passes(Side::kClient, flow.packet(Side::kClient, tcp::kAck, at + 1, kLater + 1)));
+    EXPECT_TRUE(passes(Side::kClient, client_echoing(0s))) << at;
+  }
+}
+
+TEST_P(OldSocket, AConnectionThatFollowsAtOnceWithTheOldNumbersAndClockPasses) {
+  sleep_after(client_echoing(0s), 1s);
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(0s, tcp::kSyn, 66'137)));
+  EXPECT_TRUE(passes(Side::kClient, client_echoing(1s, tcp::kAck, 66'138)));
 }
 
 TEST_P(OldSocket, ASleeperWhoseEntryHasLostItsPlaceDrawsNoResetFromTheDecoy) {

@@ -51,6 +51,8 @@ class Path : public testing::TestWithParam<std::string> {
       entry.expires -= time;
       entry.born -= time;
       entry.client.advanced -= entry.client.known == 0 ? 0s : time;
+      Stamp& heard = entry.will.history.heard;
+      heard.units -= heard.is_known() ? time.count() >> Stamp::kUnitBits : 0;
       entry.doubt -= entry.doubt == Instant{} ? 0s : time;
       entry.silenced_at -= time.count() >> kPauseUnitBits;
     }

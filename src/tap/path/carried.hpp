@@ -83,8 +83,12 @@ inline bool knows_way_back(Host& host, Entry& entry, Instant now) {
 inline Verdict pass_reset(Exchange& exchange, Entry& entry) {
   // A client's tries keep the entry alive only at the tap that they cross.
   const bool is_handed_on = exchange.peer().is_tap;
+  // A gate cannot know whether anything has gone on from a SYN. The client's tap has judged that.
+  const bool is_for_old_client = is_handed_on && entry.next_seq != 0 &&
+                                 !is_far_from_decoy(entry.next_seq, exchange.scratch.layout);
   if (!(is_handed_on || entry.is_live(exchange.now)) || entry.state().phase != Phase::kClosed ||
-      entry.superseded || !exchange.scratch.layout.has(Layout::kRst)) {
+      (entry.has_other_client() && !is_for_old_client) ||
+      !exchange.scratch.layout.has(Layout::kRst)) {
     return Verdict::kDrop;
   }
   // A kernel answers at once or never.

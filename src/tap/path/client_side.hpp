@@ -185,9 +185,52 @@ inline Verdict divert(Host& host, Entry& entry, Instant now) {
   return Verdict::kToBackplane;
 }
 
-// For a flow that has ended.
-inline void note_other_syn(Entry& entry, const Layout& layout) {
-  if (layout.has(Layout::kSyn) && layout.seq != entry.flow.client_isn) {
+// Whether the client's packet in scratch goes on from the last that this tap saw of the flow. The
+// old socket has heard little since. A connection that has its numbers because they have wrapped
+// echoes a time that is minutes later, or else has shown its handshake.
+inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
+  constexpr uint16_t kMostUnechoed = 40;  // 10 s
+  const Layout& layout = scratch.layout;
+  const uint8_t* tcp = frame::at(scratch.head, layout.transport);
+  if (layout.is_icmp || entry.has_other_client() || !follows(entry.client, layout) ||
+      (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) != Layout::kAck ||
+      is_past_end(entry, layout.seq)) {
+    return false;
+  }
+  if (entry.client.timestamp == 0) {
+    return !has_timestamps(tcp) && (entry.half_open || !entry.reused);
+  }
+  return has_timestamps(tcp) &&
+         static_cast<uint16_t>(echo_of(tcp) - entry.client_echo) < kMostUnechoed;
+}
+
+// Whether the first segments behind this SYN could pass for the old client's.
+inline bool starts_like_old_client(const Entry& entry, const Layout& syn, Instant now) {
+  constexpr Duration kEchoesDiffer = 20s;
+  const backplane::ClientProgress& client = entry.client;
+  return (is_near(syn.seq, client.seq_end) || is_near(syn.seq + UINT16_MAX, client.seq_end)) &&
+         (client.timestamp == 0 ||
+          backplane::Stamp::of(now).since(entry.will.history.heard) < kEchoesDiffer);
+}
+
+// For a flow that has ended. Anyone can forge a SYN, and the decoy accepts it, so neither shows
+// that the old client has gone. But it ends a TIME-WAIT, from which the owner would still answer.
+inline void note_later_syn(Entry& entry, const Layout& layout, Instant now) {
+  if (!layout.has(Layout::kSyn)) {
+    return;
+  }
+  const bool is_other = layout.seq != entry.flow.client_isn;
+  const bool may_be_in_time_wait = entry.client_end != 0 && entry.is_live(now);
+  entry.half_open = entry.client.known != 0 && !entry.has_other_client() && !may_be_in_time_wait &&
+                    !(is_other && starts_like_old_client(entry, layout, now));
+  entry.superseded |= is_other;
+}
+
+// For a half-open entry, and a packet that is of neither old socket. Once the decoy may have a new
+// socket, it would not reset the old client, and so no relay may.
+inline void note_later_segment(Entry& entry, const Layout& layout) {
+  if ((layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) == Layout::kAck) {
+    entry.half_open = false;
     entry.superseded = true;
   }
 }
@@ -196,8 +239,9 @@ inline void note_other_syn(Entry& entry, const Layout& layout) {
 // tap can hold no packet back, and so leaves it to a relay to answer at the decoy's time.
 inline Verdict divert_straggler(Host& host, Entry& entry, Instant now) {
   const Layout& layout = host.scratch.layout;
-  note_other_syn(entry, layout);
-  if (layout.is_icmp || !belongs(entry, layout, now)) {
+  note_later_syn(entry, layout, now);
+  if (layout.is_icmp || !(belongs(entry, layout, now) ||
+                          (entry.half_open && is_of_old_client(host.scratch, entry)))) {
     return Verdict::kToDecoy;
   }
   if (layout.seq_end() != layout.seq) {

@@ -89,11 +89,13 @@ struct alignas(64) Entry {
   // Since when the tap has waited for the owner to show that it still serves the flow, or zero.
   Instant doubt;
   Instant born;
-  // The client has opened a new connection on these ports. Even once the entry has expired, no
-  // notice brings the old one back.
+  // Someone has begun a new connection on these ports. Even once the entry has expired, no notice
+  // brings the old one back.
   bool superseded : 1 = false;
   // Some tap has seen the decoy accept another connection on these ports (reuse.hpp).
   bool reused : 1 = false;
+  // This tap has passed a SYN since the flow ended, and nothing has gone on from that.
+  bool half_open : 1 = false;
   // This tap granted the claim, and its owner may still be heard through it.
   bool emits = false;
   // Of the last round of inquiries about a watch, how many taps did not know how it ended, and
@@ -131,6 +133,7 @@ struct alignas(64) Entry {
 
   [[nodiscard]] FlowState state() const { return FlowState::of(raw::peek(state_word)); }
   [[nodiscard]] bool is_live(Instant now) const { return now < expires; }
+  [[nodiscard]] bool has_other_client() const { return superseded && !half_open; }
   // A grant that has done nothing yet but drop packets, and so may still vanish with its gate.
   [[nodiscard]] bool is_tentative() const { return state().phase == Phase::kOwned && !used; }
   // Nothing confirms a RST, so the decoy of any flow that was taken over may still have its socket.

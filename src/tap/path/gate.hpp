@@ -60,7 +60,7 @@ inline void start_entry(Entry& entry, const Notice& notice, Instant now) {
   entry.state_word = notice.state.word();
   entry.gate = 0;
   entry.fin_sent = entry.decoy_was_reset = entry.superseded = entry.reused = entry.emits =
-      entry.used = entry.continued = entry.gate_had_its_turn = false;
+      entry.used = entry.continued = entry.gate_had_its_turn = entry.half_open = false;
   entry.next_seq = entry.acknowledged = entry.keep_to = entry.client_end = 0;
   raw::clear(entry.client);
   entry.longest_pause = entry.blanks = entry.orphaned = entry.unkept = entry.offered = 0;

@@ -74,23 +74,9 @@ inline bool could_be_of(const Scratch& scratch, const Entry& entry, Instant now)
          !(entry.superseded && is_far_from_decoy(entry.next_seq, layout));
 }
 
-// Whether the client's packet in scratch goes on from the last that this tap saw of the flow. The
-// old socket has heard little since. A connection that has its numbers because they have wrapped
-// echoes a time that is minutes later, or else has shown its handshake.
-inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
-  constexpr uint16_t kMostUnechoed = 40;  // 10 s
-  const Layout& layout = scratch.layout;
-  const uint8_t* tcp = frame::at(scratch.head, layout.transport);
-  if (layout.is_icmp || entry.superseded || !follows(entry.client, layout) ||
-      (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) != Layout::kAck ||
-      is_past_end(entry, layout.seq)) {
-    return false;
-  }
-  if (entry.client.timestamp == 0) {
-    return !has_timestamps(tcp) && !entry.reused;
-  }
-  return has_timestamps(tcp) &&
-         static_cast<uint16_t>(echo_of(tcp) - entry.client_echo) < kMostUnechoed;
+inline bool is_of_old_socket(const Scratch& scratch, const Entry& entry, Side side, Instant now) {
+  return side == Side::kDecoy ? is_surely_of(scratch, entry, now)
+                              : is_of_old_client(scratch, entry);
 }
 
 // The decoy may have missed every RST, and its tries have been lost for any time. The client's
@@ -98,10 +84,9 @@ inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
 // old socket, the expired entry lives again, as a closed one.
 inline void revive_for_old_socket(const Scratch& scratch, Entry& entry, Side side, Instant now) {
   if (entry.was_taken() && side == Side::kClient) {
-    note_other_syn(entry, scratch.layout);
+    note_later_syn(entry, scratch.layout, now);
   }
-  if (!entry.was_taken() || !(side == Side::kDecoy ? is_surely_of(scratch, entry, now)
-                                                   : is_of_old_client(scratch, entry))) {
+  if (!entry.was_taken() || !is_of_old_socket(scratch, entry, side, now)) {
     return;
   }
   close_owned(entry, raw::peek(entry.state_word));
