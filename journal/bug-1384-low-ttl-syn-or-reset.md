@@ -13,6 +13,8 @@
 **Why the SYN stays.** A tap knows only how many routers lie on the way back from the decoy. The way there may be shorter, with the same input at the tap, and the decoy then accepts the SYN. That was bug 5. Two ways around it lost:
 
 - To silence the SYN-ACK was built, as the second attempt at [bug 215](bug-215-forged-syn-at-a-watching-tap.md).
-- On paper, a tap could spoil the SYN's checksum, and mend it in the error's quote. P1 would then rest on every decoy's checking it. And any outside host could find users by sending such an error, and seeing whether it is mended.
+- On paper, a tap could spoil the SYN's checksum, and mend it in the error's quote. P1 would then rest on every decoy's checking it. And any outside host could find users by sending such an error, and seeing whether it is mended. A secret in the spoiling stops that, but not a SYN with data that is too long to be quoted whole.
+
+To forward only a SYN with a TTL of 1 is safe, and gains nothing: the censor picks the TTL.
 
 **Test.** `DecoySide.AForgedResetWithALowTtl*`. `SoDoesAForgedSyn` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of bug 1381 judged errors from the client's side as if the cables were swapped.
 
-**Fix.** They always pass.
+**Fix.** An error passes unless it is addressed to the client whose segment it quotes. The censor cannot see what becomes of such a one beyond the tap.
 
-**Test.** `DecoySide.ARefusalFromTheClientsSideFaresAlikeOnEveryFlow`, which replaces a test that demanded the drop.
+**Test.** `DecoySide.ARefusalToAnotherHostFaresAlikeOnEveryFlow`, which replaces a test that demanded the drop.

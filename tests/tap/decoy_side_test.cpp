@@ -117,13 +117,39 @@ TEST_P(DecoySide, NorIsOneAboutTheResetOfADecoyThatHasHeardAnUpload) {
 }
 
 // A censor can send one to a host of its own, and see whether it arrives.
-TEST_P(DecoySide, ARefusalFromTheClientsSideFaresAlikeOnEveryFlow) {
+TEST_P(DecoySide, ARefusalToAnotherHostFaresAlikeOnEveryFlow) {
   for (const Connection& each : families) {
     flow = each;
-    const Bytes refusal = error_about(flow, kRefusals[5], flow.up(600, {}));
-    EXPECT_TRUE(passes(Side::kClient, refusal));
+    const auto expect_passage = [&] {
+      for (const size_t byte : {is_v4(flow) ? 12 : 0, 15}) {
+        Connection censors = flow;
+        ++censors.id.key.client.address.bytes[byte];
+        const Bytes refusal = error_about(censors, kRefusals[5], flow.up(600, {}));
+        EXPECT_TRUE(passes(Side::kClient, refusal));
+        EXPECT_TRUE(passes(Side::kDecoy, refusal));
+      }
+    };
+    expect_passage();
     ask(relay, Own{flow.id, 1, 2});
-    EXPECT_TRUE(passes(Side::kClient, refusal));
+    expect_passage();
+  }
+}
+
+TEST_P(DecoySide, NoRefusalIsHeardAtATapWhoseSidesAreSwapped) {
+  for (const Connection& each : families) {
+    flow = each;
+    const Bytes refusal = error_about(flow, kRefusals[5], flow.up(600, {}), true);
+    ask<WatchReply>(relay, Watch{flow.id});
+    ask(relay, Own{flow.id, 1, 2});
+    EXPECT_FALSE(passes(Side::kClient, refusal));
+    EXPECT_FALSE(passes(Side::kClient, error_about(flow, kPathErrors[1], draw_reset())));
+    EXPECT_TRUE(passes(Side::kClient, error_about(flow, kPathErrors[1], flow.up(600, {}))));
+    ask(relay, Release{flow.id, 1});
+    EXPECT_FALSE(passes(Side::kClient, refusal));
+    age(2 * kLinger);
+    shared().ready = false;
+    EXPECT_TRUE(passes(Side::kClient, refusal)) << "it prolongs no entry, and is not held back";
+    shared().ready = true;
   }
 }
 

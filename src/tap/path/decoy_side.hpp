@@ -58,38 +58,64 @@ inline bool betrays(const Entry& entry, const Layout& quote, bool about_path) {
   return !about_path && !entry.superseded && !quote.has(Layout::kSyn);
 }
 
-inline Verdict forward_error(Host& host) {
+enum class IcmpError : uint8_t {
+  kNone,  // It is no error about a TCP segment, or does not go to that segment's sender.
+  kHarmless,
+  kBetrays,
+  kOfOurReset,
+};
+
+inline bool is_silenced(IcmpError error) { return error >= IcmpError::kBetrays; }
+
+// For the ICMP message in scratch, whose layout becomes that of its quote. It changes no entry.
+inline IcmpError classify_error(Host& host) {
   const Layout& layout = host.scratch.layout;
   ByteArray<frame::kIcmpSize> icmp{};
   if (!host.load<frame::kIcmpSize>(layout.transport, &icmp, frame::kIcmpSize) ||
       !frame::is_error(layout.protocol, icmp[0])) {
-    return Verdict::kToClient;
+    return IcmpError::kNone;
   }
   const bool about_path = is_about_path(layout.protocol, icmp);
-  if (!locate_quote(host, layout.transport + frame::kIcmpSize, std::min(layout.end, host.size()))) {
-    return Verdict::kToClient;
+  // A censor could address one to a host of its own, and see whether it arrives.
+  const IpAddress& client = layout.flow.key.client.address;
+  const std::array receiver{raw::word(&client, 0), raw::word(&client, 1)};
+  if (!locate_quote(host, layout.transport + frame::kIcmpSize, std::min(layout.end, host.size())) ||
+      raw::word(&client, 0) != receiver[0] || raw::word(&client, 1) != receiver[1]) {
+    return IcmpError::kNone;
   }
-  const Instant now = host.now();
   const Hash hash = hash_of(host, layout.flow);
-  Entry* entry = find_entry(host, layout.flow, hash);
+  const Entry* entry = find_entry(host, layout.flow, hash);
   if (quotes_our_reset(host) && ((entry != nullptr && entry->state().phase != Phase::kReleased) ||
                                  has_remnant(host, hash, [](const Remnant&) { return true; }))) {
-    host.scratch.counters.add(Count::kSilenced);
-    return Verdict::kDrop;
+    return IcmpError::kOfOurReset;
   }
-  if (entry == nullptr || !entry->is_live(now)) {
-    return holds_back(host, true) ? Verdict::kDrop : Verdict::kToClient;
+  if (entry == nullptr || !entry->is_live(host.now())) {
+    return IcmpError::kHarmless;
   }
   // Only the gate knows that no claim has won.
   const Phase phase = entry->state().phase;
   const bool is_plain = phase == Phase::kReleased ||
                         (phase == Phase::kWatched && entry->gate == host.shared.self.id.node);
-  if (is_plain || !betrays(*entry, layout, about_path)) {
-    return holds_back(host, true) ? Verdict::kDrop : Verdict::kToClient;
+  return is_plain || !betrays(*entry, layout, about_path) ? IcmpError::kHarmless
+                                                          : IcmpError::kBetrays;
+}
+
+REFRACT_VERIFIED_ONCE uint32_t judge_error(Context context) {
+  return static_cast<uint32_t>(with_host(context, classify_error));
+}
+
+inline Verdict forward_error(Host& host) {
+  const Layout& quote = host.scratch.layout;
+  const auto error = static_cast<IcmpError>(judge_error(host));
+  if (!is_silenced(error)) {
+    return error == IcmpError::kHarmless && holds_back(host, true) ? Verdict::kDrop
+                                                                   : Verdict::kToClient;
   }
-  if (phase != Phase::kWatched && layout.flags != Layout::kRst) {
+  Entry* entry = find_entry(host, quote.flow, hash_of(host, quote.flow));
+  if (error == IcmpError::kBetrays && entry != nullptr && entry->state().silences() &&
+      quote.flags != Layout::kRst) {
     // The client still sends by another link.
-    entry->expires = std::max(entry->expires, now + backplane::kLongestBackoff);
+    entry->expires = std::max(entry->expires, host.now() + backplane::kLongestBackoff);
   }
   host.scratch.counters.add(Count::kSilenced);
   return Verdict::kDrop;

@@ -27,21 +27,22 @@ inline bool is_silenced_decoy(Host& host) {
 REFRACT_VERIFIED_ONCE uint32_t drops_as_reversed(Context context) {
   return with_host(context, [](Host& host) {
     Scratch& scratch = host.scratch;
+    const bool is_error = scratch.layout.is_icmp;
     locate_frame(scratch.head, Side::kDecoy, scratch.layout);
-    if (is_silenced_decoy(host)) {
+    if (is_error ? is_silenced(static_cast<IcmpError>(judge_error(host)))
+                 : is_silenced_decoy(host)) {
       scratch.counters.add(Count::kReversed);
       return true;
     }
+    load_head(host, 0, host.size());
     locate_frame(scratch.head, Side::kClient, scratch.layout);
     return false;
   });
 }
 
 // For a frame from the client's side. Unless it is to be dropped, scratch.layout stays as it is.
-// An error always passes, since the censor can address one to a host of its own.
 inline bool is_from_silenced_decoy(Host& host) {
-  return !host.scratch.layout.is_icmp &&
-         host.shared.decoys_used.contains(host.scratch.layout.flow.key.client) &&
+  return host.shared.decoys_used.contains(host.scratch.layout.flow.key.client) &&
          drops_as_reversed(host) != 0;
 }
 
