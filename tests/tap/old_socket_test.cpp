@@ -192,6 +192,19 @@ TEST_P(OldSocket, ALaterConnectionWithoutTimestampsPassesByItsNumbersOrItsSyn) {
   EXPECT_TRUE(passes(Side::kClient, flow.up(0, Bytes(10))));
 }
 
+TEST_P(OldSocket, AClientIsResetThatTriesAgainFromTheStartOfALongFlight) {
+  ask(relay, Own{.flow = flow.id, .gate = 2, .path = {.ttl = 57}});
+  for (int64_t sent = 0; sent <= kUpload; sent += 50'000) {
+    from_client(flow.up(sent, Bytes(10)));
+  }
+  ask(relay, Release{.flow = flow.id, .epoch = 1, .path = {.ttl = 57}});
+  EXPECT_TRUE(passes(Side::kClient, flow.packet(Side::kClient, tcp::kAck, 600, 1'000'000)));
+  EXPECT_TRUE(passes(Side::kClient, flow.up(-1000, Bytes(10))));
+  expect_client_reset(flow.up(600, Bytes(10)));
+  age(290s);
+  expect_client_reset(flow.up(600, Bytes(10)));
+}
+
 TEST_P(OldSocket, AForgedSynLetsNoOldClientDrawTheDecoysReset) {
   for (const Duration asleep : {1s, 285s, 470s}) {
     for (const bool has_timestamps : {true, false}) {

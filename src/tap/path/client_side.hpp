@@ -24,6 +24,15 @@ inline bool follows(const backplane::ClientProgress& client, const Layout& layou
   return client.known != 0 && is_near(layout.seq, client.seq_end) && ack_follows(client, layout);
 }
 
+// Whether the segment tries again from the start of a long flight that this tap has seen.
+inline bool repeats_flight(const Entry& entry, const Layout& layout) {
+  constexpr uint32_t kLongestFlight = 16 << 20;
+  const backplane::ClientProgress& client = entry.client;
+  return client.known != 0 && layout.has(Layout::kAck) && is_near(layout.ack, client.ack) &&
+         client.seq_end - layout.seq <
+             std::min(client.seq_end - entry.flow.client_isn, kLongestFlight);
+}
+
 // Whether this tap has not seen what the client sent before the segment: it has seen nothing, or
 // the client has been away and has sent more by another link.
 inline bool is_new_here(const backplane::ClientProgress& client, const Layout& layout,
@@ -53,7 +62,8 @@ inline bool belongs(const Entry& entry, const Layout& layout, Instant now) {
                         (entry.next_seq != 0 && layout.has(Layout::kAck) &&
                          layout.ack - entry.next_seq + kMostUnseen < 2 * kMostUnseen);
   return !layout.has(Layout::kSyn) && !entry.superseded && !is_past_end(entry, layout.seq) &&
-         (follows(entry.client, layout) || (may_guess && one_fits));
+         (follows(entry.client, layout) || repeats_flight(entry, layout) ||
+          (may_guess && one_fits));
 }
 
 // Whether a TCP header's options start as RFC 7323, appendix A, has them.
@@ -192,7 +202,8 @@ inline bool is_of_old_client(const Scratch& scratch, const Entry& entry) {
   constexpr uint16_t kMostUnechoed = 40;  // 10 s
   const Layout& layout = scratch.layout;
   const uint8_t* tcp = frame::at(scratch.head, layout.transport);
-  if (layout.is_icmp || entry.has_other_client() || !follows(entry.client, layout) ||
+  if (layout.is_icmp || entry.has_other_client() ||
+      !(follows(entry.client, layout) || repeats_flight(entry, layout)) ||
       (layout.flags & (Layout::kSyn | Layout::kRst | Layout::kAck)) != Layout::kAck ||
       is_past_end(entry, layout.seq)) {
     return false;
