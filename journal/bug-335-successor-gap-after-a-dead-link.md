@@ -11,8 +11,10 @@ To do so after every succession would stall flows whose first bytes are merely o
 
 **Two cases were left, and are now fixed.** The link may be back before the successor begins. So the rule holds if its shard has seen that link down at any time since the visit began.
 And no tap may know how far the client has come. The successor then keeps the rule for a flow that has sent no more than a first flight, and after 300 ms sends its first bytes again.
-A failure so short that it falls between two of the successor's pings is still not seen.
 
-**Cost.** That of [bug 245](bug-245-held-answer-after-a-lost-link.md), now for successors too.
+**So is a failure between two of the successor's pings,** which in a large fleet are 360 ms apart. A tap now reports each failure for two such turns at least, and up to a second. A successor whose turn was over 30 ms ago pings the gate ahead of its claim.
+To put the time of the last failure in the pong would be exact, but changes the protocol. A failure that the daemon never sees is [bug 191](bug-191-link-fails-unseen.md).
 
-**Test.** `LostBeforeSuccession.*`.
+**Cost.** That of [bug 245](bug-245-held-answer-after-a-lost-link.md), now for successors too. After a flap of the link, its tap starts no handoff for those two turns.
+
+**Test.** `LostBeforeSuccession.*`, `ChangingLink.ABriefFailureIsTold*` and `VoiceTest.ASuccessorAsksAboutTheGatesLink*`.

@@ -16,15 +16,18 @@ class LinkWatch {
   void update(bool has_carrier, Instant now) {
     if (!has_carrier) {
       shared_.link_down_until = now + kLease;
-    } else if (was_down_) {
-      shared_.link_down_until = Instant{};
+      failed_at_ = std::min(failed_at_, now);
+    } else if (failed_at_ != kNever) {
+      // Any shard may inherit a flow whose first bytes were lost, so each must have had its turn.
+      const Duration turn =
+          backplane::turn_interval(shared_.taps.view().size() + 1, shared_.relays.view().size());
+      shared_.link_down_until = std::exchange(failed_at_, kNever) + std::min(2 * turn, kLease);
     }
-    was_down_ = !has_carrier;
   }
 
  private:
   Shared& shared_;
-  bool was_down_ = false;
+  Instant failed_at_ = kNever;
 };
 
 }  // namespace refract::tap

@@ -87,6 +87,33 @@ TEST_F(VoiceTest, ASuccessorLeavesNoGapBehindAGateThatWasAway) {
   }
 }
 
+TEST_F(VoiceTest, ASuccessorAsksAboutTheGatesLinkThoughItIsNotItsTurn) {
+  config::Fleet fleet = small_fleet();
+  for (uint16_t id = 100; id < 120; ++id) {
+    config::Tap tap = fleet.taps[0];
+    tap.id = id;
+    tap.name = "tap" + std::to_string(id);
+    tap.address.bytes.back() = id;
+    fleet.taps.push_back(tap);
+    config::Relay other = fleet.relays[0];
+    other.id = id + 100;
+    other.name = "relay" + std::to_string(id);
+    other.shards = 8;
+    fleet.relays.push_back(other);
+  }
+  Rig heir(fleet, 2);
+  heir.wait(2s);
+  for (heir.last_ping.clear(); !heir.last_ping.contains(Conversation::kGate);) {
+    heir.wait(1ms);
+  }
+  heir.last_ping.clear();
+  heir.wait(50ms);
+  ASSERT_FALSE(heir.last_ping.contains(Conversation::kGate));
+  heir.send(Conversation::kGate, backplane::Orphan{{.flow = talk.flow, .epoch = 1}});
+  ASSERT_EQ(heir.take<backplane::Claim>().size(), 1);
+  EXPECT_TRUE(heir.last_ping.contains(Conversation::kGate));
+}
+
 TEST_F(LostBeforeSuccession, NothingIsHeldBackIfItHasAnyOfThem) {
   EXPECT_FALSE(answers_if_client_has(1).empty());
 }

@@ -104,6 +104,7 @@ TEST_P(ChangingLink, NoHandoffBeginsOnALinkThatIsDown) {
   // Far from the data path's clock, which goes on in the kernel.
   const Instant now = path->now() + 1h;
   own_at_gate();
+  link.update(false, path->now() - 500ms);
   link.update(false, now);
   emit(relay, 1, data());
   link.update(true, now);
@@ -122,12 +123,26 @@ TEST_P(ChangingLink, APongSaysThatTheLinkIsDownUntilTheDaemonsWordLapses) {
     return answer.to_backplane.at(0).at(kBodyOffset + offsetof(Pong, link_is_down)) != 0;
   };
   LinkWatch link(shared());
+  link.update(false, path->now() - 500ms);
   link.update(false, path->now() + 1h);
   EXPECT_TRUE(says_down());
   link.update(true, path->now());
   EXPECT_FALSE(says_down());
   link.update(false, path->now() - 2 * LinkWatch::kLease);
   EXPECT_FALSE(says_down());
+}
+
+TEST_P(ChangingLink, ABriefFailureIsToldUntilEveryShardHasPinged) {
+  constexpr size_t kTaps = 24, kShards = 600;
+  shared().taps.count = kTaps - 1;
+  shared().relays.count = kShards;
+  LinkWatch link(shared());
+  const Instant failed = path->now();
+  link.update(false, failed);
+  link.update(true, failed + 5ms);
+  link.update(true, failed + 10ms);
+  EXPECT_TRUE(is_link_down(shared(), failed + turn_interval(kTaps, kShards) + kPingInterval));
+  EXPECT_FALSE(is_link_down(shared(), failed + LinkWatch::kLease));
 }
 
 }  // namespace

@@ -25,6 +25,12 @@ void Notices::claim(const backplane::Claim& claim, Instant in_time_until, Instan
   path_ = claim.path;
   at_gate_.emplace(context_.port.claims_at(gate_));
   retries_ = 0;
+  // A successor must know whether the gate's link has failed since its last turn.
+  if (Tap* gate = context_.port.find(gate_);
+      claim.epoch > 1 && gate != nullptr &&
+      gate->pings.last_ping() < now - 2 * backplane::kPingInterval) {
+    context_.port.ping(*gate, now);
+  }
   send_claim(now);
 }
 
