@@ -12,8 +12,38 @@ uint32_t in_network_order(const IpAddress& address) {
   return raw::load<uint32_t>(address.raw().data());
 }
 
+// The peer's place, or a free one, or else that of a peer whose flows are long over. To an
+// entry that still names it, that is a restart of its owner.
+uint32_t take_place(Shared& shared, backplane::PeerId id) {
+  uint32_t index = shared.place_of(id);
+  if (index != Shared::kNoPeer) {
+    return index;
+  }
+  Instant oldest = shared.shards_heard - backplane::kLongLinger;
+  // The peer may have had one of these places before, and what it sent then must stay stale.
+  uint64_t floor = 0;
+  for (uint32_t probe = 0; probe < Shared::kPeerProbes; ++probe) {
+    const uint32_t place = (Shared::first_place_of(id) + probe) % kMaxPeers;
+    const Peer& peer = shared.peer(place);
+    floor = std::max(floor, peer.channel.floor());
+    if (peer.unlisted_at != Instant{} && peer.unlisted_at < oldest) {
+      oldest = peer.unlisted_at;
+      index = place;
+    }
+  }
+  if (index != Shared::kNoPeer) {
+    Peer& peer = shared.peer(index);
+    // Its id is never zero meanwhile, which would hide the peers behind it.
+    const Peer blank{
+        .id = peer.id, .queue = peer.queue, .channel = {.last_echo = shared.shards_heard}};
+    peer = blank;
+    peer.channel.refuse_through(floor);
+  }
+  return index;
+}
+
 uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, bool is_tap) {
-  const uint32_t index = shared.place_of({node.id, shard});
+  const uint32_t index = take_place(shared, {node.id, shard});
   if (index == Shared::kNoPeer) {
     throw Error("no room for {}: a tap knows at most {} taps and relay shards, past ones included",
                 node.name, kMaxPeers);
@@ -22,6 +52,7 @@ uint16_t place_peer(Shared& shared, const config::Node& node, uint16_t shard, bo
   peer.address = in_network_order(node.address);
   peer.port = node.port + shard;
   peer.is_tap = is_tap;
+  peer.unlisted_at = {};
   peer.id = {node.id, shard};
   return index;
 }

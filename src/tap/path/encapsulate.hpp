@@ -19,7 +19,9 @@ inline Entry* entry_from(Host& host, Side side, Instant now) {
 }
 
 inline uint32_t owner_or_spare(Host& host, FlowState state, Instant now) {
-  return host.shared.peer(state.owner).is_live(now) ? state.owner : host.shared.spare_relay;
+  // A tap may have the place of an owner that has left.
+  const Peer& owner = host.shared.peer(state.owner);
+  return owner.is_live(now) && !owner.is_tap ? state.owner : host.shared.spare_relay;
 }
 
 // Sets the header's kind and number, and returns the receiver. The state may have changed since the

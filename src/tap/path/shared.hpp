@@ -30,7 +30,7 @@ struct alignas(64) Peer {
   // A relay whose kernel still answers for it keeps its flows for this long (liveness.hpp).
   static constexpr Duration kLongestStall = 1s;
 
-  // The daemon writes these. A peer keeps its place for good, so its replay window is never lost.
+  // The daemon writes these. A peer that has left keeps its place until that is needed.
   backplane::PeerId id;
   uint32_t address = 0;  // in network order
   uint16_t port = 0;
@@ -272,9 +272,13 @@ struct Shared {
     return peers[raw::opaque(uint64_t{index}) % kMaxPeers];
   }
 
+  static uint32_t first_place_of(backplane::PeerId id) {
+    return (uint32_t{id.node} << 16 | id.shard) * 0x9e3779b1 >> 20;
+  }
+
   // The peer's place, or the free one that it would get, or kNoPeer.
   [[nodiscard]] uint32_t place_of(backplane::PeerId id) {
-    const uint32_t start = (uint32_t{id.node} << 16 | id.shard) * 0x9e3779b1 >> 20;
+    const uint32_t start = first_place_of(id);
 #pragma GCC unroll 1
     for (uint32_t i = 0; i < kPeerProbes; ++i) {
       const backplane::PeerId there = peer(start + i).id;

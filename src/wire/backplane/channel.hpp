@@ -36,6 +36,8 @@ class ReplayWindow {
     return false;
   }
 
+  void refuse_through(uint64_t counter) { accept(counter + kWidth); }
+
   [[nodiscard]] uint64_t highest() const { return raw::peek(highest_); }
 
  private:
@@ -64,6 +66,12 @@ struct Channel {
   // The highest counter that has come from the peer.
   [[nodiscard]] uint64_t floor() const {
     return std::max(windows[0].highest(), windows[1].highest());
+  }
+
+  void refuse_through(uint64_t counter) {
+    for (ReplayWindow& window : windows) {
+      window.refuse_through(counter);
+    }
   }
 
   // Fills in the rest of a header whose kind, size, number, receiver and time are set.
