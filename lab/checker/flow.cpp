@@ -202,7 +202,10 @@ void Flow::client_hears(const Packet& packet, std::optional<Time> left_decoy) {
   }
   check_silence(packet.time);
   check_unanswered(packet.time);
-  check_packet(packet, start);
+  // A packet that another tap has sent on to the gate has lost its frame, and so its mark.
+  Packet judged = packet;
+  judged.marked |= from_decoy && !packet.has(kSyn);
+  check_packet(judged, start);
   if (packet.has(kFin | kRst)) {
     note(packet.has(kRst) ? "server_rst" : "server_fin", packet.time);
   }

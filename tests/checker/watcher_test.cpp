@@ -145,6 +145,30 @@ TEST_F(WatcherTest, AnIpIdThatJumps) {
   EXPECT_EQ(reports_[0]["events"]["ip_id_skip"].size(), 1U);
 }
 
+struct SwappedPackets : WatcherTest {
+  void hear_unmarked(bool left_decoy) {
+    for (const uint16_t id : {7, 9, 8}) {
+      now_ += kSecond / 500;
+      Packet packet = down(id - 1, "x");
+      packet.ip_id = id;
+      if (left_decoy) {
+        watcher_.handle(Place::kLeavingDecoy, packet);
+      }
+      watcher_.handle(Place::kReachingCensor, packet);
+    }
+  }
+};
+
+TEST_F(SwappedPackets, AreNoFaultIfTheyAreTheDecoysAfterADetour) {
+  hear_unmarked(true);
+  EXPECT_THAT(events(), IsEmpty());
+}
+
+TEST_F(SwappedPackets, AreOneIfTheyAreARelays) {
+  hear_unmarked(false);
+  EXPECT_THAT(events(), testing::Contains("header_break"));
+}
+
 TEST_F(WatcherTest, AnIpIdThatWasOnlyOvertakenIsNotSkipped) {
   for (const uint16_t id : {7, 10, 8, 9, 13, 11}) {
     Packet packet = down(6, "");
