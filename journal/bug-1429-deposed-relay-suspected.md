@@ -1,4 +1,4 @@
-# Bug 1429: two flows seemed to have a deposed relay's packet (not reproduced)
+# Bug 1429: two flows seemed to have a deposed relay's packet (open)
 
 **Found by** the [last promise check of 0.4.0](promise-check-of-040.md), seed 335815, once listed as K20.
 
@@ -8,6 +8,9 @@
 
 **Staged.** The simulator halves its way to the shortest pause that costs a relay its flow, to within 10 µs. The woken relay's packets come to the gate, none passes, and no IP ID is skipped. It cannot play two cores at once; `tests/tap/race_test.cpp` does.
 
-**No fix** was made, and the judge is unchanged.
+**The race is real.** With one thread that admits packets as fast as it can, and another that claims, 27 of 100 claims stopped a packet that had been recorded. Whether those two flows met it is not known.
 
-**Test.** `Staged.ARelayThatWakesAsItIsDeposedLeavesNoMark`.
+**No fix** was made, and the judge is unchanged. To record behind the deciding step would let a successor miss a packet that passed, and send other bytes in its place.
+A mark for a packet under way, which a claim must wait out, would be exact. It takes a second atomic step for each packet, and the mark that it spares is that of one lost packet.
+
+**Test.** `Staged.ARelayThatWakesAsItIsDeposedLeavesNoMark`. `Race.AGateRecordsNoPacketThatASuccessorsClaimStops` is expected to fail, though not in every run.

@@ -129,6 +129,26 @@ TEST_F(MissedReset, StopsTheOwnerThoughNoTapNoticedTheCut) {
   KNOWN_BUG(260, { EXPECT_FALSE(passes); });
 }
 
+// The old owner reaches only tap 1, and its successor only the gate and tap 3.
+TEST_F(MissedReset, StopsASuccessorAcrossASplitBackplane) {
+  arrives = [](uint16_t from, const Endpoint& to, const Bytes&) {
+    const auto is_apart = [](uint16_t node) { return node == 1 || node == kFirstRelay; };
+    return is_apart(from) == is_apart(to.address.bytes[15]);
+  };
+  run(1500ms);
+  constexpr uint16_t kHeir = kFirstRelay + 1;
+  tell(kHeir, {2}, Claim{.flow = flow.id, .epoch = 2});
+  ASSERT_EQ(received(Kind::kClaimReply).at(0).as<ClaimReply>().status, Status::kOk);
+  tell(kHeir, {1, 2, 3}, Own{flow.id, 2, 2});
+  run(kGateSilence - 1500ms);
+  tell(kFirstRelay, {1, 2, 3}, Release{flow.id, 1});
+  const bool is_reset = is_answered_at(1);
+  Port& port = relays[kHeir]->port;
+  port.send(*port.find(2), Kind::kEmit, emit_number(flow.id, 2), flow.down(0, 100), now);
+  deliver();
+  KNOWN_BUG(1544, { EXPECT_FALSE(is_reset && to_client != 0); });
+}
+
 TEST_F(DeadFlow, AnOwnersAbsencesDoNotAddUp) {
   for (int absences = 0; absences < 3; ++absences) {
     silent = {kFirstRelay};
