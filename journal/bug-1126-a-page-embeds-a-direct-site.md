@@ -1,9 +1,20 @@
-# Bug 1126: a page in the tunnel can embed a direct site (open)
+# Bug 1126: a page in the tunnel could embed a direct site (open for private addresses)
 
 **Found** by a model, and first noted in the threat model. The page names an image at a `--direct` site, with a mark for this visitor. Whoever runs or watches that site then has the visitor's real address.
+The other way round, a direct page could embed a tunnelled site, and learn that its visitor uses a relay.
 
-**Cause.** A rule goes by the destination alone. By SOCKS, by `CONNECT` and at the device, the client cannot see which page asked.
+**Cause.** A rule went by the destination alone. By SOCKS, by `CONNECT` and at the device, a typed address and an embedded image give the client the same bytes. So no entrance that leads both ways can be safe.
 
-**Not fixed.** Only a request by `http://` shows its `Referer`, and a page can hold that back. The untried lead is a second port for direct sites, used by another browser profile.
+**Fix.** Direct sites have a proxy of their own, at the next port, which serves nothing else. The main proxy and the device refuse them, before any lookup.
 
-**Test,** expected to fail: `test_a_page_in_the_tunnel_cannot_embed_a_direct_site`. It sends such a request to the proxy, with no browser.
+| Considered | Why not |
+|---|---|
+| Judge by `Referer` | Only `http://` shows it, and a page can hold it back |
+| Send a direct site through the tunnel at the main entrance | A bank that knows its customer would see a relay's address |
+| Refuse private addresses there too | Printing knows no proxy, so users would run `down` to print, and expose every program |
+
+**Cost.** It breaks a documented use of 0.5.0: a program must now name the second port for direct sites. One with no proxy setting reaches only private addresses directly, and not by name.
+
+**Left open.** A page can reach a private address that has a rule. By the cause above, only the table's last row could stop that.
+
+**Tests.** `test_a_page_in_the_tunnel_cannot_embed_a_direct_site`, whose private case is expected to fail, `DirectRules.NoEntranceLeadsBothToTheTunnelAndToADirectSite`, and for the device `test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways`.

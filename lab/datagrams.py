@@ -55,10 +55,10 @@ class Plain:
 class Proxied(Plain):
     """The same through the proxy on a client's host."""
 
-    def __init__(self, lab: Lab, host: Host | str) -> None:
+    def __init__(self, lab: Lab, host: Host | str, port: int = station.PROXY_PORT) -> None:
         super().__init__(lab, host)
         with lab.inside(host):
-            self.control = socket.create_connection(("127.0.0.1", station.PROXY_PORT), PATIENCE)
+            self.control = socket.create_connection(("127.0.0.1", port), PATIENCE)
         self.control.sendall(b"\5\1\0\5\3\0" + encode(("0.0.0.0", 0)))
         reply = b"".join(self.control.recv(1) for _ in range(12))
         if reply[:4] != b"\5\0\5\0":

@@ -28,6 +28,10 @@ BY_ADDRESS = (Via.SOCKS_ADDRESS, Via.DIRECT_ADDRESS)
 PLAIN = (Via.HTTP_PLAIN, Via.DIRECT_PLAIN)
 
 
+def port_for(via: Via) -> int:
+    return PROXY_PORT + 1 if via in DIRECT else PROXY_PORT
+
+
 class Refusal(ConnectionRefusedError):
     def __init__(self, code: int) -> None:
         super().__init__()

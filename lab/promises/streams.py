@@ -298,15 +298,18 @@ async def _origin(stop: asyncio.Event) -> None:
 async def _through_proxy(link: socket.socket, order: Order, via: Via) -> None:
     name, address = ((DOMESTIC_NAME, _arguments.domestic) if via in proxy.DIRECT
                      else (BLOCKED_NAME, _PLAN.origin.ipv4))
+    entrance = proxy.port_for(via)
     if via in proxy.PLAIN:
         await proxy.reach(link, f"POST http://{name}:{HTTP_PORT}/ HTTP/1.1\r\n"
                                 f"Host: {name}:{HTTP_PORT}\r\n"
-                                f"Content-Length: {_ORDER.size + order.up}\r\n\r\n".encode())
+                                f"Content-Length: {_ORDER.size + order.up}\r\n\r\n".encode(),
+                          entrance)
     elif via == Via.HTTP_CONNECT:
         await proxy.reach(link, f"CONNECT {name}:{PORT} HTTP/1.1\r\n\r\n".encode())
         await proxy.expect_success(link)
     else:
-        await proxy.socks(link, proxy.CONNECT, (address if via in proxy.BY_ADDRESS else name, PORT))
+        host = address if via in proxy.BY_ADDRESS else name
+        await proxy.socks(link, proxy.CONNECT, (host, PORT), entrance)
 
 
 async def _call(order: Order) -> None:

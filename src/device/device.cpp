@@ -54,7 +54,8 @@ bool Device::carry(const UdpPacket& datagram, Instant now) {
     return !answer.empty();
   }
   const auto peer = destination_at(datagram.destination);
-  if (!peer || is_for_a_lease(datagram) || client::check_datagram(datagram.payload)) {
+  if (!peer || !rules_.admits(Entrance::kMain, peer->host) || is_for_a_lease(datagram) ||
+      client::check_datagram(datagram.payload)) {
     return false;
   }
   Association& association = association_for(datagram.source, rules_.covers(peer->host));

@@ -85,6 +85,17 @@ bool DirectRules::covers(std::string_view host) const {
   return true;
 }
 
+bool DirectRules::admits(Entrance entrance, std::string_view host) const {
+  if (entrance == Entrance::kForDirectSites) {
+    return covers(host);
+  }
+  if (!covers(host)) {
+    return true;
+  }
+  const auto address = IpAddress::parse(host);
+  return address && is_local(*address);
+}
+
 bool DirectRules::may_lead_to(const IpAddress& address) const {
   return !is_made_up(address) && !is_no_host(address) &&
          (!is_local(address) || has_prefix_for(address));

@@ -6,6 +6,14 @@
 
 namespace refract::device {
 
+// Where a program has asked. The client cannot see which page a request is for. If one entrance led
+// both ways, a page in the tunnel could embed a direct site, and so learn its visitor's address.
+enum class Entrance : uint8_t {
+  // The proxy, or the device.
+  kMain,
+  kForDirectSites,
+};
+
 // Which sites are reached directly, outside the tunnel. A name is judged only by rules for names,
 // and an address only by prefixes: to look a name up first would show it to the censor.
 class DirectRules {
@@ -18,6 +26,8 @@ class DirectRules {
   [[nodiscard]] size_t size() const { return names_.size() + prefixes_.size(); }
   // `host` is a name, or an address as text.
   [[nodiscard]] bool covers(std::string_view host) const;
+  // Only a private address that has a rule, such as a printer's, is served at both.
+  [[nodiscard]] bool admits(Entrance entrance, std::string_view host) const;
   // Whether a covered host may be dialled there. The local network's DNS gave the address, so a
   // local one needs a rule of its own.
   [[nodiscard]] bool may_lead_to(const IpAddress& address) const;

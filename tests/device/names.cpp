@@ -166,6 +166,20 @@ TEST(DirectRules, CoverWholeLabelsAndPrefixesOfTheirOwnFamily) {
   }
 }
 
+TEST(DirectRules, NoEntranceLeadsBothToTheTunnelAndToADirectSite) {
+  DirectRules rules;
+  rules.add_lines("bank.example\n192.0.2.0/24\n192.168.1.9");
+  const auto ways = [&](const char* host) {
+    return std::pair(rules.admits(Entrance::kMain, host),
+                     rules.admits(Entrance::kForDirectSites, host));
+  };
+  for (const char* host : {"visitor-7.Bank.example.", "192.0.2.7", "::ffff:192.0.2.7"}) {
+    EXPECT_EQ(ways(host), std::pair(false, true)) << host;
+  }
+  EXPECT_EQ(ways("blocked.example"), std::pair(true, false));
+  EXPECT_EQ(ways("192.168.1.9"), std::pair(true, true));
+}
+
 TEST(DirectRules, ANameLeadsToALocalAddressOnlyByARuleForThat) {
   DirectRules rules;
   rules.add("192.168.1.0/24");

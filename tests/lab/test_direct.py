@@ -18,7 +18,7 @@ from lab.promises.verdict import Verdict
 from lab.runtime import wait_until
 from test_stream_ends import await_acknowledgement, read, reset
 
-PROXY, SITE = ("127.0.0.1", 1090), ("127.0.0.1", 8000)
+PROXY, DIRECT_PROXY, SITE = ("127.0.0.1", 1090), ("127.0.0.1", 1091), ("127.0.0.1", 8000)
 
 
 @pytest.fixture(scope="module")
@@ -49,9 +49,9 @@ def client(lab, state, *wrapper):
         lab.stop("client0", "direct", signal.SIGKILL)
 
 
-def ask(lab, request=b"CONNECT 127.0.0.1:8000 HTTP/1.1"):
+def ask(lab, request=b"CONNECT 127.0.0.1:8000 HTTP/1.1", proxy=DIRECT_PROXY):
     with lab.inside("client0"):
-        program = socket.create_connection(PROXY, 60)
+        program = socket.create_connection(proxy, 60)
     program.sendall(request + b"\r\n\r\n")
     return program
 
@@ -137,8 +137,9 @@ def test_a_silent_name_holds_up_neither_another_nor_a_stop(lab, site, tmp_path):
 
 
 def test_direct_connections_leave_the_flows_their_descriptors(lab, site, tmp_path):
-    with client(lab, tmp_path, "prlimit", "--nofile=100:100"), ExitStack() as stack:
-        first = stack.enter_context(ask(lab, b"CONNECT blocked.example:443 HTTP/1.1"))
+    # One of the 51 is set aside for the other port's next connection.
+    with client(lab, tmp_path, "prlimit", "--nofile=102:102"), ExitStack() as stack:
+        first = stack.enter_context(ask(lab, b"CONNECT blocked.example:443 HTTP/1.1", PROXY))
         assert status(first) == 200
         codes = []
         while 502 not in codes:

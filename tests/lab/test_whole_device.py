@@ -163,24 +163,31 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
         f"{site.ipv4} www.bank.example\n127.0.0.1 localhost inner.bank.example\n")
     (folder / "rules").write_text("# Mine\nbank.example\n")
     earlier = connect(lab, host, site.ipv4, site)
-    start(lab, host, folder, "ruled", "--direct-file", folder / "rules",
+    # The site has a private address too.
+    printer = "192.168.7.7"
+    lab.output(host, ["nft", "table ip home { chain out { type nat hook output priority -100; "
+                      f"oifname eth0 ip daddr {printer} dnat to {site.ipv4}; }}; }}"])
+    start(lab, host, folder, "ruled", "--direct-file", folder / "rules", "--direct", printer,
           "--direct", f"{site.ipv4}/32", "--listen", "127.0.0.1:1080")
     with earlier[0], earlier[1]:
         earlier[0].send(b"secret")
         assert read(earlier[0]) == (b"", "error")
         assert not select.select([earlier[1]], [], [], 0)[0]
 
-    bank, inner = (lab.output(host, ["dig", "+short", f"{name}.bank.example"]).strip()
-                   for name in ("www", "inner"))
-    for address in (bank, site.ipv4):
-        exchange_datagrams(lab, host, address, host, site)
-    with closing(Proxied(lab, host)) as program, closing(Plain(lab, site)) as peer:
-        source = carry(program, b"?", ("www.bank.example", peer.port), peer)
-        assert source[0] == host.ipv4
-        assert carry(peer, b"!", source, program) == ("www.bank.example", peer.port)
-    for closed in ((bank, 8999), (inner, 1080)):
-        with lab.inside(host), pytest.raises(OSError, match="refused|No route"):
+    exchange_datagrams(lab, host, printer, host, site)
+    for name in ("www.bank.example", site.ipv4):
+        with closing(Proxied(lab, host, 1081)) as program, closing(Plain(lab, site)) as peer, \
+                closing(Proxied(lab, host)) as page:
+            page.send(b"stray", (name, peer.port))
+            source = carry(program, b"?", (name, peer.port), peer)
+            assert source[0] == host.ipv4
+            assert carry(peer, b"!", source, program) == (name, peer.port)
+    bank = lab.output(host, ["dig", "+short", "www.bank.example"]).strip()
+    for closed in ((bank, 443), (site.ipv4, 443), (printer, 8999)):
+        with lab.inside(host), pytest.raises(ConnectionRefusedError):
             socket.create_connection(closed, PATIENCE)
+    assert [lab.run(host, ["nc", "-zx", "127.0.0.1:1081", f"{name}.bank.example", port]).returncode
+            for name, port in (("www", 443), ("www", 8999), ("inner", 1080))] == [0, 1, 1]
 
     stories = [story for story in map(Story.draw, range(64)) if story.stayer_reads in QUICK]
     with ThreadPoolExecutor(6 * len(stories)) as pool:
@@ -191,7 +198,7 @@ def test_rules_send_only_their_sites_direct_and_streams_end_alike_on_both_ways(l
             return pool.submit(story.leave, leaver), pool.submit(story.stay, stayer)
 
         plays = [(play(story, abroad, abroad, origin.ipv4), play(story, relay, host, origin.ipv4),
-                  play(story, host, host, bank, site)) for story in stories]
+                  play(story, host, host, printer, site)) for story in stories]
     lab.stop(host, "ruled")
     for story, ways in zip(stories, plays):
         plain, tunnelled, direct = ([part.result() for part in way] for way in ways)

@@ -114,9 +114,9 @@ def test_the_client_ends_with_its_device_though_it_wakes_during_the_removal(comm
             assert process.wait(30) == 0
 
 
-def ask_proxy(request):
+def ask_proxy(request, port=1080):
     wait_until(lambda: run("ss -Hltn sport = 1080".split()), "the proxy")
-    program = socket.create_connection(("127.0.0.1", 1080))
+    program = socket.create_connection(("127.0.0.1", port))
     program.sendall(request + b"\r\n\r\n")
     return program
 
@@ -175,14 +175,23 @@ def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tm
                     assert not select.select([resolver], [], [], 1)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: only the site counts")
-def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path):
-    with sealed(), socket.create_server(("127.0.0.1", 8000)) as site, \
-            client([*command, "--direct", "127.0.0.1"], tmp_path):
-        with ask_proxy(b"GET http://127.0.0.1:8000/visitor-7.png HTTP/1.1\r\n"
-                       b"Referer: http://blocked.example/\r\nSec-Fetch-Dest: image\r\n"
-                       b"Sec-Fetch-Site: cross-site") as browser:
-            assert site not in select.select([site, browser], [], [], 60)[0]
+@pytest.mark.parametrize("address", ["203.0.113.1", pytest.param("192.168.1.1", marks=(
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: it is private")))])
+def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, address):
+    def status(request, port):
+        with ask_proxy(f"{request} HTTP/1.1".encode(), port) as browser:
+            browser.settimeout(60)
+            with browser.makefile("rb") as answer:
+                return int(answer.readline().split()[1])
+
+    with sealed(), socket.create_server(("", 8000)) as site, \
+            client([*command, "--direct", address], tmp_path):
+        run(f"ip address add {address} dev lo".split())
+        for request in (f"CONNECT {address}:8000", f"GET http://{address}:8000/visitor-7.png"):
+            assert status(request, 1080) == 403
+        assert not select.select([site], [], [], 0)[0]
+        assert status(f"CONNECT {address}:8000", 1081) == 200
+        assert status("CONNECT blocked.example:443", 1081) == 403
 
 
 @pytest.mark.parametrize("name_server", ["203.0.113.1", pytest.param("127.0.0.1", marks=(
@@ -213,4 +222,4 @@ def test_the_device_reaches_a_direct_site_by_name(command, name_server):
         serve("serving the whole", *own_resolver, "env", "REFRACT_ACCOUNT=nobody",
               f"REFRACT_STATE={home}/state", f"REFRACT_CLIENT={shutil.copy(command[0], home)}",
               device.SCRIPT, "up", *command[1:], "--direct", "bank.example")
-        assert subprocess.call([*own_resolver, "nc", "-4zw", "60", "bank.example.", "8000"]) == 0
+        assert subprocess.call("nc -zx 127.0.0.1:1081 bank.example 8000".split()) == 0

@@ -104,9 +104,15 @@ void run(Arguments arguments) {
   if (!arguments.password_file.empty()) {
     arguments.settings.password = read_password(arguments.password_file);
   }
+  Endpoint proxy = listen_endpoint(arguments.listen.value_or("127.0.0.1:1080"),
+                                   !arguments.password_file.empty());
   if (arguments.listen || !arguments.settings.tun) {
-    arguments.settings.listen = listen_endpoint(arguments.listen.value_or("127.0.0.1:1080"),
-                                                !arguments.password_file.empty());
+    arguments.settings.listen = proxy;
+  }
+  if (arguments.settings.direct.size() > 0) {
+    // Port 0 stands for any that is free.
+    proxy.port += proxy.port == 0 ? 0 : 1;
+    arguments.settings.listen_for_direct = proxy;
   }
   arguments.settings.listening = [](const Endpoint& address) {
     spdlog::info("SOCKS5 and HTTP CONNECT proxy at {}", address.to_string());
@@ -146,7 +152,8 @@ int main(int argc, char** argv) {
                  "Where to serve SOCKS and HTTP [127.0.0.1:1080, or nowhere with a TUN device]")
       ->type_name("ADDRESS:PORT");
   app.add_option("--direct", arguments.direct,
-                 "Reach this site outside the tunnel, in the censor's sight. May be repeated")
+                 "Reach this site outside the tunnel, in the censor's sight, by a second proxy at "
+                 "the next port. May be repeated")
       ->allow_extra_args(false)
       ->type_name("NAME|PREFIX");
   app.add_option("--direct-file", arguments.direct_file, "Holds such sites, one on each line")

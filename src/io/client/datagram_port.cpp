@@ -14,8 +14,10 @@ constexpr size_t kHeaderRoom = 512;
 
 }  // namespace
 
-DatagramPort::DatagramPort(Loop& loop, Socket& control, uint16_t program_port)
+DatagramPort::DatagramPort(Loop& loop, Socket& control, device::Entrance entrance,
+                           uint16_t program_port)
     : loop_(loop),
+      entrance_(entrance),
       socket_(control.get_executor()),
       endpoint_(from_asio(control.local_endpoint())),
       // By way of Endpoint, an IPv4 address that a listener for IPv6 has mapped is plain again.
@@ -60,6 +62,9 @@ void DatagramPort::handle_datagram(ByteView bytes) {
     return;
   }
   program_ = sender_;
+  if (!loop_.router().admits(entrance_, datagram->peer.host)) {
+    return;
+  }
   const auto refusal =
       loop_.router().send_datagram(association_, datagram->peer, datagram->payload, now());
   if (!refusal) {

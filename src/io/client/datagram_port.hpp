@@ -12,7 +12,7 @@ namespace refract::io {
 class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
  public:
   // Opens it at the address at which `control` reached the proxy. Throws std::system_error.
-  DatagramPort(Loop& loop, Socket& control, uint16_t program_port);
+  DatagramPort(Loop& loop, Socket& control, device::Entrance entrance, uint16_t program_port);
 
   [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
   // `give_up` is called if the program should not wait for an answer. It must call close().
@@ -27,6 +27,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   void complain(std::string_view why);
 
   Loop& loop_;
+  device::Entrance entrance_;
   asio::ip::udp::socket socket_;
   Endpoint endpoint_;
   // Its port is 0 until it is known.

@@ -165,7 +165,7 @@ class DeviceService : private device::Host {
 
   StreamId open(const tunnel::Destination& destination) override {
     in_demand_();
-    return own(router().open(destination, now()));
+    return own(router().open(device::Entrance::kMain, destination, now()));
   }
 
   StreamId open_association(bool is_direct) override {

@@ -16,16 +16,21 @@ constexpr Duration kTimeForAnAddress = 4s, kTimeForTheLast = 30s;
 
 }  // namespace
 
+void DirectStream::refuse(const tunnel::Destination& site, Ending why) {
+  id_ = tunnel_.near_end().open(site).value();
+  tunnel_.exchange(now());
+  asio::post(socket().get_executor(), [self = shared(this), why] { self->try_next(why); });
+}
+
 void DirectStream::dial(const tunnel::Destination& site, const device::DirectRules& rules,
                         Descriptors::Permit permit) {
+  if (!permit) {
+    refuse(site, Ending::kOverLimit);
+    return;
+  }
   id_ = tunnel_.near_end().open(site).value();
   tunnel_.exchange(now());
   permit_ = std::move(permit);
-  if (!permit_) {
-    asio::post(socket().get_executor(),
-               [self = shared(this)] { self->try_next(Ending::kOverLimit); });
-    return;
-  }
   look_up_direct(socket().get_executor(), rules, site,
                  [self = shared(this)](const Addresses& found) {
                    self->untried_.assign(found.rbegin(), found.rend());

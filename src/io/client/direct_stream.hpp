@@ -20,6 +20,8 @@ class DirectStream : public ServedSocket {
   // With no permit it fails.
   void dial(const tunnel::Destination& site, const device::DirectRules& rules,
             Descriptors::Permit permit);
+  // In place of dial().
+  void refuse(const tunnel::Destination& site, tunnel::Ending why);
 
   size_t writable() { return site_ ? tunnel_.near_end().writable(id_) : 0; }
   void write(ByteView bytes) { tunnel_.near_end().write(id_, bytes); }

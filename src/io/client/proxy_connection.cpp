@@ -120,7 +120,7 @@ void ProxyConnection::shake_hands() {
       refuse(handshake_.reply(Ending::kOverLimit));
       return;
     }
-    stream_ = loop_.router().open(handshake_.destination(), now());
+    stream_ = loop_.router().open(entrance_, handshake_.destination(), now());
     loop_.adopt(*stream_, shared(this));
   } else if (program_.ended() || program_.broken() || now() >= deadline_) {
     end(Ending::kReset);
@@ -176,7 +176,8 @@ bool ProxyConnection::open_port() {
     return false;
   }
   try {
-    port_ = std::make_shared<DatagramPort>(loop_, socket(), handshake_.datagram_source());
+    port_ =
+        std::make_shared<DatagramPort>(loop_, socket(), entrance_, handshake_.datagram_source());
   } catch (const std::system_error& error) {
     spdlog::warn("cannot open a UDP port for a program: {}", error.what());
   }

@@ -13,7 +13,10 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
  public:
   ProxyConnection(Loop& loop, Socket socket, const std::string& password,
                   std::function<void()> ended);
-  void start() { turn(); }
+  void start(device::Entrance entrance) {
+    entrance_ = entrance;
+    turn();
+  }
   // In place of start(), for a connection through the device: it makes no request, and its stream
   // is ready. The endpoints are those of the program's own socket.
   void take_over(client::StreamId stream, const Endpoint& program, const Endpoint& target);
@@ -62,6 +65,7 @@ class ProxyConnection : public Loop::StreamOwner, public ServedSocket {
   std::optional<Instant> replied_;
   // The end of a redirection waits until then for more of the upload.
   Instant upload_due_ = kNever;
+  device::Entrance entrance_ = device::Entrance::kMain;
   bool ready_ = false;
   bool refused_ = false;
   bool malformed_ = false;

@@ -1,23 +1,62 @@
 #include "io/client/router.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+
 namespace refract::io {
 
 using Kind = client::Event::Kind;
+using device::Entrance;
 using tunnel::Ending;
 
-Router::Id Router::open(const tunnel::Destination& destination, Instant now) {
-  if (!rules_.covers(destination.host)) {
+bool Router::admits(Entrance entrance, std::string_view host) {
+  const bool is_admitted = rules_.admits(entrance, host);
+  if (!is_admitted && explained_.insert(entrance).second) {
+    spdlog::warn(entrance == Entrance::kMain
+                     ? "refused a direct site, by which a page in the tunnel could learn your "
+                       "address. Open it in another browser, at the proxy for direct sites"
+                     : "the proxy for direct sites refused a site that has no rule");
+  }
+  return is_admitted;
+}
+
+Router::Id Router::open(Entrance entrance, const tunnel::Destination& destination, Instant now) {
+  if (destination.is_association()) {
+    return entrance == Entrance::kMain ? core_.open(destination, now) : open_direct_association();
+  }
+  const bool is_admitted = admits(entrance, destination.host);
+  if (is_admitted && !rules_.covers(destination.host)) {
     return core_.open(destination, now);
   }
   const Id id = next_direct_++;
   streams_[id] =
       std::make_shared<DirectStream>(io_, [this, id](Kind kind) { notify_({kind, id}); });
-  streams_[id]->dial(destination, rules_, descriptors_.take());
+  if (is_admitted) {
+    streams_[id]->dial(destination, rules_, descriptors_.take());
+  } else {
+    streams_[id]->refuse(destination, Ending::kForbidden);
+  }
+  return id;
+}
+
+Router::Id Router::open_direct_association() {
+  const Id id = next_direct_++;
+  direct_datagrams(id);
+  asio::post(io_, [this, id] {
+    if (datagrams_.contains(id)) {
+      notify_({Kind::kReady, id});
+    }
+  });
   return id;
 }
 
 size_t Router::writable(Id id) {
-  return is_direct(id) ? streams_.at(id)->writable() : core_.writable(id);
+  if (!is_direct(id)) {
+    return core_.writable(id);
+  }
+  // An association's connection is read, so that its end shows.
+  return streams_.contains(id) ? streams_.at(id)->writable() : 1;
 }
 
 void Router::write(Id id, ByteView bytes, Instant now) {
@@ -25,7 +64,10 @@ void Router::write(Id id, ByteView bytes, Instant now) {
 }
 
 ByteView Router::peek(Id id) const {
-  return is_direct(id) ? streams_.at(id)->peek() : core_.peek(id);
+  if (!is_direct(id)) {
+    return core_.peek(id);
+  }
+  return streams_.contains(id) ? streams_.at(id)->peek() : ByteView();
 }
 
 void Router::consume(Id id, size_t count) {
@@ -65,13 +107,17 @@ std::optional<client::DatagramRefusal> Router::send_datagram(Id id, const tunnel
   if (const auto refusal = client::check_datagram(payload)) {
     return refusal;
   }
+  direct_datagrams(id).send(peer, payload);
+  return std::nullopt;
+}
+
+DirectDatagrams& Router::direct_datagrams(Id id) {
   std::shared_ptr<DirectDatagrams>& direct = datagrams_[id];
   if (!direct) {
     direct = std::make_shared<DirectDatagrams>(io_, rules_, descriptors_,
                                                [this, id] { notify_({Kind::kReadable, id}); });
   }
-  direct->send(peer, payload);
-  return std::nullopt;
+  return *direct;
 }
 
 std::optional<tunnel::Datagram> Router::poll_datagram(Id id) {

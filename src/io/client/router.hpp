@@ -22,11 +22,14 @@ class Router {
         notify_(std::move(notify)) {}
 
   [[nodiscard]] const device::DirectRules& rules() const { return rules_; }
+  // As the rules' own, but it tells the user why not. Ask it before send_datagram().
+  bool admits(device::Entrance entrance, std::string_view host);
   Descriptors& descriptors() { return descriptors_; }
 
-  Id open(const tunnel::Destination& destination, Instant now);
+  // What is not served at that entrance ends as forbidden.
+  Id open(device::Entrance entrance, const tunnel::Destination& destination, Instant now);
   // It serves only direct peers.
-  Id open_direct_association() { return next_direct_++; }
+  Id open_direct_association();
   size_t writable(Id id);
   void write(Id id, ByteView bytes, Instant now);
   [[nodiscard]] ByteView peek(Id id) const;
@@ -44,12 +47,14 @@ class Router {
   // The core counts its own from 1.
   static constexpr Id kFirstDirect = Id{1} << 63;
   static bool is_direct(Id id) { return id >= kFirstDirect; }
+  DirectDatagrams& direct_datagrams(Id id);
 
   asio::io_context& io_;
   client::Client& core_;
   device::DirectRules rules_;
   Descriptors& descriptors_;
   std::function<void(client::Event)> notify_;
+  std::set<device::Entrance> explained_;
   Id next_direct_ = kFirstDirect;
   absl::btree_map<Id, std::shared_ptr<DirectStream>> streams_;
   absl::btree_map<Id, std::shared_ptr<DirectDatagrams>> datagrams_;

@@ -8,6 +8,7 @@
 #include <asio/signal_set.hpp>
 #include <csignal>
 #include <fstream>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -29,6 +30,7 @@ namespace refract::io {
 namespace {
 
 using client::Status;
+using device::Entrance;
 using Note = StateFolder::Note;
 
 // The calendar and the monotonic clock drift apart by this much only if the machine slept.
@@ -109,6 +111,16 @@ size_t descriptors_for_programs() {
   return limit - std::min(kForFlows, limit / 2);
 }
 
+struct Listener {
+  Listener(asio::io_context& io, Entrance to) : acceptor(io), retry(io), entrance(to) {}
+
+  asio::ip::tcp::acceptor acceptor;
+  asio::steady_timer retry;
+  Entrance entrance;
+  // For the next connection, while one is awaited.
+  Descriptors::Permit permit;
+};
+
 class Service : private client::Host {
  public:
   Service(const config::Bundle& bundle, const std::optional<config::Bundle>& former,
@@ -154,12 +166,13 @@ class Service : private client::Host {
     }
   }
 
-  Endpoint listen(const Endpoint& address) {
+  Endpoint listen(const Endpoint& address, Entrance entrance) {
+    asio::ip::tcp::acceptor& acceptor = listeners_.emplace_back(io_, entrance).acceptor;
     try {
-      acceptor_.open(to_asio(address).protocol());
-      os::prepare_listener(handle_of(acceptor_));
-      acceptor_.bind(to_asio(address));
-      acceptor_.listen();
+      acceptor.open(to_asio(address).protocol());
+      os::prepare_listener(handle_of(acceptor));
+      acceptor.bind(to_asio(address));
+      acceptor.listen();
     } catch (const std::system_error& error) {
       // Each system has other words for the usual cause.
       const bool is_taken = error.code() == asio::error::address_in_use;
@@ -167,7 +180,7 @@ class Service : private client::Host {
                   is_taken ? "Address already in use" : error.code().message());
     }
     accept();
-    return from_asio(acceptor_.local_endpoint());
+    return from_asio(acceptor.local_endpoint());
   }
 
   void attach(int tun) {
@@ -238,27 +251,29 @@ class Service : private client::Host {
 
   // Beyond the limit, connections wait in the kernel's queue.
   void accept() {
-    if (accepting_ || !acceptor_.is_open()) {
-      return;
-    }
-    accepting_ = descriptors_->take();
-    if (accepting_) {
-      await_program();
+    for (Listener& listener : listeners_) {
+      if (listener.permit) {
+        continue;
+      }
+      listener.permit = descriptors_->take();
+      if (listener.permit) {
+        await_program(listener);
+      }
     }
   }
 
-  void await_program() {
-    acceptor_.async_accept([this](std::error_code error, Socket socket) {
+  void await_program(Listener& listener) {
+    listener.acceptor.async_accept([this, &listener](std::error_code error, Socket socket) {
       if (error) {
         // Out of descriptors, most likely. The connection waits in the kernel's queue.
-        accept_retry_.expires_after(kAcceptRetry);
-        accept_retry_.async_wait([this](std::error_code) { await_program(); });
+        listener.retry.expires_after(kAcceptRetry);
+        listener.retry.async_wait([this, &listener](std::error_code) { await_program(listener); });
         return;
       }
       notice_sleep();
       std::make_shared<ProxyConnection>(loop_, std::move(socket), password_,
-                                        [permit = std::exchange(accepting_, nullptr)] {})
-          ->start();
+                                        [permit = std::exchange(listener.permit, nullptr)] {})
+          ->start(listener.entrance);
       accept();
       loop_.settle();
     });
@@ -364,11 +379,8 @@ class Service : private client::Host {
   std::shared_ptr<Descriptors> descriptors_ =
       std::make_shared<Descriptors>(descriptors_for_programs() - through_device_,
                                     [this] { asio::post(io_, [this] { accept(); }); });
-  // For the next connection, while one is awaited.
-  Descriptors::Permit accepting_;
   Loop loop_;
-  asio::ip::tcp::acceptor acceptor_{io_};
-  asio::steady_timer accept_retry_{io_};
+  std::list<Listener> listeners_;
   asio::steady_timer notes_due_{io_};
   asio::steady_timer stop_due_{io_};
   Instant stop_by_ = kNever;
@@ -391,15 +403,17 @@ void run_client(std::string_view bundle, const StateFolder& state, const ClientS
     service->log_flows(settings.flow_log);
   }
   survive_broken_invariants();
-  if (settings.direct.size() > 0) {
-    spdlog::info("rules for direct sites: {}. This network sees what goes to those",
-                 settings.direct.size());
+  if (settings.listen_for_direct) {
+    const Endpoint proxy = service->listen(*settings.listen_for_direct, Entrance::kForDirectSites);
+    spdlog::info(
+        "rules for direct sites: {}. This network sees what goes to those. Their proxy is at {}",
+        settings.direct.size(), proxy.to_string());
   }
   if (settings.tun) {
     service->attach(*settings.tun);
   }
   if (settings.listen) {
-    settings.listening(service->listen(*settings.listen));
+    settings.listening(service->listen(*settings.listen, Entrance::kMain));
   }
   if (settings.exit_with_stdin) {
     std::thread([] {
