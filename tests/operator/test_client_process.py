@@ -160,7 +160,6 @@ def test_a_silent_resolver_holds_up_no_stop_with_only_ipv6(command, tmp_path):
             assert process.wait(25) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125: it asks again")
 def test_a_network_that_has_denied_having_a_nat64_is_not_asked_again(command, tmp_path):
     with sealed(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as resolver:
         run("ip address add 2001:db8::2 dev lo nodad".split())

@@ -17,7 +17,8 @@ void look_up_direct(const asio::any_io_executor& executor, const device::DirectR
     asio::post(executor, [only, found = std::move(found)] { found(only); });
     return;
   }
-  auto sift = [&rules, port = site.port, found = std::move(found)](const Hosts& answers) {
+  auto sift = [&rules, port = site.port, found = std::move(found)](const Answer& result) {
+    const Hosts answers = result.value_or(Hosts());
     Addresses allowed;
     for (const asio::ip::address& answer : answers) {
       if (rules.may_lead_to(from_asio({answer, port}).address)) {

@@ -15,17 +15,18 @@ namespace {
 constexpr Duration kLongestLookup = 30s;
 constexpr size_t kMostNamesAtOnce = 256;
 
-Hosts resolve(const Question& question) {
+Answer resolve(const Question& question) {
   asio::io_context own;
-  std::error_code ignored;
+  std::error_code error;
   Hosts hosts;
   asio::ip::tcp::resolver resolver(own);
   for (const auto& answer : question.only_ipv6
-                                ? resolver.resolve(asio::ip::tcp::v6(), question.name, "", ignored)
-                                : resolver.resolve(question.name, "", ignored)) {
+                                ? resolver.resolve(asio::ip::tcp::v6(), question.name, "", error)
+                                : resolver.resolve(question.name, "", error)) {
     hosts.push_back(answer.endpoint().address());
   }
-  return hosts;
+  const bool is_denied = error == asio::error::host_not_found || error == asio::error::no_data;
+  return !error || is_denied ? Answer(hosts) : std::nullopt;
 }
 
 // The resolver blocks and cannot be interrupted, so each name has a thread that nobody waits for.
@@ -36,7 +37,7 @@ class Lookups : public asio::execution_context::service {
   explicit Lookups(asio::execution_context& context) : service(context) {}
 
   void ask(const asio::any_io_executor& executor, const Question& question,
-           std::function<void(const Hosts&)> found) {
+           std::function<void(const Answer&)> found) {
     if (!under_way_.contains(question)) {
       if (under_way_.size() == kMostNamesAtOnce) {
         asio::post(executor, [found = std::move(found)] { found({}); });
@@ -46,13 +47,13 @@ class Lookups : public asio::execution_context::service {
     }
     const std::shared_ptr<Lookup>& lookup = under_way_.at(question);
     lookup->over.async_wait(
-        [lookup, found = std::move(found)](std::error_code) { found(lookup->hosts); });
+        [lookup, found = std::move(found)](std::error_code) { found(lookup->answer); });
   }
 
  private:
   struct Lookup {
     asio::steady_timer over;
-    Hosts hosts;
+    Answer answer;
   };
 
   // Outlives the loop.
@@ -63,11 +64,11 @@ class Lookups : public asio::execution_context::service {
 
   void start(const asio::any_io_executor& executor, const Question& question) {
     std::thread([this, executor, question, door = door_] {
-      const Hosts hosts = resolve(question);
+      const Answer answer = resolve(question);
       if (const std::lock_guard lock(door->mutex); door->is_open) {
-        asio::post(executor, [this, question, hosts] {
+        asio::post(executor, [this, question, answer] {
           const std::shared_ptr<Lookup> lookup = under_way_.extract(question).mapped();
-          lookup->hosts = hosts;
+          lookup->answer = answer;
           lookup->over.cancel();
         });
       }
@@ -88,7 +89,7 @@ class Lookups : public asio::execution_context::service {
 }  // namespace
 
 void look_up(const asio::any_io_executor& executor, const Question& question,
-             std::function<void(const Hosts&)> found) {
+             std::function<void(const Answer&)> found) {
   asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
       .ask(executor, question, std::move(found));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <optional>
 
 namespace refract::io {
 
@@ -13,10 +14,13 @@ struct Question {
   auto operator<=>(const Question&) const = default;
 };
 
+// Nothing if no answer came. An empty list is a denial.
+using Answer = std::optional<Hosts>;
+
 // Asks the system's resolver. `found` is always called, never at once, and with nothing after 30 s.
 // Asio's own lookups take turns on one thread, and the process cannot end before they have. These
 // hold up neither one another nor a stop.
 void look_up(const asio::any_io_executor& executor, const Question& question,
-             std::function<void(const Hosts&)> found);
+             std::function<void(const Answer&)> found);
 
 }  // namespace refract::io
