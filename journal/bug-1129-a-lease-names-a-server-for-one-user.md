@@ -1,10 +1,16 @@
-# Bug 1129: a server that DHCP names is reached through the tunnel (open)
+# Bug 1129: a server that DHCP names is reached through the tunnel (open but for time servers' addresses)
 
 **Found** by a model, while mending [bug 950](bug-950-a-lease-is-renewed-through-the-tunnel.md). A provider gives each subscriber another public address as time server, and sees which of them a relay asks.
 
 **Cause.** The machine's programs obey the lease, and the device carries their packets like any others. Neither the block nor the client reads the lease.
 
-**Not fixed.** To refuse all NTP would let the clock drift, and would miss other options, such as a proxy's script or a sign-in page. The untried lead is to read leases, and refuse the addresses and names in them.
-Name servers and private addresses are safe already: no relay hears of them.
+**Fix.** The device refuses NTP to a public address that no name stands for. DHCP gives a time server only so, and that is the option which chrony and systemd-timesyncd follow unasked. Their own servers have names, and work.
+Name servers and private addresses were safe already: no relay hears of them.
 
-**Test,** expected to fail: `test_a_server_that_a_lease_names_is_kept_out_of_the_tunnel`. It looks at what enters the device, so a fix inside the client must move it there.
+**Cost.** A time server that the user gave by address needs a name. If the lease's is the only one, the clock is not set during the block.
+
+**Left open:** names, as DHCPv6 can give for the time, and options that a program must be set to follow. No fix here can be whole.
+A lease is usually older than `up`, so it never passes the client, and a program that follows it sends the same packets as one that its user has sent there.
+To read leases on the link would help only after a renewal, hours later. To read the files of each network manager would race with the programs, and miss an earlier lease that one of them remembers. Neither was built.
+
+**Tests.** `DeviceTest.NoRelayAsksATimeServerByAddress`. Expected to fail, with a log server: `test_a_server_that_a_lease_names_is_kept_out_of_the_tunnel`.

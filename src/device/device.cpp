@@ -19,6 +19,13 @@ bool is_for_a_lease(const UdpPacket& datagram) {
   return datagram.destination.port == 67 || datagram.destination.port == 547;
 }
 
+// A lease names its time server by address, and the machine obeys. A provider that gives each user
+// another one would see who asks through a relay. The systems' own time servers have names.
+bool may_obey_a_lease(const Endpoint& server) {
+  constexpr uint16_t kNtpPort = 123;
+  return server.port == kNtpPort && !is_made_up(server.address) && !is_local(server.address);
+}
+
 }  // namespace
 
 void Device::handle_packet(ByteView packet, Instant now) {
@@ -55,7 +62,7 @@ bool Device::carry(const UdpPacket& datagram, Instant now) {
   }
   const auto peer = destination_at(datagram.destination);
   if (!peer || !rules_.admits(Entrance::kMain, peer->host) || is_for_a_lease(datagram) ||
-      client::check_datagram(datagram.payload)) {
+      may_obey_a_lease(datagram.destination) || client::check_datagram(datagram.payload)) {
     return false;
   }
   Association& association = association_for(datagram.source, rules_.covers(peer->host));

@@ -199,6 +199,17 @@ TEST_F(DeviceTest, NoRelayHearsOfALease) {
   EXPECT_EQ(last, 0);
 }
 
+TEST_F(DeviceTest, NoRelayAsksATimeServerByAddress) {
+  send_udp(at("192.0.2.7:123"));
+  EXPECT_THAT(written, SizeIs(1));
+  send_udp({*names.assign("time.example"), 123});
+  rules.add("192.168.1.9");
+  send_udp(at("192.168.1.9:123"));
+  program = at("[fd72:6566:7261::1]:123");
+  send_udp(at("[2001:db8::7]:123"));
+  EXPECT_THAT(sent, ElementsAre(Pair(1, "time.example"), Pair(2, "192.168.1.9")));
+}
+
 TEST_F(DeviceTest, RefusesQuicWithoutAnAssociation) {
   Bytes initial{0xc3, 0, 0, 0, 1};
   initial.resize(1200);

@@ -188,16 +188,16 @@ def test_a_raw_socket_can_renew_a_lease_and_no_more(wire: socket.socket) -> None
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1129: nothing reads the lease")
 def test_a_server_that_a_lease_names_is_kept_out_of_the_tunnel(wire: socket.socket) -> None:
     server = "198.19.0.123"
-    # An acknowledgement, whose option 42 names a time server.
+    # An acknowledgement, whose option 7 names a log server.
     lease = struct.pack("!3B13x4s8x208s", 2, 1, 6, socket.inet_aton(USER), mac(USER_MAC))
-    lease += bytes.fromhex("63825363 350105 2a04") + socket.inet_aton(server) + b"\xff"
+    lease += bytes.fromhex("63825363 350105 0704") + socket.inet_aton(server) + b"\xff"
     block()
     with attached() as tun, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
         exchange(wire, datagram(67, 68, text=lease))
         carried = b""
         for _ in range(50):
             with suppress(OSError):
-                program.sendto(SECRET, (server, 123))
+                program.sendto(SECRET, (server, 514))
             while select.select([tun], [], [], 0.1)[0]:
                 carried += tun.read(9000)
             assert SECRET not in carried
