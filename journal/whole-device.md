@@ -47,7 +47,7 @@ in the last 15 minutes. A connection mark would do the same, but conntrack forge
 The client dials them itself, behind the same calls as the tunnel's streams, so the proxy and the device share one decision. Kernel routes would be faster, but would stay open with the client dead.
 Giving programs a direct name's real address would also send direct any blocked site that shares it.
 
-Not solved: a DNS service on the machine asks the device even on the client's behalf. The lead is for the client to ask the upstream server itself.
+A DNS service on the machine asks the device even on the client's behalf: [bug 1127](bug-1127-a-local-dns-service-hides-direct-sites.md).
 
 ## What the tests found
 

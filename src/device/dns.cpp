@@ -1,5 +1,7 @@
 #include "device/dns.hpp"
 
+#include <absl/strings/str_split.h>
+
 namespace refract::device {
 namespace {
 
@@ -34,6 +36,15 @@ std::string read_name(Reader& in) {
     }
   }
   return name;
+}
+
+void skip_name(Reader& in) {
+  size_t size = in.u8();
+  for (; size != 0 && size <= kLongestLabel; size = in.u8()) {
+    in.bytes(size);
+  }
+  // The rest of a pointer.
+  in.bytes(size == 0 ? 0 : 1);
 }
 
 }  // namespace
@@ -78,6 +89,46 @@ Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
   }
   // To deny other records would be a wrong answer: without an MX, mail goes to another host.
   return reply(type == kAaaa || type == kSvcb || type == kHttps ? kFine : kUnsupported);
+}
+
+std::optional<std::string> asked_name(ByteView query) {
+  Reader in(query);
+  in.bytes(kHeaderSize);
+  return plain_name(read_name(in));
+}
+
+Bytes make_query(uint16_t id, const std::string& plain_name, bool for_ipv6) {
+  Writer out;
+  out.u16(id).u16(kWantsRecursion).u16(1).u16(0).u32(0);
+  const std::vector<std::string> labels = absl::StrSplit(plain_name, '.');
+  for (const std::string& label : labels) {
+    out.prefixed(1, as_bytes(label));
+  }
+  return out.u8(0).u16(for_ipv6 ? kAaaa : kA).u16(kInternet).take();
+}
+
+std::optional<std::vector<IpAddress>> read_answer(ByteView answer, ByteView query) {
+  Reader in(answer);
+  const uint16_t id = in.u16(), flags = in.u16(), questions = in.u16(), records = in.u16();
+  in.bytes(4);
+  const ByteView question = query.subspan(kHeaderSize);
+  const int code = flags & 15;
+  if (id != Reader(query).u16() || (flags & kIsAnswer) == 0 || questions != 1 ||
+      (code != kFine && code != kNoSuchName) ||
+      !std::ranges::equal(in.bytes(question.size()), question)) {
+    return std::nullopt;
+  }
+  std::vector<IpAddress> addresses;
+  for (size_t record = 0; record < records && in.ok(); ++record) {
+    skip_name(in);
+    const uint16_t type = in.u16();
+    in.bytes(6);
+    const ByteView data = in.prefixed(2);
+    if ((type == kA && data.size() == 4) || (type == kAaaa && data.size() == 16)) {
+      addresses.push_back(IpAddress::from_bytes(data));
+    }
+  }
+  return in.ok() ? std::optional(addresses) : std::nullopt;
 }
 
 }  // namespace refract::device

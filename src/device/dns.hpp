@@ -12,4 +12,10 @@ inline constexpr uint16_t kDnsPort = 53;
 Bytes answer_query(ByteView query, Names& names, const DirectRules& rules,
                    const SearchList& search);
 
+// The plain_name() that a query asks about.
+std::optional<std::string> asked_name(ByteView query);
+Bytes make_query(uint16_t id, const std::string& plain_name, bool for_ipv6);
+// Nothing unless it answers `query`, with addresses or with a denial.
+std::optional<std::vector<IpAddress>> read_answer(ByteView answer, ByteView query);
+
 }  // namespace refract::device

@@ -36,6 +36,7 @@ struct Bench : Host {
     sent.emplace_back(id, peer.host);
   }
   void close(StreamId id) override { invariant(streams.erase(id) == 1, "closed twice"); }
+  void note_query(ByteView query, const IpAddress&) override { asked = asked_name(query); }
   const SearchList& search_list() override { return search; }
 
   void wait(Duration time) {
@@ -47,6 +48,7 @@ struct Bench : Host {
   std::vector<Bytes> written;
   std::map<StreamId, tunnel::Destination> streams;
   std::vector<std::pair<StreamId, std::string>> sent;
+  std::optional<std::string> asked;
   StreamId last = 0;
   Instant now;
   const Endpoint listener{address_from(kOwn), 7000};

@@ -152,6 +152,24 @@ TEST(Dns, RefusesWhatIsMalformed) {
   EXPECT_TRUE(answer_query(query, bench.names, bench.rules, bench.search).empty());
 }
 
+TEST(Dns, ReadsOnlyAWholeAnswerToItsOwnQuery) {
+  const Bytes query = make_query(0x1234, "bank.example", false);
+  ASSERT_EQ(query, query_for("bank.example"));
+  EXPECT_EQ(asked_name(query), "bank.example");
+  Writer out;
+  out.u16(0x1234).u16(0x8180).u16(1).u16(2).u32(0).bytes(ByteView(query).subspan(12));
+  // An alias, and its address.
+  out.u16(0xc00c).u16(5).u16(1).u32(60).u16(4).u8(1).u8('w').u16(0xc00c);
+  out.u8(1).u8('w').u16(0xc00c).u16(1).u16(1).u32(60).u16(4).u32(0xc0000207);
+  const Bytes answer = out.take();
+  EXPECT_EQ(read_answer(answer, query), std::vector{*IpAddress::parse("192.0.2.7")});
+  for (size_t size = 0; size < answer.size(); ++size) {
+    EXPECT_FALSE(read_answer(ByteView(answer).first(size), query)) << size;
+  }
+  EXPECT_FALSE(read_answer(answer, make_query(0x1235, "bank.example", false)));
+  EXPECT_FALSE(read_answer(answer, make_query(0x1234, "tank.example", false)));
+}
+
 TEST(DirectRules, CoverWholeLabelsAndPrefixesOfTheirOwnFamily) {
   DirectRules rules;
   EXPECT_FALSE(rules.covers("bank.example"));

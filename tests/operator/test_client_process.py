@@ -193,9 +193,10 @@ def test_a_page_in_the_tunnel_cannot_embed_a_direct_site(command, tmp_path, addr
         assert status("CONNECT blocked.example:443", 1081) == 403
 
 
-@pytest.mark.parametrize("name_server", ["203.0.113.1", pytest.param("127.0.0.1", marks=(
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1127: it asks the device")))])
-def test_the_device_reaches_a_direct_site_by_name(command, name_server):
+# The last is set up as systemd-resolved is.
+@pytest.mark.parametrize("name_server, upstream", [
+    ("203.0.113.1", "203.0.113.1"), ("127.0.0.1", "203.0.113.1"), ("127.0.0.1", "240.0.0.2")])
+def test_the_device_reaches_a_direct_site_by_name(command, name_server, upstream):
     def serve(mark, *words):
         process = stack.enter_context(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
         stack.callback(process.terminate)
@@ -212,13 +213,18 @@ def test_the_device_reaches_a_direct_site_by_name(command, name_server):
             stack.enter_context(socket.create_server((router, 8000)))
             serve("started", *dnsmasq, f"--host-record=bank.example,{router}")
         run(["sh", "-ec", "ip link set wan up; ip address add 203.0.113.2/24 dev wan"])
-        serve("started", *dnsmasq, f"--server={router}")
+        serve("started", *dnsmasq, f"--server={upstream}")
         own_resolver = with_resolver(home, name_server)
         stack.callback(run, [device.SCRIPT, "down"])
         # What an earlier `down` has left must not be in the way.
         for word in ("block", "down"):
             run(["env", "REFRACT_ACCOUNT=nobody", device.SCRIPT, word])
-        serve("serving the whole", *own_resolver, "env", "REFRACT_ACCOUNT=nobody",
+        own_run = ["sh", "-ec", f"""mkdir {home}/run; mount --bind /run/refract-device {home}/run
+            mount -t tmpfs none /run; mkdir -p /run/systemd/resolve /run/refract-device
+            mount --bind {home}/run /run/refract-device
+            printf 'nameserver %s\\n' 240.0.0.2 {router} >/run/systemd/resolve/resolv.conf
+            exec "$@" """, "sh"]
+        serve("serving the whole", *own_resolver, *own_run, "env", "REFRACT_ACCOUNT=nobody",
               f"REFRACT_STATE={home}/state", f"REFRACT_CLIENT={shutil.copy(command[0], home)}",
               device.SCRIPT, "up", *command[1:], "--direct", "bank.example")
         assert subprocess.call("nc -zx 127.0.0.1:1081 bank.example 8000".split()) == 0

@@ -7,6 +7,7 @@
 
 #include "device/device.hpp"
 #include "io/client/dns_connection.hpp"
+#include "io/client/name_lookup.hpp"
 #include "io/client/proxy_connection.hpp"
 #include "io/client/tun.hpp"
 #include "io/system/clock.hpp"
@@ -180,6 +181,12 @@ class DeviceService : private device::Host {
   void close(StreamId id) override {
     router().close(id, tunnel::Ending::kReset, now());
     loop_.release(id);
+  }
+
+  void note_query(ByteView query, const IpAddress& server) override {
+    if (const auto name = device::asked_name(query)) {
+      note_query_at_device(timer_.get_executor(), *name, to_asio({server, 0}).address());
+    }
   }
 
   const device::SearchList& search_list() override {

@@ -28,8 +28,7 @@ void look_up_direct(const asio::any_io_executor& executor, const device::DirectR
     if (allowed.empty() && !answers.empty()) {
       spdlog::warn("cannot reach a direct site: {}",
                    device::is_made_up(from_asio({answers[0], port}).address)
-                       ? "this machine's DNS service asks the device for its name. Give its "
-                         "prefix as a rule, and use its address"
+                       ? "this machine's DNS service has kept the device's answer. Try again"
                        : "its name leads to a local address, for which there is no rule");
     }
     found(allowed);

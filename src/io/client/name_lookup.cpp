@@ -1,5 +1,7 @@
 #include "io/client/name_lookup.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -7,6 +9,8 @@
 #include <mutex>
 #include <thread>
 
+#include "device/rules.hpp"
+#include "io/client/upstream_lookup.hpp"
 #include "wire/time.hpp"
 
 namespace refract::io {
@@ -43,17 +47,28 @@ class Lookups : public asio::execution_context::service {
         asio::post(executor, [found = std::move(found)] { found({}); });
         return;
       }
-      start(executor, question);
+      start(executor, question, std::nullopt);
+      under_way_[question] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
     }
     const std::shared_ptr<Lookup>& lookup = under_way_.at(question);
     lookup->over.async_wait(
         [lookup, found = std::move(found)](std::error_code) { found(lookup->answer); });
   }
 
+  void note(const std::string& name, const asio::ip::address& server) {
+    for (const auto& [question, lookup] : under_way_) {
+      if (device::plain_name(question.name) == name) {
+        lookup->upstream = upstream_ = server;
+      }
+    }
+  }
+
  private:
   struct Lookup {
     asio::steady_timer over;
     Answer answer;
+    // If it has been seen at the device.
+    std::optional<asio::ip::address> upstream;
   };
 
   // Outlives the loop.
@@ -62,18 +77,34 @@ class Lookups : public asio::execution_context::service {
     bool is_open = true;
   };
 
-  void start(const asio::any_io_executor& executor, const Question& question) {
-    std::thread([this, executor, question, door = door_] {
-      const Answer answer = resolve(question);
+  void start(const asio::any_io_executor& executor, const Question& question,
+             const std::optional<asio::ip::address>& server) {
+    std::thread([this, executor, question, server, door = door_] {
+      Answer answer;
+      try {
+        answer = server ? ask_upstream(*server, question) : resolve(question);
+      } catch (const std::system_error& error) {
+        spdlog::debug("cannot look up a name: {}", error.what());
+      }
       if (const std::lock_guard lock(door->mutex); door->is_open) {
-        asio::post(executor, [this, question, answer] {
-          const std::shared_ptr<Lookup> lookup = under_way_.extract(question).mapped();
-          lookup->answer = answer;
-          lookup->over.cancel();
-        });
+        asio::post(executor, [=, this] { finish(executor, question, answer, server.has_value()); });
       }
     }).detach();
-    under_way_[question] = std::make_shared<Lookup>(Lookup{{executor, kLongestLookup}});
+  }
+
+  void finish(const asio::any_io_executor& executor, const Question& question, const Answer& answer,
+              bool is_upstreams) {
+    const std::shared_ptr<Lookup> lookup = under_way_.at(question);
+    if (!lookup->upstream && answer && std::ranges::any_of(*answer, is_made_up)) {
+      lookup->upstream = upstream_;
+    }
+    if (lookup->upstream && !is_upstreams) {
+      start(executor, question, lookup->upstream);
+      return;
+    }
+    under_way_.erase(question);
+    lookup->answer = answer;
+    lookup->over.cancel();
   }
 
   void shutdown() override {
@@ -83,6 +114,8 @@ class Lookups : public asio::execution_context::service {
   }
 
   std::map<Question, std::shared_ptr<Lookup>> under_way_;
+  // That of the last lookup which was seen at the device, for answers from the service's cache.
+  std::optional<asio::ip::address> upstream_;
   std::shared_ptr<Door> door_ = std::make_shared<Door>();
 };
 
@@ -92,6 +125,12 @@ void look_up(const asio::any_io_executor& executor, const Question& question,
              std::function<void(const Answer&)> found) {
   asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
       .ask(executor, question, std::move(found));
+}
+
+void note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
+                          const asio::ip::address& server) {
+  asio::use_service<Lookups>(asio::query(executor, asio::execution::context))
+      .note(plain_name, server);
 }
 
 }  // namespace refract::io

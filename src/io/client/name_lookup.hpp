@@ -23,4 +23,9 @@ using Answer = std::optional<Hosts>;
 void look_up(const asio::any_io_executor& executor, const Question& question,
              std::function<void(const Answer&)> found);
 
+// A DNS service on this machine passes our own lookups on into the device, whose answers are made
+// up. A lookup that is seen there is repeated at `server`, which the service meant to ask.
+void note_query_at_device(const asio::any_io_executor& executor, const std::string& plain_name,
+                          const asio::ip::address& server);
+
 }  // namespace refract::io
