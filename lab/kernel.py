@@ -18,6 +18,12 @@ def need_congestion_control(name: str) -> None:
             raise SkipTest(f"the kernel lacks {name}") from None
 
 
+def need_ipsec_policies() -> None:
+    with sealed():
+        if subprocess.run("ip xfrm policy".split(), capture_output=True).returncode:
+            raise SkipTest("the kernel lacks CONFIG_XFRM_USER")
+
+
 @cache
 def need_whole_device() -> None:
     try:

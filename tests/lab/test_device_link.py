@@ -12,13 +12,14 @@ from typing import Iterator
 import pytest
 from test_device_block import SECRET, block, shell
 
-from lab.device import OWN, OWN6, SCRIPT, attached
+from lab import kernel
+from lab.device import OWN, OWN6, SCRIPT, attached, folder
 from lab.runtime import run, sealed, wait_until
 
 ROUTER, USER = "198.18.200.1", "198.18.200.2"
 ROUTER6, USER6 = "2001:db8:200::1", "2001:db8:200::2"
 ROUTER_MAC, USER_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
-SUSPECTS = ("240.0.0.0", OWN, "240.0.0.2", "240.0.0.3", "241.2.3.4")
+SUSPECTS = ("240.0.0.0", OWN, "240.0.0.2", "240.0.0.3", "245.2.3.4")
 EVERY_PROTOCOL = 3
 
 
@@ -219,31 +220,60 @@ def test_no_program_but_a_dhcp_client_hears_a_datagram_from_the_link(wire: socke
             assert bool(select.select([program], [], [], 0.2)[0]) == (port == 68)
 
 
+def give_out_addresses(home: Path) -> list[str]:
+    """By `up`, with a client that only counts. Returns the first, the last and the next."""
+    (home / "client").write_text('#!/bin/sh\nfirst=$(cat "$3/addresses")\necho $first\n'
+                                 'printf $((first + 1024)) >"$3/addresses"\n')
+    (home / "client").chmod(0o755)
+    first = int(run(["env", "REFRACT_ACCOUNT=nobody", f"REFRACT_STATE={home}/state",
+                     f"REFRACT_CLIENT={home}/client", SCRIPT, "up", __file__]))
+    return [socket.inet_ntoa((first + more).to_bytes(4)) for more in (0, 1023, 1024)]
+
+
+def use_and_leave(event: str) -> list[str]:
+    with folder() as home:
+        addresses = give_out_addresses(home)
+        run([SCRIPT, "down"])
+    shell(event)
+    return addresses
+
+
 @pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
 def test_the_devices_addresses_stay_off_the_link_after_down(
         wire: socket.socket, event: str) -> None:
-    block()
     with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as call, \
-            socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+            socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program, folder() as home:
+        given = give_out_addresses(home)
+        run([SCRIPT, "down"])
+        *given, unused = given + give_out_addresses(home) + give_out_addresses(home)
         call.bind((OWN6, 0))
         run([SCRIPT, "down"])
         shell(event)
         assert not leaves(wire, call, ROUTER6, 9)
-        assert not leaves(wire, program, "241.2.3.4", 9)
-        assert leaves(wire, program, "198.19.0.1", 9)
+        assert not any(leaves(wire, program, address, 9) for address in given)
+        assert leaves(wire, program, unused, 9) and leaves(wire, program, "198.19.0.1", 9)
 
 
-@pytest.mark.parametrize("event", ["true", pytest.param("nft flush ruleset", marks=(
-    pytest.mark.xfail(strict=True, reason="bug 1121: only the filter stops a bound socket")))])
-def test_a_bound_socket_reaches_no_made_up_address_after_down(
-        wire: socket.socket, event: str) -> None:
-    block()
+def test_addresses_are_retired_though_their_count_was_deleted(wire: socket.socket) -> None:
+    with folder() as home:
+        given = give_out_addresses(home)
     run([SCRIPT, "down"])
-    shell(event)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        assert not any(leaves(wire, program, address, 9) for address in given)
+
+
+@pytest.mark.parametrize("interface", [b"", b"wan"])
+def test_a_bound_socket_reaches_no_made_up_address_after_down(
+        wire: socket.socket, interface: bytes) -> None:
+    kernel.need_ipsec_policies()
+    kept = use_and_leave("nft flush ruleset")[0]
+    # Without a route, the kernel looks for it on the link.
+    shell(f"ip neighbour add {kept} lladdr {ROUTER_MAC} dev wan")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as program:
+        program.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, interface)
         program.bind((USER, 0))
         assert leaves(wire, program, "198.19.0.1", 9)
-        assert not leaves(wire, program, "241.2.3.4", 9)
+        assert not leaves(wire, program, kept, 9)
 
 
 @pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
@@ -260,45 +290,36 @@ def test_the_kernel_answers_a_neighbour_with_a_made_up_address_after_down(
     shell("echo 0 >/proc/sys/net/ipv4/icmp_ratemask")
     before = list(map(answered, SUSPECTS))
     assert all(map(any, before))
-    block()
-    run([SCRIPT, "down"])
-    shell(event)
+    use_and_leave(event)
     assert list(map(answered, SUSPECTS)) == before
 
 
-@pytest.mark.parametrize("event", ["true", pytest.param("nft flush ruleset", marks=(
-    pytest.mark.xfail(strict=True, reason="bug 1123: only the filter knows an answer")))])
+@pytest.mark.parametrize("event", ["true", "nft flush ruleset"])
 def test_a_service_answers_a_neighbour_with_a_made_up_address_after_down(
         wire: socket.socket, event: str) -> None:
-    block()
-    run([SCRIPT, "down"])
-    shell(event)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
+    use_and_leave(event)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service, \
+            socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as second_port:
         service.bind(("", 7))
         for sender in SUSPECTS:
             exchange(wire, datagram(2000, 7, sender))
-            assert leaves(wire, service, sender, 2000)
-            assert not leaves(wire, service, sender, 2001)
+            assert leaves(wire, service, sender, 2000) and leaves(wire, second_port, sender, 2000)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1327: it passes for a stray datagram")
-def test_a_service_answers_such_a_neighbour_from_a_second_port(wire: socket.socket) -> None:
-    block()
-    run([SCRIPT, "down"])
-    exchange(wire, datagram(2000, 69, "241.2.3.4"))
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as service:
-        assert leaves(wire, service, "241.2.3.4", 2000)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1840: the address is retired")
+def test_a_neighbour_who_hits_a_given_address_is_answered_after_down(wire: socket.socket) -> None:
+    given = use_and_leave("true")[0]
+    answers = exchange(wire, arp_request(ROUTER, USER), segment(given, flags=2))
+    assert any(each[30:34] == socket.inet_aton(given) for each in answers)
 
 
 @pytest.mark.parametrize("kind", [socket.SOCK_DGRAM, socket.SOCK_STREAM])
 def test_no_socket_connects_to_a_made_up_address_after_down_and_a_reload(
         wire: socket.socket, kind: int) -> None:
-    block()
-    run([SCRIPT, "down"])
-    shell("nft flush ruleset; echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet")
+    kept = use_and_leave("nft flush ruleset")[0]
     with socket.socket(socket.AF_INET, kind) as program, pytest.raises(OSError, match="unreach"):
         program.settimeout(5)
-        program.connect(("241.2.3.4", 9))
+        program.connect((kept, 9))
 
 
 def test_the_client_uses_the_links_address_though_that_is_deprecated(wire: socket.socket) -> None:

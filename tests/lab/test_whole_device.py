@@ -48,9 +48,8 @@ def await_end(lab, host, job):
 def settings_of(lab, host):
     """But for what keeps the device's addresses off the link after `down`."""
     return lab.output(host, ["sh", "-ec", """
-        nft -s list ruleset | sed '/^table inet refract_device_retired/,/^}/d'; ip -br link
-        (ip -4 rule; ip -6 rule) | grep -vE '^7[68]:.*unreachable|^77:.*lookup 7267'
-        ip route show table all | grep -v '^240.0.0.0/5 dev lo table 7267'"""])
+        nft -s list ruleset; ip -br link; ip route show table all
+        (ip -4 rule; ip -6 rule) | grep -v '^7[78]:.*unreachable'"""])
 
 
 def flows_to_decoys(lab):
